@@ -1,0 +1,1 @@
+//! Epoch layout, droplet graph, encoder, planner and verified decoder of Cistern.

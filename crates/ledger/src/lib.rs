@@ -1,0 +1,1 @@
+//! The Ledger trait, the reference ledger and block streams of Cistern.

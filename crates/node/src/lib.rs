@@ -1,0 +1,1 @@
+//! A Cistern node as a library: driver, transport and HTTP API.

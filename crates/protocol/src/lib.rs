@@ -1,0 +1,1 @@
+//! The peer protocol of Cistern as a state machine with no I/O.

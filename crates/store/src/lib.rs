@@ -1,0 +1,1 @@
+//! Headers, raw blocks and droplets of a Cistern node on disk.

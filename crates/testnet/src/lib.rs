@@ -1,0 +1,1 @@
+//! Scenario runner, liars, link shaping and checker for Cistern networks.

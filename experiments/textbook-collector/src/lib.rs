@@ -1,0 +1,1 @@
+//! The textbook secure fountain collector, as a baseline for bytes and peers.
