@@ -1,0 +1,42 @@
+//! What the state machine starts from.
+
+use cistern_code::{EpochSummary, SliceId};
+use cistern_ledger::{ChainId, CodingParameters};
+
+use crate::job::Inventory;
+use crate::message::Tip;
+use crate::peering::PeeringConfig;
+
+/// The settings of one node.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The chain that the node follows.
+    pub chain_id: ChainId,
+    /// The least time between two block timestamps.
+    pub block_interval_ms: u64,
+    /// The coding parameters from the genesis file.
+    pub coding: CodingParameters,
+    /// Identity, addresses and connection limits.
+    pub peering: PeeringConfig,
+    /// The memory for droplets and symbols. One epoch is always admitted, even if it is larger.
+    pub decode_budget_bytes: u64,
+    /// How many holders in one subnet count toward `min_saved_slices`.
+    pub max_holders_per_subnet: u32,
+    /// Seeds every random choice. Peers must not be able to guess it.
+    pub random_seed: [u8; 32],
+}
+
+/// The contents of the store when the node starts.
+#[derive(Clone, Debug, Default)]
+pub struct StoredState {
+    /// The newest certified header.
+    pub tip: Option<Tip>,
+    /// Every sealed epoch, in order.
+    pub epochs: Vec<EpochSummary>,
+    /// Slices and raw bodies.
+    pub inventory: Inventory,
+    /// The slice that the operator named or the store holds. The node draws one if there is none.
+    pub slice: Option<SliceId>,
+    /// The bytes of the last `Job::SaveAddressBook`; empty if there was none.
+    pub address_book: Vec<u8>,
+}

@@ -1,0 +1,192 @@
+//! Work that touches payloads or the disk, which an executor runs for the state machine.
+//!
+//! The jobs that name one epoch's decoder run in the order given, and their outcomes keep that order. A job
+//! that changes the store reports [`Outcome::ChainChanged`] or [`Outcome::InventoryChanged`] before its own
+//! outcome. Those two also arrive unasked, when the ledger submits blocks or a read finds damage.
+
+use std::ops::Range;
+
+use cistern_code::{Buffer, DecodeEvent, DropletId, EpochSummary, Offer, SliceId, SolveResult};
+use rangemap::RangeSet;
+
+use crate::ids::{ConnectionId, RequestId, StreamId};
+use crate::message::{Refusal, Request, Tip};
+
+/// One unit of work for the executor.
+#[derive(Debug)]
+pub enum Job {
+    /// Verify and store the response to a [`Request::Headers`]. Gives [`Outcome::HeadersAppended`].
+    AppendHeaders {
+        /// The sender.
+        source: ConnectionId,
+        /// The first height requested, which is at most the store's next height.
+        first_height: u64,
+        /// The response.
+        payload: Buffer,
+    },
+    /// Read `body_length` from stored headers. Gives [`Outcome::BodyLengthsLoaded`].
+    LoadBodyLengths(Range<u64>),
+    /// Verify and store the response to a [`Request::Bodies`]. Gives [`Outcome::BodiesStored`].
+    StoreBodies {
+        /// The sender.
+        source: ConnectionId,
+        /// The heights requested.
+        heights: Range<u64>,
+        /// The response.
+        payload: Buffer,
+    },
+    /// Compute an epoch's layout and create its decoder. Gives [`Outcome::DecoderOpened`].
+    OpenDecoder {
+        /// The epoch's index.
+        epoch: u64,
+        /// The slice to encode from the symbols as they are verified, if the node lacks it.
+        slice: Option<SliceId>,
+    },
+    /// Give a droplet to an open decoder. Gives [`Outcome::Decoded`].
+    Decode {
+        /// The epoch's index.
+        epoch: u64,
+        /// The droplet that was requested.
+        droplet: DropletId,
+        /// The sender.
+        source: ConnectionId,
+        /// The response.
+        payload: Buffer,
+    },
+    /// Continue an open decoder past a stalled peel. Gives [`Outcome::Solved`].
+    Solve {
+        /// The epoch's index.
+        epoch: u64,
+        /// Every droplet that a connected peer offers and has not refused.
+        offers: Vec<Offer>,
+    },
+    /// Free a decoder and its symbols. It has no outcome.
+    CloseDecoder(u64),
+    /// Encode and durably store the node's slice of an epoch. Gives [`Outcome::SliceStored`].
+    StoreSlice {
+        /// The epoch's index.
+        epoch: u64,
+        /// The node's slice. Before the first one is stored, it may differ from that of `OpenDecoder`.
+        slice: SliceId,
+        /// Where the whole epoch is.
+        origin: BlockOrigin,
+    },
+    /// Write blocks to a consumer, waiting while it applies backpressure. Gives [`Outcome::Delivered`].
+    Deliver {
+        /// The consumer.
+        stream: StreamId,
+        /// The blocks, which start at the consumer's next height and lie in one epoch.
+        heights: Range<u64>,
+        /// Where their bodies are.
+        origin: BlockOrigin,
+    },
+    /// Compute the symbol size of an epoch. Gives [`Outcome::SymbolSizeLoaded`].
+    LoadSymbolSize(u64),
+    /// Compare responses to [`Request::DropletRange`] with a raw epoch. Gives [`Outcome::SamplesChecked`].
+    CheckSamples {
+        /// The epoch's index.
+        epoch: u64,
+        /// The responses.
+        samples: Vec<Sample>,
+    },
+    /// Durably record that an epoch is saved. It changes the inventory and has no outcome of its own.
+    MarkSaved(u64),
+    /// Delete the raw bodies of an epoch whose slice is durable. Gives [`Outcome::Pruned`].
+    Prune(u64),
+    /// Read the data for a peer's request. Gives [`Outcome::Served`].
+    Serve {
+        /// The client.
+        connection: ConnectionId,
+        /// The client's name for the request.
+        id: RequestId,
+        /// The data requested.
+        request: Request,
+    },
+    /// Replace the stored address book. It has no outcome.
+    SaveAddressBook(Vec<u8>),
+}
+
+/// Where the verified bodies of a job are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BlockOrigin {
+    /// In the store, raw.
+    Raw,
+    /// In the decoder of the epoch with this index.
+    Decoder(u64),
+}
+
+/// A holder's response to a [`Request::DropletRange`].
+#[derive(Debug)]
+pub struct Sample {
+    /// The sender.
+    pub source: ConnectionId,
+    /// The droplet that was requested.
+    pub droplet: DropletId,
+    /// The byte offsets that were requested.
+    pub range: Range<u64>,
+    /// The response.
+    pub payload: Buffer,
+}
+
+/// The result of a [`Job`], or a change in the store. Fields repeat those of the job.
+#[derive(Debug)]
+#[expect(missing_docs, reason = "the fields are documented on `Job`")]
+pub enum Outcome {
+    /// The header chain has this tip, and its new headers sealed these epochs.
+    ChainChanged { tip: Option<Tip>, sealed: Vec<EpochSummary> },
+    /// The store holds this now. Snapshots arrive in the order in which they were taken.
+    InventoryChanged(Inventory),
+    /// Answers [`Job::AppendHeaders`].
+    HeadersAppended { source: ConnectionId, result: Result<(), JobError> },
+    /// Answers [`Job::LoadBodyLengths`] with one length for each height.
+    BodyLengthsLoaded { first_height: u64, result: Result<Vec<u64>, LocalError> },
+    /// Answers [`Job::StoreBodies`].
+    BodiesStored { source: ConnectionId, heights: Range<u64>, result: Result<(), JobError> },
+    /// Answers [`Job::OpenDecoder`] with the symbol size in bytes.
+    DecoderOpened { epoch: u64, result: Result<u64, LocalError> },
+    /// Answers [`Job::Decode`]. A `SourceId` is the number in a [`ConnectionId`].
+    Decoded { epoch: u64, droplet: DropletId, source: ConnectionId, events: Vec<DecodeEvent> },
+    /// Answers [`Job::Solve`].
+    Solved { epoch: u64, result: SolveResult },
+    /// Answers [`Job::StoreSlice`].
+    SliceStored { epoch: u64, result: Result<(), LocalError> },
+    /// Answers [`Job::Deliver`]. All blocks below `next_height` were written, also if `result` is an error.
+    Delivered { stream: StreamId, next_height: u64, result: Result<(), LocalError> },
+    /// Answers [`Job::LoadSymbolSize`] with the symbol size in bytes.
+    SymbolSizeLoaded { epoch: u64, result: Result<u64, LocalError> },
+    /// Answers [`Job::CheckSamples`] with each sample's sender and whether it is correct.
+    SamplesChecked { epoch: u64, result: Result<Vec<(ConnectionId, bool)>, LocalError> },
+    /// Answers [`Job::Prune`].
+    Pruned { epoch: u64, result: Result<(), LocalError> },
+    /// Answers [`Job::Serve`].
+    Served { connection: ConnectionId, id: RequestId, result: Result<Buffer, Refusal> },
+}
+
+/// What the store holds besides headers.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Inventory {
+    /// The epochs whose slice is durable.
+    pub slice_epochs: RangeSet<u64>,
+    /// The heights whose raw body is stored.
+    pub raw_heights: RangeSet<u64>,
+    /// The epochs that this node has found to be saved.
+    pub saved_epochs: RangeSet<u64>,
+    /// The epochs of which this node has checked every body itself.
+    pub verified_epochs: RangeSet<u64>,
+}
+
+/// A fault of this host, such as a full disk. It blames no peer, and the job is tried again.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct LocalError(pub String);
+
+/// Why a peer's response was not stored.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum JobError {
+    /// The response is provably false.
+    Lie(String),
+    /// The response holds a certified header that conflicts with a stored one.
+    Conflict(String),
+    /// The response may be correct.
+    Local(LocalError),
+}

@@ -1,0 +1,140 @@
+//! The messages that peers exchange.
+
+use std::ops::Range;
+
+use cistern_code::{Buffer, DropletId, SliceId};
+use cistern_ledger::BlockId;
+use rangemap::RangeSet;
+use serde::{Deserialize, Serialize};
+
+use crate::ids::RequestId;
+use crate::peering::PeeringMessage;
+
+/// The largest number of headers that one request may name.
+pub const MAX_HEADERS_PER_REQUEST: u64 = 4096;
+
+/// The payload limit of a response to [`Request::Headers`].
+pub const MAX_HEADER_PAYLOAD_BYTES: u64 = 4 << 20;
+
+/// The largest number of bodies that one request may name.
+pub const MAX_BODIES_PER_REQUEST: u64 = 1024;
+
+/// The largest total length of the bodies in a request that names more than one.
+pub const MAX_BODY_BATCH_BYTES: u64 = 256 << 10;
+
+/// The largest number of ranges in each set of an [`Announcement`].
+pub const MAX_ANNOUNCED_RANGES: usize = 256;
+
+/// One frame on a connection. Either side may send any of them.
+#[derive(Debug)]
+pub enum Message {
+    /// A message with no bulk payload.
+    Control(Control),
+    /// The successful response to a request. The protocol never reads `payload`.
+    Data {
+        /// The request that this answers.
+        id: RequestId,
+        /// Unverified bytes, in the form that the [`Request`] variant describes.
+        payload: Buffer,
+    },
+}
+
+/// A message with no bulk payload.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Control {
+    /// The handshake and peer exchange.
+    Peering(PeeringMessage),
+    /// Replaces the sender's previous announcement.
+    Announce(Box<Announcement>),
+    /// Asks for data. It gets exactly one response: [`Message::Data`] or [`Control::Refuse`].
+    Request {
+        /// Names the request in its response.
+        id: RequestId,
+        /// The data requested.
+        request: Request,
+    },
+    /// Withdraws a request. The data still arrives if the server has started to send it.
+    Cancel {
+        /// The request to withdraw.
+        id: RequestId,
+    },
+    /// The unsuccessful response to a request.
+    Refuse {
+        /// The request that this answers.
+        id: RequestId,
+        /// Why there is no data.
+        refusal: Refusal,
+    },
+}
+
+/// Data that a peer can ask for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    /// An encoded `HeaderBatch` that starts at `heights.start`. It ends at a certificate near
+    /// `heights.end`, or earlier if the server's chain or the payload limit ends first.
+    Headers {
+        /// At most [`MAX_HEADERS_PER_REQUEST`] heights.
+        heights: Range<u64>,
+    },
+    /// The concatenated raw bodies of all of `heights`.
+    Bodies {
+        /// At most [`MAX_BODIES_PER_REQUEST`] heights.
+        heights: Range<u64>,
+    },
+    /// One whole droplet.
+    Droplet {
+        /// The epoch's index.
+        epoch: u64,
+        /// The droplet.
+        droplet: DropletId,
+    },
+    /// Part of a droplet, which a holder of the raw epoch can check.
+    DropletRange {
+        /// The epoch's index.
+        epoch: u64,
+        /// The droplet.
+        droplet: DropletId,
+        /// Byte offsets in the droplet.
+        range: Range<u64>,
+    },
+}
+
+/// Why a request gets no data. No refusal is a lie.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    /// The server's queue is full, or it has a local fault.
+    Busy {
+        /// When the server expects to have capacity.
+        retry_after_ms: u32,
+    },
+    /// The server does not hold the data.
+    Unavailable,
+    /// The client sent [`Control::Cancel`].
+    Cancelled,
+}
+
+/// What a node claims to hold. Claims only choose whom to ask; they never move the sync target.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Announcement {
+    /// The sender's wall clock.
+    pub clock_unix_ms: u64,
+    /// The sender's newest certified header.
+    pub tip: Option<Tip>,
+    /// The sender's slice.
+    pub slice: SliceId,
+    /// The epochs for which the sender holds its slice.
+    pub slice_epochs: RangeSet<u64>,
+    /// The heights for which the sender holds the raw body.
+    pub raw_heights: RangeSet<u64>,
+}
+
+/// The newest header of a chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tip {
+    /// The header's height.
+    pub height: u64,
+    /// The header's identifier.
+    pub id: BlockId,
+    /// The header's timestamp.
+    pub timestamp_ms: u64,
+}

@@ -1,0 +1,46 @@
+//! A snapshot of the state machine for operators.
+
+use cistern_code::SliceId;
+use serde::{Deserialize, Serialize};
+
+use crate::peering::PeeringStatus;
+
+/// The state of a node at one instant. A height is `None` where there is none.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Status {
+    /// Whether the delivered prefix is provably within 20 blocks of the true tip.
+    pub ready: bool,
+    /// Why `ready` is false.
+    pub not_ready_reason: Option<String>,
+    /// The newest certified header.
+    pub header_height: Option<u64>,
+    /// The last block written to the output or, with no output, the end of the gapless prefix held.
+    pub delivered_height: Option<u64>,
+    /// The end of the gapless prefix that the node holds raw or as its slice.
+    pub held_height: Option<u64>,
+    /// The end of the gapless prefix of epochs that the node has found to be saved.
+    pub saved_height: Option<u64>,
+    /// The first block that the node needs and its peers cannot supply.
+    pub unavailable_height: Option<u64>,
+    /// Whether the node has itself checked every body up to the last sealed epoch.
+    pub history_verified: bool,
+    /// The slice that the node keeps.
+    pub slice_id: SliceId,
+    /// The number of sealed epochs.
+    pub sealed_epoch_count: u64,
+    /// The number of sealed epochs of which the node holds its slice.
+    pub slice_epoch_count: u64,
+    /// The number of sealed epochs that the node keeps raw because they are not saved yet.
+    pub unsaved_epoch_count: u64,
+    /// The body bytes in sealed epochs.
+    pub sealed_bytes: u64,
+    /// The body bytes in sealed epochs that the node still has to fetch.
+    pub remaining_bytes: u64,
+    /// The bytes that passed verification since the node started.
+    pub verified_bytes: u64,
+    /// The latest fault of this host, while it lasts.
+    pub local_error: Option<String>,
+    /// Connections, bans and reachability.
+    #[serde(flatten)]
+    pub peering: PeeringStatus,
+}
