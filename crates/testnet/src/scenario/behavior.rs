@@ -1,0 +1,192 @@
+//! The `behaviors` of a lying group, as written in a scenario and as sampled for one node.
+
+use bytesize::ByteSize;
+use rand::Rng;
+use serde::{Deserialize, Serialize};
+
+use super::Distribution;
+
+/// One entry of a group's `behaviors`, whose triggers are still distributions.
+#[derive(Clone, Debug, Deserialize)]
+pub struct BehaviorSpec {
+    /// The `kind` and `mode` keys. It receives, and refuses, every key that is not a field below.
+    #[serde(flatten)]
+    pub kind: BehaviorKind,
+    /// See [`Behavior::rate`]. Default: 1.
+    pub rate: Option<f64>,
+    /// See [`Behavior::after_s`].
+    #[serde(default)]
+    pub after_s: Distribution<f64>,
+    /// See [`Behavior::after_bytes`].
+    #[serde(default)]
+    pub after_bytes: Distribution<ByteSize>,
+    /// See [`Behavior::after_progress`].
+    #[serde(default)]
+    pub after_progress: Distribution<f64>,
+    /// See [`Behavior::droplets`].
+    pub droplets: Option<Vec<DropletClass>>,
+    /// See [`Behavior::epochs`].
+    pub epochs: Option<Vec<u64>>,
+    /// See [`Behavior::requests`].
+    pub requests: Option<Vec<RequestClass>>,
+}
+
+/// A behavior of one node. It applies to a request once every trigger has passed and every filter matches.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Behavior {
+    /// What the node does.
+    pub kind: BehaviorKind,
+    /// The probability, from 0 to 1, that a matching request is affected.
+    pub rate: f64,
+    /// Seconds since the start of the run's clock.
+    pub after_s: f64,
+    /// Bytes that this node has served to the peer.
+    pub after_bytes: u64,
+    /// Progress, from 0 to 1, of the joiner being served.
+    pub after_progress: f64,
+    /// The affected droplets; `None` matches all.
+    pub droplets: Option<Vec<DropletClass>>,
+    /// The affected epoch indices; `None` matches all.
+    pub epochs: Option<Vec<u64>>,
+    /// The affected requests; `None` matches all.
+    pub requests: Option<Vec<RequestClass>>,
+}
+
+impl BehaviorSpec {
+    /// Draws the triggers for one node.
+    pub fn sample(&self, rng: &mut impl Rng) -> Behavior {
+        Behavior {
+            kind: self.kind,
+            rate: self.rate.unwrap_or(1.0),
+            after_s: self.after_s.sample(rng),
+            after_bytes: self.after_bytes.sample(rng).as_u64(),
+            after_progress: self.after_progress.sample(rng),
+            droplets: self.droplets.clone(),
+            epochs: self.epochs.clone(),
+            requests: self.requests.clone(),
+        }
+    }
+}
+
+/// A kind of lie. A node draws among the modes where `mode` is `None`.
+///
+/// Kinds without modes are empty struct variants because serde ignores unknown keys of a unit variant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case", deny_unknown_fields)]
+#[expect(missing_docs, reason = "each `mode` field is documented by its type")]
+pub enum BehaviorKind {
+    /// Changes payload bytes at any position, padding and proofs included.
+    Corrupt {},
+    /// Sends errors that are coordinated within the group.
+    Collude { mode: Option<ColludeMode> },
+    /// Answers with a true payload that belongs to another droplet or block.
+    Mislabel {},
+    /// Repeats data that it has already sent.
+    Duplicate {},
+    /// Accepts a request and does not complete it in time.
+    Stall { mode: Option<StallMode> },
+    /// Advertises data that it does not serve.
+    Withhold { mode: Option<WithholdMode> },
+    /// Misrepresents the tip of the chain.
+    TipLie { mode: Option<TipLieMode> },
+    /// Misrepresents the set of peers.
+    PeerLie { mode: Option<PeerLieMode> },
+    /// Requests as much data as its peers will send.
+    Greedy {},
+    /// Returns under a new identity key after a ban.
+    Reidentify {},
+}
+
+/// How the nodes of a group coordinate their errors.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ColludeMode {
+    /// Errors cancel when droplets are combined.
+    Cancel,
+    /// All droplets encode one consistent false epoch.
+    FalseEpoch,
+}
+
+/// How a response is held back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StallMode {
+    /// No response.
+    Silence,
+    /// The response is sent a few bytes at a time.
+    Drip,
+    /// The response stops before its end.
+    Truncate,
+    /// The response is complete but late.
+    Delay,
+    /// The response is `busy`.
+    Busy,
+}
+
+/// Which advertised data is not served.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum WithholdMode {
+    /// Claims holdings and answers that the data is missing.
+    FalseHoldings,
+    /// Answers audits and no other request.
+    AuditOnly,
+}
+
+/// How the tip is misrepresented.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TipLieMode {
+    /// The announced tip never advances.
+    Frozen,
+    /// The announced tip stays behind the true tip.
+    Lagging,
+    /// The announced tip is above the true tip.
+    Inflated,
+    /// Headers belong to an uncertified fork.
+    Forked,
+    /// Headers are true but served slowly.
+    SlowHeaders,
+}
+
+/// How the set of peers is misrepresented.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PeerLieMode {
+    /// Lists only liars.
+    OnlyLiars,
+    /// Lists peers that do not exist.
+    MadeUp,
+    /// Claims another node's identity.
+    Impersonate,
+}
+
+/// A droplet filter, by slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DropletClass {
+    /// The slot of degree one.
+    DegreeOne,
+    /// The robust soliton slots.
+    Soliton,
+    /// The dense slots.
+    Dense,
+    /// Slots beyond the slice.
+    Repair,
+}
+
+/// A request filter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RequestClass {
+    /// Header batches.
+    Headers,
+    /// Whole droplets.
+    Droplets,
+    /// Raw block bodies.
+    Blocks,
+    /// Byte ranges of a droplet, as used by challenges and audits.
+    Audits,
+    /// Peer records.
+    Peers,
+}
