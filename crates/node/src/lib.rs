@@ -1,1 +1,20 @@
 //! A Cistern node as a library: driver, transport and HTTP API.
+#![expect(dead_code, reason = "the driver loop is not written yet")]
+
+mod block_stream;
+mod config;
+pub mod executor;
+mod handle;
+mod hooks;
+mod node;
+mod transport;
+
+pub use block_stream::{BlockStream, StreamError};
+pub use config::{
+    DEFAULT_MAX_HOLDERS_PER_SUBNET, DEFAULT_MEMORY_LIMIT_BYTES, MIN_MEMORY_LIMIT_BYTES, NodeConfig,
+};
+pub use executor::{OutputConfig, OutputTarget, SubmitError};
+pub use handle::{NodeHandle, NodeStatus, NodeStopped};
+pub use hooks::{ByteStream, ConnectionHook, MessageHook, NodeHooks, RemoteEndpoint, WrappedConnection};
+pub use node::{Node, NodeError};
+pub use transport::MessageSender;

@@ -1,0 +1,101 @@
+//! Block streams for consumers in the node's process.
+
+use std::ops::Range;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use bytes::Bytes;
+use cistern_protocol::StreamId;
+use futures_util::{FutureExt, Stream};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::executor::BlockReceiver;
+use crate::handle::{Command, NodeStopped};
+
+/// Why a block stream did not start, or ended early.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StreamError {
+    /// The stream does not follow the tip, and its first block has no certified header yet.
+    #[error("height {height} is above the known tip; the next height is {next_height}")]
+    AboveTip {
+        /// The first height requested.
+        height: u64,
+        /// The number of certified headers that the node has.
+        next_height: u64,
+    },
+    /// The node's peers cannot supply the stream's next block.
+    #[error("the block at height {height} is unavailable")]
+    Unavailable {
+        /// The first block that is missing.
+        height: u64,
+    },
+    /// The node stopped before the stream's end.
+    #[error(transparent)]
+    Stopped(#[from] NodeStopped),
+}
+
+/// The arguments of [`crate::NodeHandle::open_stream`].
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct StreamRequest {
+    pub(crate) from_height: u64,
+    pub(crate) until_height: Option<u64>,
+    pub(crate) should_follow: bool,
+}
+
+impl StreamRequest {
+    /// Returns the heights to deliver, given that the certified headers end before `next_height`.
+    pub(crate) fn get_heights(&self, next_height: u64) -> Result<Range<u64>, StreamError> {
+        let mut end_height = self.until_height.map_or(u64::MAX, |height| height.saturating_add(1));
+        if !self.should_follow {
+            if self.from_height >= next_height {
+                return Err(StreamError::AboveTip { height: self.from_height, next_height });
+            }
+            end_height = end_height.min(next_height);
+        }
+        Ok(self.from_height..end_height.max(self.from_height))
+    }
+}
+
+/// Verified records in chain order, in pieces that need not end at a record's end.
+///
+/// The node fetches no faster than the stream is polled. A stream that yields no error is complete, and
+/// dropping it cancels it.
+pub struct BlockStream {
+    id: StreamId,
+    pieces: Pin<Box<BlockReceiver>>,
+    /// `None` once the result was yielded.
+    result: Option<oneshot::Receiver<Result<(), StreamError>>>,
+    commands: mpsc::UnboundedSender<Command>,
+}
+
+impl BlockStream {
+    pub(crate) fn new(
+        id: StreamId,
+        pieces: BlockReceiver,
+        result: oneshot::Receiver<Result<(), StreamError>>,
+        commands: mpsc::UnboundedSender<Command>,
+    ) -> Self {
+        Self { id, pieces: Box::pin(pieces), result: Some(result), commands }
+    }
+}
+
+impl Stream for BlockStream {
+    type Item = Result<Bytes, StreamError>;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        if let Some(piece) = ready!(self.pieces.as_mut().poll_next(context)) {
+            return Poll::Ready(Some(Ok(piece)));
+        }
+        let Some(receiver) = &mut self.result else { return Poll::Ready(None) };
+        let result = ready!(receiver.poll_unpin(context)).unwrap_or(Err(NodeStopped.into()));
+        self.result = None;
+        Poll::Ready(result.err().map(Err))
+    }
+}
+
+impl Drop for BlockStream {
+    fn drop(&mut self) {
+        // A closed channel means that the node has stopped, and has closed every stream.
+        let _ = self.commands.send(Command::CloseStream(self.id));
+    }
+}

@@ -1,0 +1,103 @@
+//! The interface through which other tasks and threads use a running node.
+
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use cistern_ledger::Genesis;
+use cistern_protocol::{LocalError, Status, StreamId};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::block_stream::{BlockStream, StreamError, StreamRequest};
+use crate::executor::SubmitError;
+
+/// The state of a node at one instant.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// Readiness, heights and peers.
+    #[serde(flatten)]
+    pub protocol: Status,
+    /// The size of the data directory.
+    pub stored_bytes: u64,
+    /// All bytes read from peer sockets since the node started.
+    pub downloaded_bytes: u64,
+    /// All bytes written to peer sockets since the node started.
+    pub uploaded_bytes: u64,
+    /// The address that the node listens on, with the actual port.
+    pub listen_address: SocketAddr,
+    /// The node's ed25519 public key in hexadecimal.
+    pub key: String,
+}
+
+/// The node has stopped or is stopping.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the node has stopped")]
+pub struct NodeStopped;
+
+/// What a handle asks of the driver.
+pub(crate) enum Command {
+    GetStatus(oneshot::Sender<NodeStatus>),
+    SubmitBlocks(Bytes, oneshot::Sender<Result<u64, SubmitError>>),
+    OpenStream(StreamRequest, oneshot::Sender<Result<BlockStream, StreamError>>),
+    CloseStream(StreamId),
+    Shutdown,
+}
+
+/// A cheaply cloned reference to a running node. Its futures run on any thread and any runtime.
+#[derive(Clone)]
+pub struct NodeHandle {
+    pub(crate) commands: mpsc::UnboundedSender<Command>,
+    pub(crate) genesis: Genesis,
+    pub(crate) listen_address: SocketAddr,
+}
+
+impl NodeHandle {
+    /// Returns the chain that the node follows.
+    pub fn get_genesis(&self) -> &Genesis {
+        &self.genesis
+    }
+
+    /// Returns the address that the node listens on, with the actual port.
+    pub fn get_listen_address(&self) -> SocketAddr {
+        self.listen_address
+    }
+
+    /// Computes the node's status, readiness included, from the clocks at the time of the call.
+    pub async fn get_status(&self) -> Result<NodeStatus, NodeStopped> {
+        self.call_driver(Command::GetStatus).await
+    }
+
+    /// Verifies and durably stores the block stream `records`, and returns the next height that the node
+    /// expects. Records that the node already has are harmless.
+    pub async fn submit_blocks(&self, records: Bytes) -> Result<u64, SubmitError> {
+        let result = self.call_driver(|reply| Command::SubmitBlocks(records, reply)).await;
+        result.map_err(|stopped| LocalError(stopped.to_string()))?
+    }
+
+    /// Opens a block stream from `from_height` through `until_height`. Unless `should_follow` is set, it also
+    /// ends at the tip that the node knows now, and `from_height` must not be above that tip.
+    pub async fn open_stream(
+        &self,
+        from_height: u64,
+        until_height: Option<u64>,
+        should_follow: bool,
+    ) -> Result<BlockStream, StreamError> {
+        let request = StreamRequest { from_height, until_height, should_follow };
+        self.call_driver(|reply| Command::OpenStream(request, reply)).await?
+    }
+
+    /// Asks the node to stop, and returns at once. [`crate::Node::wait`] returns when its data is synced.
+    pub fn shutdown(&self) {
+        // A closed channel means that the node has already stopped.
+        let _ = self.commands.send(Command::Shutdown);
+    }
+
+    async fn call_driver<Reply>(
+        &self,
+        create_command: impl FnOnce(oneshot::Sender<Reply>) -> Command,
+    ) -> Result<Reply, NodeStopped> {
+        let (sender, receiver) = oneshot::channel();
+        self.commands.send(create_command(sender)).map_err(|_| NodeStopped)?;
+        receiver.await.map_err(|_| NodeStopped)
+    }
+}
