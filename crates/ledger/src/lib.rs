@@ -1,1 +1,26 @@
-//! The Ledger trait, the reference ledger and block streams of Cistern.
+//! The [`Ledger`] trait, the built-in ledgers and block streams of Cistern. This crate does no I/O.
+//!
+//! [`Genesis::parse`] selects a ledger. Headers arrive as a [`HeaderBatch`] (from peers) or in
+//! [`Record`]s (from block streams), and become [`VerifiedHeaders`] through [`verify_batch`],
+//! [`verify_records`] or a [`ChainVerifier`]. Bodies become [`VerifiedBody`]s against those headers.
+
+mod batch;
+mod block;
+mod chain;
+mod error;
+mod genesis;
+mod ledger;
+mod quorum;
+pub mod reference;
+mod stream;
+mod test_chain;
+
+pub use batch::{HeaderBatch, verify_batch, verify_records};
+pub use block::{BlockId, Certificate, ChainId, CompactHeader, Header, Record, VerifiedBody};
+pub use chain::{CHECKPOINT_INTERVAL, ChainCursor, ChainVerifier, VerifiedCertificate, VerifiedHeaders};
+pub use error::{BodyError, ChainError, FormatError, QuorumError};
+pub use genesis::{CodingParameters, Genesis, GenesisError, GenesisFile};
+pub use ledger::{Ledger, ValidatorSignature, ValidatorState};
+pub use quorum::{ValidatorKey, ValidatorSetError};
+pub use stream::{Parsed, RecordParser, RecordPrefix, parse_record, write_record};
+pub use test_chain::ChainParameters;

@@ -1,0 +1,200 @@
+//! Ed25519 validator sets and the certificate encoding that the built-in ledgers share.
+//!
+//! ```text
+//! certificate = u16 count | count × (u16 validator index | 64-byte signature)    indices ascending
+//! ```
+
+use bytes::Bytes;
+use ed25519_dalek::{Signature, Signer, SigningKey, Verifier, VerifyingKey};
+
+use crate::{
+    BlockId, Certificate, ChainId, FormatError, Header, Parsed, QuorumError, RecordPrefix, ValidatorSignature,
+};
+
+const BLOCK_DOMAIN: &[u8] = b"cistern/block/v1";
+const MANIFEST_DOMAIN: &[u8] = b"cistern/manifest/v1";
+const COUNT_BYTES: usize = 2;
+const ENTRY_BYTES: usize = 2 + Signature::BYTE_SIZE;
+
+fn build_message(domain: &[u8], chain_id: ChainId, digest: &[u8; 32]) -> Vec<u8> {
+    [domain, &chain_id.0, digest].concat()
+}
+
+/// Returns the least number of signers that is over two thirds of `validator_count`.
+pub(crate) fn get_quorum_size(validator_count: usize) -> usize {
+    validator_count * 2 / 3 + 1
+}
+
+pub(crate) fn get_certificate_length(signature_count: usize) -> usize {
+    COUNT_BYTES + signature_count * ENTRY_BYTES
+}
+
+/// The secret key of a validator of a built-in ledger.
+#[derive(Clone, Debug)]
+pub struct ValidatorKey(SigningKey);
+
+impl ValidatorKey {
+    /// Creates the key from a 32-byte ed25519 secret.
+    pub fn from_secret(secret: &[u8; 32]) -> Self {
+        Self(SigningKey::from_bytes(secret))
+    }
+
+    /// Returns the 32-byte ed25519 secret.
+    pub fn get_secret(&self) -> [u8; 32] {
+        self.0.to_bytes()
+    }
+
+    /// Returns the key that a genesis file lists for this validator.
+    pub fn get_public_key(&self) -> [u8; 32] {
+        self.0.verifying_key().to_bytes()
+    }
+
+    /// Signs a manifest `digest` as the validator at `validator_index`.
+    pub fn sign_manifest(
+        &self,
+        chain_id: ChainId,
+        validator_index: u16,
+        digest: &[u8; 32],
+    ) -> ValidatorSignature {
+        let signature = self.0.sign(&build_message(MANIFEST_DOMAIN, chain_id, digest));
+        ValidatorSignature { validator_index, signature: Bytes::copy_from_slice(&signature.to_bytes()) }
+    }
+
+    /// Certifies `block_id` with the smallest quorum of `keys`, the whole validator set in index order.
+    pub fn certify_block(keys: &[Self], chain_id: ChainId, block_id: BlockId) -> Certificate {
+        let message = build_message(BLOCK_DOMAIN, chain_id, &block_id.0);
+        let signature_count = get_quorum_size(keys.len()) as u16;
+        let mut bytes = signature_count.to_le_bytes().to_vec();
+        for (validator_index, key) in (0..signature_count).zip(keys) {
+            bytes.extend(validator_index.to_le_bytes());
+            bytes.extend(key.0.sign(&message).to_bytes());
+        }
+        Certificate(bytes.into())
+    }
+}
+
+/// Why a list of public keys is not a validator set.
+#[derive(Clone, Debug, thiserror::Error, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum ValidatorSetError {
+    #[error("validators has {key_count} keys; expected 1 to {limit}")]
+    InvalidCount { key_count: usize, limit: usize },
+    #[error("validators[{index}] is not a valid ed25519 public key")]
+    InvalidKey { index: usize },
+    #[error("validators[{index}] duplicates validators[{first_index}]")]
+    DuplicateKey { index: usize, first_index: usize },
+}
+
+/// Distinct public keys of equal weight, decompressed once.
+#[derive(Clone, Debug)]
+pub(crate) struct ValidatorSet {
+    chain_id: ChainId,
+    keys: Vec<VerifyingKey>,
+}
+
+impl ValidatorSet {
+    pub(crate) fn new(
+        chain_id: ChainId,
+        public_keys: &[[u8; 32]],
+        limit: usize,
+    ) -> Result<Self, ValidatorSetError> {
+        if !(1..=limit).contains(&public_keys.len()) {
+            return Err(ValidatorSetError::InvalidCount { key_count: public_keys.len(), limit });
+        }
+        let mut indices = std::collections::BTreeMap::new();
+        let parse_key = |(index, bytes)| {
+            if let Some(first_index) = indices.insert(bytes, index) {
+                return Err(ValidatorSetError::DuplicateKey { index, first_index });
+            }
+            // Anyone can forge signatures for a weak (small-order) key.
+            let key = VerifyingKey::from_bytes(bytes).ok().filter(|key| !key.is_weak());
+            key.ok_or(ValidatorSetError::InvalidKey { index })
+        };
+        Ok(Self { chain_id, keys: public_keys.iter().enumerate().map(parse_key).collect::<Result<_, _>>()? })
+    }
+
+    pub(crate) fn get_count(&self) -> usize {
+        self.keys.len()
+    }
+
+    pub(crate) fn find_validator(&self, public_key: &[u8]) -> Option<u16> {
+        self.keys.iter().position(|key| key.as_bytes() == public_key).map(|index| index as u16)
+    }
+
+    pub(crate) fn is_quorum(&self, validator_indices: &[u16]) -> bool {
+        validator_indices.len() >= get_quorum_size(self.keys.len())
+            && validator_indices.is_sorted_by(|left, right| left < right)
+            && validator_indices.iter().all(|&index| usize::from(index) < self.keys.len())
+    }
+
+    pub(crate) fn verify_certificate(
+        &self,
+        block_id: BlockId,
+        certificate: &Certificate,
+    ) -> Result<(), QuorumError> {
+        let bytes = &certificate.0;
+        if read_signature_count(bytes).map(get_certificate_length) != Some(bytes.len()) {
+            return Err(QuorumError::MalformedCertificate { byte_count: bytes.len() });
+        }
+        let entries = bytes[COUNT_BYTES..].chunks_exact(ENTRY_BYTES);
+        let validator_indices: Vec<u16> =
+            entries.clone().map(|entry| u16::from_le_bytes([entry[0], entry[1]])).collect();
+        if !self.is_quorum(&validator_indices) {
+            return Err(QuorumError::NoQuorum { validator_indices });
+        }
+        let message = build_message(BLOCK_DOMAIN, self.chain_id, &block_id.0);
+        entries
+            .zip(validator_indices)
+            .try_for_each(|(entry, index)| self.verify_signature(index, &message, &entry[2..]))
+    }
+
+    pub(crate) fn verify_manifest_signature(
+        &self,
+        digest: &[u8; 32],
+        entry: &ValidatorSignature,
+    ) -> Result<(), QuorumError> {
+        let message = build_message(MANIFEST_DOMAIN, self.chain_id, digest);
+        self.verify_signature(entry.validator_index, &message, &entry.signature)
+    }
+
+    fn verify_signature(
+        &self,
+        validator_index: u16,
+        message: &[u8],
+        signature: &[u8],
+    ) -> Result<(), QuorumError> {
+        let validator_count = self.keys.len();
+        let key = self.keys.get(usize::from(validator_index));
+        let key = key.ok_or(QuorumError::UnknownValidator { validator_index, validator_count })?;
+        Signature::from_slice(signature)
+            .and_then(|signature| key.verify(message, &signature))
+            .map_err(|_| QuorumError::InvalidSignature { validator_index })
+    }
+}
+
+fn read_signature_count(bytes: &[u8]) -> Option<usize> {
+    bytes.first_chunk().map(|count| u16::from_le_bytes(*count).into())
+}
+
+/// Completes the prefix of the record `bytes`, whose first `header_length` bytes parsed as `header`.
+pub(crate) fn parse_certificate(
+    header: Header,
+    bytes: &[u8],
+    header_length: usize,
+    limit: usize,
+) -> Result<Parsed<RecordPrefix>, FormatError> {
+    let signature_count = read_signature_count(&bytes[header_length..]).unwrap_or(0);
+    if signature_count > limit {
+        return Err(FormatError::TooManySignatures { height: header.height, signature_count, limit });
+    }
+    let byte_count = header_length + get_certificate_length(signature_count);
+    let Some(encoding) = bytes.get(header_length..byte_count) else {
+        return Ok(Parsed::Incomplete { min_length: byte_count });
+    };
+    let certificate = (signature_count > 0).then(|| Certificate(Bytes::copy_from_slice(encoding)));
+    Ok(Parsed::Complete(RecordPrefix { header, certificate, byte_count }))
+}
+
+pub(crate) fn write_certificate(certificate: Option<&Certificate>, output: &mut Vec<u8>) {
+    output.extend_from_slice(certificate.map_or(&[0; COUNT_BYTES], |certificate| &certificate.0));
+}
