@@ -1,1 +1,32 @@
 //! Epoch layout, droplet graph, encoder, planner and verified decoder of Cistern.
+//!
+//! The crate does no I/O and reads no clock or entropy. `docs/coding.md` specifies the formats.
+
+mod buffer;
+mod bulk;
+mod decoder;
+mod droplet;
+mod encoder;
+mod epoch;
+mod event;
+mod graph;
+mod peel;
+mod prng;
+mod soliton;
+mod solve;
+mod symbol;
+mod xor;
+
+pub use buffer::{Buffer, BufferPool};
+pub use decoder::Decoder;
+pub use droplet::{
+    DegreeClass, DropletId, SLICE_DROPLET_COUNT, SPARSE_SLOT_COUNT, SliceId, SourceId, SymbolIndex,
+    VerifiedDroplet,
+};
+pub use encoder::{MissingSymbolsError, SliceEncoder};
+pub use epoch::EpochSummary;
+pub use event::{DecodeEvent, Offer, SolveResult};
+pub use graph::DropletGraph;
+pub use peel::{DropletIndex, PeelGraph, Plan, PlanStep};
+pub use symbol::{SymbolVerifier, VerifiedSymbol};
+pub use xor::xor_into;

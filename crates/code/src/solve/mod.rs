@@ -1,0 +1,233 @@
+//! Chooses the combinations of droplets that the decoder tests when peeling has stalled.
+//!
+//! The only evidence is whether a combination verifies against the headers. Parity checks are cheaper, but
+//! colluders control their outcome, whereas a combination of honest droplets verifies whatever the liars
+//! send. So the search looks for the combinations most likely to be honest, and learns from each failure.
+//! `journal/stalled-peel.md` has the alternatives and the measurements behind the constants.
+
+mod elimination;
+mod paths;
+mod risk;
+
+use crate::prng::{SplitMix64, mix_bits};
+use crate::{DropletId, Offer, SourceId, SymbolIndex};
+use risk::RiskModel;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Combinations that each generator contributes to a step.
+const BATCH_SIZE: usize = 16;
+/// A fetch covers the best combinations until this many are expected to verify.
+const EXPECTED_SUCCESSES_PER_FETCH: f64 = 1.0;
+/// Cost of a download, in the unit of source costs: −ln P(honest).
+const FETCH_COST: f64 = 0.05;
+/// Work limit of one round, in symbol XORs: about 4 s at the default symbol size.
+const MAX_ROUND_WORK: usize = 400_000;
+const VERIFICATION_WORK: usize = 6;
+const GENERATION_WORK: usize = 1_000;
+/// A round ends after this many consecutive batches with only combinations that have already failed.
+const MAX_STALE_BATCHES: usize = 16;
+/// A source is skipped after delivering nothing for this many fetches, until the search is exhausted.
+const MAX_MISSED_FETCHES: u32 = 2;
+
+/// A droplet that is retained or on offer.
+pub(crate) struct Candidate {
+    pub(crate) id: DropletId,
+    pub(crate) source: SourceId,
+    /// Index among the decoder's retained droplets, or `None` if it must be fetched.
+    pub(crate) retained_index: Option<usize>,
+    /// Its unknown neighbors; never empty.
+    pub(crate) unknown: Vec<SymbolIndex>,
+}
+
+/// Candidates, by index, in which every unknown symbol cancels except `symbol`.
+pub(crate) struct Combination {
+    pub(crate) symbol: SymbolIndex,
+    pub(crate) members: Vec<usize>,
+}
+
+impl Combination {
+    fn list_sources(&self, candidates: &[Candidate]) -> BTreeSet<SourceId> {
+        self.members.iter().map(|&member| candidates[member].source).collect()
+    }
+
+    /// Identifies the set of members across rounds. A collision only skips one combination.
+    fn compute_digest(&self, candidates: &[Candidate]) -> u64 {
+        self.members
+            .iter()
+            .map(|&member| &candidates[member])
+            .fold(0, |digest, member| digest ^ mix_bits(mix_bits(!member.id.pack_bits()) ^ member.source))
+    }
+
+    fn list_missing<'a>(
+        &'a self,
+        candidates: &'a [Candidate],
+    ) -> impl Iterator<Item = (DropletId, SourceId)> {
+        let members = self.members.iter().map(|&member| &candidates[member]);
+        members.filter(|member| member.retained_index.is_none()).map(|member| (member.id, member.source))
+    }
+}
+
+/// What the decoder does next.
+pub(crate) enum Step {
+    /// Test these combinations of retained droplets, in order.
+    Test(Vec<Combination>),
+    Fetch(Vec<(DropletId, SourceId)>),
+    Exhausted,
+}
+
+/// The state of one `solve` call, during which the candidates do not change.
+pub(crate) struct Round {
+    pub(crate) candidates: Vec<Candidate>,
+    symbol_count: usize,
+    work: usize,
+}
+
+/// The state that lasts across the `solve` calls of an epoch.
+#[derive(Default)]
+pub(crate) struct Search {
+    risk: RiskModel,
+    failed_digests: BTreeSet<u64>,
+    /// Sources of the last fetch that have delivered nothing since.
+    awaited_sources: BTreeSet<SourceId>,
+    missed_fetch_counts: BTreeMap<SourceId, u32>,
+    generator: SplitMix64,
+}
+
+impl Search {
+    pub(crate) fn record_delivery(&mut self, source: SourceId) {
+        self.awaited_sources.remove(&source);
+    }
+
+    pub(crate) fn record_lie(&mut self, source: SourceId) {
+        self.risk.record_lie(source);
+    }
+
+    pub(crate) fn is_liar(&self, source: SourceId) -> bool {
+        self.risk.is_liar(source)
+    }
+
+    pub(crate) fn record_failure(&mut self, candidates: &[Candidate], combination: &Combination) {
+        self.failed_digests.insert(combination.compute_digest(candidates));
+        self.risk.record_failure(combination.list_sources(candidates));
+    }
+
+    pub(crate) fn start_round(
+        &mut self,
+        mut candidates: Vec<Candidate>,
+        offers: &[Offer],
+        symbol_count: usize,
+    ) -> Round {
+        for source in std::mem::take(&mut self.awaited_sources) {
+            *self.missed_fetch_counts.entry(source).or_default() += 1;
+        }
+        let get_missed_count = |source| self.missed_fetch_counts.get(&source).copied().unwrap_or(0);
+        // Only differences in suspicion carry information: a slow local link makes every source time out.
+        let baseline = offers.iter().map(|offer| offer.suspicion).min().unwrap_or(0);
+        for offer in offers {
+            let suspicion = (offer.suspicion - baseline).saturating_add(get_missed_count(offer.source));
+            self.risk.set_suspicion(offer.source, suspicion);
+        }
+        candidates.retain(|candidate| {
+            let is_obtainable =
+                candidate.retained_index.is_some() || get_missed_count(candidate.source) < MAX_MISSED_FETCHES;
+            is_obtainable && !self.risk.is_liar(candidate.source)
+        });
+        Round { candidates, symbol_count, work: 0 }
+    }
+
+    pub(crate) fn choose_step(&mut self, round: &mut Round) -> Step {
+        let singletons = self.list_clean_singletons(&round.candidates);
+        if !singletons.is_empty() {
+            return self.start_fetch(singletons);
+        }
+        for _ in 0..MAX_STALE_BATCHES {
+            if round.work > MAX_ROUND_WORK {
+                break;
+            }
+            round.work += GENERATION_WORK;
+            let mut ranked = self.generate_combinations(round);
+            if ranked.is_empty() {
+                break;
+            }
+            ranked.retain(|(_, combination)| {
+                !self.failed_digests.contains(&combination.compute_digest(&round.candidates))
+            });
+            if !ranked.is_empty() {
+                return self.select_step(ranked, round);
+            }
+        }
+        self.failed_digests.clear();
+        self.missed_fetch_counts.clear();
+        Step::Exhausted
+    }
+
+    /// Singletons verify on arrival, so one for each symbol can be fetched without waste.
+    fn list_clean_singletons(&self, candidates: &[Candidate]) -> BTreeSet<(DropletId, SourceId)> {
+        let singletons = candidates
+            .iter()
+            .filter(|candidate| candidate.unknown.len() == 1 && !self.risk.is_suspected(candidate.source));
+        let by_symbol: BTreeMap<_, _> =
+            singletons.map(|candidate| (candidate.unknown[0], (candidate.id, candidate.source))).collect();
+        by_symbol.into_values().collect()
+    }
+
+    /// Returns distinct combinations with their costs, cheapest first; none only if none exists.
+    fn generate_combinations(&mut self, round: &Round) -> Vec<(f64, Combination)> {
+        let candidates = &round.candidates;
+        let source_costs = self
+            .risk
+            .sample_costs(candidates.iter().map(|candidate| candidate.source).collect(), &mut self.generator);
+        let costs: Vec<f64> = candidates
+            .iter()
+            .map(|candidate| {
+                source_costs[&candidate.source] + candidate.retained_index.map_or(FETCH_COST, |_| 0.0)
+            })
+            .collect();
+        let mut combinations = paths::find_combinations(candidates, &costs, round.symbol_count, BATCH_SIZE);
+        combinations.extend(elimination::find_combinations(
+            candidates,
+            &costs,
+            round.symbol_count,
+            BATCH_SIZE,
+        ));
+        let mut digests = BTreeSet::new();
+        combinations.retain(|combination| digests.insert(combination.compute_digest(candidates)));
+        let mut ranked: Vec<(f64, Combination)> = combinations
+            .into_iter()
+            .map(|combination| {
+                let risk: f64 =
+                    combination.list_sources(candidates).iter().map(|source| source_costs[source]).sum();
+                (risk + FETCH_COST * combination.list_missing(candidates).count() as f64, combination)
+            })
+            .collect();
+        ranked.sort_by(|left, right| left.0.total_cmp(&right.0));
+        ranked
+    }
+
+    /// Tests what is retained before fetching more, since a test is far cheaper than a round trip.
+    fn select_step(&mut self, ranked: Vec<(f64, Combination)>, round: &mut Round) -> Step {
+        let (testable, incomplete): (Vec<_>, Vec<_>) = ranked
+            .into_iter()
+            .partition(|(_, combination)| combination.list_missing(&round.candidates).next().is_none());
+        let best_incomplete_cost = incomplete.first().map_or(f64::INFINITY, |(cost, _)| *cost);
+        if testable.first().is_some_and(|(cost, _)| *cost < best_incomplete_cost + 3.0) {
+            round.work +=
+                testable.iter().map(|(_, test)| test.members.len() + VERIFICATION_WORK).sum::<usize>();
+            return Step::Test(testable.into_iter().map(|(_, combination)| combination).collect());
+        }
+        let (mut needed, mut expected_successes) = (BTreeSet::new(), 0.0);
+        for (cost, combination) in incomplete {
+            if expected_successes >= EXPECTED_SUCCESSES_PER_FETCH || cost > best_incomplete_cost + 3.0 {
+                break;
+            }
+            needed.extend(combination.list_missing(&round.candidates));
+            expected_successes += (-cost).exp();
+        }
+        self.start_fetch(needed)
+    }
+
+    fn start_fetch(&mut self, needed: BTreeSet<(DropletId, SourceId)>) -> Step {
+        self.awaited_sources = needed.iter().map(|&(_, source)| source).collect();
+        Step::Fetch(needed.into_iter().collect())
+    }
+}
