@@ -6,6 +6,8 @@ mod ids;
 mod job;
 mod message;
 pub mod peering;
+mod readiness;
+mod serving;
 mod status;
 
 pub use config::{Config, StoredState};

@@ -1,0 +1,167 @@
+//! Decides whether the delivered prefix is provably near the true tip.
+//!
+//! Certified timestamps are at least one block interval apart and never in the future, so the true tip is
+//! at most `(now - timestamp) / interval` blocks past any block. An estimate of `now` that is too late only
+//! delays readiness, so the latest of three is used: the local clock, the median of the peers' clocks, and
+//! the newest certified timestamp.
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::time::Duration;
+
+use crate::ids::Now;
+use crate::peering::{PeerInfo, Scope, Subnet};
+
+/// A ready node is at most this many blocks behind the true tip.
+const MAX_LAG_BLOCKS: u64 = 20;
+
+/// The error, in block intervals, up to which a clock counts as correct.
+const CLOCK_ALLOWANCE_BLOCKS: u64 = 5;
+
+/// Samples outlive their connections, because a third of liars is often a majority of ten peers.
+const MAX_SAMPLE_COUNT: usize = 256;
+
+/// Bounds the drift of the monotonic clock that a sample accumulates: 0.4 s at 100 ppm.
+const MAX_SAMPLE_AGE: Duration = Duration::from_secs(3600);
+
+/// The owner of one clock sample.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Voter {
+    Subnet(Subnet),
+    /// A loopback or private host, since a whole local network is often one subnet.
+    Host(IpAddr),
+}
+
+#[derive(Clone, Copy, Debug)]
+struct ClockSample {
+    origin_unix_ms: i128,
+    observed_at: Duration,
+    is_outbound: bool,
+}
+
+/// The clock evidence that a node has collected.
+///
+/// Each clock is stored as its reading at monotonic time zero, which no jump of the local clock changes.
+#[derive(Debug)]
+pub(crate) struct Readiness {
+    block_interval_ms: u64,
+    samples: BTreeMap<Voter, ClockSample>,
+    certified_origin_unix_ms: Option<i128>,
+}
+
+impl Readiness {
+    pub(crate) fn new(block_interval_ms: u64) -> Self {
+        Self {
+            block_interval_ms: block_interval_ms.max(1),
+            samples: BTreeMap::new(),
+            certified_origin_unix_ms: None,
+        }
+    }
+
+    pub(crate) fn observe_peer_clock(&mut self, now: Now, peer: &PeerInfo, clock_unix_ms: u64) {
+        let voter = match Scope::from_ip(peer.address.ip()) {
+            Some(Scope::Public) => Voter::Subnet(peer.subnet),
+            _ => Voter::Host(peer.address.ip()),
+        };
+        let is_outbound =
+            peer.is_outbound || self.samples.get(&voter).is_some_and(|sample| sample.is_outbound);
+        let origin_unix_ms = compute_origin_unix_ms(now, clock_unix_ms);
+        self.samples.insert(voter, ClockSample { origin_unix_ms, observed_at: now.monotonic, is_outbound });
+        if self.samples.len() > MAX_SAMPLE_COUNT {
+            // Anyone can connect, so inbound peers do not displace the peers that this node chose.
+            let evicted = self
+                .samples
+                .iter()
+                .min_by_key(|(_, sample)| (sample.is_outbound && sample.is_current(now), sample.observed_at));
+            let evicted = *evicted.expect("the map is not empty").0;
+            self.samples.remove(&evicted);
+        }
+    }
+
+    pub(crate) fn observe_certified_timestamp(&mut self, now: Now, timestamp_ms: u64) {
+        let origin_unix_ms = Some(compute_origin_unix_ms(now, timestamp_ms));
+        self.certified_origin_unix_ms = self.certified_origin_unix_ms.max(origin_unix_ms);
+    }
+
+    /// Returns the reason if the node is not ready.
+    ///
+    /// `delivered` is the last delivered block's height and its timestamp, or a lower bound on that.
+    pub(crate) fn check(
+        &self,
+        now: Now,
+        delivered: Option<(u64, u64)>,
+        header_height: Option<u64>,
+        expects_peers: bool,
+    ) -> Result<(), String> {
+        let Some((height, timestamp_ms)) = delivered else {
+            return Err("no block has been delivered".to_owned());
+        };
+        if let Some(header_height) = header_height
+            && header_height.saturating_sub(height) > MAX_LAG_BLOCKS
+        {
+            let lag = header_height - height;
+            return Err(format!(
+                "delivered height {height} is {lag} blocks behind header height {header_height}"
+            ));
+        }
+        let compute_age_ms =
+            |origin_unix_ms: i128| origin_unix_ms - compute_origin_unix_ms(now, timestamp_ms);
+        let local_age_ms = i128::from(now.unix_ms) - i128::from(timestamp_ms);
+        let peer_age_ms = self.compute_peer_median(now).map(compute_age_ms);
+        let certified_age_ms = self.certified_origin_unix_ms.map(compute_age_ms);
+        let age_ms =
+            peer_age_ms.max(certified_age_ms).map_or(local_age_ms, |age_ms| age_ms.max(local_age_ms));
+        let interval_ms = i128::from(self.block_interval_ms);
+        let max_age_ms = i128::from(MAX_LAG_BLOCKS - CLOCK_ALLOWANCE_BLOCKS) * interval_ms;
+        if age_ms <= max_age_ms {
+            // With no peer's clock, a slow local clock would make a stale stored tip look recent.
+            return match peer_age_ms {
+                None if expects_peers => Err("no peer has confirmed the local clock".to_owned()),
+                _ => Ok(()),
+            };
+        }
+
+        let allowance_ms = i128::from(CLOCK_ALLOWANCE_BLOCKS) * interval_ms;
+        let clock_note = match peer_age_ms.map(|peer_age_ms| local_age_ms - peer_age_ms) {
+            Some(skew_ms) if skew_ms.abs() > allowance_ms => {
+                let direction = if skew_ms > 0 { "ahead of" } else { "behind" };
+                format!(
+                    "; the local clock is {} {direction} the peers' median",
+                    format_seconds(skew_ms.abs())
+                )
+            }
+            _ if age_ms - local_age_ms > allowance_ms => {
+                format!(
+                    "; the local clock is {} behind certified timestamps",
+                    format_seconds(age_ms - local_age_ms)
+                )
+            }
+            _ => String::new(),
+        };
+        let (age, max_age) = (format_seconds(age_ms), format_seconds(max_age_ms));
+        Err(format!("delivered block {height} is {age} old, over the limit of {max_age}{clock_note}"))
+    }
+
+    /// Of two middle samples this takes the later one, which is the safe direction.
+    fn compute_peer_median(&self, now: Now) -> Option<i128> {
+        let samples = self.samples.values().filter(|sample| sample.is_current(now));
+        let mut origins: Vec<i128> = samples.map(|sample| sample.origin_unix_ms).collect();
+        let middle = origins.len() / 2;
+        (!origins.is_empty()).then(|| *origins.select_nth_unstable(middle).1)
+    }
+}
+
+impl ClockSample {
+    fn is_current(&self, now: Now) -> bool {
+        now.monotonic <= self.observed_at + MAX_SAMPLE_AGE
+    }
+}
+
+/// Returns what a clock that reads `unix_ms` at `now` read at monotonic time zero.
+fn compute_origin_unix_ms(now: Now, unix_ms: u64) -> i128 {
+    i128::from(unix_ms) - now.monotonic.as_millis() as i128
+}
+
+fn format_seconds(duration_ms: i128) -> String {
+    format!("{:.1} s", duration_ms as f64 / 1000.0)
+}
