@@ -3,6 +3,7 @@
 //! The crate does no I/O and reads no clock or entropy. `docs/coding.md` specifies the formats.
 
 mod buffer;
+mod builder;
 mod bulk;
 mod decoder;
 mod droplet;
@@ -10,6 +11,9 @@ mod encoder;
 mod epoch;
 mod event;
 mod graph;
+mod layout;
+mod packing;
+mod parameters;
 mod peel;
 mod prng;
 mod soliton;
@@ -18,15 +22,19 @@ mod symbol;
 mod xor;
 
 pub use buffer::{Buffer, BufferPool};
+pub use builder::{DropletSampler, ProvenBody, SymbolBuilder};
 pub use decoder::Decoder;
 pub use droplet::{
     DegreeClass, DropletId, SLICE_DROPLET_COUNT, SPARSE_SLOT_COUNT, SliceId, SourceId, SymbolIndex,
     VerifiedDroplet,
 };
 pub use encoder::{MissingSymbolsError, SliceEncoder};
-pub use epoch::EpochSummary;
+pub use epoch::{EpochSealer, EpochSummary};
 pub use event::{DecodeEvent, Offer, SolveResult};
 pub use graph::DropletGraph;
+pub use layout::{EpochLayout, LayoutError, Piece};
+pub use packing::get_max_symbol_bytes;
+pub use parameters::{CodingError, validate_coding};
 pub use peel::{DropletIndex, PeelGraph, Plan, PlanStep};
 pub use symbol::{SymbolVerifier, VerifiedSymbol};
 pub use xor::xor_into;

@@ -1,0 +1,230 @@
+//! The layout of an epoch: which body bytes and proofs each symbol holds. Specified in `docs/coding.md`.
+//!
+//! ```text
+//! symbol = pieces of consecutive bodies | proof of the first piece | proof of the last piece | zeros
+//! ```
+//! Only the first and the last piece can be less than a whole body, so only they need proofs.
+
+use crate::packing::BodyOffsets;
+use crate::xor::is_zero;
+use crate::{DropletGraph, SymbolIndex, SymbolVerifier, VerifiedSymbol};
+use cistern_ledger::{BodyError, Genesis, Header, Ledger};
+use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
+
+/// Headers or bodies do not fit an epoch.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum LayoutError {
+    #[error(
+        "{header_count} headers with {body_bytes} body bytes are not one sealed epoch of {epoch_bytes} bytes"
+    )]
+    NotAnEpoch { header_count: usize, body_bytes: u64, epoch_bytes: u64 },
+    #[error("the header at height {height} is not the child of the header before it")]
+    NotConsecutive { height: u64 },
+    #[error("a range proof of the ledger is more than twice as long as the proof of a body's first unit")]
+    ProofTooLong,
+    #[error("height {height} is outside the epoch's heights {heights:?}")]
+    HeightOutsideEpoch { height: u64, heights: Range<u64> },
+    #[error("the body at height {height} was not added")]
+    MissingBody { height: u64 },
+    #[error("sample range {range:?} is not within a droplet of {symbol_bytes} bytes")]
+    InvalidSample { range: Range<usize>, symbol_bytes: usize },
+    #[error(transparent)]
+    Body(#[from] BodyError),
+}
+
+/// The non-empty part of one body that one symbol holds.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Piece {
+    /// The symbol.
+    pub symbol: SymbolIndex,
+    /// The bytes of the body.
+    pub body_range: Range<u64>,
+    /// Their position in the symbol.
+    pub data_range: Range<usize>,
+    /// The position of their proof in the symbol; empty for a whole body.
+    pub proof_range: Range<usize>,
+}
+
+/// The layout of one sealed epoch, a pure function of its headers and the genesis.
+pub struct EpochLayout {
+    ledger: Arc<dyn Ledger>,
+    headers: Vec<Header>,
+    body_offsets: BodyOffsets,
+    /// Symbol `i` holds the bytes `boundaries[i]..boundaries[i + 1]` of the concatenated bodies.
+    boundaries: Vec<u64>,
+    symbol_bytes: usize,
+    graph: DropletGraph,
+}
+
+impl EpochLayout {
+    /// Computes the layout. `headers` must be all headers of one epoch, from the verified header chain.
+    pub fn new(genesis: &Genesis, headers: Vec<Header>) -> Result<Self, LayoutError> {
+        let body_offsets = BodyOffsets::new(headers.iter().map(|header| header.body_length));
+        let (body_bytes, epoch_bytes) = (body_offsets.get_total_bytes(), genesis.coding.epoch_bytes);
+        let seals_epoch =
+            |header: &&Header| body_bytes >= epoch_bytes && body_bytes - header.body_length < epoch_bytes;
+        let Some(last_header) = headers.last().filter(seals_epoch) else {
+            return Err(LayoutError::NotAnEpoch { header_count: headers.len(), body_bytes, epoch_bytes });
+        };
+        if let Some([_, header]) =
+            headers.array_windows().find(|[parent, header]| header.parent_id != parent.id)
+        {
+            return Err(LayoutError::NotConsecutive { height: header.height });
+        }
+        // No symbol holds an empty body, so no symbol check would cover its hash.
+        for header in headers.iter().filter(|header| header.body_length == 0) {
+            genesis.ledger.verify_body(header, &[])?;
+        }
+        let (symbol_bytes, boundaries) =
+            body_offsets.find_packing(genesis).ok_or(LayoutError::ProofTooLong)?;
+        let graph =
+            DropletGraph::new(genesis.ledger.get_chain_id(), last_header.id, genesis.coding.symbol_count);
+        Ok(Self {
+            ledger: genesis.ledger.clone(),
+            headers,
+            body_offsets,
+            boundaries,
+            symbol_bytes: symbol_bytes as usize,
+            graph,
+        })
+    }
+
+    /// Returns the length of every symbol and droplet of the epoch.
+    pub fn get_symbol_bytes(&self) -> usize {
+        self.symbol_bytes
+    }
+
+    /// Returns the number of symbols. Those after the last body byte are all zeros.
+    pub fn get_symbol_count(&self) -> u16 {
+        self.graph.get_symbol_count()
+    }
+
+    /// Returns the epoch's droplet graph.
+    pub fn get_graph(&self) -> &DropletGraph {
+        &self.graph
+    }
+
+    /// Returns the epoch's headers in height order.
+    pub fn get_headers(&self) -> &[Header] {
+        &self.headers
+    }
+
+    /// Returns the heights of the epoch's blocks.
+    pub fn get_heights(&self) -> Range<u64> {
+        self.headers[0].height..self.headers[0].height + self.headers.len() as u64
+    }
+
+    /// Returns the symbols that hold the body at `height`; none if it is empty.
+    ///
+    /// # Panics
+    /// If `height` is outside the epoch, as do the other methods that locate a body.
+    pub fn get_symbol_range(&self, height: u64) -> Range<SymbolIndex> {
+        let extent = self.body_offsets.get_extent(self.get_block_index(height));
+        let find_symbol =
+            |offset| (self.boundaries.partition_point(|&start| start <= offset) - 1) as SymbolIndex;
+        let first_symbol = find_symbol(extent.start);
+        first_symbol..if extent.is_empty() { first_symbol } else { find_symbol(extent.end - 1) + 1 }
+    }
+
+    /// Returns the end of the heights whose bodies lie within the first `symbol_count` symbols.
+    pub fn get_prefix_end_height(&self, symbol_count: u16) -> u64 {
+        self.headers[0].height
+            + self.body_offsets.find_block(self.boundaries[usize::from(symbol_count)]) as u64
+    }
+
+    /// Returns the pieces of the body at `height`, in order.
+    pub fn list_pieces(&self, height: u64) -> impl Iterator<Item = Piece> {
+        let block = self.get_block_index(height);
+        self.get_symbol_range(height).map(move |symbol| self.get_piece(block, symbol))
+    }
+
+    /// Returns the body at `height` as slices of this epoch's symbols, or `None` if one is missing.
+    pub fn get_body_slices<'a>(
+        &self,
+        height: u64,
+        get_symbol: impl Fn(SymbolIndex) -> Option<&'a VerifiedSymbol>,
+    ) -> Option<Vec<&'a [u8]>> {
+        self.list_pieces(height).map(|piece| Some(&get_symbol(piece.symbol)?[piece.data_range])).collect()
+    }
+
+    pub(crate) fn get_ledger(&self) -> &dyn Ledger {
+        &*self.ledger
+    }
+
+    pub(crate) fn get_block_index(&self, height: u64) -> usize {
+        assert!(self.get_heights().contains(&height), "height {height} is outside {:?}", self.get_heights());
+        (height - self.headers[0].height) as usize
+    }
+
+    /// Returns the part of the concatenated bodies that `symbol` holds.
+    pub(crate) fn get_extent(&self, symbol: SymbolIndex) -> Range<u64> {
+        self.boundaries[usize::from(symbol)]..self.boundaries[usize::from(symbol) + 1]
+    }
+
+    /// Returns the offset at which the zeros of `symbol` start.
+    pub(crate) fn get_padding_start(&self, symbol: SymbolIndex) -> usize {
+        let extent = self.get_extent(symbol);
+        if extent.is_empty() {
+            return 0;
+        }
+        self.get_piece(self.body_offsets.find_block(extent.end - 1), symbol).proof_range.end
+    }
+
+    fn get_piece(&self, block: usize, symbol: SymbolIndex) -> Piece {
+        let extent = self.get_extent(symbol);
+        let body_start = self.body_offsets.get_extent(block).start;
+        let body_range = self.body_offsets.clip_block(block, &extent);
+        let locate_in_symbol = |body_offset: u64| (body_start + body_offset - extent.start) as usize;
+        let get_proof_length =
+            |block| self.body_offsets.get_proof_length(&*self.ledger, block, &extent) as usize;
+        let mut proof_start = (extent.end - extent.start) as usize;
+        if body_start > extent.start {
+            proof_start += get_proof_length(self.body_offsets.find_block(extent.start));
+        }
+        Piece {
+            symbol,
+            data_range: locate_in_symbol(body_range.start)..locate_in_symbol(body_range.end),
+            proof_range: proof_start..proof_start + get_proof_length(block),
+            body_range,
+        }
+    }
+}
+
+impl SymbolVerifier for EpochLayout {
+    fn get_symbol_bytes(&self) -> usize {
+        self.symbol_bytes
+    }
+
+    fn verify_symbol(&self, index: SymbolIndex, bytes: &[u8]) -> bool {
+        if index >= self.get_symbol_count() || bytes.len() != self.symbol_bytes {
+            return false;
+        }
+        let Range { mut start, end } = self.get_extent(index);
+        while start < end {
+            let block = self.body_offsets.find_block(start);
+            let Piece { body_range, data_range, proof_range, .. } = self.get_piece(block, index);
+            start += data_range.len() as u64;
+            if self
+                .ledger
+                .verify_range(&self.headers[block], body_range, &bytes[data_range], &bytes[proof_range])
+                .is_err()
+            {
+                return false;
+            }
+        }
+        is_zero(&bytes[self.get_padding_start(index)..])
+    }
+}
+
+impl fmt::Debug for EpochLayout {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut fields = formatter.debug_struct("EpochLayout");
+        fields
+            .field("heights", &self.get_heights())
+            .field("symbol_bytes", &self.symbol_bytes)
+            .finish_non_exhaustive()
+    }
+}

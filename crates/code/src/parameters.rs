@@ -1,0 +1,68 @@
+//! Checks the `[coding]` table of a genesis against the storage cap and the durability promise.
+
+use crate::{SLICE_DROPLET_COUNT, get_max_symbol_bytes};
+use cistern_ledger::{CodingParameters, Genesis};
+
+/// A node stores at most this share of sealed history, in thousandths.
+const STORAGE_CAP_PER_MILLE: u64 = 15;
+/// A symbol is held in memory and sent in one frame.
+const MAX_SYMBOL_BYTES: u64 = 256 << 20;
+
+/// The coding parameters of a genesis cannot keep Cistern's guarantees.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum CodingError {
+    #[error(
+        "coding.symbol_count is {symbol_count}, so a slice of {SLICE_DROPLET_COUNT} droplets exceeds 1.5% of an \
+         epoch; expected at least {minimum}"
+    )]
+    TooFewSymbols { symbol_count: u16, minimum: u64 },
+    #[error(
+        "coding.epoch_bytes is {epoch_bytes}, so with proofs and padding a slice can exceed 1.5% of an epoch; \
+         expected at least {minimum} for this ledger, max_block_bytes and coding.symbol_count"
+    )]
+    EpochTooSmall { epoch_bytes: u64, minimum: u64 },
+    #[error(
+        "coding.epoch_bytes, coding.symbol_count and max_block_bytes give symbols of up to {symbol_bytes} bytes; \
+         expected at most {MAX_SYMBOL_BYTES}"
+    )]
+    SymbolTooLarge { symbol_bytes: u64 },
+    #[error(
+        "coding.{key} is {value}; expected at least {minimum} to rebuild {symbol_count} symbols from 60% of the slices"
+    )]
+    TooFewSlices { key: &'static str, value: u32, minimum: u32, symbol_count: u16 },
+}
+
+/// Refuses parameters with which a slice can exceed the storage cap, or too few slices exist for a rebuild.
+pub fn validate_coding(genesis: &Genesis) -> Result<(), CodingError> {
+    let CodingParameters { epoch_bytes, symbol_count, slice_count, min_saved_slices } = genesis.coding;
+    // The cap holds if `epoch_bytes / symbol_count + overhead <= epoch_bytes / break_even_count`.
+    let break_even_count = u64::from(SLICE_DROPLET_COUNT) * 1000 / STORAGE_CAP_PER_MILLE;
+    let k = u64::from(symbol_count);
+    if k <= break_even_count {
+        return Err(CodingError::TooFewSymbols { symbol_count, minimum: break_even_count + 1 });
+    }
+    let largest_epoch_bytes = epoch_bytes.saturating_add(genesis.ledger.get_max_block_bytes());
+    let symbol_bytes = get_max_symbol_bytes(genesis, largest_epoch_bytes);
+    if symbol_bytes > MAX_SYMBOL_BYTES {
+        return Err(CodingError::SymbolTooLarge { symbol_bytes });
+    }
+    let overhead_bytes = symbol_bytes - largest_epoch_bytes / k;
+    let minimum = (overhead_bytes * k * break_even_count).div_ceil(k - break_even_count);
+    if epoch_bytes < minimum {
+        return Err(CodingError::EpochTooSmall { epoch_bytes, minimum });
+    }
+
+    let default = CodingParameters::default();
+    let minimum = (default.min_saved_slices * u32::from(symbol_count)).div_ceil(default.symbol_count.into());
+    let refuse = |key, value| Err(CodingError::TooFewSlices { key, value, minimum, symbol_count });
+    if slice_count < minimum {
+        return refuse("slice_count", slice_count);
+    }
+    // Lowering `min_saved_slices` is local policy. Raising `symbol_count` without it would prune too early
+    // on every node.
+    if symbol_count > default.symbol_count && min_saved_slices < minimum {
+        return refuse("min_saved_slices", min_saved_slices);
+    }
+    Ok(())
+}
