@@ -5,7 +5,11 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
-use crate::{ChainId, Ledger, ValidatorSetError, reference::ReferenceLedger};
+use crate::{
+    ChainId, Ledger, ValidatorSetError,
+    reference::{self, ReferenceLedger},
+    rotating::{self, RotatingLedger},
+};
 
 /// The `[coding]` table of a genesis file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,7 +68,7 @@ pub struct GenesisFile {
 }
 
 fn get_default_ledger() -> String {
-    crate::reference::LEDGER_NAME.to_owned()
+    reference::LEDGER_NAME.to_owned()
 }
 
 impl GenesisFile {
@@ -87,7 +91,8 @@ impl GenesisFile {
             return Err(GenesisError::ZeroValue { key });
         }
         let ledger: Arc<dyn Ledger> = match self.ledger.as_str() {
-            crate::reference::LEDGER_NAME => Arc::new(ReferenceLedger::new(self)?),
+            reference::LEDGER_NAME => Arc::new(ReferenceLedger::new(self)?),
+            rotating::LEDGER_NAME => Arc::new(RotatingLedger::new(self)?),
             _ => return Err(GenesisError::UnknownLedger { name: self.ledger.clone() }),
         };
         Ok(Genesis { ledger, coding: self.coding })

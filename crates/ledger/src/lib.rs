@@ -12,6 +12,7 @@ mod genesis;
 mod ledger;
 mod quorum;
 pub mod reference;
+pub mod rotating;
 mod stream;
 mod test_chain;
 

@@ -1,0 +1,125 @@
+//! Writes the genesis file and a block stream of a test chain of either built-in ledger.
+//!
+//! ```text
+//! cargo run --release -p cistern-ledger --example generate_chain -- \
+//!     --ledger rotating --genesis genesis.toml --output chain.blocks
+//! ```
+
+use std::{
+    fs::{self, File},
+    io::Write,
+    num::NonZeroU64,
+    path::PathBuf,
+    time::UNIX_EPOCH,
+};
+
+use anyhow::Context;
+use bytes::Bytes;
+use cistern_ledger::{ChainParameters, CodingParameters, Genesis, Record, reference, rotating, write_record};
+use clap::{Parser, ValueEnum};
+
+#[derive(Clone, Copy, ValueEnum)]
+enum LedgerKind {
+    Reference,
+    Rotating,
+}
+
+/// Writes a test chain that ends at the current time, and prints its block count and last block id.
+#[derive(Parser)]
+struct Arguments {
+    /// The ledger implementation.
+    #[arg(long, value_enum, default_value = "rotating")]
+    ledger: LedgerKind,
+    /// The genesis file to write.
+    #[arg(long)]
+    genesis: PathBuf,
+    /// The block stream to write.
+    #[arg(long)]
+    output: PathBuf,
+    /// Determines the keys and the bodies.
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// The number of blocks.
+    #[arg(long, default_value = "1000")]
+    block_count: NonZeroU64,
+    /// Body lengths are uniform between 0 and this value.
+    #[arg(long, default_value_t = 65_536)]
+    max_block_bytes: u32,
+    /// The time between blocks.
+    #[arg(long, default_value_t = 5000)]
+    block_interval_ms: u64,
+    /// The body bytes at which an epoch is sealed.
+    #[arg(long, default_value_t = CodingParameters::default().epoch_bytes)]
+    epoch_bytes: u64,
+    /// The number of blocks that each validator set of the rotating ledger certifies.
+    #[arg(long, default_value = "100")]
+    handover_interval: NonZeroU64,
+}
+
+fn generate_body(arguments: &Arguments, height: u64) -> Bytes {
+    let key = [arguments.seed, height].map(u64::to_le_bytes);
+    let mut random_bytes = blake3::Hasher::new().update(key.as_flattened()).finalize_xof();
+    let mut length_bytes = [0; 8];
+    random_bytes.fill(&mut length_bytes);
+    let body_length = u64::from_le_bytes(length_bytes) % (u64::from(arguments.max_block_bytes) + 1);
+    let mut body = vec![0; body_length as usize];
+    random_bytes.fill(&mut body);
+    body.into()
+}
+
+fn write_chain(
+    arguments: &Arguments,
+    genesis_text: String,
+    mut append_block: impl FnMut(u64, Bytes, bool) -> Record,
+) -> anyhow::Result<()> {
+    let ledger = Genesis::parse(&genesis_text)?.ledger;
+    let last_height = arguments.block_count.get() - 1;
+    let first_timestamp_ms = (UNIX_EPOCH.elapsed()?.as_millis() as u64)
+        .checked_sub(last_height.saturating_mul(arguments.block_interval_ms))
+        .context("--block-count times --block-interval-ms exceeds the time since 1970")?;
+    fs::write(&arguments.genesis, genesis_text)
+        .with_context(|| format!("cannot write {}", arguments.genesis.display()))?;
+    let describe_failure = || format!("cannot write {}", arguments.output.display());
+    let mut output = File::create(&arguments.output).with_context(describe_failure)?;
+    let mut encoding = Vec::new();
+    for height in 0..=last_height {
+        let timestamp_ms = first_timestamp_ms + height * arguments.block_interval_ms;
+        let record = append_block(timestamp_ms, generate_body(arguments, height), height == last_height);
+        encoding.clear();
+        write_record(&*ledger, &record, &mut encoding);
+        output.write_all(&encoding).with_context(describe_failure)?;
+        if height == last_height {
+            println!("{} {}", arguments.block_count, record.header.id);
+        }
+    }
+    Ok(())
+}
+
+fn main() -> anyhow::Result<()> {
+    let arguments = Arguments::parse();
+    let parameters = ChainParameters {
+        seed: arguments.seed,
+        block_interval_ms: arguments.block_interval_ms,
+        max_block_bytes: arguments.max_block_bytes,
+        coding: CodingParameters { epoch_bytes: arguments.epoch_bytes, ..CodingParameters::default() },
+        ..ChainParameters::default()
+    };
+    match arguments.ledger {
+        LedgerKind::Reference => {
+            let mut builder = reference::ChainBuilder::new(&parameters)?;
+            write_chain(
+                &arguments,
+                builder.get_genesis_text().to_owned(),
+                |timestamp_ms, body, is_certified| builder.append_block(timestamp_ms, body, is_certified),
+            )
+        }
+        LedgerKind::Rotating => {
+            let mut builder = rotating::ChainBuilder::new(&parameters, arguments.handover_interval)?;
+            write_chain(
+                &arguments,
+                builder.get_genesis_text().to_owned(),
+                |timestamp_ms, body, is_certified| builder.append_block(timestamp_ms, body, is_certified),
+            )
+        }
+    }
+}
