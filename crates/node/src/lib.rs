@@ -1,6 +1,7 @@
 //! A Cistern node as a library: driver, transport and HTTP API.
 #![expect(dead_code, reason = "the driver loop is not written yet")]
 
+pub mod api;
 mod block_stream;
 mod config;
 pub mod executor;

@@ -1,0 +1,64 @@
+//! `GET /metrics`. Every value comes from one status snapshot, and no label holds a peer's text.
+
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+
+use super::error::ApiError;
+use crate::handle::{NodeHandle, NodeStatus};
+
+const OPENMETRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+pub(super) async fn get_metrics(State(node): State<NodeHandle>) -> Result<impl IntoResponse, ApiError> {
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &create_registry(&node.get_status().await?))
+        .expect("writing to a String cannot fail");
+    Ok(([(CONTENT_TYPE, OPENMETRICS_TYPE)], text))
+}
+
+/// A gauge whose value is `None` is left out.
+#[rustfmt::skip]
+fn create_registry(node: &NodeStatus) -> Registry {
+    let status = &node.protocol;
+    let peering = &status.peering;
+    let gauges = [
+        ("ready", "1 if the node is provably within 20 blocks of the tip", Some(status.ready.into())),
+        ("header_height", "The newest certified header", status.header_height),
+        ("delivered_height", "The last block of the delivered prefix", status.delivered_height),
+        ("held_height", "The last block of the prefix held raw or as the node's slice", status.held_height),
+        ("saved_height", "The last block of the prefix that the network has saved", status.saved_height),
+        ("unavailable_height", "The first needed block that peers cannot supply", status.unavailable_height),
+        ("history_verified", "1 if the node has checked every body itself", Some(status.history_verified.into())),
+        ("local_error", "1 during a fault of this host", Some(status.local_error.is_some().into())),
+        ("slice_id", "The slice that the node keeps", Some(status.slice_id.into())),
+        ("sealed_epochs", "Sealed epochs", Some(status.sealed_epoch_count)),
+        ("slice_epochs", "Sealed epochs of which the node holds its slice", Some(status.slice_epoch_count)),
+        ("unsaved_epochs", "Sealed epochs kept raw until they are saved", Some(status.unsaved_epoch_count)),
+        ("sealed_bytes", "Body bytes in sealed epochs", Some(status.sealed_bytes)),
+        ("remaining_bytes", "Body bytes in sealed epochs that are still to fetch", Some(status.remaining_bytes)),
+        ("stored_bytes", "The size of the data directory", Some(node.stored_bytes)),
+        ("connected_peers", "Peers whose handshake is complete", Some(peering.connected_peer_count as u64)),
+        ("outbound_peers", "Connected peers that this node dialed", Some(peering.outbound_peer_count as u64)),
+        ("banned_peers", "Peers that are refused for a proven lie", Some(peering.banned_peer_count as u64)),
+        ("known_addresses", "Addresses in the address book", Some(peering.known_address_count as u64)),
+        ("dialable", "1 if peers can dial this node", peering.is_dialable.map(u64::from)),
+    ];
+    let counters = [
+        ("downloaded_bytes", "Bytes read from peer sockets", node.downloaded_bytes),
+        ("uploaded_bytes", "Bytes written to peer sockets", node.uploaded_bytes),
+        ("verified_bytes", "Bytes that passed verification", status.verified_bytes),
+    ];
+    let mut registry = Registry::with_prefix("cistern");
+    for (name, help, value) in gauges {
+        if let Some(value) = value {
+            registry.register(name, help, ConstGauge::new(value));
+        }
+    }
+    for (name, help, value) in counters {
+        registry.register(name, help, ConstCounter::new(value));
+    }
+    registry
+}

@@ -1,0 +1,185 @@
+// Polls /v1/status and renders it. Each section of index.html has one function in RENDERERS.
+// Status text can quote peers, so it reaches the page only through `textContent`.
+
+const POLL_INTERVAL_MS = 1000;
+const REQUEST_TIMEOUT_MS = 5000;
+const MAX_SAMPLE_COUNT = 120;
+const RATE_SAMPLE_COUNT = 10;
+// A data directory holds at most this fraction of sealed history, 1 MiB, and the unsaved tail.
+const STORAGE_CAP_FRACTION = 0.015;
+const STORAGE_CAP_EXTRA_BYTES = 2 ** 20;
+
+const RENDERERS = [renderReadiness, renderProgress, renderThroughput, renderStorage, renderPeers];
+
+// The byte counters of recent statuses, oldest first.
+const samples = [];
+
+function formatBytes(byteCount) {
+  const units = ["B", "kB", "MB", "GB", "TB", "PB"];
+  const exponent = Math.min(Math.floor(Math.log10(Math.max(byteCount, 1)) / 3), units.length - 1);
+  return `${(byteCount / 1000 ** exponent).toFixed(exponent === 0 ? 0 : 1)} ${units[exponent]}`;
+}
+
+function formatCount(count) {
+  return count === null ? "none" : count.toLocaleString("en");
+}
+
+function formatDuration(seconds) {
+  if (seconds < 90) return `${Math.ceil(seconds)} s`;
+  if (seconds < 90 * 60) return `${Math.round(seconds / 60)} min`;
+  if (seconds < 48 * 3600) return `${(seconds / 3600).toFixed(1)} h`;
+  return `${(seconds / 86400).toFixed(1)} days`;
+}
+
+function getElement(id) {
+  return document.getElementById(id);
+}
+
+function createElement(tag, text = "") {
+  return Object.assign(document.createElement(tag), { textContent: text });
+}
+
+// Unchanged nodes stay in place, so that a selection survives a poll.
+function setChildren(id, children) {
+  const parent = getElement(id);
+  const isSame = (child, index) => child.isEqualNode(parent.childNodes[index]);
+  if (children.length !== parent.childNodes.length || !children.every(isSame)) parent.replaceChildren(...children);
+}
+
+function setText(id, text) {
+  setChildren(id, [document.createTextNode(text)]);
+}
+
+function setFacts(id, facts) {
+  const createPair = ([label, value]) => [createElement("dt", label), createElement("dd", value)];
+  setChildren(id, Object.entries(facts).flatMap(createPair));
+}
+
+function recordSample({ verified_bytes, downloaded_bytes, uploaded_bytes }) {
+  // The counters start at 0 when the node restarts.
+  if (downloaded_bytes < samples.at(-1)?.downloaded_bytes) samples.length = 0;
+  samples.push({ timeMs: performance.now(), verified_bytes, downloaded_bytes, uploaded_bytes });
+  if (samples.length > MAX_SAMPLE_COUNT) samples.shift();
+}
+
+function computeRate(counter, first = samples.at(-RATE_SAMPLE_COUNT) ?? samples[0], last = samples.at(-1)) {
+  return first === last ? 0 : ((last[counter] - first[counter]) * 1000) / (last.timeMs - first.timeMs);
+}
+
+function listWarnings(status) {
+  return [
+    status.local_error && `Fault of this host: ${status.local_error}`,
+    status.unavailable_height !== null &&
+      `The block at height ${formatCount(status.unavailable_height)} is unavailable. The node keeps trying.`,
+    status.connected_peer_count === 0 && `No peer is connected. ${status.last_seed_error ?? "See --peer."}`,
+    status.is_dialable === false &&
+      "Peers cannot dial this node, so its slice does not count as saved. Forward the port, or set --advertise.",
+  ].filter(Boolean);
+}
+
+function showState(state, headline, reason, warnings) {
+  getElement("readiness").dataset.state = state;
+  document.title = `${headline} - Cistern`;
+  setText("readiness-state", headline);
+  setText("readiness-reason", reason);
+  setChildren("warnings", warnings.map((warning) => createElement("li", warning)));
+}
+
+function renderReadiness(status) {
+  setText("identity", `node ${status.node_key.slice(0, 12)} on ${status.listen_address}`);
+  if (status.ready) showState("ready", "Ready", "Within 20 blocks of the tip.", listWarnings(status));
+  else showState("not-ready", "Not ready", status.not_ready_reason, listWarnings(status));
+}
+
+function renderProgress(status) {
+  const fraction = status.sealed_bytes === 0 ? 0 : 1 - status.remaining_bytes / status.sealed_bytes;
+  const percent = Math.floor(fraction * 1000) / 10;
+  const rate = computeRate("verified_bytes");
+  let timeLeft = "none";
+  if (status.remaining_bytes > 0) timeLeft = rate > 0 ? formatDuration(status.remaining_bytes / rate) : "unknown";
+  setText("progress-headline", status.sealed_bytes === 0 ? "None yet" : `${percent}% of ${formatBytes(status.sealed_bytes)}`);
+  getElement("progress-bar").value = fraction;
+  setFacts("progress-facts", {
+    "Time left": timeLeft,
+    "Header height": formatCount(status.header_height),
+    "Delivered height": formatCount(status.delivered_height),
+    "Saved height": formatCount(status.saved_height),
+    "Every body verified here": status.history_verified ? "yes" : "no",
+  });
+}
+
+function renderThroughput(status) {
+  const rates = samples.slice(1).map((sample, index) => computeRate("verified_bytes", samples[index], sample));
+  const maxRate = Math.max(1, ...rates);
+  const formatPoint = (rate, index) => `${(100 * index) / Math.max(1, rates.length - 1)},${95 - (90 * rate) / maxRate}`;
+  getElement("throughput-line").setAttribute("points", rates.map(formatPoint).join(" "));
+  setText("throughput-headline", `${formatBytes(computeRate("verified_bytes"))}/s`);
+  setFacts("throughput-facts", {
+    "Download": `${formatBytes(computeRate("downloaded_bytes"))}/s`,
+    "Upload": `${formatBytes(computeRate("uploaded_bytes"))}/s`,
+    "Verified since start": formatBytes(status.verified_bytes),
+    "Downloaded since start": formatBytes(status.downloaded_bytes),
+    "Uploaded since start": formatBytes(status.uploaded_bytes),
+  });
+}
+
+function renderStorage(status) {
+  // The status does not size the tail, so each unsaved epoch and the open one count as an epoch of mean size.
+  const meanEpochBytes = status.sealed_bytes / Math.max(1, status.sealed_epoch_count);
+  const sliceCapBytes = status.sealed_bytes * STORAGE_CAP_FRACTION + STORAGE_CAP_EXTRA_BYTES;
+  const capBytes = sliceCapBytes + (status.unsaved_epoch_count + 1) * meanEpochBytes;
+  const hasCap = status.sealed_epoch_count > 0;
+  setText("storage-headline", formatBytes(status.stored_bytes));
+  getElement("storage-bar").value = hasCap ? status.stored_bytes / capBytes : 0;
+  setFacts("storage-facts", {
+    "Cap for sealed history (1.5%)": hasCap ? formatBytes(sliceCapBytes) : "none yet",
+    "Cap with the unsaved tail": hasCap ? `about ${formatBytes(capBytes)}` : "none yet",
+    "Slice id": status.slice_id,
+    "Epochs with this slice": `${formatCount(status.slice_epoch_count)} of ${formatCount(status.sealed_epoch_count)}`,
+    "Unsaved epochs kept raw": formatCount(status.unsaved_epoch_count),
+  });
+}
+
+function createPeerRow(peer, result) {
+  const row = createElement("tr");
+  row.append(...[peer.address, peer.key.slice(0, 12), result, peer.reason].map((text) => createElement("td", text)));
+  return row;
+}
+
+function renderPeers(status) {
+  const bannedKeys = new Set(status.banned_peers.map((peer) => peer.key));
+  const disconnectedPeers = status.dropped_peers.filter((peer) => !bannedKeys.has(peer.key));
+  const rows = [
+    ...status.banned_peers.map((peer) => createPeerRow(peer, "banned")).reverse(),
+    ...disconnectedPeers.map((peer) => createPeerRow(peer, "disconnected")).reverse(),
+  ];
+  const reachability = {
+    true: `peers can dial ${status.advertised_address ?? "this node"}`,
+    false: "peers cannot dial this node",
+    null: "not yet dialed by a peer",
+  }[status.is_dialable];
+  setText("peers-headline", `${formatCount(status.connected_peer_count)} connected, ${formatCount(status.banned_peer_count)} banned`);
+  setText("peers-summary", `${formatCount(status.outbound_peer_count)} outbound; ${formatCount(status.known_address_count)} known addresses; ${reachability}`);
+  getElement("dropped-peers").hidden = rows.length === 0;
+  setChildren("dropped-peer-rows", rows);
+}
+
+async function fetchStatus() {
+  const response = await fetch("v1/status", { cache: "no-store", signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+  const body = await response.json();
+  if (!response.ok) throw new Error(body.error);
+  return body;
+}
+
+async function pollStatus() {
+  try {
+    const status = await fetchStatus();
+    recordSample(status);
+    for (const render of RENDERERS) render(status);
+  } catch (error) {
+    showState("offline", "No response", `Cannot read the node's status (${error.message}). The values below are old.`, []);
+  }
+  setTimeout(pollStatus, POLL_INTERVAL_MS);
+}
+
+pollStatus();
