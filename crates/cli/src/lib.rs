@@ -1,1 +1,115 @@
-//! The cistern command.
+//! The `cistern` command as a library, so that a test network can run it with hooks.
+
+mod client;
+mod commands;
+mod logging;
+mod options;
+mod progress;
+mod runner;
+mod units;
+
+use std::ffi::OsString;
+use std::io::{self, Write};
+use std::process::ExitCode;
+
+use anyhow::Result;
+use cistern_node::NodeHooks;
+use clap::{ArgAction, ArgMatches, CommandFactory, FromArgMatches, Parser, Subcommand};
+
+use crate::client::ClientOptions;
+use crate::commands::{init, node, rebuild, status};
+
+const EXIT_CODES_HELP: &str = "Data goes to standard output; logs and progress go to standard error.\n\
+    Exit codes: 0 done, 1 error, 2 usage, 3 history unavailable or not ready at the timeout.";
+
+/// Stores a ledger's history as fountain-coded slices, and rebuilds it from peers that may lie
+#[derive(Debug, Parser)]
+#[command(name = "cistern", version, after_help = EXIT_CODES_HELP, max_term_width = 110)]
+struct Arguments {
+    /// Log more: -v for debug, -vv for trace. RUST_LOG overrides this
+    #[arg(short, long, global = true, action = ArgAction::Count, display_order = 100)]
+    verbose: u8,
+
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Debug, Subcommand)]
+enum Command {
+    /// Join or resume, follow the tip, and serve peers until stopped
+    Node(options::NodeOptions),
+    /// Rebuild and verify all history from peers, then exit
+    Rebuild(rebuild::RebuildOptions),
+    /// Write one verified record to standard output
+    Get {
+        /// The block's height
+        height: u64,
+        #[command(flatten)]
+        client: ClientOptions,
+    },
+    /// Show the state of a running node
+    Status(status::StatusOptions),
+    /// Write a genesis file and validator keys for a new network
+    InitNetwork(init::InitOptions),
+    /// Write a shell completion script to standard output
+    Completions {
+        /// The shell that will load the script
+        shell: clap_complete::Shell,
+    },
+}
+
+/// The flags or the configuration file are invalid. The exit code is 2.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct UsageError(String);
+
+/// History is unavailable, or the node was not ready at the timeout. The exit code is 3.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct Unavailable(String);
+
+/// Runs one `cistern` command. The first of `arguments` is the program's name.
+///
+/// It must not be called from within a tokio runtime. `hooks` apply to the commands that run a node.
+pub fn run(arguments: impl IntoIterator<Item = OsString>, hooks: NodeHooks) -> ExitCode {
+    let result = Arguments::command().try_get_matches_from(arguments).map_err(Into::into);
+    let Err(error) = result.and_then(|matches| run_command(&matches, hooks)) else {
+        return ExitCode::SUCCESS;
+    };
+    // If standard error is closed, the exit code is the only report.
+    if let Some(error) = error.downcast_ref::<clap::Error>() {
+        let _ = error.print();
+        return ExitCode::from(error.exit_code() as u8);
+    }
+    let _ = writeln!(io::stderr(), "error: {error:#}");
+    if error.is::<UsageError>() {
+        ExitCode::from(2)
+    } else if error.is::<Unavailable>() {
+        ExitCode::from(3)
+    } else {
+        ExitCode::FAILURE
+    }
+}
+
+fn run_command(matches: &ArgMatches, hooks: NodeHooks) -> Result<()> {
+    let arguments = Arguments::from_arg_matches(matches)?;
+    let (_, command_matches) = matches.subcommand().expect("clap requires a subcommand");
+    let progress_bars = logging::start_logging(arguments.verbose);
+    match arguments.command {
+        Command::Node(options) => node::run_node(options.merge_config_file(command_matches)?, hooks),
+        Command::Rebuild(mut options) => {
+            options.node = options.node.merge_config_file(command_matches)?;
+            rebuild::run_rebuild(options, hooks, &progress_bars)
+        }
+        Command::Get { height, client } => {
+            commands::write_output(&client.fetch(&format!("/v1/blocks/{height}"))?)
+        }
+        Command::Status(options) => status::show_status(&options),
+        Command::InitNetwork(options) => init::init_network(&options),
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Arguments::command(), "cistern", &mut script);
+            commands::write_output(&script)
+        }
+    }
+}

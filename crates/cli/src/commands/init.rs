@@ -1,0 +1,121 @@
+//! `cistern init-network`.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail};
+use cistern_ledger::{CodingParameters, GenesisFile, ValidatorKey};
+use rand::TryRng;
+use rand::rngs::SysRng;
+
+use super::write_output;
+use crate::UsageError;
+use crate::units::Size;
+
+const PUBLIC_FILE_MODE: u32 = 0o644;
+const SECRET_FILE_MODE: u32 = 0o600;
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct InitOptions {
+    /// Where to write genesis.toml and validator-N.key; created if missing. No file is overwritten
+    #[arg(value_name = "DIRECTORY")]
+    output_directory: PathBuf,
+
+    /// The network's name
+    #[arg(long, value_name = "NAME")]
+    network: String,
+
+    /// The ledger implementation
+    #[arg(long, value_name = "NAME", default_value = "reference")]
+    ledger: String,
+
+    /// The number of validators. A certificate needs over two thirds of them
+    #[arg(long, value_name = "COUNT", default_value_t = 4)]
+    validator_count: u16,
+
+    /// The least time between two blocks
+    #[arg(long, value_name = "MILLISECONDS", default_value_t = 5000)]
+    block_interval_ms: u64,
+
+    /// The largest block body
+    #[arg(long, value_name = "SIZE", default_value = "2MB")]
+    max_block_bytes: Size,
+
+    /// The body bytes at which an epoch is sealed [default: 256MiB]
+    #[arg(long, value_name = "SIZE")]
+    epoch_bytes: Option<Size>,
+}
+
+/// A file to create: its path, permission bits and text.
+struct NewFile {
+    path: PathBuf,
+    mode: u32,
+    text: String,
+}
+
+pub(crate) fn init_network(options: &InitOptions) -> Result<()> {
+    let keys = (0..options.validator_count).map(|_| generate_key()).collect::<Result<Vec<_>>>()?;
+    let genesis_file = create_genesis_file(options, &keys).map_err(|error| UsageError(error.to_string()))?;
+    let directory = &options.output_directory;
+    let mut files: Vec<_> = (keys.iter().enumerate())
+        .map(|(index, key)| NewFile {
+            path: directory.join(format!("validator-{index}.key")),
+            mode: SECRET_FILE_MODE,
+            text: format!("{}\n", hex::encode(key.get_secret())),
+        })
+        .collect();
+    // The genesis file is last, so that it never exists without its keys.
+    files.push(NewFile {
+        path: directory.join("genesis.toml"),
+        mode: PUBLIC_FILE_MODE,
+        text: genesis_file.to_toml(),
+    });
+    if let Some(file) = files.iter().rfind(|file| file.path.symlink_metadata().is_ok()) {
+        bail!("{} already exists, and is never overwritten; name another directory", file.path.display());
+    }
+    fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
+    for file in &files {
+        write_new_file(file).with_context(|| format!("cannot write {}", file.path.display()))?;
+    }
+    sync_directory(directory).with_context(|| format!("cannot sync {}", directory.display()))?;
+    let listing: String = files.iter().map(|file| format!("{}\n", file.path.display())).collect();
+    write_output(listing.as_bytes())
+}
+
+fn generate_key() -> Result<ValidatorKey> {
+    let mut secret = [0; 32];
+    SysRng.try_fill_bytes(&mut secret).context("cannot read the system's random number generator")?;
+    Ok(ValidatorKey::from_secret(&secret))
+}
+
+fn create_genesis_file(options: &InitOptions, keys: &[ValidatorKey]) -> Result<GenesisFile> {
+    let defaults = CodingParameters::default();
+    let max_block_bytes = options.max_block_bytes.byte_count;
+    let file = GenesisFile {
+        ledger: options.ledger.clone(),
+        network: options.network.clone(),
+        block_interval_ms: options.block_interval_ms,
+        max_block_bytes: u32::try_from(max_block_bytes).with_context(|| {
+            format!("--max-block-bytes is {max_block_bytes}; expected at most {}", u32::MAX)
+        })?,
+        validators: keys.iter().map(|key| hex::encode(key.get_public_key())).collect(),
+        coding: CodingParameters {
+            epoch_bytes: options.epoch_bytes.map_or(defaults.epoch_bytes, |size| size.byte_count),
+            ..defaults
+        },
+    };
+    cistern_code::validate_coding(&file.build_genesis()?)?;
+    Ok(file)
+}
+
+fn write_new_file(file: &NewFile) -> io::Result<()> {
+    let mut output = OpenOptions::new().write(true).create_new(true).mode(file.mode).open(&file.path)?;
+    output.write_all(file.text.as_bytes())?;
+    output.sync_all()
+}
+
+fn sync_directory(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()
+}

@@ -1,0 +1,16 @@
+//! One module for each command that is more than a library call.
+
+pub(crate) mod init;
+pub(crate) mod node;
+pub(crate) mod rebuild;
+pub(crate) mod status;
+
+use std::io::{self, Write};
+
+use anyhow::{Context, Result};
+
+/// Writes `bytes` to standard output. Unlike `print!`, it returns an error if the reader has gone.
+pub(crate) fn write_output(bytes: &[u8]) -> Result<()> {
+    let mut output = io::stdout().lock();
+    output.write_all(bytes).and_then(|()| output.flush()).context("cannot write to standard output")
+}

@@ -1,0 +1,45 @@
+//! `cistern node`.
+
+use std::convert::Infallible;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use cistern_node::{NodeHandle, NodeHooks};
+
+use crate::options::{DEFAULT_LISTEN_ADDRESS, NodeOptions};
+use crate::runner::NodeRunner;
+use crate::units::format_height;
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A node that stays not ready logs the reason this long after its start, and then at `REASON_LOG_INTERVAL`.
+const FIRST_REASON_DELAY: Duration = Duration::from_secs(5);
+const REASON_LOG_INTERVAL: Duration = Duration::from_secs(60);
+
+pub(crate) fn run_node(mut options: NodeOptions, hooks: NodeHooks) -> Result<()> {
+    options.listen.get_or_insert(DEFAULT_LISTEN_ADDRESS);
+    let config = options.create_node_config()?;
+    let runner =
+        NodeRunner { config, hooks, api_address: options.api, api_config: options.create_api_config() };
+    runner.run_until(log_readiness)?;
+    Ok(())
+}
+
+/// Logs each change of readiness, so that the log alone tells whether the node works.
+async fn log_readiness(node: NodeHandle) -> Result<Infallible> {
+    let mut was_ready = false;
+    let mut next_reason_time = Instant::now() + FIRST_REASON_DELAY;
+    loop {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        // Once the node is stopping, its own result ends the process.
+        let Ok(status) = node.get_status().await else { return std::future::pending().await };
+        let status = status.protocol;
+        let delivered_height = format_height(status.delivered_height);
+        if status.ready && !was_ready {
+            tracing::info!(%delivered_height, "ready");
+        } else if !status.ready && (was_ready || Instant::now() >= next_reason_time) {
+            next_reason_time = Instant::now() + REASON_LOG_INTERVAL;
+            tracing::info!(%delivered_height, "not ready: {}", super::status::explain_not_ready(&status));
+        }
+        was_ready = status.ready;
+    }
+}

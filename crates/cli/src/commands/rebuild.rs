@@ -1,0 +1,264 @@
+//! `cistern rebuild`.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use cistern_node::{NodeConfig, NodeHandle, NodeHooks, NodeStatus};
+use cistern_protocol::Status;
+use indicatif::MultiProgress;
+
+use super::status::explain_not_ready;
+use crate::options::NodeOptions;
+use crate::progress::{Progress, ProgressReporter};
+use crate::runner::{EPHEMERAL_API_ADDRESS, NodeRunner};
+use crate::units::{format_bytes, format_height};
+use crate::{Unavailable, UsageError};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
+const STALL_TIMEOUT: Duration = Duration::from_secs(600);
+/// How long a ready node waits for its output to reach the newest header, which always has a certificate.
+const TIP_WAIT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A node that is at most this many blocks behind its newest header only follows the tip.
+const MAX_FOLLOWING_LAG: u64 = 20;
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct RebuildOptions {
+    /// Exit once this height is delivered, ready or not, and output nothing past it
+    #[arg(long, value_name = "HEIGHT")]
+    until_height: Option<u64>,
+
+    /// Exit with code 3 after this many seconds in total [default: after 10 minutes with no progress]
+    #[arg(long, value_name = "SECONDS")]
+    timeout_s: Option<u64>,
+
+    #[command(flatten)]
+    pub(crate) node: NodeOptions,
+}
+
+pub(crate) fn run_rebuild(
+    options: RebuildOptions,
+    hooks: NodeHooks,
+    progress_bars: &MultiProgress,
+) -> Result<()> {
+    let RebuildOptions { until_height, timeout_s, node } = options;
+    if let Some((from, until)) = node.from_height.zip(until_height).filter(|(from, until)| from > until) {
+        bail!(UsageError(format!("--until-height {until} is below --from-height {from}")));
+    }
+    let runner = NodeRunner {
+        config: NodeConfig { until_height, ..node.create_node_config()? },
+        hooks,
+        api_address: Some(node.api.unwrap_or(EPHEMERAL_API_ADDRESS)),
+        api_config: node.create_api_config(),
+    };
+    let start_time = Instant::now();
+    let monitor = Monitor::new(until_height, timeout_s.map(Duration::from_secs));
+    let status = runner
+        .run_until(async |node| wait_until_done(node, monitor, start_time, progress_bars).await)?
+        .context("the rebuild was stopped before it was done; the same command resumes it")?;
+    tracing::info!(
+        "rebuilt through height {} in {:.1?}: {} downloaded, {} liars dropped",
+        format_height(status.protocol.delivered_height),
+        start_time.elapsed(),
+        format_bytes(status.downloaded_bytes),
+        status.protocol.peering.banned_peer_count,
+    );
+    Ok(())
+}
+
+async fn wait_until_done(
+    node: NodeHandle,
+    mut monitor: Monitor,
+    start_time: Instant,
+    progress_bars: &MultiProgress,
+) -> Result<NodeStatus> {
+    let mut reporter = ProgressReporter::new(progress_bars);
+    loop {
+        let status = node.get_status().await?;
+        if monitor.check_done(&status.protocol, start_time.elapsed())? {
+            return Ok(status);
+        }
+        reporter.update(|| describe_progress(&status.protocol));
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+fn describe_progress(status: &Status) -> Progress {
+    let mut detail = format!(
+        "{} peers, {} liars dropped, height {} of {}",
+        status.peering.connected_peer_count,
+        status.peering.banned_peer_count,
+        format_height(status.delivered_height),
+        format_height(status.header_height),
+    );
+    if status.remaining_bytes == 0 || status.unavailable_height.is_some() || status.local_error.is_some() {
+        detail = format!("{detail}; {}", explain_not_ready(status));
+    }
+    Progress {
+        processed_bytes: status.verified_bytes,
+        remaining_bytes: Some(status.remaining_bytes),
+        total_bytes: status.sealed_bytes,
+        detail: detail.trim_end_matches("; ").to_owned(),
+    }
+}
+
+/// Decides from successive statuses when a rebuild is done, and when it gives up. Times are since its start.
+struct Monitor {
+    until_height: Option<u64>,
+    timeout: Option<Duration>,
+    previous_status: Status,
+    last_progress_time: Duration,
+    first_ready_time: Option<Duration>,
+}
+
+impl Monitor {
+    fn new(until_height: Option<u64>, timeout: Option<Duration>) -> Self {
+        let previous_status = Status::default();
+        Self {
+            until_height,
+            timeout,
+            previous_status,
+            last_progress_time: Duration::ZERO,
+            first_ready_time: None,
+        }
+    }
+
+    fn check_done(&mut self, status: &Status, now: Duration) -> Result<bool, Unavailable> {
+        if self.has_progressed(status) {
+            self.last_progress_time = now;
+        }
+        self.previous_status.clone_from(status);
+        let is_expired = match self.timeout {
+            Some(timeout) => now >= timeout,
+            None => now - self.last_progress_time >= STALL_TIMEOUT,
+        };
+        if self.has_reached_goal(status) {
+            let ready_duration = now - *self.first_ready_time.get_or_insert(now);
+            let is_at_end = self.until_height.is_some() || status.delivered_height == status.header_height;
+            return Ok(is_at_end || is_expired || ready_duration >= TIP_WAIT_TIMEOUT);
+        }
+        if is_expired { Err(Unavailable(self.explain_failure(status))) } else { Ok(false) }
+    }
+
+    fn has_reached_goal(&self, status: &Status) -> bool {
+        let has_all_slices = status.slice_epoch_count == status.sealed_epoch_count;
+        match self.until_height {
+            None => status.ready && has_all_slices,
+            // With nothing left to fetch, a slice that is missing is being encoded from raw blocks.
+            Some(_) => {
+                status.delivered_height.min(status.held_height) >= self.until_height
+                    && (has_all_slices || status.remaining_bytes > 0)
+            }
+        }
+    }
+
+    /// New blocks keep arriving on a live chain, so they count only if they can bring the goal closer.
+    fn has_progressed(&self, status: &Status) -> bool {
+        let previous = &self.previous_status;
+        if self.until_height.is_none() && is_following_tip(previous) && is_following_tip(status) {
+            return false;
+        }
+        let has_received_data =
+            status.header_height > previous.header_height || status.verified_bytes > previous.verified_bytes;
+        status.delivered_height > previous.delivered_height
+            || status.held_height > previous.held_height
+            || (has_received_data && status.unavailable_height.is_none())
+    }
+
+    fn explain_failure(&self, status: &Status) -> String {
+        let mut causes = vec![match self.timeout {
+            Some(timeout) => format!("timed out after {} s", timeout.as_secs()),
+            None => format!("no progress for {} s", STALL_TIMEOUT.as_secs()),
+        }];
+        let next_height = status.delivered_height.min(status.held_height).map_or(0, |height| height + 1);
+        if let Some(height) = status.unavailable_height {
+            causes.push(format!("the first unavailable height is {height}"));
+        } else if self.until_height.is_some() || status.header_height.is_none_or(|tip| tip >= next_height) {
+            causes.push(format!("the first missing height is {next_height}"));
+        }
+        if !status.ready {
+            causes.push(format!("not ready: {}", explain_not_ready(status)));
+        }
+        causes.join("; ")
+    }
+}
+
+fn is_following_tip(status: &Status) -> bool {
+    let lag =
+        status.header_height.zip(status.delivered_height).map(|(tip, height)| tip.saturating_sub(height));
+    status.remaining_bytes == 0 && lag.is_some_and(|lag| lag <= MAX_FOLLOWING_LAG)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    fn create_status(delivered_height: u64, header_height: u64) -> Status {
+        Status {
+            delivered_height: Some(delivered_height),
+            held_height: Some(delivered_height),
+            header_height: Some(header_height),
+            sealed_epoch_count: 4,
+            slice_epoch_count: 4,
+            ..Status::default()
+        }
+    }
+
+    #[test]
+    fn ready_node_waits_for_its_slices() {
+        let mut monitor = Monitor::new(None, None);
+        let status = Status { ready: true, ..create_status(100, 100) };
+        assert!(!monitor.check_done(&Status { slice_epoch_count: 3, ..status.clone() }, SECOND).unwrap());
+        assert!(monitor.check_done(&status, SECOND).unwrap());
+    }
+
+    #[test]
+    fn ready_node_waits_a_bounded_time_for_the_tip() {
+        let mut monitor = Monitor::new(None, None);
+        let status = Status { ready: true, ..create_status(99, 100) };
+        assert!(!monitor.check_done(&status, SECOND).unwrap());
+        assert!(monitor.check_done(&status, SECOND + TIP_WAIT_TIMEOUT).unwrap());
+    }
+
+    #[test]
+    fn until_height_ignores_readiness_and_needs_the_held_prefix() {
+        let mut monitor = Monitor::new(Some(50), None);
+        assert!(!monitor.check_done(&Status { ready: true, ..create_status(49, 49) }, SECOND).unwrap());
+        assert!(
+            !monitor.check_done(&Status { held_height: Some(40), ..create_status(50, 99) }, SECOND).unwrap()
+        );
+        assert!(monitor.check_done(&create_status(50, 99), SECOND).unwrap());
+    }
+
+    #[test]
+    fn timeout_names_the_first_missing_height() {
+        let error = Monitor::new(None, Some(SECOND)).check_done(&create_status(7, 100), SECOND).unwrap_err();
+        assert!(error.0.starts_with("timed out after 1 s; the first missing height is 8;"), "{error}");
+    }
+
+    #[test]
+    fn delivery_defers_the_stall_timeout() {
+        let mut monitor = Monitor::new(None, None);
+        for step in 0..5 {
+            assert!(!monitor.check_done(&create_status(step.into(), 100), STALL_TIMEOUT * step).unwrap());
+        }
+        assert!(monitor.check_done(&create_status(4, 100), STALL_TIMEOUT * 5).is_err());
+    }
+
+    #[test]
+    fn new_headers_do_not_defer_the_stall_timeout_while_history_is_unavailable() {
+        let mut monitor = Monitor::new(None, None);
+        let create_stalled = |tip| Status { unavailable_height: Some(8), ..create_status(7, tip) };
+        assert!(!monitor.check_done(&create_stalled(100), Duration::ZERO).unwrap());
+        let error = monitor.check_done(&create_stalled(220), STALL_TIMEOUT).unwrap_err();
+        assert!(error.0.contains("the first unavailable height is 8"), "{error}");
+    }
+
+    #[test]
+    fn node_that_follows_the_tip_without_being_ready_gives_up() {
+        let mut monitor = Monitor::new(None, None);
+        assert!(!monitor.check_done(&create_status(100, 100), Duration::ZERO).unwrap());
+        assert!(monitor.check_done(&create_status(220, 220), STALL_TIMEOUT).is_err());
+    }
+}

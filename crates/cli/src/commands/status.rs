@@ -1,0 +1,128 @@
+//! `cistern status`.
+
+use anyhow::{Context, Result};
+use cistern_node::NodeStatus;
+use cistern_protocol::Status;
+use cistern_protocol::peering::PeeringStatus;
+
+use super::write_output;
+use crate::client::ClientOptions;
+use crate::units::{format_bytes, format_height};
+
+/// `--json` lists all of them.
+const MAX_LISTED_BAN_COUNT: usize = 5;
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct StatusOptions {
+    /// Write the response of GET /v1/status instead of a summary
+    #[arg(long)]
+    json: bool,
+
+    #[command(flatten)]
+    client: ClientOptions,
+}
+
+pub(crate) fn show_status(options: &StatusOptions) -> Result<()> {
+    let mut json = options.client.fetch("/v1/status")?;
+    if options.json {
+        json.push(b'\n');
+        return write_output(&json);
+    }
+    let status = serde_json::from_slice(&json).context("the response is not the status of a Cistern node")?;
+    write_output(format_status(&status).as_bytes())
+}
+
+/// Joins the reason for not being ready with the faults that may be its cause. It is empty for a healthy node.
+pub(crate) fn explain_not_ready(status: &Status) -> String {
+    let has_no_peer = status.peering.connected_peer_count == 0;
+    let peer_cause = (has_no_peer && !status.ready).then(|| match &status.peering.last_seed_error {
+        Some(error) => format!("no peer is connected: {error}"),
+        None => "no peer is connected (see --peer)".to_owned(),
+    });
+    let causes = [status.not_ready_reason.clone(), status.local_error.clone(), peer_cause];
+    escape_control_characters(&causes.into_iter().flatten().collect::<Vec<_>>().join("; "))
+}
+
+/// Keeps text that quotes a peer from starting a line or a terminal escape sequence.
+fn escape_control_characters(text: &str) -> String {
+    text.chars()
+        .map(|character| match character.is_control() {
+            true => character.escape_default().to_string(),
+            false => character.to_string(),
+        })
+        .collect()
+}
+
+fn format_status(node: &NodeStatus) -> String {
+    let status = &node.protocol;
+    let peering = &status.peering;
+    let mut rows = vec![
+        ("ready", if status.ready { "yes".to_owned() } else { format!("no: {}", explain_not_ready(status)) }),
+        ("header height", format_height(status.header_height)),
+        ("delivered height", format_height(status.delivered_height)),
+        ("saved height", format_height(status.saved_height)),
+    ];
+    rows.extend(status.unavailable_height.map(|height| ("unavailable height", height.to_string())));
+    rows.extend(status.local_error.clone().filter(|_| status.ready).map(|error| ("local error", error)));
+    rows.extend([
+        ("history", format_history(status)),
+        ("storage", format_storage(node)),
+        (
+            "transferred",
+            format!("{} down, {} up", format_bytes(node.downloaded_bytes), format_bytes(node.uploaded_bytes)),
+        ),
+        (
+            "peers",
+            format!("{} connected, {} banned", peering.connected_peer_count, peering.banned_peer_count),
+        ),
+        ("listening on", format!("{}, {}", node.listen_address, format_reachability(peering))),
+        ("node key", peering.node_key.clone()),
+    ]);
+    let latest_bans = peering.banned_peers.iter().rev().take(MAX_LISTED_BAN_COUNT);
+    rows.extend(latest_bans.map(|peer| ("banned", format!("{}: {}", peer.address, peer.reason))));
+    rows.iter().map(|(label, value)| format!("{label:<20}{}\n", escape_control_characters(value))).collect()
+}
+
+fn format_history(status: &Status) -> String {
+    format!(
+        "{} in {} sealed epochs, {} to fetch, {}",
+        format_bytes(status.sealed_bytes),
+        status.sealed_epoch_count,
+        format_bytes(status.remaining_bytes),
+        if status.history_verified { "verified by this node" } else { "not all verified by this node" },
+    )
+}
+
+fn format_storage(node: &NodeStatus) -> String {
+    format!(
+        "{}: slice {} of {} epochs, and {} unsaved epochs kept raw",
+        format_bytes(node.stored_bytes),
+        node.protocol.slice_id,
+        node.protocol.slice_epoch_count,
+        node.protocol.unsaved_epoch_count,
+    )
+}
+
+fn format_reachability(peering: &PeeringStatus) -> String {
+    match (peering.is_dialable, peering.advertised_address) {
+        (Some(true), Some(address)) => format!("dialable at {address}"),
+        (Some(true), None) => "dialable".to_owned(),
+        (Some(false), _) => {
+            "but peers cannot dial this node: forward the port, or set --advertise".to_owned()
+        }
+        (None, _) => "not yet dialed by a peer".to_owned(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn peer_text_cannot_inject_lines_or_escape_sequences() {
+        let last_seed_error = Some("refused\nready yes\u{1b}[2J".to_owned());
+        let status =
+            Status { peering: PeeringStatus { last_seed_error, ..Default::default() }, ..Default::default() };
+        assert_eq!(explain_not_ready(&status), r"no peer is connected: refused\nready yes\u{1b}[2J");
+    }
+}

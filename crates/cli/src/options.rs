@@ -1,0 +1,189 @@
+//! The settings of a node, from flags and from the configuration file.
+
+use std::fs;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::num::NonZeroU32;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use cistern_ledger::Genesis;
+use cistern_node::api::{ApiConfig, DEFAULT_MAX_REQUEST_BYTES};
+use cistern_node::{NodeConfig, OutputConfig, OutputTarget};
+use clap::{ArgMatches, FromArgMatches};
+use serde::Deserialize;
+
+use crate::UsageError;
+use crate::units::{Rate, Size};
+
+pub(crate) const DEFAULT_LISTEN_ADDRESS: SocketAddr =
+    SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 7410);
+pub(crate) const DEFAULT_API_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 7411);
+
+/// Every field is both a flag and a key of the configuration file. None has a clap default, because a default
+/// would override the file.
+#[derive(Debug, Default, clap::Args, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct NodeOptions {
+    /// A TOML file whose keys are these flags with `_` for `-`. Flags override it
+    #[arg(long, value_name = "FILE")]
+    #[serde(skip)]
+    config: Option<PathBuf>,
+
+    /// The network's genesis file [required]
+    #[arg(long, value_name = "FILE")]
+    pub(crate) genesis: Option<PathBuf>,
+
+    /// Where the node keeps its data; created if missing [required]
+    #[arg(long, value_name = "DIRECTORY")]
+    pub(crate) data_dir: Option<PathBuf>,
+
+    /// The slice to keep [default: the stored one, or else a random one]
+    #[arg(long, value_name = "ID")]
+    pub(crate) slice_id: Option<u32>,
+
+    /// Rebuild and verify all history, even where the slice could be copied from a peer
+    #[arg(long, num_args = 0..=1, require_equals = true, default_missing_value = "true", value_name = "BOOL")]
+    full_rebuild: Option<bool>,
+
+    /// Write the block stream to a file, which is continued after its last valid record, or to `-`
+    #[arg(long, value_name = "FILE")]
+    output: Option<PathBuf>,
+
+    /// The first height to write to `-` or to an empty file [default: 0]
+    #[arg(long, value_name = "HEIGHT")]
+    pub(crate) from_height: Option<u64>,
+
+    /// A seed peer as HOST:PORT; repeatable
+    #[arg(long = "peer", value_name = "ADDRESS", help_heading = "Peers")]
+    #[serde(alias = "peer")]
+    peers: Vec<String>,
+
+    /// The IP:PORT for peers; port 0 picks a free port [default: 0.0.0.0:7410 for node, 0.0.0.0:0 for rebuild]
+    #[arg(long, value_name = "ADDRESS", help_heading = "Peers")]
+    pub(crate) listen: Option<SocketAddr>,
+
+    /// The IP:PORT that peers should dial [default: a specific --listen address, or else what peers observe]
+    #[arg(long, value_name = "ADDRESS", help_heading = "Peers")]
+    advertise: Option<SocketAddr>,
+
+    /// How many distinct slices peers must hold before an epoch's raw blocks are deleted. A lower value than
+    /// the genesis default of 200 weakens the guarantee against loss [default: the genesis file's value]
+    #[arg(long, value_name = "COUNT", help_heading = "Peers")]
+    min_saved_slices: Option<NonZeroU32>,
+
+    /// How many holders in one subnet count toward --min-saved-slices [default: 8]
+    #[arg(long, value_name = "COUNT", help_heading = "Peers")]
+    max_holders_per_subnet: Option<NonZeroU32>,
+
+    /// The bound on resident memory, such as `512MiB` [default: 1GiB]
+    #[arg(long, value_name = "SIZE", help_heading = "Limits")]
+    pub(crate) memory_limit: Option<Size>,
+
+    /// The bound on the upload rate, such as `20Mbit/s` or `2.5MB/s` [default: none]
+    #[arg(long, value_name = "RATE", help_heading = "Limits")]
+    upload_limit: Option<Rate>,
+
+    /// The bound on the download rate [default: none]
+    #[arg(long, value_name = "RATE", help_heading = "Limits")]
+    download_limit: Option<Rate>,
+
+    /// The IP:PORT of the HTTP API, which has no authentication [default: 127.0.0.1:7411 for node, or a free
+    /// port with a warning if that is in use; 127.0.0.1:0 for rebuild]
+    #[arg(long, value_name = "ADDRESS", help_heading = "HTTP API")]
+    pub(crate) api: Option<SocketAddr>,
+
+    /// A DNS name by which clients may reach the API, besides `localhost`; repeatable
+    #[arg(long = "api-host", value_name = "NAME", help_heading = "HTTP API")]
+    #[serde(alias = "api_host")]
+    api_hosts: Vec<String>,
+
+    /// The bound on the body of POST /v1/blocks [default: 256MiB]
+    #[arg(long, value_name = "SIZE", help_heading = "HTTP API")]
+    api_request_limit: Option<Size>,
+}
+
+impl NodeOptions {
+    /// Reads a configuration file. Relative paths in it are relative to the file's directory.
+    pub(crate) fn read_file(path: &Path) -> Result<Self, UsageError> {
+        let text = fs::read_to_string(path).map_err(|error| {
+            UsageError(format!("cannot read the config file {}: {error}", path.display()))
+        })?;
+        let mut options: Self = toml::from_str(&text)
+            .map_err(|error| UsageError(format!("invalid config file {}: {error}", path.display())))?;
+        let output = options.output.as_mut().filter(|output| !is_standard_stream(output));
+        for value in [options.genesis.as_mut(), options.data_dir.as_mut(), output].into_iter().flatten() {
+            *value = path.with_file_name("").join(&value);
+        }
+        Ok(options)
+    }
+
+    /// Returns the settings of `--config`, overridden by the flags in `matches`, from which `self` was parsed.
+    pub(crate) fn merge_config_file(self, matches: &ArgMatches) -> Result<Self> {
+        let Some(path) = &self.config else { return Ok(self) };
+        let mut options = Self::read_file(path)?;
+        options.update_from_arg_matches(matches)?;
+        Ok(options)
+    }
+
+    /// Checks the settings and reads the genesis file.
+    pub(crate) fn create_node_config(&self) -> Result<NodeConfig> {
+        let genesis_path = require_path(&self.genesis, "genesis")?;
+        let data_directory = require_path(&self.data_dir, "data-dir")?;
+        let output = self.create_output_config()?;
+        let mut genesis = read_genesis(genesis_path)?;
+        if let Some(count) = self.min_saved_slices {
+            genesis.coding.min_saved_slices = count.get();
+        }
+        let defaults = NodeConfig::new(genesis, data_directory);
+        Ok(NodeConfig {
+            listen: self.listen.unwrap_or(defaults.listen),
+            advertise: self.advertise,
+            seeds: self.peers.clone(),
+            slice_id: self.slice_id,
+            memory_limit_bytes: self.memory_limit.map_or(defaults.memory_limit_bytes, |size| size.byte_count),
+            upload_limit: self.upload_limit.map(|rate| rate.bytes_per_s),
+            download_limit: self.download_limit.map(|rate| rate.bytes_per_s),
+            max_holders_per_subnet: self
+                .max_holders_per_subnet
+                .map_or(defaults.max_holders_per_subnet, NonZeroU32::get),
+            output,
+            ..defaults
+        })
+    }
+
+    pub(crate) fn create_api_config(&self) -> ApiConfig {
+        ApiConfig {
+            allowed_host_names: self.api_hosts.clone(),
+            max_request_bytes: self
+                .api_request_limit
+                .map_or(DEFAULT_MAX_REQUEST_BYTES, |size| size.byte_count),
+        }
+    }
+
+    fn create_output_config(&self) -> Result<Option<OutputConfig>, UsageError> {
+        let target = match (&self.output, self.from_height) {
+            (None, None) => return Ok(None),
+            (None, Some(height)) => return Err(UsageError(format!("--from-height {height} needs --output"))),
+            (Some(path), _) if is_standard_stream(path) => OutputTarget::StandardOutput,
+            (Some(path), _) => OutputTarget::Path(path.clone()),
+        };
+        Ok(Some(OutputConfig { target, from_height: self.from_height }))
+    }
+}
+
+/// Returns whether `path` is `-`, which names standard input or standard output.
+pub(crate) fn is_standard_stream(path: &Path) -> bool {
+    path == Path::new("-")
+}
+
+fn require_path<'a>(path: &'a Option<PathBuf>, flag: &str) -> Result<&'a Path, UsageError> {
+    path.as_deref().ok_or_else(|| {
+        UsageError(format!("--{flag} is required, or `{}` in the --config file", flag.replace('-', "_")))
+    })
+}
+
+fn read_genesis(path: &Path) -> Result<Genesis> {
+    let text = fs::read_to_string(path)
+        .with_context(|| format!("cannot read the genesis file {}", path.display()))?;
+    Genesis::parse(&text).with_context(|| format!("invalid genesis file {}", path.display()))
+}

@@ -1,0 +1,126 @@
+//! Progress reports on standard error: a bar on a terminal, and a periodic log line elsewhere.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use indicatif::{HumanDuration, MultiProgress, ProgressBar, ProgressStyle};
+
+use crate::units::format_bytes;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
+const RATE_WINDOW: Duration = Duration::from_secs(10);
+const LOG_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The state of a transfer at one instant.
+pub(crate) struct Progress {
+    /// The bytes handled since the process started, from which the rate is computed.
+    pub(crate) processed_bytes: u64,
+    /// The bytes that are still to do, if known.
+    pub(crate) remaining_bytes: Option<u64>,
+    /// The size of the whole transfer, including what an earlier process did.
+    pub(crate) total_bytes: u64,
+    /// Text for the end of the line.
+    pub(crate) detail: String,
+}
+
+/// Shows the progress of one transfer, and clears the bar when dropped.
+pub(crate) struct ProgressReporter {
+    bar: ProgressBar,
+    /// Instants and `processed_bytes` within `RATE_WINDOW`, oldest first. It is never empty.
+    samples: VecDeque<(Instant, u64)>,
+    next_sample_time: Instant,
+    next_log_time: Instant,
+}
+
+impl ProgressReporter {
+    pub(crate) fn new(progress_bars: &MultiProgress) -> Self {
+        let style = ProgressStyle::with_template("{bar:16} {wide_msg}").expect("the template is valid");
+        let now = Instant::now();
+        Self {
+            bar: progress_bars.add(ProgressBar::new(0).with_style(style)),
+            samples: VecDeque::from([(now, 0)]),
+            next_sample_time: now,
+            next_log_time: now + LOG_INTERVAL,
+        }
+    }
+
+    /// Calls `get_progress` and shows the result, at most once per `SAMPLE_INTERVAL`.
+    pub(crate) fn update(&mut self, get_progress: impl FnOnce() -> Progress) {
+        let now = Instant::now();
+        if now < self.next_sample_time {
+            return;
+        }
+        self.next_sample_time = now + SAMPLE_INTERVAL;
+        let progress = get_progress();
+        let line = format_progress(&progress, self.measure_bytes_per_s(now, progress.processed_bytes));
+        if !self.bar.is_hidden() {
+            let remaining_bytes = progress.remaining_bytes.unwrap_or(progress.total_bytes);
+            // A bar of length 0 is drawn full.
+            self.bar.set_length(progress.total_bytes.max(1));
+            self.bar.set_position(progress.total_bytes.saturating_sub(remaining_bytes));
+            self.bar.set_message(line);
+        } else if now >= self.next_log_time {
+            self.next_log_time = now + LOG_INTERVAL;
+            tracing::info!("{line}");
+        }
+    }
+
+    fn measure_bytes_per_s(&mut self, now: Instant, processed_bytes: u64) -> u64 {
+        let (start_time, start_bytes) = self.samples[0];
+        self.samples.retain(|(time, _)| now - *time < RATE_WINDOW);
+        self.samples.push_back((now, processed_bytes));
+        let elapsed = (now - start_time).max(SAMPLE_INTERVAL);
+        (processed_bytes.saturating_sub(start_bytes) as f64 / elapsed.as_secs_f64()) as u64
+    }
+}
+
+impl Drop for ProgressReporter {
+    fn drop(&mut self) {
+        self.bar.finish_and_clear();
+    }
+}
+
+fn format_progress(progress: &Progress, bytes_per_s: u64) -> String {
+    let mut parts = vec![match progress.remaining_bytes {
+        Some(remaining_bytes) if progress.total_bytes > 0 => {
+            let done_bytes = u128::from(progress.total_bytes.saturating_sub(remaining_bytes));
+            let percent = done_bytes * 100 / u128::from(progress.total_bytes);
+            format!("{percent}% of {}", format_bytes(progress.total_bytes))
+        }
+        _ => format_bytes(progress.processed_bytes),
+    }];
+    parts.push(format!("{}/s", format_bytes(bytes_per_s)));
+    if let Some(remaining_bytes @ 1..) = progress.remaining_bytes
+        && bytes_per_s > 0
+    {
+        let time_left = Duration::from_secs(remaining_bytes.div_ceil(bytes_per_s));
+        parts.push(format!("{:#} left", HumanDuration(time_left)));
+    }
+    parts.push(progress.detail.clone());
+    parts.join(", ")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_progress(remaining_bytes: Option<u64>) -> Progress {
+        let detail = "9 peers".to_owned();
+        Progress { processed_bytes: 1_000_000, remaining_bytes, total_bytes: 4_000_000_000, detail }
+    }
+
+    #[test]
+    fn line_has_fraction_rate_and_time_left() {
+        let line = format_progress(&create_progress(Some(3_000_000_000)), 10_000_000);
+        assert_eq!(line, "25% of 4.0 GB, 10.0 MB/s, 5m left, 9 peers");
+    }
+
+    #[test]
+    fn line_omits_time_left_when_it_is_unknown() {
+        assert_eq!(
+            format_progress(&create_progress(Some(3_000_000_000)), 0),
+            "25% of 4.0 GB, 0 B/s, 9 peers"
+        );
+        assert_eq!(format_progress(&create_progress(None), 2_000), "1.0 MB, 2.0 kB/s, 9 peers");
+    }
+}

@@ -1,0 +1,103 @@
+//! Runs a node and its API in this process, and stops them cleanly.
+
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
+
+use anyhow::{Context, Result, anyhow, bail};
+use cistern_node::api::{ApiConfig, serve_api};
+use cistern_node::{Node, NodeConfig, NodeHandle, NodeHooks};
+use tokio::net::TcpListener;
+use tokio::signal::unix::{Signal, SignalKind, signal};
+
+use crate::options::DEFAULT_API_ADDRESS;
+
+/// A free port on loopback.
+pub(crate) const EPHEMERAL_API_ADDRESS: SocketAddr =
+    SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
+
+/// Everything that starts a node.
+pub(crate) struct NodeRunner {
+    pub(crate) config: NodeConfig,
+    pub(crate) hooks: NodeHooks,
+    /// `None` selects `DEFAULT_API_ADDRESS`, or a free port if that is in use.
+    pub(crate) api_address: Option<SocketAddr>,
+    pub(crate) api_config: ApiConfig,
+}
+
+impl NodeRunner {
+    /// Runs the node until `task` completes, and returns its result once the node's data is synced. Returns
+    /// `None` if SIGINT or SIGTERM came first.
+    pub(crate) fn run_until<T>(self, task: impl AsyncFnOnce(NodeHandle) -> Result<T>) -> Result<Option<T>> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let result = runtime.block_on(self.supervise_node(task));
+        // A DNS lookup or the opening of a FIFO may still block a pool thread.
+        runtime.shutdown_background();
+        result
+    }
+
+    async fn supervise_node<T>(self, task: impl AsyncFnOnce(NodeHandle) -> Result<T>) -> Result<Option<T>> {
+        let mut signals = StopSignals::install()?;
+        let api_listener = bind_api(self.api_address).await?;
+        let node = tokio::select! {
+            node = Node::start(self.config, self.hooks) => node?,
+            _ = signals.receive() => return Ok(None),
+        };
+        let handle = node.get_handle();
+        tracing::info!(listen = %handle.get_listen_address(), api = %api_listener.local_addr()?, "node started");
+
+        let mut stopped = std::pin::pin!(node.wait());
+        let result = tokio::select! {
+            result = &mut stopped => return Ok(result.map(|()| None)?),
+            result = task(handle.clone()) => result.map(Some),
+            Err(error) = serve_api(api_listener, handle.clone(), self.api_config) => {
+                Err(anyhow!(error).context("cannot serve the API"))
+            }
+            signal_name = signals.receive() => {
+                tracing::info!("stopping on {signal_name}");
+                Ok(None)
+            }
+        };
+        handle.shutdown();
+        tokio::select! {
+            // The node's own error comes first, because it is the cause if `task` failed too.
+            stop_result = stopped => stop_result?,
+            signal_name = signals.receive() => bail!("{signal_name} interrupted the shutdown"),
+        }
+        result
+    }
+}
+
+async fn bind_api(address: Option<SocketAddr>) -> Result<TcpListener> {
+    let first_address = address.unwrap_or(DEFAULT_API_ADDRESS);
+    match TcpListener::bind(first_address).await {
+        // Several nodes on one host then need only distinct values of --listen.
+        Err(error) if address.is_none() && error.kind() == io::ErrorKind::AddrInUse => {
+            let listener = TcpListener::bind(EPHEMERAL_API_ADDRESS).await?;
+            tracing::warn!(
+                "the default API address {first_address} is in use, so this node's API is at {}; \
+                 set --api for a fixed address",
+                listener.local_addr()?
+            );
+            Ok(listener)
+        }
+        result => result.with_context(|| format!("cannot serve the API on {first_address} (see --api)")),
+    }
+}
+
+struct StopSignals {
+    interrupt: Signal,
+    terminate: Signal,
+}
+
+impl StopSignals {
+    fn install() -> io::Result<Self> {
+        Ok(Self { interrupt: signal(SignalKind::interrupt())?, terminate: signal(SignalKind::terminate())? })
+    }
+
+    async fn receive(&mut self) -> &'static str {
+        tokio::select! {
+            _ = self.interrupt.recv() => "SIGINT",
+            _ = self.terminate.recv() => "SIGTERM",
+        }
+    }
+}
