@@ -18,6 +18,8 @@ pub struct Config {
     pub coding: CodingParameters,
     /// Identity, addresses and connection limits.
     pub peering: PeeringConfig,
+    /// Whether the operator named any seed address.
+    pub has_seeds: bool,
     /// The memory for droplets and symbols. One epoch is always admitted, even if it is larger.
     pub decode_budget_bytes: u64,
     /// How many holders in one subnet count toward `min_saved_slices`.

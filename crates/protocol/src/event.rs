@@ -118,6 +118,10 @@ impl Actions {
         self.0.push_back(action);
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub(crate) fn pop(&mut self) -> Option<Action> {
         self.0.pop_front()
     }

@@ -1,18 +1,32 @@
 //! The peer protocol of Cistern as a state machine with no I/O.
 
+mod announce;
+mod bodies;
 mod config;
+mod context;
+mod demand;
 mod event;
+mod headers;
 mod ids;
 mod job;
+mod local;
 mod message;
+mod needs;
 pub mod peering;
+mod protocol;
 mod readiness;
+mod rebuild;
+mod saving;
 mod serving;
+mod slices;
 mod status;
+mod streams;
+mod transfer;
 
 pub use config::{Config, StoredState};
 pub use event::{Action, Event};
 pub use ids::{ConnectionId, Now, PeerKey, RequestId, StreamId};
 pub use job::{BlockOrigin, Inventory, Job, JobError, LocalError, Outcome, Sample};
 pub use message::*;
+pub use protocol::Protocol;
 pub use status::Status;

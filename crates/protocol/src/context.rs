@@ -1,0 +1,116 @@
+//! The state that all components share, and the operations that each of them needs.
+
+use std::time::Duration;
+
+use cistern_code::SliceId;
+use rand::RngExt;
+use rand_xoshiro::Xoshiro256PlusPlus;
+
+use crate::config::Config;
+use crate::event::{Action, Actions};
+use crate::ids::{ConnectionId, Now, RequestId};
+use crate::job::{JobError, LocalError};
+use crate::local::LocalChain;
+use crate::message::Request;
+use crate::peering::Peering;
+use crate::transfer::{Peer, Peers, Requester, Requests};
+
+/// How long a job that failed locally waits before it runs again.
+const LOCAL_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// How long a local fault stays in the status after its last occurrence.
+const LOCAL_ERROR_LIFETIME: Duration = Duration::from_secs(5);
+
+pub(crate) struct Context {
+    pub(crate) now: Now,
+    pub(crate) config: Config,
+    pub(crate) local: LocalChain,
+    pub(crate) slice: SliceId,
+    pub(crate) peering: Peering,
+    pub(crate) peers: Peers,
+    pub(crate) requests: Requests,
+    pub(crate) actions: Actions,
+    pub(crate) rng: Xoshiro256PlusPlus,
+    pub(crate) verified_bytes: u64,
+    pub(crate) last_local_error: Option<(Duration, LocalError)>,
+}
+
+impl Context {
+    /// The monotonic time.
+    pub(crate) fn get_time(&self) -> Duration {
+        self.now.monotonic
+    }
+
+    pub(crate) fn send_request(
+        &mut self,
+        connection: ConnectionId,
+        requester: Requester,
+        request: Request,
+        byte_count: u64,
+    ) -> RequestId {
+        let now = self.get_time();
+        let (id, action) =
+            self.requests.create(now, &mut self.peers, connection, requester, request, byte_count);
+        self.actions.push(action);
+        id
+    }
+
+    /// Chooses a peer for data that many peers may hold.
+    ///
+    /// Suspects come last, then peers with a higher `get_rank`, which is `None` for a peer that lacks the
+    /// data. Latency decides among the rest, with noise so that nodes do not all choose the same peer.
+    pub(crate) fn select_peer(
+        &mut self,
+        request_bytes: u64,
+        get_rank: impl Fn(&Peer) -> Option<u64>,
+    ) -> Option<ConnectionId> {
+        let now = self.get_time();
+        let typical_latency_s = self.requests.get_typical_latency_s(request_bytes);
+        let rng = &mut self.rng;
+        let candidates = self.peers.iter().filter_map(|(connection, peer)| {
+            let rank = get_rank(peer)?;
+            let latency_s = peer.estimate_latency_s(now, request_bytes, typical_latency_s)?;
+            let latency_us = (latency_s * rng.random_range(1e6..3e6)) as u64;
+            Some((peer.is_suspect(), rank, latency_us, connection))
+        });
+        candidates.min().map(|(.., connection)| connection)
+    }
+
+    pub(crate) fn credit_peer(&mut self, connection: ConnectionId, byte_count: u64) {
+        self.verified_bytes += byte_count;
+        if let Some(peer) = self.peers.get_mut(connection) {
+            peer.record_verified_response();
+            self.peering.note_useful(connection);
+        }
+    }
+
+    /// Bans the sender of a response that is provably false. Nothing else earns a ban.
+    pub(crate) fn ban_sender(&mut self, connection: ConnectionId, reason: String) {
+        if let Some(info) = self.peers.find_sender(connection) {
+            self.peering.ban_peer(self.now, info, reason, &mut self.actions);
+        }
+    }
+
+    /// Records a fault of this host, and returns when to try again.
+    pub(crate) fn record_local_error(&mut self, error: LocalError) -> Duration {
+        if self.get_local_error(self.get_time()) != Some(&error) {
+            tracing::error!(%error, "local fault; retrying");
+        }
+        self.last_local_error = Some((self.get_time(), error));
+        self.get_time() + LOCAL_RETRY_DELAY
+    }
+
+    pub(crate) fn get_local_error(&self, now: Duration) -> Option<&LocalError> {
+        let (occurred_at, error) = self.last_local_error.as_ref()?;
+        (now < *occurred_at + LOCAL_ERROR_LIFETIME).then_some(error)
+    }
+
+    /// Acts on a response that was not stored, and returns when to request its data again.
+    pub(crate) fn handle_job_error(&mut self, source: ConnectionId, error: JobError) -> Duration {
+        match error {
+            JobError::Lie(reason) => self.ban_sender(source, reason),
+            JobError::Conflict(reason) => self.actions.push(Action::Halt(reason)),
+            JobError::Local(error) => return self.record_local_error(error),
+        }
+        self.get_time()
+    }
+}

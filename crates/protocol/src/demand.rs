@@ -1,0 +1,87 @@
+//! How many peers the node needs, and which of them to replace.
+
+use std::time::Duration;
+
+use crate::context::Context;
+use crate::ids::ConnectionId;
+use crate::peering::Demand;
+use crate::transfer::Peer;
+
+/// The outbound connections of a rebuild: enough for low-degree plans with a third of them lying.
+const REBUILD_OUTBOUND_COUNT: usize = 400;
+/// The outbound connections of a node that looks for a newer tip or a missing body.
+const SEARCH_OUTBOUND_COUNT: usize = 24;
+const REPLACEMENT_INTERVAL: Duration = Duration::from_secs(1);
+/// At most one connection in this many is replaced in each interval.
+const CONNECTIONS_PER_REPLACEMENT: usize = 24;
+/// A peer is replaced as slow if it takes this many typical latencies.
+const SLOW_PEER_FACTOR: f64 = 4.0;
+
+/// What the node needs peers for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum PeerNeed {
+    /// Only new blocks, which the current peers supply.
+    Following,
+    /// A newer tip or a raw body that the current peers lack.
+    Searching,
+    /// Holders of this epoch's slices, to check that it is saved.
+    Saving { epoch: u64 },
+    /// Holders of this epoch's slices and of later ones, to rebuild them.
+    Rebuilding { epoch: u64, is_stalled: bool },
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct PeerDemand {
+    replace_at: Duration,
+}
+
+impl PeerDemand {
+    pub(crate) fn poll(&mut self, context: &mut Context, need: PeerNeed) {
+        let (outbound_count, is_short) = match need {
+            PeerNeed::Following => (0, false),
+            PeerNeed::Searching => (SEARCH_OUTBOUND_COUNT, true),
+            // Twice the minimum leaves room for a third of liars and for duplicate slices.
+            PeerNeed::Saving { .. } => (2 * context.config.coding.min_saved_slices as usize, true),
+            PeerNeed::Rebuilding { is_stalled, .. } => (REBUILD_OUTBOUND_COUNT, is_stalled),
+        };
+        context.peering.set_demand(Demand { outbound_count, is_short });
+        if need == PeerNeed::Following || context.get_time() < self.replace_at {
+            return;
+        }
+        self.replace_at = context.get_time() + REPLACEMENT_INTERVAL;
+        // A peer is dropped only to make room, so one that may still help is never lost for nothing.
+        let connected_count = context.peering.get_outbound_count();
+        if connected_count < outbound_count * 9 / 10 || !context.peering.has_undialed_addresses(context.now) {
+            return;
+        }
+        let mut replaced: Vec<(ConnectionId, &str)> = (context.peers.iter())
+            .filter(|(_, peer)| peer.info.is_outbound)
+            .filter_map(|(connection, peer)| {
+                Some((connection, find_replacement_reason(context, peer, need)?))
+            })
+            .collect();
+        replaced.sort_unstable();
+        replaced.truncate(connected_count.div_ceil(CONNECTIONS_PER_REPLACEMENT));
+        for (connection, reason) in replaced {
+            context.peering.drop_peer(context.now, connection, reason, &mut context.actions);
+        }
+    }
+}
+
+fn find_replacement_reason(context: &Context, peer: &Peer, need: PeerNeed) -> Option<&'static str> {
+    let request_bytes = context.config.coding.epoch_bytes / u64::from(context.config.coding.symbol_count);
+    let slow_time_s = SLOW_PEER_FACTOR * context.requests.get_typical_latency_s(request_bytes);
+    match need {
+        PeerNeed::Following => None,
+        PeerNeed::Searching => Some("has no block that this node lacks"),
+        PeerNeed::Saving { epoch } | PeerNeed::Rebuilding { epoch, .. } if !peer.has_slice(epoch) => {
+            Some("holds no slice of the epoch in progress")
+        }
+        _ if peer.is_suspect() => Some("failed to send data that it announced"),
+        PeerNeed::Rebuilding { is_stalled: true, .. } => Some("has no droplet that continues the rebuild"),
+        PeerNeed::Rebuilding { .. } => {
+            peer.get_service_time_s(request_bytes).filter(|time_s| *time_s > slow_time_s).map(|_| "is slow")
+        }
+        PeerNeed::Saving { .. } => None,
+    }
+}

@@ -1,0 +1,229 @@
+//! Routes each event to the component that it concerns.
+
+use cistern_code::Buffer;
+use rand::RngExt;
+
+use super::Protocol;
+use crate::event::Event;
+use crate::ids::{ConnectionId, Now, RequestId};
+use crate::job::Outcome;
+use crate::message::{Announcement, Control, Message, Refusal, Request};
+use crate::peering::PeerChange;
+use crate::transfer::{Lateness, PendingRequest, Requester};
+
+impl Protocol {
+    /// Takes one event. Its actions come from [`poll_action`](Self::poll_action).
+    pub fn handle_event(&mut self, now: Now, event: Event) {
+        let context = &mut self.context;
+        context.now = now;
+        match event {
+            // Progress changes no decision before the next deadline check.
+            Event::DataProgress { connection, id, received_bytes } => {
+                context.peering.note_activity(now, connection);
+                return context.requests.record_progress(now.monotonic, connection, id, received_bytes);
+            }
+            Event::SeedsResolved(addresses) => context.peering.handle_seeds(now, addresses),
+            Event::Connected { connection, key, address, is_outbound } => {
+                context.peering.handle_connected(
+                    now,
+                    connection,
+                    key,
+                    address,
+                    is_outbound,
+                    &mut context.actions,
+                );
+            }
+            Event::DialFailed { address, cause } => context.peering.handle_dial_failed(now, address, cause),
+            Event::Disconnected(connection) => context.peering.handle_disconnected(now, connection),
+            Event::Received { connection, message: Message::Control(control) } => {
+                self.handle_control(connection, control)
+            }
+            Event::Received { connection, message: Message::Data { id, payload } } => {
+                self.handle_data(connection, id, payload)
+            }
+            Event::DataSent { connection, id } => {
+                self.serving.handle_sent(now, connection, id, &mut context.actions)
+            }
+            Event::Outcome(outcome) => self.handle_outcome(outcome),
+            Event::StreamOpened { stream, heights } => {
+                self.streams.open(stream, heights);
+                self.are_needs_outdated = true;
+            }
+            Event::StreamClosed(stream) => {
+                self.streams.close(stream);
+                self.are_needs_outdated = true;
+            }
+        }
+        self.apply_peer_changes();
+        self.is_pass_due = true;
+    }
+
+    pub(super) fn apply_peer_changes(&mut self) {
+        while let Some(change) = self.context.peering.poll_change() {
+            self.is_pass_due = true;
+            let context = &mut self.context;
+            match change {
+                PeerChange::Joined(connection, info) => {
+                    let address_lie_count = context.peering.get_lie_count(info.address.ip());
+                    context.peers.insert(connection, info, address_lie_count);
+                    self.announcer.send_announcement(context, connection);
+                }
+                PeerChange::Left(connection) => {
+                    let unanswered = context.requests.take_all(&mut context.peers, connection);
+                    context.peers.remove(connection);
+                    self.serving.handle_left(context.now, connection, &mut context.actions);
+                    self.rebuild.update_holder(context, connection);
+                    unanswered.iter().for_each(|pending| self.handle_failure(pending, false));
+                }
+            }
+        }
+    }
+
+    fn handle_control(&mut self, connection: ConnectionId, control: Control) {
+        let context = &mut self.context;
+        let now = context.now;
+        if !matches!(control, Control::Peering(_)) {
+            context.peering.note_activity(now, connection);
+        }
+        match control {
+            Control::Peering(message) => {
+                context.peering.handle_message(now, connection, message, &mut context.actions)
+            }
+            Control::Announce(announcement) => self.handle_announcement(connection, *announcement),
+            Control::Request { id, request } => {
+                if let Some(peer) = context.peers.get(connection) {
+                    self.serving.handle_request(
+                        now,
+                        connection,
+                        &peer.info,
+                        id,
+                        request,
+                        &mut context.actions,
+                    );
+                }
+            }
+            Control::Cancel { id } => self.serving.handle_cancel(connection, id, &mut context.actions),
+            Control::Refuse { id, refusal } => {
+                let jitter = context.rng.random_range(1.0..2.0);
+                let peers = &mut context.peers;
+                if let Some(pending) =
+                    context.requests.take_refused(now.monotonic, peers, connection, id, refusal, jitter)
+                {
+                    self.handle_failure(&pending, refusal == Refusal::Unavailable);
+                }
+            }
+        }
+    }
+
+    fn handle_announcement(&mut self, connection: ConnectionId, mut announcement: Announcement) {
+        let context = &mut self.context;
+        let Some(peer) = context.peers.get_mut(connection) else { return };
+        let (slice, own_slice) = (announcement.slice, context.slice);
+        if slice >= context.config.coding.slice_count {
+            announcement.slice_epochs.clear();
+        }
+        self.readiness.observe_peer_clock(context.now, &peer.info, announcement.clock_unix_ms);
+        peer.announcement = announcement;
+        self.announcer.handle_announcement(peer);
+        self.headers.handle_announcement(context, connection);
+        self.bodies.request_poll();
+        self.rebuild.update_holder(context, connection);
+        self.slices.avoid_slice(context, slice);
+        if context.slice != own_slice {
+            self.announcer.refresh(context);
+        }
+    }
+
+    fn handle_data(&mut self, connection: ConnectionId, id: RequestId, payload: Buffer) {
+        let context = &mut self.context;
+        context.peering.note_activity(context.now, connection);
+        let (now, payload_bytes) = (context.get_time(), payload.len() as u64);
+        let Some(pending) =
+            context.requests.take_answered(now, &mut context.peers, connection, id, payload_bytes)
+        else {
+            return;
+        };
+        match (pending.requester, pending.request.clone()) {
+            (_, Request::Headers { heights }) => {
+                self.headers.handle_response(context, id, connection, heights, payload)
+            }
+            (_, Request::Bodies { heights }) => {
+                self.bodies.handle_response(context, id, connection, heights, payload)
+            }
+            (Requester::Saving, _) => self.saver.handle_response(&pending, Some(payload)),
+            _ => self.rebuild.handle_response(context, &pending, payload),
+        }
+    }
+
+    fn handle_failure(&mut self, pending: &PendingRequest, is_unavailable: bool) {
+        match pending.requester {
+            Requester::Headers => self.headers.release_claim(pending.id),
+            Requester::Bodies => self.bodies.release_claim(pending.id),
+            Requester::Rebuild => self.rebuild.handle_failure(pending, is_unavailable),
+            Requester::Saving => self.saver.handle_response(pending, None),
+        }
+    }
+
+    pub(super) fn check_deadlines(&mut self) {
+        let context = &mut self.context;
+        let report =
+            context.requests.check_deadlines(context.now.monotonic, &mut context.peers, &mut context.actions);
+        for pending in &report.late_requests {
+            match (pending.requester, pending.lateness) {
+                // Headers are small, so a second request costs less than the wait.
+                (Requester::Headers, _) => self.headers.release_claim(pending.id),
+                (Requester::Bodies, Lateness::Overdue) => self.bodies.release_claim(pending.id),
+                (Requester::Rebuild, Lateness::Overdue) => self.rebuild.handle_overdue(pending),
+                _ => {}
+            }
+        }
+        for connection in report.timed_out_connections {
+            context.peering.drop_peer(context.now, connection, "a request timed out", &mut context.actions);
+        }
+        self.apply_peer_changes();
+    }
+
+    fn handle_outcome(&mut self, outcome: Outcome) {
+        let context = &mut self.context;
+        match outcome {
+            Outcome::ChainChanged { tip, sealed } => {
+                if let Some(tip) = tip {
+                    self.readiness.observe_certified_timestamp(context.now, tip.timestamp_ms);
+                }
+                context.local.set_tip(tip, sealed);
+                self.announcer.refresh(context);
+                self.are_needs_outdated = true;
+            }
+            Outcome::InventoryChanged(inventory) => {
+                context.local.set_inventory(inventory);
+                self.announcer.refresh(context);
+                self.are_needs_outdated = true;
+            }
+            Outcome::Delivered { stream, next_height, result } => {
+                self.streams.handle_delivered(context, stream, next_height, result);
+                self.are_needs_outdated = true;
+            }
+            Outcome::HeadersAppended { source, result } => {
+                self.headers.handle_appended(context, source, result)
+            }
+            Outcome::BodyLengthsLoaded { first_height, result } => {
+                self.bodies.handle_lengths(context, first_height, result)
+            }
+            Outcome::BodiesStored { source, heights, result } => {
+                self.bodies.handle_stored(context, source, heights, result)
+            }
+            Outcome::DecoderOpened { epoch, result } => self.rebuild.handle_opened(context, epoch, result),
+            Outcome::Decoded { epoch, droplet, source, events } => {
+                self.rebuild.handle_decoded(context, epoch, (source, droplet), &events);
+            }
+            Outcome::Solved { epoch, result } => self.rebuild.handle_solved(context, epoch, result),
+            Outcome::SliceStored { epoch, result } => self.slices.handle_stored(context, epoch, result),
+            Outcome::Pruned { result, .. } => self.slices.handle_pruned(context, result),
+            Outcome::SymbolSizeLoaded { result, .. } => self.saver.handle_symbol_size(context, result),
+            Outcome::SamplesChecked { result, .. } => self.saver.handle_checked(context, result),
+            Outcome::Served { connection, id, result } => {
+                self.serving.handle_served(context.now, connection, id, result, &mut context.actions);
+            }
+        }
+    }
+}

@@ -1,0 +1,200 @@
+//! The state machine of one node, and its scheduling pass.
+
+mod dispatch;
+mod report;
+
+use std::time::Duration;
+
+use rand::{RngExt, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+
+use crate::announce::Announcer;
+use crate::bodies::BodyFetcher;
+use crate::config::{Config, StoredState};
+use crate::context::Context;
+use crate::demand::{PeerDemand, PeerNeed};
+use crate::event::{Action, Actions};
+use crate::headers::HeaderSync;
+use crate::ids::Now;
+use crate::local::LocalChain;
+use crate::needs::Needs;
+use crate::peering::Peering;
+use crate::readiness::Readiness;
+use crate::rebuild::Rebuild;
+use crate::saving::Saver;
+use crate::serving::ServeQueue;
+use crate::slices::SliceKeeper;
+use crate::streams::{Streams, UnavailableWatch};
+use crate::transfer::{Peers, Requests};
+
+/// The time between deadline checks is half a typical latency, within these bounds.
+const MIN_TICK_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_TICK_INTERVAL: Duration = Duration::from_millis(100);
+/// The time between checks while the node waits for no data.
+const IDLE_TICK_INTERVAL: Duration = Duration::from_millis(500);
+
+/// One node's protocol logic. It has no sockets, files or clocks: events and time go in, actions come out.
+///
+/// A driver passes events to [`handle_event`](Self::handle_event). After each batch of them, and at
+/// [`get_next_timeout`](Self::get_next_timeout), it calls [`poll_action`](Self::poll_action) until that
+/// returns `None`. The same seed, events and times give the same actions.
+pub struct Protocol {
+    context: Context,
+    announcer: Announcer,
+    bodies: BodyFetcher,
+    demand: PeerDemand,
+    headers: HeaderSync,
+    readiness: Readiness,
+    rebuild: Rebuild,
+    saver: Saver,
+    serving: ServeQueue,
+    slices: SliceKeeper,
+    streams: Streams,
+    /// Watches the first block that the node holds neither raw nor as its slice.
+    missing_watch: UnavailableWatch,
+    needs: Needs,
+    /// Whether the chain, the inventory or a stream has changed since `needs` was computed.
+    are_needs_outdated: bool,
+    /// False for a node that has no seeds and has never had a peer, which may be ready on its own clock.
+    expects_peers: bool,
+    is_pass_due: bool,
+    last_tick_at: Duration,
+}
+
+impl Protocol {
+    /// Creates the state machine of a node whose store holds `stored`.
+    pub fn new(now: Now, config: Config, stored: StoredState) -> Self {
+        let mut rng = Xoshiro256PlusPlus::from_seed(config.random_seed);
+        let slice = stored.slice.unwrap_or_else(|| rng.random_range(0..config.coding.slice_count));
+        let mut readiness = Readiness::new(config.block_interval_ms);
+        if let Some(tip) = stored.tip {
+            readiness.observe_certified_timestamp(now, tip.timestamp_ms);
+        }
+        let expects_peers = config.has_seeds || !stored.address_book.is_empty();
+        let context = Context {
+            now,
+            local: LocalChain::new(stored.tip, stored.epochs, stored.inventory),
+            slice,
+            peering: Peering::new(now, config.peering.clone(), slice, &stored.address_book, rng.random()),
+            peers: Peers::default(),
+            requests: Requests::new(now.monotonic),
+            actions: Actions::default(),
+            rng,
+            verified_bytes: 0,
+            last_local_error: None,
+            config,
+        };
+        let mut announcer = Announcer::default();
+        announcer.refresh(&context);
+        Self {
+            context,
+            announcer,
+            bodies: BodyFetcher::default(),
+            demand: PeerDemand::default(),
+            headers: HeaderSync::default(),
+            readiness,
+            rebuild: Rebuild::default(),
+            saver: Saver::default(),
+            serving: ServeQueue::new(),
+            slices: SliceKeeper::new(stored.slice.is_some()),
+            streams: Streams::default(),
+            missing_watch: UnavailableWatch::default(),
+            needs: Needs::default(),
+            are_needs_outdated: true,
+            expects_peers,
+            is_pass_due: true,
+            last_tick_at: now.monotonic,
+        }
+    }
+
+    /// Returns the next thing that the driver must do.
+    pub fn poll_action(&mut self, now: Now) -> Option<Action> {
+        if self.context.actions.is_empty() && (self.is_pass_due || now.monotonic >= self.get_next_timeout()) {
+            self.is_pass_due = false;
+            self.context.now = now;
+            self.run_pass();
+        }
+        self.context.actions.pop()
+    }
+
+    /// The monotonic time at which to call [`poll_action`](Self::poll_action) if no event comes first.
+    pub fn get_next_timeout(&self) -> Duration {
+        let optional_timeouts = [self.announcer.get_next_timeout(), self.serving.get_next_timeout()];
+        let timeout = self.get_next_tick().min(self.context.peering.get_next_timeout());
+        optional_timeouts.into_iter().flatten().fold(timeout, Duration::min)
+    }
+
+    fn get_next_tick(&self) -> Duration {
+        if self.context.requests.is_empty() && !self.rebuild.is_active() {
+            return self.last_tick_at + IDLE_TICK_INTERVAL;
+        }
+        let interval = Duration::from_secs_f64(self.context.requests.get_typical_latency_s(0) / 2.0);
+        self.last_tick_at + interval.clamp(MIN_TICK_INTERVAL, MAX_TICK_INTERVAL)
+    }
+
+    /// Turns the current state into requests and jobs. Headers and new blocks get the link first.
+    fn run_pass(&mut self) {
+        let is_tick = self.context.get_time() >= self.get_next_tick();
+        if is_tick {
+            self.last_tick_at = self.context.get_time();
+            self.check_deadlines();
+        }
+        let is_review_due = std::mem::take(&mut self.are_needs_outdated) || is_tick;
+        let context = &mut self.context;
+        self.serving.poll(context.now, &mut context.actions);
+        self.headers.poll(context, is_tick);
+        if is_review_due {
+            self.needs = Needs::compute(context, &self.streams, &self.rebuild);
+        }
+        self.bodies.poll(context, &self.needs.raw_epochs, is_review_due);
+        self.streams.deliver_blocks(context, &self.rebuild);
+        self.slices.poll(context, &self.rebuild, &self.streams);
+        self.rebuild.poll(context, &self.needs.coded_epochs);
+        self.saver.poll(context);
+        self.announcer.poll(context);
+        if is_review_due {
+            self.watch_unavailable_blocks();
+            let need = self.get_peer_need();
+            self.demand.poll(&mut self.context, need);
+        }
+        self.context.peering.poll(self.context.now, &mut self.context.actions);
+        self.apply_peer_changes();
+    }
+
+    fn watch_unavailable_blocks(&mut self) {
+        let (rebuild, bodies, needs) = (&self.rebuild, &self.bodies, &self.needs);
+        // For how long a certified block has had no source, as far as is known.
+        let get_blocked_time = |context: &Context, height: u64| {
+            let local = &context.local;
+            if height >= local.get_next_height() || local.get_inventory().raw_heights.contains(&height) {
+                return None;
+            }
+            let epoch = local.find_epoch(height);
+            if bodies.is_fetching(&(height..height + 1)) {
+                None
+            } else if needs.coded_epochs.contains(&epoch) {
+                rebuild.get_stall_time(context.get_time(), epoch)
+            } else {
+                Some(Duration::ZERO)
+            }
+        };
+        let height = self.context.local.get_first_missing_height();
+        self.missing_watch.update(self.context.get_time(), height, get_blocked_time(&self.context, height));
+        self.streams.report_unavailable(&mut self.context, get_blocked_time);
+    }
+
+    fn get_peer_need(&self) -> PeerNeed {
+        let context = &self.context;
+        if let Some(&epoch) = self.needs.coded_epochs.first().or(self.needs.raw_epochs.first()) {
+            PeerNeed::Rebuilding { epoch, is_stalled: self.rebuild.has_stalled_epoch() }
+        } else if let Some(epoch) = self.saver.find_unsaved_epoch(context) {
+            PeerNeed::Saving { epoch }
+        } else if self.missing_watch.get_unavailable_height(context.get_time()).is_some()
+            || self.is_tip_stale()
+        {
+            PeerNeed::Searching
+        } else {
+            PeerNeed::Following
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! Computes the node's status and readiness from the current state.
+
+use rangemap::RangeSet;
+
+use super::Protocol;
+use crate::ids::Now;
+use crate::status::Status;
+
+impl Protocol {
+    /// The node's state at `now`. Readiness is computed anew at each call.
+    pub fn get_status(&self, now: Now) -> Status {
+        let local = &self.context.local;
+        let inventory = local.get_inventory();
+        let epoch_count = local.get_epoch_count();
+        let count_prefix =
+            |epochs: &RangeSet<u64>| epochs.get(&0).map_or(0, |prefix| prefix.end.min(epoch_count));
+        let first_missing_height = local.get_first_missing_height();
+        let next_delivered_height = (self.streams.get_output_heights())
+            .map_or(first_missing_height, |heights| heights.start.min(local.get_next_height()));
+        let unavailable_height = (self.streams.get_unavailable_output_height(now.monotonic))
+            .or(self.missing_watch.get_unavailable_height(now.monotonic));
+        let not_ready_reason = self.check_readiness(now, next_delivered_height.checked_sub(1)).err();
+        let missing_slices = local.get_missing_slices();
+        let raw_epochs = local.get_complete_raw_epochs().iter();
+        Status {
+            ready: not_ready_reason.is_none(),
+            not_ready_reason: not_ready_reason.map(|reason| match unavailable_height {
+                Some(height) => format!("{reason}; height {height} is unavailable from the connected peers"),
+                None => reason,
+            }),
+            header_height: local.get_tip().map(|tip| tip.height),
+            delivered_height: next_delivered_height.checked_sub(1),
+            held_height: first_missing_height.checked_sub(1),
+            saved_height: local.get_heights(count_prefix(&inventory.saved_epochs)).start.checked_sub(1),
+            unavailable_height,
+            history_verified: local.get_tip().is_some()
+                && count_prefix(&inventory.verified_epochs) == epoch_count,
+            slice_id: self.context.slice,
+            sealed_epoch_count: epoch_count,
+            slice_epoch_count: epoch_count
+                - missing_slices.iter().map(|gap| gap.end - gap.start).sum::<u64>(),
+            unsaved_epoch_count: (raw_epochs.flat_map(|epochs| inventory.saved_epochs.gaps(epochs)))
+                .map(|gap| gap.end - gap.start)
+                .sum(),
+            sealed_bytes: local.get_bytes_before(epoch_count),
+            remaining_bytes: self.count_remaining_bytes(),
+            verified_bytes: self.context.verified_bytes,
+            local_error: self.context.get_local_error(now.monotonic).map(ToString::to_string),
+            peering: self.context.peering.get_status(),
+        }
+    }
+
+    /// Whether the node would not be ready even with every certified block delivered.
+    pub(super) fn is_tip_stale(&self) -> bool {
+        let tip = self.context.local.get_tip();
+        tip.is_some_and(|tip| self.check_readiness(self.context.now, Some(tip.height)).is_err())
+    }
+
+    fn check_readiness(&self, now: Now, delivered_height: Option<u64>) -> Result<(), String> {
+        let tip = self.context.local.get_tip();
+        // The true tip is at most (now - timestamp) / interval past the certified tip, and the delivered
+        // block is a known number of blocks before that. This timestamp expresses the sum as one bound.
+        let delivered = tip.zip(delivered_height).map(|(tip, height)| {
+            let lag_ms = (tip.height - height).saturating_mul(self.context.config.block_interval_ms);
+            (height, tip.timestamp_ms.saturating_sub(lag_ms))
+        });
+        self.readiness.check(now, delivered, tip.map(|tip| tip.height), self.expects_peers)
+    }
+
+    fn count_remaining_bytes(&self) -> u64 {
+        let local = &self.context.local;
+        let mut epochs: RangeSet<u64> = local.get_missing_slices().into_iter().collect();
+        if let Some(heights) = self.streams.get_output_heights().filter(|heights| !heights.is_empty()) {
+            epochs.insert(local.find_epoch(heights.start)..local.find_epoch(heights.end - 1) + 1);
+        }
+        let missing_bytes: u64 =
+            (epochs.iter().flat_map(|range| local.get_complete_raw_epochs().gaps(range)))
+                .map(|gap| local.get_bytes_before(gap.end) - local.get_bytes_before(gap.start))
+                .sum();
+        missing_bytes.saturating_sub(self.rebuild.get_decoded_bytes())
+    }
+}

@@ -1,0 +1,131 @@
+//! Choosing which droplet of an epoch to request next, and from whom.
+
+use cistern_code::{DropletIndex, SymbolIndex};
+
+use super::fetch::{EpochFetch, Source};
+use super::ripple::RippleCursor;
+use crate::context::Context;
+use crate::transfer::Lateness;
+
+/// A peer is fast enough if it takes at most this many typical latencies, however little work remains.
+const MIN_HORIZON_FACTOR: f64 = 2.0;
+/// A hedge must be expected to take at most this fraction of the lagging request's remaining time.
+const HEDGE_GAIN_FRACTION: f64 = 0.5;
+
+/// Which peers a scan of the ripple may use.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct PeerFilter {
+    pub(super) allows_suspects: bool,
+    /// The longest expected latency.
+    pub(super) horizon_s: f64,
+}
+
+impl PeerFilter {
+    pub(super) const ANY: Self = Self { allows_suspects: true, horizon_s: f64::INFINITY };
+
+    /// Admits the peers that would answer before the link has carried `preceding_bytes`. A slower one
+    /// would delay the end of the epoch.
+    pub(super) fn with_horizon(
+        context: &Context,
+        symbol_bytes: u64,
+        preceding_bytes: u64,
+        allows_suspects: bool,
+    ) -> Self {
+        let min_horizon_s = MIN_HORIZON_FACTOR * context.requests.get_typical_latency_s(symbol_bytes);
+        Self {
+            allows_suspects,
+            horizon_s: context.requests.link.get_transfer_time_s(preceding_bytes).max(min_horizon_s),
+        }
+    }
+}
+
+impl EpochFetch {
+    /// Whether both the link's window and `allowance_bytes` of memory admit another droplet.
+    pub(super) fn has_capacity(&self, context: &Context, allowance_bytes: u64) -> bool {
+        context.requests.has_capacity(self.symbol_bytes) && self.get_used_bytes() < allowance_bytes
+    }
+
+    /// Requests droplets for symbols that no request covers, lowest degree first.
+    pub(super) fn request_singletons(
+        &mut self,
+        context: &mut Context,
+        allowance_bytes: u64,
+        filter: PeerFilter,
+    ) {
+        let typical_latency_s = context.requests.get_typical_latency_s(self.symbol_bytes);
+        let mut cursor = RippleCursor::default();
+        let mut has_capacity = self.has_capacity(context, allowance_bytes);
+        while has_capacity && let Some((index, symbol)) = self.ripple.find_next_singleton(&mut cursor) {
+            if self.claim_counts[usize::from(symbol)] == 0
+                && let Some((_, source)) = self.find_source(context, index, filter, typical_latency_s)
+            {
+                self.send_request(context, source, Some(symbol));
+                has_capacity = self.has_capacity(context, allowance_bytes);
+            }
+        }
+    }
+
+    /// The admitted holder of a droplet with the lowest expected latency, and that latency.
+    fn find_source(
+        &self,
+        context: &Context,
+        index: DropletIndex,
+        filter: PeerFilter,
+        typical_latency_s: f64,
+    ) -> Option<(f64, Source)> {
+        let droplet = self.ripple.get_droplet(index);
+        let candidates = droplet.holders.iter().filter_map(|&connection| {
+            let peer =
+                context.peers.get(connection).filter(|peer| filter.allows_suspects || !peer.is_suspect())?;
+            let latency_s =
+                peer.estimate_latency_s(context.get_time(), self.symbol_bytes, typical_latency_s)?;
+            let source = (connection, droplet.id);
+            (latency_s <= filter.horizon_s && self.is_requestable(&source)).then_some((latency_s, source))
+        });
+        candidates.min_by(|left, right| left.0.total_cmp(&right.0))
+    }
+
+    /// Whether a connected peer offers a droplet that would resolve a symbol, even if it is busy now.
+    pub(super) fn has_offered_singleton(&mut self) -> bool {
+        let mut cursor = RippleCursor::default();
+        while let Some((index, _)) = self.ripple.find_next_singleton(&mut cursor) {
+            let droplet = self.ripple.get_droplet(index);
+            if droplet.holders.iter().any(|&connection| self.is_requestable(&(connection, droplet.id))) {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Requests a different droplet for symbols whose requests all lag. Returns the bytes requested.
+    pub(super) fn hedge_lagging_requests(&mut self, context: &mut Context, budget_bytes: u64) -> u64 {
+        let now = context.get_time();
+        let lagging: Vec<(SymbolIndex, f64)> = (self.attempts.values())
+            .filter(|attempt| !attempt.is_overdue)
+            .filter_map(|attempt| Some((attempt.symbol?, context.requests.get(attempt.request?)?)))
+            .filter(|(_, pending)| pending.lateness == Lateness::Lagging)
+            .map(|(symbol, pending)| (symbol, pending.estimate_remaining_s(now)))
+            .collect();
+        let typical_latency_s = context.requests.get_typical_latency_s(self.symbol_bytes);
+        let mut hedged_bytes = 0;
+        for &(symbol, _) in &lagging {
+            let remaining_times_s =
+                lagging.iter().filter(|(other, _)| *other == symbol).map(|(_, time_s)| *time_s);
+            let is_all_lagging =
+                remaining_times_s.clone().count() == self.claim_counts[usize::from(symbol)].into();
+            if !is_all_lagging || hedged_bytes >= budget_bytes {
+                continue;
+            }
+            let horizon_s = HEDGE_GAIN_FRACTION * remaining_times_s.fold(f64::INFINITY, f64::min);
+            let filter = PeerFilter { allows_suspects: false, horizon_s };
+            let fastest = (self.ripple.iter_singletons_of(symbol))
+                .filter_map(|index| self.find_source(context, index, filter, typical_latency_s))
+                .min_by(|left, right| left.0.total_cmp(&right.0));
+            if let Some((_, source)) = fastest {
+                self.send_request(context, source, Some(symbol));
+                hedged_bytes += self.symbol_bytes;
+            }
+        }
+        hedged_bytes
+    }
+}

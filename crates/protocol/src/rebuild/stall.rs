@@ -1,0 +1,127 @@
+//! An epoch whose peel has stalled: wait for more peers, then fetch what the decoder's solver asks for.
+
+use std::time::Duration;
+
+use cistern_code::{DropletId, Offer, SLICE_DROPLET_COUNT, SourceId};
+
+use super::fetch::{EpochFetch, Source};
+use crate::context::Context;
+use crate::ids::ConnectionId;
+use crate::job::Job;
+
+/// The solver starts once no new holder has appeared for this long: more peers are cheaper than solving.
+const DISCOVERY_QUIET_TIME: Duration = Duration::from_millis(500);
+/// The solver starts after this long with no progress, although holders still appear or are only busy.
+const MAX_SOLVER_DELAY: Duration = Duration::from_secs(3);
+/// An exhausted solver runs again after this long, and refused droplets are requested again.
+const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+
+#[derive(Debug, Default)]
+pub(super) struct Stall {
+    /// Whether the last scheduling pass left the epoch incomplete with no request in flight.
+    pub(super) is_stalled: bool,
+    last_new_holder_at: Duration,
+    is_solving: bool,
+    /// When the solver last found nothing to do, unless a holder has appeared since.
+    exhausted_at: Option<Duration>,
+    /// The droplets that the solver asked for and that are not requested yet.
+    needed: Vec<Source>,
+    /// When the solver last asked for droplets, or one of them was requested.
+    needed_at: Duration,
+}
+
+impl Stall {
+    pub(super) fn note_new_holder(&mut self, now: Duration) {
+        self.last_new_holder_at = now;
+        self.exhausted_at = None;
+    }
+
+    /// Whether the solver runs or has work outstanding.
+    pub(super) fn is_busy(&self) -> bool {
+        self.is_solving || !self.needed.is_empty()
+    }
+
+    pub(super) fn handle_solved(
+        &mut self,
+        now: Duration,
+        has_events: bool,
+        needed: Vec<(DropletId, SourceId)>,
+    ) {
+        self.is_solving = false;
+        self.exhausted_at = (!has_events && needed.is_empty()).then_some(now);
+        self.needed = needed.into_iter().map(|(droplet, source)| (ConnectionId(source), droplet)).collect();
+        self.needed_at = now;
+    }
+}
+
+impl EpochFetch {
+    /// Requests the droplets that the solver asked for, as their peers' windows allow.
+    pub(super) fn request_needed(&mut self, context: &mut Context) {
+        let now = context.get_time();
+        let typical_latency_s = context.requests.get_typical_latency_s(self.symbol_bytes);
+        let is_expired = now > self.stall.needed_at + MAX_SOLVER_DELAY && !self.has_active_attempt();
+        let mut needed = std::mem::take(&mut self.stall.needed);
+        needed.retain(|source| {
+            let Some(peer) = context.peers.get(source.0).filter(|_| self.is_requestable(source)) else {
+                return false;
+            };
+            if is_expired {
+                // The peer has stayed unresponsive, so the solver must do without this droplet.
+                self.excluded.insert(*source);
+                return false;
+            }
+            let can_send = context.requests.has_capacity(self.symbol_bytes)
+                && peer.estimate_latency_s(now, self.symbol_bytes, typical_latency_s).is_some();
+            if can_send {
+                self.send_request(context, *source, None);
+                self.stall.needed_at = now;
+            }
+            !can_send
+        });
+        self.stall.needed = needed;
+    }
+
+    /// Runs the solver of a stalled epoch when that is due.
+    pub(super) fn start_solver(&mut self, context: &mut Context) {
+        let now = context.get_time();
+        if self.stall.is_busy() {
+            return;
+        }
+        match self.stall.exhausted_at {
+            Some(exhausted_at) if now < exhausted_at + RETRY_INTERVAL => return,
+            Some(_) => {
+                self.stall.exhausted_at = None;
+                return self.excluded.clear();
+            }
+            None => {}
+        }
+        let is_quiet = now >= self.stall.last_new_holder_at + DISCOVERY_QUIET_TIME;
+        let is_due =
+            now >= self.progress_at + MAX_SOLVER_DELAY || (is_quiet && !self.has_offered_singleton());
+        if !is_due {
+            return;
+        }
+        let offers = self.collect_offers(context);
+        if offers.is_empty() {
+            self.stall.exhausted_at = Some(now);
+        } else {
+            self.stall.is_solving = true;
+            context.actions.run_job(Job::Solve { epoch: self.epoch, offers });
+        }
+    }
+
+    fn collect_offers(&self, context: &Context) -> Vec<Offer> {
+        let mut offers = Vec::new();
+        for (&connection, &slice) in &self.holders {
+            let Some(peer) = context.peers.get(connection) else { continue };
+            let suspicion = 2 * peer.get_suspicion() + u32::from(peer.is_on_probation());
+            for droplet in (0..SLICE_DROPLET_COUNT).map(|slot| DropletId { slice, slot }) {
+                let source = (connection, droplet);
+                if self.retained.contains(&source) || self.is_requestable(&source) {
+                    offers.push(Offer { droplet, source: connection.0, suspicion });
+                }
+            }
+        }
+        offers
+    }
+}

@@ -1,0 +1,295 @@
+//! The requests that have no response yet, and their deadlines.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::link::Link;
+use super::peer::Peers;
+use crate::event::{Action, Actions};
+use crate::ids::{ConnectionId, RequestId};
+use crate::message::{Control, MAX_HEADER_PAYLOAD_BYTES, Refusal, Request};
+
+/// A request lags once both its age and its remaining time exceed this many typical latencies.
+const LAG_FACTOR: f64 = 2.0;
+/// Scheduling noise on the hosts, which no deadline goes below.
+const LAG_MARGIN_S: f64 = 0.02;
+/// A lagging request is overdue once its remaining time exceeds this many typical latencies.
+const OVERDUE_FACTOR: f64 = 8.0;
+const OVERDUE_MARGIN_S: f64 = 1.0;
+/// An overdue request costs its peer the connection at this many typical latencies.
+const TIMEOUT_FACTOR: f64 = 30.0;
+const TIMEOUT_MARGIN_S: f64 = 20.0;
+/// The longest retry time that a `Busy` refusal can impose.
+const MAX_RETRY_AFTER: Duration = Duration::from_secs(10);
+/// The shortest one, which keeps a peer from driving a request loop.
+const MIN_RETRY_AFTER: Duration = Duration::from_millis(10);
+
+/// The component that gets a request's response.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Requester {
+    Headers,
+    Bodies,
+    Rebuild,
+    Saving,
+}
+
+/// How late a request is. It never decreases.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Lateness {
+    OnTime,
+    /// Clearly slower than typical: it no longer counts against the link's window, and may be hedged.
+    Lagging,
+    /// Given up on: the data is requested elsewhere. A response is still used if it arrives.
+    Overdue,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct PendingRequest {
+    pub(crate) id: RequestId,
+    pub(crate) connection: ConnectionId,
+    pub(crate) requester: Requester,
+    pub(crate) request: Request,
+    pub(crate) lateness: Lateness,
+    /// The response's size; an estimate for headers.
+    pub(crate) byte_count: u64,
+    received_bytes: u64,
+    sent_at: Duration,
+    progress_at: Duration,
+    is_cancelled: bool,
+}
+
+impl PendingRequest {
+    /// Extrapolates the rate so far. A sender that has gone silent is expected to stay so for twice as long.
+    pub(crate) fn estimate_remaining_s(&self, now: Duration) -> f64 {
+        let silence_s = 2.0 * now.saturating_sub(self.progress_at).as_secs_f64();
+        if self.received_bytes == 0 {
+            return silence_s;
+        }
+        let remaining_ratio =
+            self.byte_count.saturating_sub(self.received_bytes) as f64 / self.received_bytes as f64;
+        // The first bytes may have waited in a queue, so a small sample does not predict a slow transfer.
+        silence_s.max(self.get_age_s(now) * remaining_ratio.min(4.0))
+    }
+
+    fn get_age_s(&self, now: Duration) -> f64 {
+        now.saturating_sub(self.sent_at).as_secs_f64()
+    }
+
+    fn send_cancel(&mut self, actions: &mut Actions) {
+        if !self.is_cancelled && self.received_bytes == 0 {
+            self.is_cancelled = true;
+            actions.send_control(self.connection, Control::Cancel { id: self.id });
+        }
+    }
+}
+
+/// What [`Requests::check_deadlines`] found.
+#[derive(Debug, Default)]
+pub(crate) struct DeadlineReport {
+    /// The requests whose lateness rose.
+    pub(crate) late_requests: Vec<PendingRequest>,
+    pub(crate) timed_out_connections: Vec<ConnectionId>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Requests {
+    pub(crate) link: Link,
+    pending: BTreeMap<RequestId, PendingRequest>,
+    next_id: u64,
+    /// The bytes of the requests that are on time.
+    active_bytes: u64,
+}
+
+impl Requests {
+    pub(crate) fn new(now: Duration) -> Self {
+        Self { link: Link::new(now), pending: BTreeMap::new(), next_id: 0, active_bytes: 0 }
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.pending.is_empty()
+    }
+
+    pub(crate) fn get(&self, id: RequestId) -> Option<&PendingRequest> {
+        self.pending.get(&id)
+    }
+
+    /// Whether the link's window admits another request of `request_bytes`.
+    pub(crate) fn has_capacity(&self, request_bytes: u64) -> bool {
+        self.active_bytes < self.link.get_window_bytes(request_bytes)
+    }
+
+    pub(crate) fn get_typical_latency_s(&self, request_bytes: u64) -> f64 {
+        self.link.get_typical_latency_s(request_bytes, self.active_bytes)
+    }
+
+    /// Registers a request, and returns the action that sends it.
+    pub(crate) fn create(
+        &mut self,
+        now: Duration,
+        peers: &mut Peers,
+        connection: ConnectionId,
+        requester: Requester,
+        request: Request,
+        byte_count: u64,
+    ) -> (RequestId, Action) {
+        let id = RequestId(self.next_id);
+        self.next_id += 1;
+        self.active_bytes += byte_count;
+        peers.get_mut(connection).expect("requests go to connected peers").outstanding_count += 1;
+        let is_size_known = !matches!(request, Request::Headers { .. });
+        let max_payload_bytes = if is_size_known { byte_count } else { MAX_HEADER_PAYLOAD_BYTES };
+        let action = Action::Request { connection, id, request: request.clone(), max_payload_bytes };
+        let pending = PendingRequest {
+            id,
+            connection,
+            requester,
+            request,
+            lateness: Lateness::OnTime,
+            byte_count,
+            received_bytes: 0,
+            sent_at: now,
+            progress_at: now,
+            is_cancelled: false,
+        };
+        self.pending.insert(id, pending);
+        (id, action)
+    }
+
+    /// Asks the peer not to send the response, unless it has started to.
+    pub(crate) fn cancel(&mut self, id: RequestId, actions: &mut Actions) {
+        if let Some(pending) = self.pending.get_mut(&id) {
+            pending.send_cancel(actions);
+        }
+    }
+
+    pub(crate) fn record_progress(
+        &mut self,
+        now: Duration,
+        connection: ConnectionId,
+        id: RequestId,
+        received_bytes: u64,
+    ) {
+        let Some(pending) = self.pending.get_mut(&id).filter(|pending| pending.connection == connection)
+        else {
+            return;
+        };
+        if received_bytes > pending.received_bytes {
+            self.link.add_received_bytes(now, received_bytes - pending.received_bytes);
+            pending.received_bytes = received_bytes;
+            pending.progress_at = now;
+        }
+    }
+
+    /// Ends a request whose data arrived.
+    pub(crate) fn take_answered(
+        &mut self,
+        now: Duration,
+        peers: &mut Peers,
+        connection: ConnectionId,
+        id: RequestId,
+        payload_bytes: u64,
+    ) -> Option<PendingRequest> {
+        self.record_progress(now, connection, id, payload_bytes);
+        let pending = self.take(peers, connection, id)?;
+        let (sample, peer_minimum) =
+            peers.get_mut(connection)?.record_response(now, pending.sent_at, payload_bytes);
+        if pending.lateness != Lateness::Overdue {
+            self.link.add_latency_sample(sample, peer_minimum);
+        }
+        Some(pending)
+    }
+
+    /// Ends a refused request. `jitter` in 1.0..2.0 spreads the retries of many clients.
+    pub(crate) fn take_refused(
+        &mut self,
+        now: Duration,
+        peers: &mut Peers,
+        connection: ConnectionId,
+        id: RequestId,
+        refusal: Refusal,
+        jitter: f64,
+    ) -> Option<PendingRequest> {
+        let pending = self.take(peers, connection, id)?;
+        let peer = peers.get_mut(connection)?;
+        match refusal {
+            Refusal::Busy { retry_after_ms } => {
+                let delay =
+                    Duration::from_millis(retry_after_ms.into()).clamp(MIN_RETRY_AFTER, MAX_RETRY_AFTER);
+                peer.defer_until(now + delay.mul_f64(jitter));
+            }
+            Refusal::Cancelled if pending.is_cancelled => {}
+            Refusal::Cancelled | Refusal::Unavailable => peer.record_failure(now),
+        }
+        Some(pending)
+    }
+
+    /// Ends the requests of a peer that left.
+    pub(crate) fn take_all(&mut self, peers: &mut Peers, connection: ConnectionId) -> Vec<PendingRequest> {
+        let ids: Vec<RequestId> = self
+            .pending
+            .values()
+            .filter(|pending| pending.connection == connection)
+            .map(|pending| pending.id)
+            .collect();
+        ids.into_iter().filter_map(|id| self.take(peers, connection, id)).collect()
+    }
+
+    fn take(&mut self, peers: &mut Peers, connection: ConnectionId, id: RequestId) -> Option<PendingRequest> {
+        self.pending.get(&id).filter(|pending| pending.connection == connection)?;
+        let pending = self.pending.remove(&id)?;
+        if pending.lateness == Lateness::OnTime {
+            self.active_bytes -= pending.byte_count;
+        }
+        if let Some(peer) = peers.get_mut(connection) {
+            peer.outstanding_count -= 1;
+            peer.overdue_count -= u32::from(pending.lateness == Lateness::Overdue);
+        }
+        Some(pending)
+    }
+
+    pub(crate) fn check_deadlines(
+        &mut self,
+        now: Duration,
+        peers: &mut Peers,
+        actions: &mut Actions,
+    ) -> DeadlineReport {
+        let mut report = DeadlineReport::default();
+        // Lagging requests that still receive bytes load the link too. Without them, each round of lagging
+        // requests on a slow link would admit another.
+        let loading_bytes = (self.pending.values())
+            .filter(|pending| pending.lateness != Lateness::Overdue)
+            .map(|pending| pending.byte_count)
+            .sum();
+        for pending in self.pending.values_mut() {
+            let typical_s = self.link.get_typical_latency_s(pending.byte_count, loading_bytes);
+            let (age_s, remaining_s) = (pending.get_age_s(now), pending.estimate_remaining_s(now));
+            if pending.lateness == Lateness::Overdue && age_s > TIMEOUT_FACTOR * typical_s + TIMEOUT_MARGIN_S
+            {
+                report.timed_out_connections.push(pending.connection);
+            }
+            let overdue_s = OVERDUE_FACTOR * typical_s + OVERDUE_MARGIN_S;
+            let lateness = if age_s.max(remaining_s) > overdue_s {
+                Lateness::Overdue
+            } else if age_s.min(remaining_s) > LAG_FACTOR * typical_s + LAG_MARGIN_S {
+                Lateness::Lagging
+            } else {
+                Lateness::OnTime
+            };
+            if lateness <= pending.lateness {
+                continue;
+            }
+            if pending.lateness == Lateness::OnTime {
+                self.active_bytes -= pending.byte_count;
+            }
+            pending.lateness = lateness;
+            if lateness == Lateness::Overdue {
+                pending.send_cancel(actions);
+                let peer = peers.get_mut(pending.connection).expect("a peer's requests end when it leaves");
+                peer.overdue_count += 1;
+                peer.record_failure(now);
+            }
+            report.late_requests.push(pending.clone());
+        }
+        report
+    }
+}
