@@ -1,1 +1,27 @@
 //! Headers, raw blocks and droplets of a Cistern node on disk.
+//!
+//! [`Store`] is the entry point. Each on-disk format is drawn in the module that implements it, and
+//! `docs/storage.md` gives the overview.
+
+mod directory;
+mod error;
+mod file_cache;
+mod file_id;
+pub mod file_system;
+pub mod format;
+mod frame_log;
+mod headers;
+mod integrity;
+mod log_set;
+mod node_state;
+mod options;
+mod ownership;
+mod raw;
+mod slice_file;
+mod slices;
+mod store;
+
+pub use error::{Damage, LostData, StoreError};
+pub use integrity::IntegrityReport;
+pub use options::{AccessMode, StoreOptions};
+pub use store::{StorageUsage, Store};

@@ -1,0 +1,112 @@
+//! The names of the files in a data directory.
+//!
+//! ```text
+//! format                     the genesis to which the directory belongs      record
+//! identity.key               the node's secret key                           record
+//! state                      slice id, verified epochs, saved epochs         record
+//! blobs/<name>               the node's own state, such as the address book  record
+//! headers/<pack>.pack        closed header segments                          frame log
+//! headers/epochs             epoch summaries                                 frame log
+//! headers/tip                the open header segment                         record
+//! raw/<epoch>.log            raw bodies                                      frame log
+//! raw/<epoch>.complete       the log holds the whole epoch durably           empty
+//! slices/<epoch>.slice       droplets                                        slice file
+//! ```
+
+/// The suffix of a file that is not yet renamed to its final name.
+pub(crate) const TEMPORARY_SUFFIX: &str = ".tmp";
+pub(crate) const SUBDIRECTORIES: [&str; 4] = ["blobs", "headers", "raw", "slices"];
+
+/// The discriminants are part of the format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum FileKind {
+    Format = 0,
+    Identity = 1,
+    State = 2,
+    Blob = 3,
+    HeaderPack = 4,
+    EpochLog = 5,
+    HeaderTip = 6,
+    RawLog = 7,
+    RawMarker = 8,
+    Slice = 9,
+}
+
+impl FileKind {
+    pub const ALL: [Self; 10] = [
+        Self::Format,
+        Self::Identity,
+        Self::State,
+        Self::Blob,
+        Self::HeaderPack,
+        Self::EpochLog,
+        Self::HeaderTip,
+        Self::RawLog,
+        Self::RawMarker,
+        Self::Slice,
+    ];
+
+    /// Returns the subdirectory, and the file name or, after a dot, the extension of numbered files.
+    fn get_location(self) -> (&'static str, &'static str) {
+        match self {
+            Self::Format => ("", "format"),
+            Self::Identity => ("", "identity.key"),
+            Self::State => ("", "state"),
+            Self::Blob => ("blobs", ""),
+            Self::HeaderPack => ("headers", ".pack"),
+            Self::EpochLog => ("headers", "epochs"),
+            Self::HeaderTip => ("headers", "tip"),
+            Self::RawLog => ("raw", ".log"),
+            Self::RawMarker => ("raw", ".complete"),
+            Self::Slice => ("slices", ".slice"),
+        }
+    }
+
+    pub fn get_subdirectory(self) -> &'static str {
+        self.get_location().0
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct FileId {
+    pub kind: FileKind,
+    /// 0 for a kind with a single file.
+    pub index: u64,
+    pub name: String,
+}
+
+impl FileId {
+    pub fn new(kind: FileKind, index: u64) -> Self {
+        let name = match kind.get_location().1 {
+            extension if extension.starts_with('.') => format!("{index:010}{extension}"),
+            name => name.to_owned(),
+        };
+        Self { kind, index, name }
+    }
+
+    /// Returns `None` if `name` is not a valid blob name.
+    pub fn from_blob_name(name: &str) -> Option<Self> {
+        let is_allowed = |byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-' | b'_');
+        (!name.is_empty() && name.bytes().all(is_allowed)).then(|| Self {
+            kind: FileKind::Blob,
+            index: crc_fast::crc64_nvme(name.as_bytes()),
+            name: name.to_owned(),
+        })
+    }
+
+    /// Returns `None` for a file that the store did not name.
+    pub fn parse(subdirectory: &str, name: &str) -> Option<Self> {
+        if subdirectory == FileKind::Blob.get_subdirectory() {
+            return Self::from_blob_name(name);
+        }
+        let index = name.split_once('.').and_then(|(stem, _)| stem.parse().ok()).unwrap_or(0);
+        let kinds = FileKind::ALL.into_iter().filter(|kind| kind.get_subdirectory() == subdirectory);
+        kinds.map(|kind| Self::new(kind, index)).find(|id| id.name == name && index < u64::MAX)
+    }
+}
+
+impl From<FileKind> for FileId {
+    fn from(kind: FileKind) -> Self {
+        Self::new(kind, 0)
+    }
+}

@@ -1,0 +1,258 @@
+//! The header chain: recovery at open, appends and sync.
+//!
+//! ```text
+//! headers/<pack>.pack   frame log; key: segment index; payload: a complete segment
+//! ```
+//!
+//! A pack holds 1,024 segments. The incomplete last segment is in memory and in the tip.
+//!
+//! Crash behavior: opening starts from the tip and replays the complete segments that follow it, so a
+//! crash loses only a suffix of the headers appended since the last sync. A segment that is damaged later
+//! becomes a hole, which appending its headers again fills.
+
+mod read;
+pub(crate) mod segment;
+pub(crate) mod tip;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use cistern_code::EpochSummary;
+use cistern_ledger::{BlockId, Genesis, Ledger, VerifiedHeaders};
+use parking_lot::{Mutex, RwLock};
+use rangemap::RangeSet;
+
+use self::segment::{HeaderSegment, get_segment_heights, split_heights};
+use self::tip::{ChainState, HeaderTip, PAGE_EPOCH_COUNT};
+use crate::directory::Directory;
+use crate::error::{Damage, LostData, Result, StoreError, catch_damage};
+use crate::file_id::{FileId, FileKind};
+use crate::format::{self, FormatError};
+use crate::log_set::LogSet;
+
+const PACK_SEGMENT_COUNT: u64 = 1024;
+/// Covers 8 million headers.
+const MAX_OPEN_PACKS: usize = 32;
+
+pub(crate) struct HeaderStore {
+    directory: Arc<Directory>,
+    ledger: Arc<dyn Ledger>,
+    packs: LogSet,
+    epoch_log: LogSet,
+    /// Never locked during I/O.
+    state: RwLock<ChainState>,
+    damaged_heights: Mutex<RangeSet<u64>>,
+    append_lock: Mutex<()>,
+    /// The number of durable epoch pages. Its lock serializes syncs.
+    durable_page_count: Mutex<u64>,
+    /// The next height of the last tip that this process made durable.
+    durable_height: AtomicU64,
+}
+
+impl HeaderStore {
+    /// Adds the damage that it recovers from to `damage`.
+    pub fn open(directory: Arc<Directory>, genesis: &Genesis, damage: &mut Vec<Damage>) -> Result<Self> {
+        let mut store = Self {
+            ledger: genesis.ledger.clone(),
+            packs: LogSet::new(directory.clone(), FileKind::HeaderPack, MAX_OPEN_PACKS),
+            epoch_log: LogSet::new(directory.clone(), FileKind::EpochLog, 1),
+            directory,
+            state: RwLock::new(ChainState::new(genesis)),
+            damaged_heights: Mutex::default(),
+            append_lock: Mutex::default(),
+            durable_page_count: Mutex::default(),
+            durable_height: AtomicU64::default(),
+        };
+        let tip = catch_damage(store.directory.read_record::<HeaderTip>(&FileKind::HeaderTip.into()))?;
+        let mut detached_segment = None;
+        match tip {
+            Ok(None) => {}
+            Ok(Some(tip)) => match catch_damage(store.read_epoch_pages(tip.page_count))? {
+                Ok(epochs) => {
+                    *store.durable_page_count.get_mut() = tip.page_count;
+                    *store.durable_height.get_mut() = tip.open_segment.get_heights().end;
+                    *store.state.get_mut() = ChainState::from_tip(tip, epochs);
+                }
+                Err(page_damage) => {
+                    damage.push(page_damage);
+                    detached_segment = Some(tip.open_segment);
+                }
+            },
+            Err(tip_damage) => damage.push(tip_damage),
+        }
+        store.replay_packs()?;
+        if let Some(segment) = detached_segment {
+            // This fails if the replay ended elsewhere, and then the chain ends there.
+            let _ = store.state.get_mut().replay_segment(&*genesis.ledger, segment);
+        }
+        for pack in 0..store.get_complete_segment_count().div_ceil(PACK_SEGMENT_COUNT) {
+            if store.directory.get_file_length(&FileId::new(FileKind::HeaderPack, pack)).is_none() {
+                damage.extend(catch_damage(store.read_segment(pack * PACK_SEGMENT_COUNT))?.err());
+            }
+        }
+        Ok(store)
+    }
+
+    pub fn append_headers(&self, headers: &VerifiedHeaders) -> Result<Vec<EpochSummary>> {
+        if self.packs.needs_sync() {
+            self.sync()?;
+        }
+        let _guard = self.append_lock.lock();
+        let (mut segment, mut cursor, mut sealer) = {
+            let state = self.state.read();
+            (HeaderSegment::clone(&state.open_segment), state.cursor.clone(), state.sealer)
+        };
+        let (heights, next_height) = (headers.get_heights(), cursor.next_height);
+        if heights.start > next_height {
+            return Err(StoreError::HeaderGap { first_height: heights.start, next_height });
+        }
+        let overlap = heights.start..heights.end.min(next_height);
+        self.check_overlap(headers, overlap.end)?;
+        self.restore_segments(headers, overlap.clone())?;
+
+        for (_, part) in split_heights(next_height..heights.end) {
+            cursor = segment.extend(headers, part);
+            if segment.is_complete() {
+                self.write_segment(&segment)?;
+                segment = HeaderSegment::new(cursor.clone());
+            }
+        }
+        // Nothing fails from here on, so a failed append leaves the state unchanged.
+        let new_headers = &headers.get_headers()[(overlap.end - overlap.start) as usize..];
+        let epochs: Vec<_> = new_headers.iter().filter_map(|header| sealer.push_header(header)).collect();
+        let mut state = self.state.write();
+        (state.open_segment, state.cursor, state.sealer) = (Arc::new(segment), cursor, sealer);
+        state.epochs.extend(&epochs);
+        Ok(epochs)
+    }
+
+    pub fn sync(&self) -> Result<()> {
+        let mut durable_page_count = self.durable_page_count.lock();
+        // Taken first, so that the packs synced below contain every segment that the tip counts.
+        let tip = self.state.read().to_tip();
+        for pack in self.packs.list_dirty_indices() {
+            self.packs.sync_log(pack).map_err(|error| self.record_damage(error, pack, None))?;
+        }
+        let next_height = tip.open_segment.get_heights().end;
+        if next_height == self.durable_height.load(Ordering::SeqCst) {
+            return Ok(());
+        }
+        for page in *durable_page_count..tip.page_count {
+            let epochs =
+                self.state.read().epochs[page as usize * PAGE_EPOCH_COUNT..][..PAGE_EPOCH_COUNT].to_vec();
+            self.epoch_log.append_frame(0, page, &format::encode_value(&epochs))?;
+        }
+        self.epoch_log.sync_log(0)?;
+        self.directory.write_record(&FileKind::HeaderTip.into(), &tip)?;
+        *durable_page_count = tip.page_count;
+        self.durable_height.store(next_height, Ordering::SeqCst);
+        Ok(())
+    }
+
+    /// Syncs unless the header at `height` is already durable.
+    pub fn sync_through(&self, height: u64) -> Result<()> {
+        if height < self.durable_height.load(Ordering::SeqCst) { Ok(()) } else { self.sync() }
+    }
+
+    fn read_epoch_pages(&self, page_count: u64) -> Result<Vec<EpochSummary>> {
+        let log = self.epoch_log.get_log(0)?;
+        let mut epochs = Vec::new();
+        for page in 0..page_count {
+            let payload = log.read_frame(page, |byte_count| vec![0; byte_count])?;
+            let describe_damage = |cause| self.directory.describe_damage(&FileKind::EpochLog.into(), cause);
+            epochs.extend(format::parse_value::<Vec<EpochSummary>>(&payload).map_err(describe_damage)?);
+        }
+        Ok(epochs)
+    }
+
+    fn replay_packs(&mut self) -> Result<()> {
+        loop {
+            let index = self.get_complete_segment_count();
+            let Ok(segment) = catch_damage(self.read_packed_segment(index))? else { return Ok(()) };
+            if self.state.get_mut().replay_segment(&*self.ledger, segment).is_err() {
+                return Ok(());
+            }
+            let pack = index / PACK_SEGMENT_COUNT;
+            self.packs.track_log(pack, self.packs.get_log(pack)?);
+        }
+    }
+
+    /// Compares the id at the end of the overlap, which commits to all earlier headers.
+    fn check_overlap(&self, headers: &VerifiedHeaders, overlap_end: u64) -> Result<()> {
+        let Some(height) = overlap_end.checked_sub(1) else { return Ok(()) };
+        let offered =
+            headers.get_header(height).map_or(headers.get_start_cursor().parent_id, |header| header.id);
+        match self.find_block_id(height)? {
+            Some(stored) if stored != offered => Err(StoreError::HeaderConflict { height, stored, offered }),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns `None` if both the header at `height` and its child are damaged.
+    fn find_block_id(&self, height: u64) -> Result<Option<BlockId>> {
+        if let Ok(cursor) = catch_damage(self.read_cursor(height + 1))? {
+            return Ok(Some(cursor.parent_id));
+        }
+        Ok(catch_damage(self.read_headers(height + 1..height + 2))?.ok().map(|child| child[0].parent_id))
+    }
+
+    /// Writes the damaged segments that lie wholly within `heights`.
+    fn restore_segments(&self, headers: &VerifiedHeaders, heights: Range<u64>) -> Result<()> {
+        for (index, part) in split_heights(heights) {
+            if part != get_segment_heights(index..index + 1) || !self.damaged_heights.lock().overlaps(&part) {
+                continue;
+            }
+            let certificates = headers.get_certificates();
+            let checkpoint = certificates.iter().find(|certificate| certificate.height + 1 == part.start);
+            let start_cursor =
+                checkpoint.map_or(headers.get_start_cursor(), |certificate| &certificate.cursor);
+            let mut segment = HeaderSegment::new(start_cursor.clone());
+            segment.extend(headers, part.clone());
+            self.write_segment(&segment)?;
+            self.damaged_heights.lock().remove(part);
+        }
+        Ok(())
+    }
+
+    fn write_segment(&self, segment: &HeaderSegment) -> Result<()> {
+        let index = segment.get_index();
+        self.packs.append_frame(index / PACK_SEGMENT_COUNT, index, &format::encode_value(segment))
+    }
+
+    fn read_packed_segment(&self, index: u64) -> Result<HeaderSegment> {
+        let log = self.packs.get_log(index / PACK_SEGMENT_COUNT)?;
+        let payload = log.read_frame(index, |byte_count| vec![0; byte_count])?;
+        let segment = HeaderSegment::parse(&payload).ok();
+        segment
+            .filter(|segment| segment.get_heights() == get_segment_heights(index..index + 1))
+            .ok_or_else(|| self.describe_damage(index, FormatError::Malformed))
+    }
+
+    /// If `error` is damage, records every segment that `pack` lacks, and attributes to the error the hole
+    /// that contains segment `index`, or else the first one.
+    fn record_damage(&self, error: StoreError, pack: u64, index: Option<u64>) -> StoreError {
+        if !matches!(error, StoreError::Damaged(_)) {
+            return error;
+        }
+        let log = match self.packs.get_log(pack) {
+            Ok(log) => log,
+            Err(error) => return error,
+        };
+        let end = self.get_complete_segment_count().min((pack + 1) * PACK_SEGMENT_COUNT);
+        // Locked before the keys are read, so that a concurrent restore is not recorded as damaged.
+        let mut damaged_heights = self.damaged_heights.lock();
+        let holes: Vec<_> = log.get_keys().gaps(&((pack * PACK_SEGMENT_COUNT).min(end)..end)).collect();
+        damaged_heights.extend(holes.iter().cloned().map(get_segment_heights));
+        match holes.into_iter().find(|hole| index.is_none_or(|index| hole.contains(&index))) {
+            Some(hole) => error.attribute_loss(LostData::Headers(get_segment_heights(hole))),
+            None => error,
+        }
+    }
+
+    pub fn describe_damage(&self, segment_index: u64, cause: FormatError) -> StoreError {
+        let id = FileId::new(FileKind::HeaderPack, segment_index / PACK_SEGMENT_COUNT);
+        let lost = LostData::Headers(get_segment_heights(segment_index..segment_index + 1));
+        self.directory.describe_damage(&id, cause).attribute_loss(lost)
+    }
+}

@@ -1,0 +1,164 @@
+//! Queries of the header chain.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use cistern_code::EpochSummary;
+use cistern_ledger::{Certificate, ChainCursor, Header, HeaderBatch};
+use rangemap::RangeSet;
+
+use super::segment::{HeaderSegment, get_segment_index, split_heights};
+use super::{HeaderStore, PACK_SEGMENT_COUNT};
+use crate::error::{Result, StoreError};
+
+impl HeaderStore {
+    pub fn get_cursor(&self) -> ChainCursor {
+        self.state.read().cursor.clone()
+    }
+
+    pub fn get_next_height(&self) -> u64 {
+        self.state.read().cursor.next_height
+    }
+
+    pub fn get_damaged_heights(&self) -> RangeSet<u64> {
+        self.damaged_heights.lock().clone()
+    }
+
+    pub fn inspect_epochs<T>(&self, inspect: impl FnOnce(&[EpochSummary]) -> T) -> T {
+        inspect(&self.state.read().epochs)
+    }
+
+    pub fn get_epoch(&self, epoch: u64) -> Result<EpochSummary> {
+        self.inspect_epochs(|epochs| {
+            let summary = usize::try_from(epoch).ok().and_then(|index| epochs.get(index));
+            summary.copied().ok_or(StoreError::UnsealedEpoch { epoch, epoch_count: epochs.len() as u64 })
+        })
+    }
+
+    /// Returns the epoch of `height`, which may be the unsealed one, or `None` beyond the tip.
+    pub fn find_epoch_index(&self, height: u64) -> Option<u64> {
+        let state = self.state.read();
+        let index = state.epochs.partition_point(|epoch| epoch.last_height < height);
+        (height < state.cursor.next_height).then_some(index as u64)
+    }
+
+    /// Returns the heights of `epoch`; the unsealed one has no end.
+    pub fn get_epoch_heights(&self, epoch: u64) -> Range<u64> {
+        self.inspect_epochs(|epochs| match epochs.get(epoch as usize) {
+            Some(summary) => summary.get_heights(),
+            None => epochs.last().map_or(0, |summary| summary.last_height + 1)..u64::MAX,
+        })
+    }
+
+    pub fn get_complete_segment_count(&self) -> u64 {
+        self.state.read().open_segment.get_index()
+    }
+
+    /// `index` is at most that of the open segment.
+    pub fn read_segment(&self, index: u64) -> Result<Arc<HeaderSegment>> {
+        let open_segment = self.state.read().open_segment.clone();
+        if index == open_segment.get_index() {
+            return Ok(open_segment);
+        }
+        let segment = self.read_packed_segment(index);
+        segment
+            .map(Arc::new)
+            .map_err(|error| self.record_damage(error, index / PACK_SEGMENT_COUNT, Some(index)))
+    }
+
+    pub fn read_headers(&self, heights: Range<u64>) -> Result<Vec<Header>> {
+        self.check_heights(&heights)?;
+        let mut headers = Vec::with_capacity(heights.end.saturating_sub(heights.start) as usize);
+        for (index, part) in split_heights(heights) {
+            let expanded = self.expand_segment(&*self.read_segment(index)?)?;
+            headers.extend(expanded.into_iter().filter(|header| part.contains(&header.height)));
+        }
+        Ok(headers)
+    }
+
+    pub fn read_certificates(&self, heights: Range<u64>) -> Result<Vec<(u64, Certificate)>> {
+        self.check_heights(&heights)?;
+        let mut certificates = Vec::new();
+        for (index, part) in split_heights(heights) {
+            certificates.extend(self.read_segment(index)?.list_certificates(part));
+        }
+        Ok(certificates)
+    }
+
+    /// Reads only the segment before `next_height`, so it works at the start of a damaged range.
+    pub fn read_cursor(&self, next_height: u64) -> Result<ChainCursor> {
+        let Some(height) = next_height.checked_sub(1) else { return Ok(ChainCursor::new(&*self.ledger)) };
+        let tip_cursor = self.get_cursor();
+        if next_height == tip_cursor.next_height {
+            return Ok(tip_cursor);
+        }
+        self.check_heights(&(height..next_height))?;
+        let segment = self.read_segment(get_segment_index(height))?;
+        let mut cursor = segment.get_start_cursor().clone();
+        for header in self.expand_segment(&segment)?.iter().take_while(|header| header.height <= height) {
+            cursor.advance(&*self.ledger, header);
+        }
+        Ok(cursor)
+    }
+
+    pub fn read_batch(&self, heights: Range<u64>) -> Result<Option<HeaderBatch>> {
+        let mut parts: Vec<HeaderBatch> = Vec::new();
+        for (index, part) in split_heights(heights.start..heights.end.min(self.get_next_height())) {
+            let segment = self.read_segment(index)?;
+            let later_certificates = segment.list_certificates(part.end..u64::MAX);
+            let last_certificate = segment.list_certificates(part.clone()).last();
+            let end_certificate =
+                last_certificate.into_iter().chain(later_certificates.filter(|_| parts.is_empty()));
+            if let Some(end) = end_certificate.map(|(height, _)| height + 1).next() {
+                parts.push(self.build_batch(&segment, part.start..end)?);
+            }
+        }
+        let Some(first) = parts.first() else { return Ok(None) };
+        Ok(Some(HeaderBatch {
+            first_height: first.first_height,
+            parent_id: first.parent_id,
+            header_count: parts.iter().map(|part| part.header_count).sum(),
+            compact_headers: parts
+                .iter()
+                .map(|part| &part.compact_headers[..])
+                .collect::<Vec<_>>()
+                .concat()
+                .into(),
+            certificates: parts.into_iter().flat_map(|part| part.certificates).collect(),
+        }))
+    }
+
+    /// Reports packs within `heights` that were deleted or cut short while they were open.
+    pub fn check_attached(&self, heights: Range<u64>) -> Result<()> {
+        let get_pack = |height| get_segment_index(height) / PACK_SEGMENT_COUNT;
+        for pack in get_pack(heights.start)..=get_pack(heights.end.saturating_sub(1)) {
+            self.packs.check_attached(pack).map_err(|error| self.record_damage(error, pack, None))?;
+        }
+        Ok(())
+    }
+
+    /// A whole segment, which is what a syncing peer asks for, needs no hashing.
+    fn build_batch(&self, segment: &HeaderSegment, heights: Range<u64>) -> Result<HeaderBatch> {
+        if heights == segment.get_heights() {
+            return Ok(segment.to_batch());
+        }
+        let headers = self.expand_segment(segment)?;
+        let headers = headers.iter().filter(|header| heights.contains(&header.height));
+        let batch = HeaderBatch::from_headers(headers, segment.list_certificates(heights.clone()).collect());
+        Ok(batch.expect("the expanded headers are linked, and `heights` is a non-empty part of them"))
+    }
+
+    fn expand_segment(&self, segment: &HeaderSegment) -> Result<Vec<Header>> {
+        segment
+            .expand_headers(&*self.ledger)
+            .map_err(|cause| self.describe_damage(segment.get_index(), cause))
+    }
+
+    fn check_heights(&self, heights: &Range<u64>) -> Result<()> {
+        let next_height = self.get_next_height();
+        if heights.end > next_height && !heights.is_empty() {
+            return Err(StoreError::UnknownHeight { height: heights.end - 1, next_height });
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,87 @@
+//! A full check of a store's contents.
+
+use cistern_code::BufferPool;
+use cistern_ledger::{ChainCursor, Header, verify_batch};
+use rangemap::RangeSet;
+
+use crate::error::{Damage, LostData, Result, catch_damage};
+use crate::format::FormatError;
+use crate::headers::segment::split_heights;
+use crate::store::Store;
+
+/// The result of [`Store::check_integrity`]. Counts include only what passed.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct IntegrityReport {
+    /// Headers that verify against their parents and certificates.
+    pub header_count: u64,
+    /// Raw bodies that match their headers.
+    pub body_count: u64,
+    /// Slices whose checksums match.
+    pub slice_count: u64,
+    /// Sealed epochs without an intact slice: damaged, deleted or not yet encoded.
+    pub missing_slice_epochs: RangeSet<u64>,
+    /// Everything that failed, including the damage found while opening. Empty for an intact store.
+    pub damage: Vec<Damage>,
+}
+
+impl IntegrityReport {
+    fn collect_damage<T>(&mut self, result: Result<T>) -> Result<Option<T>> {
+        let result = catch_damage(result)?;
+        // Every segment of a hole reports the whole hole.
+        let is_repeat = |damage: &Damage| {
+            matches!(damage.lost, LostData::Headers(_))
+                && self.damage.iter().any(|other| other.lost == damage.lost)
+        };
+        if let Err(damage) = &result
+            && !is_repeat(damage)
+        {
+            self.damage.push(damage.clone());
+        }
+        Ok(result.ok())
+    }
+}
+
+impl Store {
+    /// Reads everything: verifies the header chain with its certificates, each raw body against its header,
+    /// and each droplet against its checksums. A writable store drops what fails a checksum, like any read.
+    pub fn check_integrity(&self) -> Result<IntegrityReport> {
+        let mut report = IntegrityReport { damage: self.get_startup_damage().to_vec(), ..Default::default() };
+        let pool = BufferPool::new();
+        let mut cursor = Some(ChainCursor::new(&*self.genesis.ledger));
+        for (index, _) in split_heights(0..self.get_next_height()) {
+            let Some(headers) = report.collect_damage(self.verify_segment(index, &mut cursor))? else {
+                continue;
+            };
+            report.header_count += headers.len() as u64;
+            for header in &headers {
+                report.body_count +=
+                    u64::from(report.collect_damage(self.verify_body(header, &pool))? == Some(true));
+            }
+        }
+        for epoch in self.get_slice_epochs().into_iter().flatten() {
+            report.slice_count += u64::from(report.collect_damage(self.scrub_slice(epoch))? == Some(true));
+        }
+        report.missing_slice_epochs = self.get_slice_epochs().gaps(&(0..self.get_epoch_count())).collect();
+        Ok(report)
+    }
+
+    /// `cursor` is the end of the previous segment, or `None` if that one failed.
+    fn verify_segment(&self, index: u64, cursor: &mut Option<ChainCursor>) -> Result<Vec<Header>> {
+        let previous_cursor = cursor.take();
+        let segment = self.headers.read_segment(index)?;
+        let start_cursor = previous_cursor.as_ref().unwrap_or(segment.get_start_cursor());
+        let headers = verify_batch(&*self.genesis.ledger, start_cursor, &segment.to_batch(), |_| None)
+            .map_err(|_| self.headers.describe_damage(index, FormatError::Unverifiable))?;
+        *cursor = Some(headers.get_end_cursor().clone());
+        Ok(headers.into_headers())
+    }
+
+    /// Returns whether the body is held.
+    fn verify_body(&self, header: &Header, pool: &BufferPool) -> Result<bool> {
+        let Some(body) = self.read_body(header.height, pool)? else { return Ok(false) };
+        match self.genesis.ledger.verify_body(header, &body) {
+            Ok(()) => Ok(true),
+            Err(_) => Err(self.raw.describe_damage(header.height, FormatError::Unverifiable)),
+        }
+    }
+}

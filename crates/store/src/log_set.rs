@@ -1,0 +1,91 @@
+//! The frame logs of one kind, of which a bounded number are open.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+use crate::directory::Directory;
+use crate::error::Result;
+use crate::file_cache::FileCache;
+use crate::file_id::{FileId, FileKind};
+use crate::format::FormatError;
+use crate::frame_log::FrameLog;
+
+pub(crate) struct LogSet {
+    directory: Arc<Directory>,
+    kind: FileKind,
+    capacity: usize,
+    cache: FileCache<FrameLog>,
+    /// Keeps unsynced logs open, so that `fsync` reports their write errors.
+    dirty_logs: Mutex<BTreeMap<u64, Arc<FrameLog>>>,
+}
+
+impl LogSet {
+    pub fn new(directory: Arc<Directory>, kind: FileKind, capacity: usize) -> Self {
+        Self { directory, kind, capacity, cache: FileCache::new(capacity), dirty_logs: Mutex::default() }
+    }
+
+    pub fn get_log(&self, index: u64) -> Result<Arc<FrameLog>> {
+        self.cache
+            .get_or_load(index, || FrameLog::load(self.directory.clone(), FileId::new(self.kind, index)))
+    }
+
+    /// Appends a frame unless `key` is present; either way the next sync makes it durable.
+    pub fn append_frame(&self, index: u64, key: u64, payload: &[u8]) -> Result<()> {
+        let log = self.get_log(index)?;
+        log.append_frame(key, payload)?;
+        self.track_log(index, log);
+        Ok(())
+    }
+
+    /// Includes `log` in the next sync if it has unsynced frames, such as those of a killed process.
+    pub fn track_log(&self, index: u64, log: Arc<FrameLog>) {
+        if log.is_dirty() && self.directory.is_writable() {
+            self.dirty_logs.lock().insert(index, log);
+        }
+    }
+
+    /// Returns whether so many logs are unsynced that the caller must sync before it writes to another.
+    pub fn needs_sync(&self) -> bool {
+        self.dirty_logs.lock().len() >= self.capacity
+    }
+
+    pub fn list_dirty_indices(&self) -> Vec<u64> {
+        self.dirty_logs.lock().keys().copied().collect()
+    }
+
+    /// Makes one log durable, or reports as damage that some of its frames are lost.
+    pub fn sync_log(&self, index: u64) -> Result<()> {
+        let Some(log) = self.dirty_logs.lock().get(&index).cloned() else { return Ok(()) };
+        self.check_attached(index)?;
+        log.sync()?;
+        let mut dirty_logs = self.dirty_logs.lock();
+        if dirty_logs.get(&index).is_some_and(|log| !log.is_dirty()) {
+            dirty_logs.remove(&index);
+        }
+        Ok(())
+    }
+
+    /// Reports a log whose file was deleted or cut short while open as damage, and indexes it again.
+    pub fn check_attached(&self, index: u64) -> Result<()> {
+        if !self.get_log(index)?.is_detached()? {
+            return Ok(());
+        }
+        self.close_log(index);
+        self.track_log(index, self.get_log(index)?);
+        Err(self.directory.describe_damage(&FileId::new(self.kind, index), FormatError::Truncated))
+    }
+
+    /// The caller excludes concurrent appends to this log.
+    pub fn remove_log(&self, index: u64) -> Result<()> {
+        self.directory.remove_file(&FileId::new(self.kind, index))?;
+        self.close_log(index);
+        Ok(())
+    }
+
+    fn close_log(&self, index: u64) {
+        self.dirty_logs.lock().remove(&index);
+        self.cache.invalidate(index);
+    }
+}

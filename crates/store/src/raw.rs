@@ -1,0 +1,194 @@
+//! Raw block bodies: the tail of the chain that is not yet saved as droplets.
+//!
+//! ```text
+//! raw/<epoch>.log        frame log; key: height; payload: the body
+//! raw/<epoch>.complete   empty; created once the log durably holds every body of the sealed epoch
+//! ```
+//!
+//! Opening scans only the logs without a marker, so its cost does not grow with the number of raw epochs.
+//!
+//! Crash behavior: a crash loses only bodies written since the last sync. Markers and removals are not
+//! synced: a lost marker costs a scan, and a pruned log that reappears is pruned again.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use cistern_code::{Buffer, BufferPool};
+use cistern_ledger::VerifiedBody;
+use parking_lot::{Mutex, RwLock};
+use rangemap::RangeSet;
+
+use crate::directory::Directory;
+use crate::error::{LostData, Result, StoreError};
+use crate::file_id::{FileId, FileKind};
+use crate::format::FormatError;
+use crate::headers::HeaderStore;
+use crate::log_set::LogSet;
+
+const MAX_OPEN_LOGS: usize = 16;
+
+pub(crate) struct RawStore {
+    directory: Arc<Directory>,
+    headers: Arc<HeaderStore>,
+    logs: LogSet,
+    /// Never locked during I/O.
+    held_heights: RwLock<RangeSet<u64>>,
+    /// Complete epochs that get their marker at the next sync.
+    unmarked_epochs: Mutex<BTreeSet<u64>>,
+    /// Shared by writes and syncs, exclusive for removals.
+    removal_lock: RwLock<()>,
+}
+
+impl RawStore {
+    pub fn open(directory: Arc<Directory>, headers: Arc<HeaderStore>) -> Result<Self> {
+        let store = Self {
+            logs: LogSet::new(directory.clone(), FileKind::RawLog, MAX_OPEN_LOGS),
+            directory,
+            headers,
+            held_heights: RwLock::default(),
+            unmarked_epochs: Mutex::default(),
+            removal_lock: RwLock::default(),
+        };
+        let mut markers = BTreeSet::from_iter(store.directory.list_indices(FileKind::RawMarker));
+        for epoch in store.directory.list_indices(FileKind::RawLog) {
+            match (markers.remove(&epoch), store.headers.get_epoch(epoch)) {
+                (true, Ok(summary)) => store.held_heights.write().insert(summary.get_heights()),
+                _ => store.scan_log(epoch)?,
+            }
+        }
+        if store.directory.is_writable() && !markers.is_empty() {
+            for epoch in markers {
+                store.directory.remove_file(&FileId::new(FileKind::RawMarker, epoch))?;
+            }
+            store.directory.sync_subdirectory(FileKind::RawMarker)?;
+        }
+        Ok(store)
+    }
+
+    pub fn get_held_heights(&self) -> RangeSet<u64> {
+        self.held_heights.read().clone()
+    }
+
+    pub fn write_body(&self, epoch: u64, body: &VerifiedBody) -> Result<()> {
+        if self.logs.needs_sync() {
+            self.sync()?;
+        }
+        let _guard = self.removal_lock.read();
+        let height = body.get_height();
+        self.logs.append_frame(epoch, height, body.as_bytes())?;
+        self.held_heights.write().insert(height..height + 1);
+        self.schedule_marker(epoch);
+        Ok(())
+    }
+
+    pub fn read_body(&self, height: u64, pool: &BufferPool) -> Result<Option<Buffer>> {
+        let is_held = || self.held_heights.read().contains(&height);
+        let Some(epoch) = self.headers.find_epoch_index(height).filter(|_| is_held()) else {
+            return Ok(None);
+        };
+        match self.logs.get_log(epoch)?.read_frame(height, |byte_count| pool.take(byte_count)) {
+            Ok(body) => Ok(Some(body)),
+            // The epoch was pruned during the read.
+            Err(StoreError::Damaged(_)) if !is_held() => Ok(None),
+            Err(error) => Err(self.record_damage(error, epoch)),
+        }
+    }
+
+    pub fn sync(&self) -> Result<()> {
+        let _guard = self.removal_lock.read();
+        // Listed first, so that the logs synced below contain every body of these epochs.
+        let complete_epochs = self.unmarked_epochs.lock().clone();
+        for epoch in self.logs.list_dirty_indices() {
+            self.logs.sync_log(epoch).map_err(|error| self.record_damage(error, epoch))?;
+        }
+        for epoch in complete_epochs {
+            if self.unmarked_epochs.lock().remove(&epoch)
+                && let Err(error) = self.directory.create_file(&FileId::new(FileKind::RawMarker, epoch))
+            {
+                tracing::debug!(%error, epoch, "the raw log will be scanned at the next open");
+            }
+        }
+        Ok(())
+    }
+
+    pub fn remove_epoch(&self, epoch: u64) -> Result<()> {
+        let _guard = self.removal_lock.write();
+        self.unmarked_epochs.lock().remove(&epoch);
+        self.directory.remove_file(&FileId::new(FileKind::RawMarker, epoch))?;
+        // The heights leave the held set first, so that concurrent reads do not report damage.
+        let heights = self.headers.get_epoch_heights(epoch);
+        let removed_heights: Vec<_> = {
+            let mut held_heights = self.held_heights.write();
+            let removed_heights = held_heights.overlapping(&heights).cloned().collect();
+            held_heights.remove(heights.clone());
+            removed_heights
+        };
+        self.logs.remove_log(epoch).inspect_err(|_| {
+            let restored = removed_heights
+                .iter()
+                .map(|range| range.start.max(heights.start)..range.end.min(heights.end));
+            self.held_heights.write().extend(restored);
+        })
+    }
+
+    /// Reports a log that was deleted or cut short while it was open.
+    pub fn check_attached(&self, epoch: u64) -> Result<()> {
+        let _guard = self.removal_lock.read();
+        self.logs.check_attached(epoch).map_err(|error| self.record_damage(error, epoch))
+    }
+
+    pub fn describe_damage(&self, height: u64, cause: FormatError) -> StoreError {
+        let id = FileId::new(FileKind::RawLog, self.headers.find_epoch_index(height).unwrap_or_default());
+        self.directory.describe_damage(&id, cause).attribute_loss(LostData::Bodies(height..height + 1))
+    }
+
+    fn scan_log(&self, epoch: u64) -> Result<()> {
+        if self.logs.needs_sync()
+            && let Err(error) = self.sync()
+        {
+            // A node must start on a full disk; the next sync tries again.
+            tracing::warn!(%error, "cannot sync recovered raw bodies");
+        }
+        let log = self.logs.get_log(epoch)?;
+        self.held_heights.write().extend(log.get_keys());
+        self.logs.track_log(epoch, log);
+        self.schedule_marker(epoch);
+        Ok(())
+    }
+
+    fn schedule_marker(&self, epoch: u64) {
+        let heights = self.headers.get_epoch_heights(epoch);
+        if self.held_heights.read().gaps(&heights).next().is_none() {
+            self.unmarked_epochs.lock().insert(epoch);
+        }
+    }
+
+    /// If `error` is damage, removes from the held set every height that the log of `epoch` lacks.
+    fn record_damage(&self, error: StoreError, epoch: u64) -> StoreError {
+        if !matches!(error, StoreError::Damaged(_)) {
+            return error;
+        }
+        let log = match self.logs.get_log(epoch) {
+            Ok(log) => log,
+            Err(error) => return error,
+        };
+        let heights = self.headers.get_epoch_heights(epoch);
+        let lost_heights = {
+            // Locked before the keys are read, so that a concurrent write is not removed.
+            let mut held_heights = self.held_heights.write();
+            let absent_heights: RangeSet<u64> = log.get_keys().gaps(&heights).collect();
+            let lost_heights: Vec<_> = held_heights.intersection(&absent_heights).collect();
+            lost_heights.iter().for_each(|range| held_heights.remove(range.clone()));
+            lost_heights
+        };
+        self.unmarked_epochs.lock().remove(&epoch);
+        if self.directory.is_writable() {
+            // A stale marker only delays the detection after a restart until the next read.
+            let _ = self.directory.remove_file(&FileId::new(FileKind::RawMarker, epoch));
+        }
+        match (lost_heights.first(), lost_heights.last()) {
+            (Some(first), Some(last)) => error.attribute_loss(LostData::Bodies(first.start..last.end)),
+            _ => error.attribute_loss(LostData::Bodies(heights.start..heights.start)),
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! The calls of [`Store`] for headers, epochs and raw bodies.
+
+use std::ops::Range;
+
+use cistern_code::{Buffer, BufferPool, EpochSummary};
+use cistern_ledger::{BlockId, Certificate, ChainCursor, Header, HeaderBatch, VerifiedBody, VerifiedHeaders};
+use rangemap::RangeSet;
+
+use super::{Store, truncate_set};
+use crate::error::{Result, StoreError};
+
+impl Store {
+    /// Appends `headers` without syncing, and returns the epochs that they seal.
+    ///
+    /// Headers that are already stored are skipped. Damaged ranges among them are restored, in units of
+    /// the 256 heights that end at a checkpoint.
+    pub fn append_headers(&self, headers: &VerifiedHeaders) -> Result<Vec<EpochSummary>> {
+        self.directory.check_writable()?;
+        self.headers.append_headers(headers)
+    }
+
+    /// Makes the appended headers durable, but not the bodies.
+    pub fn sync_headers(&self) -> Result<()> {
+        self.directory.check_writable()?;
+        self.headers.sync()
+    }
+
+    /// Returns the cursor after the tip, which has the tip's id and timestamp.
+    pub fn get_cursor(&self) -> ChainCursor {
+        self.headers.get_cursor()
+    }
+
+    /// Returns the number of stored headers.
+    pub fn get_next_height(&self) -> u64 {
+        self.headers.get_next_height()
+    }
+
+    /// Returns the heights whose headers were found damaged. To restore a range, verify its headers
+    /// against [`read_cursor`](Self::read_cursor) of its start and append them.
+    pub fn get_damaged_header_heights(&self) -> RangeSet<u64> {
+        self.headers.get_damaged_heights()
+    }
+
+    /// Returns the cursor against which the header at `next_height` verifies.
+    pub fn read_cursor(&self, next_height: u64) -> Result<ChainCursor> {
+        self.headers.read_cursor(next_height)
+    }
+
+    /// Returns the id of the block at `height`, or `None` beyond the tip.
+    pub fn read_block_id(&self, height: u64) -> Result<Option<BlockId>> {
+        let is_stored = height < self.get_next_height();
+        is_stored.then(|| Ok(self.read_cursor(height + 1)?.parent_id)).transpose()
+    }
+
+    /// Returns the headers of `heights`, which must all be stored.
+    pub fn read_headers(&self, heights: Range<u64>) -> Result<Vec<Header>> {
+        self.headers.read_headers(heights)
+    }
+
+    /// Returns the held certificates of `heights`, ascending: checkpoints, handovers, and all that were
+    /// appended since the last checkpoint.
+    pub fn read_certificates(&self, heights: Range<u64>) -> Result<Vec<(u64, Certificate)>> {
+        self.headers.read_certificates(heights)
+    }
+
+    /// Returns the batch from `heights.start` to the last held certificate within `heights` or, if there is
+    /// none, to the first one after them. Returns `None` if no header of `heights` is stored.
+    pub fn read_header_batch(&self, heights: Range<u64>) -> Result<Option<HeaderBatch>> {
+        self.headers.read_batch(heights)
+    }
+
+    /// Returns all sealed epochs.
+    pub fn get_epochs(&self) -> Vec<EpochSummary> {
+        self.headers.inspect_epochs(<[_]>::to_vec)
+    }
+
+    /// Returns `None` if `epoch` is not sealed.
+    pub fn get_epoch(&self, epoch: u64) -> Option<EpochSummary> {
+        self.headers.get_epoch(epoch).ok()
+    }
+
+    /// Returns the number of sealed epochs.
+    pub fn get_epoch_count(&self) -> u64 {
+        self.headers.inspect_epochs(|epochs| epochs.len() as u64)
+    }
+
+    /// Returns the sealed epoch that contains `height`.
+    pub fn find_epoch(&self, height: u64) -> Option<EpochSummary> {
+        self.get_epoch(self.headers.find_epoch_index(height)?)
+    }
+
+    /// Stores a body without syncing. Its header must be stored. Any order and repeats are fine.
+    pub fn write_body(&self, body: &VerifiedBody) -> Result<()> {
+        self.directory.check_writable()?;
+        let (height, offered) = (body.get_height(), body.get_block_id());
+        let Some(epoch) = self.headers.find_epoch_index(height) else {
+            return Err(StoreError::UnknownHeight { height, next_height: self.get_next_height() });
+        };
+        let stored = self.read_cursor(height + 1)?.parent_id;
+        if stored != offered {
+            return Err(StoreError::MismatchedBody { height, stored, offered });
+        }
+        self.raw.write_body(epoch, body)
+    }
+
+    /// Returns the checksummed body at `height`, or `None` if it is not held.
+    pub fn read_body(&self, height: u64, pool: &BufferPool) -> Result<Option<Buffer>> {
+        self.raw.read_body(height, pool)
+    }
+
+    /// Returns the heights whose raw bodies are held, synced or not.
+    pub fn get_raw_heights(&self) -> RangeSet<u64> {
+        truncate_set(self.raw.get_held_heights(), self.get_next_height())
+    }
+
+    /// Removes the raw bodies of `epoch`, if there are any. It first reads the node's own slice of that
+    /// epoch back, and fails with [`StoreError::MissingSlice`] or [`StoreError::Damaged`] unless it is
+    /// durable and intact. Whether the network has saved the epoch is the caller's decision.
+    pub fn prune_epoch(&self, epoch: u64) -> Result<()> {
+        self.directory.check_writable()?;
+        self.headers.sync_through(self.headers.get_epoch(epoch)?.last_height)?;
+        let _guard = self.slices.lock_epoch(epoch);
+        if !self.slices.scrub_file(epoch)? {
+            return Err(StoreError::MissingSlice { epoch });
+        }
+        self.raw.remove_epoch(epoch)
+    }
+
+    /// Checks the checksums of all that is held of `epoch`, which may be the unsealed one: the slice, the
+    /// headers and the raw bodies. It stops at the first damage.
+    pub fn scrub_epoch(&self, epoch: u64) -> Result<()> {
+        self.slices.scrub_file(epoch)?;
+        let heights = self.headers.get_epoch_heights(epoch);
+        let heights = heights.start..heights.end.min(self.get_next_height());
+        self.headers.check_attached(heights.clone())?;
+        self.headers.read_certificates(heights.clone())?;
+        self.raw.check_attached(epoch)?;
+        let pool = BufferPool::new();
+        heights.into_iter().try_for_each(|height| self.raw.read_body(height, &pool).map(drop))
+    }
+}

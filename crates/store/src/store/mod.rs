@@ -1,0 +1,232 @@
+//! The public interface: opening, node state, sync and usage. Submodules have the calls for chain data.
+
+mod blocks;
+mod droplets;
+
+use std::any::Any;
+use std::fmt;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+
+use cistern_code::SliceId;
+use cistern_ledger::Genesis;
+use parking_lot::RwLock;
+use rangemap::RangeSet;
+
+use crate::directory::Directory;
+use crate::error::{Damage, Result, StoreError};
+use crate::file_id::FileKind;
+use crate::headers::HeaderStore;
+use crate::node_state::NodeStateStore;
+use crate::options::{AccessMode, StoreOptions};
+use crate::ownership;
+use crate::raw::RawStore;
+use crate::slices::SliceStore;
+
+const HEADER_FILE_KINDS: [FileKind; 3] = [FileKind::HeaderPack, FileKind::EpochLog, FileKind::HeaderTip];
+
+/// The data directory of a node. Share it with an `Arc`.
+///
+/// `get_*` and `find_*` calls use only memory. All others block on I/O, but reads never wait for an
+/// `fsync`. At most about 90 descriptors stay open. Dropping the store syncs it.
+pub struct Store {
+    pub(crate) genesis: Genesis,
+    directory: Arc<Directory>,
+    pub(crate) headers: Arc<HeaderStore>,
+    pub(crate) raw: RawStore,
+    slices: SliceStore,
+    node_state: NodeStateStore,
+    /// Shared by slice writes, exclusive for a change of the slice id.
+    slice_id_lock: RwLock<()>,
+    startup_damage: Vec<Damage>,
+    _directory_lock: Option<Box<dyn Any + Send + Sync>>,
+}
+
+/// The summed file lengths of a data directory.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StorageUsage {
+    /// Headers, certificates and epoch summaries.
+    pub header_bytes: u64,
+    /// Raw bodies.
+    pub raw_bytes: u64,
+    /// Droplets and attachments.
+    pub slice_bytes: u64,
+    /// All of the above, and the node's own state.
+    pub total_bytes: u64,
+}
+
+impl Store {
+    /// Opens and locks `directory`, and creates it if it is missing or empty.
+    pub fn open(directory: impl AsRef<Path>, genesis: &Genesis) -> Result<Self> {
+        Self::open_with(directory, genesis, StoreOptions::default())
+    }
+
+    /// Opens `directory` in [`AccessMode::ReadOnly`].
+    pub fn open_read_only(directory: impl AsRef<Path>, genesis: &Genesis) -> Result<Self> {
+        Self::open_with(directory, genesis, StoreOptions { mode: AccessMode::ReadOnly, ..Default::default() })
+    }
+
+    /// Opens `directory`. One that is locked, foreign or of another version is left unchanged.
+    pub fn open_with(directory: impl AsRef<Path>, genesis: &Genesis, options: StoreOptions) -> Result<Self> {
+        options.slice_id.map(|slice_id| check_slice_id(genesis, slice_id)).transpose()?;
+        let network_tag = ownership::compute_network_tag(genesis);
+        let directory =
+            Arc::new(Directory::new(options.file_system, directory.as_ref(), options.mode, network_tag));
+        let directory_lock =
+            directory.is_writable().then(|| ownership::lock_directory(&directory)).transpose()?;
+        let mut startup_damage = Vec::from_iter(ownership::claim_directory(&directory, genesis)?);
+        directory.scan_files()?;
+
+        let slices = SliceStore::open(directory.clone());
+        let required_slice_id = match (options.slice_id, slices.read_slice_id()?) {
+            (Some(requested), Some(stored)) if requested != stored => {
+                return Err(StoreError::SliceIdConflict { requested, stored });
+            }
+            (requested, stored) => requested.or(stored),
+        };
+        let initial_slice_id =
+            required_slice_id.unwrap_or_else(|| rand::random_range(0..genesis.coding.slice_count));
+        let node_state = NodeStateStore::open(directory.clone(), initial_slice_id, &mut startup_damage)?;
+        node_state.update_state(|state| state.slice_id = required_slice_id.unwrap_or(state.slice_id))?;
+
+        let headers = Arc::new(HeaderStore::open(directory.clone(), genesis, &mut startup_damage)?);
+        for damage in &startup_damage {
+            tracing::warn!("{damage}");
+        }
+        Ok(Self {
+            genesis: genesis.clone(),
+            raw: RawStore::open(directory.clone(), headers.clone())?,
+            directory,
+            headers,
+            slices,
+            node_state,
+            slice_id_lock: RwLock::default(),
+            startup_damage,
+            _directory_lock: directory_lock,
+        })
+    }
+
+    /// Returns the damage that opening found and recovered from.
+    pub fn get_startup_damage(&self) -> &[Damage] {
+        &self.startup_damage
+    }
+
+    /// Makes all headers and bodies durable that were written before the call.
+    ///
+    /// If a sync in any thread reports damage, the data that it names has left the held sets. A caller that
+    /// confirms blocks to a client therefore checks [`get_raw_heights`](Self::get_raw_heights) afterwards.
+    pub fn sync(&self) -> Result<()> {
+        self.directory.check_writable()?;
+        self.headers.sync()?;
+        self.raw.sync()
+    }
+
+    /// Returns the node's ed25519 secret key. It is drawn when `identity.key` is missing or damaged.
+    pub fn get_identity_key(&self) -> [u8; 32] {
+        self.node_state.identity_key
+    }
+
+    /// Returns the id of the slice that this node stores.
+    pub fn get_slice_id(&self) -> SliceId {
+        self.node_state.inspect_state(|state| state.slice_id)
+    }
+
+    /// Changes the slice id durably. Fails with [`StoreError::SliceIdConflict`] once a slice is stored.
+    pub fn set_slice_id(&self, slice_id: SliceId) -> Result<()> {
+        self.directory.check_writable()?;
+        check_slice_id(&self.genesis, slice_id)?;
+        let _guard = self.slice_id_lock.write();
+        let stored = self.get_slice_id();
+        if slice_id != stored && self.directory.get_total_bytes(&[FileKind::Slice]) > 0 {
+            return Err(StoreError::SliceIdConflict { requested: slice_id, stored });
+        }
+        self.node_state.update_state(|state| state.slice_id = slice_id)
+    }
+
+    /// Returns the epochs in which this node has checked every body itself.
+    pub fn get_verified_epochs(&self) -> RangeSet<u64> {
+        self.node_state.inspect_state(|state| state.verified_epochs.clone())
+    }
+
+    /// Adds to the verified epochs, durably. Call it before writing the slice of a rebuilt epoch, so that
+    /// no crash leaves the slice without the mark.
+    pub fn mark_epochs_verified(&self, epochs: Range<u64>) -> Result<()> {
+        self.directory.check_writable()?;
+        self.node_state.update_state(|state| insert_range(&mut state.verified_epochs, epochs))
+    }
+
+    /// Returns the epochs that this node has found to be saved by the network.
+    pub fn get_saved_epochs(&self) -> RangeSet<u64> {
+        self.node_state.inspect_state(|state| state.saved_epochs.clone())
+    }
+
+    /// Adds to the saved epochs, durably.
+    pub fn mark_epochs_saved(&self, epochs: Range<u64>) -> Result<()> {
+        self.directory.check_writable()?;
+        self.node_state.update_state(|state| insert_range(&mut state.saved_epochs, epochs))
+    }
+
+    /// Replaces the blob `name` (`[a-z0-9_-]+`) atomically and durably. The limit is 512 KiB.
+    pub fn write_blob(&self, name: &str, bytes: &[u8]) -> Result<()> {
+        self.node_state.write_blob(name, bytes)
+    }
+
+    /// Returns the blob `name`, or `None` if there is none. A damaged blob is an error until it is replaced.
+    pub fn read_blob(&self, name: &str) -> Result<Option<Vec<u8>>> {
+        self.node_state.read_blob(name)
+    }
+
+    /// Returns the summed length of all files.
+    pub fn get_stored_bytes(&self) -> u64 {
+        self.directory.get_total_bytes(&FileKind::ALL)
+    }
+
+    /// Returns the stored bytes by purpose.
+    pub fn get_usage(&self) -> StorageUsage {
+        StorageUsage {
+            header_bytes: self.directory.get_total_bytes(&HEADER_FILE_KINDS),
+            raw_bytes: self.directory.get_total_bytes(&[FileKind::RawLog]),
+            slice_bytes: self.directory.get_total_bytes(&[FileKind::Slice]),
+            total_bytes: self.get_stored_bytes(),
+        }
+    }
+}
+
+impl Drop for Store {
+    fn drop(&mut self) {
+        if self.directory.is_writable()
+            && let Err(error) = self.sync()
+        {
+            tracing::warn!(%error, "cannot sync the store while closing it");
+        }
+    }
+}
+
+impl fmt::Debug for Store {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Store").field("directory", &self.directory.root).finish_non_exhaustive()
+    }
+}
+
+fn check_slice_id(genesis: &Genesis, requested: SliceId) -> Result<()> {
+    let slice_count = genesis.coding.slice_count;
+    if requested < slice_count {
+        Ok(())
+    } else {
+        Err(StoreError::SliceIdOutOfRange { requested, slice_count })
+    }
+}
+
+/// `RangeSet` panics on an empty range.
+fn insert_range(set: &mut RangeSet<u64>, range: Range<u64>) {
+    if !range.is_empty() {
+        set.insert(range);
+    }
+}
+
+/// Hides data whose headers are not stored, which can happen after a crash or damage.
+fn truncate_set(mut set: RangeSet<u64>, end: u64) -> RangeSet<u64> {
+    set.remove(end..u64::MAX);
+    set
+}
