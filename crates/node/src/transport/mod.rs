@@ -1,17 +1,248 @@
-//! TCP, TLS and framing.
+//! Authenticated connections that carry protocol messages: TCP, TLS 1.3 and framing.
+//!
+//! One task polls every established connection in turn and takes their events directly. No queue lies between
+//! a socket and the protocol, so a peer can only send as fast as it is read, and all connections share one
+//! buffer that stays in the CPU cache. An idle connection holds no buffer.
 
-use cistern_protocol::Message;
+mod connection;
+mod connector;
+mod counters;
+mod descriptors;
+mod interceptor;
+mod rate_limit;
+mod reader;
+mod ready_queue;
+mod record;
+mod socket;
+mod tls;
+mod writer;
 
-/// Lets a [`crate::MessageHook`] send messages on its connection.
+use std::io;
+use std::net::SocketAddr;
+use std::num::NonZeroU64;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use cistern_code::BufferPool;
+use cistern_protocol::wire::WireError;
+use cistern_protocol::{ConnectionId, Control, Event, Message, Request, RequestId};
+use rustc_hash::FxHashMap;
+use tokio::task::JoinSet;
+
+use self::connection::Connection;
+use self::connector::{Attempt, Connector};
+pub use self::counters::TrafficCounters;
+pub use self::descriptors::SocketLimits;
+pub use self::interceptor::MessageSender;
+use self::rate_limit::RateLimit;
+use self::ready_queue::ReadyQueue;
+use self::record::RecordError;
+use self::writer::MAX_QUEUED_CONTROL_BYTES;
+use crate::hooks::ConnectionHook;
+
+/// A batch ends after the turn that reaches either bound. Its payloads are then still in the CPU cache when
+/// the workers get them, and the protocol's action queue stays short.
+const MAX_BATCH_BYTES: usize = 2 << 20;
+const MAX_BATCH_EVENT_COUNT: usize = 256;
+
+/// What a turn counts toward `MAX_BATCH_BYTES` at least, so that a batch of empty turns ends too.
+const MIN_TURN_COST_BYTES: usize = 4 << 10;
+
+/// The settings of a [`Transport`].
 #[derive(Clone)]
-pub struct MessageSender {}
+pub struct TransportConfig {
+    /// Where peers connect. A specific IP address is also the source of outbound connections.
+    pub listen: SocketAddr,
+    /// The ed25519 key that identifies the node.
+    pub secret_key: [u8; 32],
+    /// The caps on open sockets.
+    pub socket_limits: SocketLimits,
+    /// The bound on bytes written per second.
+    pub upload_limit: Option<NonZeroU64>,
+    /// The bound on bytes read per second.
+    pub download_limit: Option<NonZeroU64>,
+    /// Sees every socket before its handshake.
+    pub connection_hook: Option<Arc<dyn ConnectionHook>>,
+}
 
-impl MessageSender {
-    /// Queues `message` at once. The future only waits until the message is written to the stream or the
-    /// connection ends, so it may be dropped.
+/// Why an established connection ended.
+#[derive(Debug, thiserror::Error)]
+enum ConnectionError {
+    #[error("the peer closed the connection")]
+    Closed,
+    #[error("the peer left more than {MAX_QUEUED_CONTROL_BYTES} bytes of control frames unread")]
+    NotReading,
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error(transparent)]
+    Record(#[from] RecordError),
+    #[error(transparent)]
+    Wire(#[from] WireError),
+}
+
+/// What the connections use in turn. The buffers hold nothing from one turn to the next.
+struct SharedIo {
+    /// The records of one read or one write.
+    ciphertext: Vec<u8>,
+    /// One decrypted record that is not all payload.
+    plaintext: Vec<u8>,
+    upload_limit: RateLimit,
+    download_limit: RateLimit,
+    counters: Arc<TrafficCounters>,
+}
+
+/// A node's listener and connections. It needs a tokio runtime, and works only while it is polled.
+pub struct Transport {
+    connector: Connector,
+    connections: FxHashMap<ConnectionId, Connection>,
+    closing: JoinSet<()>,
+    ready: Arc<ReadyQueue>,
+    /// The connections that were given messages since the last poll. They write before any turn, so that a
+    /// request does not wait for a round of reads.
+    unflushed: Vec<ConnectionId>,
+    events: Vec<Event>,
+    shared: SharedIo,
+    pool: BufferPool,
+    next_id: u64,
+}
+
+impl Transport {
+    /// Listens on `config.listen`. Received payloads are taken from `pool`.
+    pub fn bind(config: &TransportConfig, pool: BufferPool) -> io::Result<Self> {
+        let counters = Arc::new(TrafficCounters::default());
+        Ok(Self {
+            connector: Connector::bind(config, counters.clone())?,
+            connections: FxHashMap::default(),
+            closing: JoinSet::new(),
+            ready: Arc::default(),
+            unflushed: Vec::new(),
+            events: Vec::new(),
+            shared: SharedIo {
+                ciphertext: vec![0; writer::MAX_WRITE_BYTES],
+                plaintext: vec![0; record::MAX_RECORD_BYTES],
+                upload_limit: RateLimit::new(config.upload_limit),
+                download_limit: RateLimit::new(config.download_limit),
+                counters,
+            },
+            pool,
+            next_id: 0,
+        })
+    }
+
+    /// Returns the listen address with the actual port.
+    pub fn get_listen_address(&self) -> SocketAddr {
+        self.connector.get_listen_address()
+    }
+
+    /// Returns the totals of bytes read and written.
+    pub fn get_counters(&self) -> &TrafficCounters {
+        &self.shared.counters
+    }
+
+    /// Connects to `address`. [`Event::Connected`] or [`Event::DialFailed`] follows.
+    pub fn dial(&mut self, address: SocketAddr) {
+        self.connector.dial(address, self.get_socket_count());
+    }
+
+    /// Queues `message`, unless the connection has ended. [`Event::DataSent`] follows for data.
+    pub fn send_message(&mut self, id: ConnectionId, message: Message) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        match connection.queue_message(message) {
+            Ok(()) => self.unflushed.push(id),
+            Err(error) => self.abort_connection(id, &error),
+        }
+    }
+
+    /// Sends `request`, and accepts one response with a payload of at most `max_payload_bytes`.
+    pub fn send_request(&mut self, id: ConnectionId, request_id: RequestId, request: Request, max_payload_bytes: u64) {
+        if let Some(connection) = self.connections.get_mut(&id) {
+            connection.expect_response(request_id, max_payload_bytes);
+            self.send_message(id, Message::Control(Control::Request { id: request_id, request }));
+        }
+    }
+
+    /// Sends the queued control messages and closes. [`Event::Disconnected`] follows at once.
+    pub fn disconnect(&mut self, id: ConnectionId) {
+        let Some(connection) = self.connections.remove(&id) else { return };
+        self.events.push(Event::Disconnected(id));
+        match connection.close(&mut self.shared) {
+            Ok(linger) => _ = self.closing.spawn(linger),
+            Err(error) => tracing::debug!(connection = id.0, "cannot close cleanly: {error}"),
+        }
+    }
+
+    /// Does one batch of I/O and returns its events.
     ///
-    /// The response to a `Control::Request` that the hook made up goes to the hook only.
-    pub fn send(&self, _message: Message) -> impl Future<Output = ()> + Send + use<> {
-        async { unimplemented!() }
+    /// The batch is empty if bytes moved but completed nothing. The caller should yield to the runtime between
+    /// batches, since that is when the runtime learns which sockets are ready.
+    pub fn poll_events(&mut self, context: &mut Context<'_>) -> Poll<Vec<Event>> {
+        self.flush_queues();
+        self.run_turns();
+        while let Poll::Ready(Some(_)) = self.closing.poll_join_next(context) {}
+        while let Poll::Ready(attempt) = self.connector.poll_attempt(context, self.get_socket_count()) {
+            self.handle_attempt(attempt);
+        }
+        if self.events.is_empty() && self.ready.register_if_empty(context.waker()) {
+            return Poll::Pending;
+        }
+        Poll::Ready(std::mem::take(&mut self.events))
+    }
+
+    /// Closes the listener and every socket, and waits until the tasks that held sockets have ended.
+    pub async fn shutdown(mut self) {
+        self.connector.abort_attempts().await;
+        self.closing.shutdown().await;
+    }
+
+    fn get_socket_count(&self) -> usize {
+        self.connections.len() + self.closing.len()
+    }
+
+    fn flush_queues(&mut self) {
+        let mut unflushed = std::mem::take(&mut self.unflushed);
+        unflushed.sort_unstable();
+        unflushed.dedup();
+        for id in unflushed {
+            if let Some(connection) = self.connections.get_mut(&id)
+                && let Err(error) = connection.flush_queue(&mut self.shared, &mut self.events)
+            {
+                self.abort_connection(id, &error);
+            }
+        }
+    }
+
+    fn run_turns(&mut self) {
+        let mut batch_bytes = 0;
+        while let Some(id) = self.ready.pop() {
+            let Some(connection) = self.connections.get_mut(&id) else { continue };
+            match connection.run_turn(&mut self.shared, &mut self.events) {
+                Ok(byte_count) => batch_bytes += byte_count.max(MIN_TURN_COST_BYTES),
+                Err(error) => self.abort_connection(id, &error),
+            }
+            if batch_bytes >= MAX_BATCH_BYTES || self.events.len() >= MAX_BATCH_EVENT_COUNT {
+                return;
+            }
+        }
+    }
+
+    fn handle_attempt(&mut self, Attempt { remote, result }: Attempt) {
+        let (address, is_outbound) = (remote.address, remote.is_outbound);
+        match result {
+            Ok((wrapped, session)) => {
+                let id = ConnectionId(self.next_id);
+                self.next_id += 1;
+                self.events.push(Event::Connected { connection: id, key: session.peer, address, is_outbound });
+                let waker = self.ready.create_waker(id);
+                self.connections.insert(id, Connection::new(id, wrapped, session, self.pool.clone(), waker));
+            }
+            Err(error) if is_outbound => self.events.push(Event::DialFailed { address, cause: error.to_string() }),
+            Err(error) => tracing::debug!(%address, "inbound connection not established: {error}"),
+        }
+    }
+
+    fn abort_connection(&mut self, id: ConnectionId, error: &ConnectionError) {
+        tracing::debug!(connection = id.0, "connection ended: {error}");
+        self.connections.remove(&id);
+        self.events.push(Event::Disconnected(id));
     }
 }

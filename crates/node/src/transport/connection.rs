@@ -1,0 +1,142 @@
+//! One established connection.
+
+use std::io;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use cistern_code::BufferPool;
+use cistern_protocol::{ConnectionId, Event, Message, RequestId};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::{Instant, timeout};
+
+use super::interceptor::Interceptor;
+use super::reader::Reader;
+use super::tls::Session;
+use super::writer::{Completion, Writer};
+use super::{ConnectionError, SharedIo};
+use crate::hooks::{ByteStream, WrappedConnection};
+
+/// The least time between two `Event::DataProgress` of a connection.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(50);
+
+/// How long a closing connection waits for the peer to take its last records and close too.
+const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(super) struct Connection {
+    id: ConnectionId,
+    stream: Box<dyn ByteStream>,
+    reader: Reader,
+    writer: Writer,
+    interceptor: Option<Interceptor>,
+    /// Gives the connection a turn.
+    waker: Waker,
+    next_progress_time: Instant,
+}
+
+impl Connection {
+    pub(super) fn new(id: ConnectionId, wrapped: WrappedConnection, session: Session, pool: BufferPool, waker: Waker) -> Self {
+        waker.wake_by_ref();
+        Self {
+            id,
+            stream: wrapped.stream,
+            reader: Reader::new(session.receive_key, pool),
+            writer: Writer::new(session.send_key),
+            interceptor: wrapped.message_hook.map(|hook| Interceptor::new(hook, session.peer)),
+            waker,
+            next_progress_time: Instant::now(),
+        }
+    }
+
+    pub(super) fn expect_response(&mut self, id: RequestId, max_payload_bytes: u64) {
+        self.reader.decoder.expect_response(id, max_payload_bytes);
+    }
+
+    pub(super) fn queue_message(&mut self, message: Message) -> Result<(), ConnectionError> {
+        if let Some(interceptor) = &mut self.interceptor {
+            interceptor.intercept_outbound(message);
+            return Ok(());
+        }
+        let completion = if let Message::Data { id, .. } = message { Some(Completion::DataSent(id)) } else { None };
+        self.writer.queue_message(message, completion)
+    }
+
+    /// Reads once and writes once, and returns the bytes transferred. The connection gets another turn when
+    /// it can make progress.
+    pub(super) fn run_turn(&mut self, shared: &mut SharedIo, events: &mut Vec<Event>) -> Result<usize, ConnectionError> {
+        // Reading comes first: a peer's last messages, which say why it closed, outlive a write error.
+        Ok(self.read_once(shared, events)? + self.write_once(shared, events)?)
+    }
+
+    /// Writes once, ahead of the connection's turn. An error recurs in that turn.
+    pub(super) fn flush_queue(&mut self, shared: &mut SharedIo, events: &mut Vec<Event>) -> Result<(), ConnectionError> {
+        match self.write_once(shared, events) {
+            Err(ConnectionError::Io(_)) => self.waker.wake_by_ref(),
+            result => _ = result?,
+        }
+        Ok(())
+    }
+
+    /// Returns a future that sends the queued control frames and closes the stream.
+    pub(super) fn close(mut self, shared: &mut SharedIo) -> Result<impl Future<Output = ()> + use<>, ConnectionError> {
+        if let Some(interceptor) = &mut self.interceptor {
+            let context = &mut Context::from_waker(Waker::noop());
+            interceptor.run_hook(context, &mut self.writer, &mut self.reader.decoder, drop)?;
+        }
+        let final_records = self.writer.seal_final_records(shared)?;
+        let (mut stream, counters) = (self.stream, shared.counters.clone());
+        let linger = async move {
+            stream.write_all(&final_records).await?;
+            counters.add_uploaded(final_records.len());
+            stream.shutdown().await?;
+            // Closing a socket with unread bytes resets it, which discards the records not delivered yet.
+            let mut discarded = [0; 4096];
+            while let read_bytes @ 1.. = stream.read(&mut discarded).await? {
+                counters.add_downloaded(read_bytes);
+            }
+            io::Result::Ok(())
+        };
+        // The connection has ended for the protocol, so no one needs the result.
+        Ok(async move { _ = timeout(LINGER_TIMEOUT, linger).await })
+    }
+
+    fn read_once(&mut self, shared: &mut SharedIo, events: &mut Vec<Event>) -> Result<usize, ConnectionError> {
+        let context = &mut Context::from_waker(&self.waker);
+        let handle_message = |message| {
+            if self.interceptor.as_mut().is_none_or(|interceptor| interceptor.observe_inbound(&message)) {
+                events.push(Event::Received { connection: self.id, message });
+            }
+        };
+        let Poll::Ready(read_bytes) = self.reader.poll_read(context, &mut *self.stream, shared, handle_message)? else {
+            return Ok(0);
+        };
+        self.waker.wake_by_ref();
+        if let Some((id, received_bytes)) = self.reader.decoder.get_progress()
+            && let now = Instant::now()
+            && now >= self.next_progress_time
+            && self.interceptor.as_ref().is_none_or(|interceptor| !interceptor.is_own_request(id))
+        {
+            self.next_progress_time = now + PROGRESS_INTERVAL;
+            events.push(Event::DataProgress { connection: self.id, id, received_bytes });
+        }
+        Ok(read_bytes)
+    }
+
+    fn write_once(&mut self, shared: &mut SharedIo, events: &mut Vec<Event>) -> Result<usize, ConnectionError> {
+        let context = &mut Context::from_waker(&self.waker);
+        let mut handle_completion = |completion| {
+            if let Completion::DataSent(id) = completion {
+                events.push(Event::DataSent { connection: self.id, id });
+            }
+        };
+        if let Some(interceptor) = &mut self.interceptor {
+            interceptor.run_hook(context, &mut self.writer, &mut self.reader.decoder, &mut handle_completion)?;
+        }
+        match self.writer.poll_write(context, &mut *self.stream, shared, handle_completion)? {
+            Poll::Ready(written_bytes @ 1..) => {
+                self.waker.wake_by_ref();
+                Ok(written_bytes)
+            }
+            _ => Ok(0),
+        }
+    }
+}

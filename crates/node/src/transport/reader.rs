@@ -1,0 +1,105 @@
+//! The receiving half of a connection: socket reads, decryption and frame decoding.
+
+use std::num::NonZeroU64;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use cistern_code::BufferPool;
+use cistern_protocol::Message;
+use cistern_protocol::wire::FrameDecoder;
+use tokio::io::ReadBuf;
+
+use super::rate_limit::{Pause, RateLimit};
+use super::record::{Record, RecordKey};
+use super::{ConnectionError, SharedIo};
+use crate::hooks::ByteStream;
+
+/// The rate of bytes other than payload that one connection is read at. It bounds the CPU time that a flood
+/// of control frames takes; about 12,000 requests a second pass.
+const CONTROL_BYTES_PER_S: Option<NonZeroU64> = NonZeroU64::new(1 << 20);
+
+/// Charged for each control frame, since a short one costs as much time as a longer one.
+const CONTROL_FRAME_COST_BYTES: usize = 64;
+
+pub(super) struct Reader {
+    key: RecordKey,
+    pub(super) decoder: FrameDecoder,
+    /// The start of a record that the last read ended in. It has no allocation between messages.
+    partial_record: Vec<u8>,
+    control_limit: RateLimit,
+    pause: Pause,
+}
+
+impl Reader {
+    pub(super) fn new(key: RecordKey, pool: BufferPool) -> Self {
+        Self {
+            key,
+            decoder: FrameDecoder::new(pool),
+            partial_record: Vec::new(),
+            control_limit: RateLimit::new(CONTROL_BYTES_PER_S),
+            pause: Pause::default(),
+        }
+    }
+
+    /// Reads once, passes on each message that this completes, and returns the size of the read.
+    pub(super) fn poll_read(
+        &mut self,
+        context: &mut Context<'_>,
+        stream: &mut dyn ByteStream,
+        shared: &mut SharedIo,
+        mut handle_message: impl FnMut(Message),
+    ) -> Poll<Result<usize, ConnectionError>> {
+        ready!(self.pause.poll_end(context));
+        let (partial_record, free) = shared.ciphertext.split_at_mut(self.partial_record.len());
+        let max_read_bytes = shared.download_limit.clamp_to_turn(free.len());
+        let mut read_buffer = ReadBuf::new(&mut free[..max_read_bytes]);
+        ready!(Pin::new(stream).poll_read(context, &mut read_buffer))?;
+        let read_bytes = read_buffer.filled().len();
+        if read_bytes == 0 {
+            return Poll::Ready(Err(ConnectionError::Closed));
+        }
+        shared.counters.add_downloaded(read_bytes);
+        shared.download_limit.charge(read_bytes, &mut self.pause);
+
+        partial_record.copy_from_slice(&self.partial_record);
+        let mut input = &shared.ciphertext[..self.partial_record.len() + read_bytes];
+        let mut control_bytes = 0;
+        while let Some(record) = Record::split_off(&mut input)? {
+            control_bytes += self.decode_record(&record, &mut shared.plaintext, &mut handle_message)?;
+        }
+        self.partial_record = input.to_vec();
+        self.control_limit.charge(control_bytes, &mut self.pause);
+        Poll::Ready(Ok(read_bytes))
+    }
+
+    /// Decrypts and decodes one record, and returns the bytes to charge to `control_limit`.
+    fn decode_record(
+        &mut self,
+        record: &Record<'_>,
+        plaintext: &mut [u8],
+        handle_message: &mut impl FnMut(Message),
+    ) -> Result<usize, ConnectionError> {
+        // A record that lies within a data part is decrypted straight into the payload. Its content type
+        // lands on the payload's next byte, which the next record overwrites.
+        let plaintext_bytes = record.get_plaintext_bytes();
+        if let Some(window) = self.decoder.get_payload_window()
+            && plaintext_bytes <= window.bytes.len().min(window.part_remaining_bytes + 1)
+        {
+            let content_bytes = self.key.open(record, window.bytes)?;
+            self.decoder.advance_payload(content_bytes).into_iter().for_each(handle_message);
+            return Ok(plaintext_bytes - content_bytes);
+        }
+
+        let payload_bytes = self.decoder.get_payload_window().map_or(0, |window| window.part_remaining_bytes);
+        let mut control_bytes = plaintext_bytes.saturating_sub(payload_bytes);
+        let content_bytes = self.key.open(record, plaintext)?;
+        let mut content = &plaintext[..content_bytes];
+        while let Some(message) = self.decoder.decode_next(&mut content)? {
+            if matches!(message, Message::Control(_)) {
+                control_bytes += CONTROL_FRAME_COST_BYTES;
+            }
+            handle_message(message);
+        }
+        Ok(control_bytes)
+    }
+}
