@@ -4,16 +4,24 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZeroU64;
 use std::path::PathBuf;
 
-use cistern_code::SliceId;
+use cistern_code::{SliceId, validate_coding};
 use cistern_ledger::Genesis;
+use cistern_protocol::peering::{PeeringConfig, Scope};
 
 use crate::executor::OutputConfig;
+use crate::node::NodeError;
+use crate::seeds::is_valid_seed;
+use crate::transport::SocketLimits;
 
 /// The default of [`NodeConfig::memory_limit_bytes`].
 pub const DEFAULT_MEMORY_LIMIT_BYTES: u64 = 1 << 30;
 
 /// The least [`NodeConfig::memory_limit_bytes`] that a node accepts.
 pub const MIN_MEMORY_LIMIT_BYTES: u64 = 64 << 20;
+
+/// The memory for what the decode budget does not count: the program, connections, the address book,
+/// headers, and the payloads of served and cancelled requests.
+const FIXED_MEMORY_MARGIN_BYTES: u64 = 48 << 20;
 
 /// The default of [`NodeConfig::max_holders_per_subnet`].
 pub const DEFAULT_MAX_HOLDERS_PER_SUBNET: u32 = 8;
@@ -43,6 +51,11 @@ pub struct NodeConfig {
     pub download_limit: Option<NonZeroU64>,
     /// How many holders in one subnet count toward `min_saved_slices`.
     pub max_holders_per_subnet: u32,
+    /// The bound on known addresses, and on inbound connections, in one subnet. The default is that of
+    /// [`PeeringConfig`], which differs between public and local subnets.
+    pub max_peers_per_subnet: Option<usize>,
+    /// The address scopes that may be dialed besides those of `seeds`, `listen` and `advertise`.
+    pub allowed_scopes: Vec<Scope>,
     /// Where the node writes the block stream. The default is nowhere.
     pub output: Option<OutputConfig>,
     /// The last height that is written to `output`. The default is to follow the tip.
@@ -63,8 +76,49 @@ impl NodeConfig {
             upload_limit: None,
             download_limit: None,
             max_holders_per_subnet: DEFAULT_MAX_HOLDERS_PER_SUBNET,
+            max_peers_per_subnet: None,
+            allowed_scopes: Vec::new(),
             output: None,
             until_height: None,
+        }
+    }
+
+    pub(crate) fn validate(&self) -> Result<(), NodeError> {
+        validate_coding(&self.genesis)?;
+        let slice_count = self.genesis.coding.slice_count;
+        let cause = if self.memory_limit_bytes < MIN_MEMORY_LIMIT_BYTES {
+            format!("the memory limit of {} bytes is below {MIN_MEMORY_LIMIT_BYTES}", self.memory_limit_bytes)
+        } else if let Some(slice_id) = self.slice_id.filter(|&slice_id| slice_id >= slice_count) {
+            format!("slice id {slice_id} is not below the slice_count of {slice_count}")
+        } else if let Some(seed) = self.seeds.iter().find(|seed| !is_valid_seed(seed)) {
+            format!("the peer address {seed:?} is not of the form host:port or [IPv6 address]:port")
+        } else if let Some(address) = self.advertise.filter(|address| address.ip().is_unspecified() || address.port() == 0) {
+            format!("the advertised address {address} needs a specific IP address and port")
+        } else {
+            return Ok(());
+        };
+        Err(NodeError::InvalidConfig(cause))
+    }
+
+    /// Returns the memory for droplets and symbols. A sixteenth of the limit is left for the pool's rounding
+    /// and the decoders' graphs, which grow with the budget.
+    pub(crate) fn get_decode_budget_bytes(&self) -> u64 {
+        self.memory_limit_bytes - self.memory_limit_bytes / 16 - FIXED_MEMORY_MARGIN_BYTES
+    }
+
+    pub(crate) fn create_peering_config(&self, secret_key: [u8; 32], listen_address: SocketAddr, limits: SocketLimits) -> PeeringConfig {
+        let defaults = PeeringConfig::new(secret_key, self.genesis.describe(), Some(listen_address));
+        // With too few descriptors, both directions shrink in proportion.
+        let default_count = defaults.max_outbound_count + defaults.max_inbound_count;
+        let scale = |count: usize| count * limits.get_max_connection_count().min(default_count) / default_count;
+        PeeringConfig {
+            advertise: self.advertise,
+            allowed_scopes: self.allowed_scopes.clone(),
+            max_outbound_count: scale(defaults.max_outbound_count),
+            max_inbound_count: scale(defaults.max_inbound_count),
+            max_peers_per_public_subnet: self.max_peers_per_subnet.unwrap_or(defaults.max_peers_per_public_subnet),
+            max_peers_per_local_subnet: self.max_peers_per_subnet.unwrap_or(defaults.max_peers_per_local_subnet),
+            ..defaults
         }
     }
 }

@@ -1,14 +1,16 @@
 //! A Cistern node as a library: driver, transport and HTTP API.
-#![expect(dead_code, reason = "the driver loop is not written yet")]
 
 pub mod api;
 mod block_stream;
+mod clock;
 mod config;
+mod driver;
 pub mod executor;
 mod handle;
 mod hooks;
 mod node;
-mod transport;
+mod seeds;
+pub mod transport;
 
 pub use block_stream::{BlockStream, StreamError};
 pub use config::{

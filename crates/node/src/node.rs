@@ -2,17 +2,38 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
 
-use tokio::task::JoinHandle;
+use cistern_code::{BufferPool, CodingError};
+use cistern_protocol::{Config, Event, PeerKey, Protocol, StoredState, StreamId};
+use cistern_store::{Store, StoreError};
+use tokio::sync::mpsc;
+use tokio::task::{JoinError, JoinHandle, coop, spawn_blocking};
 
+use crate::clock::read_clocks;
 use crate::config::NodeConfig;
+use crate::driver::{Components, Driver};
+use crate::executor::{Executor, ExecutorOptions, OutputError, load_stored_state, open_output};
 use crate::handle::NodeHandle;
 use crate::hooks::NodeHooks;
+use crate::transport::{SocketLimits, Transport, TransportConfig};
 
 /// Why a node did not start, or stopped without being asked to.
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
 pub enum NodeError {
+    /// A setting is out of range or contradicts the data directory.
+    #[error("{0}")]
+    InvalidConfig(String),
+    /// The coding parameters of the genesis cannot meet the storage cap.
+    #[error(transparent)]
+    Coding(#[from] CodingError),
+    /// The data directory cannot be used.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    /// The output cannot be used.
+    #[error(transparent)]
+    Output(#[from] OutputError),
     /// The listen address is in use or does not belong to this host.
     #[error("cannot listen on {address}: {cause}")]
     Listen {
@@ -24,6 +45,9 @@ pub enum NodeError {
     /// The node cannot continue: certified headers conflict, or the output was closed.
     #[error("{0}")]
     Fatal(String),
+    /// One of the node's tasks panicked, or its runtime shut down.
+    #[error(transparent)]
+    Task(#[from] JoinError),
 }
 
 /// A running node. Dropping it stops the node without waiting.
@@ -35,8 +59,17 @@ pub struct Node {
 impl Node {
     /// Opens the store and the output, listens, and spawns the node's tasks on the current tokio runtime,
     /// which needs I/O and timers enabled. A current-thread runtime is the most efficient.
-    pub async fn start(_config: NodeConfig, _hooks: NodeHooks) -> Result<Self, NodeError> {
-        unimplemented!()
+    pub async fn start(config: NodeConfig, hooks: NodeHooks) -> Result<Self, NodeError> {
+        config.validate()?;
+        let on_start = hooks.on_start.clone();
+        let components = spawn_blocking(move || create_components(config, hooks)).await??;
+        let handle = components.handle.clone();
+        // The driver bounds its own batches. tokio's budget would make a ready socket look full.
+        let task = tokio::spawn(coop::unconstrained(Driver::new(components).run()));
+        if let Some(on_start) = on_start {
+            on_start(handle.clone());
+        }
+        Ok(Self { handle, task })
     }
 
     /// Returns a handle for queries, submissions, streams and shutdown.
@@ -47,7 +80,7 @@ impl Node {
     /// Waits until the node has stopped, synced its data and released its directory and port. It returns
     /// `Ok` after [`NodeHandle::shutdown`].
     pub async fn wait(mut self) -> Result<(), NodeError> {
-        (&mut self.task).await.map_err(|error| NodeError::Fatal(error.to_string()))?
+        (&mut self.task).await?
     }
 }
 
@@ -55,4 +88,70 @@ impl Drop for Node {
     fn drop(&mut self) {
         self.handle.shutdown();
     }
+}
+
+/// Blocks on the disk. The output is opened last, so a node that cannot start leaves it unchanged.
+fn create_components(config: NodeConfig, hooks: NodeHooks) -> Result<Components, NodeError> {
+    let socket_limits = SocketLimits::acquire();
+    let store = Arc::new(Store::open(&config.data_directory, &config.genesis)?);
+    let stored = load_state_with_slice(&store, &config)?;
+    let secret_key = hooks.secret_key.unwrap_or_else(|| store.get_secret_key());
+    let pool = BufferPool::new();
+    let transport_config = TransportConfig {
+        listen: config.listen,
+        secret_key,
+        socket_limits,
+        upload_limit: config.upload_limit,
+        download_limit: config.download_limit,
+        connection_hook: hooks.connection_hook,
+    };
+    let transport = Transport::bind(&transport_config, pool.clone())
+        .map_err(|cause| NodeError::Listen { address: config.listen, cause })?;
+    let listen_address = transport.get_listen_address();
+    let output = config.output.as_ref().map(|output| open_output(output, &config.genesis, &store)).transpose()?;
+
+    let decode_budget_bytes = config.get_decode_budget_bytes();
+    let options = ExecutorOptions { decode_budget_bytes, scratch_directory: config.data_directory.clone() };
+    // Each report answers a job or a submission, so their number is bounded. The last ones have no reader.
+    let (report_sender, reports) = mpsc::unbounded_channel();
+    let send_report = move |report| _ = report_sender.send(report);
+    let executor = Executor::start(config.genesis.clone(), store.clone(), pool.clone(), options, send_report);
+
+    let peering = config.create_peering_config(secret_key, listen_address, socket_limits);
+    let key = PeerKey(peering.signing_key.verifying_key().to_bytes());
+    let protocol_config = Config {
+        chain_id: config.genesis.ledger.get_chain_id(),
+        block_interval_ms: config.genesis.ledger.get_block_interval_ms(),
+        coding: config.genesis.coding,
+        peering,
+        decode_budget_bytes,
+        max_holders_per_subnet: config.max_holders_per_subnet,
+        random_seed: rand::random(),
+    };
+    let now = read_clocks(hooks.clock_offset_ms);
+    let mut protocol = Protocol::new(now, protocol_config, stored);
+    if let Some((sink, first_height)) = output {
+        let end_height = config.until_height.map_or(u64::MAX, |height| height.saturating_add(1));
+        let heights = first_height..end_height.max(first_height);
+        executor.add_stream(StreamId::OUTPUT, sink);
+        protocol.handle_event(now, Event::StreamOpened { stream: StreamId::OUTPUT, heights });
+    }
+
+    tracing::info!(%key, "listening for peers on {listen_address}");
+    let (command_sender, commands) = mpsc::unbounded_channel();
+    let handle = NodeHandle { commands: command_sender, genesis: config.genesis, listen_address };
+    let (seeds, clock_offset_ms) = (config.seeds, hooks.clock_offset_ms);
+    Ok(Components { protocol, transport, executor, reports, commands, handle, store, pool, key, seeds, clock_offset_ms })
+}
+
+fn load_state_with_slice(store: &Store, config: &NodeConfig) -> Result<StoredState, NodeError> {
+    let mut stored = load_stored_state(store)?;
+    if let Some((stored_id, slice_id)) = stored.slice.zip(config.slice_id)
+        && stored_id != slice_id
+    {
+        let directory = config.data_directory.display();
+        return Err(NodeError::InvalidConfig(format!("{directory} holds slice {stored_id}, not slice {slice_id}")));
+    }
+    stored.slice = stored.slice.or(config.slice_id);
+    Ok(stored)
 }

@@ -22,6 +22,7 @@ mod slices;
 mod status;
 mod streams;
 mod transfer;
+pub mod wire;
 
 pub use config::{Config, StoredState};
 pub use event::{Action, Event};

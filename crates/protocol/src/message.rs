@@ -123,8 +123,10 @@ pub struct Announcement {
     /// The sender's slice.
     pub slice: SliceId,
     /// The epochs for which the sender holds its slice.
+    #[serde(deserialize_with = "crate::wire::deserialize_range_set")]
     pub slice_epochs: RangeSet<u64>,
     /// The heights for which the sender holds the raw body.
+    #[serde(deserialize_with = "crate::wire::deserialize_range_set")]
     pub raw_heights: RangeSet<u64>,
 }
 

@@ -29,7 +29,7 @@ use crate::message::{Control, MAX_ANNOUNCED_RANGES, Message};
 pub const FRAME_HEADER_BYTES: usize = 5;
 
 /// The largest length of a control frame.
-pub const MAX_CONTROL_BYTES: usize = 64 << 10;
+pub const MAX_CONTROL_BYTES: usize = 80 << 10;
 
 const CONTROL_KIND: u8 = 0;
 const DATA_START_KIND: u8 = 1;

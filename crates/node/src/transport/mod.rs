@@ -37,6 +37,7 @@ pub use self::interceptor::MessageSender;
 use self::rate_limit::RateLimit;
 use self::ready_queue::ReadyQueue;
 use self::record::RecordError;
+pub use self::tls::TlsEndpoint;
 use self::writer::MAX_QUEUED_CONTROL_BYTES;
 use crate::hooks::ConnectionHook;
 

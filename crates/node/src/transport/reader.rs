@@ -10,7 +10,8 @@ use cistern_protocol::wire::FrameDecoder;
 use tokio::io::ReadBuf;
 
 use super::rate_limit::{Pause, RateLimit};
-use super::record::{Record, RecordKey};
+use super::record::{MAX_RECORD_BYTES, Record, RecordKey};
+use super::writer::MAX_PART_BYTES;
 use super::{ConnectionError, SharedIo};
 use crate::hooks::ByteStream;
 
@@ -20,6 +21,9 @@ const CONTROL_BYTES_PER_S: Option<NonZeroU64> = NonZeroU64::new(1 << 20);
 
 /// Charged for each control frame, since a short one costs as much time as a longer one.
 const CONTROL_FRAME_COST_BYTES: usize = 64;
+
+/// One read takes the largest data part whole, and its records fit in an L2 cache.
+const MAX_READ_BYTES: usize = MAX_PART_BYTES + MAX_RECORD_BYTES;
 
 pub(super) struct Reader {
     key: RecordKey,
@@ -51,7 +55,7 @@ impl Reader {
     ) -> Poll<Result<usize, ConnectionError>> {
         ready!(self.pause.poll_end(context));
         let (partial_record, free) = shared.ciphertext.split_at_mut(self.partial_record.len());
-        let max_read_bytes = shared.download_limit.clamp_to_turn(free.len());
+        let max_read_bytes = shared.download_limit.clamp_to_turn(MAX_READ_BYTES);
         let mut read_buffer = ReadBuf::new(&mut free[..max_read_bytes]);
         ready!(Pin::new(stream).poll_read(context, &mut read_buffer))?;
         let read_bytes = read_buffer.filled().len();

@@ -44,13 +44,16 @@ pub(super) struct Session {
 }
 
 /// The client and server configurations of one identity.
-pub(super) struct TlsEndpoint {
-    client: Arc<ClientConfig>,
-    server: Arc<ServerConfig>,
+pub struct TlsEndpoint {
+    /// The configuration for outbound connections.
+    pub client: Arc<ClientConfig>,
+    /// The configuration for inbound connections.
+    pub server: Arc<ServerConfig>,
 }
 
 impl TlsEndpoint {
-    pub(super) fn new(secret_key: &[u8; 32]) -> Result<Self, Error> {
+    /// Creates the configurations that prove the ed25519 key `secret_key`.
+    pub fn new(secret_key: &[u8; 32]) -> Result<Self, Error> {
         let provider = Arc::new(CryptoProvider {
             cipher_suites: vec![provider::cipher_suite::TLS13_AES_128_GCM_SHA256],
             kx_groups: vec![provider::kx_group::X25519],

@@ -16,10 +16,10 @@ use crate::hooks::ByteStream;
 
 /// A peer that lets more control bytes than this queue up is not reading, and is disconnected. Queued
 /// payloads are bounded by the protocol, which waits for `DataSent`.
-pub(super) const MAX_QUEUED_CONTROL_BYTES: usize = 128 << 10;
+pub(super) const MAX_QUEUED_CONTROL_BYTES: usize = 256 << 10;
 
 /// The largest data part. A droplet of the default size fits in one, and so takes one `write`.
-const MAX_PART_BYTES: usize = 18 * MAX_CONTENT_BYTES;
+pub(super) const MAX_PART_BYTES: usize = 18 * MAX_CONTENT_BYTES;
 const INITIAL_PART_BYTES: usize = 4 * MAX_CONTENT_BYTES;
 
 /// The largest write: the queued control frames, a data start, a part's header and the part.

@@ -1,0 +1,266 @@
+//! The loop that connects the protocol's state machine to the transport, the executor and the handles.
+
+use std::future::poll_fn;
+use std::ops::ControlFlow;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use cistern_code::BufferPool;
+use cistern_protocol::{Action, Event, Now, Outcome, PeerKey, Protocol, StreamId};
+use cistern_store::Store;
+use rustc_hash::FxHashMap;
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::{JoinSet, spawn_blocking, yield_now};
+use tokio::time::{Instant, Sleep, sleep};
+
+use crate::block_stream::{BlockStream, StreamError, StreamRequest};
+use crate::clock::read_clocks;
+use crate::executor::{Executor, Report, create_channel_sink};
+use crate::handle::{Command, NodeHandle, NodeStatus};
+use crate::node::NodeError;
+use crate::seeds::resolve_seeds;
+use crate::transport::Transport;
+
+/// Unused pool memory is released after an interval in which the sockets carried few bytes. At that rate the
+/// page faults of reusing it cost under 0.1% of a core.
+const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+const MAX_IDLE_TRAFFIC_BYTES: u64 = 8 << 20;
+
+/// `Break` carries the result of [`crate::Node::wait`].
+type Flow = ControlFlow<Result<(), NodeError>>;
+
+/// What a started node consists of.
+pub(crate) struct Components {
+    pub(crate) protocol: Protocol,
+    pub(crate) transport: Transport,
+    pub(crate) executor: Executor,
+    pub(crate) reports: mpsc::UnboundedReceiver<Report>,
+    pub(crate) commands: mpsc::UnboundedReceiver<Command>,
+    pub(crate) handle: NodeHandle,
+    pub(crate) store: Arc<Store>,
+    pub(crate) pool: BufferPool,
+    pub(crate) key: PeerKey,
+    pub(crate) seeds: Vec<String>,
+    pub(crate) clock_offset_ms: i64,
+}
+
+/// The driver's side of a [`BlockStream`].
+struct OpenStream {
+    end_height: u64,
+    result: oneshot::Sender<Result<(), StreamError>>,
+}
+
+/// Everything that arrived since the last batch.
+#[derive(Default)]
+struct Batch {
+    events: Vec<Event>,
+    reports: Vec<Report>,
+    commands: Vec<Command>,
+}
+
+pub(crate) struct Driver {
+    node: Components,
+    /// The time at which the current batch started.
+    now: Now,
+    streams: FxHashMap<StreamId, OpenStream>,
+    last_stream: StreamId,
+    seed_lookups: JoinSet<Event>,
+    next_idle_check: Duration,
+    traffic_bytes_at_idle_check: u64,
+}
+
+impl Driver {
+    pub(crate) fn new(node: Components) -> Self {
+        let now = read_clocks(node.clock_offset_ms);
+        Self {
+            node,
+            now,
+            streams: FxHashMap::default(),
+            last_stream: StreamId::OUTPUT,
+            seed_lookups: JoinSet::new(),
+            next_idle_check: now.monotonic + IDLE_CHECK_INTERVAL,
+            traffic_bytes_at_idle_check: 0,
+        }
+    }
+
+    /// Runs until a shutdown or a fatal error, and then releases the port, the threads and the store.
+    pub(crate) async fn run(mut self) -> Result<(), NodeError> {
+        let mut timer = pin!(sleep(Duration::ZERO));
+        let mut batch = Batch::default();
+        let result = loop {
+            if let ControlFlow::Break(result) = self.handle_batch(batch) {
+                break result;
+            }
+            self.set_timer(timer.as_mut());
+            // Lets the runtime collect socket readiness and run the handshakes and the HTTP API.
+            yield_now().await;
+            batch = poll_fn(|context| self.poll_batch(context, timer.as_mut())).await;
+        };
+        let Components { transport, executor, commands, store, .. } = self.node;
+        // Waiting handles and streams learn of the stop now, and not after the disk is synced.
+        drop((commands, self.streams));
+        transport.shutdown().await;
+        spawn_blocking(move || {
+            executor.shutdown();
+            drop((executor, store));
+        })
+        .await?;
+        result
+    }
+
+    /// Moves the timer only to an earlier time, or once it has fired: an early wake-up is harmless, and most
+    /// batches then leave the timer alone.
+    fn set_timer(&self, timer: Pin<&mut Sleep>) {
+        let timeout = self.node.protocol.get_next_timeout().min(self.next_idle_check);
+        let deadline = Instant::now() + timeout.saturating_sub(self.now.monotonic);
+        if timer.is_elapsed() || deadline < timer.deadline() {
+            timer.reset(deadline);
+        }
+    }
+
+    fn poll_batch(&mut self, context: &mut Context<'_>, timer: Pin<&mut Sleep>) -> Poll<Batch> {
+        let mut batch = Batch::default();
+        let mut is_ready = timer.poll(context).is_ready();
+        if let Poll::Ready(events) = self.node.transport.poll_events(context) {
+            batch.events = events;
+            is_ready = true;
+        }
+        while let Poll::Ready(Some(event)) = self.seed_lookups.poll_join_next(context) {
+            batch.events.extend(event);
+        }
+        // Commands are taken first and handled last, so each sees the reports that were sent before it.
+        while let Poll::Ready(Some(command)) = self.node.commands.poll_recv(context) {
+            batch.commands.push(command);
+        }
+        while let Poll::Ready(Some(report)) = self.node.reports.poll_recv(context) {
+            batch.reports.push(report);
+        }
+        is_ready |= !(batch.events.is_empty() && batch.commands.is_empty() && batch.reports.is_empty());
+        if is_ready { Poll::Ready(batch) } else { Poll::Pending }
+    }
+
+    fn handle_batch(&mut self, batch: Batch) -> Flow {
+        self.now = read_clocks(self.node.clock_offset_ms);
+        for report in batch.reports {
+            match report {
+                Report::Outcome(outcome) => self.handle_outcome(outcome),
+                Report::Fatal(cause) => return ControlFlow::Break(Err(NodeError::Fatal(cause))),
+            }
+        }
+        for event in batch.events {
+            self.node.protocol.handle_event(self.now, event);
+        }
+        self.run_actions()?;
+        if !batch.commands.is_empty() {
+            batch.commands.into_iter().try_for_each(|command| self.handle_command(command))?;
+            self.run_actions()?;
+        }
+        self.release_idle_memory();
+        ControlFlow::Continue(())
+    }
+
+    fn handle_outcome(&mut self, outcome: Outcome) {
+        let delivered = match outcome {
+            Outcome::Delivered { stream, next_height, .. } => Some((stream, next_height)),
+            _ => None,
+        };
+        self.node.protocol.handle_event(self.now, Event::Outcome(outcome));
+        if let Some((stream, next_height)) = delivered
+            && self.streams.get(&stream).is_some_and(|open| next_height >= open.end_height)
+        {
+            self.close_stream(stream, Ok(()));
+        }
+    }
+
+    fn run_actions(&mut self) -> Flow {
+        while let Some(action) = self.node.protocol.poll_action(self.now) {
+            let transport = &mut self.node.transport;
+            match action {
+                Action::ResolveSeeds => {
+                    let seeds = self.node.seeds.clone();
+                    self.seed_lookups.spawn(async { Event::SeedsResolved(resolve_seeds(seeds).await) });
+                }
+                Action::Dial(address) => transport.dial(address),
+                Action::Disconnect(connection) => transport.disconnect(connection),
+                Action::Send { connection, message } => transport.send_message(connection, message),
+                Action::Request { connection, id, request, max_payload_bytes } => {
+                    transport.send_request(connection, id, request, max_payload_bytes);
+                }
+                Action::Run(job) => self.node.executor.run_job(job),
+                Action::ReportUnavailable { stream, height } => {
+                    self.close_stream(stream, Err(StreamError::Unavailable { height }));
+                }
+                Action::Halt(cause) => return ControlFlow::Break(Err(NodeError::Fatal(cause))),
+            }
+        }
+        ControlFlow::Continue(())
+    }
+
+    /// A reply is dropped if its caller has gone; a dropped `BlockStream` closes itself.
+    fn handle_command(&mut self, command: Command) -> Flow {
+        match command {
+            Command::GetStatus(reply) => _ = reply.send(self.get_status()),
+            Command::SubmitBlocks(records, reply) => {
+                self.node.executor.submit_blocks(records, move |result| _ = reply.send(result));
+            }
+            Command::OpenStream(request, reply) => _ = reply.send(self.open_stream(request)),
+            Command::CloseStream(stream) => self.close_stream(stream, Ok(())),
+            Command::Shutdown => return ControlFlow::Break(Ok(())),
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn get_status(&self) -> NodeStatus {
+        let counters = self.node.transport.get_counters();
+        NodeStatus {
+            // The process may have been paused since the batch started.
+            protocol: self.node.protocol.get_status(read_clocks(self.node.clock_offset_ms)),
+            stored_bytes: self.node.store.get_stored_bytes(),
+            downloaded_bytes: counters.get_downloaded_bytes(),
+            uploaded_bytes: counters.get_uploaded_bytes(),
+            listen_address: self.node.handle.get_listen_address(),
+            key: self.node.key.to_string(),
+        }
+    }
+
+    fn open_stream(&mut self, request: StreamRequest) -> Result<BlockStream, StreamError> {
+        let header_height = self.node.protocol.get_status(self.now).header_height;
+        let heights = request.get_heights(header_height.map_or(0, |height| height + 1))?;
+        self.last_stream.0 += 1;
+        let stream = self.last_stream;
+        let (sink, pieces) = create_channel_sink();
+        let (result, result_receiver) = oneshot::channel();
+        if heights.is_empty() {
+            _ = result.send(Ok(()));
+        } else {
+            self.streams.insert(stream, OpenStream { end_height: heights.end, result });
+            self.node.executor.add_stream(stream, sink);
+            self.node.protocol.handle_event(self.now, Event::StreamOpened { stream, heights });
+        }
+        Ok(BlockStream::new(stream, pieces, result_receiver, self.node.handle.commands.clone()))
+    }
+
+    /// Ends a [`BlockStream`]. The node's own output is not one: it waits for an unavailable block.
+    fn close_stream(&mut self, stream: StreamId, result: Result<(), StreamError>) {
+        if let Some(open) = self.streams.remove(&stream) {
+            _ = open.result.send(result);
+            self.node.executor.remove_stream(stream);
+            self.node.protocol.handle_event(self.now, Event::StreamClosed(stream));
+        }
+    }
+
+    fn release_idle_memory(&mut self) {
+        if self.now.monotonic < self.next_idle_check {
+            return;
+        }
+        let counters = self.node.transport.get_counters();
+        let traffic_bytes = counters.get_downloaded_bytes() + counters.get_uploaded_bytes();
+        if traffic_bytes - self.traffic_bytes_at_idle_check <= MAX_IDLE_TRAFFIC_BYTES {
+            self.node.pool.release_idle();
+        }
+        self.traffic_bytes_at_idle_check = traffic_bytes;
+        self.next_idle_check = self.now.monotonic + IDLE_CHECK_INTERVAL;
+    }
+}

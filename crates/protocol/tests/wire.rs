@@ -1,0 +1,169 @@
+//! Pins the frame format, and checks the decoder's limits.
+
+use cistern_code::{BufferPool, DropletId};
+use cistern_protocol::peering::{Hello, MAX_PEERING_MESSAGE_BYTES, PeeringMessage};
+use cistern_protocol::wire::{self, FrameDecoder, MAX_CONTROL_BYTES, WireError};
+use cistern_protocol::{Announcement, Control, MAX_ANNOUNCED_RANGES, Message, Refusal, Request, RequestId};
+use rand::{RngExt, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+
+const ID: RequestId = RequestId(7);
+const MAX_PAYLOAD_BYTES: u64 = 4;
+const DATA_START: &str = "01 10000000 0700000000000000 0400000000000000";
+const HELLO_BODY: &str = "00 00 0103 01 0161 0162 05 00 007f000001 00";
+
+fn parse_hex(text: &str) -> Vec<u8> {
+    hex::decode(text.replace(' ', "")).unwrap()
+}
+
+fn create_control_frame(body: &str) -> Vec<u8> {
+    let body = parse_hex(body);
+    [&[0][..], &(body.len() as u32).to_le_bytes(), &body].concat()
+}
+
+fn encode_control(control: &Control) -> Vec<u8> {
+    let mut frame = Vec::new();
+    wire::encode_control(control, &mut frame).unwrap();
+    frame
+}
+
+/// Decodes `bytes` in pieces of `piece_bytes`, with request `ID` outstanding.
+fn decode_pieces(bytes: &[u8], piece_bytes: usize) -> Result<Vec<Message>, WireError> {
+    let mut decoder = FrameDecoder::new(BufferPool::new());
+    decoder.expect_response(ID, MAX_PAYLOAD_BYTES);
+    let mut messages = Vec::new();
+    for mut piece in bytes.chunks(piece_bytes) {
+        while let Some(message) = decoder.decode_next(&mut piece)? {
+            messages.push(message);
+        }
+    }
+    Ok(messages)
+}
+
+fn create_vectors() -> Vec<(Control, &'static str)> {
+    let hello = Hello {
+        versions: 1..=3,
+        genesis_values: vec![("a".into(), "b".into())],
+        slice: 5,
+        record: None,
+        observed_ip: [127, 0, 0, 1].into(),
+        query: None,
+    };
+    let announcement =
+        Announcement { clock_unix_ms: 1, slice: 5, slice_epochs: [0..2, 4..9].into(), ..Announcement::default() };
+    let droplet = DropletId { slice: 300, slot: 11 };
+    let create_request = |request| Control::Request { id: ID, request };
+    vec![
+        (Control::Peering(PeeringMessage::Hello(Box::new(hello))), HELLO_BODY),
+        (Control::Peering(PeeringMessage::Goodbye("x".into())), "00 01 0178"),
+        (Control::Announce(Box::new(announcement)), "01 01 00 05 02 0002 0409 00"),
+        (create_request(Request::Headers { heights: 0..256 }), "02 07 00 00 8002"),
+        (create_request(Request::Bodies { heights: 1..2 }), "02 07 01 01 02"),
+        (create_request(Request::Droplet { epoch: 2, droplet }), "02 07 02 02 ac02 0b"),
+        (create_request(Request::DropletRange { epoch: 2, droplet, range: 1..9 }), "02 07 03 02 ac02 0b 01 09"),
+        (Control::Cancel { id: ID }, "03 07"),
+        (Control::Refuse { id: ID, refusal: Refusal::Busy { retry_after_ms: 100 } }, "04 07 00 64"),
+    ]
+}
+
+#[test]
+fn control_frames_match_their_vectors() {
+    for (control, body) in create_vectors() {
+        let frame = create_control_frame(body);
+        assert_eq!(hex::encode(encode_control(&control)), hex::encode(&frame), "{control:?}");
+        let [Message::Control(decoded)] = &decode_pieces(&frame, 1).unwrap()[..] else { panic!("{control:?}") };
+        assert_eq!(encode_control(decoded), frame);
+    }
+}
+
+#[test]
+fn hello_of_a_later_version_with_more_fields_is_readable() {
+    let messages = decode_pieces(&create_control_frame(&format!("{HELLO_BODY} ffffff")), 100).unwrap();
+    let [Message::Control(Control::Peering(PeeringMessage::Hello(hello)))] = &messages[..] else { panic!() };
+    assert_eq!(hello.versions, 1..=3);
+}
+
+#[test]
+fn control_frame_passes_between_data_parts_at_any_piece_size() {
+    let mut bytes = Vec::new();
+    wire::encode_data_start(ID, 4, &mut bytes);
+    wire::encode_data_part_header(1, &mut bytes);
+    bytes.push(0xaa);
+    wire::encode_control(&Control::Cancel { id: RequestId(9) }, &mut bytes).unwrap();
+    wire::encode_data_part_header(3, &mut bytes);
+    bytes.extend([0xbb, 0xcc, 0xdd]);
+    assert_eq!(bytes, parse_hex(&format!("{DATA_START} 02 01000000 aa 00 02000000 0309 02 03000000 bbccdd")));
+
+    for piece_bytes in 1..=bytes.len() {
+        let messages = decode_pieces(&bytes, piece_bytes).unwrap();
+        let [Message::Control(Control::Cancel { .. }), Message::Data { id: ID, payload }] = &messages[..] else {
+            panic!("{messages:?}");
+        };
+        assert_eq!(payload[..], [0xaa, 0xbb, 0xcc, 0xdd]);
+    }
+}
+
+#[test]
+fn empty_payload_has_no_parts() {
+    let messages = decode_pieces(&parse_hex("01 10000000 0700000000000000 0000000000000000"), 100).unwrap();
+    assert!(matches!(&messages[..], [Message::Data { id: ID, payload }] if payload.is_empty()));
+}
+
+#[test]
+fn invalid_frames_are_refused_before_their_body() {
+    let refusal = "00 03000000 040701";
+    let cases = [
+        ("09 00000000".to_owned(), "unknown frame kind 9"),
+        ("00 00000000".to_owned(), "has length 0"),
+        ("00 ffffffff".to_owned(), "has length 4294967295"),
+        ("00 01000000 7f".to_owned(), "malformed control frame"),
+        ("01 11000000".to_owned(), "has length 17"),
+        ("02 01000000".to_owned(), "outside 1..=0"),
+        ("01 10000000 0800000000000000 0100000000000000".to_owned(), "request 8, which is not outstanding"),
+        ("01 10000000 0700000000000000 0500000000000000".to_owned(), "5 bytes, above the limit of 4"),
+        (format!("{DATA_START} 02 05000000"), "outside 1..=4"),
+        (format!("{DATA_START} {DATA_START}"), "before the one for request 7 ended"),
+        (format!("{DATA_START} {refusal}"), "not outstanding"),
+        (format!("{refusal} {DATA_START}"), "not outstanding"),
+    ];
+    for (bytes, expected_error) in cases {
+        let error = decode_pieces(&parse_hex(&bytes), 100).unwrap_err().to_string();
+        assert!(error.contains(expected_error), "{bytes}: {error}");
+    }
+}
+
+#[test]
+fn announcement_with_empty_reversed_or_too_many_ranges_is_refused() {
+    let raw_heights = (0..=MAX_ANNOUNCED_RANGES as u64).map(|index| 2 * index..2 * index + 1).collect();
+    let too_many = Control::Announce(Box::new(Announcement { raw_heights, ..Announcement::default() }));
+    let empty = create_control_frame("01 01 00 05 01 0202 00");
+    let reversed = create_control_frame("01 01 00 05 00 01 0902");
+    for frame in [empty, reversed, encode_control(&too_many)] {
+        assert!(matches!(decode_pieces(&frame, 100), Err(WireError::MalformedControl(_))));
+    }
+}
+
+#[test]
+fn encoder_refuses_only_what_a_decoder_would() {
+    let create_goodbye = |length| Control::Peering(PeeringMessage::Goodbye("x".repeat(length)));
+    assert!(decode_pieces(&encode_control(&create_goodbye(MAX_PEERING_MESSAGE_BYTES)), 1000).is_ok());
+    let mut output = Vec::new();
+    assert!(wire::encode_control(&create_goodbye(MAX_CONTROL_BYTES), &mut output).is_err());
+    assert!(output.is_empty());
+}
+
+#[test]
+fn mutated_frames_decode_alike_in_one_piece_and_in_many() {
+    let mut random = Xoshiro256PlusPlus::seed_from_u64(1);
+    let mut frames: Vec<_> = create_vectors().iter().map(|(control, _)| encode_control(control)).collect();
+    frames.push(parse_hex(&format!("{DATA_START} 02 04000000 aabbccdd")));
+    for frame in frames.iter().cycle().take(20_000) {
+        let mut frame = frame.clone();
+        for _ in 0..random.random_range(1..4) {
+            let index = random.random_range(0..frame.len());
+            frame[index] = random.random::<u8>() >> random.random_range(0..8);
+        }
+        let count_messages = |piece_bytes| decode_pieces(&frame, piece_bytes).map(|messages| messages.len());
+        assert_eq!(count_messages(1), count_messages(frame.len()), "{}", hex::encode(&frame));
+    }
+}
