@@ -46,7 +46,9 @@ fn main() {
     );
 }
 
-fn run_on_this_thread<Output: Send + 'static>(future: impl Future<Output = Output> + Send + 'static) -> Output {
+fn run_on_this_thread<Output: Send + 'static>(
+    future: impl Future<Output = Output> + Send + 'static,
+) -> Output {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     runtime.block_on(runtime.spawn(coop::unconstrained(future))).unwrap()
 }
@@ -93,7 +95,10 @@ async fn run_server(payload_bytes: usize, address_sender: mpsc::Sender<SocketAdd
 }
 
 /// Keeps one request outstanding on each connection, and returns the wall and CPU time after the warmup.
-async fn run_client(addresses: impl Iterator<Item = SocketAddr>, payload_bytes: usize) -> (Duration, Duration) {
+async fn run_client(
+    addresses: impl Iterator<Item = SocketAddr>,
+    payload_bytes: usize,
+) -> (Duration, Duration) {
     let mut transport = bind_transport(BufferPool::new());
     addresses.for_each(|address| transport.dial(address));
     let mut retained = VecDeque::new();

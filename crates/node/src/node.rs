@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use cistern_code::{BufferPool, CodingError};
-use cistern_protocol::{Config, Event, PeerKey, Protocol, StoredState, StreamId};
+use cistern_protocol::{Config, Event, PeerKey, Protocol, StreamId};
 use cistern_store::{Store, StoreError};
 use tokio::sync::mpsc;
 use tokio::task::{JoinError, JoinHandle, coop, spawn_blocking};
@@ -22,7 +22,7 @@ use crate::transport::{SocketLimits, Transport, TransportConfig};
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
 pub enum NodeError {
-    /// A setting is out of range or contradicts the data directory.
+    /// A setting is out of range.
     #[error("{0}")]
     InvalidConfig(String),
     /// The coding parameters of the genesis cannot meet the storage cap.
@@ -94,8 +94,12 @@ impl Drop for Node {
 fn create_components(config: NodeConfig, hooks: NodeHooks) -> Result<Components, NodeError> {
     let socket_limits = SocketLimits::acquire();
     let store = Arc::new(Store::open(&config.data_directory, &config.genesis)?);
-    let stored = load_state_with_slice(&store, &config)?;
-    let secret_key = hooks.secret_key.unwrap_or_else(|| store.get_secret_key());
+    if let Some(slice_id) = config.slice_id {
+        store.set_slice_id(slice_id)?;
+    }
+    let mut stored = load_stored_state(&store)?;
+    stored.slice = config.slice_id.or(stored.slice);
+    let secret_key = hooks.secret_key.unwrap_or_else(|| store.get_identity_key());
     let pool = BufferPool::new();
     let transport_config = TransportConfig {
         listen: config.listen,
@@ -126,6 +130,7 @@ fn create_components(config: NodeConfig, hooks: NodeHooks) -> Result<Components,
         peering,
         decode_budget_bytes,
         max_holders_per_subnet: config.max_holders_per_subnet,
+        has_seeds: !config.seeds.is_empty(),
         random_seed: rand::random(),
     };
     let now = read_clocks(hooks.clock_offset_ms);
@@ -142,16 +147,4 @@ fn create_components(config: NodeConfig, hooks: NodeHooks) -> Result<Components,
     let handle = NodeHandle { commands: command_sender, genesis: config.genesis, listen_address };
     let (seeds, clock_offset_ms) = (config.seeds, hooks.clock_offset_ms);
     Ok(Components { protocol, transport, executor, reports, commands, handle, store, pool, key, seeds, clock_offset_ms })
-}
-
-fn load_state_with_slice(store: &Store, config: &NodeConfig) -> Result<StoredState, NodeError> {
-    let mut stored = load_stored_state(store)?;
-    if let Some((stored_id, slice_id)) = stored.slice.zip(config.slice_id)
-        && stored_id != slice_id
-    {
-        let directory = config.data_directory.display();
-        return Err(NodeError::InvalidConfig(format!("{directory} holds slice {stored_id}, not slice {slice_id}")));
-    }
-    stored.slice = stored.slice.or(config.slice_id);
-    Ok(stored)
 }

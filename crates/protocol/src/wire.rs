@@ -91,7 +91,9 @@ fn check_length(kind: u8, length: usize, min_length: usize, max_length: usize) -
 pub(crate) fn deserialize_range_set<'de, D: Deserializer<'de>>(input: D) -> Result<RangeSet<u64>, D::Error> {
     let ranges = Vec::<Range<u64>>::deserialize(input)?;
     if ranges.len() > MAX_ANNOUNCED_RANGES || ranges.iter().any(Range::is_empty) {
-        return Err(de::Error::custom(format_args!("expected at most {MAX_ANNOUNCED_RANGES} nonempty ranges")));
+        return Err(de::Error::custom(format_args!(
+            "expected at most {MAX_ANNOUNCED_RANGES} nonempty ranges"
+        )));
     }
     Ok(ranges.into_iter().collect())
 }
@@ -212,8 +214,8 @@ impl FrameDecoder {
     }
 
     fn decode_control(&mut self, body: &[u8]) -> Result<Message, WireError> {
-        let (control, _appended_fields) =
-            postcard::take_from_bytes(body).map_err(|error| WireError::MalformedControl(error.to_string()))?;
+        let (control, _appended_fields) = postcard::take_from_bytes(body)
+            .map_err(|error| WireError::MalformedControl(error.to_string()))?;
         if let Control::Refuse { id, .. } = control {
             self.outstanding.remove(&id).ok_or(WireError::Unsolicited(id))?;
         }
@@ -237,7 +239,8 @@ impl FrameDecoder {
     }
 
     fn start_part(&mut self, length: usize) -> Result<(), WireError> {
-        let missing_bytes = self.payload.as_ref().map_or(0, |payload| payload.buffer.len() - payload.received_bytes);
+        let missing_bytes =
+            self.payload.as_ref().map_or(0, |payload| payload.buffer.len() - payload.received_bytes);
         check_length(DATA_PART_KIND, length, 1, missing_bytes)?;
         self.payload.as_mut().expect("missing_bytes is positive").part_remaining_bytes = length;
         self.partial_frame.clear();

@@ -49,8 +49,12 @@ fn create_vectors() -> Vec<(Control, &'static str)> {
         observed_ip: [127, 0, 0, 1].into(),
         query: None,
     };
-    let announcement =
-        Announcement { clock_unix_ms: 1, slice: 5, slice_epochs: [0..2, 4..9].into(), ..Announcement::default() };
+    let announcement = Announcement {
+        clock_unix_ms: 1,
+        slice: 5,
+        slice_epochs: [0..2, 4..9].into(),
+        ..Announcement::default()
+    };
     let droplet = DropletId { slice: 300, slot: 11 };
     let create_request = |request| Control::Request { id: ID, request };
     vec![
@@ -60,7 +64,10 @@ fn create_vectors() -> Vec<(Control, &'static str)> {
         (create_request(Request::Headers { heights: 0..256 }), "02 07 00 00 8002"),
         (create_request(Request::Bodies { heights: 1..2 }), "02 07 01 01 02"),
         (create_request(Request::Droplet { epoch: 2, droplet }), "02 07 02 02 ac02 0b"),
-        (create_request(Request::DropletRange { epoch: 2, droplet, range: 1..9 }), "02 07 03 02 ac02 0b 01 09"),
+        (
+            create_request(Request::DropletRange { epoch: 2, droplet, range: 1..9 }),
+            "02 07 03 02 ac02 0b 01 09",
+        ),
         (Control::Cancel { id: ID }, "03 07"),
         (Control::Refuse { id: ID, refusal: Refusal::Busy { retry_after_ms: 100 } }, "04 07 00 64"),
     ]
@@ -71,7 +78,9 @@ fn control_frames_match_their_vectors() {
     for (control, body) in create_vectors() {
         let frame = create_control_frame(body);
         assert_eq!(hex::encode(encode_control(&control)), hex::encode(&frame), "{control:?}");
-        let [Message::Control(decoded)] = &decode_pieces(&frame, 1).unwrap()[..] else { panic!("{control:?}") };
+        let [Message::Control(decoded)] = &decode_pieces(&frame, 1).unwrap()[..] else {
+            panic!("{control:?}")
+        };
         assert_eq!(encode_control(decoded), frame);
     }
 }
@@ -96,7 +105,8 @@ fn control_frame_passes_between_data_parts_at_any_piece_size() {
 
     for piece_bytes in 1..=bytes.len() {
         let messages = decode_pieces(&bytes, piece_bytes).unwrap();
-        let [Message::Control(Control::Cancel { .. }), Message::Data { id: ID, payload }] = &messages[..] else {
+        let [Message::Control(Control::Cancel { .. }), Message::Data { id: ID, payload }] = &messages[..]
+        else {
             panic!("{messages:?}");
         };
         assert_eq!(payload[..], [0xaa, 0xbb, 0xcc, 0xdd]);

@@ -15,7 +15,7 @@ use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
 use rustls::sign::CertifiedKey;
 use rustls::version::TLS13;
 use rustls::{
-    CertificateError, ClientConfig, ClientConnection, Connection, DigitallySignedStruct, DistinguishedName,
+    CertificateError, ClientConfig, ClientConnection, Connection, ContentType, DigitallySignedStruct, DistinguishedName,
     Error, ServerConfig, ServerConnection, SignatureScheme,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -122,7 +122,7 @@ async fn read_record(stream: &mut dyn ByteStream, max_bytes: usize) -> io::Resul
     let mut header = [0; RECORD_HEADER_BYTES];
     stream.read_exact(&mut header).await?;
     let record_bytes = record::get_record_bytes(&header);
-    if record_bytes > max_bytes {
+    if matches!(ContentType::from(header[0]), ContentType::Unknown(_)) || record_bytes > max_bytes {
         return Err(io::Error::other(format!("not a TLS handshake of at most {MAX_HANDSHAKE_BYTES} bytes")));
     }
     let mut record = header.to_vec();

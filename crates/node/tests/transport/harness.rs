@@ -117,22 +117,29 @@ impl Endpoint {
     /// Does the I/O that is possible without waiting.
     pub async fn run_ready_batch(&mut self) {
         yield_now().await;
-        if let Poll::Ready(events) = poll_fn(|context| Poll::Ready(self.transport.poll_events(context))).await {
+        if let Poll::Ready(events) = poll_fn(|context| Poll::Ready(self.transport.poll_events(context))).await
+        {
             self.events.extend(events);
         }
     }
 
     /// Connects a peer that runs rustls's own record layer, and takes the `Connected` event.
     pub async fn connect_raw_peer(&mut self) -> TlsStream<TcpStream> {
-        let stream = self.run_during(connect_tls(self.get_address(), TlsEndpoint::new(&[9; 32]).unwrap().client));
+        let stream =
+            self.run_during(connect_tls(self.get_address(), TlsEndpoint::new(&[9; 32]).unwrap().client));
         let stream = stream.await.unwrap();
         assert!(matches!(self.receive_event().await, Event::Connected { .. }));
         stream
     }
 }
 
-pub async fn connect_tls(address: SocketAddr, config: Arc<rustls::ClientConfig>) -> std::io::Result<TlsStream<TcpStream>> {
-    TlsConnector::from(config).connect(ServerName::from(address.ip()), TcpStream::connect(address).await?).await
+pub async fn connect_tls(
+    address: SocketAddr,
+    config: Arc<rustls::ClientConfig>,
+) -> std::io::Result<TlsStream<TcpStream>> {
+    TlsConnector::from(config)
+        .connect(ServerName::from(address.ip()), TcpStream::connect(address).await?)
+        .await
 }
 
 /// Returns a client and a server that are connected, with their `Connected` events taken.
@@ -145,7 +152,12 @@ pub async fn connect_pair(client: &TransportConfig, server: &TransportConfig) ->
 }
 
 /// Sends a request from `client` and takes it from `server`.
-pub async fn deliver_request(client: &mut Endpoint, server: &mut Endpoint, id: u64, max_payload_bytes: usize) {
+pub async fn deliver_request(
+    client: &mut Endpoint,
+    server: &mut Endpoint,
+    id: u64,
+    max_payload_bytes: usize,
+) {
     client.transport.send_request(CONNECTION, RequestId(id), REQUEST, max_payload_bytes as u64);
     let message = client.run_during(server.receive_message()).await;
     assert!(matches!(message, Message::Control(Control::Request { id: received, .. }) if received.0 == id));
@@ -154,7 +166,10 @@ pub async fn deliver_request(client: &mut Endpoint, server: &mut Endpoint, id: u
 pub fn assert_data(message: &Message, expected_id: u64, expected_bytes: usize) {
     let Message::Data { id, payload } = message else { panic!("expected data, got {message:?}") };
     assert_eq!(id.0, expected_id);
-    assert!(payload[..] == create_payload(expected_bytes)[..], "the payload of {expected_bytes} bytes differs");
+    assert!(
+        payload[..] == create_payload(expected_bytes)[..],
+        "the payload of {expected_bytes} bytes differs"
+    );
 }
 
 async fn run_with_timeout<Output>(future: impl Future<Output = Output>) -> Output {

@@ -14,13 +14,17 @@ use crate::harness::*;
 
 struct ClosureHook<Wrap>(Wrap);
 
-impl<Wrap: Fn(TcpStream) -> io::Result<WrappedConnection> + Send + Sync> ConnectionHook for ClosureHook<Wrap> {
+impl<Wrap: Fn(TcpStream) -> io::Result<WrappedConnection> + Send + Sync> ConnectionHook
+    for ClosureHook<Wrap>
+{
     fn wrap_connection(&self, stream: TcpStream, _remote: RemoteEndpoint) -> io::Result<WrappedConnection> {
         self.0(stream)
     }
 }
 
-fn create_hooked_config(wrap: impl Fn(TcpStream) -> io::Result<WrappedConnection> + Send + Sync + 'static) -> TransportConfig {
+fn create_hooked_config(
+    wrap: impl Fn(TcpStream) -> io::Result<WrappedConnection> + Send + Sync + 'static,
+) -> TransportConfig {
     TransportConfig { connection_hook: Some(Arc::new(ClosureHook(wrap))), ..create_config(2) }
 }
 
@@ -35,7 +39,9 @@ async fn hook_refuses_a_connection() {
     let mut client = Endpoint::bind(&create_hooked_config(|_| Err(io::Error::other("partitioned"))));
     let server = Endpoint::bind(&create_config(3));
     client.transport.dial(server.get_address());
-    assert!(matches!(client.receive_event().await, Event::DialFailed { cause, .. } if cause == "partitioned"));
+    assert!(
+        matches!(client.receive_event().await, Event::DialFailed { cause, .. } if cause == "partitioned")
+    );
 }
 
 #[tokio::test]
@@ -69,7 +75,8 @@ impl MessageHook for DataChanger {
 
 #[tokio::test]
 async fn data_is_reported_as_sent_whether_a_hook_drops_or_changes_it() {
-    let (mut client, mut server) = connect_pair(&create_config(3), &create_intercepted_config(DataChanger)).await;
+    let (mut client, mut server) =
+        connect_pair(&create_config(3), &create_intercepted_config(DataChanger)).await;
     for id in [1, 2] {
         deliver_request(&mut client, &mut server, id, 100).await;
         server.transport.send_message(CONNECTION, create_data(id, 100));
@@ -97,8 +104,12 @@ impl MessageHook for Requester {
 #[tokio::test]
 async fn response_to_a_hooks_request_goes_to_the_hook_only() {
     let (size_sender, mut sizes) = mpsc::unbounded_channel();
-    let (mut client, mut server) = connect_pair(&create_intercepted_config(Requester(size_sender)), &create_config(3)).await;
-    assert!(matches!(client.run_during(server.receive_message()).await, Message::Control(Control::Request { .. })));
+    let (mut client, mut server) =
+        connect_pair(&create_intercepted_config(Requester(size_sender)), &create_config(3)).await;
+    assert!(matches!(
+        client.run_during(server.receive_message()).await,
+        Message::Control(Control::Request { .. })
+    ));
     server.transport.send_message(CONNECTION, create_data(99, 1 << 20));
     assert_eq!(server.run_during(client.run_during(sizes.recv())).await, Some(1 << 20));
     assert!(client.events.is_empty(), "{:?}", client.events);

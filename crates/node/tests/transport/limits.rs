@@ -40,16 +40,19 @@ async fn forged_or_oversized_record_ends_the_connection() {
 #[tokio::test]
 async fn handshake_fails_for_a_key_that_the_peer_does_not_own_or_another_application() {
     let get_config = |byte| ClientConfig::clone(&TlsEndpoint::new(&[byte; 32]).unwrap().client);
-    let get_identity = |byte| get_config(byte).client_auth_cert_resolver.resolve(&[], &[SignatureScheme::ED25519]).unwrap();
+    let get_identity =
+        |byte| get_config(byte).client_auth_cert_resolver.resolve(&[], &[SignatureScheme::ED25519]).unwrap();
     let mismatched_identity = CertifiedKey::new(get_identity(8).cert.clone(), get_identity(9).key.clone());
     let (mut wrong_key, mut no_alpn) = (get_config(9), get_config(9));
-    wrong_key.client_auth_cert_resolver = Arc::new(AlwaysResolvesClientRawPublicKeys::new(mismatched_identity.into()));
+    wrong_key.client_auth_cert_resolver =
+        Arc::new(AlwaysResolvesClientRawPublicKeys::new(mismatched_identity.into()));
     no_alpn.alpn_protocols.clear();
 
     let mut node = Endpoint::bind(&create_config(2));
     for config in [wrong_key, no_alpn] {
         let address = node.get_address();
-        let result = node.run_during(async { connect_tls(address, config.into()).await?.read_u8().await }).await;
+        let result =
+            node.run_during(async { connect_tls(address, config.into()).await?.read_u8().await }).await;
         assert!(result.is_err());
         assert!(node.events.is_empty(), "{:?}", node.events);
     }

@@ -16,9 +16,13 @@ async fn handshake_authenticates_both_keys_and_dials_from_the_listen_ip() {
     let (client_event, server_event) = tokio::join!(client.receive_event(), server.receive_event());
     let derive_key = |byte| PeerKey(SigningKey::from_bytes(&[byte; 32]).verifying_key().to_bytes());
 
-    let Event::Connected { key, address, is_outbound: true, .. } = client_event else { panic!("{client_event:?}") };
+    let Event::Connected { key, address, is_outbound: true, .. } = client_event else {
+        panic!("{client_event:?}")
+    };
     assert_eq!((key, address), (derive_key(3), server.get_address()));
-    let Event::Connected { key, address, is_outbound: false, .. } = server_event else { panic!("{server_event:?}") };
+    let Event::Connected { key, address, is_outbound: false, .. } = server_event else {
+        panic!("{server_event:?}")
+    };
     assert_eq!((key, address.ip()), (derive_key(2), client.get_address().ip()));
 }
 
@@ -36,7 +40,8 @@ async fn dial_to_a_closed_port_fails_with_its_cause() {
 #[tokio::test]
 async fn payloads_at_record_and_part_boundaries_arrive_intact_and_are_counted() {
     let (mut client, mut server) = connect_pair(&create_config(2), &create_config(3)).await;
-    let sizes = [1, 2, 4, 18, 300].into_iter().flat_map(|count| count * RECORD_BYTES - 1..=count * RECORD_BYTES + 1);
+    let sizes =
+        [1, 2, 4, 18, 300].into_iter().flat_map(|count| count * RECORD_BYTES - 1..=count * RECORD_BYTES + 1);
     for (id, byte_count) in (0..).zip([0, 1].into_iter().chain(sizes)) {
         deliver_request(&mut client, &mut server, id, byte_count).await;
         server.transport.send_message(CONNECTION, create_data(id, byte_count));
@@ -62,7 +67,10 @@ async fn control_message_overtakes_a_payload_that_is_in_transit() {
     server.transport.send_message(CONNECTION, create_cancel(2));
 
     server.run_during(client.run_batch()).await;
-    assert!(matches!(server.run_during(client.receive_message()).await, Message::Control(Control::Cancel { .. })));
+    assert!(matches!(
+        server.run_during(client.receive_message()).await,
+        Message::Control(Control::Cancel { .. })
+    ));
     assert_data(&server.run_during(client.receive_message()).await, 1, byte_count);
 }
 
