@@ -92,7 +92,9 @@ impl NodeConfig {
             format!("slice id {slice_id} is not below the slice_count of {slice_count}")
         } else if let Some(seed) = self.seeds.iter().find(|seed| !is_valid_seed(seed)) {
             format!("the peer address {seed:?} is not of the form host:port or [IPv6 address]:port")
-        } else if let Some(address) = self.advertise.filter(|address| address.ip().is_unspecified() || address.port() == 0) {
+        } else if let Some(address) =
+            self.advertise.filter(|address| address.ip().is_unspecified() || address.port() == 0)
+        {
             format!("the advertised address {address} needs a specific IP address and port")
         } else {
             return Ok(());
@@ -106,18 +108,28 @@ impl NodeConfig {
         self.memory_limit_bytes - self.memory_limit_bytes / 16 - FIXED_MEMORY_MARGIN_BYTES
     }
 
-    pub(crate) fn create_peering_config(&self, secret_key: [u8; 32], listen_address: SocketAddr, limits: SocketLimits) -> PeeringConfig {
+    pub(crate) fn create_peering_config(
+        &self,
+        secret_key: [u8; 32],
+        listen_address: SocketAddr,
+        limits: SocketLimits,
+    ) -> PeeringConfig {
         let defaults = PeeringConfig::new(secret_key, self.genesis.describe(), Some(listen_address));
         // With too few descriptors, both directions shrink in proportion.
         let default_count = defaults.max_outbound_count + defaults.max_inbound_count;
-        let scale = |count: usize| count * limits.get_max_connection_count().min(default_count) / default_count;
+        let scale =
+            |count: usize| count * limits.get_max_connection_count().min(default_count) / default_count;
         PeeringConfig {
             advertise: self.advertise,
             allowed_scopes: self.allowed_scopes.clone(),
             max_outbound_count: scale(defaults.max_outbound_count),
             max_inbound_count: scale(defaults.max_inbound_count),
-            max_peers_per_public_subnet: self.max_peers_per_subnet.unwrap_or(defaults.max_peers_per_public_subnet),
-            max_peers_per_local_subnet: self.max_peers_per_subnet.unwrap_or(defaults.max_peers_per_local_subnet),
+            max_peers_per_public_subnet: self
+                .max_peers_per_subnet
+                .unwrap_or(defaults.max_peers_per_public_subnet),
+            max_peers_per_local_subnet: self
+                .max_peers_per_subnet
+                .unwrap_or(defaults.max_peers_per_local_subnet),
             ..defaults
         }
     }

@@ -112,7 +112,8 @@ fn create_components(config: NodeConfig, hooks: NodeHooks) -> Result<Components,
     let transport = Transport::bind(&transport_config, pool.clone())
         .map_err(|cause| NodeError::Listen { address: config.listen, cause })?;
     let listen_address = transport.get_listen_address();
-    let output = config.output.as_ref().map(|output| open_output(output, &config.genesis, &store)).transpose()?;
+    let output =
+        config.output.as_ref().map(|output| open_output(output, &config.genesis, &store)).transpose()?;
 
     let decode_budget_bytes = config.get_decode_budget_bytes();
     let options = ExecutorOptions { decode_budget_bytes, scratch_directory: config.data_directory.clone() };
@@ -146,5 +147,17 @@ fn create_components(config: NodeConfig, hooks: NodeHooks) -> Result<Components,
     let (command_sender, commands) = mpsc::unbounded_channel();
     let handle = NodeHandle { commands: command_sender, genesis: config.genesis, listen_address };
     let (seeds, clock_offset_ms) = (config.seeds, hooks.clock_offset_ms);
-    Ok(Components { protocol, transport, executor, reports, commands, handle, store, pool, key, seeds, clock_offset_ms })
+    Ok(Components {
+        protocol,
+        transport,
+        executor,
+        reports,
+        commands,
+        handle,
+        store,
+        pool,
+        key,
+        seeds,
+        clock_offset_ms,
+    })
 }

@@ -34,7 +34,13 @@ pub(super) struct Connection {
 }
 
 impl Connection {
-    pub(super) fn new(id: ConnectionId, wrapped: WrappedConnection, session: Session, pool: BufferPool, waker: Waker) -> Self {
+    pub(super) fn new(
+        id: ConnectionId,
+        wrapped: WrappedConnection,
+        session: Session,
+        pool: BufferPool,
+        waker: Waker,
+    ) -> Self {
         waker.wake_by_ref();
         Self {
             id,
@@ -56,19 +62,28 @@ impl Connection {
             interceptor.intercept_outbound(message);
             return Ok(());
         }
-        let completion = if let Message::Data { id, .. } = message { Some(Completion::DataSent(id)) } else { None };
+        let completion =
+            if let Message::Data { id, .. } = message { Some(Completion::DataSent(id)) } else { None };
         self.writer.queue_message(message, completion)
     }
 
     /// Reads once and writes once, and returns the bytes transferred. The connection gets another turn when
     /// it can make progress.
-    pub(super) fn run_turn(&mut self, shared: &mut SharedIo, events: &mut Vec<Event>) -> Result<usize, ConnectionError> {
+    pub(super) fn run_turn(
+        &mut self,
+        shared: &mut SharedIo,
+        events: &mut Vec<Event>,
+    ) -> Result<usize, ConnectionError> {
         // Reading comes first: a peer's last messages, which say why it closed, outlive a write error.
         Ok(self.read_once(shared, events)? + self.write_once(shared, events)?)
     }
 
     /// Writes once, ahead of the connection's turn. An error recurs in that turn.
-    pub(super) fn flush_queue(&mut self, shared: &mut SharedIo, events: &mut Vec<Event>) -> Result<(), ConnectionError> {
+    pub(super) fn flush_queue(
+        &mut self,
+        shared: &mut SharedIo,
+        events: &mut Vec<Event>,
+    ) -> Result<(), ConnectionError> {
         match self.write_once(shared, events) {
             Err(ConnectionError::Io(_)) => self.waker.wake_by_ref(),
             result => _ = result?,
@@ -77,7 +92,10 @@ impl Connection {
     }
 
     /// Returns a future that sends the queued control frames and closes the stream.
-    pub(super) fn close(mut self, shared: &mut SharedIo) -> Result<impl Future<Output = ()> + use<>, ConnectionError> {
+    pub(super) fn close(
+        mut self,
+        shared: &mut SharedIo,
+    ) -> Result<impl Future<Output = ()> + use<>, ConnectionError> {
         if let Some(interceptor) = &mut self.interceptor {
             let context = &mut Context::from_waker(Waker::noop());
             interceptor.run_hook(context, &mut self.writer, &mut self.reader.decoder, drop)?;
@@ -99,14 +117,20 @@ impl Connection {
         Ok(async move { _ = timeout(LINGER_TIMEOUT, linger).await })
     }
 
-    fn read_once(&mut self, shared: &mut SharedIo, events: &mut Vec<Event>) -> Result<usize, ConnectionError> {
+    fn read_once(
+        &mut self,
+        shared: &mut SharedIo,
+        events: &mut Vec<Event>,
+    ) -> Result<usize, ConnectionError> {
         let context = &mut Context::from_waker(&self.waker);
         let handle_message = |message| {
             if self.interceptor.as_mut().is_none_or(|interceptor| interceptor.observe_inbound(&message)) {
                 events.push(Event::Received { connection: self.id, message });
             }
         };
-        let Poll::Ready(read_bytes) = self.reader.poll_read(context, &mut *self.stream, shared, handle_message)? else {
+        let Poll::Ready(read_bytes) =
+            self.reader.poll_read(context, &mut *self.stream, shared, handle_message)?
+        else {
             return Ok(0);
         };
         self.waker.wake_by_ref();
@@ -121,7 +145,11 @@ impl Connection {
         Ok(read_bytes)
     }
 
-    fn write_once(&mut self, shared: &mut SharedIo, events: &mut Vec<Event>) -> Result<usize, ConnectionError> {
+    fn write_once(
+        &mut self,
+        shared: &mut SharedIo,
+        events: &mut Vec<Event>,
+    ) -> Result<usize, ConnectionError> {
         let context = &mut Context::from_waker(&self.waker);
         let mut handle_completion = |completion| {
             if let Completion::DataSent(id) = completion {
@@ -129,7 +157,12 @@ impl Connection {
             }
         };
         if let Some(interceptor) = &mut self.interceptor {
-            interceptor.run_hook(context, &mut self.writer, &mut self.reader.decoder, &mut handle_completion)?;
+            interceptor.run_hook(
+                context,
+                &mut self.writer,
+                &mut self.reader.decoder,
+                &mut handle_completion,
+            )?;
         }
         match self.writer.poll_write(context, &mut *self.stream, shared, handle_completion)? {
             Poll::Ready(written_bytes @ 1..) => {

@@ -42,7 +42,11 @@ struct Handshaker {
 }
 
 impl Handshaker {
-    async fn establish(&self, stream: TcpStream, remote: RemoteEndpoint) -> io::Result<(WrappedConnection, Session)> {
+    async fn establish(
+        &self,
+        stream: TcpStream,
+        remote: RemoteEndpoint,
+    ) -> io::Result<(WrappedConnection, Session)> {
         socket::configure_stream(&stream)?;
         let mut wrapped = match &self.hook {
             Some(hook) => hook.wrap_connection(stream, remote)?,
@@ -106,17 +110,24 @@ impl Connector {
             if !has_free_socket {
                 return Err(io::Error::other("this node is at its limit of open sockets"));
             }
-            let stream = run_with_timeout("connect", CONNECT_TIMEOUT, socket::connect(address, listen_ip)).await?;
+            let stream =
+                run_with_timeout("connect", CONNECT_TIMEOUT, socket::connect(address, listen_ip)).await?;
             handshaker.establish(stream, remote).await
         };
         self.attempts.spawn(async move { Attempt { remote, result: dial.await } });
     }
 
     /// Accepts waiting sockets and returns the next attempt that has ended.
-    pub(super) fn poll_attempt(&mut self, context: &mut Context<'_>, connection_count: usize) -> Poll<Attempt> {
+    pub(super) fn poll_attempt(
+        &mut self,
+        context: &mut Context<'_>,
+        connection_count: usize,
+    ) -> Poll<Attempt> {
         loop {
             while self.poll_accept(context, connection_count).is_ready() {}
-            let Some(result) = ready!(self.attempts.poll_join_next_with_id(context)) else { return Poll::Pending };
+            let Some(result) = ready!(self.attempts.poll_join_next_with_id(context)) else {
+                return Poll::Pending;
+            };
             // An error is an evicted handshake, which has already left `inbound`.
             if let Ok((task_id, attempt)) = result {
                 self.inbound.retain(|(_, task)| task.id() != task_id);

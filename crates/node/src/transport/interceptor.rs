@@ -54,14 +54,22 @@ impl Interceptor {
         let (sender, messages) = mpsc::unbounded_channel();
         let sender = MessageSender(sender);
         hook.handle_connected(peer, &sender);
-        Self { hook, sender, messages, interceptions: FuturesUnordered::new(), own_requests: FxHashSet::default() }
+        Self {
+            hook,
+            sender,
+            messages,
+            interceptions: FuturesUnordered::new(),
+            own_requests: FxHashSet::default(),
+        }
     }
 
     /// Shows `message` to the hook, and returns whether the protocol gets it too.
     pub(super) fn observe_inbound(&mut self, message: &Message) -> bool {
         self.hook.observe_inbound(message, &self.sender);
         match message {
-            Message::Data { id, .. } | Message::Control(Control::Refuse { id, .. }) => !self.own_requests.remove(id),
+            Message::Data { id, .. } | Message::Control(Control::Refuse { id, .. }) => {
+                !self.own_requests.remove(id)
+            }
             Message::Control(_) => true,
         }
     }

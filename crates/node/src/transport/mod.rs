@@ -155,7 +155,13 @@ impl Transport {
     }
 
     /// Sends `request`, and accepts one response with a payload of at most `max_payload_bytes`.
-    pub fn send_request(&mut self, id: ConnectionId, request_id: RequestId, request: Request, max_payload_bytes: u64) {
+    pub fn send_request(
+        &mut self,
+        id: ConnectionId,
+        request_id: RequestId,
+        request: Request,
+        max_payload_bytes: u64,
+    ) {
         if let Some(connection) = self.connections.get_mut(&id) {
             connection.expect_response(request_id, max_payload_bytes);
             self.send_message(id, Message::Control(Control::Request { id: request_id, request }));
@@ -232,11 +238,18 @@ impl Transport {
             Ok((wrapped, session)) => {
                 let id = ConnectionId(self.next_id);
                 self.next_id += 1;
-                self.events.push(Event::Connected { connection: id, key: session.peer, address, is_outbound });
+                self.events.push(Event::Connected {
+                    connection: id,
+                    key: session.peer,
+                    address,
+                    is_outbound,
+                });
                 let waker = self.ready.create_waker(id);
                 self.connections.insert(id, Connection::new(id, wrapped, session, self.pool.clone(), waker));
             }
-            Err(error) if is_outbound => self.events.push(Event::DialFailed { address, cause: error.to_string() }),
+            Err(error) if is_outbound => {
+                self.events.push(Event::DialFailed { address, cause: error.to_string() })
+            }
             Err(error) => tracing::debug!(%address, "inbound connection not established: {error}"),
         }
     }

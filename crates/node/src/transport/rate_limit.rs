@@ -32,7 +32,8 @@ impl RateLimit {
 
     /// Reduces `byte_count` to what one connection may transfer before it is charged.
     pub(super) fn clamp_to_turn(&self, byte_count: usize) -> usize {
-        let turn_bytes = self.bytes_per_s.map_or(u64::MAX, |rate| (rate.get() / TURNS_PER_S).max(MIN_TURN_BYTES));
+        let turn_bytes =
+            self.bytes_per_s.map_or(u64::MAX, |rate| (rate.get() / TURNS_PER_S).max(MIN_TURN_BYTES));
         turn_bytes.min(byte_count as u64) as usize
     }
 

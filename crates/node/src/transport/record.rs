@@ -74,7 +74,9 @@ pub(super) struct RecordKey {
 }
 
 impl RecordKey {
-    pub(super) fn new((sequence_number, secrets): (u64, ConnectionTrafficSecrets)) -> Result<Self, rustls::Error> {
+    pub(super) fn new(
+        (sequence_number, secrets): (u64, ConnectionTrafficSecrets),
+    ) -> Result<Self, rustls::Error> {
         if let ConnectionTrafficSecrets::Aes128Gcm { key, iv } = secrets
             && let Ok(key) = UnboundKey::new(&AES_128_GCM, key.as_ref())
             && let Ok(iv) = iv.as_ref().try_into()
@@ -85,16 +87,29 @@ impl RecordKey {
     }
 
     /// Encrypts `content` into the first [`get_sealed_bytes`] of `output`, and returns that size.
-    pub(super) fn seal(&mut self, content_type: u8, content: &[u8], mut output: &mut [u8]) -> Result<usize, RecordError> {
+    pub(super) fn seal(
+        &mut self,
+        content_type: u8,
+        content: &[u8],
+        mut output: &mut [u8],
+    ) -> Result<usize, RecordError> {
         for chunk in content.chunks(MAX_CONTENT_BYTES) {
-            let record = output.split_off_mut(..chunk.len() + RECORD_OVERHEAD_BYTES).expect("output is too short");
+            let record =
+                output.split_off_mut(..chunk.len() + RECORD_OVERHEAD_BYTES).expect("output is too short");
             let (header, body) = record.split_at_mut(RECORD_HEADER_BYTES);
             let [length_high, length_low] = (body.len() as u16).to_be_bytes();
             header.copy_from_slice(&[APPLICATION_DATA_TYPE, 3, 3, length_high, length_low]);
             let (ciphertext, trailer) = body.split_at_mut(chunk.len());
             let nonce = self.take_nonce()?;
             self.key
-                .seal_out_of_place_scatter(nonce, Aad::from(header), chunk, ciphertext, &[content_type], trailer)
+                .seal_out_of_place_scatter(
+                    nonce,
+                    Aad::from(header),
+                    chunk,
+                    ciphertext,
+                    &[content_type],
+                    trailer,
+                )
                 .expect("the buffers have the lengths that AES-GCM requires");
         }
         Ok(get_sealed_bytes(content.len()))

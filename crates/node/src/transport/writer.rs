@@ -10,7 +10,9 @@ use cistern_protocol::{Message, RequestId, wire};
 use tokio::sync::oneshot;
 
 use super::rate_limit::Pause;
-use super::record::{self, ALERT_TYPE, APPLICATION_DATA_TYPE, CLOSE_NOTIFY_ALERT, MAX_CONTENT_BYTES, RecordKey};
+use super::record::{
+    self, ALERT_TYPE, APPLICATION_DATA_TYPE, CLOSE_NOTIFY_ALERT, MAX_CONTENT_BYTES, RecordKey,
+};
 use super::{ConnectionError, SharedIo};
 use crate::hooks::ByteStream;
 
@@ -72,7 +74,11 @@ impl Writer {
         }
     }
 
-    pub(super) fn queue_message(&mut self, message: Message, completion: Option<Completion>) -> Result<(), ConnectionError> {
+    pub(super) fn queue_message(
+        &mut self,
+        message: Message,
+        completion: Option<Completion>,
+    ) -> Result<(), ConnectionError> {
         match message {
             Message::Data { id, payload } => {
                 self.payloads.push_back(QueuedPayload { id, payload, sealed_bytes: 0, completion });
@@ -129,7 +135,11 @@ impl Writer {
     }
 
     /// Encrypts the queued control frames and the next data part into `shared.ciphertext`.
-    fn seal_batch(&mut self, context: &mut Context<'_>, shared: &mut SharedIo) -> Result<usize, ConnectionError> {
+    fn seal_batch(
+        &mut self,
+        context: &mut Context<'_>,
+        shared: &mut SharedIo,
+    ) -> Result<usize, ConnectionError> {
         let mut frames = std::mem::take(&mut self.frames);
         self.unwritten_completions.append(&mut self.frame_completions);
         let mut part: &[u8] = &[];
@@ -176,7 +186,11 @@ impl Writer {
     }
 }
 
-fn poll_write_some(context: &mut Context<'_>, stream: &mut dyn ByteStream, bytes: &[u8]) -> Poll<io::Result<usize>> {
+fn poll_write_some(
+    context: &mut Context<'_>,
+    stream: &mut dyn ByteStream,
+    bytes: &[u8],
+) -> Poll<io::Result<usize>> {
     match ready!(Pin::new(stream).poll_write(context, bytes)) {
         Ok(0) => Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
         result => Poll::Ready(result),
