@@ -1,5 +1,11 @@
 //! Scenario runner, liars, link shaping and checker for Cistern networks.
 
+pub mod chain;
+pub mod checker;
+pub mod node_process;
 pub mod profile;
+pub mod random;
+pub mod report;
+pub mod runner;
 pub mod scenario;
 pub mod shared;

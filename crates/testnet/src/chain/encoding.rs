@@ -1,0 +1,59 @@
+//! Encodes droplets of the true ledger with the product's bulk encoder.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use cistern_code::{
+    Buffer, BufferPool, DropletId, EpochLayout, EpochSummary, ProvenBody, SliceEncoder, SymbolBuilder,
+    VerifiedDroplet, VerifiedSymbol,
+};
+use cistern_ledger::Header;
+use rayon::prelude::*;
+
+use super::TrueChain;
+
+/// The bound on the droplets of one pass, so that memory does not grow with the number of nodes.
+const MAX_BATCH_BYTES: usize = 512 << 20;
+
+/// The symbols of one epoch. It holds about `epoch_bytes` of memory, and twice that while it is built.
+pub struct EpochEncoder<'a> {
+    layout: Arc<EpochLayout>,
+    symbols: Vec<VerifiedSymbol>,
+    pool: &'a BufferPool,
+}
+
+impl<'a> EpochEncoder<'a> {
+    /// Regenerates the bodies of `epoch` and builds its symbols.
+    pub fn new(chain: &TrueChain, epoch: &EpochSummary, pool: &'a BufferPool) -> Result<Self> {
+        let headers =
+            epoch.get_heights().filter_map(|height| Some(chain.get_block(height)?.header)).collect();
+        let layout = Arc::new(EpochLayout::new(chain.get_genesis(), headers)?);
+        let generate_body = |header: &Header| {
+            let mut body = pool.take(header.body_length as usize);
+            chain.get_bodies().open_body(header.height).fill_bytes(&mut body);
+            (header.height, body)
+        };
+        let bodies: Vec<(u64, Buffer)> = layout.get_headers().par_iter().map(generate_body).collect();
+        let proven_bodies: Vec<ProvenBody> = (bodies.par_iter())
+            .map(|(height, body)| ProvenBody::new(&layout, *height, body))
+            .collect::<Result<_, _>>()?;
+
+        let mut symbols = Vec::new();
+        let mut builder = SymbolBuilder::new(layout.clone(), pool);
+        proven_bodies.iter().for_each(|body| builder.add_proven_body(body, |symbol| symbols.push(symbol)));
+        builder.finish(|symbol| symbols.push(symbol))?;
+        Ok(Self { layout, symbols, pool })
+    }
+
+    /// Returns the number of droplets to pass to one call of [`encode_droplets`](Self::encode_droplets).
+    pub fn get_batch_droplet_count(&self) -> usize {
+        MAX_BATCH_BYTES.div_ceil(self.layout.get_symbol_bytes())
+    }
+
+    /// Returns the droplets in the order of `ids`.
+    pub fn encode_droplets(&self, ids: impl IntoIterator<Item = DropletId>) -> Result<Vec<VerifiedDroplet>> {
+        let mut encoder = SliceEncoder::new(self.layout.get_graph(), ids, self.pool);
+        self.symbols.iter().for_each(|symbol| encoder.add_symbol(symbol));
+        Ok(encoder.finish()?)
+    }
+}

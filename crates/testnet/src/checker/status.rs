@@ -1,0 +1,59 @@
+//! Checks a sampled `/v1/status` against the true tip.
+
+use serde::Deserialize;
+
+use super::{Finding, ViolationKind};
+
+/// The most blocks by which a ready node may be behind the true tip.
+pub const MAX_READY_LAG: u64 = 20;
+
+/// The fields of `/v1/status` that the checker reads. They are declared here and not taken from the node's
+/// crate, so that `--node-binary` can be another version.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[expect(missing_docs, reason = "the fields are those of the HTTP API")]
+pub struct StatusSample {
+    pub key: String,
+    pub ready: bool,
+    pub not_ready_reason: Option<String>,
+    pub delivered_height: Option<u64>,
+    pub saved_height: Option<u64>,
+    pub slice_id: u32,
+    pub downloaded_bytes: u64,
+    pub uploaded_bytes: u64,
+    pub connected_peer_count: u64,
+    pub banned_peer_count: u64,
+    pub banned_peers: Vec<BannedPeer>,
+}
+
+/// An entry of `banned_peers`.
+#[derive(Clone, Debug, Deserialize)]
+pub struct BannedPeer {
+    /// The peer's public key in hexadecimal.
+    pub key: String,
+    /// The lie that the node claims to have proven.
+    pub reason: String,
+}
+
+impl StatusSample {
+    /// Returns the number of blocks that the node claims to have delivered.
+    pub fn get_delivered_count(&self) -> u64 {
+        self.delivered_height.map_or(0, |height| height.saturating_add(1))
+    }
+}
+
+/// Checks `status`, given the length of the true chain before the request and after the response.
+///
+/// The lag is taken from the earlier length, so a slow request cannot cause a violation.
+pub fn check_readiness(status: &StatusSample, count_before: u64, count_after: u64) -> Result<(), Finding> {
+    let delivered_count = status.get_delivered_count();
+    if delivered_count > count_after {
+        let message = format!("status has {delivered_count} blocks delivered, but only {count_after} exist");
+        return Err(ViolationKind::WrongBlock.describe(message));
+    }
+    let lag = count_before.saturating_sub(delivered_count);
+    if status.ready && lag > MAX_READY_LAG {
+        let message = format!("ready with {delivered_count} blocks delivered, {lag} behind the true tip");
+        return Err(ViolationKind::FalseReady.describe(message));
+    }
+    Ok(())
+}

@@ -1,0 +1,90 @@
+//! The text form of a report.
+
+use std::fmt::{self, Display, Formatter};
+
+use bytesize::ByteSize;
+
+use super::{GroupReport, Report};
+
+/// The JSON report has all of them.
+const MAX_LISTED_FAILURES: usize = 10;
+
+impl Display for Report {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        writeln!(
+            formatter,
+            "{} nodes, {} of them lying; {} of history and {} new blocks; seed {}",
+            self.node_count,
+            self.liar_count,
+            ByteSize(self.history_bytes).display().si(),
+            self.live_block_count,
+            self.seed
+        )?;
+        writeln!(
+            formatter,
+            "setup {:.1} s, connecting {:.1} s, run {:.1} s at {:.0}% host CPU",
+            self.setup_s,
+            self.connect_s,
+            self.run_s,
+            self.host_cpu_fraction * 100.0
+        )?;
+        for (name, group) in &self.groups {
+            writeln!(formatter, "\n{name}: {} of {} ready", group.ready_count, group.count)?;
+            write_group(formatter, group)?;
+        }
+        writeln!(formatter)?;
+        if self.pending_event_count > 0 {
+            writeln!(formatter, "warning: the run ended before {} of its events", self.pending_event_count)?;
+        }
+        for violation in self.violations.iter().take(MAX_LISTED_FAILURES) {
+            writeln!(formatter, "violation: {violation}")?;
+        }
+        for (name, reason) in self.never_ready.iter().take(MAX_LISTED_FAILURES) {
+            writeln!(formatter, "never ready: {name}: {reason}")?;
+        }
+        if self.has_passed() {
+            write!(
+                formatter,
+                "PASSED: all output and {} stored droplets match the true ledger",
+                self.checked_droplet_count
+            )
+        } else {
+            let (violation_count, joiner_count) = (self.violations.len(), self.never_ready.len());
+            write!(formatter, "FAILED: {violation_count} violations, {joiner_count} joiners never ready")
+        }
+    }
+}
+
+fn write_group(formatter: &mut Formatter<'_>, group: &GroupReport) -> fmt::Result {
+    let mut write_row = |label: &str, value: String| writeln!(formatter, "  {label:<16}{value}");
+    if let Some(hours) = group.hours_for_14_tb {
+        let ready_s = group.ready_s;
+        let times = format!("p50 {:.2} s, p99 {:.2} s, max {:.2} s", ready_s.p50, ready_s.p99, ready_s.max);
+        write_row("time to ready", format!("{times}; {hours:.1} h for 14 TB"))?;
+        let limit = match group.limit_s.zip(group.limit_hours_for_14_tb) {
+            None => "honest nodes hold too little".to_owned(),
+            Some((0.0, _)) => "none: the links are unlimited".to_owned(),
+            Some((limit_s, hours)) => {
+                format!("{limit_s:.2} s; {hours:.1} h for 14 TB; p99 / limit = {:.2}", ready_s.p99 / limit_s)
+            }
+        };
+        write_row("link limit", limit)?;
+    }
+    if let Some(ratio) = group.download_ratio {
+        write_row("download ratio", format!("p50 {:.3}, max {:.3}", ratio.p50, ratio.max))?;
+    }
+    if let Some(rate) = group.steady_gb_per_s {
+        write_row("steady output", format!("{rate:.3} GB/s"))?;
+    }
+    let cpu_per_gb =
+        group.cpu_s_per_gb.map(|cost| format!(", {cost:.2} s/GB until ready")).unwrap_or_default();
+    write_row("CPU", format!("{:.1} s{cpu_per_gb}", group.cpu_s))?;
+    write_row("peak memory", ByteSize(group.peak_rss_bytes).to_string())?;
+    if let Some(fraction) = group.storage_fraction {
+        write_row("storage", format!("{:.2}% of sealed history", fraction * 100.0))?;
+    }
+    write_row(
+        "bans",
+        format!("{} of liars, {} of honest nodes", group.liar_banned_count, group.honest_banned_count),
+    )
+}

@@ -1,0 +1,64 @@
+//! Requests to the HTTP API of the run's nodes.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use serde::Deserialize;
+use ureq::Agent;
+use ureq::http::StatusCode;
+
+use crate::checker::StatusSample;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The reply to `POST /v1/blocks`.
+pub enum SubmitReply {
+    /// The blocks are durable.
+    Accepted,
+    /// The node needs the blocks from `next_height` on.
+    Gap { next_height: u64 },
+    /// The node refused true blocks, with this body.
+    Refused(String),
+}
+
+/// An HTTP client that keeps no idle connection, since a run has more nodes than descriptors.
+pub struct ApiClient(Agent);
+
+impl ApiClient {
+    /// Creates a client that ignores proxy settings.
+    pub fn new() -> Self {
+        let config = Agent::config_builder()
+            .proxy(None)
+            .max_redirects(0)
+            .max_idle_connections(0)
+            .http_status_as_error(false)
+            .timeout_global(Some(REQUEST_TIMEOUT));
+        Self(config.build().into())
+    }
+
+    /// Requests `/v1/status`.
+    pub fn fetch_status(&self, address: SocketAddr) -> Result<StatusSample, ureq::Error> {
+        self.0.get(format!("http://{address}/v1/status")).call()?.body_mut().read_json()
+    }
+
+    /// Posts the block stream `records`.
+    pub fn submit_blocks(&self, address: SocketAddr, records: &[u8]) -> Result<SubmitReply, ureq::Error> {
+        #[derive(Deserialize)]
+        struct GapBody {
+            next_height: u64,
+        }
+
+        let request =
+            self.0.post(format!("http://{address}/v1/blocks")).content_type("application/octet-stream");
+        let mut response = request.send(records)?;
+        Ok(match response.status() {
+            StatusCode::OK => SubmitReply::Accepted,
+            StatusCode::CONFLICT => {
+                SubmitReply::Gap { next_height: response.body_mut().read_json::<GapBody>()?.next_height }
+            }
+            status_code => {
+                SubmitReply::Refused(format!("{status_code}: {}", response.body_mut().read_to_string()?))
+            }
+        })
+    }
+}

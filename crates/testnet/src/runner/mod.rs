@@ -1,0 +1,155 @@
+//! Runs a scenario on real processes, sockets and disks.
+//!
+//! A run generates the ledger, fills the stored nodes' directories, starts those nodes and lets them connect.
+//! Its clock then starts, and with it the joiners and the events. At the end all nodes are killed and their
+//! directories are checked.
+
+mod address;
+mod api;
+mod cores;
+mod display;
+mod network;
+mod node;
+mod outcome;
+mod plan;
+mod process;
+mod producer;
+mod sampler;
+mod selection;
+mod session;
+mod setup;
+mod stop;
+mod timeline;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Instant;
+use std::{fs, path};
+
+use anyhow::{Context, Result, ensure};
+
+pub(crate) use cores::pin_thread;
+pub(crate) use outcome::FinishedNode;
+pub(crate) use plan::NodePlan;
+pub use stop::StopFlag;
+
+use self::address::AddressRange;
+use self::cores::CoreAllocator;
+use self::network::Network;
+use self::node::Node;
+use self::session::{Session, SessionSummary};
+use crate::chain::TrueChain;
+use crate::report::{Report, measure_groups};
+use crate::scenario::Scenario;
+use crate::shared::{LinkFaults, RunProgress, SharedDirectory};
+
+/// When a run ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RunMode {
+    /// As its scenario states. An interrupt is an error.
+    ToEnd,
+    /// At an interrupt. The genesis path and seed addresses are printed once the network is up.
+    UntilInterrupted,
+}
+
+/// How to run a scenario.
+#[derive(Clone, Debug)]
+pub struct RunOptions {
+    /// When the run ends.
+    pub mode: RunMode,
+    /// A new or empty directory that is kept; `None` for a temporary one.
+    pub work_directory: Option<PathBuf>,
+    /// The `cistern-testnet` executable, which every node process starts as.
+    pub testnet_binary: PathBuf,
+    /// The `cistern` executable for nodes that need no hooks; `None` runs the linked code.
+    pub node_binary: Option<PathBuf>,
+    /// Set by another thread or by a signal to end the run.
+    pub interrupt: StopFlag,
+}
+
+/// Runs and checks `scenario`. No node process exists when this returns, or after the calling thread has ended.
+///
+/// If a group sets `cores`, the calling thread stays restricted to the other cores.
+pub fn run_scenario(scenario: &Scenario, options: &RunOptions) -> Result<Report> {
+    ensure!(scenario.churn.is_none(), "the runner does not support [churn]");
+    ensure!(scenario.reads.is_none(), "the runner does not support [reads]");
+    ensure!(!scenario.ledger.manifests, "the runner does not support manifests");
+    match &options.work_directory {
+        Some(directory) => {
+            fs::create_dir_all(directory)
+                .with_context(|| format!("cannot create {}", directory.display()))?;
+            ensure!(
+                directory.read_dir()?.next().is_none(),
+                "--work-dir {} is not empty",
+                directory.display()
+            );
+            run_in_directory(scenario, options, &path::absolute(directory)?)
+        }
+        None => {
+            let directory = tempfile::Builder::new().prefix("cistern-testnet-").tempdir()?;
+            run_in_directory(scenario, options, directory.path())
+        }
+    }
+}
+
+fn run_in_directory(scenario: &Scenario, options: &RunOptions, directory: &Path) -> Result<Report> {
+    let start_time = Instant::now();
+    let chain = TrueChain::generate(scenario.seed, &scenario.ledger)?;
+    let genesis_path = directory.join("genesis.toml");
+    fs::write(&genesis_path, chain.get_genesis_text())?;
+    let shared_directory = SharedDirectory(directory.to_owned());
+    shared_directory.write(&RunProgress::default())?;
+    shared_directory.write(&LinkFaults::default())?;
+
+    let addresses = AddressRange::reserve()?;
+    let mut cores = CoreAllocator::new(addresses.get_run_index())?;
+    let plans = plan::plan_nodes(scenario, &chain, &addresses, &mut cores, directory, &shared_directory)?;
+    let digests = setup::store_history(&chain, &plans, &options.interrupt)?;
+    let setup_s = start_time.elapsed().as_secs_f64();
+
+    pin_thread(cores.get_shared_cores())?;
+    let network = Network {
+        chain: Arc::new(chain),
+        nodes: plans.into_iter().map(Node::new).collect(),
+        violations: Arc::default(),
+        genesis_path,
+        testnet_binary: options.testnet_binary.clone(),
+        node_binary: options.node_binary.clone(),
+    };
+    let session = Session { scenario, options, network: &network, shared_directory: &shared_directory };
+    let summary = session.run_phases()?;
+    let nodes = outcome::finish_network(&network, &digests, scenario.timeout_s)?;
+    Ok(build_report(scenario, &network, &nodes, setup_s, summary))
+}
+
+fn build_report(
+    scenario: &Scenario,
+    network: &Network,
+    nodes: &[FinishedNode],
+    setup_s: f64,
+    summary: SessionSummary,
+) -> Report {
+    let chain = &network.chain;
+    let never_ready = nodes
+        .iter()
+        .filter(|node| node.plan.group.is_joiner() && node.plan.group.expect_ready && node.ready.is_none())
+        .map(|node| {
+            (node.plan.name.clone(), node.not_ready_reason.clone().unwrap_or("no reason sampled".into()))
+        });
+    Report {
+        violations: network.violations.get_violations(),
+        never_ready: never_ready.collect(),
+        host_cpu_fraction: summary.host_cpu_fraction,
+        seed: scenario.seed,
+        node_count: network.nodes.len(),
+        liar_count: network.nodes.len() - nodes.len(),
+        history_bytes: chain.get_body_bytes(0..chain.get_history_block_count()),
+        live_block_count: chain.get_block_count() - chain.get_initial_block_count(),
+        pending_event_count: summary.pending_event_count,
+        checked_droplet_count: nodes.iter().map(|node| node.checked_droplet_count).sum(),
+        setup_s,
+        connect_s: summary.connect_s,
+        run_s: summary.run_s,
+        groups: measure_groups(scenario, chain, nodes),
+    }
+}

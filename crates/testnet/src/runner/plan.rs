@@ -1,0 +1,171 @@
+//! Expands the groups of a scenario into nodes with sampled values.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use cistern_code::SliceId;
+use rand::seq::SliceRandom;
+use rand::{Rng, RngExt};
+
+use super::address::{AddressRange, MAX_ADDRESS_COUNT, get_api_address};
+use super::cores::CoreAllocator;
+use crate::chain::TrueChain;
+use crate::profile::NodeProfile;
+use crate::random::derive_rng;
+use crate::scenario::{Distribution, GroupSpec, InitialState, JoinMode, Scenario};
+use crate::shared::{AddressList, SharedDirectory};
+
+/// The number of addresses that liars may list as made-up peers.
+const UNUSED_ADDRESS_COUNT: usize = 1024;
+
+/// Everything about a node that is decided before the run.
+#[derive(Clone, Debug)]
+pub struct NodePlan {
+    /// The group name and the index within the group.
+    pub name: String,
+    /// The node's group.
+    pub group: GroupSpec,
+    /// What the node's process is told.
+    pub profile: NodeProfile,
+    /// Holds the data directory, the log and the launch file.
+    pub directory: PathBuf,
+    /// `None` for an empty node, which draws its own.
+    pub slice_id: Option<SliceId>,
+    /// The number of blocks that the node holds before the run.
+    pub held_block_count: u64,
+    /// `None` for a node that starts before the run's clock.
+    pub start_s: Option<f64>,
+    /// `None` for a node that is not pinned.
+    pub cores: Option<Vec<usize>>,
+}
+
+impl NodePlan {
+    /// Returns the value of `--data-dir`.
+    pub fn get_data_directory(&self) -> PathBuf {
+        self.directory.join("data")
+    }
+
+    /// Returns the file that receives the node's standard error.
+    pub fn get_log_path(&self) -> PathBuf {
+        self.directory.join("node.log")
+    }
+
+    /// Returns the value of `--api`.
+    pub fn get_api_address(&self) -> SocketAddr {
+        get_api_address(self.profile.address)
+    }
+
+    /// Returns whether the node rebuilds the history that it lacks.
+    pub fn is_rebuilding(&self) -> bool {
+        self.group.is_joiner() && self.group.join == JoinMode::Rebuild
+    }
+
+    /// Returns whether the node writes a block stream to the checker.
+    pub fn has_output(&self) -> bool {
+        self.is_rebuilding() && self.group.is_honest()
+    }
+}
+
+/// Samples every node, creates its directory under `work_directory`, and publishes the address list.
+pub fn plan_nodes(
+    scenario: &Scenario,
+    chain: &TrueChain,
+    addresses: &AddressRange,
+    cores: &mut CoreAllocator,
+    work_directory: &Path,
+    shared_directory: &SharedDirectory,
+) -> Result<Vec<NodePlan>> {
+    let node_count = scenario.groups.iter().map(|group| group.count).fold(0, usize::saturating_add);
+    let max_node_count = MAX_ADDRESS_COUNT - UNUSED_ADDRESS_COUNT;
+    ensure!(
+        node_count <= max_node_count,
+        "the scenario has {node_count} nodes; the limit is {max_node_count}"
+    );
+
+    let mut plans: Vec<NodePlan> = Vec::new();
+    for (group_index, group) in (0..).zip(&scenario.groups) {
+        let group_seed = derive_rng(scenario.seed, "group", group_index).next_u64();
+        let held_block_count = get_held_block_count(chain, group.state);
+        let has_link_faults =
+            scenario.events.iter().any(|event| event.group == group.name && event.action.is_link_fault());
+        for member_index in 0..group.count {
+            let mut rng = derive_rng(group_seed, "node", member_index as u64);
+            let mut sample = |value: &Option<Distribution<f64>>| value.as_ref().map(|v| v.sample(&mut rng));
+            let start_s = sample(&group.start_s).or(group.is_joiner().then_some(0.0));
+            let profile = NodeProfile {
+                group: group.name.clone(),
+                group_seed,
+                address: addresses.get_peer_address(plans.len()),
+                uplink_mbit: sample(&group.uplink_mbit),
+                downlink_mbit: sample(&group.downlink_mbit),
+                rtt_ms: group.rtt_ms.sample(&mut rng),
+                inbound: group.inbound,
+                has_link_faults,
+                clock_offset_s: group.clock_offset_s,
+                seed: rng.random(),
+                behaviors: group.behaviors.iter().map(|behavior| behavior.sample(&mut rng)).collect(),
+                shared_directory: shared_directory.clone(),
+            };
+            let name = format!("{}.{member_index}", group.name);
+            let directory = work_directory.join("nodes").join(&name);
+            fs::create_dir_all(&directory)
+                .with_context(|| format!("cannot create {}", directory.display()))?;
+            let cores = group.cores.map(|count| cores.allocate_cores(count));
+            let group = group.clone();
+            plans.push(NodePlan {
+                name,
+                group,
+                profile,
+                directory,
+                slice_id: None,
+                held_block_count,
+                start_s,
+                cores,
+            });
+        }
+    }
+    assign_slice_ids(&mut plans, scenario.seed, chain.get_genesis().coding.slice_count);
+
+    let list_addresses = |is_honest: bool| {
+        plans
+            .iter()
+            .filter(|plan| plan.group.is_honest() == is_honest)
+            .map(|plan| plan.profile.address)
+            .collect()
+    };
+    shared_directory.write(&AddressList {
+        honest: list_addresses(true),
+        liars: list_addresses(false),
+        unused: (0..UNUSED_ADDRESS_COUNT)
+            .map(|index| addresses.get_peer_address(node_count + index))
+            .collect(),
+    })?;
+    Ok(plans)
+}
+
+fn get_held_block_count(chain: &TrueChain, state: InitialState) -> u64 {
+    let initial_block_count = chain.get_initial_block_count();
+    match state {
+        InitialState::Stored => initial_block_count,
+        InitialState::Empty => 0,
+        InitialState::Behind(size) => (chain.get_epochs().iter())
+            .map(|epoch| epoch.summary.last_height + 1)
+            .filter(|&end| end <= chain.get_history_block_count())
+            .rfind(|&end| chain.get_body_bytes(end..initial_block_count) >= size.as_u64())
+            .unwrap_or(0),
+    }
+}
+
+/// Ids are distinct while any are left, and evenly repeated after that.
+fn assign_slice_ids(plans: &mut [NodePlan], seed: u64, slice_count: u32) {
+    let mut rng = derive_rng(seed, "slice ids", 0);
+    let distinct_count = plans.len().min(slice_count as usize);
+    let mut slice_ids = rand::seq::index::sample(&mut rng, slice_count as usize, distinct_count).into_vec();
+    slice_ids.shuffle(&mut rng);
+    let holders = plans.iter_mut().filter(|plan| plan.group.state != InitialState::Empty);
+    for (plan, &slice_id) in holders.zip(slice_ids.iter().cycle()) {
+        plan.slice_id = Some(slice_id as SliceId);
+    }
+}

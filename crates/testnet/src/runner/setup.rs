@@ -1,0 +1,114 @@
+//! Writes headers, slices and the raw tail straight into the data directories, before any node starts.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result};
+use cistern_code::{BufferPool, DropletId, EpochSummary, SLICE_DROPLET_COUNT, SliceId};
+use cistern_store::{AccessMode, Store, StoreOptions};
+use rayon::prelude::*;
+
+use super::display::ProgressDisplay;
+use super::plan::NodePlan;
+use super::stop::StopFlag;
+use crate::chain::{EpochEncoder, TrueChain};
+use crate::checker::DropletDigests;
+
+/// The number of tail blocks that are in memory at once.
+const TAIL_BATCH_BLOCK_COUNT: usize = 64;
+
+/// Fills the directory of every node that holds blocks, and returns the digests of the droplets written.
+///
+/// A store is open only while it is written, since a run has more nodes than descriptors.
+pub fn store_history(chain: &TrueChain, plans: &[NodePlan], interrupt: &StopFlag) -> Result<DropletDigests> {
+    let holders: Vec<&NodePlan> = plans.iter().filter(|plan| plan.held_block_count > 0).collect();
+    let mut epochs: Vec<EpochSummary> = chain.get_epochs().iter().map(|epoch| epoch.summary).collect();
+    epochs.retain(|epoch| epoch.last_height < chain.get_history_block_count());
+    store_headers(chain, &holders, &epochs)?;
+
+    let (digests, pool) = (DropletDigests::default(), BufferPool::new());
+    let mut display = ProgressDisplay::new("encoding");
+    for epoch in &epochs {
+        interrupt.ensure_unset()?;
+        let message = format!("epoch {} of {} for {} nodes", epoch.index + 1, epochs.len(), holders.len());
+        display.show_progress(epoch.index as f64 / epochs.len() as f64, message);
+        store_slices(chain, &holders, epoch, &digests, &pool)?;
+    }
+    store_tail(chain, &holders, interrupt)?;
+    Ok(digests)
+}
+
+fn store_headers(chain: &TrueChain, holders: &[&NodePlan], epochs: &[EpochSummary]) -> Result<()> {
+    let slices = group_by_slice(holders, chain.get_history_block_count());
+    let is_saved = slices.len() >= chain.get_genesis().coding.min_saved_slices as usize;
+    for group in holders.chunk_by(|first, second| first.held_block_count == second.held_block_count) {
+        let held_block_count = group[0].held_block_count;
+        let headers = chain.verify_headers(held_block_count)?;
+        let held_epochs = 0..epochs.partition_point(|epoch| epoch.last_height < held_block_count) as u64;
+        group.par_iter().try_for_each(|plan| {
+            let store = open_store(chain, plan)?;
+            store.append_headers(&headers)?;
+            // The state of a node that has followed this network since its first block.
+            store.mark_epochs_verified(held_epochs.clone())?;
+            if is_saved {
+                store.mark_epochs_saved(held_epochs.clone())?;
+            }
+            anyhow::Ok(())
+        })?;
+    }
+    Ok(())
+}
+
+fn store_slices(
+    chain: &TrueChain,
+    holders: &[&NodePlan],
+    epoch: &EpochSummary,
+    digests: &DropletDigests,
+    pool: &BufferPool,
+) -> Result<()> {
+    let slices = Vec::from_iter(group_by_slice(holders, epoch.last_height + 1));
+    let encoder = EpochEncoder::new(chain, epoch, pool)?;
+    let slice_length = SLICE_DROPLET_COUNT as usize;
+    for batch in slices.chunks(encoder.get_batch_droplet_count().div_ceil(slice_length)) {
+        let droplets = encoder
+            .encode_droplets(batch.iter().flat_map(|(slice_id, _)| DropletId::list_slice(*slice_id)))?;
+        batch.par_iter().zip(droplets.par_chunks(slice_length)).try_for_each(|((_, plans), slice)| {
+            digests.insert_droplets(epoch.index, slice);
+            plans
+                .iter()
+                .try_for_each(|plan| anyhow::Ok(open_store(chain, plan)?.write_slice(epoch.index, slice)?))
+        })?;
+    }
+    Ok(())
+}
+
+fn store_tail(chain: &TrueChain, holders: &[&NodePlan], interrupt: &StopFlag) -> Result<()> {
+    let tail_heights = Vec::from_iter(chain.get_history_block_count()..chain.get_initial_block_count());
+    for heights in tail_heights.chunks(TAIL_BATCH_BLOCK_COUNT) {
+        interrupt.ensure_unset()?;
+        let bodies: Vec<_> =
+            heights.par_iter().map(|&height| chain.verify_body(height)).collect::<Result<_>>()?;
+        holders.par_iter().filter(|plan| plan.held_block_count > heights[0]).try_for_each(|plan| {
+            let store = open_store(chain, plan)?;
+            bodies.iter().try_for_each(|body| anyhow::Ok(store.write_body(body)?))
+        })?;
+    }
+    Ok(())
+}
+
+/// Returns the nodes that hold at least `block_count` blocks, by slice id.
+fn group_by_slice<'a>(holders: &[&'a NodePlan], block_count: u64) -> BTreeMap<SliceId, Vec<&'a NodePlan>> {
+    let mut slices: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for plan in holders.iter().filter(|plan| plan.held_block_count >= block_count) {
+        slices
+            .entry(plan.slice_id.expect("a node that holds blocks has a slice id"))
+            .or_default()
+            .push(*plan);
+    }
+    slices
+}
+
+fn open_store(chain: &TrueChain, plan: &NodePlan) -> Result<Store> {
+    let options = StoreOptions { mode: AccessMode::Bulk, slice_id: plan.slice_id, ..StoreOptions::default() };
+    Store::open_with(plan.get_data_directory(), chain.get_genesis(), options)
+        .with_context(|| format!("cannot open the store of node {}", plan.name))
+}
