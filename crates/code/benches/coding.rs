@@ -1,0 +1,101 @@
+//! Throughput of the coding path on one default epoch: 256 MiB of 2 MB blocks.
+#![allow(missing_docs, reason = "criterion's macros define undocumented functions")]
+
+#[allow(dead_code, reason = "shared with the tests")]
+#[path = "../tests/code/fixture.rs"]
+mod fixture;
+
+use cistern_code::{
+    BufferPool, Decoder, DropletId, EpochLayout, PeelGraph, SliceEncoder, SymbolBuilder, VerifiedDroplet,
+};
+use criterion::{BatchSize, Criterion, SamplingMode, Throughput, criterion_group, criterion_main};
+use fixture::TestEpoch;
+
+const BLOCK_BYTES: usize = 2_000_000;
+const BLOCK_COUNT: usize = 135;
+const PEER_COUNT: u32 = 300;
+
+fn list_droplets(slice_count: u32) -> impl Iterator<Item = DropletId> {
+    (0..slice_count).flat_map(DropletId::list_slice)
+}
+
+fn encode_droplets(
+    epoch: &TestEpoch,
+    droplets: impl Iterator<Item = DropletId>,
+    pool: &BufferPool,
+) -> Vec<VerifiedDroplet> {
+    let mut encoder = SliceEncoder::new(epoch.layout.get_graph(), droplets, pool);
+    epoch.symbols.iter().for_each(|symbol| encoder.add_symbol(symbol));
+    encoder.finish().unwrap()
+}
+
+/// Returns the droplets of a lowest-degree-first peel, in order.
+fn plan_rebuild(layout: &EpochLayout) -> Vec<DropletId> {
+    let offers: Vec<DropletId> = list_droplets(PEER_COUNT).collect();
+    let mut graph = PeelGraph::new(layout.get_symbol_count());
+    for &droplet in &offers {
+        graph.add_droplet(&layout.get_graph().get_neighbors(droplet));
+    }
+    let plan = graph.plan_peel(None, |droplet| Some(graph.get_neighbors(droplet).len() as u32));
+    plan.steps.iter().map(|step| offers[step.droplet as usize]).collect()
+}
+
+fn measure_coding(criterion: &mut Criterion) {
+    let epoch = TestEpoch::from_lengths(1024, &[BLOCK_BYTES; BLOCK_COUNT]);
+    let (layout, pool) = (&epoch.layout, BufferPool::new());
+    let create_encoder = || SliceEncoder::new(layout.get_graph(), list_droplets(1), &pool);
+
+    criterion.bench_function("layout", |bencher| {
+        bencher.iter(|| EpochLayout::new(&epoch.genesis, layout.get_headers().to_vec()))
+    });
+    criterion.bench_function("expand 300 slices", |bencher| {
+        bencher.iter(|| {
+            list_droplets(PEER_COUNT)
+                .map(|droplet| layout.get_graph().get_neighbors(droplet).len())
+                .sum::<usize>()
+        })
+    });
+    criterion.bench_function("expand and plan 300 slices", |bencher| bencher.iter(|| plan_rebuild(layout)));
+
+    let mut group = criterion.benchmark_group("epoch");
+    group
+        .sample_size(10)
+        .sampling_mode(SamplingMode::Flat)
+        .throughput(Throughput::BytesDecimal((BLOCK_BYTES * BLOCK_COUNT) as u64));
+    let planned = encode_droplets(&epoch, plan_rebuild(layout).into_iter(), &pool);
+    for (name, has_encoder) in [("decode", false), ("decode and encode a slice", true)] {
+        let copy_payloads =
+            || planned.iter().map(|droplet| (droplet.get_id(), pool.take_copy(droplet))).collect::<Vec<_>>();
+        let decode = |payloads| {
+            let mut decoder = Decoder::new(layout.get_graph().clone(), layout.clone(), &pool);
+            if has_encoder {
+                decoder.set_encoder(create_encoder());
+            }
+            for (droplet, payload) in payloads {
+                decoder.add_droplet(droplet, 0, payload);
+            }
+            assert!(decoder.is_complete());
+        };
+        group.bench_function(name, |bencher| {
+            bencher.iter_batched(copy_payloads, decode, BatchSize::PerIteration)
+        });
+    }
+    group.bench_function("import", |bencher| {
+        bencher.iter(|| {
+            let (mut builder, mut encoder) = (SymbolBuilder::new(layout.clone(), &pool), create_encoder());
+            for (height, body) in (0..).zip(&epoch.bodies) {
+                builder.add_body(height, body, |symbol| encoder.add_symbol(&symbol)).unwrap();
+            }
+            builder.finish(|symbol| encoder.add_symbol(&symbol)).unwrap();
+            encoder.finish().unwrap()
+        })
+    });
+    for slice_count in [1, 4, 5, 270, 1024] {
+        group.bench_function(format!("encode {slice_count} slices"), |bencher| {
+            bencher.iter(|| encode_droplets(&epoch, list_droplets(slice_count), &pool))
+        });
+    }
+}
+
+criterion_group!(benches, measure_coding);
+criterion_main!(benches);

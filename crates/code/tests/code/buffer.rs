@@ -1,0 +1,69 @@
+use cistern_code::{Buffer, BufferPool};
+use proptest::prelude::*;
+use proptest::sample::Index;
+use std::io::Read;
+
+const MIB: usize = 1 << 20;
+
+fn create_scratch_pool(byte_count: usize) -> (BufferPool, std::fs::File) {
+    let file = tempfile::tempfile().unwrap();
+    file.set_len(byte_count as u64).unwrap();
+    (BufferPool::from_scratch_file(file.try_clone().unwrap()).unwrap(), file)
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(32))]
+
+    #[test]
+    fn live_buffers_keep_their_contents(
+        is_file_backed: bool,
+        operations in prop::collection::vec((0..400_000_usize, any::<Option<Index>>(), any::<bool>()), 1..60),
+    ) {
+        let pool = if is_file_backed { create_scratch_pool(MIB).0 } else { BufferPool::new() };
+        let mut buffers: Vec<(u8, Buffer)> = Vec::new();
+        for (tag, (byte_count, dropped, releases)) in (1..).zip(operations) {
+            let mut buffer = pool.take(byte_count);
+            prop_assert_eq!(buffer.len(), byte_count);
+            buffer.fill(tag);
+            buffers.push((tag, buffer));
+            if let Some(dropped) = dropped {
+                buffers.swap_remove(dropped.index(buffers.len()));
+            }
+            if releases {
+                pool.release_idle();
+            }
+        }
+        drop(pool);
+        prop_assert!(buffers.iter().all(|(tag, buffer)| buffer.iter().all(|byte| byte == tag)));
+    }
+}
+
+#[test]
+fn memory_is_reused_across_symbol_sizes_and_released() {
+    let pool = BufferPool::new();
+    let mut previous_epoch: Vec<Buffer> = Vec::new();
+    for symbol_bytes in [262_900, 264_700, 263_100, 300_000, 262_200, 280_000] {
+        // One epoch is freed in a scattered order while the next one fills.
+        let replace_buffer = |index: usize| {
+            if !previous_epoch.is_empty() {
+                previous_epoch.swap_remove(index * 37 % previous_epoch.len());
+            }
+            pool.take(symbol_bytes)
+        };
+        previous_epoch = (0..1024).map(replace_buffer).collect();
+        assert!(pool.get_mapped_bytes() <= 1024 * 300_000 * 3 / 2, "{pool:?} at {symbol_bytes} bytes");
+    }
+    drop(previous_epoch);
+    assert_eq!(pool.take(100 * MIB).len(), 100 * MIB);
+    pool.release_idle();
+    assert_eq!(pool.get_mapped_bytes(), 0);
+}
+
+#[test]
+fn scratch_buffers_are_pages_of_the_file() {
+    let (pool, mut file) = create_scratch_pool(MIB);
+    let _buffer = pool.take_copy(&[9; 100_000]);
+    let mut contents = [0; 100_000];
+    file.read_exact(&mut contents).unwrap();
+    assert!(contents.iter().all(|&byte| byte == 9));
+}

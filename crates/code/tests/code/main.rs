@@ -1,0 +1,10 @@
+//! Tests of `cistern-code` through its public interface.
+
+mod buffer;
+mod decoder;
+mod encoder;
+mod fixture;
+mod graph;
+mod layout;
+mod planner;
+mod vectors;

@@ -1,1 +1,0 @@
-//! The textbook secure fountain collector, as a baseline for bytes and peers.
