@@ -1,18 +1,27 @@
 //! Measures the CPU time of receiving and of serving droplets over loopback connections.
 //!
-//! `cargo bench -p cistern-node --bench transport -- [CONNECTION_COUNT] [PAYLOAD_BYTES] [SERVER_COUNT]`
+//! `cargo bench -p cistern-node --bench transport -- [CONNECTION_COUNT] [PAYLOAD_BYTES] [SERVER_COUNT] [SEGMENT_BYTES]`
+//!
+//! With `SEGMENT_BYTES`, servers write no more at a time, so that payloads arrive in pieces as from a network.
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
+use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::sync::mpsc;
+use std::pin::Pin;
+use std::sync::{Arc, mpsc};
+use std::task::{Context, Poll};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use cistern_code::BufferPool;
 use cistern_node::transport::{SocketLimits, Transport, TransportConfig};
+use cistern_node::{ConnectionHook, RemoteEndpoint, WrappedConnection};
 use cistern_protocol::{Control, Event, Message, Request, RequestId};
 use rustix::time::{ClockId, clock_gettime};
+use tokio::io::AsyncWrite;
+use tokio::net::TcpStream;
+use tokio::net::tcp::OwnedWriteHalf;
 use tokio::task::{coop, yield_now};
 
 const WARMUP_BYTES: usize = 1_000_000_000;
@@ -26,11 +35,15 @@ fn main() {
     let connection_count = arguments.next().unwrap_or(270);
     let payload_bytes = arguments.next().unwrap_or(257 << 10);
     let server_count = arguments.next().unwrap_or(3).min(connection_count);
+    let hook =
+        arguments.next().map(|segment_bytes| Arc::new(Segmenter(segment_bytes)) as Arc<dyn ConnectionHook>);
 
     let (address_sender, addresses) = mpsc::channel();
     let servers: Vec<_> = (0..server_count)
-        .map(|_| address_sender.clone())
-        .map(|sender| thread::spawn(move || run_on_this_thread(run_server(payload_bytes, sender))))
+        .map(|_| (address_sender.clone(), hook.clone()))
+        .map(|(sender, hook)| {
+            thread::spawn(move || run_on_this_thread(run_server(payload_bytes, hook, sender)))
+        })
         .collect();
     let addresses: Vec<_> = addresses.iter().take(server_count).collect();
     let dialed = addresses.into_iter().cycle().take(connection_count);
@@ -57,14 +70,14 @@ fn get_thread_cpu_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap()
 }
 
-fn bind_transport(pool: BufferPool) -> Transport {
+fn bind_transport(pool: BufferPool, connection_hook: Option<Arc<dyn ConnectionHook>>) -> Transport {
     let config = TransportConfig {
         listen: (Ipv4Addr::LOCALHOST, 0).into(),
         secret_key: rand::random(),
         socket_limits: SocketLimits::acquire(),
         upload_limit: None,
         download_limit: None,
-        connection_hook: None,
+        connection_hook,
     };
     Transport::bind(&config, pool).unwrap()
 }
@@ -75,9 +88,13 @@ async fn receive_events(transport: &mut Transport) -> Vec<Event> {
 }
 
 /// Answers every request until the client leaves, and returns the thread's CPU time.
-async fn run_server(payload_bytes: usize, address_sender: mpsc::Sender<SocketAddr>) -> Duration {
+async fn run_server(
+    payload_bytes: usize,
+    hook: Option<Arc<dyn ConnectionHook>>,
+    address_sender: mpsc::Sender<SocketAddr>,
+) -> Duration {
     let pool = BufferPool::new();
-    let mut transport = bind_transport(pool.clone());
+    let mut transport = bind_transport(pool.clone(), hook);
     address_sender.send(transport.get_listen_address()).unwrap();
     loop {
         for event in receive_events(&mut transport).await {
@@ -99,7 +116,7 @@ async fn run_client(
     addresses: impl Iterator<Item = SocketAddr>,
     payload_bytes: usize,
 ) -> (Duration, Duration) {
-    let mut transport = bind_transport(BufferPool::new());
+    let mut transport = bind_transport(BufferPool::new(), None);
     addresses.for_each(|address| transport.dial(address));
     let mut retained = VecDeque::new();
     let (mut request_count, mut received_bytes) = (0, 0);
@@ -127,4 +144,39 @@ async fn run_client(
         }
     }
     (start.0.elapsed(), get_thread_cpu_time() - start.1)
+}
+
+/// Limits each write to this many bytes.
+struct Segmenter(usize);
+
+impl ConnectionHook for Segmenter {
+    fn wrap_connection(&self, stream: TcpStream, _remote: RemoteEndpoint) -> io::Result<WrappedConnection> {
+        let (reader, writer) = stream.into_split();
+        let stream = tokio::io::join(reader, SegmentWriter { writer, segment_bytes: self.0 });
+        Ok(WrappedConnection { stream: Box::new(stream), message_hook: None })
+    }
+}
+
+struct SegmentWriter {
+    writer: OwnedWriteHalf,
+    segment_bytes: usize,
+}
+
+impl AsyncWrite for SegmentWriter {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        let segment = &bytes[..bytes.len().min(self.segment_bytes)];
+        Pin::new(&mut self.writer).poll_write(context, segment)
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.writer).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.writer).poll_shutdown(context)
+    }
 }

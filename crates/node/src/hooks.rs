@@ -1,5 +1,6 @@
 //! Extension points through which a test network shapes links and changes messages.
 
+use std::any::Any;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -27,9 +28,9 @@ pub struct NodeHooks {
 }
 
 /// The transport under TLS.
-pub trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin {}
+pub trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin + Any {}
 
-impl<Stream: AsyncRead + AsyncWrite + Send + Unpin> ByteStream for Stream {}
+impl<Stream: AsyncRead + AsyncWrite + Send + Unpin + Any> ByteStream for Stream {}
 
 /// The other end of a TCP connection.
 #[derive(Clone, Copy, Debug)]

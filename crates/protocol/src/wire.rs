@@ -149,6 +149,11 @@ impl FrameDecoder {
         self.payload.as_ref().map(|payload| (payload.id, payload.received_bytes as u64))
     }
 
+    /// Returns how many bytes of the payload in transit have not arrived, or 0 if there is none.
+    pub fn get_missing_payload_bytes(&self) -> usize {
+        self.payload.as_ref().map_or(0, |payload| payload.buffer.len() - payload.received_bytes)
+    }
+
     /// Consumes `input` up to the end of the next message. It returns `None` when `input` is used up.
     pub fn decode_next(&mut self, input: &mut &[u8]) -> Result<Option<Message>, WireError> {
         while !input.is_empty() {
@@ -239,10 +244,8 @@ impl FrameDecoder {
     }
 
     fn start_part(&mut self, length: usize) -> Result<(), WireError> {
-        let missing_bytes =
-            self.payload.as_ref().map_or(0, |payload| payload.buffer.len() - payload.received_bytes);
-        check_length(DATA_PART_KIND, length, 1, missing_bytes)?;
-        self.payload.as_mut().expect("missing_bytes is positive").part_remaining_bytes = length;
+        check_length(DATA_PART_KIND, length, 1, self.get_missing_payload_bytes())?;
+        self.payload.as_mut().expect("a payload is missing bytes").part_remaining_bytes = length;
         self.partial_frame.clear();
         Ok(())
     }

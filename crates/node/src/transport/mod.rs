@@ -15,6 +15,7 @@ mod ready_queue;
 mod record;
 mod socket;
 mod tls;
+mod wake_threshold;
 mod writer;
 
 use std::io;

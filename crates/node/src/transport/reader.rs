@@ -1,5 +1,6 @@
 //! The receiving half of a connection: socket reads, decryption and frame decoding.
 
+use std::any::Any;
 use std::num::NonZeroU64;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
@@ -8,9 +9,11 @@ use cistern_code::BufferPool;
 use cistern_protocol::Message;
 use cistern_protocol::wire::FrameDecoder;
 use tokio::io::ReadBuf;
+use tokio::net::TcpStream;
 
 use super::rate_limit::{Pause, RateLimit};
 use super::record::{MAX_RECORD_BYTES, Record, RecordKey};
+use super::wake_threshold::WakeThreshold;
 use super::writer::MAX_PART_BYTES;
 use super::{ConnectionError, SharedIo};
 use crate::hooks::ByteStream;
@@ -32,6 +35,7 @@ pub(super) struct Reader {
     partial_record: Vec<u8>,
     control_limit: RateLimit,
     pause: Pause,
+    wake_threshold: WakeThreshold,
 }
 
 impl Reader {
@@ -42,6 +46,7 @@ impl Reader {
             partial_record: Vec::new(),
             control_limit: RateLimit::new(CONTROL_BYTES_PER_S),
             pause: Pause::default(),
+            wake_threshold: WakeThreshold::new(),
         }
     }
 
@@ -57,7 +62,12 @@ impl Reader {
         let (partial_record, free) = shared.ciphertext.split_at_mut(self.partial_record.len());
         let max_read_bytes = shared.download_limit.clamp_to_turn(MAX_READ_BYTES);
         let mut read_buffer = ReadBuf::new(&mut free[..max_read_bytes]);
-        ready!(Pin::new(stream).poll_read(context, &mut read_buffer))?;
+        if Pin::new(&mut *stream).poll_read(context, &mut read_buffer)?.is_pending() {
+            if let Some(socket) = get_socket(stream) {
+                self.wake_threshold.check_expiry(context, socket)?;
+            }
+            return Poll::Pending;
+        }
         let read_bytes = read_buffer.filled().len();
         if read_bytes == 0 {
             return Poll::Ready(Err(ConnectionError::Closed));
@@ -73,6 +83,12 @@ impl Reader {
         }
         self.partial_record = input.to_vec();
         self.control_limit.charge(control_bytes, &mut self.pause);
+        if let Some(socket) = get_socket(stream) {
+            // Records are longer than their content, so at least this much is still to come.
+            let missing_bytes =
+                self.decoder.get_missing_payload_bytes().saturating_sub(self.partial_record.len());
+            self.wake_threshold.defer_wake(socket, missing_bytes.min(max_read_bytes))?;
+        }
         Poll::Ready(Ok(read_bytes))
     }
 
@@ -106,4 +122,9 @@ impl Reader {
         }
         Ok(control_bytes)
     }
+}
+
+/// Returns `None` if a hook wrapped the socket, since the wrapper may hold bytes that the kernel does not see.
+fn get_socket(stream: &dyn ByteStream) -> Option<&TcpStream> {
+    (stream as &dyn Any).downcast_ref()
 }

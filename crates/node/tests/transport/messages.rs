@@ -136,3 +136,19 @@ async fn records_interoperate_with_rustls_in_both_directions() {
     assert!(matches!(decoder.decode_next(&mut input), Ok(Some(Message::Control(Control::Request { .. })))));
     assert_data(&decoder.decode_next(&mut input).unwrap().unwrap(), 3, byte_count);
 }
+
+#[tokio::test]
+async fn control_message_arrives_while_a_payload_is_stalled() {
+    let mut node = Endpoint::bind(&create_config(2));
+    let mut peer = node.connect_raw_peer().await;
+    node.transport.send_request(CONNECTION, RequestId(1), REQUEST, 1 << 20);
+    let mut frames = Vec::new();
+    wire::encode_data_start(RequestId(1), 1 << 20, &mut frames);
+    // After the first frames, the node asks the kernel to collect much more than the second ones.
+    for (id, mut frames) in [(2, frames), (3, Vec::new())] {
+        frames.extend(encode_cancel(id));
+        peer.write_all(&frames).await.unwrap();
+        let message = node.receive_message().await;
+        assert!(matches!(message, Message::Control(Control::Cancel { id: received }) if received.0 == id));
+    }
+}

@@ -1,0 +1,61 @@
+//! Lets the kernel collect the rest of a payload before it wakes the node.
+//!
+//! A network delivers a payload in dozens of pieces, and a wake-up and a read for each costs more than
+//! decrypting it (journal/transport.md).
+
+use std::io;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::task::Context;
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::rate_limit::Pause;
+
+/// The longest that received bytes wait unread. It bounds the delay of progress reports, and of control
+/// frames that pass between the parts of a payload.
+const MAX_WAKE_DELAY: Duration = Duration::from_millis(50);
+
+/// The kernel's default: any byte wakes the node.
+const MIN_THRESHOLD_BYTES: usize = 1;
+
+/// A socket's `SO_RCVLOWAT`, and when it must be lowered again.
+pub(super) struct WakeThreshold {
+    threshold_bytes: usize,
+    expiry: Pause,
+}
+
+impl WakeThreshold {
+    pub(super) fn new() -> Self {
+        Self { threshold_bytes: MIN_THRESHOLD_BYTES, expiry: Pause::default() }
+    }
+
+    /// Defers the next wake-up until `byte_count` bytes have arrived. Call it after each read.
+    pub(super) fn defer_wake(&mut self, socket: impl AsFd, byte_count: usize) -> io::Result<()> {
+        let threshold_bytes = byte_count.max(MIN_THRESHOLD_BYTES);
+        self.expiry = Pause::default();
+        if threshold_bytes > MIN_THRESHOLD_BYTES {
+            self.expiry.extend_until(Instant::now() + MAX_WAKE_DELAY);
+        }
+        if threshold_bytes != self.threshold_bytes {
+            self.threshold_bytes = threshold_bytes;
+            set_receive_low_watermark(socket.as_fd(), threshold_bytes)?;
+        }
+        Ok(())
+    }
+
+    /// Lowers the threshold if it has expired, which makes the kernel report the bytes that it holds.
+    pub(super) fn check_expiry(&mut self, context: &mut Context<'_>, socket: impl AsFd) -> io::Result<()> {
+        if self.expiry.poll_end(context).is_ready() { self.defer_wake(socket, 0) } else { Ok(()) }
+    }
+}
+
+#[expect(unsafe_code, reason = "neither socket2 nor rustix exposes SO_RCVLOWAT")]
+fn set_receive_low_watermark(socket: BorrowedFd<'_>, byte_count: usize) -> io::Result<()> {
+    let value = libc::c_int::try_from(byte_count).map_err(io::Error::other)?;
+    let (pointer, length) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
+    // SAFETY: `socket` is open, and `pointer` is valid for `length` bytes during the call.
+    let result =
+        unsafe { libc::setsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, libc::SO_RCVLOWAT, pointer, length) };
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
