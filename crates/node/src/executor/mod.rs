@@ -1,14 +1,53 @@
 //! Runs the protocol's jobs on worker threads, so that the I/O thread never hashes, XORs or waits for a disk.
+//!
+//! | Worker | Threads | Work |
+//! | --- | --- | --- |
+//! | `chain` | 1 | headers, raw bodies and submitted blocks, in order |
+//! | `decode` | 2 to 4 | the decoders; an epoch stays on one thread |
+//! | `slice` | up to 4 | slice writes, prunes and other passes over a raw epoch |
+//! | `state` | 1 | small durable records, in order |
+//! | `serve` | up to 4 | reads for peers, which never wait behind an `fsync` or a decode |
+//! | `output` | 1 per stream | writes that wait for a consumer |
+//! | `maintenance` | 1 | the scrub and the periodic sync |
+//!
+//! A thread starts with its first task. `journal/executor-threads.md` has the measurements.
 
-use std::io;
+mod chain;
+mod context;
+mod decoding;
+mod delivery;
+mod dispatch;
+mod maintenance;
+mod output;
+mod serve;
+pub(crate) mod slices;
+mod submit;
+mod worker;
+
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 
 use bytes::Bytes;
 use cistern_code::BufferPool;
 use cistern_ledger::Genesis;
-use cistern_protocol::{Job, LocalError, Outcome, StoredState, StreamId};
-use cistern_store::{Store, StoreError};
+use cistern_protocol::{Outcome, StreamId};
+use cistern_store::Store;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+use self::context::Context;
+pub use self::context::load_stored_state;
+use self::decoding::DecodeWorkers;
+use self::delivery::Stream;
+pub(crate) use self::output::enlarge_pipe;
+pub use self::output::{
+    BlockReceiver, OutputConfig, OutputError, OutputTarget, Sink, create_channel_sink, open_output,
+};
+pub use self::submit::SubmitError;
+use self::worker::Worker;
+
+/// These workers mostly wait for the disk, so their number does not depend on the cores.
+const MAX_DISK_THREAD_COUNT: usize = 4;
 
 /// What the executor tells the driver, from any thread.
 #[derive(Debug)]
@@ -28,125 +67,89 @@ pub struct ExecutorOptions {
     pub scratch_directory: PathBuf,
 }
 
-/// Why submitted blocks were not accepted.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum SubmitError {
-    /// The first record does not follow a stored header.
-    #[error("the first record has height {first_height}, but the next height is {next_height}")]
-    Gap {
-        /// The height of the first record.
-        first_height: u64,
-        /// The height that the node expects.
-        next_height: u64,
-    },
-    /// A record is malformed or fails verification.
-    #[error("{0}")]
-    Invalid(String),
-    /// The last record has no certificate.
-    #[error("the last record, at height {height}, has no certificate")]
-    Uncertified {
-        /// The height of the last record.
-        height: u64,
-    },
-    /// A certified record conflicts with a stored header. The executor also reports [`Report::Fatal`].
-    #[error("{0}")]
-    Conflict(String),
-    /// The records may be correct, and can be submitted again.
-    #[error(transparent)]
-    Local(#[from] LocalError),
+/// The worker threads of one node. Only [`start`](Self::start) and [`shutdown`](Self::shutdown) block.
+pub struct Executor {
+    context: Arc<Context>,
+    chain_worker: Worker,
+    decode_workers: DecodeWorkers,
+    slice_worker: Arc<Worker>,
+    state_worker: Arc<Worker>,
+    serve_worker: Worker,
+    maintenance_worker: Worker,
+    /// Dropping the sender stops the maintenance.
+    maintenance_stop: Mutex<Option<mpsc::Sender<()>>>,
+    streams: Mutex<FxHashMap<StreamId, Arc<Stream>>>,
 }
-
-/// Where the node writes its block stream.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum OutputTarget {
-    /// The process's standard output.
-    StandardOutput,
-    /// A regular file, which is continued after its last valid record, or a FIFO or device.
-    Path(PathBuf),
-}
-
-/// The node's own output.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct OutputConfig {
-    /// Where the blocks go.
-    pub target: OutputTarget,
-    /// The first height of an output that holds no record yet. The default is 0.
-    pub from_height: Option<u64>,
-}
-
-/// Why the output cannot be opened.
-#[derive(Debug, thiserror::Error)]
-#[error(transparent)]
-pub struct OutputError(io::Error);
-
-/// The destination of one block stream.
-pub struct Sink;
-
-/// Yields a block stream in pieces, as a `Stream` or by `recv().await`. After
-/// [`Executor::remove_stream`] it yields the pieces that are queued and then ends.
-pub type BlockReceiver = async_channel::Receiver<Bytes>;
-
-/// Creates a sink whose deliveries wait for the receiver, and fail once it is dropped.
-pub fn create_channel_sink() -> (Sink, BlockReceiver) {
-    unimplemented!()
-}
-
-/// Opens the node's output and returns it with the first height to deliver. It blocks on the disk, and on a
-/// FIFO until that has a reader.
-pub fn open_output(
-    _config: &OutputConfig,
-    _genesis: &Genesis,
-    _store: &Store,
-) -> Result<(Sink, u64), OutputError> {
-    unimplemented!()
-}
-
-/// Reads what the protocol starts from. It blocks on the disk.
-pub fn load_stored_state(_store: &Store) -> Result<StoredState, StoreError> {
-    unimplemented!()
-}
-
-/// The worker threads of one node. It is `Send + Sync`, and only `shutdown` blocks.
-pub struct Executor;
 
 impl Executor {
-    /// Creates an executor. Its threads start when they first have work.
+    /// Creates an executor for a protocol that starts from [`load_stored_state`]. `report` must not block.
     pub fn start(
-        _genesis: Genesis,
-        _store: Arc<Store>,
-        _pool: BufferPool,
-        _options: ExecutorOptions,
-        _report: impl Fn(Report) + Send + Sync + 'static,
+        genesis: Genesis,
+        store: Arc<Store>,
+        pool: BufferPool,
+        options: ExecutorOptions,
+        report: impl Fn(Report) + Send + Sync + 'static,
     ) -> Self {
-        unimplemented!()
-    }
-
-    /// Queues `job`. Its outcome arrives as a [`Report`].
-    pub fn run_job(&self, _job: Job) {
-        unimplemented!()
+        let context = Arc::new(Context::new(genesis, store, pool, options, Box::new(report)));
+        // The store may have found damaged headers while it opened.
+        context.publish_changes();
+        let (stop_sender, stop_signal) = mpsc::channel();
+        let maintenance_worker = Worker::new("maintenance", 1);
+        context.spawn_task(&maintenance_worker, move |context| {
+            maintenance::run_maintenance(context, &stop_signal)
+        });
+        Self {
+            context,
+            chain_worker: Worker::new("chain", 1),
+            decode_workers: DecodeWorkers::new(),
+            slice_worker: Arc::new(Worker::new("slice", MAX_DISK_THREAD_COUNT)),
+            state_worker: Arc::new(Worker::new("state", 1)),
+            serve_worker: Worker::new("serve", MAX_DISK_THREAD_COUNT),
+            maintenance_worker,
+            maintenance_stop: Mutex::new(Some(stop_sender)),
+            streams: Mutex::default(),
+        }
     }
 
     /// Verifies and durably stores the block stream `records`, then calls `reply` with the next height.
     pub fn submit_blocks(
         &self,
-        _records: Bytes,
-        _reply: impl FnOnce(Result<u64, SubmitError>) + Send + 'static,
+        records: Bytes,
+        reply: impl FnOnce(Result<u64, SubmitError>) + Send + 'static,
     ) {
-        unimplemented!()
+        self.context.spawn_task(&self.chain_worker, |context| reply(submit::submit_blocks(context, records)));
     }
 
-    /// Names `sink` for later [`Job::Deliver`] jobs.
-    pub fn add_stream(&self, _stream: StreamId, _sink: Sink) {
-        unimplemented!()
+    /// Names `sink` for later `Job::Deliver` jobs.
+    pub fn add_stream(&self, stream: StreamId, sink: Sink) {
+        self.streams.lock().insert(stream, Arc::new(Stream::new(stream, sink)));
     }
 
-    /// Closes a stream's sink. Its unfinished deliveries fail.
-    pub fn remove_stream(&self, _stream: StreamId) {
-        unimplemented!()
+    /// Closes a stream's sink. A delivery that is under way ends early.
+    pub fn remove_stream(&self, stream: StreamId) {
+        if let Some(stream) = self.streams.lock().remove(&stream) {
+            stream.close();
+        }
     }
 
-    /// Finishes the queued writes, syncs the store and ends the threads. Later jobs are dropped.
+    /// Finishes the queued writes, syncs the store and the output file, and ends the threads. Later jobs are
+    /// dropped. A thread that writes to a pipe which nobody reads is left behind.
     pub fn shutdown(&self) {
-        unimplemented!()
+        self.maintenance_stop.lock().take();
+        let streams = std::mem::take(&mut *self.streams.lock());
+        streams.values().for_each(|stream| stream.close());
+        // Decode workers pass work on to the others, so they end first.
+        self.decode_workers.join();
+        streams.into_values().for_each(|stream| stream.finish(&self.context));
+        for worker in [
+            &self.chain_worker,
+            &self.slice_worker,
+            &self.state_worker,
+            &self.serve_worker,
+            &self.maintenance_worker,
+        ] {
+            worker.join();
+        }
+        self.context.finish_background_task("final sync", self.context.store.sync());
     }
 }

@@ -1,0 +1,96 @@
+//! Verifies and stores the headers and raw bodies that peers send. Nothing here syncs: a peer can send
+//! them again, and the store syncs headers itself before a slice or a prune depends on them.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use cistern_code::Buffer;
+use cistern_ledger::{BodyError, ChainError, HeaderBatch, VerifiedBody, VerifiedHeaders, verify_batch};
+use cistern_protocol::{JobError, LocalError};
+use cistern_store::StoreError;
+
+use super::context::Context;
+
+/// Why blocks were not stored.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum BlockError {
+    #[error("{0}")]
+    Malformed(String),
+    #[error(transparent)]
+    Chain(#[from] ChainError),
+    #[error(transparent)]
+    Body(#[from] BodyError),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+impl From<BlockError> for JobError {
+    fn from(error: BlockError) -> Self {
+        let message = error.to_string();
+        match error {
+            BlockError::Chain(ChainError::Conflict { .. })
+            | BlockError::Store(StoreError::HeaderConflict { .. }) => Self::Conflict(message),
+            BlockError::Chain(ChainError::Gap { .. }) | BlockError::Store(_) => {
+                Self::Local(LocalError(message))
+            }
+            BlockError::Malformed(_) | BlockError::Chain(_) | BlockError::Body(_) => Self::Lie(message),
+        }
+    }
+}
+
+/// Returns the headers of `batch` that the store lacks, starting at its first damaged header if the batch
+/// reaches back that far.
+pub(super) fn verify_headers(context: &Context, batch: &HeaderBatch) -> Result<VerifiedHeaders, BlockError> {
+    let intact_next_height = context.get_intact_next_height();
+    let cursor = if batch.first_height <= intact_next_height {
+        context.store.read_cursor(intact_next_height)?
+    } else {
+        context.store.get_cursor()
+    };
+    let last_height = batch.get_heights().end.saturating_sub(1);
+    let held_id =
+        if last_height < cursor.next_height { context.store.read_block_id(last_height)? } else { None };
+    Ok(verify_batch(&*context.genesis.ledger, &cursor, batch, |_| held_id)?)
+}
+
+pub(super) fn append_headers(context: &Context, first_height: u64, payload: &[u8]) -> Result<(), BlockError> {
+    let (batch, trailing_bytes) = postcard::take_from_bytes::<HeaderBatch>(payload)
+        .map_err(|error| BlockError::Malformed(format!("malformed header batch: {error}")))?;
+    if !trailing_bytes.is_empty() {
+        return Err(ChainError::TrailingBytes { byte_count: trailing_bytes.len() }.into());
+    }
+    if batch.first_height != first_height {
+        return Err(ChainError::UnexpectedHeight {
+            height: batch.first_height,
+            expected_height: first_height,
+        }
+        .into());
+    }
+    context.store.append_headers(&verify_headers(context, &batch)?)?;
+    Ok(())
+}
+
+pub(super) fn load_body_lengths(context: &Context, heights: Range<u64>) -> Result<Vec<u64>, StoreError> {
+    Ok(context.store.read_headers(heights)?.iter().map(|header| header.body_length).collect())
+}
+
+pub(super) fn store_bodies(
+    context: &Context,
+    heights: Range<u64>,
+    payload: Buffer,
+) -> Result<(), BlockError> {
+    let headers = context.store.read_headers(heights.clone())?;
+    let expected_bytes: u64 = headers.iter().map(|header| header.body_length).sum();
+    if payload.len() as u64 != expected_bytes {
+        return Err(BlockError::Malformed(format!(
+            "the bodies of heights {heights:?} have {expected_bytes} bytes, but the response has {}",
+            payload.len()
+        )));
+    }
+    let mut payload = Bytes::from_owner(payload);
+    for header in &headers {
+        let body = payload.split_to(header.body_length as usize);
+        context.store.write_body(&VerifiedBody::verify(&*context.genesis.ledger, header, body)?)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,188 @@
+//! The state that all workers share, and the reports that keep the protocol's view of the store current.
+
+use std::io;
+use std::sync::Arc;
+
+use cistern_code::{Buffer, BufferPool, EpochLayout, LayoutError, MissingSymbolsError};
+use cistern_ledger::{ChainCursor, Genesis};
+use cistern_protocol::{Inventory, LocalError, Outcome, StoredState, Tip};
+use cistern_store::{Store, StoreError};
+use parking_lot::Mutex;
+
+use super::worker::Worker;
+use super::{ExecutorOptions, Report};
+
+pub(super) const ADDRESS_BOOK_BLOB: &str = "address-book";
+
+/// A failure that blames no peer.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum HostError {
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error(transparent)]
+    Layout(#[from] LayoutError),
+    #[error(transparent)]
+    Encode(#[from] MissingSymbolsError),
+    #[error("cannot create a scratch file of {byte_count} bytes: {cause}")]
+    Scratch { byte_count: u64, cause: io::Error },
+    #[error("the raw body at height {height} is not stored")]
+    MissingBody { height: u64 },
+    #[error("the body at height {height} is not decoded")]
+    UndecodedBody { height: u64 },
+    #[error("epoch {epoch} has no open decoder")]
+    MissingDecoder { epoch: u64 },
+    #[error("cannot write the output: {0}")]
+    Output(io::Error),
+}
+
+/// What the protocol was last told.
+struct Published {
+    next_height: u64,
+    epoch_count: u64,
+    inventory: Inventory,
+}
+
+pub(super) struct Context {
+    pub(super) genesis: Genesis,
+    pub(super) store: Arc<Store>,
+    pub(super) pool: BufferPool,
+    pub(super) options: ExecutorOptions,
+    report: Box<dyn Fn(Report) + Send + Sync>,
+    /// Locked from taking a snapshot until it is reported, so that snapshots arrive in order.
+    published: Mutex<Published>,
+}
+
+impl Context {
+    /// The store must be as [`load_stored_state`] saw it, except for damage found since.
+    pub(super) fn new(
+        genesis: Genesis,
+        store: Arc<Store>,
+        pool: BufferPool,
+        options: ExecutorOptions,
+        report: Box<dyn Fn(Report) + Send + Sync>,
+    ) -> Self {
+        let published = Mutex::new(Published {
+            next_height: store.get_next_height(),
+            epoch_count: store.get_epoch_count(),
+            inventory: get_inventory(&store),
+        });
+        Self { genesis, store, pool, options, report, published }
+    }
+
+    pub(super) fn report_outcome(&self, outcome: Outcome) {
+        (self.report)(Report::Outcome(outcome));
+    }
+
+    pub(super) fn report_fatal(&self, cause: String) {
+        (self.report)(Report::Fatal(cause));
+    }
+
+    /// Runs `task` on `worker`.
+    pub(super) fn spawn_task(
+        self: &Arc<Self>,
+        worker: &Worker,
+        task: impl FnOnce(&Arc<Self>) + Send + 'static,
+    ) {
+        let context = Arc::clone(self);
+        if let Err(error) = worker.push_task(move || task(&context)) {
+            self.report_fatal(format!("cannot start a worker thread: {error}"));
+        }
+    }
+
+    /// Reports what a job changed in the store, which must precede the job's outcome. Even a read changes
+    /// the store if it finds damage.
+    pub(super) fn finish_job<T>(&self, result: Result<T, impl Into<HostError>>) -> Result<T, LocalError> {
+        self.publish_changes();
+        result.map_err(|error| LocalError(error.into().to_string()))
+    }
+
+    /// Like [`finish_job`](Self::finish_job), for work that has no outcome.
+    pub(super) fn finish_background_task(&self, operation: &str, result: Result<(), StoreError>) {
+        if let Err(error) = self.finish_job(result) {
+            tracing::warn!("{operation}: {error}");
+        }
+    }
+
+    /// Returns the first height whose header is damaged or not stored.
+    pub(super) fn get_intact_next_height(&self) -> u64 {
+        let damaged_heights = self.store.get_damaged_header_heights();
+        damaged_heights.first().map_or_else(|| self.store.get_next_height(), |heights| heights.start)
+    }
+
+    /// Reports how the store differs from the last report.
+    ///
+    /// The reported chain ends before the first damaged header. The protocol therefore fetches the damaged
+    /// range like any new headers, and the tip returns once that range is restored.
+    pub(super) fn publish_changes(&self) {
+        let mut published = self.published.lock();
+        let mut next_height = self.get_intact_next_height();
+        while next_height != published.next_height {
+            match self.store.read_cursor(next_height) {
+                Ok(cursor) => self.publish_chain(&mut published, &cursor),
+                Err(_) if self.get_intact_next_height() < next_height => {
+                    next_height = self.get_intact_next_height()
+                }
+                Err(error) => {
+                    tracing::warn!("cannot read the header before height {next_height}: {error}");
+                    break;
+                }
+            }
+        }
+        let inventory = get_inventory(&self.store);
+        if inventory != published.inventory {
+            published.inventory = inventory.clone();
+            self.report_outcome(Outcome::InventoryChanged(inventory));
+        }
+    }
+
+    fn publish_chain(&self, published: &mut Published, cursor: &ChainCursor) {
+        // Read in this order, the count is right even if another thread appends in between.
+        let sealed_count = self.store.get_epoch_count();
+        let epoch_count = self.store.find_epoch(cursor.next_height).map_or(sealed_count, |epoch| epoch.index);
+        let sealed = (published.epoch_count..epoch_count).filter_map(|epoch| self.store.get_epoch(epoch));
+        self.report_outcome(Outcome::ChainChanged { tip: get_tip(cursor), sealed: sealed.collect() });
+        (published.next_height, published.epoch_count) = (cursor.next_height, epoch_count);
+    }
+
+    pub(super) fn load_layout(&self, epoch: u64) -> Result<Arc<EpochLayout>, HostError> {
+        let unsealed = || StoreError::UnsealedEpoch { epoch, epoch_count: self.store.get_epoch_count() };
+        let heights = self.store.get_epoch(epoch).ok_or_else(unsealed)?.get_heights();
+        Ok(Arc::new(EpochLayout::new(&self.genesis, self.store.read_headers(heights)?)?))
+    }
+
+    pub(super) fn read_body(&self, height: u64) -> Result<Buffer, HostError> {
+        self.store.read_body(height, &self.pool)?.ok_or(HostError::MissingBody { height })
+    }
+}
+
+/// Reads what the protocol starts from. It blocks on the disk.
+pub fn load_stored_state(store: &Store) -> Result<StoredState, StoreError> {
+    let address_book = match store.read_blob(ADDRESS_BOOK_BLOB) {
+        Err(StoreError::Damaged(damage)) => {
+            tracing::warn!("{damage}");
+            None
+        }
+        result => result?,
+    };
+    Ok(StoredState {
+        tip: get_tip(&store.get_cursor()),
+        epochs: store.get_epochs(),
+        inventory: get_inventory(store),
+        slice: (store.get_usage().slice_bytes > 0).then(|| store.get_slice_id()),
+        address_book: address_book.unwrap_or_default(),
+    })
+}
+
+fn get_tip(cursor: &ChainCursor) -> Option<Tip> {
+    let (height, timestamp_ms) = cursor.next_height.checked_sub(1).zip(cursor.parent_timestamp_ms)?;
+    Some(Tip { height, id: cursor.parent_id, timestamp_ms })
+}
+
+fn get_inventory(store: &Store) -> Inventory {
+    Inventory {
+        slice_epochs: store.get_slice_epochs(),
+        raw_heights: store.get_raw_heights(),
+        saved_epochs: store.get_saved_epochs(),
+        verified_epochs: store.get_verified_epochs(),
+    }
+}

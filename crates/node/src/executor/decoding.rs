@@ -1,0 +1,209 @@
+//! The open decoders, each pinned to one worker so that its jobs keep their order and its cache stays warm.
+
+use std::io;
+use std::num::NonZeroUsize;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+use std::thread::available_parallelism;
+
+use bytes::Bytes;
+use cistern_code::{
+    Buffer, BufferPool, DecodeEvent, Decoder, DropletId, EpochLayout, Offer, SliceEncoder, SliceId,
+    SolveResult, SourceId, SymbolIndex, VerifiedDroplet, VerifiedSymbol,
+};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use rustix::fs::{FallocateFlags, fallocate};
+
+use super::context::{Context, HostError};
+use super::worker::Worker;
+
+/// With two, a long `solve` does not stop every epoch. Four decode faster than one I/O thread receives.
+const WORKER_COUNT_LIMITS: (usize, usize) = (2, 4);
+
+/// The pages of a scratch file are unmapped each time this many payload bytes were added.
+const SCRATCH_RELEASE_BYTES: usize = 16 << 20;
+
+/// The open decoders of one worker, by epoch.
+pub(super) type DecoderTable = FxHashMap<u64, EpochDecoder>;
+
+pub(super) struct DecodeWorkers(Vec<(Worker, Arc<Mutex<DecoderTable>>)>);
+
+impl DecodeWorkers {
+    pub(super) fn new() -> Self {
+        let core_count = available_parallelism().map_or(1, NonZeroUsize::get);
+        let worker_count = core_count.clamp(WORKER_COUNT_LIMITS.0, WORKER_COUNT_LIMITS.1);
+        Self((0..worker_count).map(|_| (Worker::new("decode", 1), Arc::default())).collect())
+    }
+
+    /// Runs `task` on the worker that has the decoder of `epoch`.
+    pub(super) fn spawn_task(
+        &self,
+        context: &Arc<Context>,
+        epoch: u64,
+        task: impl FnOnce(&Arc<Context>, &mut DecoderTable) + Send + 'static,
+    ) {
+        let (worker, table) = &self.0[(epoch % self.0.len() as u64) as usize];
+        let table = Arc::clone(table);
+        context.spawn_task(worker, move |context| task(context, &mut table.lock()));
+    }
+
+    pub(super) fn join(&self) {
+        self.0.iter().for_each(|(worker, _)| worker.join());
+    }
+}
+
+pub(super) struct EpochDecoder {
+    layout: Arc<EpochLayout>,
+    decoder: Decoder,
+    /// The slice of the encoder that `decoder` feeds.
+    slice: Option<SliceId>,
+    /// Holds the payloads of an epoch that exceeds the memory budget.
+    scratch_pool: Option<BufferPool>,
+    unreleased_bytes: usize,
+}
+
+impl EpochDecoder {
+    pub(super) fn open(context: &Context, epoch: u64, slice: Option<SliceId>) -> Result<Self, HostError> {
+        let layout = context.load_layout(epoch)?;
+        let epoch_bytes = layout.get_symbol_bytes() as u64 * u64::from(layout.get_symbol_count());
+        let scratch_pool = (epoch_bytes > context.options.decode_budget_bytes)
+            .then(|| create_scratch_pool(&context.options.scratch_directory, &layout))
+            .transpose()?;
+        let pool = scratch_pool.as_ref().unwrap_or(&context.pool);
+        let mut decoder = Decoder::new(layout.get_graph().clone(), layout.clone(), pool);
+        if let Some(slice) = slice {
+            decoder.set_encoder(SliceEncoder::new(
+                layout.get_graph(),
+                DropletId::list_slice(slice),
+                &context.pool,
+            ));
+        }
+        Ok(Self { layout, decoder, slice, scratch_pool, unreleased_bytes: 0 })
+    }
+
+    pub(super) fn get_symbol_bytes(&self) -> u64 {
+        self.layout.get_symbol_bytes() as u64
+    }
+
+    /// Returns whether every body is verified and no slice write will record that.
+    pub(super) fn needs_verified_mark(&self) -> bool {
+        self.slice.is_none() && self.decoder.is_complete()
+    }
+
+    pub(super) fn add_droplet(
+        &mut self,
+        droplet: DropletId,
+        source: SourceId,
+        mut payload: Buffer,
+    ) -> Vec<DecodeEvent> {
+        if let Some(pool) = &self.scratch_pool {
+            payload = pool.take_copy(&payload);
+            self.unreleased_bytes += payload.len();
+            if self.unreleased_bytes >= SCRATCH_RELEASE_BYTES {
+                self.unreleased_bytes = 0;
+                pool.release_idle();
+            }
+        }
+        self.decoder.add_droplet(droplet, source, payload)
+    }
+
+    pub(super) fn solve(&mut self, offers: &[Offer]) -> SolveResult {
+        self.decoder.solve(offers)
+    }
+
+    /// Takes the droplets that were accumulated during decoding. After a redraw of the slice id or a
+    /// failed write there are none, and the symbols must be encoded again.
+    pub(super) fn take_slice(&mut self, slice: SliceId) -> SliceSource {
+        match self.decoder.take_encoder().filter(|_| self.slice == Some(slice)) {
+            Some(encoder) => SliceSource::Encoder(Box::new(encoder)),
+            None => SliceSource::Symbols(self.share_symbols(0..self.layout.get_symbol_count())),
+        }
+    }
+
+    /// Shares the known symbols that hold the bodies of `heights` with another thread.
+    pub(super) fn share_bodies(&self, heights: &Range<u64>) -> DecodedSymbols {
+        let epoch_heights = self.layout.get_heights();
+        let get_symbols = |height: u64| {
+            self.layout.get_symbol_range(height.clamp(epoch_heights.start, epoch_heights.end - 1))
+        };
+        let symbol_range = get_symbols(heights.start).start..get_symbols(heights.end.saturating_sub(1)).end;
+        // The range of an empty body is empty, and starts at the symbol that the body before it may end in.
+        self.share_symbols(
+            symbol_range.start..self.layout.get_symbol_count().min(symbol_range.end.saturating_add(1)),
+        )
+    }
+
+    fn share_symbols(&self, indices: Range<SymbolIndex>) -> DecodedSymbols {
+        let symbols =
+            indices.filter_map(|index| Some((index, self.decoder.get_symbol(index)?.clone()))).collect();
+        DecodedSymbols { layout: self.layout.clone(), symbols, scratch_pool: self.scratch_pool.clone() }
+    }
+}
+
+/// What a slice is finished from, off the decode worker.
+pub(super) enum SliceSource {
+    Encoder(Box<SliceEncoder>),
+    Symbols(DecodedSymbols),
+}
+
+impl SliceSource {
+    pub(super) fn encode_slice(
+        self,
+        slice: SliceId,
+        pool: &BufferPool,
+    ) -> Result<Vec<VerifiedDroplet>, HostError> {
+        let encoder = match self {
+            Self::Encoder(encoder) => *encoder,
+            Self::Symbols(decoded) => {
+                let mut encoder =
+                    SliceEncoder::new(decoded.layout.get_graph(), DropletId::list_slice(slice), pool);
+                decoded.symbols.values().for_each(|symbol| encoder.add_symbol(symbol));
+                encoder
+            }
+        };
+        Ok(encoder.finish()?)
+    }
+}
+
+/// Verified symbols of one epoch, which stay valid after its decoder is closed.
+pub(super) struct DecodedSymbols {
+    layout: Arc<EpochLayout>,
+    symbols: FxHashMap<SymbolIndex, VerifiedSymbol>,
+    scratch_pool: Option<BufferPool>,
+}
+
+impl DecodedSymbols {
+    /// Returns the body at `height` in pieces that share the memory of the symbols.
+    pub(super) fn get_body_pieces(&self, height: u64) -> Result<Vec<Bytes>, HostError> {
+        let pieces = self.layout.get_heights().contains(&height).then(|| {
+            (self.layout.list_pieces(height))
+                .map(|piece| {
+                    Some(Bytes::from_owner(self.symbols.get(&piece.symbol)?.clone()).slice(piece.data_range))
+                })
+                .collect()
+        });
+        pieces.flatten().ok_or(HostError::UndecodedBody { height })
+    }
+
+    /// Unmaps the pages of a scratch file, so that reading an epoch does not make all of it resident.
+    pub(super) fn release_scratch_pages(&self) {
+        if let Some(pool) = &self.scratch_pool {
+            pool.release_idle();
+        }
+    }
+}
+
+/// The file has no name, so no crash leaves it behind. It has a quarter more room than the symbols need,
+/// for the droplets that `solve` retains.
+fn create_scratch_pool(directory: &Path, layout: &EpochLayout) -> Result<BufferPool, HostError> {
+    let buffer_count = u64::from(layout.get_symbol_count()) * 5 / 4;
+    let byte_count = buffer_count * BufferPool::get_capacity(layout.get_symbol_bytes()) as u64;
+    let create_pool = || -> io::Result<BufferPool> {
+        let file = tempfile::tempfile_in(directory)?;
+        fallocate(&file, FallocateFlags::empty(), 0, byte_count)?;
+        BufferPool::from_scratch_file(file)
+    };
+    create_pool().map_err(|cause| HostError::Scratch { byte_count, cause })
+}

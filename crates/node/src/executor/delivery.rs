@@ -1,0 +1,151 @@
+//! Assembles records and writes them to a stream's sink, on a thread that only that stream uses.
+
+use std::io;
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use bytes::Bytes;
+use cistern_protocol::{Outcome, StreamId};
+use parking_lot::Mutex;
+
+use super::context::{Context, HostError};
+use super::decoding::DecodedSymbols;
+use super::output::{OutputRecord, Sink, SinkError};
+use super::worker::Worker;
+
+/// How many headers are read at a time.
+const HEADERS_PER_READ: u64 = 1024;
+
+/// Records are written once their bodies reach this size, which bounds the raw bodies held in memory.
+const BATCH_BYTES: u64 = 2 << 20;
+
+/// How long a shutdown waits for a consumer that does not read.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Where a delivery takes the bodies from.
+pub(super) enum BodySource {
+    Store,
+    Symbols(DecodedSymbols),
+}
+
+/// One consumer of blocks. The protocol gives it one delivery at a time.
+pub(super) struct Stream {
+    id: StreamId,
+    worker: Worker,
+    sink: Mutex<Sink>,
+    /// Ends a write that waits for a channel's receiver.
+    interrupt_sink: Box<dyn Fn() + Send + Sync>,
+    may_block_forever: bool,
+    is_closed: AtomicBool,
+}
+
+impl Stream {
+    pub(super) fn new(id: StreamId, sink: Sink) -> Self {
+        Self {
+            id,
+            worker: Worker::new("output", 1),
+            interrupt_sink: sink.create_interrupter(),
+            may_block_forever: !sink.is_regular_file(),
+            sink: Mutex::new(sink),
+            is_closed: AtomicBool::new(false),
+        }
+    }
+
+    pub(super) fn deliver_blocks(
+        self: Arc<Self>,
+        context: &Arc<Context>,
+        heights: Range<u64>,
+        source: BodySource,
+    ) {
+        let stream = Arc::clone(&self);
+        context.spawn_task(&self.worker, move |context| {
+            let mut next_height = heights.start;
+            let result = stream.write_blocks(context, &mut next_height, heights.end, &source);
+            // The protocol reuses the memory budget of the symbols when it gets the outcome.
+            drop(source);
+            let result = match result {
+                // A consumer that left is no fault of this host.
+                Ok(()) | Err(SinkError::Closed) => Ok(()),
+                Err(SinkError::Host(error)) => Err(error),
+                Err(SinkError::Fatal(cause)) => {
+                    context.report_fatal(cause.clone());
+                    Err(HostError::Output(io::Error::other(cause)))
+                }
+            };
+            let result = context.finish_job(result);
+            context.report_outcome(Outcome::Delivered { stream: stream.id, next_height, result });
+        });
+    }
+
+    /// Ends the current delivery after its current batch, and makes later ones write nothing.
+    pub(super) fn close(&self) {
+        self.is_closed.store(true, Ordering::Relaxed);
+        (self.interrupt_sink)();
+    }
+
+    /// Waits for the current batch, so that the output ends at a record boundary, and syncs an output file.
+    pub(super) fn finish(self: Arc<Self>, context: &Arc<Context>) {
+        let (sender, receiver) = mpsc::channel();
+        let stream = Arc::clone(&self);
+        context.spawn_task(&self.worker, move |context| {
+            stream.sink.lock().finish(context);
+            _ = sender.send(());
+        });
+        if !self.may_block_forever || receiver.recv_timeout(CLOSE_TIMEOUT).is_ok() {
+            self.worker.join();
+        }
+    }
+
+    /// Advances `next_height` past each record that was written in full.
+    fn write_blocks(
+        &self,
+        context: &Arc<Context>,
+        next_height: &mut u64,
+        end_height: u64,
+        source: &BodySource,
+    ) -> Result<(), SinkError> {
+        let mut sink = self.sink.lock();
+        while *next_height < end_height {
+            let heights = *next_height..end_height.min(*next_height + HEADERS_PER_READ);
+            let headers = context.store.read_headers(heights.clone()).map_err(HostError::from)?;
+            let certificates = context.store.read_certificates(heights.clone()).map_err(HostError::from)?;
+            let mut certificates = certificates.into_iter().peekable();
+            let (mut batch, mut batch_bytes) = (Vec::new(), 0);
+            for header in &headers {
+                let certificate = certificates.next_if(|entry| entry.0 == header.height).map(|entry| entry.1);
+                let mut prefix = Vec::new();
+                context.genesis.ledger.write_record_prefix(header, certificate.as_ref(), &mut prefix);
+                let mut pieces = vec![Bytes::from(prefix)];
+                pieces.extend(source.read_body_pieces(context, header.height)?);
+                batch.push(OutputRecord { id: header.id, pieces });
+                batch_bytes += header.body_length;
+                if batch_bytes < BATCH_BYTES && header.height + 1 < heights.end {
+                    continue;
+                }
+                if self.is_closed.load(Ordering::Relaxed) {
+                    return Err(SinkError::Closed);
+                }
+                sink.write_records(context, std::mem::take(&mut batch), next_height)?;
+                batch_bytes = 0;
+                if let BodySource::Symbols(symbols) = source {
+                    symbols.release_scratch_pages();
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl BodySource {
+    fn read_body_pieces(&self, context: &Context, height: u64) -> Result<Vec<Bytes>, HostError> {
+        match self {
+            Self::Symbols(symbols) => symbols.get_body_pieces(height),
+            Self::Store => {
+                let body = context.read_body(height)?;
+                Ok(Vec::from_iter((!body.is_empty()).then(|| Bytes::from_owner(body))))
+            }
+        }
+    }
+}

@@ -1,0 +1,172 @@
+//! Routes each job to its worker and reports its outcome.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use cistern_code::{SliceId, SolveResult, VerifiedDroplet};
+use cistern_protocol::{BlockOrigin, Job, JobError, LocalError, Outcome, StreamId};
+
+use super::chain::{self, BlockError};
+use super::context::{ADDRESS_BOOK_BLOB, Context, HostError};
+use super::decoding::{DecoderTable, EpochDecoder};
+use super::delivery::BodySource;
+use super::worker::Worker;
+use super::{Executor, serve, slices};
+
+impl Executor {
+    /// Queues `job`. Its outcome arrives as a [`Report`](super::Report).
+    pub fn run_job(&self, job: Job) {
+        match job {
+            Job::AppendHeaders { source, first_height, payload } => {
+                self.spawn_job(&self.chain_worker, move |context| {
+                    let result =
+                        finish_peer_job(context, chain::append_headers(context, first_height, &payload));
+                    Outcome::HeadersAppended { source, result }
+                })
+            }
+            Job::LoadBodyLengths(heights) => self.spawn_job(&self.chain_worker, move |context| {
+                let result = context.finish_job(chain::load_body_lengths(context, heights.clone()));
+                Outcome::BodyLengthsLoaded { first_height: heights.start, result }
+            }),
+            Job::StoreBodies { source, heights, payload } => {
+                self.spawn_job(&self.chain_worker, move |context| {
+                    let result =
+                        finish_peer_job(context, chain::store_bodies(context, heights.clone(), payload));
+                    Outcome::BodiesStored { source, heights, result }
+                })
+            }
+            Job::OpenDecoder { epoch, slice } => self.spawn_decoder_job(epoch, move |context, decoders| {
+                let result = EpochDecoder::open(context, epoch, slice)
+                    .map(|decoder| decoders.entry(epoch).insert_entry(decoder).get().get_symbol_bytes());
+                Outcome::DecoderOpened { epoch, result: context.finish_job(result) }
+            }),
+            Job::Decode { epoch, droplet, source, payload } => {
+                self.spawn_decoder_job(epoch, move |_, decoders| {
+                    let events = decoders
+                        .get_mut(&epoch)
+                        .map(|decoder| decoder.add_droplet(droplet, source.0, payload));
+                    Outcome::Decoded { epoch, droplet, source, events: events.unwrap_or_default() }
+                })
+            }
+            Job::Solve { epoch, offers } => self.spawn_decoder_job(epoch, move |_, decoders| {
+                let result = decoders
+                    .get_mut(&epoch)
+                    .map_or_else(SolveResult::default, |decoder| decoder.solve(&offers));
+                Outcome::Solved { epoch, result }
+            }),
+            Job::CloseDecoder(epoch) => self.close_decoder(epoch),
+            Job::StoreSlice { epoch, slice, origin } => self.store_slice(epoch, slice, origin),
+            Job::Deliver { stream, heights, origin } => self.deliver_blocks(stream, heights, origin),
+            Job::LoadSymbolSize(epoch) => self.spawn_job(&self.slice_worker, move |context| {
+                let result = context.load_layout(epoch).map(|layout| layout.get_symbol_bytes() as u64);
+                Outcome::SymbolSizeLoaded { epoch, result: context.finish_job(result) }
+            }),
+            Job::CheckSamples { epoch, samples } => self.spawn_job(&self.slice_worker, move |context| {
+                let result = context.finish_job(slices::check_samples(context, epoch, &samples));
+                Outcome::SamplesChecked { epoch, result }
+            }),
+            Job::MarkSaved(epoch) => self.context.spawn_task(&self.state_worker, move |context| {
+                context.finish_background_task(
+                    "marking an epoch as saved",
+                    context.store.mark_epochs_saved(epoch..epoch + 1),
+                );
+            }),
+            Job::Prune(epoch) => self.spawn_job(&self.slice_worker, move |context| Outcome::Pruned {
+                epoch,
+                result: context.finish_job(context.store.prune_epoch(epoch)),
+            }),
+            Job::Serve { connection, id, request } => self.spawn_job(&self.serve_worker, move |context| {
+                Outcome::Served { connection, id, result: serve::serve_request(context, request) }
+            }),
+            Job::SaveAddressBook(bytes) => self.context.spawn_task(&self.state_worker, move |context| {
+                context.finish_background_task(
+                    "saving the address book",
+                    context.store.write_blob(ADDRESS_BOOK_BLOB, &bytes),
+                );
+            }),
+        }
+    }
+
+    fn spawn_job(&self, worker: &Worker, job: impl FnOnce(&Context) -> Outcome + Send + 'static) {
+        self.context.spawn_task(worker, |context| context.report_outcome(job(context)));
+    }
+
+    fn spawn_decoder_job(
+        &self,
+        epoch: u64,
+        job: impl FnOnce(&Context, &mut DecoderTable) -> Outcome + Send + 'static,
+    ) {
+        let state_worker = Arc::clone(&self.state_worker);
+        self.decode_workers.spawn_task(&self.context, epoch, move |context, decoders| {
+            context.report_outcome(job(context, decoders));
+            if decoders.get(&epoch).is_some_and(EpochDecoder::needs_verified_mark) {
+                context.spawn_task(&state_worker, move |context| {
+                    let result = context.store.mark_epochs_verified(epoch..epoch + 1);
+                    context.finish_background_task("marking an epoch as verified", result);
+                });
+            }
+        });
+    }
+
+    fn close_decoder(&self, epoch: u64) {
+        self.decode_workers.spawn_task(&self.context, epoch, move |_, decoders| _ = decoders.remove(&epoch));
+    }
+
+    fn store_slice(&self, epoch: u64, slice: SliceId, origin: BlockOrigin) {
+        if origin == BlockOrigin::Raw {
+            return self.context.spawn_task(&self.slice_worker, move |context| {
+                finish_slice(context, epoch, slice, slices::encode_raw_epoch(context, epoch, slice));
+            });
+        }
+        let slice_worker = Arc::clone(&self.slice_worker);
+        self.decode_workers.spawn_task(&self.context, epoch, move |context, decoders| {
+            let source = get_decoder(decoders, epoch).map(|decoder| decoder.take_slice(slice));
+            context.spawn_task(&slice_worker, move |context| {
+                finish_slice(
+                    context,
+                    epoch,
+                    slice,
+                    source.and_then(|source| source.encode_slice(slice, &context.pool)),
+                );
+            });
+        });
+    }
+
+    fn deliver_blocks(&self, id: StreamId, heights: Range<u64>, origin: BlockOrigin) {
+        let next_height = heights.start;
+        let create_failure =
+            move |cause| Outcome::Delivered { stream: id, next_height, result: Err(LocalError(cause)) };
+        let Some(stream) = self.streams.lock().get(&id).cloned() else {
+            return self.context.report_outcome(create_failure(format!("stream {} is not open", id.0)));
+        };
+        let BlockOrigin::Decoder(epoch) = origin else {
+            return stream.deliver_blocks(&self.context, heights, BodySource::Store);
+        };
+        self.decode_workers.spawn_task(&self.context, epoch, move |context, decoders| {
+            match get_decoder(decoders, epoch).map(|decoder| decoder.share_bodies(&heights)) {
+                Ok(symbols) => stream.deliver_blocks(context, heights, BodySource::Symbols(symbols)),
+                Err(error) => context.report_outcome(create_failure(error.to_string())),
+            }
+        });
+    }
+}
+
+fn get_decoder(decoders: &mut DecoderTable, epoch: u64) -> Result<&mut EpochDecoder, HostError> {
+    decoders.get_mut(&epoch).ok_or(HostError::MissingDecoder { epoch })
+}
+
+fn finish_peer_job(context: &Context, result: Result<(), BlockError>) -> Result<(), JobError> {
+    context.publish_changes();
+    Ok(result?)
+}
+
+fn finish_slice(
+    context: &Context,
+    epoch: u64,
+    slice: SliceId,
+    droplets: Result<Vec<VerifiedDroplet>, HostError>,
+) {
+    let result =
+        droplets.and_then(|droplets| Ok(slices::store_slice(&context.store, epoch, slice, &droplets)?));
+    context.report_outcome(Outcome::SliceStored { epoch, result: context.finish_job(result) });
+}

@@ -1,0 +1,48 @@
+//! Periodic work: a slow scrub that finds damage before a peer needs the data, and a sync of the store.
+
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::{Duration, Instant};
+
+use cistern_code::SLICE_DROPLET_COUNT;
+
+use super::context::Context;
+
+/// The least time between the scrubs of two epochs.
+const SCRUB_INTERVAL: Duration = Duration::from_secs(5);
+
+/// At this rate one pass over the 164 GB slice of a 14 TB chain takes 3.6 days.
+const SCRUB_BYTES_PER_SECOND: u64 = 512 << 10;
+
+/// Bounds the headers and bodies that a crash makes the node fetch again.
+const SYNC_INTERVAL: Duration = Duration::from_secs(60);
+
+/// Runs until the sender of `stop_signal` is dropped.
+pub(super) fn run_maintenance(context: &Context, stop_signal: &Receiver<()>) {
+    // A random start lets a node that restarts often cover every epoch too.
+    let mut epoch = rand::random_range(0..=context.store.get_epoch_count());
+    let mut scrub_at = Instant::now() + SCRUB_INTERVAL;
+    let mut sync_at = Instant::now() + SYNC_INTERVAL;
+    while stop_signal.recv_timeout(scrub_at.min(sync_at) - Instant::now()) == Err(RecvTimeoutError::Timeout) {
+        if Instant::now() >= sync_at {
+            context.finish_background_task("periodic sync", context.store.sync());
+            sync_at = Instant::now() + SYNC_INTERVAL;
+        }
+        if Instant::now() >= scrub_at {
+            context.finish_background_task("scrub", context.store.scrub_epoch(epoch));
+            let read_time =
+                Duration::from_secs(estimate_stored_bytes(context, epoch) / SCRUB_BYTES_PER_SECOND);
+            scrub_at = Instant::now() + SCRUB_INTERVAL.max(read_time);
+            // The index after the last sealed epoch names the unsealed tail.
+            epoch = (epoch + 1) % (context.store.get_epoch_count() + 1);
+        }
+    }
+}
+
+fn estimate_stored_bytes(context: &Context, epoch: u64) -> u64 {
+    let (store, coding) = (&context.store, &context.genesis.coding);
+    match store.get_epoch(epoch) {
+        Some(summary) if store.get_raw_heights().overlaps(&summary.get_heights()) => summary.body_bytes,
+        Some(summary) => summary.body_bytes / u64::from(coding.symbol_count) * u64::from(SLICE_DROPLET_COUNT),
+        None => store.get_usage().raw_bytes.min(coding.epoch_bytes),
+    }
+}

@@ -1,0 +1,53 @@
+//! A sink that hands records to an asynchronous consumer without copying their bodies.
+
+use bytes::{Bytes, BytesMut};
+
+use super::{OutputRecord, SinkError};
+
+/// Each queued piece keeps one symbol or one raw body in memory.
+const CHANNEL_CAPACITY: usize = 16;
+
+/// Smaller pieces are copied together, which is cheaper than a wakeup and an HTTP chunk for each.
+const MIN_SHARED_BYTES: usize = 16 << 10;
+
+/// Yields a block stream in pieces, as a `Stream` or by `recv().await`. After
+/// [`remove_stream`](crate::executor::Executor::remove_stream) it yields the queued pieces and then ends.
+pub type BlockReceiver = async_channel::Receiver<Bytes>;
+
+#[derive(Clone)]
+pub(super) struct ChannelSink(async_channel::Sender<Bytes>);
+
+impl ChannelSink {
+    pub(super) fn new() -> (Self, BlockReceiver) {
+        let (sender, receiver) = async_channel::bounded(CHANNEL_CAPACITY);
+        (Self(sender), receiver)
+    }
+
+    pub(super) fn close(&self) {
+        self.0.close();
+    }
+
+    pub(super) fn write_records(
+        &self,
+        records: Vec<OutputRecord>,
+        next_height: &mut u64,
+    ) -> Result<(), SinkError> {
+        let record_count = records.len() as u64;
+        let mut small_pieces = BytesMut::new();
+        for piece in records.into_iter().flat_map(|record| record.pieces) {
+            if piece.len() < MIN_SHARED_BYTES {
+                small_pieces.extend_from_slice(&piece);
+            } else {
+                self.send_piece(small_pieces.split().freeze())?;
+                self.send_piece(piece)?;
+            }
+        }
+        self.send_piece(small_pieces.freeze())?;
+        *next_height += record_count;
+        Ok(())
+    }
+
+    fn send_piece(&self, piece: Bytes) -> Result<(), SinkError> {
+        if piece.is_empty() { Ok(()) } else { self.0.send_blocking(piece).map_err(|_| SinkError::Closed) }
+    }
+}

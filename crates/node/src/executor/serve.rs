@@ -1,0 +1,84 @@
+//! Reads the data that peers request. Every number in a request is untrusted.
+
+use std::ops::Range;
+
+use cistern_code::Buffer;
+use cistern_protocol::{
+    MAX_BODIES_PER_REQUEST, MAX_BODY_BATCH_BYTES, MAX_HEADER_PAYLOAD_BYTES, MAX_HEADERS_PER_REQUEST, Refusal,
+    Request,
+};
+use cistern_store::StoreError;
+
+use super::context::Context;
+
+/// How long a client waits after a local fault of this node, such as `EMFILE`.
+const LOCAL_FAULT_RETRY_MS: u32 = 1000;
+
+/// `None` if the data is not held or the request exceeds a limit.
+type ReadResult = Result<Option<Buffer>, StoreError>;
+
+pub(super) fn serve_request(context: &Context, request: Request) -> Result<Buffer, Refusal> {
+    match read_response(context, request) {
+        Ok(payload) => payload.ok_or(Refusal::Unavailable),
+        Err(error @ StoreError::Io { .. }) => {
+            tracing::debug!("cannot serve a request: {error}");
+            Err(Refusal::Busy { retry_after_ms: LOCAL_FAULT_RETRY_MS })
+        }
+        Err(error @ StoreError::Damaged(_)) => {
+            context.finish_background_task("serving a request", Err(error));
+            Err(Refusal::Unavailable)
+        }
+        Err(_) => Err(Refusal::Unavailable),
+    }
+}
+
+fn read_response(context: &Context, request: Request) -> ReadResult {
+    let has_valid_count =
+        |heights: &Range<u64>, limit| (1..=limit).contains(&heights.end.saturating_sub(heights.start));
+    match request {
+        Request::Headers { heights } if has_valid_count(&heights, MAX_HEADERS_PER_REQUEST) => {
+            read_headers(context, heights)
+        }
+        Request::Bodies { heights } if has_valid_count(&heights, MAX_BODIES_PER_REQUEST) => {
+            read_bodies(context, heights)
+        }
+        Request::Headers { .. } | Request::Bodies { .. } => Ok(None),
+        Request::Droplet { epoch, droplet } => context.store.read_droplet(epoch, droplet, &context.pool),
+        Request::DropletRange { epoch, droplet, range } => {
+            match (range.start.try_into(), range.end.try_into()) {
+                (Ok(start), Ok(end)) if start < end => {
+                    context.store.read_droplet_range(epoch, droplet, start..end, &context.pool)
+                }
+                _ => Ok(None),
+            }
+        }
+    }
+}
+
+/// Halves the range until the batch is within the payload limit.
+fn read_headers(context: &Context, mut heights: Range<u64>) -> ReadResult {
+    while let Some(batch) = context.store.read_header_batch(heights.clone())? {
+        let payload = postcard::to_vec(&batch).expect("a HeaderBatch has no unserializable field");
+        if payload.len() as u64 <= MAX_HEADER_PAYLOAD_BYTES {
+            return Ok(Some(payload.into()));
+        }
+        heights.end = heights.start.midpoint(heights.end);
+    }
+    Ok(None)
+}
+
+fn read_bodies(context: &Context, heights: Range<u64>) -> ReadResult {
+    if heights.end - heights.start == 1 {
+        return context.store.read_body(heights.start, &context.pool);
+    }
+    let mut payload = context.pool.take(MAX_BODY_BATCH_BYTES as usize);
+    let mut byte_count = 0;
+    for height in heights {
+        let Some(body) = context.store.read_body(height, &context.pool)? else { return Ok(None) };
+        let Some(target) = payload.get_mut(byte_count..byte_count + body.len()) else { return Ok(None) };
+        target.copy_from_slice(&body);
+        byte_count += body.len();
+    }
+    payload.truncate(byte_count);
+    Ok(Some(payload))
+}

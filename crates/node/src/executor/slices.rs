@@ -1,0 +1,72 @@
+//! Encodes and stores the node's slice, and checks other nodes' slices against a raw epoch.
+
+use std::sync::Arc;
+
+use cistern_code::{
+    BufferPool, DropletId, DropletSampler, EpochLayout, LayoutError, SliceEncoder, SliceId, SymbolBuilder,
+    VerifiedDroplet,
+};
+use cistern_protocol::{ConnectionId, Sample};
+use cistern_store::{Store, StoreError};
+
+use super::context::{Context, HostError};
+
+/// Verifies the bodies of an epoch and encodes droplets from them, with one hashing pass and one body in
+/// memory at a time.
+pub(crate) fn encode_bodies<Body: AsRef<[u8]>, E: From<LayoutError>>(
+    layout: Arc<EpochLayout>,
+    droplets: impl IntoIterator<Item = DropletId>,
+    pool: &BufferPool,
+    mut read_body: impl FnMut(u64) -> Result<Body, E>,
+) -> Result<Vec<VerifiedDroplet>, E> {
+    let heights = layout.get_heights();
+    let mut encoder = SliceEncoder::new(layout.get_graph(), droplets, pool);
+    let mut builder = SymbolBuilder::new(layout, pool);
+    for height in heights {
+        builder.add_body(height, read_body(height)?.as_ref(), |symbol| encoder.add_symbol(&symbol))?;
+    }
+    builder.finish(|symbol| encoder.add_symbol(&symbol))?;
+    Ok(encoder.finish().expect("a finished SymbolBuilder has produced every symbol"))
+}
+
+pub(super) fn encode_raw_epoch(
+    context: &Context,
+    epoch: u64,
+    slice: SliceId,
+) -> Result<Vec<VerifiedDroplet>, HostError> {
+    let layout = context.load_layout(epoch)?;
+    encode_bodies(layout, DropletId::list_slice(slice), &context.pool, |height| context.read_body(height))
+}
+
+/// Durably stores a slice that was encoded from a wholly verified epoch.
+pub(crate) fn store_slice(
+    store: &Store,
+    epoch: u64,
+    slice: SliceId,
+    droplets: &[VerifiedDroplet],
+) -> Result<(), StoreError> {
+    // `set_slice_id` waits for the slice writes of other threads, even if it changes nothing.
+    if store.get_slice_id() != slice {
+        store.set_slice_id(slice)?;
+    }
+    // An epoch with a slice is not read again, so the mark must not be the write that a crash loses.
+    store.mark_epochs_verified(epoch..epoch + 1)?;
+    store.write_slice(epoch, droplets)
+}
+
+pub(super) fn check_samples(
+    context: &Context,
+    epoch: u64,
+    samples: &[Sample],
+) -> Result<Vec<(ConnectionId, bool)>, HostError> {
+    let layout = context.load_layout(epoch)?;
+    let heights = layout.get_heights();
+    let requests =
+        samples.iter().map(|sample| (sample.droplet, sample.range.start as usize..sample.range.end as usize));
+    let mut sampler = DropletSampler::new(layout, requests)?;
+    for height in heights {
+        sampler.add_body(height, &context.read_body(height)?)?;
+    }
+    let verdicts = samples.iter().zip(sampler.finish()?);
+    Ok(verdicts.map(|(sample, expected)| (sample.source, *sample.payload == *expected)).collect())
+}

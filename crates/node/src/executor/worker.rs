@@ -1,0 +1,93 @@
+//! A task queue whose threads start on demand.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+
+use parking_lot::{Condvar, Mutex};
+
+type Task = Box<dyn FnOnce() + Send>;
+
+/// Runs tasks on up to `max_thread_count` threads. With one thread, tasks run in the order of their arrival.
+///
+/// An idle thread parks without spinning, and a busy one is not signalled: it takes the next task itself.
+pub(super) struct Worker {
+    thread_name: &'static str,
+    max_thread_count: usize,
+    queue: Arc<Queue>,
+}
+
+#[derive(Default)]
+struct Queue {
+    state: Mutex<QueueState>,
+    task_added: Condvar,
+}
+
+#[derive(Default)]
+struct QueueState {
+    tasks: VecDeque<Task>,
+    threads: Vec<JoinHandle<()>>,
+    is_closed: bool,
+}
+
+impl Worker {
+    pub(super) fn new(thread_name: &'static str, max_thread_count: usize) -> Self {
+        Self { thread_name, max_thread_count, queue: Arc::default() }
+    }
+
+    /// Queues `task`, or drops it if the worker is closed. Fails only if no thread exists and none can start.
+    pub(super) fn push_task(&self, task: impl FnOnce() + Send + 'static) -> io::Result<()> {
+        let mut state = self.queue.state.lock();
+        if state.is_closed {
+            return Ok(());
+        }
+        state.tasks.push_back(Box::new(task));
+        if self.queue.task_added.notify_one() || state.threads.len() == self.max_thread_count {
+            return Ok(());
+        }
+        let queue = Arc::clone(&self.queue);
+        match thread::Builder::new().name(self.thread_name.into()).spawn(move || queue.run_tasks()) {
+            Ok(thread) => state.threads.push(thread),
+            Err(error) if state.threads.is_empty() => return Err(error),
+            Err(_) => {}
+        }
+        Ok(())
+    }
+
+    /// Refuses new tasks. The threads that it returns end when the queue is empty.
+    pub(super) fn close(&self) -> Vec<JoinHandle<()>> {
+        let mut state = self.queue.state.lock();
+        state.is_closed = true;
+        self.queue.task_added.notify_all();
+        std::mem::take(&mut state.threads)
+    }
+
+    /// Refuses new tasks and waits for the queued ones.
+    pub(super) fn join(&self) {
+        for thread in self.close() {
+            // The panic hook has already printed the message of a task that panicked.
+            let _ = thread.join();
+        }
+    }
+}
+
+impl Drop for Worker {
+    fn drop(&mut self) {
+        self.close();
+    }
+}
+
+impl Queue {
+    fn run_tasks(&self) {
+        while let Some(task) = self.wait_for_task() {
+            task();
+        }
+    }
+
+    fn wait_for_task(&self) -> Option<Task> {
+        let mut state = self.state.lock();
+        self.task_added.wait_while(&mut state, |state| state.tasks.is_empty() && !state.is_closed);
+        state.tasks.pop_front()
+    }
+}
