@@ -8,6 +8,7 @@ mod driver;
 pub mod executor;
 mod handle;
 mod hooks;
+pub mod import;
 mod node;
 mod seeds;
 pub mod transport;

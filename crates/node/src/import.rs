@@ -1,0 +1,166 @@
+//! Imports block streams into a data directory: the headers, the slice of each sealed epoch, and the
+//! unsealed tail raw.
+//!
+//! An [`ArchiveReader`] verifies the headers and locates the bodies without reading them. Worker threads then
+//! each take an epoch, and read, hash and encode its bodies in one pass. `journal/import.md` has the
+//! measurements.
+
+mod archive;
+mod input;
+mod writer;
+
+use std::io;
+use std::num::NonZeroUsize;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::thread::{self, available_parallelism};
+
+use cistern_code::{CodingError, LayoutError, SliceId, validate_coding};
+use cistern_ledger::{BlockId, BodyError, ChainError, Genesis};
+use cistern_store::{Store, StoreError, StoreOptions};
+use parking_lot::Mutex;
+
+pub use self::archive::{ArchiveReader, BlockRun};
+pub use self::input::ImportInput;
+use self::writer::RunWriter;
+
+/// Each thread holds one body and one slice in memory. More than this outrun any disk that holds an archive.
+const MAX_THREAD_COUNT: usize = 8;
+
+/// What to import, and where to.
+#[derive(Clone, Debug)]
+pub struct ImportConfig {
+    /// The chain that the inputs must belong to.
+    pub genesis: Genesis,
+    /// It is created if it does not exist.
+    pub data_directory: PathBuf,
+    /// The slice to keep. The default is the directory's own, or a random one for a new directory.
+    pub slice_id: Option<SliceId>,
+    /// Block streams in chain order. They may overlap each other and what the directory holds.
+    pub inputs: Vec<ImportInput>,
+}
+
+/// What an import has done so far.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ImportProgress {
+    /// The summed length of the inputs, unless one is a pipe.
+    pub total_bytes: Option<u64>,
+    /// The input bytes of the records that are stored or were held already.
+    pub processed_bytes: u64,
+    /// The number of those records.
+    pub block_count: u64,
+    /// The epochs whose slice this import stored.
+    pub encoded_epoch_count: u64,
+    /// The epochs whose slice was held already. Their headers are checked, and their bodies are not read.
+    pub skipped_epoch_count: u64,
+}
+
+/// The result of a complete import.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ImportSummary {
+    /// The final counts.
+    pub progress: ImportProgress,
+    /// The slice that the directory keeps.
+    pub slice_id: SliceId,
+    /// The height after the directory's newest header.
+    pub next_height: u64,
+    /// The blocks after the last certificate, which were left out. It may be empty.
+    pub uncertified_heights: Range<u64>,
+    /// The size of the directory.
+    pub stored_bytes: u64,
+}
+
+/// Why an import stopped. All that was verified before the fault is stored, and a later import continues.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages document the variants")]
+pub enum ImportError {
+    #[error("cannot read {input}: {cause}")]
+    Read { input: String, cause: io::Error },
+    #[error("cannot buffer {input} in the data directory: {cause}")]
+    Spool { input: String, cause: io::Error },
+    #[error("{input}: the record at offset {offset}{} is invalid: {cause}", describe_height(*height))]
+    Record { input: String, offset: u64, height: Option<u64>, cause: Box<RecordFault> },
+    #[error("cannot start a worker thread: {0}")]
+    Thread(io::Error),
+    #[error(transparent)]
+    Coding(#[from] CodingError),
+    #[error(transparent)]
+    Layout(#[from] LayoutError),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+/// What is wrong with a record.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages document the variants")]
+pub enum RecordFault {
+    #[error("the input is truncated")]
+    Truncated,
+    #[error("it is block {found_id}, but the certified chain has block {expected_id}")]
+    Mismatch { found_id: BlockId, expected_id: BlockId },
+    #[error(transparent)]
+    Chain(#[from] ChainError),
+    #[error(transparent)]
+    Body(#[from] BodyError),
+}
+
+fn describe_height(height: Option<u64>) -> String {
+    height.map_or_else(String::new, |height| format!(" (height {height})"))
+}
+
+/// Runs an import and makes it durable. It only reads its inputs.
+///
+/// `on_progress` is called after each epoch, from one thread at a time.
+pub fn import_blocks(
+    config: ImportConfig,
+    on_progress: impl FnMut(&ImportProgress) + Send,
+) -> Result<ImportSummary, ImportError> {
+    let ImportConfig { genesis, data_directory, slice_id, inputs } = config;
+    validate_coding(&genesis)?;
+    // This also finds a misspelled file name before the directory is created.
+    let lengths: Vec<Option<u64>> = inputs.iter().map(ImportInput::read_length).collect::<Result<_, _>>()?;
+    let progress = ImportProgress { total_bytes: lengths.into_iter().sum(), ..Default::default() };
+    let store = Store::open_with(&data_directory, &genesis, StoreOptions { slice_id, ..Default::default() })?;
+
+    let mut reader = ArchiveReader::new(&genesis, &store, inputs, data_directory);
+    let writer = RunWriter::new(&genesis, &store, progress, on_progress);
+    let result = write_runs(&mut reader, &writer);
+    let sync_result = store.sync();
+    result?;
+    sync_result?;
+    Ok(ImportSummary {
+        progress: writer.into_progress(),
+        slice_id: store.get_slice_id(),
+        next_height: store.get_next_height(),
+        uncertified_heights: reader.get_uncertified_heights(),
+        stored_bytes: store.get_stored_bytes(),
+    })
+}
+
+/// Lets each thread take the next run when it is free, and returns the error that is first in the input.
+fn write_runs(
+    reader: &mut ArchiveReader,
+    writer: &RunWriter<impl FnMut(&ImportProgress) + Send>,
+) -> Result<(), ImportError> {
+    let runs = Mutex::new(reader.enumerate());
+    let errors = Mutex::new(Vec::new());
+    let take_run = || {
+        let mut runs = runs.lock();
+        let has_failed = !errors.lock().is_empty();
+        if has_failed { None } else { runs.next() }
+    };
+    let run_worker = || {
+        while let Some((index, run)) = take_run() {
+            if let Err(error) = run.and_then(|run| writer.write_run(run)) {
+                errors.lock().push((index, error));
+            }
+        }
+    };
+    // Two threads per core keep the cores busy while one of them waits for an `fsync`.
+    let thread_count = (2 * available_parallelism().map_or(1, NonZeroUsize::get)).min(MAX_THREAD_COUNT);
+    thread::scope(|scope| {
+        (0..thread_count).try_for_each(|_| thread::Builder::new().spawn_scoped(scope, run_worker).map(drop))
+    })
+    .map_err(ImportError::Thread)?;
+    errors.into_inner().into_iter().min_by_key(|(index, _)| *index).map_or(Ok(()), |(_, error)| Err(error))
+}

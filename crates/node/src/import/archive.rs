@@ -1,0 +1,248 @@
+//! Reads block streams as runs of certified blocks, each within one epoch.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cistern_code::{Buffer, BufferPool, DropletId, EpochLayout, EpochSummary, LayoutError, VerifiedDroplet};
+use cistern_ledger::{
+    BlockId, CHECKPOINT_INTERVAL, ChainError, ChainVerifier, Genesis, Header, RecordPrefix, VerifiedBody,
+};
+use cistern_store::{Store, StoreError};
+use rangemap::RangeSet;
+
+use super::input::{BodyReader, InputScanner, RecordLocation};
+use super::{ImportError, ImportInput, RecordFault};
+use crate::executor::slices::encode_bodies;
+
+/// A block whose header is in the store.
+#[derive(Debug)]
+struct LocatedBlock {
+    header: Header,
+    location: RecordLocation,
+}
+
+/// Consecutive certified blocks of one epoch, or of the unsealed tail. Their bodies are verified as they are
+/// read, which can happen on any thread.
+#[derive(Debug)]
+pub struct BlockRun {
+    /// `None` for the unsealed tail.
+    pub epoch: Option<EpochSummary>,
+    /// Not empty.
+    blocks: Vec<LocatedBlock>,
+}
+
+impl BlockRun {
+    /// Returns the heights of the blocks, which are all of the epoch's unless the inputs start or end in it.
+    pub fn get_heights(&self) -> Range<u64> {
+        let first_height = self.blocks[0].header.height;
+        first_height..first_height + self.blocks.len() as u64
+    }
+
+    /// Returns the length of the records in their inputs.
+    pub fn count_record_bytes(&self) -> u64 {
+        self.blocks.iter().map(|block| block.location.record_bytes).sum()
+    }
+
+    /// Reads and verifies the bodies one at a time.
+    pub fn read_bodies(
+        &self,
+        genesis: &Genesis,
+        pool: &BufferPool,
+    ) -> impl Iterator<Item = Result<VerifiedBody, ImportError>> {
+        let mut reader = BodyReader::default();
+        self.blocks.iter().map(move |LocatedBlock { header, location }| {
+            let body = Bytes::from_owner(reader.read_body(location, pool)?);
+            VerifiedBody::verify(&*genesis.ledger, header, body)
+                .map_err(|cause| location.describe_fault(header.height, cause))
+        })
+    }
+
+    /// Verifies every body of the epoch of `layout` and encodes `droplets` from them. `read_other_body`
+    /// supplies the bodies that are not in this run.
+    pub fn encode_droplets(
+        &self,
+        layout: Arc<EpochLayout>,
+        droplets: impl IntoIterator<Item = DropletId>,
+        pool: &BufferPool,
+        mut read_other_body: impl FnMut(u64) -> Result<Buffer, ImportError>,
+    ) -> Result<Vec<VerifiedDroplet>, ImportError> {
+        let (heights, mut reader, mut last_block) = (self.get_heights(), BodyReader::default(), None);
+        let result = encode_bodies(layout, droplets, pool, |height| {
+            last_block = heights.contains(&height).then(|| &self.blocks[(height - heights.start) as usize]);
+            last_block
+                .map_or_else(|| read_other_body(height), |block| reader.read_body(&block.location, pool))
+        });
+        match (result, last_block) {
+            (Err(ImportError::Layout(LayoutError::Body(cause))), Some(block)) => {
+                Err(block.location.describe_fault(block.header.height, cause))
+            }
+            (result, _) => result,
+        }
+    }
+}
+
+/// Verifies the headers of block streams, appends them to a store, and yields their blocks as [`BlockRun`]s.
+///
+/// A block that several inputs contain is yielded once. After a fault it yields the certified blocks that
+/// precede the fault, then the error, and then ends.
+pub struct ArchiveReader<'a> {
+    genesis: &'a Genesis,
+    store: &'a Store,
+    spool_directory: PathBuf,
+    inputs: std::vec::IntoIter<ImportInput>,
+    scanner: Option<InputScanner>,
+    /// Expects the header after `uncertified`.
+    verifier: ChainVerifier,
+    /// The blocks after the store's newest header.
+    uncertified: Vec<LocatedBlock>,
+    /// The blocks that are not yielded yet.
+    certified: VecDeque<LocatedBlock>,
+    /// The heights of all blocks that entered `certified`.
+    accepted_heights: RangeSet<u64>,
+    /// Consecutive headers from the store, to compare repeated records with.
+    stored_headers: Vec<Header>,
+    /// Set when reading has ended, with the error that is still to be yielded.
+    end: Option<Option<ImportError>>,
+}
+
+impl<'a> ArchiveReader<'a> {
+    /// Creates a reader. The bodies of an input that is a pipe wait in unnamed files in `spool_directory`.
+    pub fn new(
+        genesis: &'a Genesis,
+        store: &'a Store,
+        inputs: Vec<ImportInput>,
+        spool_directory: PathBuf,
+    ) -> Self {
+        Self {
+            genesis,
+            store,
+            spool_directory,
+            inputs: inputs.into_iter(),
+            scanner: None,
+            verifier: ChainVerifier::new(store.get_cursor()),
+            uncertified: Vec::new(),
+            certified: VecDeque::new(),
+            accepted_heights: RangeSet::new(),
+            stored_headers: Vec::new(),
+            end: None,
+        }
+    }
+
+    /// Returns the heights that were read and that no certificate covers.
+    pub fn get_uncertified_heights(&self) -> Range<u64> {
+        self.verifier.get_uncertified_heights()
+    }
+
+    /// Reads one record, and returns whether there was one.
+    fn read_record(&mut self) -> Result<bool, ImportError> {
+        loop {
+            if let Some(scanner) = &mut self.scanner
+                && let Some((prefix, location)) =
+                    scanner.scan_record(&*self.genesis.ledger, &self.spool_directory)?
+            {
+                return self.add_record(prefix, location).map(|()| true);
+            }
+            let Some(input) = self.inputs.next() else { return Ok(false) };
+            self.scanner = Some(InputScanner::open(input)?);
+        }
+    }
+
+    fn add_record(&mut self, prefix: RecordPrefix, location: RecordLocation) -> Result<(), ImportError> {
+        let RecordPrefix { header, certificate, .. } = prefix;
+        let (height, ledger) = (header.height, &*self.genesis.ledger);
+        let pending_heights = self.verifier.get_uncertified_heights();
+        if height < pending_heights.start {
+            let expected_id = self.read_stored_id(height)?;
+            if header.id != expected_id {
+                return Err(location
+                    .describe_fault(height, RecordFault::Mismatch { found_id: header.id, expected_id }));
+            }
+            self.accept_block(LocatedBlock { header, location });
+            return Ok(());
+        }
+        if height > pending_heights.end {
+            let cause = ChainError::Gap { first_height: height, next_height: pending_heights.end };
+            return Err(location.describe_fault(height, cause));
+        }
+        if height < pending_heights.end {
+            self.discard_uncertified(height);
+        }
+        (self.verifier.push_header(ledger, header.clone(), certificate))
+            .map_err(|cause| location.describe_fault(height, cause))?;
+        self.uncertified.push(LocatedBlock { header, location });
+        let headers = self.verifier.take_verified();
+        if !headers.is_empty() {
+            self.store.append_headers(&headers)?;
+            std::mem::take(&mut self.uncertified).into_iter().for_each(|block| self.accept_block(block));
+        }
+        Ok(())
+    }
+
+    /// Lets a later input, which may have a certificate for them, replace the blocks from `first_height` on.
+    fn discard_uncertified(&mut self, first_height: u64) {
+        self.uncertified.retain(|block| block.header.height < first_height);
+        self.verifier = ChainVerifier::new(self.store.get_cursor());
+        for block in &self.uncertified {
+            (self.verifier.push_header(&*self.genesis.ledger, block.header.clone(), None))
+                .expect("the header was accepted before, from the same cursor");
+        }
+    }
+
+    fn read_stored_id(&mut self, height: u64) -> Result<BlockId, StoreError> {
+        let find_id = |headers: &[Header]| {
+            Some(headers.get(usize::try_from(height.checked_sub(headers.first()?.height)?).ok()?)?.id)
+        };
+        if let Some(id) = find_id(&self.stored_headers) {
+            return Ok(id);
+        }
+        // The store reads the headers up to a checkpoint as one unit.
+        let end_height = self.store.get_next_height().min(height.next_multiple_of(CHECKPOINT_INTERVAL) + 1);
+        self.stored_headers = self.store.read_headers(height..end_height)?;
+        Ok(self.stored_headers[0].id)
+    }
+
+    fn accept_block(&mut self, block: LocatedBlock) {
+        let height = block.header.height;
+        if !self.accepted_heights.contains(&height) {
+            self.accepted_heights.insert(height..height + 1);
+            self.certified.push_back(block);
+        }
+    }
+
+    /// Removes the first run, if no later record can extend it.
+    fn take_run(&mut self) -> Option<BlockRun> {
+        let (first_height, last_height) =
+            (self.certified.front()?.header.height, self.certified.back()?.header.height);
+        let epoch = self.store.find_epoch(first_height);
+        let end_height = epoch.map_or(u64::MAX, |epoch| epoch.last_height + 1);
+        let is_consecutive = last_height + 1 == first_height + self.certified.len() as u64;
+        if is_consecutive && last_height + 1 < end_height && self.end.is_none() {
+            return None;
+        }
+        let blocks = self.certified.iter().zip(first_height..end_height);
+        let block_count = blocks.take_while(|(block, height)| block.header.height == *height).count();
+        Some(BlockRun { epoch, blocks: self.certified.drain(..block_count).collect() })
+    }
+}
+
+impl Iterator for ArchiveReader<'_> {
+    type Item = Result<BlockRun, ImportError>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        loop {
+            if let Some(run) = self.take_run() {
+                return Some(Ok(run));
+            }
+            if let Some(error) = &mut self.end {
+                return error.take().map(Err);
+            }
+            match self.read_record() {
+                Ok(true) => {}
+                result => self.end = Some(result.err()),
+            }
+        }
+    }
+}
