@@ -13,11 +13,11 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 
 use anyhow::Result;
-use cistern_node::NodeHooks;
+use cistern_node::{NodeError, NodeHooks};
 use clap::{ArgAction, ArgMatches, CommandFactory, FromArgMatches, Parser, Subcommand};
 
 use crate::client::ClientOptions;
-use crate::commands::{init, node, rebuild, status};
+use crate::commands::{import, init, node, rebuild, status, verify};
 
 const EXIT_CODES_HELP: &str = "Data goes to standard output; logs and progress go to standard error.\n\
     Exit codes: 0 done, 1 error, 2 usage, 3 history unavailable or not ready at the timeout.";
@@ -40,6 +40,8 @@ enum Command {
     Node(options::NodeOptions),
     /// Rebuild and verify all history from peers, then exit
     Rebuild(rebuild::RebuildOptions),
+    /// Verify block streams and keep a slice of them; resumable
+    Import(import::ImportOptions),
     /// Write one verified record to standard output
     Get {
         /// The block's height
@@ -49,6 +51,8 @@ enum Command {
     },
     /// Show the state of a running node
     Status(status::StatusOptions),
+    /// Check a stopped node's data; exit 1 if any is damaged or missing
+    Verify(verify::VerifyOptions),
     /// Write a genesis file and validator keys for a new network
     InitNetwork(init::InitOptions),
     /// Write a shell completion script to standard output
@@ -82,7 +86,7 @@ pub fn run(arguments: impl IntoIterator<Item = OsString>, hooks: NodeHooks) -> E
         return ExitCode::from(error.exit_code() as u8);
     }
     let _ = writeln!(io::stderr(), "error: {error:#}");
-    if error.is::<UsageError>() {
+    if error.is::<UsageError>() || matches!(error.downcast_ref(), Some(NodeError::InvalidConfig(_))) {
         ExitCode::from(2)
     } else if error.is::<Unavailable>() {
         ExitCode::from(3)
@@ -101,10 +105,12 @@ fn run_command(matches: &ArgMatches, hooks: NodeHooks) -> Result<()> {
             options.node = options.node.merge_config_file(command_matches)?;
             rebuild::run_rebuild(options, hooks, &progress_bars)
         }
+        Command::Import(options) => import::run_import(options, &progress_bars),
         Command::Get { height, client } => {
             commands::write_output(&client.fetch(&format!("/v1/blocks/{height}"))?)
         }
         Command::Status(options) => status::show_status(&options),
+        Command::Verify(options) => verify::verify_data(options),
         Command::InitNetwork(options) => init::init_network(&options),
         Command::Completions { shell } => {
             let mut script = Vec::new();

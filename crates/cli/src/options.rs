@@ -2,15 +2,17 @@
 
 use std::fs;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
-use std::num::NonZeroU32;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use cistern_ledger::Genesis;
 use cistern_node::api::{ApiConfig, DEFAULT_MAX_REQUEST_BYTES};
 use cistern_node::{NodeConfig, OutputConfig, OutputTarget};
+use cistern_protocol::peering::Scope;
 use clap::{ArgMatches, FromArgMatches};
 use serde::Deserialize;
+use serde::de::value::{self, StrDeserializer};
 
 use crate::UsageError;
 use crate::units::{Rate, Size};
@@ -31,11 +33,11 @@ pub(crate) struct NodeOptions {
 
     /// The network's genesis file [required]
     #[arg(long, value_name = "FILE")]
-    pub(crate) genesis: Option<PathBuf>,
+    genesis: Option<PathBuf>,
 
     /// Where the node keeps its data; created if missing [required]
     #[arg(long, value_name = "DIRECTORY")]
-    pub(crate) data_dir: Option<PathBuf>,
+    data_dir: Option<PathBuf>,
 
     /// The slice to keep [default: the stored one, or else a random one]
     #[arg(long, value_name = "ID")]
@@ -65,6 +67,17 @@ pub(crate) struct NodeOptions {
     /// The IP:PORT that peers should dial [default: a specific --listen address, or else what peers observe]
     #[arg(long, value_name = "ADDRESS", help_heading = "Peers")]
     advertise: Option<SocketAddr>,
+
+    /// An address scope that may be dialed: loopback, private or public; repeatable. The scopes of --peer,
+    /// --listen and --advertise are always allowed
+    #[arg(long = "allow-scope", value_name = "SCOPE", value_parser = parse_scope, help_heading = "Peers")]
+    #[serde(alias = "allow_scope")]
+    allow_scopes: Vec<Scope>,
+
+    /// The bound on known addresses, and on inbound connections, in one IPv4 /24 or IPv6 /48 [default: 32 in
+    /// a public subnet, 1024 in a private or loopback one]
+    #[arg(long, value_name = "COUNT", help_heading = "Peers")]
+    max_peers_per_subnet: Option<NonZeroUsize>,
 
     /// How many distinct slices peers must hold before an epoch's raw blocks are deleted. A lower value than
     /// the genesis default of 200 weakens the guarantee against loss [default: the genesis file's value]
@@ -104,15 +117,15 @@ pub(crate) struct NodeOptions {
 
 impl NodeOptions {
     /// Reads a configuration file. Relative paths in it are relative to the file's directory.
-    pub(crate) fn read_file(path: &Path) -> Result<Self, UsageError> {
+    fn read_file(path: &Path) -> Result<Self, UsageError> {
         let text = fs::read_to_string(path).map_err(|error| {
             UsageError(format!("cannot read the config file {}: {error}", path.display()))
         })?;
         let mut options: Self = toml::from_str(&text)
             .map_err(|error| UsageError(format!("invalid config file {}: {error}", path.display())))?;
         let output = options.output.as_mut().filter(|output| !is_standard_stream(output));
-        for value in [options.genesis.as_mut(), options.data_dir.as_mut(), output].into_iter().flatten() {
-            *value = path.with_file_name("").join(&value);
+        for file_path in [options.genesis.as_mut(), options.data_dir.as_mut(), output].into_iter().flatten() {
+            *file_path = path.with_file_name("").join(&file_path);
         }
         Ok(options)
     }
@@ -125,15 +138,21 @@ impl NodeOptions {
         Ok(options)
     }
 
-    /// Checks the settings and reads the genesis file.
-    pub(crate) fn create_node_config(&self) -> Result<NodeConfig> {
+    /// Returns the parsed genesis file and the data directory, which every command with a store requires.
+    pub(crate) fn load_genesis_and_directory(&self) -> Result<(Genesis, &Path)> {
         let genesis_path = require_path(&self.genesis, "genesis")?;
         let data_directory = require_path(&self.data_dir, "data-dir")?;
-        let output = self.create_output_config()?;
         let mut genesis = read_genesis(genesis_path)?;
         if let Some(count) = self.min_saved_slices {
             genesis.coding.min_saved_slices = count.get();
         }
+        Ok((genesis, data_directory))
+    }
+
+    /// Checks the settings and reads the genesis file.
+    pub(crate) fn create_node_config(&self) -> Result<NodeConfig> {
+        let output = self.create_output_config()?;
+        let (genesis, data_directory) = self.load_genesis_and_directory()?;
         let defaults = NodeConfig::new(genesis, data_directory);
         Ok(NodeConfig {
             listen: self.listen.unwrap_or(defaults.listen),
@@ -146,6 +165,8 @@ impl NodeOptions {
             max_holders_per_subnet: self
                 .max_holders_per_subnet
                 .map_or(defaults.max_holders_per_subnet, NonZeroU32::get),
+            max_peers_per_subnet: self.max_peers_per_subnet.map(NonZeroUsize::get),
+            allowed_scopes: self.allow_scopes.clone(),
             output,
             ..defaults
         })
@@ -171,9 +192,41 @@ impl NodeOptions {
     }
 }
 
+/// The flags that select a data directory, for the commands that run no node.
+#[derive(Debug, clap::Args)]
+pub(crate) struct StoreSelection {
+    /// A node's configuration file. Flags override it
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+
+    /// The network's genesis file [required]
+    #[arg(long, value_name = "FILE")]
+    genesis: Option<PathBuf>,
+
+    /// The node's data directory [required]
+    #[arg(long, value_name = "DIRECTORY")]
+    data_dir: Option<PathBuf>,
+}
+
+impl StoreSelection {
+    /// Returns the settings of `--config`, overridden by the other flags.
+    pub(crate) fn load_options(self) -> Result<NodeOptions> {
+        let file = self.config.as_deref().map(NodeOptions::read_file).transpose()?.unwrap_or_default();
+        Ok(NodeOptions {
+            genesis: self.genesis.or(file.genesis),
+            data_dir: self.data_dir.or(file.data_dir),
+            ..file
+        })
+    }
+}
+
 /// Returns whether `path` is `-`, which names standard input or standard output.
 pub(crate) fn is_standard_stream(path: &Path) -> bool {
     path == Path::new("-")
+}
+
+fn parse_scope(text: &str) -> Result<Scope, value::Error> {
+    Scope::deserialize(StrDeserializer::new(text))
 }
 
 fn require_path<'a>(path: &'a Option<PathBuf>, flag: &str) -> Result<&'a Path, UsageError> {

@@ -1,9 +1,11 @@
 //! One module for each command that is more than a library call.
 
+pub(crate) mod import;
 pub(crate) mod init;
 pub(crate) mod node;
 pub(crate) mod rebuild;
 pub(crate) mod status;
+pub(crate) mod verify;
 
 use std::io::{self, Write};
 

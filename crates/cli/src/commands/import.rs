@@ -1,0 +1,74 @@
+//! `cistern import`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use cistern_node::import::{ImportConfig, ImportInput, ImportProgress, ImportSummary, import_blocks};
+use indicatif::MultiProgress;
+
+use crate::options::{StoreSelection, is_standard_stream};
+use crate::progress::{Progress, ProgressReporter};
+use crate::units::{format_bytes, format_height};
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct ImportOptions {
+    #[command(flatten)]
+    store: StoreSelection,
+
+    /// The slice to keep [default: the stored one, or else a random one]
+    #[arg(long, value_name = "ID")]
+    slice_id: Option<u32>,
+
+    /// Block streams in chain order, or `-` for standard input. They may overlap, and are never changed
+    #[arg(required = true, value_name = "FILE")]
+    inputs: Vec<PathBuf>,
+}
+
+pub(crate) fn run_import(options: ImportOptions, progress_bars: &MultiProgress) -> Result<()> {
+    let settings = options.store.load_options()?;
+    let (genesis, data_directory) = settings.load_genesis_and_directory()?;
+    let create_input = |path: PathBuf| match is_standard_stream(&path) {
+        true => ImportInput::StandardInput,
+        false => ImportInput::Path(path),
+    };
+    let config = ImportConfig {
+        genesis,
+        data_directory: data_directory.to_owned(),
+        slice_id: options.slice_id.or(settings.slice_id),
+        inputs: options.inputs.into_iter().map(create_input).collect(),
+    };
+    let mut reporter = ProgressReporter::new(progress_bars);
+    let summary = import_blocks(config, move |progress| reporter.update(|| describe_progress(progress)))?;
+    log_summary(&summary);
+    Ok(())
+}
+
+fn describe_progress(progress: &ImportProgress) -> Progress {
+    Progress {
+        processed_bytes: progress.processed_bytes,
+        remaining_bytes: progress.total_bytes.map(|total| total.saturating_sub(progress.processed_bytes)),
+        total_bytes: progress.total_bytes.unwrap_or(0),
+        detail: format!("{} blocks", progress.block_count),
+    }
+}
+
+fn log_summary(summary: &ImportSummary) {
+    let uncertified = &summary.uncertified_heights;
+    if !uncertified.is_empty() {
+        tracing::warn!(
+            "left out {} uncertified blocks after the last certificate: heights {} to {}",
+            uncertified.end - uncertified.start,
+            uncertified.start,
+            uncertified.end - 1,
+        );
+    }
+    tracing::info!(
+        "imported through height {}: slice {} of {} new and {} already held epochs; {} read, {} stored",
+        format_height(summary.next_height.checked_sub(1)),
+        summary.slice_id,
+        summary.progress.encoded_epoch_count,
+        summary.progress.skipped_epoch_count,
+        format_bytes(summary.progress.processed_bytes),
+        format_bytes(summary.stored_bytes),
+    );
+}
