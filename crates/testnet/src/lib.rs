@@ -2,10 +2,14 @@
 
 pub mod chain;
 pub mod checker;
+pub mod hooks;
+pub mod liar;
 pub mod node_process;
 pub mod profile;
 pub mod random;
 pub mod report;
 pub mod runner;
 pub mod scenario;
+pub mod shaping;
 pub mod shared;
+mod shared_cache;

@@ -2,16 +2,15 @@
 
 use std::ffi::OsString;
 use std::fs;
-use std::iter::once;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode};
 
 use anyhow::{Context, Result, ensure};
-use cistern_node::NodeHooks;
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
 
+use crate::hooks::run_node;
 use crate::profile::NodeProfile;
 use crate::runner::pin_thread;
 
@@ -48,5 +47,5 @@ pub fn run_node_process(launch_path: &Path) -> Result<ExitCode> {
         let error = Command::new(&node_binary).args(launch.arguments).exec();
         return Err(error).with_context(|| format!("cannot execute {}", node_binary.display()));
     }
-    Ok(cistern_cli::run(once("cistern".into()).chain(launch.arguments), NodeHooks::default()))
+    run_node(&launch.arguments, &launch.profile).context("cannot read the addresses of the run")
 }

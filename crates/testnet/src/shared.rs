@@ -8,6 +8,8 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 use std::{fs, io};
 
+use cistern_code::{EpochSummary, SliceId};
+use cistern_ledger::ChainId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -49,6 +51,23 @@ pub struct AddressList {
 
 impl SharedState for AddressList {
     const FILE_NAME: &str = "addresses.json";
+}
+
+/// What liars need to compute droplet graphs. Rewritten when an epoch is sealed.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct CodingState {
+    /// `None` only in the default value.
+    pub chain_id: Option<ChainId>,
+    /// The number of symbols in an epoch.
+    pub symbol_count: u16,
+    /// Every sealed epoch, in order.
+    pub epochs: Vec<EpochSummary>,
+    /// The slices of the honest nodes that hold history before the run.
+    pub honest_slices: Vec<SliceId>,
+}
+
+impl SharedState for CodingState {
+    const FILE_NAME: &str = "coding.json";
 }
 
 /// The inputs of behavior triggers. Rewritten when it changes, at most every 50 ms.

@@ -117,6 +117,7 @@ fn run_in_directory(scenario: &Scenario, options: &RunOptions, directory: &Path)
         node_binary: options.node_binary.clone(),
     };
     let session = Session { scenario, options, network: &network, shared_directory: &shared_directory };
+    session.publish_coding_state()?;
     let summary = session.run_phases()?;
     let nodes = outcome::finish_network(&network, &digests, scenario.timeout_s)?;
     Ok(build_report(scenario, &network, &nodes, setup_s, summary))

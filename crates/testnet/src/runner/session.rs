@@ -20,7 +20,7 @@ use super::{RunMode, RunOptions};
 use crate::chain::get_unix_ms;
 use crate::random::derive_rng;
 use crate::scenario::Scenario;
-use crate::shared::{RunProgress, SharedDirectory};
+use crate::shared::{CodingState, RunProgress, SharedDirectory};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(10);
 /// The interval for the work that visits every node: exits, published progress and the display.
@@ -156,6 +156,7 @@ impl<'a> Session<'a> {
         let mut display = (self.options.mode == RunMode::ToEnd).then(|| ProgressDisplay::new("joining"));
         let (start_time, start_unix_ms, start_ticks) = (Instant::now(), get_unix_ms(), read_host_ticks()?);
         let (mut published, mut progress, mut next_scan_time) = (RunProgress::default(), 0.0, start_time);
+        let mut published_block_count = 0;
         loop {
             let now_s = start_time.elapsed().as_secs_f64();
             if Instant::now() >= next_scan_time {
@@ -168,6 +169,9 @@ impl<'a> Session<'a> {
                     published = current;
                 }
                 let (joiners, chain) = (self.summarize_joiners(), &self.network.chain);
+                if chain.get_sealed_block_count() != published_block_count {
+                    published_block_count = self.publish_coding_state()?;
+                }
                 progress = joiners.progress;
                 if let Some(display) = &mut display {
                     display.show_joiners(
@@ -191,6 +195,19 @@ impl<'a> Session<'a> {
             }
             thread::sleep(TICK_INTERVAL);
         }
+    }
+
+    /// Tells the liars the sealed epochs, and returns the number of blocks in them.
+    pub fn publish_coding_state(&self) -> Result<u64> {
+        let (chain, genesis) = (&self.network.chain, self.network.chain.get_genesis());
+        let sealed_block_count = chain.get_sealed_block_count();
+        self.shared_directory.write(&CodingState {
+            chain_id: Some(genesis.ledger.get_chain_id()),
+            symbol_count: genesis.coding.symbol_count,
+            epochs: chain.get_epochs().iter().map(|epoch| epoch.summary).collect(),
+            honest_slices: self.network.list_honest_nodes().filter_map(|node| node.plan.slice_id).collect(),
+        })?;
+        Ok(sealed_block_count)
     }
 
     fn is_finished(&self, now_s: f64) -> Result<bool> {

@@ -161,7 +161,7 @@ pub enum PeerLieMode {
     Impersonate,
 }
 
-/// A droplet filter, by slot.
+/// A droplet filter.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum DropletClass {
@@ -173,6 +173,12 @@ pub enum DropletClass {
     Dense,
     /// Slots beyond the slice.
     Repair,
+    /// Droplets of the epoch that the joiner must deliver next.
+    Blocking,
+    /// Droplets that would restart peeling where the honest slices alone stall.
+    Peelable,
+    /// Droplets with two or more symbols that are unknown where the honest slices alone stall.
+    Unpeelable,
 }
 
 /// A request filter.

@@ -1,0 +1,71 @@
+//! Runs the code of `cistern node` with the link, clock and behaviors of a [`NodeProfile`].
+
+use std::ffi::OsString;
+use std::io;
+use std::iter::once;
+use std::process::ExitCode;
+use std::sync::Arc;
+
+use cistern_node::{ConnectionHook, NodeHooks, RemoteEndpoint, WrappedConnection};
+use tokio::net::TcpStream;
+
+use crate::liar::Liar;
+use crate::profile::NodeProfile;
+use crate::shaping::Shaper;
+
+/// Runs `cistern` with `arguments` until it stops. A liar that reidentifies starts again after each ban.
+pub fn run_node(arguments: &[OsString], profile: &NodeProfile) -> io::Result<ExitCode> {
+    let liar = if profile.behaviors.is_empty() { None } else { Some(Liar::new(profile)?) };
+    let mut extra_arguments = Vec::new();
+    loop {
+        let all_arguments = once("cistern".into()).chain(arguments.iter().cloned()).chain(extra_arguments);
+        let exit_code = cistern_cli::run(all_arguments, create_hooks(profile, liar.clone()));
+        let Some(victims) = liar.as_ref().and_then(|liar| liar.identity.take_restart()) else {
+            return Ok(exit_code);
+        };
+        // The victims avoid the address for a while, so the new identity dials them.
+        extra_arguments = victims.iter().map(|address| format!("--peer={address}").into()).collect();
+    }
+}
+
+fn create_hooks(profile: &NodeProfile, liar: Option<Arc<Liar>>) -> NodeHooks {
+    let mut hooks =
+        NodeHooks { clock_offset_ms: (profile.clock_offset_s * 1000.0) as i64, ..NodeHooks::default() };
+    if let Some(liar) = liar.clone() {
+        hooks.secret_key = liar.identity.get_secret_key();
+        hooks.on_start = Some(Arc::new(move |handle| liar.identity.set_node(handle)));
+    }
+    let shaper = profile.is_shaped().then(|| Shaper::new(profile));
+    if shaper.is_some() || liar.is_some() {
+        hooks.connection_hook =
+            Some(Arc::new(Environment { accepts_inbound: profile.inbound, shaper, liar }));
+    }
+    hooks
+}
+
+/// What lies between a node and its sockets.
+struct Environment {
+    accepts_inbound: bool,
+    shaper: Option<Arc<Shaper>>,
+    liar: Option<Arc<Liar>>,
+}
+
+impl ConnectionHook for Environment {
+    fn wrap_connection(&self, socket: TcpStream, remote: RemoteEndpoint) -> io::Result<WrappedConnection> {
+        if !remote.is_outbound && !self.accepts_inbound {
+            return Err(io::Error::new(
+                io::ErrorKind::ConnectionRefused,
+                "the node's group has inbound = false",
+            ));
+        }
+        let remote_ip = remote.address.ip();
+        let stream = match &self.shaper {
+            Some(shaper) => shaper.shape_socket(socket, remote_ip)?,
+            None => Box::new(socket),
+        };
+        Ok(match &self.liar {
+            Some(liar) => liar.wrap_stream(stream, remote_ip),
+            None => WrappedConnection { stream, message_hook: None },
+        })
+    }
+}
