@@ -6,10 +6,10 @@
 //!
 //! A later frame supersedes an earlier one with the same key.
 //!
-//! Crash behavior: the synced length is overwritten after each `fsync`, so it is a lower bound of the
-//! durable length. Loading checks the payload of every frame beyond it, and ends the log at the first
-//! invalid frame. Payloads below it are checked when they are read. Loading never searches for the next
-//! valid frame header, because a block body can contain bytes that look like one.
+//! Crash behavior: a sync makes the frames durable, and then the synced length, so confirmed frames always
+//! lie below it. Loading checks the payload of every frame beyond it, and ends the log at the first invalid
+//! one. Payloads below it are checked when they are read, and a damaged one costs only its own frame.
+//! Loading never searches for the next valid frame header, because a block body can imitate one.
 
 use std::collections::BTreeMap;
 use std::ops::DerefMut;
@@ -56,6 +56,8 @@ pub(crate) struct FrameLog {
     frames: RwLock<BTreeMap<u64, FrameLocation>>,
     writer: Mutex<Writer>,
     is_dirty: AtomicBool,
+    /// Whether loading ended below the synced length, so that confirmed frames are gone.
+    pub has_lost_frames: bool,
 }
 
 impl FrameLog {
@@ -67,8 +69,9 @@ impl FrameLog {
         let (mut length, mut synced_length, mut file_length) = (FIRST_FRAME_OFFSET, 0, None);
         let file = directory.open_file(&id, mode)?;
         if let Some(file) = &file {
-            let file_length = *file_length.insert(file.get_length()?);
+            // In this order, a read-only store sees consistent values while a running node appends.
             synced_length = catch_damage(read_synced_length(file))?.unwrap_or(0);
+            let file_length = *file_length.insert(file.get_length()?);
             let mut payload = Vec::new();
             while let Ok(header) = catch_damage(read_frame_header(file, &preamble, length))? {
                 let location = FrameLocation { offset: length, header };
@@ -103,6 +106,7 @@ impl FrameLog {
             frames: RwLock::new(frames),
             writer: Mutex::new(writer),
             is_dirty: AtomicBool::new(is_dirty),
+            has_lost_frames: synced_length > length,
         })
     }
 
@@ -174,13 +178,14 @@ impl FrameLog {
             self.directory.sync_subdirectory(self.id.kind)?;
         }
         self.write_file_header(file, writer.length)?;
+        file.sync_data()?;
         writer.synced_length = writer.length;
         (writer.needs_rewrite, writer.needs_directory_sync) = (false, false);
         self.is_dirty.store(false, Ordering::SeqCst);
         Ok(())
     }
 
-    /// Returns whether the file was deleted or cut short while it was open. Appends to such a file would
+    /// Returns whether the file was deleted or truncated while it was open. Appends to such a file would
     /// succeed and still be lost.
     pub fn is_detached(&self) -> Result<bool> {
         let get_end = |location: &FrameLocation| location.offset + location.header.get_frame_bytes();
@@ -190,6 +195,22 @@ impl FrameLog {
             Some(file) => Ok(file.get_length()? < end),
             None => Ok(true),
         }
+    }
+
+    /// Restores damaged frame headers from the index. Reads do not use them, but the next load would end
+    /// the log at the first one.
+    pub fn repair_frame_headers(&self) -> Result<()> {
+        let Some(file) = self.file.get().filter(|_| self.directory.is_writable()) else { return Ok(()) };
+        let mut writer = self.writer.lock();
+        let locations: Vec<_> = self.frames.read().values().copied().collect();
+        for FrameLocation { offset, header } in locations {
+            if let Err(damage) = catch_damage(read_frame_header(file, &self.preamble, offset))? {
+                tracing::warn!(path = %damage.path.display(), offset, "restoring a damaged frame header");
+                file.write_bytes(offset, &header.encode(&self.preamble))?;
+                file.sync_data().inspect_err(|_| writer.needs_rewrite = true)?;
+            }
+        }
+        Ok(())
     }
 
     fn prepare_append(&self, writer: &mut Writer) -> Result<&File> {

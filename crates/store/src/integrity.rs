@@ -61,6 +61,9 @@ impl Store {
         for epoch in self.get_slice_epochs().into_iter().flatten() {
             report.slice_count += u64::from(report.collect_damage(self.scrub_slice(epoch))? == Some(true));
         }
+        for name in self.node_state.list_blob_names()? {
+            report.collect_damage(self.read_blob(&name))?;
+        }
         report.missing_slice_epochs = self.get_slice_epochs().gaps(&(0..self.get_epoch_count())).collect();
         Ok(report)
     }

@@ -67,8 +67,14 @@ impl LogSet {
         Ok(())
     }
 
-    /// Reports a log whose file was deleted or cut short while open as damage, and indexes it again.
-    pub fn check_attached(&self, index: u64) -> Result<()> {
+    /// Finds the damage that reads through an open descriptor and a cached index would miss.
+    pub fn scrub_structure(&self, index: u64) -> Result<()> {
+        self.check_attached(index)?;
+        self.get_log(index)?.repair_frame_headers()
+    }
+
+    /// Reports a log whose file was deleted or truncated while open as damage, and indexes it again.
+    fn check_attached(&self, index: u64) -> Result<()> {
         if !self.get_log(index)?.is_detached()? {
             return Ok(());
         }

@@ -18,7 +18,7 @@ use rangemap::RangeSet;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::directory::Directory;
+use crate::directory::{Directory, ignore_not_found, map_io_error};
 use crate::error::{Damage, Result, StoreError, catch_damage};
 use crate::file_id::{FileId, FileKind};
 
@@ -84,6 +84,16 @@ impl NodeStateStore {
 
     pub fn read_blob(&self, name: &str) -> Result<Option<Vec<u8>>> {
         Ok(self.directory.read_record::<Bytes>(&get_blob_id(name)?)?.map(Vec::from))
+    }
+
+    pub fn list_blob_names(&self) -> Result<Vec<String>> {
+        let path = self.directory.root.join(FileKind::Blob.get_subdirectory());
+        let mut names = Vec::new();
+        let result = self.directory.file_system.list_directory(&path, &mut |name, _| {
+            names.extend(FileId::from_blob_name(name).map(|id| id.name));
+        });
+        ignore_not_found(result).map_err(map_io_error("list", &path))?;
+        Ok(names)
     }
 }
 

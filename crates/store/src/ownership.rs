@@ -107,7 +107,7 @@ fn check_network(directory: &Directory, stored: &FormatFile, expected: &FormatFi
     Err(StoreError::GenesisMismatch { directory: directory.root.clone(), differences })
 }
 
-/// Every preamble names the version and the network, so any of them can vouch for a damaged `format`.
+/// Every preamble names the version and the network, so any of them can replace a damaged `format`.
 fn has_own_file(directory: &Directory) -> Result<bool> {
     for id in [FileKind::Format, FileKind::Identity, FileKind::State, FileKind::HeaderTip].map(FileId::from) {
         if directory

@@ -19,7 +19,7 @@ use parking_lot::{Mutex, RwLock};
 use rangemap::RangeSet;
 
 use crate::directory::Directory;
-use crate::error::{LostData, Result, StoreError};
+use crate::error::{Damage, LostData, Result, StoreError};
 use crate::file_id::{FileId, FileKind};
 use crate::format::FormatError;
 use crate::headers::HeaderStore;
@@ -40,7 +40,12 @@ pub(crate) struct RawStore {
 }
 
 impl RawStore {
-    pub fn open(directory: Arc<Directory>, headers: Arc<HeaderStore>) -> Result<Self> {
+    /// Adds the damage that it finds to `damage`.
+    pub fn open(
+        directory: Arc<Directory>,
+        headers: Arc<HeaderStore>,
+        damage: &mut Vec<Damage>,
+    ) -> Result<Self> {
         let store = Self {
             logs: LogSet::new(directory.clone(), FileKind::RawLog, MAX_OPEN_LOGS),
             directory,
@@ -53,7 +58,7 @@ impl RawStore {
         for epoch in store.directory.list_indices(FileKind::RawLog) {
             match (markers.remove(&epoch), store.headers.get_epoch(epoch)) {
                 (true, Ok(summary)) => store.held_heights.write().insert(summary.get_heights()),
-                _ => store.scan_log(epoch)?,
+                _ => store.scan_log(epoch, damage)?,
             }
         }
         if store.directory.is_writable() && !markers.is_empty() {
@@ -131,10 +136,10 @@ impl RawStore {
         })
     }
 
-    /// Reports a log that was deleted or cut short while it was open.
-    pub fn check_attached(&self, epoch: u64) -> Result<()> {
+    /// Checks the log of `epoch`, apart from its payloads.
+    pub fn scrub_structure(&self, epoch: u64) -> Result<()> {
         let _guard = self.removal_lock.read();
-        self.logs.check_attached(epoch).map_err(|error| self.record_damage(error, epoch))
+        self.logs.scrub_structure(epoch).map_err(|error| self.record_damage(error, epoch))
     }
 
     pub fn describe_damage(&self, height: u64, cause: FormatError) -> StoreError {
@@ -142,7 +147,7 @@ impl RawStore {
         self.directory.describe_damage(&id, cause).attribute_loss(LostData::Bodies(height..height + 1))
     }
 
-    fn scan_log(&self, epoch: u64) -> Result<()> {
+    fn scan_log(&self, epoch: u64, damage: &mut Vec<Damage>) -> Result<()> {
         if self.logs.needs_sync()
             && let Err(error) = self.sync()
         {
@@ -150,6 +155,14 @@ impl RawStore {
             tracing::warn!(%error, "cannot sync recovered raw bodies");
         }
         let log = self.logs.get_log(epoch)?;
+        if log.has_lost_frames {
+            let heights = self.headers.get_epoch_heights(epoch);
+            damage.push(Damage {
+                path: self.directory.get_path(&FileId::new(FileKind::RawLog, epoch)),
+                cause: FormatError::MissingFrame,
+                lost: LostData::Bodies(heights.start..heights.end.min(self.headers.get_next_height())),
+            });
+        }
         self.held_heights.write().extend(log.get_keys());
         self.logs.track_log(epoch, log);
         self.schedule_marker(epoch);

@@ -107,7 +107,7 @@ impl SliceStore {
         if let Ok(value) = attempt_read()? {
             return Ok(value);
         }
-        // The file may have been replaced since it was opened, so only a second failure condemns it.
+        // The file may have been replaced since it was opened, so only a second failure counts.
         let _guard = self.rename_lock.lock();
         self.cache.invalidate(epoch);
         attempt_read()?.map_err(|damage| {

@@ -128,11 +128,11 @@ impl HeaderStore {
         }))
     }
 
-    /// Reports packs within `heights` that were deleted or cut short while they were open.
-    pub fn check_attached(&self, heights: Range<u64>) -> Result<()> {
+    /// Checks the packs that contain `heights`, apart from their payloads.
+    pub fn scrub_structure(&self, heights: Range<u64>) -> Result<()> {
         let get_pack = |height| get_segment_index(height) / PACK_SEGMENT_COUNT;
         for pack in get_pack(heights.start)..=get_pack(heights.end.saturating_sub(1)) {
-            self.packs.check_attached(pack).map_err(|error| self.record_damage(error, pack, None))?;
+            self.packs.scrub_structure(pack).map_err(|error| self.record_damage(error, pack, None))?;
         }
         Ok(())
     }

@@ -132,9 +132,9 @@ impl Store {
         self.slices.scrub_file(epoch)?;
         let heights = self.headers.get_epoch_heights(epoch);
         let heights = heights.start..heights.end.min(self.get_next_height());
-        self.headers.check_attached(heights.clone())?;
+        self.headers.scrub_structure(heights.clone())?;
         self.headers.read_certificates(heights.clone())?;
-        self.raw.check_attached(epoch)?;
+        self.raw.scrub_structure(epoch)?;
         let pool = BufferPool::new();
         heights.into_iter().try_for_each(|height| self.raw.read_body(height, &pool).map(drop))
     }

@@ -29,14 +29,14 @@ const HEADER_FILE_KINDS: [FileKind; 3] = [FileKind::HeaderPack, FileKind::EpochL
 /// The data directory of a node. Share it with an `Arc`.
 ///
 /// `get_*` and `find_*` calls use only memory. All others block on I/O, but reads never wait for an
-/// `fsync`. At most about 90 descriptors stay open. Dropping the store syncs it.
+/// `fsync`. About 80 descriptors stay open at most. Dropping the store syncs it.
 pub struct Store {
     pub(crate) genesis: Genesis,
     directory: Arc<Directory>,
     pub(crate) headers: Arc<HeaderStore>,
     pub(crate) raw: RawStore,
     slices: SliceStore,
-    node_state: NodeStateStore,
+    pub(crate) node_state: NodeStateStore,
     /// Shared by slice writes, exclusive for a change of the slice id.
     slice_id_lock: RwLock<()>,
     startup_damage: Vec<Damage>,
@@ -91,14 +91,15 @@ impl Store {
         node_state.update_state(|state| state.slice_id = required_slice_id.unwrap_or(state.slice_id))?;
 
         let headers = Arc::new(HeaderStore::open(directory.clone(), genesis, &mut startup_damage)?);
+        let raw = RawStore::open(directory.clone(), headers.clone(), &mut startup_damage)?;
         for damage in &startup_damage {
             tracing::warn!("{damage}");
         }
         Ok(Self {
             genesis: genesis.clone(),
-            raw: RawStore::open(directory.clone(), headers.clone())?,
             directory,
             headers,
+            raw,
             slices,
             node_state,
             slice_id_lock: RwLock::default(),

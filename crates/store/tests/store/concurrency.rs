@@ -1,0 +1,87 @@
+//! Calls from several threads.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+
+use cistern_code::{BufferPool, DropletId};
+use cistern_store::StoreError;
+
+use crate::chain::{Chain, SLICE_ID, assert_droplets_match};
+use crate::memory_file_system::MemoryFileSystem;
+
+/// A read that waits for the blocked `fsync` deadlocks this test.
+#[test]
+fn reads_proceed_during_a_sync() {
+    let chain = Chain::new(300, 2);
+    let droplets = chain.encode_slice(0);
+    for call_index in 0..4 {
+        let file_system = MemoryFileSystem::default();
+        let store = chain.open_store(&file_system);
+        store.append_headers(&chain.verify_headers(0..4)).unwrap();
+        store.write_slice(0, &droplets).unwrap();
+        chain.write_bodies(&store, 0..4);
+        let calls: [&(dyn Fn() -> Result<(), StoreError> + Sync); 4] = [
+            &|| store.sync(),
+            &|| store.append_headers(&chain.verify_headers(4..300)).and_then(|_| store.sync()),
+            &|| store.extend_slice(0, &[], Some(b"proof")),
+            &|| store.mark_epochs_saved(0..1),
+        ];
+        let sync_count = file_system.get_sync_count();
+        thread::scope(|scope| {
+            let _gate = file_system.sync_gate.write();
+            scope.spawn(|| calls[call_index]().unwrap());
+            while file_system.get_sync_count() == sync_count {
+                thread::yield_now();
+            }
+            chain.assert_headers_match(&store);
+            chain.assert_bodies_match(&store);
+            assert_droplets_match(&store, 0, &droplets);
+            assert!(store.get_saved_epochs().is_empty() && store.get_stored_bytes() > 0);
+        });
+    }
+}
+
+#[test]
+fn concurrent_writes_and_prunes_never_look_like_damage() {
+    const EPOCH_COUNT: u64 = 300;
+    let chain = Chain::new(2 * EPOCH_COUNT, 2);
+    let file_system = MemoryFileSystem::default();
+    let (store, is_finished) = (chain.open_with_headers(&file_system), AtomicBool::new(false));
+    let read_until_finished = || {
+        let pool = BufferPool::new();
+        while !is_finished.load(Ordering::SeqCst) {
+            for height in store.get_raw_heights().into_iter().flatten() {
+                let body = store.read_body(height, &pool).unwrap();
+                assert!(body.is_none_or(|body| body[..] == chain.records[height as usize].body));
+                store.read_droplet(height / 2, DropletId { slice: SLICE_ID, slot: 3 }, &pool).unwrap();
+                store.scrub_epoch(height / 2).unwrap();
+            }
+            store.sync().unwrap();
+        }
+    };
+    let write_epoch = |epoch: u64| {
+        chain.write_bodies(&store, [2 * epoch + 1, 2 * epoch]);
+        store.write_slice(epoch, &chain.encode_slice(epoch)).unwrap();
+        store.extend_slice(epoch, &[], Some(b"proof")).unwrap();
+        if !epoch.is_multiple_of(10) {
+            store.prune_epoch(epoch).unwrap();
+        }
+    };
+    thread::scope(|scope| {
+        scope.spawn(read_until_finished);
+        scope.spawn(read_until_finished);
+        let writers =
+            [0, 1, 2].map(|first| scope.spawn(move || (first..EPOCH_COUNT).step_by(3).for_each(write_epoch)));
+        let results = writers.map(|writer| writer.join());
+        is_finished.store(true, Ordering::SeqCst);
+        assert!(results.iter().all(Result::is_ok));
+    });
+    store.sync().unwrap();
+    let report = store.check_integrity().unwrap();
+    assert_eq!(
+        (report.slice_count, report.body_count, report.damage),
+        (EPOCH_COUNT, EPOCH_COUNT / 5, vec![])
+    );
+    let file_bytes: usize = file_system.list_files().values().map(Vec::len).sum();
+    assert_eq!(store.get_stored_bytes(), file_bytes as u64);
+}

@@ -1,0 +1,91 @@
+//! Pins the on-disk encoding, and feeds the parsers malformed input.
+
+use std::sync::LazyLock;
+
+use cistern_store::format::{
+    HeaderSegment, HeaderTip, PREAMBLE_BYTES, Preamble, SliceIndex, encode_record, parse_record,
+};
+use proptest::prelude::*;
+
+use crate::memory_file_system::MemoryFileSystem;
+use crate::workload::{Promises, Workload};
+
+fn populate_directory(workload: &Workload) -> MemoryFileSystem {
+    let file_system = MemoryFileSystem::default();
+    workload.run_steps(&workload.chain.open_store(&file_system), &mut Promises::default()).unwrap();
+    file_system
+}
+
+/// A change of this hash makes existing directories unreadable, so it needs a new `FORMAT_VERSION`.
+#[test]
+fn encoding_is_pinned() {
+    let mut hasher = blake3::Hasher::new();
+    for (name, data) in populate_directory(&Workload::new()).list_files() {
+        hasher.update(name.as_bytes());
+        match name.as_str() {
+            "identity.key" => hasher.update(&data.len().to_le_bytes()),
+            // `cistern-code` pins the droplets, and `slice_index_encoding_is_pinned` the index.
+            name if name.starts_with("slices/") => hasher.update(&data[..PREAMBLE_BYTES]),
+            _ => hasher.update(&data),
+        };
+    }
+    assert_eq!(
+        hasher.finalize().to_string(),
+        "18582f683cfdbe5083e981e08a0e45ac397cf665d76fc96f6a0b4a31733d9f36"
+    );
+}
+
+#[test]
+fn record_encoding_is_pinned() {
+    let preamble = Preamble { kind: 3, version: 1, network_tag: 0xAABB_CCDD, index: 5 };
+    let bytes = encode_record(&preamble, b"hi");
+    assert_eq!(
+        hex::encode(&bytes),
+        "4349535445524e0301000000ddccbbaa05000000000000004726bef7000000000000000002000000c2d99df5c390875c6869"
+    );
+    assert_eq!(parse_record(&bytes, &preamble), Ok(&b"hi"[..]));
+    for bit in 0..bytes.len() * 8 {
+        let mut flipped = bytes.clone();
+        flipped[bit / 8] ^= 1 << (bit % 8);
+        assert!(
+            parse_record(&flipped, &preamble).is_err() && parse_record(&bytes[..bit / 8], &preamble).is_err()
+        );
+    }
+}
+
+#[test]
+fn slice_index_encoding_is_pinned() {
+    // Slice 7, droplets of 5 bytes, one droplet (slice 7, slot 2), one checksum, the attachment "p".
+    let index = SliceIndex::parse(&[7, 5, 1, 7, 2, 1, 0xA, 0xB, 0xC, 0xD, 1, b'p']).unwrap();
+    assert_eq!(
+        format!("{index:?}"),
+        "SliceIndex { slice_id: 7, droplet_bytes: 5, droplet_ids: [DropletId { slice: 7, slot: 2 }], \
+         checksums: [[10, 11, 12, 13]], attachment: b\"p\" }"
+    );
+    assert!(SliceIndex::parse(&[7, 5, 1, 7, 2, 0, 1, b'p']).is_err(), "the droplet lacks its checksum");
+}
+
+/// Valid payloads of a tip and of a slice index. A tip starts with a segment.
+static PAYLOADS: LazyLock<[Vec<u8>; 2]> = LazyLock::new(|| {
+    let files = populate_directory(&Workload::new()).list_files();
+    ["headers/tip", "slices/0000000255.slice"]
+        .map(|name| parse_record(&files[name], &Preamble::parse(&files[name]).unwrap()).unwrap().to_vec())
+});
+
+proptest! {
+    #[test]
+    fn parsers_refuse_truncated_payloads_and_survive_mutated_ones(
+        index in any::<prop::sample::Index>(),
+        replacement in prop::collection::vec(any::<u8>(), 1..12),
+    ) {
+        let [tip, slice_index] = &*PAYLOADS;
+        prop_assert!(HeaderTip::parse(tip).is_ok() && SliceIndex::parse(slice_index).is_ok());
+        prop_assert!(HeaderTip::parse(&tip[..index.index(tip.len())]).is_err());
+        prop_assert!(SliceIndex::parse(&slice_index[..index.index(slice_index.len())]).is_err());
+        for payload in [tip, slice_index] {
+            let offset = index.index(payload.len());
+            let mutated = [&payload[..offset], &replacement, &payload[offset + 1..]].concat();
+            let _ = (HeaderTip::parse(&mutated), HeaderSegment::parse(&mutated), SliceIndex::parse(&mutated));
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! The header chain.
+
+use cistern_ledger::verify_batch;
+use cistern_store::{LostData, StoreError};
+
+use crate::chain::{Chain, build_parameters};
+use crate::memory_file_system::MemoryFileSystem;
+
+const PACK_NAME: &str = "headers/0000000000.pack";
+
+fn list_certified_heights(store: &cistern_store::Store) -> Vec<u64> {
+    store.read_certificates(0..store.get_next_height()).unwrap().into_iter().map(|entry| entry.0).collect()
+}
+
+#[test]
+fn any_append_size_gives_the_same_files_and_epochs() {
+    let chain = Chain::new(800, 3);
+    let mut packs = Vec::new();
+    for append_size in [1, 7, 256, 800] {
+        let file_system = MemoryFileSystem::default();
+        let store = chain.open_store(&file_system);
+        let appends = (0..800).step_by(append_size).map(|start| start..(start + append_size as u64).min(800));
+        let sealed =
+            appends.flat_map(|heights| store.append_headers(&chain.verify_headers(heights)).unwrap());
+        assert_eq!(sealed.collect::<Vec<_>>(), chain.epochs);
+        drop(store);
+        let store = chain.open_store(&file_system);
+        assert_eq!(store.get_next_height(), 800);
+        chain.assert_headers_match(&store);
+        packs.push(file_system.list_files().remove(PACK_NAME));
+    }
+    assert!(packs.iter().all(|pack| *pack == packs[0]));
+}
+
+#[test]
+fn checkpoints_handovers_and_the_open_segment_keep_certificates() {
+    let chain = Chain::with_handovers(520);
+    let store = chain.open_with_headers(&MemoryFileSystem::default());
+    let expected: Vec<u64> = [0, 99, 199, 256, 299, 399, 499].into_iter().chain(512..520).collect();
+    assert_eq!(list_certified_heights(&store), expected);
+    for next_height in 0..=520 {
+        assert_eq!(store.read_cursor(next_height).unwrap(), chain.compute_cursor(next_height));
+    }
+    assert_eq!(store.check_integrity().unwrap().header_count, 520);
+}
+
+#[test]
+fn batches_end_in_a_certificate_and_verify() {
+    let chain = Chain::with_handovers(520);
+    let store = chain.open_with_headers(&MemoryFileSystem::default());
+    let cases = [
+        (0..u64::MAX, 0..520),
+        (1..257, 1..257),
+        (0..300, 0..300),
+        (0..290, 0..257),
+        (5..6, 5..100),
+        (250..260, 250..257),
+        (515..517, 515..517),
+    ];
+    for (requested, expected) in cases {
+        let batch = store.read_header_batch(requested).unwrap().unwrap();
+        let cursor = chain.compute_cursor(expected.start);
+        let verified = verify_batch(&*chain.genesis.ledger, &cursor, &batch, |_| None).unwrap();
+        assert_eq!(verified.into_headers(), chain.get_headers(expected));
+    }
+    for requested in [520..600, 9..9, u64::MAX - 1..u64::MAX] {
+        assert_eq!(store.read_header_batch(requested).unwrap(), None);
+    }
+}
+
+#[test]
+fn gaps_and_forks_are_refused_and_repeats_are_skipped() {
+    let chain = Chain::new(400, 3);
+    let fork = Chain::with_parameters(&build_parameters(300, 4), 400, 101, 1);
+    let store = chain.open_store(&MemoryFileSystem::default());
+    store.append_headers(&chain.verify_headers(0..300)).unwrap();
+    let error = store.append_headers(&chain.verify_headers(301..310)).unwrap_err();
+    assert!(matches!(error, StoreError::HeaderGap { first_height: 301, next_height: 300 }));
+    for heights in [0..10, 290..310, 300..310] {
+        let error = store.append_headers(&fork.verify_headers(heights)).unwrap_err();
+        assert!(matches!(error, StoreError::HeaderConflict { .. }), "{error}");
+    }
+    assert_eq!(store.append_headers(&chain.verify_headers(5..20)).unwrap(), []);
+    assert_eq!(store.append_headers(&chain.verify_headers(200..400)).unwrap(), chain.epochs[100..]);
+    chain.assert_headers_match(&store);
+    assert!(matches!(store.read_headers(399..u64::MAX), Err(StoreError::UnknownHeight { .. })));
+    assert_eq!(store.read_block_id(399).unwrap(), Some(chain.records[399].header.id));
+    assert_eq!(store.read_block_id(400).unwrap(), None);
+    assert_eq!((store.find_epoch(398), store.find_epoch(399)), (Some(chain.epochs[132]), None));
+}
+
+#[test]
+fn damaged_segment_is_a_hole_that_only_the_true_chain_fills() {
+    let chain = Chain::new(800, 3);
+    let fork = Chain::with_parameters(&build_parameters(300, 4), 600, 101, 1);
+    let file_system = MemoryFileSystem::default();
+    let store = chain.open_with_headers(&file_system);
+    file_system.edit_file(PACK_NAME, |data| data[15_000] ^= 1);
+    let Err(StoreError::Damaged(damage)) = store.read_headers(0..800) else { panic!("damage is undetected") };
+    assert_eq!(damage.lost, LostData::Headers(257..513));
+    assert_eq!(store.read_headers(513..800).unwrap(), chain.get_headers(513..800));
+    assert_eq!(store.read_cursor(257).unwrap(), chain.compute_cursor(257));
+
+    let error = store.append_headers(&fork.verify_headers(257..513)).unwrap_err();
+    assert!(matches!(error, StoreError::HeaderConflict { height: 512, .. }), "{error}");
+    store.append_headers(&chain.verify_headers(257..513)).unwrap();
+    assert!(store.get_damaged_header_heights().is_empty());
+    drop(store);
+    chain.assert_headers_match(&chain.open_store(&file_system));
+}
+
+#[test]
+fn deleted_middle_pack_is_reported_at_open_and_restored() {
+    const BLOCK_COUNT: u64 = 270_000;
+    let chain = Chain::with_parameters(&build_parameters(1000, 4), BLOCK_COUNT, 1, 256);
+    let file_system = MemoryFileSystem::default();
+    drop(chain.open_with_headers(&file_system));
+    let read_count = file_system.get_read_count();
+    drop(chain.open_store(&file_system));
+    assert!(file_system.get_read_count() - read_count < 100, "opening must not scan complete packs");
+
+    file_system.delete_file(PACK_NAME);
+    let store = chain.open_store(&file_system);
+    assert_eq!(store.get_startup_damage()[0].lost, LostData::Headers(0..261_889));
+    assert_eq!(store.get_epochs(), chain.epochs);
+    store.append_headers(&chain.verify_headers(0..261_889)).unwrap();
+    assert_eq!(store.get_next_height(), BLOCK_COUNT);
+    chain.assert_headers_match(&store);
+    assert!(store.get_usage().header_bytes < 46 * BLOCK_COUNT);
+}

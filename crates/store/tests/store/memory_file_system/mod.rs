@@ -1,0 +1,252 @@
+//! An in-memory file system that fails or loses power at a chosen operation.
+
+mod disk;
+
+use std::any::Any;
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use cistern_store::file_system::{FileHandle, FileSystem, OpenMode};
+use parking_lot::{Mutex, MutexGuard, RwLock};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+use self::disk::{Change, Disk, Entry, Inode};
+use crate::chain::ROOT;
+
+/// The operations that fail.
+#[derive(Clone, Default)]
+pub struct Faults {
+    /// Indices of mutating operations.
+    pub failing_writes: Range<u64>,
+    /// Whether a failed `fsync` also evicts the pages that it did not write.
+    pub evicts_failed_pages: bool,
+    /// Whether opening a file fails with `EMFILE`.
+    pub lacks_descriptors: bool,
+}
+
+#[derive(Default)]
+struct State {
+    disk: Disk,
+    faults: Faults,
+    write_count: u64,
+    sync_count: u64,
+    read_count: u64,
+    descriptor_count: usize,
+}
+
+impl State {
+    fn begin_write(&mut self) -> io::Result<()> {
+        self.write_count += 1;
+        if self.faults.failing_writes.contains(&(self.write_count - 1)) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        Ok(())
+    }
+
+    fn find_inode(&self, path: &Path) -> io::Result<usize> {
+        match self.disk.entries.get(path) {
+            Some(Entry::File(inode)) => Ok(*inode),
+            _ => Err(io::ErrorKind::NotFound.into()),
+        }
+    }
+}
+
+/// Clones share one disk.
+#[derive(Clone, Default)]
+pub struct MemoryFileSystem {
+    state: Arc<Mutex<State>>,
+    /// While a test holds this for writing, every `fsync` blocks.
+    pub sync_gate: Arc<RwLock<()>>,
+}
+
+impl MemoryFileSystem {
+    pub fn set_faults(&self, faults: Faults) {
+        self.state.lock().faults = faults;
+    }
+
+    pub fn get_write_count(&self) -> u64 {
+        self.state.lock().write_count
+    }
+
+    /// Counts each `fsync` when it starts.
+    pub fn get_sync_count(&self) -> u64 {
+        self.state.lock().sync_count
+    }
+
+    pub fn get_read_count(&self) -> u64 {
+        self.state.lock().read_count
+    }
+
+    pub fn get_descriptor_count(&self) -> usize {
+        self.state.lock().descriptor_count
+    }
+
+    /// Returns an independent copy as a killed process leaves it: unsynced changes remain unsynced.
+    pub fn copy_after_kill(&self) -> Self {
+        Self::from_disk(self.state.lock().disk.clone())
+    }
+
+    /// Returns an independent copy in which each unsynced change took effect with `probability`.
+    pub fn copy_after_power_loss(&self, probability: f64, seed: u64) -> Self {
+        Self::from_disk(self.state.lock().disk.lose_power(probability, &mut StdRng::seed_from_u64(seed)))
+    }
+
+    /// Returns the contents of all files by their path within the data directory.
+    pub fn list_files(&self) -> BTreeMap<String, Vec<u8>> {
+        let state = self.state.lock();
+        let files = state.disk.entries.keys().filter_map(|path| {
+            let name = path.strip_prefix(ROOT).ok()?.to_str()?.to_owned();
+            Some((name, state.disk.inodes[state.find_inode(path).ok()?].visible.clone()))
+        });
+        files.collect()
+    }
+
+    /// Changes a file durably and in place, so that open handles see the change.
+    pub fn edit_file(&self, name: &str, edit: impl FnOnce(&mut Vec<u8>)) {
+        let mut state = self.state.lock();
+        let inode = state.find_inode(&Path::new(ROOT).join(name)).unwrap();
+        let mut data = state.disk.inodes[inode].visible.clone();
+        edit(&mut data);
+        state.disk.inodes[inode] = Inode::new(data);
+    }
+
+    pub fn delete_file(&self, name: &str) {
+        self.remove_file(&Path::new(ROOT).join(name)).unwrap();
+    }
+
+    fn from_disk(disk: Disk) -> Self {
+        Self { state: Arc::new(Mutex::new(State { disk, ..Default::default() })), ..Default::default() }
+    }
+
+    fn begin_sync(&self) -> MutexGuard<'_, State> {
+        self.state.lock().sync_count += 1;
+        drop(self.sync_gate.read());
+        self.state.lock()
+    }
+}
+
+impl FileSystem for MemoryFileSystem {
+    fn open_file(&self, path: &Path, mode: OpenMode) -> io::Result<Box<dyn FileHandle>> {
+        let mut state = self.state.lock();
+        if state.faults.lacks_descriptors {
+            return Err(io::Error::other("too many open files"));
+        }
+        if mode == OpenMode::Create {
+            state.begin_write()?;
+            match state.find_inode(path) {
+                Ok(inode) => state.disk.inodes[inode].apply_change(Change::SetLength(0)),
+                Err(_) => {
+                    let entry = Entry::File(state.disk.inodes.len());
+                    state.disk.inodes.push(Inode::default());
+                    state.disk.update_entries(vec![(path.to_owned(), Some(entry))]);
+                }
+            }
+        }
+        let inode = state.find_inode(path)?;
+        state.descriptor_count += 1;
+        Ok(Box::new(MemoryFile { file_system: self.clone(), inode }))
+    }
+
+    fn rename_file(&self, source: &Path, target: &Path) -> io::Result<()> {
+        let mut state = self.state.lock();
+        state.begin_write()?;
+        let entry = Entry::File(state.find_inode(source)?);
+        state.disk.update_entries(vec![(source.to_owned(), None), (target.to_owned(), Some(entry))]);
+        Ok(())
+    }
+
+    fn remove_file(&self, path: &Path) -> io::Result<()> {
+        let mut state = self.state.lock();
+        state.find_inode(path)?;
+        state.begin_write()?;
+        state.disk.update_entries(vec![(path.to_owned(), None)]);
+        Ok(())
+    }
+
+    fn create_directory(&self, path: &Path) -> io::Result<()> {
+        let mut state = self.state.lock();
+        if !state.disk.entries.contains_key(path) {
+            state.begin_write()?;
+            state.disk.update_entries(vec![(path.to_owned(), Some(Entry::Directory))]);
+        }
+        Ok(())
+    }
+
+    fn list_directory(&self, directory: &Path, on_entry: &mut dyn FnMut(&str, u64)) -> io::Result<()> {
+        let state = self.state.lock();
+        for path in state.disk.entries.keys().filter(|path| path.parent() == Some(directory)) {
+            let length = state.find_inode(path).map_or(0, |inode| state.disk.inodes[inode].visible.len());
+            on_entry(path.file_name().unwrap().to_str().unwrap(), length as u64);
+        }
+        Ok(())
+    }
+
+    fn sync_directory(&self, path: &Path) -> io::Result<()> {
+        let mut state = self.begin_sync();
+        state.begin_write()?;
+        let path = if path.ends_with("..") { path.ancestors().nth(2).unwrap() } else { path };
+        state.disk.sync_directory(&PathBuf::from(path));
+        Ok(())
+    }
+
+    fn lock_directory(&self, _: &Path) -> io::Result<Box<dyn Any + Send + Sync>> {
+        Ok(Box::new(()))
+    }
+}
+
+struct MemoryFile {
+    file_system: MemoryFileSystem,
+    inode: usize,
+}
+
+impl FileHandle for MemoryFile {
+    fn read_bytes(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let mut state = self.file_system.state.lock();
+        state.read_count += 1;
+        let source =
+            state.disk.inodes[self.inode].visible.get(offset as usize..offset as usize + buffer.len());
+        buffer.copy_from_slice(source.ok_or(io::ErrorKind::UnexpectedEof)?);
+        Ok(())
+    }
+
+    /// A failed write leaves its first half behind.
+    fn write_bytes(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let mut state = self.file_system.state.lock();
+        let result = state.begin_write();
+        let bytes = bytes[..if result.is_ok() { bytes.len() } else { bytes.len() / 2 }].to_vec();
+        state.disk.inodes[self.inode].apply_change(Change::Write { offset: offset as usize, bytes });
+        result
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        Ok(self.file_system.state.lock().disk.inodes[self.inode].visible.len() as u64)
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        let mut state = self.file_system.state.lock();
+        state.begin_write()?;
+        state.disk.inodes[self.inode].apply_change(Change::SetLength(length as usize));
+        Ok(())
+    }
+
+    fn sync_data(&self) -> io::Result<()> {
+        let mut state = self.file_system.begin_sync();
+        let (result, is_evicted) = (state.begin_write(), state.faults.evicts_failed_pages);
+        let inode = &mut state.disk.inodes[self.inode];
+        match result {
+            Ok(()) => inode.sync_data(),
+            Err(_) => inode.discard_writes(is_evicted),
+        }
+        result
+    }
+}
+
+impl Drop for MemoryFile {
+    fn drop(&mut self) {
+        self.file_system.state.lock().descriptor_count -= 1;
+    }
+}

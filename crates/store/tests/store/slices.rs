@@ -1,0 +1,125 @@
+//! Slices, repair droplets and the storage cap.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use cistern_code::{BufferPool, DropletId};
+use cistern_store::{LostData, Store, StoreError, StoreOptions};
+
+use crate::chain::{Chain, SLICE_ID, assert_droplets_match, build_parameters};
+use crate::memory_file_system::{Faults, MemoryFileSystem};
+
+const FIRST_DROPLET: DropletId = DropletId { slice: SLICE_ID, slot: 0 };
+
+#[test]
+fn any_byte_range_takes_one_read() {
+    let chain = Chain::with_parameters(&build_parameters(400_000, 4), 2, 200_000, 1);
+    let file_system = MemoryFileSystem::default();
+    let (store, droplets, pool) =
+        (chain.open_with_headers(&file_system), chain.encode_slice(0), BufferPool::new());
+    store.write_slice(0, &droplets).unwrap();
+    assert_droplets_match(&store, 0, &droplets);
+    let (id, expected) = (droplets[11].get_id(), &droplets[11][..]);
+    let offsets = [0, 1, 32_767, 32_768, 32_769, 98_304, expected.len() - 1, expected.len()];
+    for range in offsets.iter().flat_map(|&start| offsets.map(|end| start..end)) {
+        let read_count = file_system.get_read_count();
+        let result = store.read_droplet_range(0, id, range.clone(), &pool);
+        match expected.get(range) {
+            Some(expected) => assert!(result.unwrap().unwrap()[..] == *expected),
+            None => assert!(matches!(result, Err(StoreError::InvalidByteRange { .. }))),
+        }
+        assert!(file_system.get_read_count() <= read_count + 1);
+    }
+    assert!(matches!(
+        store.read_droplet_range(0, id, 0..usize::MAX, &pool),
+        Err(StoreError::InvalidByteRange { .. })
+    ));
+    assert!(store.read_droplet(0, DropletId { slice: 8, slot: 0 }, &pool).unwrap().is_none());
+    assert!(store.read_droplet(u64::MAX, id, &pool).unwrap().is_none());
+}
+
+#[test]
+fn invalid_slices_are_refused() {
+    let chain = Chain::new(9, 4);
+    let store = chain.open_with_headers(&MemoryFileSystem::default());
+    let droplets = chain.encode_slice(0);
+    assert!(matches!(
+        store.write_slice(2, &droplets),
+        Err(StoreError::UnsealedEpoch { epoch: 2, epoch_count: 2 })
+    ));
+    for incomplete in [&[], &droplets[1..], &chain.encode_droplets(0, DropletId::list_slice(8))] {
+        assert!(matches!(store.write_slice(0, incomplete), Err(StoreError::IncompleteSlice { .. })));
+    }
+    let repeated = chain.encode_droplets(0, DropletId::list_slice(SLICE_ID).chain([FIRST_DROPLET]));
+    assert!(matches!(store.write_slice(0, &repeated), Err(StoreError::MismatchedDroplet { .. })));
+    let result = store.write_slice_with_attachment(0, &droplets, &[0; 65_537]);
+    assert!(matches!(result, Err(StoreError::TooLarge { .. })));
+    assert!(matches!(store.extend_slice(0, &[], None), Err(StoreError::MissingSlice { epoch: 0 })));
+    assert!(store.get_slice_epochs().is_empty());
+}
+
+#[test]
+fn missing_file_is_damage_and_a_failed_open_is_not() {
+    let chain = Chain::new(200, 2);
+    let file_system = MemoryFileSystem::default();
+    let (store, pool) = (chain.open_with_headers(&file_system), BufferPool::new());
+    (0..100).rev().for_each(|epoch| store.write_slice(epoch, &chain.encode_slice(epoch)).unwrap());
+    file_system.set_faults(Faults { lacks_descriptors: true, ..Default::default() });
+    assert!(matches!(store.read_droplet(50, FIRST_DROPLET, &pool), Err(StoreError::Io { .. })));
+    file_system.set_faults(Faults::default());
+    (0..100).for_each(|epoch| assert_droplets_match(&store, epoch, &chain.encode_slice(epoch)));
+    assert!(file_system.get_descriptor_count() <= 36);
+
+    file_system.delete_file("slices/0000000050.slice");
+    let misplaced_file = file_system.list_files().remove("slices/0000000009.slice").unwrap();
+    file_system.edit_file("slices/0000000010.slice", |data| *data = misplaced_file);
+    for epoch in [10, 50] {
+        let result = store.read_droplet(epoch, FIRST_DROPLET, &pool);
+        assert!(matches!(result, Err(StoreError::Damaged(damage)) if damage.lost == LostData::Slice(epoch)));
+        assert!(store.read_droplet(epoch, FIRST_DROPLET, &pool).unwrap().is_none());
+    }
+    assert_eq!(Vec::from_iter(store.get_slice_epochs()), [0..10, 11..50, 51..100]);
+}
+
+/// Returns the summed file lengths and the summed disk blocks, directories included, in bytes.
+fn measure_directory(path: &Path) -> (u64, u64) {
+    let metadata = fs::metadata(path).unwrap();
+    let block_bytes = metadata.blocks() * 512;
+    if metadata.is_file() {
+        return (metadata.len(), block_bytes);
+    }
+    let entries = fs::read_dir(path).unwrap().map(|entry| measure_directory(&entry.unwrap().path()));
+    entries.fold((0, block_bytes), |total, entry| (total.0 + entry.0, total.1 + entry.1))
+}
+
+#[test]
+fn repair_droplets_fill_the_storage_cap_and_never_exceed_it() {
+    let chain = Chain::with_parameters(&build_parameters(32 << 20, 1024), 3 * 336, 100_000, 1);
+    let directory = tempfile::tempdir().unwrap();
+    let options = StoreOptions { slice_id: Some(SLICE_ID), ..Default::default() };
+    let store = Store::open_with(&directory, &chain.genesis, options).unwrap();
+    let (_, empty_block_bytes) = measure_directory(directory.path());
+    store.append_headers(&chain.verify_headers(0..3 * 336)).unwrap();
+    for epoch in 0..3 {
+        let ids: Vec<_> = (0..16).map(|slot| DropletId { slice: SLICE_ID, slot }).collect();
+        let droplets = chain.encode_droplets(epoch, ids.clone());
+        store.write_slice_with_attachment(epoch, &droplets[..12], b"proof").unwrap();
+        let count = 12 + store.read_repair_capacity(epoch).unwrap() as usize;
+        assert_eq!(count, 14);
+        assert!(matches!(
+            store.extend_slice(epoch, &droplets[..=count], None),
+            Err(StoreError::TooLarge { .. })
+        ));
+        store.extend_slice(epoch, &droplets[10..count], None).unwrap();
+        assert_eq!(store.read_droplet_ids(epoch).unwrap(), ids[..count]);
+        assert_eq!(store.read_attachment(epoch).unwrap().unwrap(), &b"proof"[..]);
+        assert_eq!(store.read_repair_capacity(epoch).unwrap(), 0);
+        assert_droplets_match(&store, epoch, &droplets[..count]);
+    }
+    let cap_bytes = chain.epochs.iter().map(|epoch| epoch.body_bytes).sum::<u64>() * 15 / 1000;
+    let (file_bytes, block_bytes) = measure_directory(directory.path());
+    assert_eq!(file_bytes, store.get_stored_bytes());
+    assert!(file_bytes <= cap_bytes && block_bytes - empty_block_bytes <= cap_bytes);
+    assert!(empty_block_bytes <= 1 << 20);
+}
