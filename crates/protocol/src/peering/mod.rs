@@ -1,16 +1,28 @@
 //! Handshake, peer exchange, dialing and bans.
-#![allow(unused)]
 
 mod address;
+mod bans;
+mod book;
+mod budget;
 mod config;
+mod connections;
+mod dialer;
+mod entry;
+mod exchange;
+mod handshake;
+mod maintenance;
 mod message;
+mod reachability;
 mod record;
+mod selection;
 mod status;
 
+use std::collections::VecDeque;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use cistern_code::SliceId;
+use rand::{RngExt, SeedableRng};
 
 pub use address::Scope;
 pub(crate) use address::Subnet;
@@ -19,30 +31,82 @@ pub use message::*;
 pub use record::{PeerRecord, RecordFilter};
 pub use status::{PeerReport, PeeringStatus};
 
-use crate::event::Actions;
+use self::address::canonicalize_address;
+use self::bans::BanList;
+use self::book::AddressBook;
+use self::connections::ConnectionTable;
+use self::dialer::Dialer;
+use self::exchange::Exchange;
+use self::handshake::sanitize_reason;
+use self::maintenance::Maintenance;
+use self::reachability::Reachability;
+use crate::event::{Action, Actions};
 use crate::ids::{ConnectionId, Now, PeerKey};
+use crate::message::Control;
 
+/// Further changes of a peer's record on one connection are ignored, since each may add an address.
+const MAX_RECORD_UPDATE_COUNT: u8 = 16;
+
+/// Peers see outputs of this generator as filter salts, so it must be cryptographic.
+type Random = rand::rngs::StdRng;
+
+/// A peer whose handshake is complete.
 #[derive(Clone, Debug)]
 pub(crate) struct PeerInfo {
     pub key: PeerKey,
+    /// The remote address of the connection.
     pub address: SocketAddr,
     pub subnet: Subnet,
+    /// Whether this node dialed the peer, which is therefore dialable.
     pub is_outbound: bool,
     pub slice: SliceId,
+    /// For an inbound connection this is an estimate from the outbound ones, or zero.
     pub handshake_rtt: Duration,
 }
+
+/// A change in the set of usable connections.
 #[derive(Debug)]
 pub(crate) enum PeerChange {
     Joined(ConnectionId, PeerInfo),
     Left(ConnectionId),
 }
+
+/// The connections that the rest of the protocol needs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Demand {
+    /// Raised to the idle count and lowered to the configured limit.
     pub outbound_count: usize,
+    /// Whether the connected peers are not enough, so that exchange and retries must stay fast.
     pub is_short: bool,
 }
-pub(crate) struct Peering;
+
+/// Finds peers, and keeps the set of connections at the size that the node needs.
+#[derive(Debug)]
+pub(crate) struct Peering {
+    config: PeeringConfig,
+    key: PeerKey,
+    slice: SliceId,
+    random: Random,
+    demand: Demand,
+    has_demand_grown: bool,
+    book: AddressBook,
+    bans: BanList,
+    connections: ConnectionTable,
+    dialer: Dialer,
+    exchange: Exchange,
+    reachability: Reachability,
+    maintenance: Maintenance,
+    /// A moving average over outbound handshakes.
+    typical_rtt: Option<Duration>,
+    useful_sequence: u64,
+    changes: VecDeque<PeerChange>,
+    dropped_peers: VecDeque<PeerReport>,
+    last_seed_error: Option<String>,
+    last_mismatch: Option<String>,
+}
+
 impl Peering {
+    /// `address_book` holds the bytes of the last `Job::SaveAddressBook`, if there was one.
     pub(crate) fn new(
         now: Now,
         config: PeeringConfig,
@@ -50,66 +114,249 @@ impl Peering {
         address_book: &[u8],
         seed: [u8; 32],
     ) -> Self {
-        Self
+        let mut peering = Self {
+            key: PeerKey(config.signing_key.verifying_key().to_bytes()),
+            slice,
+            random: Random::from_seed(seed),
+            demand: Demand::default(),
+            has_demand_grown: false,
+            book: AddressBook::load(address_book, &config),
+            bans: BanList::default(),
+            connections: ConnectionTable::default(),
+            dialer: Dialer::new(now.monotonic, config.max_outbound_count),
+            exchange: Exchange::new(now.monotonic),
+            reachability: Reachability::new(&config),
+            maintenance: Maintenance::new(now.monotonic),
+            typical_rtt: None,
+            useful_sequence: 0,
+            changes: VecDeque::new(),
+            dropped_peers: VecDeque::new(),
+            last_seed_error: None,
+            last_mismatch: None,
+            config,
+        };
+        // No connection exists yet, so this signs the first record and sends nothing.
+        peering.update_own_record(now, &mut Actions::default());
+        peering
     }
-    pub(crate) fn handle_seeds(&mut self, now: Now, seeds: Vec<SocketAddr>) {}
-    pub(crate) fn handle_connected(
-        &mut self,
-        now: Now,
-        connection: ConnectionId,
-        key: PeerKey,
-        address: SocketAddr,
-        is_outbound: bool,
-        actions: &mut Actions,
-    ) {
+
+    /// An empty list keeps the previous seeds, since it may come from a resolver outage.
+    pub(crate) fn handle_seeds(&mut self, _now: Now, seeds: Vec<SocketAddr>) {
+        if !seeds.is_empty() {
+            self.book.set_seeds(seeds.into_iter().map(canonicalize_address).collect());
+            self.dialer.request_round();
+        }
     }
-    pub(crate) fn handle_dial_failed(&mut self, now: Now, address: SocketAddr, cause: String) {}
-    pub(crate) fn handle_disconnected(&mut self, now: Now, connection: ConnectionId) {}
+
     pub(crate) fn handle_message(
         &mut self,
         now: Now,
-        connection: ConnectionId,
+        id: ConnectionId,
         message: PeeringMessage,
         actions: &mut Actions,
     ) {
+        self.note_activity(now, id);
+        if let Err(reason) = self.dispatch_message(now.monotonic, id, message, actions) {
+            self.close_connection(now.monotonic, id, &reason, actions);
+        }
     }
-    pub(crate) fn note_activity(&mut self, now: Now, connection: ConnectionId) {}
-    pub(crate) fn set_demand(&mut self, demand: Demand) {}
-    pub(crate) fn set_slice(&mut self, slice: SliceId) {}
-    pub(crate) fn ban_peer(&mut self, now: Now, peer: &PeerInfo, reason: String, actions: &mut Actions) {}
-    pub(crate) fn drop_peer(
-        &mut self,
-        now: Now,
-        connection: ConnectionId,
-        reason: &str,
-        actions: &mut Actions,
-    ) {
+
+    /// Notes that something arrived on a connection, which is therefore alive.
+    pub(crate) fn note_activity(&mut self, now: Now, id: ConnectionId) {
+        if let Some(connection) = self.connections.get_mut(id) {
+            connection.last_activity_at = now.monotonic;
+            connection.ping_sent_at = None;
+        }
     }
-    pub(crate) fn note_useful(&mut self, connection: ConnectionId) {}
-    pub(crate) fn request_dial(&mut self, now: Now, key: PeerKey) {}
+
+    /// Notes that a peer supplied verified data, which protects it from trimming and eviction.
+    pub(crate) fn note_useful(&mut self, id: ConnectionId) {
+        if let Some(connection) = self.connections.get_mut(id) {
+            self.useful_sequence += 1;
+            connection.useful_sequence = self.useful_sequence;
+        }
+    }
+
+    pub(crate) fn set_demand(&mut self, demand: Demand) {
+        let previous_target_count = self.get_target_count();
+        let was_short = std::mem::replace(&mut self.demand, demand).is_short;
+        self.has_demand_grown |=
+            self.get_target_count() > previous_target_count || (demand.is_short && !was_short);
+    }
+
+    pub(crate) fn set_slice(&mut self, slice: SliceId) {
+        self.reachability.is_update_due |= slice != self.slice;
+        self.slice = slice;
+    }
+
+    /// Refuses the key of `peer` from now on. `peer` may have disconnected already.
+    pub(crate) fn ban_peer(&mut self, now: Now, peer: &PeerInfo, reason: String, actions: &mut Actions) {
+        let reason = sanitize_reason(&reason);
+        if !self.bans.insert(peer.key, peer.address, reason.clone()) {
+            return;
+        }
+        tracing::info!(key = %peer.key, address = %peer.address, reason, "banned a peer");
+        let open = self.connections.iter().filter(|(_, connection)| connection.info.key == peer.key);
+        let ids: Vec<_> = open.map(|(id, _)| id).collect();
+        let joined = self
+            .connections
+            .find_joined(peer.key)
+            .and_then(|(_, connection)| connection.get_listen_address());
+        if let Some(entry) =
+            joined.or(peer.is_outbound.then_some(peer.address)).and_then(|address| self.book.get_mut(address))
+        {
+            entry.record_ban(now.monotonic);
+        }
+        for id in ids {
+            self.close_connection(now.monotonic, id, &format!("banned: {reason}"), actions);
+        }
+    }
+
+    /// Closes the connection of a peer that is slow or not useful. It may be dialed again later.
+    pub(crate) fn drop_peer(&mut self, now: Now, id: ConnectionId, reason: &str, actions: &mut Actions) {
+        self.close_connection(now.monotonic, id, reason, actions);
+    }
+
+    /// Whether `key` is connected, and this node has itself reached it in the subnet of that connection.
     pub(crate) fn is_dialable(&self, key: PeerKey) -> bool {
-        false
+        self.connections.find_joined(key).is_some_and(|(_, connection)| connection.is_dialable)
     }
+
+    /// The number of banned keys that connected from `ip`.
     pub(crate) fn get_lie_count(&self, ip: IpAddr) -> u32 {
-        0
+        self.bans.get_lie_count(ip)
     }
+
+    /// Whether a connected or previously reached peer says that it keeps `slice`.
     pub(crate) fn is_slice_claimed(&self, slice: SliceId) -> bool {
-        false
+        self.connections.iter_joined().any(|(_, connection)| connection.info.slice == slice)
+            || self.book.has_reached_slice(slice)
     }
+
+    /// The number of joined connections that this node dialed.
     pub(crate) fn get_outbound_count(&self) -> usize {
-        0
+        self.connections.get_joined_outbound_count()
     }
+
+    /// Whether more peers can be expected: an address was never tried, or a dial is in progress.
     pub(crate) fn has_undialed_addresses(&self, now: Now) -> bool {
-        false
+        self.is_dialing(now.monotonic)
+            || self.book.iter().any(|(address, entry)| !entry.is_attempted && self.book.is_allowed(address))
     }
-    pub(crate) fn poll(&mut self, now: Now, actions: &mut Actions) {}
+
+    /// Does the work that is due. If there is none, this is a few comparisons.
+    pub(crate) fn poll(&mut self, now: Now, actions: &mut Actions) {
+        if self.reachability.is_update_due {
+            self.update_own_record(now, actions);
+        }
+        self.reachability.send_results(actions);
+        let now = now.monotonic;
+        if std::mem::take(&mut self.has_demand_grown) {
+            self.dialer.request_round();
+            self.exchange.restart(now);
+            if self.demand.is_short {
+                self.dialer.expedite_rotation(now);
+            }
+        }
+        if now >= self.maintenance.next_tick_at {
+            self.run_maintenance(now, actions);
+        }
+        if now >= self.dialer.next_round_at {
+            self.run_dial_round(now, actions);
+        }
+        if now >= self.dialer.next_rotation_at {
+            self.rotate_peer(now, actions);
+        }
+        if now >= self.exchange.next_query_at {
+            self.poll_exchange(now, actions);
+        }
+    }
+
     pub(crate) fn poll_change(&mut self) -> Option<PeerChange> {
-        None
+        self.changes.pop_front()
     }
+
+    /// The monotonic time of the next [`Self::poll`]. It is in the past if one is due now.
     pub(crate) fn get_next_timeout(&self) -> Duration {
-        Duration::MAX
+        if self.has_demand_grown || self.reachability.is_update_due {
+            return Duration::ZERO;
+        }
+        let dial_at = self.dialer.next_round_at.min(self.dialer.next_rotation_at);
+        dial_at.min(self.exchange.next_query_at).min(self.maintenance.next_tick_at)
     }
+
     pub(crate) fn get_status(&self) -> PeeringStatus {
-        PeeringStatus::default()
+        let banned_peers = self.bans.get_reports();
+        PeeringStatus {
+            node_key: self.key.to_string(),
+            connected_peer_count: self.connections.get_joined_count(),
+            outbound_peer_count: self.get_outbound_count(),
+            known_address_count: self.book.len(),
+            banned_peer_count: banned_peers.len(),
+            banned_peers,
+            dropped_peers: self.dropped_peers.iter().cloned().collect(),
+            advertised_address: self.reachability.get_record().map(|record| record.address),
+            is_dialable: self.reachability.is_dialable,
+            last_seed_error: self.last_seed_error.clone(),
+        }
     }
+
+    /// Returns the reason if the connection must close. A protocol violation is not a proven lie.
+    fn dispatch_message(
+        &mut self,
+        now: Duration,
+        id: ConnectionId,
+        message: PeeringMessage,
+        actions: &mut Actions,
+    ) -> Result<(), String> {
+        let Some(connection) = self.connections.get_mut(id) else { return Ok(()) };
+        match message {
+            PeeringMessage::Goodbye(reason) => {
+                self.remove_connection(
+                    now,
+                    id,
+                    Some(&format!("closed by the peer: {}", sanitize_reason(&reason))),
+                );
+                actions.push(Action::Disconnect(id));
+            }
+            PeeringMessage::Hello(_) if connection.is_joined => {
+                return Err("received a second hello".to_owned());
+            }
+            PeeringMessage::Hello(hello) => self.handle_hello(now, id, *hello, actions)?,
+            _ if !connection.is_joined => return Err("the first message is not a hello".to_owned()),
+            PeeringMessage::Query(query) => self.answer_query(now, id, query, actions),
+            PeeringMessage::Records(records) => self.handle_records(now, id, records)?,
+            PeeringMessage::OwnRecord(record) if connection.record_update_count < MAX_RECORD_UPDATE_COUNT => {
+                connection.record_update_count += 1;
+                self.accept_own_record(now, id, Some(*record));
+            }
+            PeeringMessage::OwnRecord(_) | PeeringMessage::Pong => {}
+            PeeringMessage::Ping => send_message(actions, id, PeeringMessage::Pong),
+            PeeringMessage::DialBack(port) => self.handle_dial_back(now, id, port),
+            PeeringMessage::DialBackResult(is_reached) => {
+                self.reachability.handle_dial_back_result(id, is_reached)
+            }
+        }
+        Ok(())
+    }
+
+    /// The target leaves a sixteenth of the outbound limit for probes and rotation.
+    fn get_target_count(&self) -> usize {
+        let limit = self.config.max_outbound_count - self.config.max_outbound_count / 16;
+        self.demand.outbound_count.max(self.config.idle_outbound_count).min(limit)
+    }
+
+    /// Whether the node cannot work with the peers that it has.
+    fn is_urgent(&self) -> bool {
+        self.demand.is_short || self.connections.get_joined_count() == 0
+    }
+}
+
+fn send_message(actions: &mut Actions, id: ConnectionId, message: PeeringMessage) {
+    actions.send_control(id, Control::Peering(message));
+}
+
+/// Returns a random delay between half of `delay` and all of it.
+fn add_jitter(delay: Duration, random: &mut Random) -> Duration {
+    delay * random.random_range(500..=1000) / 1000
 }
