@@ -37,6 +37,24 @@ pub struct NodeProfile {
 }
 
 impl NodeProfile {
+    /// Creates the profile of an honest node with an unlimited link and a correct clock.
+    pub fn new(address: SocketAddr, shared_directory: SharedDirectory) -> Self {
+        Self {
+            group: String::new(),
+            seed: 0,
+            group_seed: 0,
+            address,
+            uplink_mbit: None,
+            downlink_mbit: None,
+            rtt_ms: 0.0,
+            inbound: true,
+            has_link_faults: false,
+            clock_offset_s: 0.0,
+            behaviors: Vec::new(),
+            shared_directory,
+        }
+    }
+
     /// Returns whether the node's connections pass through the link shaper.
     pub fn is_shaped(&self) -> bool {
         self.uplink_mbit.is_some()

@@ -13,6 +13,8 @@ mod payload;
 mod peers;
 mod response;
 mod session;
+#[cfg(test)]
+mod tests;
 mod tip;
 mod trigger;
 

@@ -12,6 +12,8 @@ mod delay_line;
 mod link;
 mod relay;
 mod stream;
+#[cfg(test)]
+mod tests;
 
 use std::io;
 use std::net::IpAddr;
