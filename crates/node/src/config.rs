@@ -24,7 +24,7 @@ pub const MIN_MEMORY_LIMIT_BYTES: u64 = 64 << 20;
 const FIXED_MEMORY_MARGIN_BYTES: u64 = 48 << 20;
 
 /// The default of [`NodeConfig::max_holders_per_subnet`].
-pub const DEFAULT_MAX_HOLDERS_PER_SUBNET: u32 = 8;
+pub const DEFAULT_MAX_HOLDERS_PER_SUBNET: u32 = 1;
 
 /// The settings of one node. [`NodeConfig::new`] gives the defaults.
 #[derive(Clone)]

@@ -2,7 +2,7 @@
 //!
 //! It lost to the node's own record layer (journal/transport.md).
 //!
-//! `cargo run --release -p buffered-tls -- [READ_BUFFER_BYTES]`
+//! `cargo run --release -p buffered-tls -- [READ_BUFFER_BYTES]`; the default of 1 leaves reads to rustls.
 
 use std::collections::VecDeque;
 use std::io;
@@ -29,7 +29,7 @@ const RETAINED_BYTES: usize = 512 << 20;
 
 fn main() -> io::Result<()> {
     let read_buffer_bytes =
-        std::env::args().nth(1).map_or(Ok(0), |text| text.parse()).map_err(io::Error::other)?;
+        std::env::args().nth(1).map_or(Ok(1), |text| text.parse()).map_err(io::Error::other)?;
     let (mut addresses, mut servers) = (Vec::new(), Vec::new());
     for _ in 0..SERVER_COUNT {
         let listener = std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
@@ -86,12 +86,15 @@ async fn serve_payloads(stream: TcpStream, acceptor: TlsAcceptor, pool: BufferPo
 async fn run_client(addresses: &[SocketAddr], read_buffer_bytes: usize) -> io::Result<(Duration, Duration)> {
     let connector = TlsConnector::from(TlsEndpoint::new(&[2; 32]).map_err(io::Error::other)?.client);
     let pool = BufferPool::new();
-    let (sender, mut payloads) = mpsc::unbounded_channel();
+    let mut streams = Vec::new();
     for &address in addresses.iter().cycle().take(SERVER_COUNT * CONNECTIONS_PER_SERVER) {
         let stream = TcpStream::connect(address).await?;
         stream.set_nodelay(true)?;
         let stream = BufReader::with_capacity(read_buffer_bytes, stream);
-        let stream = connector.connect(ServerName::from(address.ip()), stream).await?;
+        streams.push(connector.connect(ServerName::from(address.ip()), stream).await?);
+    }
+    let (sender, mut payloads) = mpsc::channel(streams.len());
+    for stream in streams {
         tokio::spawn(fetch_payloads(stream, pool.clone(), sender.clone()));
     }
     drop(sender);
@@ -111,13 +114,13 @@ async fn run_client(addresses: &[SocketAddr], read_buffer_bytes: usize) -> io::R
 async fn fetch_payloads(
     mut stream: tokio_rustls::client::TlsStream<BufReader<TcpStream>>,
     pool: BufferPool,
-    payloads: mpsc::UnboundedSender<Buffer>,
+    payloads: mpsc::Sender<Buffer>,
 ) -> io::Result<()> {
     loop {
         stream.write_u8(0).await?;
         stream.flush().await?;
         let mut payload = pool.take(PAYLOAD_BYTES);
         stream.read_exact(&mut payload).await?;
-        payloads.send(payload).map_err(io::Error::other)?;
+        payloads.send(payload).await.map_err(io::Error::other)?;
     }
 }

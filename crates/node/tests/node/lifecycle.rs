@@ -1,0 +1,110 @@
+//! One node: its start, its handle and its end.
+
+use std::fs::File;
+
+use cistern_node::{
+    Node, NodeConfig, NodeError, NodeHooks, NodeStopped, OutputConfig, OutputTarget, StreamError,
+};
+use rustix::fs::{CWD, Mode, mkfifoat};
+
+use crate::harness::*;
+
+#[tokio::test]
+async fn start_errors_name_their_cause() {
+    let network = Network::new();
+    let running = network.start_node(1, &[]).await;
+    let busy_address = running.get_handle().get_listen_address();
+    let config = network.create_config(2, &[]);
+    let mut uncodable = config.clone();
+    uncodable.genesis.coding.symbol_count = 8;
+    let cases = [
+        (NodeConfig { listen: busy_address, ..config.clone() }, format!("cannot listen on {busy_address}")),
+        (NodeConfig { memory_limit_bytes: 1000, ..config.clone() }, "memory limit of 1000 bytes".into()),
+        (NodeConfig { slice_id: Some(1024), ..config.clone() }, "slice id 1024".into()),
+        (NodeConfig { seeds: vec!["127.0.0.1".into()], ..config.clone() }, "host:port".into()),
+        (NodeConfig { advertise: "0.0.0.0:1".parse().ok(), ..config }, "advertised address 0.0.0.0:1".into()),
+        (uncodable, "symbol_count".into()),
+    ];
+    for (config, expected_error) in cases {
+        let error = Node::start(config, NodeHooks::default()).await.err().unwrap().to_string();
+        assert!(error.contains(&expected_error), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn node_restarts_in_process_with_its_blocks_under_its_own_or_a_new_key() {
+    let network = Network::new();
+    let node = network.start_node(1, &[]).await;
+    network.submit_records(&node, 0..10).await;
+    let handle = node.get_handle();
+    let first_status = handle.get_status().await.unwrap();
+    stop_node(node).await;
+    assert_eq!(handle.get_status().await.err(), Some(NodeStopped));
+
+    for secret_key in [Some([7; 32]), None] {
+        let config = NodeConfig { listen: first_status.listen_address, ..network.create_config(1, &[]) };
+        let node = Node::start(config, NodeHooks { secret_key, ..NodeHooks::default() }).await.unwrap();
+        let status = wait_until_delivered(&node, 10).await;
+        assert_eq!(status.key == first_status.key, secret_key.is_none());
+        stop_node(node).await;
+    }
+}
+
+#[tokio::test]
+async fn stream_ends_at_its_last_height_or_at_the_tip() {
+    let network = Network::new();
+    let node = network.start_node(1, &[]).await;
+    let handle = node.get_handle();
+    network.submit_records(&node, 0..200).await;
+
+    let cases = [(0, None, 0..200), (7, Some(7), 7..8), (100, Some(u64::MAX), 100..200), (9, Some(3), 0..0)];
+    for (from_height, until_height, expected_heights) in cases {
+        let stream = handle.open_stream(from_height, until_height, false).await.unwrap();
+        network.assert_records(&read_stream(stream).await.unwrap(), expected_heights);
+    }
+    let error = handle.open_stream(200, None, false).await.err();
+    assert_eq!(error, Some(StreamError::AboveTip { height: 200, next_height: 200 }));
+}
+
+#[tokio::test]
+async fn following_stream_waits_for_blocks_and_fails_at_shutdown() {
+    let network = Network::new();
+    let node = network.start_node(1, &[]).await;
+    let bounded = node.get_handle().open_stream(5, Some(14), true).await.unwrap();
+    let unbounded = node.get_handle().open_stream(0, None, true).await.unwrap();
+    network.submit_records(&node, 0..10).await;
+    network.submit_records(&node, 10..BLOCK_COUNT).await;
+
+    // `unbounded` is not polled, which must hold up neither another stream nor the shutdown.
+    network.assert_records(&read_stream(bounded).await.unwrap(), 5..15);
+    stop_node(node).await;
+    assert_eq!(read_stream(unbounded).await.err(), Some(StreamError::Stopped(NodeStopped)));
+}
+
+#[tokio::test]
+async fn clock_offset_decides_readiness() {
+    let network = Network::new();
+    for (index, clock_offset_ms, is_ready) in [(1, 0, true), (2, 86_400_000, false)] {
+        let hooks = NodeHooks { clock_offset_ms, ..NodeHooks::default() };
+        let node = Node::start(network.create_config(index, &[]), hooks).await.unwrap();
+        network.submit_records(&node, 0..BLOCK_COUNT).await;
+        assert_eq!(wait_until_delivered(&node, BLOCK_COUNT).await.protocol.ready, is_ready);
+        stop_node(node).await;
+    }
+}
+
+#[tokio::test]
+async fn closed_output_pipe_is_a_fatal_error() {
+    let network = Network::new();
+    let path = network.directory.path().join("pipe");
+    mkfifoat(CWD, &path, Mode::RWXU).unwrap();
+    let output = Some(OutputConfig { target: OutputTarget::Path(path.clone()), from_height: None });
+    let reader = std::thread::spawn(|| File::open(path).unwrap());
+    let config = NodeConfig { output, ..network.create_config(1, &[]) };
+    let node = Node::start(config, NodeHooks::default()).await.unwrap();
+    drop(reader.join().unwrap());
+
+    // The node may stop before it replies.
+    _ = node.get_handle().submit_blocks(network.encode_records(0..10)).await;
+    assert!(matches!(node.wait().await, Err(NodeError::Fatal(_))));
+}

@@ -1,0 +1,5 @@
+//! Tests whole nodes that run in this process and connect over loopback.
+
+mod harness;
+mod lifecycle;
+mod sync;
