@@ -65,7 +65,14 @@ impl<'a, OnProgress: FnMut(&ImportProgress)> RunWriter<'a, OnProgress> {
     /// Returns whether it stored the slice of the run's epoch.
     fn store_blocks(&self, run: &BlockRun) -> Result<bool, ImportError> {
         let is_whole_epoch = run.epoch.is_some_and(|epoch| epoch.get_heights() == run.get_heights());
-        let mut partial_run_guard = (!is_whole_epoch).then(|| self.archived_heights.lock());
+        let mut raw_guard = (!is_whole_epoch).then(|| self.archived_heights.lock());
+        // The node needs the whole raw epoch to check that the network has saved it.
+        if let Some(epoch) = run.epoch.filter(|epoch| self.store.get_raw_heights().overlaps(&epoch.get_heights())) {
+            let archived_heights = raw_guard.get_or_insert_with(|| self.archived_heights.lock());
+            if !self.are_raw_bodies_archived(&epoch, archived_heights) {
+                self.store_raw_bodies(run, archived_heights)?;
+            }
+        }
         let mut available_heights = self.store.get_raw_heights();
         available_heights.insert(run.get_heights());
         if let Some(epoch) =
@@ -77,7 +84,7 @@ impl<'a, OnProgress: FnMut(&ImportProgress)> RunWriter<'a, OnProgress> {
                 result => return result.map(|()| true),
             }
         }
-        self.store_raw_bodies(run, partial_run_guard.get_or_insert_with(|| self.archived_heights.lock()))?;
+        self.store_raw_bodies(run, raw_guard.get_or_insert_with(|| self.archived_heights.lock()))?;
         Ok(false)
     }
 
@@ -113,12 +120,16 @@ impl<'a, OnProgress: FnMut(&ImportProgress)> RunWriter<'a, OnProgress> {
     /// Removes the raw bodies that earlier imports stored for an epoch that now has its slice. If the node
     /// got any of them elsewhere, it may have the only copy, and they stay until the epoch is saved.
     fn prune_archived_bodies(&self, epoch: &EpochSummary) -> Result<(), ImportError> {
-        let epoch_heights = RangeSet::from([epoch.get_heights()]);
-        let raw_heights: Vec<_> = self.store.get_raw_heights().intersection(&epoch_heights).collect();
-        let is_archived = |heights| self.archived_heights.lock().gaps(heights).next().is_none();
-        if !raw_heights.is_empty() && raw_heights.iter().all(is_archived) {
+        if self.store.get_raw_heights().overlaps(&epoch.get_heights())
+            && self.are_raw_bodies_archived(epoch, &self.archived_heights.lock())
+        {
             self.store.prune_epoch(epoch.index)?;
         }
         Ok(())
+    }
+
+    fn are_raw_bodies_archived(&self, epoch: &EpochSummary, archived_heights: &RangeSet<u64>) -> bool {
+        let raw_heights = self.store.get_raw_heights();
+        !archived_heights.gaps(&epoch.get_heights()).any(|heights| raw_heights.overlaps(&heights))
     }
 }

@@ -1,22 +1,18 @@
-//! Writes records to a file descriptor with `writev`, straight from the memory that holds their bodies.
+//! A sink for a file, a pipe or a device.
 
-use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, IoSlice, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use bytes::{Buf, Bytes};
 use cistern_store::Store;
 use rustix::event::{PollFd, PollFlags, poll};
 
 use super::checkpoint::{Checkpoint, Checkpointer, RecordLocation};
 use super::resume::Position;
+use super::writev::RecordWriter;
 use super::{OutputError, OutputFault, OutputRecord, SinkError};
 use crate::executor::context::{Context, HostError};
-
-/// `IOV_MAX` on Linux and macOS.
-const MAX_SLICES_PER_WRITE: usize = 1024;
 
 pub(super) struct DescriptorSink {
     file: Arc<File>,
@@ -24,11 +20,7 @@ pub(super) struct DescriptorSink {
     next_height: u64,
     /// Where the record at `next_height` starts.
     offset: u64,
-    /// The part of the record at `next_height` that a failed write left over. A retry writes it and not
-    /// the record anew: a pipe cannot be rewound, and the store may hold another certificate by then.
-    remainder: VecDeque<Bytes>,
-    /// The length of the record that `remainder` belongs to.
-    remainder_record_bytes: u64,
+    writer: RecordWriter,
     /// Where an existing file continues, until the store has the header that shows it to be this chain's.
     unconfirmed_position: Option<Position>,
     /// Only a regular file that the node opened by name has one.
@@ -43,8 +35,7 @@ impl DescriptorSink {
             name,
             next_height,
             offset: 0,
-            remainder: VecDeque::new(),
-            remainder_record_bytes: 0,
+            writer: RecordWriter::default(),
             unconfirmed_position: None,
             checkpointer: None,
         }
@@ -93,30 +84,13 @@ impl DescriptorSink {
     ) -> Result<(), SinkError> {
         assert_eq!(*next_height, self.next_height, "a delivery must start at the output's next height");
         self.truncate_file(&context.store).map_err(|cause| self.classify_fault(cause))?;
-        let mut pieces = std::mem::take(&mut self.remainder);
-        let mut extents = Vec::with_capacity(records.len());
-        for record in records {
-            if extents.is_empty() && !pieces.is_empty() {
-                extents.push((record.id, self.remainder_record_bytes));
-            } else {
-                extents.push((record.id, count_bytes(&record.pieces)));
-                pieces.extend(record.pieces);
-            }
-        }
-        let result = write_pieces(&self.file, &mut pieces);
-        let mut written_bytes = extents.iter().map(|extent| extent.1).sum::<u64>() - count_bytes(&pieces);
-        for (id, record_bytes) in extents {
-            if written_bytes < record_bytes {
-                self.keep_remainder(pieces, record_bytes - written_bytes, record_bytes);
-                break;
-            }
+        let result = self.writer.write_records(BlockingFile(&self.file), records, |id, record_bytes| {
             if let Some(checkpointer) = &mut self.checkpointer {
                 checkpointer.note_record(context, RecordLocation { offset: self.offset, id });
             }
-            written_bytes -= record_bytes;
             self.offset += record_bytes;
             self.next_height += 1;
-        }
+        });
         *next_height = self.next_height;
         result.map_err(|error| self.classify_fault(error.into()))
     }
@@ -124,17 +98,6 @@ impl DescriptorSink {
     pub(super) fn finish(&self, context: &Context) {
         if let Some(checkpointer) = &self.checkpointer {
             checkpointer.finish(context);
-        }
-    }
-
-    /// Keeps the first `remainder_bytes` of `pieces`, which end at a piece boundary.
-    fn keep_remainder(&mut self, pieces: VecDeque<Bytes>, mut remainder_bytes: u64, record_bytes: u64) {
-        self.remainder_record_bytes = record_bytes;
-        for piece in pieces {
-            if remainder_bytes > 0 {
-                remainder_bytes -= piece.len() as u64;
-                self.remainder.push_back(piece);
-            }
         }
     }
 
@@ -175,34 +138,26 @@ pub(crate) fn enlarge_pipe(file: &File) {
     let _ = rustix::pipe::fcntl_setpipe_size(file, 1 << 20);
 }
 
-fn count_bytes<'a>(pieces: impl IntoIterator<Item = &'a Bytes>) -> u64 {
-    pieces.into_iter().map(|piece| piece.len() as u64).sum()
-}
+/// Waits for a descriptor even if it is non-blocking, which an inherited standard output may be.
+struct BlockingFile<'a>(&'a File);
 
-/// Writes `pieces` in order and removes what was written, so that after an error it holds the remainder.
-fn write_pieces(mut file: &File, pieces: &mut VecDeque<Bytes>) -> io::Result<()> {
-    while !pieces.is_empty() {
-        let slices: Vec<IoSlice> =
-            pieces.iter().take(MAX_SLICES_PER_WRITE).map(|piece| IoSlice::new(piece)).collect();
-        match file.write_vectored(&slices) {
-            Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
-            Ok(byte_count) => remove_bytes(pieces, byte_count),
-            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-            // An inherited standard output may be non-blocking.
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
-                rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(file, PollFlags::OUT)], None))?;
-            }
-            Err(error) => return Err(error),
+impl Write for BlockingFile<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_vectored(&[IoSlice::new(bytes)])
+    }
+
+    fn write_vectored(&mut self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
+        loop {
+            match self.0.write_vectored(slices) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                    poll(&mut [PollFd::new(self.0, PollFlags::OUT)], None)?
+                }
+                result => return result,
+            };
         }
     }
-    Ok(())
-}
 
-fn remove_bytes(pieces: &mut VecDeque<Bytes>, mut byte_count: usize) {
-    while let Some(piece) = pieces.pop_front_if(|piece| piece.len() <= byte_count) {
-        byte_count -= piece.len();
-    }
-    if let Some(piece) = pieces.front_mut() {
-        piece.advance(byte_count);
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }

@@ -4,6 +4,7 @@ mod channel;
 mod checkpoint;
 mod descriptor;
 mod resume;
+mod writev;
 
 use std::fs::{self, File};
 use std::io;

@@ -1,0 +1,108 @@
+//! Writes records with `writev`, straight from the memory that holds their bodies.
+
+use std::collections::VecDeque;
+use std::io::{self, IoSlice, Write};
+
+use bytes::{Buf, Bytes};
+use cistern_ledger::BlockId;
+
+use super::OutputRecord;
+
+/// `IOV_MAX` on Linux.
+const MAX_SLICES_PER_WRITE: usize = 1024;
+
+/// Continues exactly where a failed write stopped, even within a record.
+#[derive(Default)]
+pub(super) struct RecordWriter {
+    /// The unwritten pieces of the record at which a write failed, and that record's length. A retry writes
+    /// these and not the record anew: a pipe cannot be rewound, and the store may hold another certificate.
+    remainder: Option<(Vec<Bytes>, u64)>,
+}
+
+impl RecordWriter {
+    /// Calls `on_written` with the id and the length of each record that was written in full. After an error,
+    /// the next call must start with the first record that was not.
+    pub(super) fn write_records(
+        &mut self,
+        mut output: impl Write,
+        records: Vec<OutputRecord>,
+        mut on_written: impl FnMut(BlockId, u64),
+    ) -> io::Result<()> {
+        let mut pieces = VecDeque::new();
+        // For each record: its id, its length, and the number of pieces up to its end.
+        let mut extents = Vec::with_capacity(records.len());
+        for record in records {
+            let record_bytes = record.pieces.iter().map(|piece| piece.len() as u64).sum();
+            let (record_pieces, record_bytes) =
+                self.remainder.take().unwrap_or((record.pieces, record_bytes));
+            pieces.extend(record_pieces);
+            extents.push((record.id, record_bytes, pieces.len()));
+        }
+        let piece_count = pieces.len();
+        let result = write_pieces(&mut output, &mut pieces);
+        let written_count = piece_count - pieces.len();
+        for (id, record_bytes, end_count) in extents {
+            if end_count > written_count {
+                self.remainder = Some((pieces.drain(..end_count - written_count).collect(), record_bytes));
+                break;
+            }
+            on_written(id, record_bytes);
+        }
+        result
+    }
+}
+
+/// Removes from `pieces` what it has written.
+fn write_pieces(output: &mut impl Write, pieces: &mut VecDeque<Bytes>) -> io::Result<()> {
+    while !pieces.is_empty() {
+        let slices: Vec<IoSlice> =
+            pieces.iter().take(MAX_SLICES_PER_WRITE).map(|piece| IoSlice::new(piece)).collect();
+        let mut byte_count = match output.write_vectored(&slices) {
+            Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
+            result => result?,
+        };
+        while let Some(piece) = pieces.pop_front_if(|piece| piece.len() <= byte_count) {
+            byte_count -= piece.len();
+        }
+        if let Some(piece) = pieces.front_mut() {
+            piece.advance(byte_count);
+        }
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_records(texts: &[[&'static str; 2]]) -> Vec<OutputRecord> {
+        let create_record =
+            |pieces: &[_; 2]| OutputRecord { id: BlockId::default(), pieces: pieces.map(Bytes::from).into() };
+        texts.iter().map(create_record).collect()
+    }
+
+    #[test]
+    fn retry_after_a_full_disk_continues_at_every_offset() {
+        let texts = [["h0", "aaa"], ["h1", "b"], ["h2", "cccc"]];
+        let expected = b"h0aaah1bh2cccc";
+        for free_bytes in 0..expected.len() {
+            let (mut writer, mut output, mut lengths) =
+                (RecordWriter::default(), vec![0; free_bytes], Vec::new());
+            writer
+                .write_records(&mut output[..], create_records(&texts), |_, length| lengths.push(length))
+                .unwrap_err();
+
+            // The first record of the retry has another prefix, as if its certificate had been dropped.
+            let mut remaining_texts = texts[lengths.len()..].to_vec();
+            remaining_texts[0][0] = "x";
+            let records = create_records(&remaining_texts);
+            writer.write_records(&mut output, records, |_, length| lengths.push(length)).unwrap();
+            assert_eq!(
+                (&output[..], &lengths[..]),
+                (&expected[..], &[5, 3, 6][..]),
+                "free_bytes {free_bytes}"
+            );
+        }
+    }
+}

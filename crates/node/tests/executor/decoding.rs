@@ -1,0 +1,170 @@
+//! Decoders, the node's slice, and pruning.
+
+use std::sync::atomic::Ordering;
+use std::thread;
+
+use cistern_code::{DecodeEvent, DropletId};
+use cistern_node::executor::create_channel_sink;
+use cistern_protocol::{BlockOrigin, ConnectionId, Job, Outcome, Refusal, Request, Sample, StreamId};
+
+use crate::chain::{BLOCK_COUNT, Chain};
+use crate::harness::{Harness, SOURCE};
+
+#[test]
+fn decoded_epoch_is_delivered_and_encoded_in_memory_and_in_a_scratch_file() {
+    for (chain, budget_bytes) in [(Chain::new(), u64::MAX), (Chain::generate_rotating(), 1 << 20)] {
+        let mut harness = Harness::with_budget(&chain.genesis, budget_bytes);
+        harness.append_headers(0, chain.encode_headers(0..BLOCK_COUNT)).unwrap();
+        harness.decode_epoch(&chain, 1, Some(9));
+        harness.store_slice(1, 9, BlockOrigin::Decoder(1)).unwrap();
+        chain.assert_slice(&harness.store, 1, 9);
+        assert!(
+            harness.inventory.slice_epochs.contains(&1) && harness.inventory.verified_epochs.contains(&1)
+        );
+
+        let (sink, receiver) = create_channel_sink();
+        let consumer = thread::spawn(move || {
+            std::iter::from_fn(|| receiver.recv_blocking().ok()).flatten().collect::<Vec<u8>>()
+        });
+        harness.executor.add_stream(StreamId::OUTPUT, sink);
+        let heights = chain.epochs[1].get_heights();
+        // Deliveries of 1, 2 and 3 blocks start and end at empty bodies too.
+        let mut start = heights.start;
+        while start < heights.end {
+            let end = heights.end.min(start + 1 + start % 3);
+            assert_eq!(harness.deliver_blocks(start..end, BlockOrigin::Decoder(1)), (end, Ok(())));
+            start = end;
+        }
+        harness.executor.remove_stream(StreamId::OUTPUT);
+        chain.assert_stream(&consumer.join().unwrap(), heights);
+    }
+}
+
+#[test]
+fn slice_is_encoded_again_after_a_full_disk_and_after_a_redraw() {
+    let chain = Chain::new();
+    let mut harness = Harness::with_headers(&chain);
+    harness.decode_epoch(&chain, 0, Some(3));
+    harness.decode_epoch(&chain, 1, Some(4));
+    harness.file_system.is_full.store(true, Ordering::SeqCst);
+    harness.store_slice(1, 4, BlockOrigin::Decoder(1)).unwrap_err();
+    assert!(harness.inventory.slice_epochs.is_empty());
+
+    harness.file_system.is_full.store(false, Ordering::SeqCst);
+    for epoch in [0, 1] {
+        harness.store_slice(epoch, 4, BlockOrigin::Decoder(epoch)).unwrap();
+        chain.assert_slice(&harness.store, epoch, 4);
+    }
+}
+
+#[test]
+fn epoch_that_is_decoded_without_a_slice_is_recorded_as_verified() {
+    let chain = Chain::new();
+    let mut harness = Harness::with_headers(&chain);
+    harness.decode_epoch(&chain, 2, None);
+    harness.wait_until(|harness| !harness.inventory.verified_epochs.is_empty());
+    assert_eq!(Vec::from_iter(harness.store.get_verified_epochs().into_iter().flatten()), [2]);
+}
+
+#[test]
+fn jobs_that_cannot_run_still_get_their_outcome() {
+    let chain = Chain::new();
+    let mut harness = Harness::with_headers(&chain);
+    let outcome = harness.run_job(Job::OpenDecoder { epoch: 99, slice: None });
+    assert!(matches!(outcome, Outcome::DecoderOpened { epoch: 99, result: Err(_) }));
+    let droplet = DropletId { slice: 0, slot: 0 };
+    let create_job = |epoch| Job::Decode { epoch, droplet, source: SOURCE, payload: vec![1; 10].into() };
+    assert!(matches!(harness.run_job(create_job(99)), Outcome::Decoded { events, .. } if events.is_empty()));
+    assert!(matches!(harness.run_job(Job::Solve { epoch: 99, offers: Vec::new() }), Outcome::Solved { .. }));
+    assert!(matches!(harness.run_job(Job::Prune(0)), Outcome::Pruned { result: Err(_), .. }));
+    assert!(matches!(harness.deliver_blocks(0..5, BlockOrigin::Raw), (0, Err(_))));
+
+    harness.run_job(Job::OpenDecoder { epoch: 0, slice: Some(1) });
+    let expected_events = [DecodeEvent::Rejected { droplet, source: SOURCE.0 }];
+    assert!(
+        matches!(harness.run_job(create_job(0)), Outcome::Decoded { events, .. } if events == expected_events)
+    );
+    harness.executor.add_stream(StreamId::OUTPUT, create_channel_sink().0);
+    for origin in [BlockOrigin::Raw, BlockOrigin::Decoder(0)] {
+        harness.store_slice(0, 1, origin).unwrap_err();
+        assert!(matches!(harness.deliver_blocks(0..5, origin), (0, Err(_))));
+    }
+    assert!(harness.inventory.verified_epochs.is_empty());
+}
+
+#[test]
+fn raw_epoch_is_encoded_sampled_and_pruned() {
+    let chain = Chain::new();
+    let mut harness = Harness::with_blocks(&chain);
+    harness.store_slice(0, 6, BlockOrigin::Raw).unwrap();
+    chain.assert_slice(&harness.store, 0, 6);
+
+    let (droplet, payload) = chain.encode_droplets(0, [DropletId { slice: 6, slot: 11 }]).remove(0);
+    let outcome = harness.run_job(Job::LoadSymbolSize(0));
+    assert!(
+        matches!(outcome, Outcome::SymbolSizeLoaded { result: Ok(size), .. } if size == payload.len() as u64)
+    );
+    let served = harness.serve_request(Request::DropletRange { epoch: 0, droplet, range: 100..164 }).unwrap();
+    let responses = [served, payload[101..165].to_vec(), payload[100..163].to_vec()];
+    let create_sample = |(source, response): (u64, Vec<u8>)| Sample {
+        source: ConnectionId(source),
+        droplet,
+        range: 100..164,
+        payload: response.into(),
+    };
+    let outcome = harness
+        .run_job(Job::CheckSamples { epoch: 0, samples: (0..).zip(responses).map(create_sample).collect() });
+    let expected = [(ConnectionId(0), true), (ConnectionId(1), false), (ConnectionId(2), false)];
+    assert!(matches!(outcome, Outcome::SamplesChecked { result: Ok(verdicts), .. } if verdicts == expected));
+
+    harness.executor.run_job(Job::MarkSaved(0));
+    harness.wait_until(|harness| harness.inventory.saved_epochs.contains(&0));
+    assert!(matches!(harness.run_job(Job::Prune(0)), Outcome::Pruned { result: Ok(()), .. }));
+    // A repeated submission does not bring pruned bodies back.
+    assert_eq!(harness.submit_blocks(chain.encode_stream(0..20)), Ok(BLOCK_COUNT));
+    assert_eq!(harness.inventory.raw_heights.first(), Some(&(chain.epochs[1].first_height..BLOCK_COUNT)));
+}
+
+#[test]
+fn serving_does_not_wait_for_a_sync() {
+    let chain = Chain::new();
+    let mut harness = Harness::with_blocks(&chain);
+    harness.store_slice(0, 6, BlockOrigin::Raw).unwrap();
+    let (droplet, expected) = chain.encode_droplets(0, [DropletId { slice: 6, slot: 1 }]).remove(0);
+    let file_system = harness.file_system.clone();
+    let sync_guard = file_system.sync_lock.write();
+    harness.executor.run_job(Job::StoreSlice { epoch: 1, slice: 6, origin: BlockOrigin::Raw });
+    harness.executor.run_job(Job::MarkSaved(0));
+    for _ in 0..100 {
+        assert!(harness.serve_request(Request::Droplet { epoch: 0, droplet }).unwrap() == expected);
+    }
+    drop(sync_guard);
+    assert!(matches!(harness.wait_for_outcome(), Outcome::SliceStored { result: Ok(()), .. }));
+}
+
+#[test]
+fn damage_that_a_read_finds_leaves_the_inventory_before_the_outcome() {
+    let chain = Chain::new();
+    let mut harness = Harness::with_blocks(&chain);
+    harness.store_slice(0, 6, BlockOrigin::Raw).unwrap();
+    harness.damage_file("slices");
+    let refusal = DropletId::list_slice(6)
+        .find_map(|droplet| harness.serve_request(Request::Droplet { epoch: 0, droplet }).err());
+    assert_eq!(refusal, Some(Refusal::Unavailable));
+    assert!(harness.inventory.slice_epochs.is_empty());
+
+    harness.damage_file("raw");
+    let failure_count =
+        (0..3).filter(|&epoch| harness.store_slice(epoch, 6, BlockOrigin::Raw).is_err()).count();
+    let lost_heights: Vec<_> = harness.inventory.raw_heights.gaps(&(0..BLOCK_COUNT)).collect();
+    assert_eq!((failure_count, lost_heights.len()), (1, 1));
+}
+
+#[test]
+fn scrub_finds_damage_that_nobody_reads() {
+    let chain = Chain::new();
+    let mut harness = Harness::new(&chain.genesis);
+    harness.submit_blocks(chain.encode_stream(0..20)).unwrap();
+    harness.damage_file("raw");
+    harness.wait_until(|harness| harness.inventory.raw_heights.gaps(&(0..20)).next().is_some());
+}

@@ -1,0 +1,257 @@
+//! An executor on a temporary store, with the protocol's view of that store.
+
+use std::any::Any;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+use std::{fs, io};
+
+use cistern_code::{BufferPool, DropletId, EpochSummary};
+use cistern_ledger::Genesis;
+use cistern_node::executor::{Executor, ExecutorOptions, Report, SubmitError};
+use cistern_protocol::{
+    BlockOrigin, ConnectionId, Inventory, Job, JobError, LocalError, Outcome, Refusal, Request, RequestId,
+    StreamId,
+};
+use cistern_store::file_system::{FileHandle, FileSystem, OpenMode, OsFileSystem};
+use cistern_store::{Store, StoreOptions};
+use parking_lot::RwLock;
+use tempfile::TempDir;
+
+use crate::chain::{BLOCK_COUNT, Chain};
+
+pub const SOURCE: ConnectionId = ConnectionId(7);
+const REPORT_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub struct FaultyFileSystem {
+    /// While it is set, no file can be created.
+    pub is_full: AtomicBool,
+    /// Directory syncs wait while it is locked for writing.
+    pub sync_lock: RwLock<()>,
+}
+
+impl FileSystem for FaultyFileSystem {
+    fn open_file(&self, path: &Path, mode: OpenMode) -> io::Result<Box<dyn FileHandle>> {
+        if mode == OpenMode::Create && self.is_full.load(Ordering::SeqCst) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        OsFileSystem.open_file(path, mode)
+    }
+
+    fn sync_directory(&self, path: &Path) -> io::Result<()> {
+        let _guard = self.sync_lock.read();
+        OsFileSystem.sync_directory(path)
+    }
+
+    fn rename_file(&self, source: &Path, target: &Path) -> io::Result<()> {
+        OsFileSystem.rename_file(source, target)
+    }
+
+    fn remove_file(&self, path: &Path) -> io::Result<()> {
+        OsFileSystem.remove_file(path)
+    }
+
+    fn create_directory(&self, path: &Path) -> io::Result<()> {
+        OsFileSystem.create_directory(path)
+    }
+
+    fn list_directory(&self, path: &Path, on_entry: &mut dyn FnMut(&str, u64)) -> io::Result<()> {
+        OsFileSystem.list_directory(path, on_entry)
+    }
+
+    fn lock_directory(&self, path: &Path) -> io::Result<Box<dyn Any + Send + Sync>> {
+        OsFileSystem.lock_directory(path)
+    }
+}
+
+pub struct Harness {
+    pub executor: Executor,
+    pub store: Arc<Store>,
+    pub file_system: Arc<FaultyFileSystem>,
+    reports: mpsc::Receiver<Report>,
+    pub next_height: u64,
+    pub epochs: Vec<EpochSummary>,
+    pub inventory: Inventory,
+    pub fatal_errors: Vec<String>,
+    pub directory: TempDir,
+}
+
+impl Harness {
+    pub fn new(genesis: &Genesis) -> Self {
+        Self::with_budget(genesis, u64::MAX)
+    }
+
+    pub fn with_budget(genesis: &Genesis, decode_budget_bytes: u64) -> Self {
+        let (directory, file_system) = (TempDir::new().unwrap(), Arc::new(FaultyFileSystem::default()));
+        let store_options = StoreOptions { file_system: file_system.clone(), ..Default::default() };
+        let store = Arc::new(Store::open_with(&directory, genesis, store_options).unwrap());
+        let options = ExecutorOptions { decode_budget_bytes, scratch_directory: directory.path().into() };
+        let (sender, reports) = mpsc::channel();
+        let send_report = move |report| _ = sender.send(report);
+        let executor =
+            Executor::start(genesis.clone(), store.clone(), BufferPool::new(), options, send_report);
+        let (epochs, inventory, fatal_errors) = Default::default();
+        Self {
+            executor,
+            store,
+            file_system,
+            reports,
+            next_height: 0,
+            epochs,
+            inventory,
+            fatal_errors,
+            directory,
+        }
+    }
+
+    pub fn with_headers(chain: &Chain) -> Self {
+        let mut harness = Self::new(&chain.genesis);
+        harness.append_headers(0, chain.encode_headers(0..BLOCK_COUNT)).unwrap();
+        harness
+    }
+
+    pub fn with_blocks(chain: &Chain) -> Self {
+        let mut harness = Self::new(&chain.genesis);
+        harness.submit_blocks(chain.encode_stream(0..BLOCK_COUNT)).unwrap();
+        harness
+    }
+
+    /// Returns the outcome of a job, and applies any other report.
+    fn apply_report(&mut self, report: Report) -> Option<Outcome> {
+        match report {
+            Report::Fatal(cause) => self.fatal_errors.push(cause),
+            Report::Outcome(Outcome::InventoryChanged(inventory)) => self.inventory = inventory,
+            Report::Outcome(Outcome::ChainChanged { tip, sealed }) => {
+                self.next_height = tip.map_or(0, |tip| tip.height + 1);
+                self.epochs.retain(|epoch| epoch.last_height < self.next_height);
+                self.epochs.extend(sealed);
+            }
+            Report::Outcome(outcome) => return Some(outcome),
+        }
+        None
+    }
+
+    fn receive_report(&mut self) -> Option<Outcome> {
+        self.apply_report(self.reports.recv_timeout(REPORT_TIMEOUT).unwrap())
+    }
+
+    pub fn wait_for_outcome(&mut self) -> Outcome {
+        loop {
+            if let Some(outcome) = self.receive_report() {
+                return outcome;
+            }
+        }
+    }
+
+    pub fn wait_until(&mut self, is_done: impl Fn(&Self) -> bool) {
+        while !is_done(self) {
+            assert!(self.receive_report().is_none());
+        }
+    }
+
+    pub fn run_job(&mut self, job: Job) -> Outcome {
+        self.executor.run_job(job);
+        self.wait_for_outcome()
+    }
+
+    pub fn submit_blocks(&mut self, records: Vec<u8>) -> Result<u64, SubmitError> {
+        let (sender, receiver) = mpsc::channel();
+        self.executor.submit_blocks(records.into(), move |result| sender.send(result).unwrap());
+        let result = receiver.recv_timeout(REPORT_TIMEOUT).unwrap();
+        while let Ok(report) = self.reports.try_recv() {
+            assert!(self.apply_report(report).is_none());
+        }
+        result
+    }
+
+    pub fn append_headers(&mut self, first_height: u64, payload: Vec<u8>) -> Result<(), JobError> {
+        match self.run_job(Job::AppendHeaders { source: SOURCE, first_height, payload: payload.into() }) {
+            Outcome::HeadersAppended { source: SOURCE, result } => result,
+            outcome => panic!("unexpected {outcome:?}"),
+        }
+    }
+
+    pub fn store_bodies(&mut self, heights: Range<u64>, payload: Vec<u8>) -> Result<(), JobError> {
+        match self.run_job(Job::StoreBodies { source: SOURCE, heights, payload: payload.into() }) {
+            Outcome::BodiesStored { source: SOURCE, result, .. } => result,
+            outcome => panic!("unexpected {outcome:?}"),
+        }
+    }
+
+    pub fn store_slice(&mut self, epoch: u64, slice: u32, origin: BlockOrigin) -> Result<(), LocalError> {
+        match self.run_job(Job::StoreSlice { epoch, slice, origin }) {
+            Outcome::SliceStored { result, .. } => result,
+            outcome => panic!("unexpected {outcome:?}"),
+        }
+    }
+
+    pub fn serve_request(&mut self, request: Request) -> Result<Vec<u8>, Refusal> {
+        match self.run_job(Job::Serve { connection: SOURCE, id: RequestId(1), request }) {
+            Outcome::Served { connection: SOURCE, id: RequestId(1), result } => {
+                result.map(|payload| payload.to_vec())
+            }
+            outcome => panic!("unexpected {outcome:?}"),
+        }
+    }
+
+    pub fn deliver_blocks(
+        &mut self,
+        heights: Range<u64>,
+        origin: BlockOrigin,
+    ) -> (u64, Result<(), LocalError>) {
+        self.executor.run_job(Job::Deliver { stream: StreamId::OUTPUT, heights, origin });
+        self.wait_for_delivery()
+    }
+
+    pub fn wait_for_delivery(&mut self) -> (u64, Result<(), LocalError>) {
+        match self.wait_for_outcome() {
+            Outcome::Delivered { next_height, result, .. } => (next_height, result),
+            outcome => panic!("unexpected {outcome:?}"),
+        }
+    }
+
+    /// Opens a decoder and gives it the droplets of 200 slices.
+    pub fn decode_epoch(&mut self, chain: &Chain, epoch: u64, slice: Option<u32>) {
+        let outcome = self.run_job(Job::OpenDecoder { epoch, slice });
+        assert!(matches!(outcome, Outcome::DecoderOpened { result: Ok(_), .. }), "unexpected {outcome:?}");
+        let droplets =
+            chain.encode_droplets(epoch, (0..200).flat_map(|slice| DropletId::list_slice(slice).take(10)));
+        for (droplet, payload) in &droplets {
+            self.executor.run_job(Job::Decode {
+                epoch,
+                droplet: *droplet,
+                source: SOURCE,
+                payload: payload.clone().into(),
+            });
+        }
+        for (expected, _) in droplets {
+            assert!(
+                matches!(self.wait_for_outcome(), Outcome::Decoded { droplet, .. } if droplet == expected)
+            );
+        }
+    }
+
+    /// Inverts the middle byte of the largest file in `subdirectory` of the store.
+    pub fn damage_file(&self, subdirectory: &str) {
+        let paths = list_files(&self.directory.path().join(subdirectory));
+        let path = paths.into_iter().max_by_key(|path| fs::metadata(path).unwrap().len()).unwrap();
+        let bytes = fs::read(&path).unwrap();
+        let file = fs::File::options().write(true).open(&path).unwrap();
+        file.write_all_at(&[!bytes[bytes.len() / 2]], bytes.len() as u64 / 2).unwrap();
+    }
+}
+
+impl Drop for Harness {
+    fn drop(&mut self) {
+        self.executor.shutdown();
+    }
+}
+
+fn list_files(directory: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { list_files(&path) } else { vec![path] }).collect()
+}

@@ -1,0 +1,207 @@
+//! Importing block streams.
+
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::{fs, thread};
+
+use cistern_code::BufferPool;
+use cistern_node::import::{
+    ImportConfig, ImportError, ImportInput, ImportSummary, RecordFault, import_blocks,
+};
+use cistern_store::Store;
+use rangemap::RangeSet;
+use rustix::fs::{CWD, Mode, mkfifoat};
+use tempfile::TempDir;
+
+use crate::chain::{BLOCK_COUNT, Chain};
+use crate::harness::Harness;
+
+const SLICE: u32 = 17;
+
+struct Importer {
+    chain: Chain,
+    input_directory: TempDir,
+    data_directory: TempDir,
+}
+
+impl Importer {
+    fn new() -> Self {
+        Self {
+            chain: Chain::new(),
+            input_directory: TempDir::new().unwrap(),
+            data_directory: TempDir::new().unwrap(),
+        }
+    }
+
+    fn import_paths(&self, paths: Vec<PathBuf>) -> Result<ImportSummary, ImportError> {
+        let config = ImportConfig {
+            genesis: self.chain.genesis.clone(),
+            data_directory: self.data_directory.path().into(),
+            slice_id: Some(SLICE),
+            inputs: paths.into_iter().map(ImportInput::Path).collect(),
+        };
+        let mut last_progress = None;
+        let summary = import_blocks(config, |progress| last_progress = Some(progress.clone()))?;
+        assert!(last_progress.is_none_or(|progress| progress == summary.progress));
+        Ok(summary)
+    }
+
+    fn import_streams(&self, streams: &[Vec<u8>]) -> Result<ImportSummary, ImportError> {
+        let paths: Vec<_> =
+            (0..streams.len()).map(|index| self.input_directory.path().join(index.to_string())).collect();
+        paths.iter().zip(streams).for_each(|(path, stream)| fs::write(path, stream).unwrap());
+        let result = self.import_paths(paths.clone());
+        assert!(paths.iter().zip(streams).all(|(path, stream)| fs::read(path).unwrap() == *stream));
+        result
+    }
+
+    fn import_ranges(
+        &self,
+        ranges: impl IntoIterator<Item = Range<u64>>,
+    ) -> Result<ImportSummary, ImportError> {
+        self.import_streams(&Vec::from_iter(
+            ranges.into_iter().map(|heights| self.chain.encode_stream(heights)),
+        ))
+    }
+
+    fn import_range(&self, heights: Range<u64>) -> Result<ImportSummary, ImportError> {
+        self.import_ranges([heights])
+    }
+
+    fn open_store(&self) -> Store {
+        Store::open_read_only(&self.data_directory, &self.chain.genesis).unwrap()
+    }
+
+    /// Checks that the directory holds the blocks below `end_height`: sealed epochs as the slice, the rest raw.
+    #[track_caller]
+    fn assert_holds_prefix(&self, end_height: u64) {
+        let store = self.open_store();
+        let epochs = Vec::from_iter(self.chain.epochs.iter().filter(|epoch| epoch.last_height < end_height));
+        for epoch in &epochs {
+            self.chain.assert_slice(&store, epoch.index, SLICE);
+            assert!(store.get_verified_epochs().contains(&epoch.index));
+        }
+        let tail_heights = epochs.last().map_or(0, |epoch| epoch.last_height + 1)..end_height;
+        assert_eq!(store.get_raw_heights().first(), Some(&tail_heights));
+        for record in self.chain.get_records(tail_heights) {
+            let body = store.read_body(record.header.height, &BufferPool::new()).unwrap().unwrap();
+            assert!(*body == *record.body);
+        }
+    }
+}
+
+#[test]
+fn import_keeps_slices_and_the_tail_and_a_repeat_changes_nothing() {
+    let importer = Importer::new();
+    let summary = importer.import_range(0..BLOCK_COUNT).unwrap();
+    assert_eq!(
+        (summary.next_height, summary.slice_id, summary.progress.encoded_epoch_count),
+        (BLOCK_COUNT, SLICE, 3)
+    );
+    assert_eq!(Some(summary.progress.processed_bytes), summary.progress.total_bytes);
+    importer.assert_holds_prefix(BLOCK_COUNT);
+
+    let repeat = importer.import_range(0..BLOCK_COUNT).unwrap();
+    assert_eq!((repeat.progress.encoded_epoch_count, repeat.progress.skipped_epoch_count), (0, 3));
+    assert_eq!(repeat.stored_bytes, summary.stored_bytes);
+}
+
+#[test]
+fn files_may_overlap_and_end_without_a_certificate() {
+    let importer = Importer::new();
+    let summary = importer.import_ranges([0..105, 105..455, 452..458, 20..30, 0..0, 300..996]).unwrap();
+    assert_eq!(
+        (summary.next_height, summary.uncertified_heights, summary.progress.block_count),
+        (990, 990..996, 990)
+    );
+    importer.assert_holds_prefix(990);
+}
+
+#[test]
+fn later_runs_complete_an_epoch_from_the_raw_tail_and_prune_it() {
+    let importer = Importer::new();
+    for (heights, expected_end) in
+        [(0..105, 100), (100..200, 200), (200..450, 450), (400..BLOCK_COUNT, BLOCK_COUNT)]
+    {
+        assert_eq!(importer.import_range(heights).unwrap().next_height, expected_end);
+        importer.assert_holds_prefix(expected_end);
+    }
+}
+
+#[test]
+fn raw_bodies_that_no_archive_holds_are_not_pruned() {
+    let mut importer = Importer::new();
+    let mut harness = Harness::new(&importer.chain.genesis);
+    harness.submit_blocks(importer.chain.encode_stream(0..100)).unwrap();
+    std::mem::swap(&mut importer.data_directory, &mut harness.directory);
+    drop(harness);
+    importer.import_range(100..BLOCK_COUNT).unwrap();
+    let store = importer.open_store();
+    importer.chain.assert_slice(&store, 0, SLICE);
+    assert_eq!(store.get_raw_heights().first(), Some(&importer.chain.epochs[0].get_heights()));
+}
+
+#[test]
+fn fifo_is_imported() {
+    let importer = Importer::new();
+    let path = importer.input_directory.path().join("fifo");
+    mkfifoat(CWD, &path, Mode::RUSR | Mode::WUSR).unwrap();
+    let stream = importer.chain.encode_stream(0..BLOCK_COUNT);
+    let result = thread::scope(|scope| {
+        scope.spawn(|| fs::write(&path, &stream[..stream.len() - 1]).unwrap());
+        importer.import_paths(vec![path.clone()])
+    });
+    assert!(matches!(result, Err(ImportError::Record { height: Some(999), .. })), "{result:?}");
+    importer.assert_holds_prefix(990);
+}
+
+#[test]
+fn faulty_record_is_named_and_the_import_continues_from_what_was_verified() {
+    let chain = Chain::new();
+    let (stream, offset) = (chain.encode_stream(0..BLOCK_COUNT), chain.encode_stream(0..419).len());
+    let invert_byte = |index: usize| [&stream[..index], &[!stream[index]], &stream[index + 1..]].concat();
+    let cases = [
+        (stream[..offset + 10].to_vec(), "truncated", 410),
+        (stream[..offset + 400].to_vec(), "truncated", 410),
+        (invert_byte(offset + 2), "expected height 419", 410),
+        (invert_byte(offset + 19), "exceeds max_block_bytes", 410),
+        (invert_byte(offset + 30), "expected parent", 410),
+        (invert_byte(offset + 100), "invalid certificate", 410),
+        (invert_byte(offset + 400), "body hash", 419),
+    ];
+    for (input, expected_cause, expected_end) in cases {
+        let importer = Importer::new();
+        let message = importer.import_streams(&[input]).unwrap_err().to_string();
+        assert!(
+            message.contains(&format!("offset {offset} (height 419)")) && message.contains(expected_cause),
+            "{message}"
+        );
+        importer.assert_holds_prefix(expected_end);
+        importer.import_range(expected_end..BLOCK_COUNT).unwrap();
+        importer.assert_holds_prefix(BLOCK_COUNT);
+    }
+}
+
+#[test]
+fn gap_fork_and_foreign_chain_are_refused() {
+    let importer = Importer::new();
+    let message =
+        importer.import_streams(&[Chain::generate(1, 0).encode_stream(0..20)]).unwrap_err().to_string();
+    assert!(message.contains("expected parent"), "{message}");
+    importer.import_range(0..20).unwrap();
+    let message = importer.import_range(21..40).unwrap_err().to_string();
+    assert!(message.contains("the next height is 20"), "{message}");
+    let result = importer.import_streams(&[Chain::generate(0, 1).encode_stream(0..40)]);
+    assert!(
+        matches!(result, Err(ImportError::Record { cause, .. }) if matches!(*cause, RecordFault::Mismatch { .. }))
+    );
+    assert_eq!(importer.open_store().get_raw_heights(), RangeSet::from_iter(Some(0..20)));
+}
+
+#[test]
+fn missing_input_is_reported_before_the_directory_is_written() {
+    let importer = Importer::new();
+    let message = importer.import_paths(vec![Path::new("missing.blocks").into()]).unwrap_err().to_string();
+    assert!(message.starts_with("cannot read missing.blocks"), "{message}");
+    assert_eq!(fs::read_dir(&importer.data_directory).unwrap().count(), 0);
+}

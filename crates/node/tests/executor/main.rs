@@ -1,0 +1,9 @@
+//! Tests of the executor, the output and the import, on real threads and files.
+
+mod blocks;
+mod chain;
+mod decoding;
+mod harness;
+mod import;
+mod output;
+mod resume;

@@ -1,0 +1,114 @@
+//! Delivery to channels, pipes and devices.
+
+use std::fs::{self, File};
+use std::io::Read;
+use std::path::Path;
+use std::thread;
+
+use cistern_node::executor::{OutputConfig, OutputError, OutputTarget, create_channel_sink, open_output};
+use cistern_protocol::{BlockOrigin, Job, Request, StreamId};
+use rustix::fs::{CWD, Mode, mkfifoat};
+use tempfile::TempDir;
+
+use crate::chain::{BLOCK_COUNT, Chain};
+use crate::harness::Harness;
+
+/// Makes `path` the output of `harness`, and returns its first height.
+pub fn add_output(
+    harness: &Harness,
+    chain: &Chain,
+    path: &Path,
+    from_height: Option<u64>,
+) -> Result<u64, OutputError> {
+    let config = OutputConfig { target: OutputTarget::Path(path.into()), from_height };
+    let (sink, first_height) = open_output(&config, &chain.genesis, &harness.store)?;
+    harness.executor.add_stream(StreamId::OUTPUT, sink);
+    Ok(first_height)
+}
+
+/// Makes a new FIFO the output, and runs `consume` with its path on another thread.
+fn add_fifo<T: Send + 'static>(
+    harness: &Harness,
+    chain: &Chain,
+    from_height: u64,
+    consume: fn(&Path) -> T,
+) -> thread::JoinHandle<T> {
+    let directory = TempDir::new().unwrap();
+    let path = directory.path().join("fifo");
+    mkfifoat(CWD, &path, Mode::RUSR | Mode::WUSR).unwrap();
+    let consumer = thread::spawn(move || consume(&directory.path().join("fifo")));
+    assert_eq!(add_output(harness, chain, &path, Some(from_height)).unwrap(), from_height);
+    consumer
+}
+
+#[test]
+fn fifo_gets_the_stream_from_the_given_height() {
+    let chain = Chain::new();
+    let mut harness = Harness::with_blocks(&chain);
+    let consumer = add_fifo(&harness, &chain, 250, |path| fs::read(path).unwrap());
+    assert_eq!(harness.deliver_blocks(250..BLOCK_COUNT, BlockOrigin::Raw), (BLOCK_COUNT, Ok(())));
+    harness.executor.shutdown();
+    chain.assert_stream(&consumer.join().unwrap(), 250..BLOCK_COUNT);
+}
+
+#[test]
+fn closed_pipe_is_fatal() {
+    let chain = Chain::new();
+    let mut harness = Harness::with_blocks(&chain);
+    let consumer =
+        add_fifo(&harness, &chain, 0, |path| File::open(path).unwrap().read_exact(&mut [0; 100]).unwrap());
+    assert!(matches!(harness.deliver_blocks(0..300, BlockOrigin::Raw), (0..300, Err(_))));
+    assert!(harness.fatal_errors[0].contains("the reader closed the pipe"), "{:?}", harness.fatal_errors);
+    consumer.join().unwrap();
+}
+
+#[test]
+fn shutdown_returns_although_nobody_reads_the_pipe() {
+    let chain = Chain::new();
+    let mut harness = Harness::with_blocks(&chain);
+    let consumer = add_fifo(&harness, &chain, 0, |path| {
+        let mut file = File::open(path).unwrap();
+        file.read_exact(&mut [0; 100]).unwrap();
+        file
+    });
+    harness.executor.run_job(Job::Deliver {
+        stream: StreamId::OUTPUT,
+        heights: 0..300,
+        origin: BlockOrigin::Raw,
+    });
+    let read_end = consumer.join().unwrap();
+    harness.executor.shutdown();
+    drop(read_end);
+    assert!(harness.wait_for_delivery().0 < 300);
+}
+
+#[test]
+fn full_device_is_a_local_error_and_null_device_takes_everything() {
+    let chain = Chain::new();
+    let mut harness = Harness::with_blocks(&chain);
+    add_output(&harness, &chain, Path::new("/dev/full"), None).unwrap();
+    let (next_height, result) = harness.deliver_blocks(0..100, BlockOrigin::Raw);
+    assert!(next_height == 0 && result.unwrap_err().0.contains("No space left"));
+    assert!(harness.fatal_errors.is_empty());
+
+    add_output(&harness, &chain, Path::new("/dev/null"), None).unwrap();
+    assert_eq!(harness.deliver_blocks(0..100, BlockOrigin::Raw), (100, Ok(())));
+}
+
+#[test]
+fn stalled_channel_blocks_only_its_own_delivery_until_it_is_removed() {
+    let chain = Chain::new();
+    let mut harness = Harness::with_blocks(&chain);
+    let (sink, receiver) = create_channel_sink();
+    harness.executor.add_stream(StreamId(1), sink);
+    harness.executor.run_job(Job::Deliver { stream: StreamId(1), heights: 0..300, origin: BlockOrigin::Raw });
+    receiver.recv_blocking().unwrap();
+
+    add_output(&harness, &chain, Path::new("/dev/null"), None).unwrap();
+    assert_eq!(harness.deliver_blocks(0..300, BlockOrigin::Raw), (300, Ok(())));
+    harness.serve_request(Request::Bodies { heights: 0..1 }).unwrap();
+
+    harness.executor.remove_stream(StreamId(1));
+    assert_eq!(harness.wait_for_delivery(), (0, Ok(())));
+    assert!(receiver.is_closed());
+}
