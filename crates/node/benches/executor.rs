@@ -59,7 +59,8 @@ fn measure_run(name: &str, byte_count: u64, run: impl FnOnce()) {
     let read_cpu_time = || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap();
     let (started_at, start_cpu_time) = (Instant::now(), read_cpu_time());
     run();
-    let (wall_s, cpu_s) = (started_at.elapsed().as_secs_f64(), (read_cpu_time() - start_cpu_time).as_secs_f64());
+    let (wall_s, cpu_s) =
+        (started_at.elapsed().as_secs_f64(), (read_cpu_time() - start_cpu_time).as_secs_f64());
     let gigabytes = byte_count as f64 / 1e9;
     println!("{name:<28} {wall_s:7.4} s {:7.2} GB/s {:6.3} CPU s/GB", gigabytes / wall_s, cpu_s / gigabytes);
 }
@@ -92,7 +93,12 @@ fn spawn_copy(source: &Path, target: &Path) -> std::process::Child {
 
 fn import_path(archive: &Archive, input: &Path, directory: &Path) {
     let inputs = vec![ImportInput::Path(input.into())];
-    let config = ImportConfig { genesis: archive.genesis.clone(), data_directory: directory.into(), slice_id: Some(0), inputs };
+    let config = ImportConfig {
+        genesis: archive.genesis.clone(),
+        data_directory: directory.into(),
+        slice_id: Some(0),
+        inputs,
+    };
     assert_eq!(import_blocks(config, |_| {}).unwrap().next_height, BLOCK_COUNT);
 }
 
@@ -100,23 +106,32 @@ fn measure_import(archive: &Archive) {
     for _ in 0..RUN_COUNT {
         let directory = TempDir::new().unwrap();
         for name in ["import of a file", "import repeated"] {
-            measure_run(name, archive.byte_count, || import_path(archive, &archive.path, &directory.path().join("a")));
+            measure_run(name, archive.byte_count, || {
+                import_path(archive, &archive.path, &directory.path().join("a"))
+            });
         }
         let fifo = create_fifo(directory.path());
         let mut producer = spawn_copy(&archive.path, &fifo);
-        measure_run("import of a pipe", archive.byte_count, || import_path(archive, &fifo, &directory.path().join("b")));
+        measure_run("import of a pipe", archive.byte_count, || {
+            import_path(archive, &fifo, &directory.path().join("b"))
+        });
         producer.wait().unwrap();
     }
 }
 
-fn start_executor(genesis: &Genesis, store: &Arc<Store>, pool: &BufferPool) -> (Executor, mpsc::Receiver<Outcome>) {
+fn start_executor(
+    genesis: &Genesis,
+    store: &Arc<Store>,
+    pool: &BufferPool,
+) -> (Executor, mpsc::Receiver<Outcome>) {
     let (sender, outcomes) = mpsc::channel();
     let options = ExecutorOptions { decode_budget_bytes: u64::MAX, scratch_directory: std::env::temp_dir() };
-    let executor = Executor::start(genesis.clone(), store.clone(), pool.clone(), options, move |report| match report {
-        Report::Outcome(Outcome::ChainChanged { .. } | Outcome::InventoryChanged(_)) => {}
-        Report::Outcome(outcome) => sender.send(outcome).unwrap(),
-        Report::Fatal(cause) => panic!("{cause}"),
-    });
+    let executor =
+        Executor::start(genesis.clone(), store.clone(), pool.clone(), options, move |report| match report {
+            Report::Outcome(Outcome::ChainChanged { .. } | Outcome::InventoryChanged(_)) => {}
+            Report::Outcome(outcome) => sender.send(outcome).unwrap(),
+            Report::Fatal(cause) => panic!("{cause}"),
+        });
     (executor, outcomes)
 }
 
@@ -131,9 +146,15 @@ fn plan_droplets(archive: &Archive, store: &Store, pool: &BufferPool) -> Vec<Vec
         offers.iter().for_each(|&offer| _ = graph.add_droplet(&layout.get_graph().get_neighbors(offer)));
         let plan = graph.plan_peel(None, |droplet| Some(graph.get_neighbors(droplet).len() as u32));
         let droplets = plan.steps.iter().map(|step| offers[step.droplet as usize]);
-        Some(run.encode_droplets(layout, droplets, pool, |_| unreachable!("the run is a whole epoch")).unwrap())
+        Some(
+            run.encode_droplets(layout, droplets, pool, |_| unreachable!("the run is a whole epoch"))
+                .unwrap(),
+        )
     };
-    ArchiveReader::new(&archive.genesis, store, inputs, std::env::temp_dir()).map(Result::unwrap).filter_map(plan_epoch).collect()
+    ArchiveReader::new(&archive.genesis, store, inputs, std::env::temp_dir())
+        .map(Result::unwrap)
+        .filter_map(plan_epoch)
+        .collect()
 }
 
 fn measure_rebuild(archive: &Archive) {
@@ -142,8 +163,10 @@ fn measure_rebuild(archive: &Archive) {
         let directory = TempDir::new().unwrap();
         let store = Arc::new(Store::open(directory.path().join("data"), &archive.genesis).unwrap());
         let epochs = plan_droplets(archive, &store, &pool);
-        let consumer = (target == "fifo").then(|| spawn_copy(&create_fifo(directory.path()), Path::new("/dev/null")));
-        let config = OutputConfig { target: OutputTarget::Path(directory.path().join(target)), from_height: None };
+        let consumer =
+            (target == "fifo").then(|| spawn_copy(&create_fifo(directory.path()), Path::new("/dev/null")));
+        let config =
+            OutputConfig { target: OutputTarget::Path(directory.path().join(target)), from_height: None };
         let (executor, outcomes) = start_executor(&archive.genesis, &store, &pool);
         executor.add_stream(StreamId::OUTPUT, open_output(&config, &archive.genesis, &store).unwrap().0);
         measure_run(&format!("rebuild to {target}"), archive.byte_count, || {
@@ -155,14 +178,23 @@ fn measure_rebuild(archive: &Archive) {
 }
 
 /// Decodes each epoch while the one before it is delivered and its slice is stored.
-fn run_rebuild(executor: &Executor, outcomes: &mpsc::Receiver<Outcome>, store: &Store, epochs: Vec<Vec<VerifiedDroplet>>) {
+fn run_rebuild(
+    executor: &Executor,
+    outcomes: &mpsc::Receiver<Outcome>,
+    store: &Store,
+    epochs: Vec<Vec<VerifiedDroplet>>,
+) {
     // The numbers of unfinished decode jobs and other jobs.
     let mut pending_counts = [0, 0];
     let wait_for_counts = |pending_counts: &mut [usize; 2], limits: [usize; 2]| {
         while pending_counts[0] > limits[0] || pending_counts[1] > limits[1] {
             match outcomes.recv().unwrap() {
-                Outcome::Decoded { .. } | Outcome::DecoderOpened { result: Ok(_), .. } => pending_counts[0] -= 1,
-                Outcome::Delivered { result: Ok(()), .. } | Outcome::SliceStored { result: Ok(()), .. } => pending_counts[1] -= 1,
+                Outcome::Decoded { .. } | Outcome::DecoderOpened { result: Ok(_), .. } => {
+                    pending_counts[0] -= 1
+                }
+                Outcome::Delivered { result: Ok(()), .. } | Outcome::SliceStored { result: Ok(()), .. } => {
+                    pending_counts[1] -= 1
+                }
                 outcome => panic!("unexpected {outcome:?}"),
             }
         }
@@ -171,7 +203,12 @@ fn run_rebuild(executor: &Executor, outcomes: &mpsc::Receiver<Outcome>, store: &
         executor.run_job(Job::OpenDecoder { epoch, slice: Some(0) });
         pending_counts[0] += 1;
         for droplet in droplets {
-            executor.run_job(Job::Decode { epoch, droplet: droplet.get_id(), source: SOURCE, payload: droplet.into_buffer() });
+            executor.run_job(Job::Decode {
+                epoch,
+                droplet: droplet.get_id(),
+                source: SOURCE,
+                payload: droplet.into_buffer(),
+            });
             pending_counts[0] += 1;
             wait_for_counts(&mut pending_counts, [DECODE_WINDOW, 2]);
         }
@@ -189,14 +226,17 @@ fn measure_resume(archive: &Archive) {
     let pool = BufferPool::new();
     let directory = TempDir::new().unwrap();
     let store = Arc::new(Store::open(directory.path().join("data"), &archive.genesis).unwrap());
-    let config = OutputConfig { target: OutputTarget::Path(directory.path().join("output")), from_height: None };
+    let config =
+        OutputConfig { target: OutputTarget::Path(directory.path().join("output")), from_height: None };
     let epochs = plan_droplets(archive, &store, &pool);
     let (executor, outcomes) = start_executor(&archive.genesis, &store, &pool);
     executor.add_stream(StreamId::OUTPUT, open_output(&config, &archive.genesis, &store).unwrap().0);
     run_rebuild(&executor, &outcomes, &store, epochs);
     executor.shutdown();
     let new_store = Store::open(directory.path().join("new"), &archive.genesis).unwrap();
-    for (name, store) in [("resume from a checkpoint", &*store), ("resume with no checkpoint", &new_store)].repeat(RUN_COUNT) {
+    for (name, store) in
+        [("resume from a checkpoint", &*store), ("resume with no checkpoint", &new_store)].repeat(RUN_COUNT)
+    {
         measure_run(name, archive.byte_count, || {
             assert_eq!(open_output(&config, &archive.genesis, store).unwrap().1, BLOCK_COUNT - 1);
         });
@@ -209,10 +249,16 @@ fn measure_headers() {
     while builder.get_cursor().next_height < HEADER_COUNT {
         let first_height = builder.get_cursor().next_height;
         let heights = first_height..(first_height + 1).next_multiple_of(MAX_HEADERS_PER_REQUEST) + 1;
-        let headers: Vec<_> = heights.map(|height| builder.append_header(height * 5000, BLOCK_BYTES as u32, &[1; 32])).collect();
+        let headers: Vec<_> = heights
+            .map(|height| builder.append_header(height * 5000, BLOCK_BYTES as u32, &[1; 32]))
+            .collect();
         let checkpoints = headers.iter().filter(|header| header.height.is_multiple_of(CHECKPOINT_INTERVAL));
-        let certificates = checkpoints.map(|header| (header.height, builder.certify_header(header))).collect();
-        batches.push((first_height, postcard::to_vec(&HeaderBatch::from_headers(&headers, certificates).unwrap()).unwrap()));
+        let certificates =
+            checkpoints.map(|header| (header.height, builder.certify_header(header))).collect();
+        batches.push((
+            first_height,
+            postcard::to_vec(&HeaderBatch::from_headers(&headers, certificates).unwrap()).unwrap(),
+        ));
     }
     let byte_count = batches.iter().map(|(_, payload)| payload.len() as u64).sum();
     for _ in 0..RUN_COUNT {
@@ -221,7 +267,11 @@ fn measure_headers() {
         let (executor, outcomes) = start_executor(builder.get_genesis(), &store, &BufferPool::new());
         measure_run("7 million headers", byte_count, || {
             for (first_height, payload) in batches.iter().cloned() {
-                executor.run_job(Job::AppendHeaders { source: SOURCE, first_height, payload: payload.into() });
+                executor.run_job(Job::AppendHeaders {
+                    source: SOURCE,
+                    first_height,
+                    payload: payload.into(),
+                });
                 assert!(matches!(outcomes.recv().unwrap(), Outcome::HeadersAppended { result: Ok(()), .. }));
             }
             executor.shutdown();

@@ -67,7 +67,9 @@ impl<'a, OnProgress: FnMut(&ImportProgress)> RunWriter<'a, OnProgress> {
         let is_whole_epoch = run.epoch.is_some_and(|epoch| epoch.get_heights() == run.get_heights());
         let mut raw_guard = (!is_whole_epoch).then(|| self.archived_heights.lock());
         // The node needs the whole raw epoch to check that the network has saved it.
-        if let Some(epoch) = run.epoch.filter(|epoch| self.store.get_raw_heights().overlaps(&epoch.get_heights())) {
+        if let Some(epoch) =
+            run.epoch.filter(|epoch| self.store.get_raw_heights().overlaps(&epoch.get_heights()))
+        {
             let archived_heights = raw_guard.get_or_insert_with(|| self.archived_heights.lock());
             if !self.are_raw_bodies_archived(&epoch, archived_heights) {
                 self.store_raw_bodies(run, archived_heights)?;
