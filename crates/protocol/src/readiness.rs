@@ -165,3 +165,99 @@ fn compute_origin_unix_ms(now: Now, unix_ms: u64) -> i128 {
 fn format_seconds(duration_ms: i128) -> String {
     format!("{:.1} s", duration_ms as f64 / 1000.0)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::SocketAddr;
+
+    use super::*;
+    use crate::ids::PeerKey;
+
+    const INTERVAL_MS: u64 = 1000;
+    const TRUE_TIME_MS: u64 = 1_000_000_000;
+    const START: Now = Now { monotonic: Duration::ZERO, unix_ms: TRUE_TIME_MS };
+    const SLOW_START: Now = Now { unix_ms: TRUE_TIME_MS - 60_000, ..START };
+
+    fn observe_clock(
+        readiness: &mut Readiness,
+        subnet: u16,
+        host: u16,
+        is_outbound: bool,
+        clock_unix_ms: u64,
+    ) {
+        let address = SocketAddr::from(([0x2001, 0xdb8, subnet, 0, 0, 0, 0, host], 1));
+        let (key, subnet) = (PeerKey([0; 32]), Subnet::from_ip(address.ip()));
+        let peer = PeerInfo { key, address, subnet, is_outbound, slice: 0, handshake_rtt: Duration::ZERO };
+        readiness.observe_peer_clock(START, &peer, clock_unix_ms);
+    }
+
+    /// Six correct peers, and three subnets of 100 liars each.
+    fn create_readiness(liar_clock_unix_ms: u64) -> Readiness {
+        let mut readiness = Readiness::new(INTERVAL_MS);
+        (0..6).for_each(|subnet| observe_clock(&mut readiness, subnet, 1, true, TRUE_TIME_MS));
+        (0..300).for_each(|host| observe_clock(&mut readiness, 6 + host % 3, host, true, liar_clock_unix_ms));
+        readiness
+    }
+
+    fn check_age(readiness: &Readiness, now: Now, age_ms: u64) -> Result<(), String> {
+        readiness.check(now, Some((100, TRUE_TIME_MS - age_ms)), Some(100), true)
+    }
+
+    #[test]
+    fn third_of_liars_does_not_move_the_age_limit() {
+        for liar_clock_unix_ms in [0, u64::MAX] {
+            let readiness = create_readiness(liar_clock_unix_ms);
+            for now in [START, SLOW_START] {
+                assert_eq!(check_age(&readiness, now, 15_000), Ok(()));
+                assert!(check_age(&readiness, now, 15_001).is_err());
+            }
+        }
+    }
+
+    #[test]
+    fn known_header_limits_the_lag() {
+        let readiness = create_readiness(TRUE_TIME_MS);
+        assert_eq!(readiness.check(START, Some((100, TRUE_TIME_MS)), Some(120), true), Ok(()));
+        assert!(
+            readiness
+                .check(START, Some((100, TRUE_TIME_MS)), Some(121), true)
+                .unwrap_err()
+                .contains("21 blocks")
+        );
+        assert!(readiness.check(START, None, None, false).is_err());
+    }
+
+    #[test]
+    fn wrong_local_clock_is_named() {
+        let readiness = create_readiness(TRUE_TIME_MS);
+        let fast_start = Now { unix_ms: TRUE_TIME_MS + 60_000, ..START };
+        assert!(check_age(&readiness, fast_start, 0).unwrap_err().contains("clock is 60.0 s ahead of"));
+        assert!(check_age(&readiness, SLOW_START, 30_000).unwrap_err().contains("clock is 60.0 s behind"));
+        assert!(!check_age(&readiness, START, 30_000).unwrap_err().contains("clock"));
+    }
+
+    #[test]
+    fn stored_tip_needs_a_peer_clock_if_peers_are_expected() {
+        let readiness = Readiness::new(INTERVAL_MS);
+        assert!(check_age(&readiness, SLOW_START, 60_000).unwrap_err().contains("clock"));
+        assert_eq!(readiness.check(START, Some((100, TRUE_TIME_MS)), Some(100), false), Ok(()));
+    }
+
+    #[test]
+    fn certified_timestamp_ages_while_the_local_clock_stands_still() {
+        let mut readiness = Readiness::new(INTERVAL_MS);
+        readiness.observe_certified_timestamp(START, TRUE_TIME_MS);
+        let later = Now { monotonic: Duration::from_secs(16), ..START };
+        readiness.observe_certified_timestamp(later, TRUE_TIME_MS);
+        let reason = readiness.check(later, Some((100, TRUE_TIME_MS)), Some(100), false).unwrap_err();
+        assert!(reason.contains("behind certified timestamps"), "{reason}");
+    }
+
+    #[test]
+    fn inbound_flood_is_bounded_and_keeps_outbound_samples() {
+        let mut readiness = create_readiness(TRUE_TIME_MS);
+        (100..1000).for_each(|subnet| observe_clock(&mut readiness, subnet, 1, false, TRUE_TIME_MS));
+        assert_eq!(readiness.samples.len(), MAX_SAMPLE_COUNT);
+        assert_eq!(readiness.samples.values().filter(|sample| sample.is_outbound).count(), 9);
+    }
+}

@@ -16,6 +16,8 @@ mod reachability;
 mod record;
 mod selection;
 mod status;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 use std::net::{IpAddr, SocketAddr};

@@ -35,7 +35,8 @@ pub(super) struct Reachability {
     is_broadcast_due: bool,
     pub is_dialable: Option<bool>,
     failure_count: u32,
-    dial_back_peer: Option<ConnectionId>,
+    /// The peers whose results are outstanding. A dial to a firewall fails only at its timeout.
+    dial_back_peers: BTreeSet<ConnectionId>,
     dial_back_interval: Duration,
     next_dial_back_at: Duration,
     /// For each address being dialed back, the peer that asked and its key.
@@ -60,7 +61,7 @@ impl Reachability {
             is_broadcast_due: false,
             is_dialable: config.listen.is_none().then_some(false),
             failure_count: 0,
-            dial_back_peer: None,
+            dial_back_peers: BTreeSet::new(),
             dial_back_interval: MIN_DIAL_BACK_INTERVAL,
             next_dial_back_at: Duration::ZERO,
             served_dial_backs: BTreeMap::new(),
@@ -87,7 +88,7 @@ impl Reachability {
     }
 
     pub(super) fn handle_dial_back_result(&mut self, id: ConnectionId, is_reached: bool) {
-        if self.dial_back_peer.take_if(|peer| *peer == id).is_some() && !is_reached {
+        if self.dial_back_peers.remove(&id) && !is_reached {
             self.failure_count += 1;
             if self.failure_count >= FAILED_DIAL_BACK_LIMIT && self.is_dialable.is_none() {
                 tracing::info!(
@@ -153,7 +154,8 @@ impl Peering {
             && let Some((id, _)) = outbound.choose(&mut self.random)
         {
             send_message(actions, id, PeeringMessage::DialBack(record.address.port()));
-            state.dial_back_peer = Some(id);
+            state.dial_back_peers.retain(|id| self.connections.get(*id).is_some());
+            state.dial_back_peers.insert(id);
             state.next_dial_back_at = now + state.dial_back_interval;
             state.dial_back_interval = (state.dial_back_interval * 2).min(MAX_DIAL_BACK_INTERVAL);
         }

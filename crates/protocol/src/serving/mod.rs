@@ -4,7 +4,10 @@
 //! Both stages are bounded in time at the measured uplink rate. An active response that takes far longer than
 //! that rate explains is *stalled*: its client gets nothing more, and it stops counting against other clients.
 
+mod concurrency;
 mod fair_queue;
+#[cfg(test)]
+mod tests;
 mod uplink;
 
 use std::collections::BTreeMap;
@@ -12,6 +15,7 @@ use std::time::Duration;
 
 use cistern_code::Buffer;
 
+use self::concurrency::ConcurrencyProbe;
 use self::fair_queue::{FairQueue, QueuedRequest};
 use self::uplink::UplinkMeter;
 use crate::event::{Action, Actions};
@@ -26,9 +30,11 @@ const ACTIVE_TIME: Duration = Duration::from_millis(100);
 /// The uplink time of the waiting requests of each class.
 const QUEUE_TIME: Duration = Duration::from_millis(400);
 
-/// Each class may always have this many active and this many waiting requests. Several active ones
-/// keep the uplink busy when a client reads slowly.
-const MIN_REQUEST_COUNT: usize = 3;
+/// However slow the uplink is, this many requests of each class may wait.
+const MIN_QUEUED_COUNT: usize = 3;
+
+/// This many priority responses may be active however many droplets are.
+const MIN_ACTIVE_PRIORITY_COUNT: usize = 3;
 
 const MAX_ACTIVE_COUNT: usize = 64;
 const MAX_ACTIVE_BYTES: u64 = 16 << 20;
@@ -91,6 +97,7 @@ pub(crate) struct ServeQueue {
     /// Moving averages of the size of responses with bodies, and with a droplet.
     typical_bytes: [u64; 2],
     uplink: UplinkMeter,
+    concurrency: ConcurrencyProbe,
 }
 
 impl ServeQueue {
@@ -102,6 +109,7 @@ impl ServeQueue {
             stalled: BTreeMap::new(),
             typical_bytes: [32 << 10; 2],
             uplink: UplinkMeter::new(),
+            concurrency: ConcurrencyProbe::new(),
         }
     }
 
@@ -109,12 +117,13 @@ impl ServeQueue {
         &mut self,
         now: Now,
         connection: ConnectionId,
-        _peer: &PeerInfo,
+        peer: &PeerInfo,
         id: RequestId,
         request: Request,
         actions: &mut Actions,
     ) {
         let Some((class, estimated_bytes)) = self.classify_request(&request) else {
+            tracing::debug!(key = %peer.key, address = %peer.address, ?request, "refused a request past the limits");
             return send_refusal(actions, connection, id, Refusal::Unavailable);
         };
         let client = self.clients.entry(connection).or_insert(Client {
@@ -129,12 +138,7 @@ impl ServeQueue {
         }
         self.queues[class as usize].push(connection, QueuedRequest { id, request, estimated_bytes });
         self.start_responses(now.monotonic, actions);
-        // A full queue refuses the client that is furthest past its share, which may be another one.
-        while self.is_queue_overfull(class)
-            && let Some((connection, refused)) = self.queues[class as usize].pop_last(connection)
-        {
-            self.send_busy(class, connection, refused.id, actions);
-        }
+        self.shed_excess(class, connection, actions);
     }
 
     pub(crate) fn handle_cancel(&mut self, connection: ConnectionId, id: RequestId, actions: &mut Actions) {
@@ -188,12 +192,17 @@ impl ServeQueue {
         if response.class == Class::Bulk || response.byte_count >= self.typical_bytes[Class::Bulk as usize] {
             self.uplink.record_response(response.started_at, now.monotonic, response.byte_count);
         }
+        if response.class == Class::Bulk {
+            self.concurrency.record_response(response.started_at, now.monotonic);
+        }
         if let Some(client) = self.clients.get_mut(&connection) {
             let is_prompt = now.monotonic <= response.started_at + ACTIVE_TIME;
             client.window =
                 if is_prompt { client.window + 1 } else { client.window / 2 }.clamp(1, MAX_CLIENT_WINDOW);
         }
         self.start_responses(now.monotonic, actions);
+        // The estimate of the uplink may have fallen.
+        self.shed_excess(response.class, connection, actions);
     }
 
     pub(crate) fn handle_left(&mut self, now: Now, connection: ConnectionId, actions: &mut Actions) {
@@ -292,6 +301,19 @@ impl ServeQueue {
                 actions.run_job(Job::Serve { connection, id, request });
             }
         }
+        if self.queues[Class::Bulk as usize].get_request_count() > 0 && !self.has_active_capacity(Class::Bulk)
+        {
+            self.concurrency.note_delay();
+        }
+    }
+
+    /// Refuses the requests of the clients that are furthest past their share, until the queue fits.
+    fn shed_excess(&mut self, class: Class, newest: ConnectionId, actions: &mut Actions) {
+        while self.is_queue_overfull(class)
+            && let Some((connection, refused)) = self.queues[class as usize].pop_last(newest)
+        {
+            self.send_busy(class, connection, refused.id, actions);
+        }
     }
 
     fn finish_response(&mut self, key: ResponseKey) -> Option<ActiveResponse> {
@@ -305,7 +327,11 @@ impl ServeQueue {
     }
 
     fn has_active_capacity(&self, class: Class) -> bool {
-        self.active.values().filter(|response| response.class == class).count() < MIN_REQUEST_COUNT
+        let min_count = match class {
+            Class::Priority => MIN_ACTIVE_PRIORITY_COUNT,
+            Class::Bulk => self.concurrency.get_limit(),
+        };
+        self.active.values().filter(|response| response.class == class).count() < min_count
             || (self.active.len() < MAX_ACTIVE_COUNT
                 && self.count_active_bytes() < self.uplink.estimate_bytes(ACTIVE_TIME).min(MAX_ACTIVE_BYTES))
     }
@@ -313,7 +339,7 @@ impl ServeQueue {
     fn is_queue_overfull(&self, class: Class) -> bool {
         let queue = &self.queues[class as usize];
         queue.get_request_count() > MAX_QUEUED_COUNT
-            || (queue.get_request_count() > MIN_REQUEST_COUNT
+            || (queue.get_request_count() > MIN_QUEUED_COUNT
                 && queue.get_queued_bytes() > self.uplink.estimate_bytes(QUEUE_TIME))
     }
 
@@ -325,7 +351,9 @@ impl ServeQueue {
     fn send_busy(&self, class: Class, connection: ConnectionId, id: RequestId, actions: &mut Actions) {
         let is_stalled = self.clients.get(&connection).is_some_and(|client| client.stalled_count > 0);
         let min_delay = if is_stalled { MIN_STALL_TIMEOUT } else { MIN_RETRY_DELAY };
-        let delay = self.uplink.estimate_time(self.queues[class as usize].get_queued_bytes() / 2);
+        let queued_bytes = self.queues[class as usize].get_queued_bytes();
+        let delay =
+            if self.uplink.is_measured() { self.uplink.estimate_time(queued_bytes / 2) } else { min_delay };
         let retry_after_ms = delay.clamp(min_delay, MAX_RETRY_DELAY).as_millis() as u32;
         send_refusal(actions, connection, id, Refusal::Busy { retry_after_ms });
     }

@@ -10,8 +10,8 @@ const MIN_SAMPLE_COUNT: usize = 8;
 const MAX_SAMPLE_COUNT: usize = 128;
 const MAX_SAMPLE_AGE: Duration = Duration::from_secs(4);
 
-/// Added to the measured time, so that a few writes into an empty socket buffer do not look unlimited.
-const MIN_BUSY_TIME: Duration = Duration::from_millis(10);
+/// Added to the measured time, which is zero if responses start and end in one batch of events.
+const MIN_BUSY_TIME: Duration = Duration::from_millis(1);
 
 #[derive(Debug)]
 struct Sample {
@@ -52,7 +52,13 @@ impl UplinkMeter {
             counted_from = counted_from.min(started_at);
             total_bytes += sample.byte_count;
         }
-        self.bytes_per_s = total_bytes.max(1) as f64 / busy_time.as_secs_f64();
+        // One write into an empty socket buffer must not admit seconds of work to a slow uplink.
+        self.bytes_per_s = (total_bytes.max(1) as f64 / busy_time.as_secs_f64()).min(self.bytes_per_s * 2.0);
+    }
+
+    /// Whether the estimate has left its initial value.
+    pub(super) fn is_measured(&self) -> bool {
+        !self.samples.is_empty()
     }
 
     /// The bytes that the uplink carries in `duration`.

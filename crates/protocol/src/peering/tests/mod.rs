@@ -1,0 +1,4 @@
+mod book;
+mod connections;
+mod discovery;
+mod network;
