@@ -3,8 +3,9 @@
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
+use prometheus_client::encoding::{EncodeMetric, MetricEncoder};
+use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
-use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 
 use super::error::ApiError;
@@ -19,7 +20,20 @@ pub(super) async fn get_metrics(State(node): State<NodeHandle>) -> Result<impl I
     Ok(([(CONTENT_TYPE, OPENMETRICS_TYPE)], text))
 }
 
-/// A gauge whose value is `None` is left out.
+/// A gauge that has a description and no sample while its value is `None`.
+#[derive(Debug)]
+struct OptionalGauge(Option<u64>);
+
+impl EncodeMetric for OptionalGauge {
+    fn encode(&self, mut encoder: MetricEncoder) -> std::fmt::Result {
+        self.0.map_or(Ok(()), |value| encoder.encode_gauge(&value))
+    }
+
+    fn metric_type(&self) -> MetricType {
+        MetricType::Gauge
+    }
+}
+
 #[rustfmt::skip]
 fn create_registry(node: &NodeStatus) -> Registry {
     let status = &node.protocol;
@@ -53,9 +67,7 @@ fn create_registry(node: &NodeStatus) -> Registry {
     ];
     let mut registry = Registry::with_prefix("cistern");
     for (name, help, value) in gauges {
-        if let Some(value) = value {
-            registry.register(name, help, ConstGauge::new(value));
-        }
+        registry.register(name, help, OptionalGauge(value));
     }
     for (name, help, value) in counters {
         registry.register(name, help, ConstCounter::new(value));

@@ -43,7 +43,8 @@ function createElement(tag, text = "") {
 function setChildren(id, children) {
   const parent = getElement(id);
   const isSame = (child, index) => child.isEqualNode(parent.childNodes[index]);
-  if (children.length !== parent.childNodes.length || !children.every(isSame)) parent.replaceChildren(...children);
+  if (children.length !== parent.childNodes.length || !children.every(isSame))
+    parent.replaceChildren(...children);
 }
 
 function setText(id, text) {
@@ -82,7 +83,10 @@ function showState(state, headline, reason, warnings) {
   document.title = `${headline} - Cistern`;
   setText("readiness-state", headline);
   setText("readiness-reason", reason);
-  setChildren("warnings", warnings.map((warning) => createElement("li", warning)));
+  setChildren(
+    "warnings",
+    warnings.map((warning) => createElement("li", warning)),
+  );
 }
 
 function renderReadiness(status) {
@@ -96,8 +100,12 @@ function renderProgress(status) {
   const percent = Math.floor(fraction * 1000) / 10;
   const rate = computeRate("verified_bytes");
   let timeLeft = "none";
-  if (status.remaining_bytes > 0) timeLeft = rate > 0 ? formatDuration(status.remaining_bytes / rate) : "unknown";
-  setText("progress-headline", status.sealed_bytes === 0 ? "None yet" : `${percent}% of ${formatBytes(status.sealed_bytes)}`);
+  if (status.remaining_bytes > 0)
+    timeLeft = rate > 0 ? formatDuration(status.remaining_bytes / rate) : "unknown";
+  setText(
+    "progress-headline",
+    status.sealed_bytes === 0 ? "None yet" : `${percent}% of ${formatBytes(status.sealed_bytes)}`,
+  );
   getElement("progress-bar").value = fraction;
   setFacts("progress-facts", {
     "Time left": timeLeft,
@@ -109,14 +117,17 @@ function renderProgress(status) {
 }
 
 function renderThroughput(status) {
-  const rates = samples.slice(1).map((sample, index) => computeRate("verified_bytes", samples[index], sample));
+  const rates = samples
+    .slice(1)
+    .map((sample, index) => computeRate("verified_bytes", samples[index], sample));
   const maxRate = Math.max(1, ...rates);
-  const formatPoint = (rate, index) => `${(100 * index) / Math.max(1, rates.length - 1)},${95 - (90 * rate) / maxRate}`;
+  const formatPoint = (rate, index) =>
+    `${(100 * index) / Math.max(1, rates.length - 1)},${95 - (90 * rate) / maxRate}`;
   getElement("throughput-line").setAttribute("points", rates.map(formatPoint).join(" "));
   setText("throughput-headline", `${formatBytes(computeRate("verified_bytes"))}/s`);
   setFacts("throughput-facts", {
-    "Download": `${formatBytes(computeRate("downloaded_bytes"))}/s`,
-    "Upload": `${formatBytes(computeRate("uploaded_bytes"))}/s`,
+    Download: `${formatBytes(computeRate("downloaded_bytes"))}/s`,
+    Upload: `${formatBytes(computeRate("uploaded_bytes"))}/s`,
     "Verified since start": formatBytes(status.verified_bytes),
     "Downloaded since start": formatBytes(status.downloaded_bytes),
     "Uploaded since start": formatBytes(status.uploaded_bytes),
@@ -132,17 +143,19 @@ function renderStorage(status) {
   setText("storage-headline", formatBytes(status.stored_bytes));
   getElement("storage-bar").value = hasCap ? status.stored_bytes / capBytes : 0;
   setFacts("storage-facts", {
-    "Cap for sealed history (1.5%)": hasCap ? formatBytes(sliceCapBytes) : "none yet",
-    "Cap with the unsaved tail": hasCap ? `about ${formatBytes(capBytes)}` : "none yet",
+    "Cap (1.5% of history)": hasCap ? formatBytes(sliceCapBytes) : "none yet",
+    "Cap with the tail": hasCap ? `about ${formatBytes(capBytes)}` : "none yet",
     "Slice id": status.slice_id,
-    "Epochs with this slice": `${formatCount(status.slice_epoch_count)} of ${formatCount(status.sealed_epoch_count)}`,
-    "Unsaved epochs kept raw": formatCount(status.unsaved_epoch_count),
+    "Epochs encoded": `${formatCount(status.slice_epoch_count)} of ${formatCount(status.sealed_epoch_count)}`,
+    "Unsaved raw epochs": formatCount(status.unsaved_epoch_count),
   });
 }
 
 function createPeerRow(peer, result) {
   const row = createElement("tr");
-  row.append(...[peer.address, peer.key.slice(0, 12), result, peer.reason].map((text) => createElement("td", text)));
+  row.append(
+    ...[peer.address, peer.key.slice(0, 12), result, peer.reason].map((text) => createElement("td", text)),
+  );
   return row;
 }
 
@@ -158,14 +171,23 @@ function renderPeers(status) {
     false: "peers cannot dial this node",
     null: "not yet dialed by a peer",
   }[status.is_dialable];
-  setText("peers-headline", `${formatCount(status.connected_peer_count)} connected, ${formatCount(status.banned_peer_count)} banned`);
-  setText("peers-summary", `${formatCount(status.outbound_peer_count)} outbound; ${formatCount(status.known_address_count)} known addresses; ${reachability}`);
+  setText(
+    "peers-headline",
+    `${formatCount(status.connected_peer_count)} connected, ${formatCount(status.banned_peer_count)} banned`,
+  );
+  setText(
+    "peers-summary",
+    `${formatCount(status.outbound_peer_count)} outbound; ${formatCount(status.known_address_count)} known addresses; ${reachability}`,
+  );
   getElement("dropped-peers").hidden = rows.length === 0;
   setChildren("dropped-peer-rows", rows);
 }
 
 async function fetchStatus() {
-  const response = await fetch("v1/status", { cache: "no-store", signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+  const response = await fetch("v1/status", {
+    cache: "no-store",
+    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+  });
   const body = await response.json();
   if (!response.ok) throw new Error(body.error);
   return body;
@@ -177,7 +199,12 @@ async function pollStatus() {
     recordSample(status);
     for (const render of RENDERERS) render(status);
   } catch (error) {
-    showState("offline", "No response", `Cannot read the node's status (${error.message}). The values below are old.`, []);
+    showState(
+      "offline",
+      "No response",
+      `Cannot read the node's status (${error.message}). The values below are old.`,
+      [],
+    );
   }
   setTimeout(pollStatus, POLL_INTERVAL_MS);
 }
