@@ -1,0 +1,10 @@
+//! Runs the `cistern` binary as an operator does, on loopback ports and temporary directories.
+
+mod api;
+mod config;
+mod failures;
+mod init;
+mod rebuild;
+mod reference;
+mod storage;
+mod support;

@@ -1,0 +1,121 @@
+use std::fs;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::process::Command;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use cistern_ledger::reference::ChainBuilder;
+use cistern_ledger::{ChainParameters, CodingParameters, Record, parse_record, write_record};
+use tempfile::TempDir;
+
+use super::create_command;
+
+const BLOCK_INTERVAL_MS: u64 = 60_000;
+const BODY_BYTES: usize = 64 << 10;
+const CERTIFICATE_INTERVAL: u64 = 10;
+
+/// A chain whose last block is current. Blocks 9, 19, 29 and so on have certificates.
+pub struct TestChain {
+    builder: ChainBuilder,
+    records: Vec<Record>,
+}
+
+impl TestChain {
+    pub const EPOCH_BLOCK_COUNT: u64 = 128;
+
+    pub fn new(seed: u64, block_count: u64) -> Self {
+        let epoch_bytes = Self::EPOCH_BLOCK_COUNT * BODY_BYTES as u64;
+        let mut builder = ChainBuilder::new(&ChainParameters {
+            seed,
+            block_interval_ms: BLOCK_INTERVAL_MS,
+            max_block_bytes: BODY_BYTES as u32,
+            coding: CodingParameters { epoch_bytes, ..Default::default() },
+            ..Default::default()
+        })
+        .unwrap();
+        let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
+        let append_block = |height: u64| {
+            let timestamp_ms = now_ms - (block_count - height) * BLOCK_INTERVAL_MS;
+            let body = (height + 1).to_le_bytes().repeat(BODY_BYTES / 8);
+            builder.append_block(timestamp_ms, body.into(), (height + 1).is_multiple_of(CERTIFICATE_INTERVAL))
+        };
+        let records = (0..block_count).map(append_block).collect();
+        Self { builder, records }
+    }
+
+    pub fn encode_records(&self, heights: Range<u64>) -> Vec<u8> {
+        let mut stream = Vec::new();
+        for height in heights {
+            write_record(&*self.builder.get_genesis().ledger, &self.records[height as usize], &mut stream);
+        }
+        stream
+    }
+
+    /// Asserts that `stream` is exactly the blocks of `heights`. A node may leave out certificates.
+    #[track_caller]
+    pub fn assert_stream(&self, mut stream: &[u8], heights: Range<u64>) {
+        let mut found_heights = Vec::new();
+        while !stream.is_empty() {
+            let parsed = parse_record(&*self.builder.get_genesis().ledger, &mut stream).unwrap();
+            let cistern_ledger::Parsed::Complete(record) = parsed else {
+                panic!("the stream ends in a record")
+            };
+            let expected = &self.records[record.header.height as usize];
+            assert!(record.header == expected.header && record.body == expected.body);
+            found_heights.push(record.header.height);
+        }
+        assert_eq!(found_heights, Vec::from_iter(heights));
+    }
+}
+
+/// A temporary working directory with the `genesis.toml` of `chain`.
+pub struct Workspace {
+    pub chain: TestChain,
+    directory: TempDir,
+}
+
+impl Workspace {
+    pub fn new(block_count: u64) -> Self {
+        let workspace = Self { chain: TestChain::new(0, block_count), directory: TempDir::new().unwrap() };
+        workspace.write_genesis("genesis.toml", &workspace.chain);
+        workspace
+    }
+
+    pub fn get_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    pub fn read_file(&self, name: &str) -> Vec<u8> {
+        fs::read(self.get_path(name)).unwrap()
+    }
+
+    pub fn write_file(&self, name: &str, content: impl AsRef<[u8]>) {
+        let path = self.get_path(name);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, content).unwrap();
+    }
+
+    pub fn write_genesis(&self, name: &str, chain: &TestChain) {
+        self.write_file(name, chain.builder.get_genesis_text());
+    }
+
+    /// Prepares `cistern` in this directory with `arguments`, which are split at spaces.
+    pub fn create_command(&self, arguments: &str) -> Command {
+        let mut command = create_command(arguments);
+        command.current_dir(self.directory.path());
+        command
+    }
+
+    /// Like `create_command`, and adds the genesis file and free loopback ports unless `arguments` has them.
+    pub fn create_node_command(&self, arguments: &str) -> Command {
+        let mut command = self.create_command(arguments);
+        for (flag, value) in
+            [("--genesis", "genesis.toml"), ("--listen", "127.0.0.1:0"), ("--api", "127.0.0.1:0")]
+        {
+            if !arguments.split(' ').any(|argument| argument == flag) {
+                command.args([flag, value]);
+            }
+        }
+        command
+    }
+}

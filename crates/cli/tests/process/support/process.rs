@@ -1,0 +1,99 @@
+use std::fs;
+use std::net::SocketAddr;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::NamedTempFile;
+
+/// Only a failing test waits this long.
+pub(super) const TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Prepares `cistern` with `arguments`, which are split at spaces.
+pub fn create_command(arguments: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_cistern"));
+    command.args(arguments.split_whitespace()).env_remove("RUST_LOG").stdin(Stdio::null());
+    command
+}
+
+/// Runs `command`, asserts its exit code and that standard error contains `cause`, and returns standard output.
+#[track_caller]
+pub fn run_expecting(command: &mut Command, exit_code: i32, cause: &str) -> Vec<u8> {
+    let output = command.output().unwrap();
+    let log = String::from_utf8(output.stderr).unwrap();
+    assert_eq!(output.status.code(), Some(exit_code), "{log}");
+    assert!(log.contains(cause), "expected `{cause}` in: {log}");
+    assert!(!log.contains('\u{1b}'), "an escape sequence was written to a pipe: {log}");
+    output.stdout
+}
+
+#[track_caller]
+pub fn wait_until<T>(mut poll: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + TIMEOUT;
+    loop {
+        if let Some(value) = poll() {
+            return value;
+        }
+        assert!(Instant::now() < deadline, "the condition was not met within {TIMEOUT:?}");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+/// Kills the process when dropped, and prints its log if the test has failed.
+struct Process {
+    child: Child,
+    log_file: NamedTempFile,
+}
+
+impl Process {
+    fn read_log(&self) -> String {
+        fs::read_to_string(self.log_file.path()).unwrap()
+    }
+
+    fn find_logged_address(&mut self, prefix: &str) -> Option<SocketAddr> {
+        let has_exited = self.child.try_wait().unwrap().is_some();
+        let log = self.read_log();
+        let line =
+            log.split_inclusive('\n').find(|line| line.contains("node started") && line.ends_with('\n'));
+        assert!(line.is_some() || !has_exited, "the node exited at its start");
+        line?.split_whitespace().find_map(|word| word.strip_prefix(prefix)?.parse().ok())
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+        if std::thread::panicking() {
+            eprintln!("log of the node:\n{}", self.read_log());
+        }
+    }
+}
+
+/// A `cistern node` or `cistern rebuild` process that has logged its addresses.
+pub struct RunningNode {
+    pub listen_address: SocketAddr,
+    pub api_address: SocketAddr,
+    process: Process,
+}
+
+impl RunningNode {
+    pub fn start(mut command: Command) -> Self {
+        let log_file = NamedTempFile::new().unwrap();
+        let child = command.stderr(log_file.reopen().unwrap()).spawn().unwrap();
+        let mut process = Process { child, log_file };
+        let listen_address = wait_until(|| process.find_logged_address("listen="));
+        let api_address = wait_until(|| process.find_logged_address("api="));
+        Self { listen_address, api_address, process }
+    }
+
+    pub fn read_log(&self) -> String {
+        self.process.read_log()
+    }
+
+    /// Sends `signal` and returns the exit code.
+    pub fn stop(&mut self, signal: Signal) -> Option<i32> {
+        kill_process(Pid::from_child(&self.process.child), signal).unwrap();
+        wait_until(|| self.process.child.try_wait().unwrap()).code()
+    }
+}
