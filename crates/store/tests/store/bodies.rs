@@ -1,10 +1,12 @@
 //! Raw bodies and pruning.
 
 use cistern_code::BufferPool;
+use cistern_ledger::reference::ChainBuilder;
+use cistern_store::format::{FrameHeader, Preamble};
 use cistern_store::{LostData, StoreError};
 
 use crate::chain::{Chain, build_parameters};
-use crate::memory_file_system::MemoryFileSystem;
+use crate::memory_file_system::{Faults, MemoryFileSystem};
 
 #[test]
 fn bodies_arrive_in_any_order_and_repeats_take_no_space() {
@@ -119,4 +121,45 @@ fn thousands_of_raw_epochs_need_few_descriptors_and_no_scan() {
     assert!(store.get_raw_heights().into_iter().flatten().eq(0..4000));
     chain.assert_bodies_match(&store);
     assert!(file_system.get_descriptor_count() <= 24);
+}
+
+#[test]
+fn sync_confirms_the_bodies_of_a_killed_process() {
+    let chain = Chain::new(4, 4);
+    let file_system = MemoryFileSystem::default();
+    let store = chain.open_with_headers(&file_system);
+    store.sync_headers().unwrap();
+    chain.write_bodies(&store, 0..2);
+    let file_system = file_system.copy_after_kill();
+    chain.open_store(&file_system).sync().unwrap();
+    let store = chain.open_store(&file_system.copy_after_power_loss(0.0, 0));
+    assert!(store.get_raw_heights().into_iter().flatten().eq(0..2));
+}
+
+#[test]
+fn frame_inside_a_partly_written_body_is_never_loaded() {
+    let mut builder = ChainBuilder::new(&build_parameters(10_000, 4)).unwrap();
+    let mut records = vec![builder.append_block(0, vec![0; 100].into(), true)];
+    let file_system = MemoryFileSystem::default();
+    let chain = Chain::from_records(builder.get_genesis(), records.clone());
+    chain.write_bodies(&chain.open_with_headers(&file_system), [0]);
+
+    // The frame for height 3 starts where the frame of the 100-byte body at height 2 will end.
+    let preamble = Preamble::parse(&file_system.list_files()["raw/0000000000.log"]).unwrap();
+    let body =
+        [&[1; 100][..], &FrameHeader::new(3, b"false").encode(&preamble), b"false", &[1; 200]].concat();
+    for (height, body) in (1..).zip([body, vec![2; 100], b"right".to_vec()]) {
+        records.push(builder.append_block(height * 5000, body.into(), true));
+    }
+    let chain = Chain::from_records(builder.get_genesis(), records);
+    let store = chain.open_with_headers(&file_system);
+    let payload_write_index = file_system.get_write_count() + 1;
+    file_system.set_faults(Faults {
+        failing_writes: payload_write_index..payload_write_index + 1,
+        ..Default::default()
+    });
+    assert!(matches!(store.write_body(&chain.verify_body(1)), Err(StoreError::Io { .. })));
+    chain.write_bodies(&store, [2]);
+    drop(store);
+    assert_eq!(Vec::from_iter(chain.open_store(&file_system).get_raw_heights()), [0..1, 2..3]);
 }

@@ -58,7 +58,7 @@ impl Chain {
         Self::from_records(builder.get_genesis(), records)
     }
 
-    fn from_records(genesis: &Genesis, records: Vec<Record>) -> Self {
+    pub fn from_records(genesis: &Genesis, records: Vec<Record>) -> Self {
         let mut sealer = EpochSealer::new(&genesis.coding, None);
         let epochs = records.iter().filter_map(|record| sealer.push_header(&record.header)).collect();
         Self { genesis: genesis.clone(), records, epochs }
