@@ -2,7 +2,7 @@
 
 use std::ffi::OsString;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ChildStdout;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
@@ -133,9 +133,7 @@ impl Network {
         if let Some(exit_status) = exit_status {
             self.finish_process(node);
             node.state.lock().has_crashed = true;
-            let log = fs::read(node.plan.get_log_path())?;
-            let log = String::from_utf8_lossy(&log);
-            let last_lines: Vec<&str> = log.lines().skip(log.lines().count().saturating_sub(3)).collect();
+            let last_lines = read_last_messages(&node.plan.get_log_path())?;
             let message = format!("the process ended ({exit_status}); its log ends with {last_lines:?}");
             self.violations
                 .record_result(&node.plan.name, Err(ViolationKind::UnexpectedExit.describe(message)));
@@ -220,4 +218,14 @@ impl Network {
         let seeds = list_seeds(true, counts.honest).chain(list_seeds(false, counts.liars));
         seeds.map(|other| other.plan.profile.address).collect()
     }
+}
+
+/// Returns the last lines of a log, without those of a backtrace.
+fn read_last_messages(log_path: &Path) -> io::Result<Vec<String>> {
+    let log = fs::read(log_path)?;
+    let is_backtrace =
+        |line: &str| [" ", "stack backtrace", "note:"].iter().any(|prefix| line.starts_with(prefix));
+    let log = String::from_utf8_lossy(&log);
+    let lines: Vec<&str> = log.lines().filter(|line| !line.is_empty() && !is_backtrace(line)).collect();
+    Ok(lines[lines.len().saturating_sub(2)..].iter().map(|line| line.to_string()).collect())
 }
