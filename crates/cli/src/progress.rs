@@ -34,7 +34,7 @@ pub(crate) struct ProgressReporter {
 
 impl ProgressReporter {
     pub(crate) fn new(progress_bars: &MultiProgress) -> Self {
-        let style = ProgressStyle::with_template("{bar:16} {wide_msg}").expect("the template is valid");
+        let style = ProgressStyle::with_template("{wide_bar}\n{msg}").expect("the template is valid");
         let now = Instant::now();
         Self {
             bar: progress_bars.add(ProgressBar::new(0).with_style(style)),

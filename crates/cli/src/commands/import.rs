@@ -63,7 +63,7 @@ fn log_summary(summary: &ImportSummary) {
         );
     }
     tracing::info!(
-        "imported through height {}: slice {} of {} new and {} already held epochs; {} read, {} stored",
+        "imported through height {} as slice {}: {} epochs encoded, {} already held; {} read, {} stored",
         format_height(summary.next_height.checked_sub(1)),
         summary.slice_id,
         summary.progress.encoded_epoch_count,

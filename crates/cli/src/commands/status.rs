@@ -95,7 +95,7 @@ fn format_history(status: &Status) -> String {
 
 fn format_storage(node: &NodeStatus) -> String {
     format!(
-        "{}: slice {} of {} epochs, and {} unsaved epochs kept raw",
+        "{}; slice id {}, {} epochs encoded, {} unsaved epochs kept raw",
         format_bytes(node.stored_bytes),
         node.protocol.slice_id,
         node.protocol.slice_epoch_count,

@@ -58,6 +58,7 @@ fn invalid_flags_are_a_usage_error() {
         ("node --data-dir data --upload-limit 20M", "Mbit/s"),
         ("node --data-dir data --memory-limit 512", "512"),
         ("node --data-dir data --peer localhost", "localhost"),
+        ("node --data-dir data --allow-scope lan", "`private`"),
         ("node --data-dir data --until-height 5", "--until-height"),
         ("rebuild --data-dir data --output - --from-height 6 --until-height 5", "is below --from-height 6"),
     ] {

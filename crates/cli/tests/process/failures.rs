@@ -5,7 +5,7 @@ use std::net::{SocketAddr, TcpListener};
 use rustix::process::Signal;
 use tokio::net::TcpSocket;
 
-use crate::support::{RunningNode, TestChain, Workspace, create_command, run_expecting};
+use crate::support::{RunningNode, TestChain, Workspace, create_command, run_expecting, wait_until};
 
 /// Binds a loopback port without listening, so that it refuses connections and no other process takes it.
 fn reserve_closed_port() -> (TcpSocket, SocketAddr) {
@@ -53,7 +53,7 @@ fn seed_with_another_genesis_is_named() {
     let seed = start_node_with_blocks(&workspace);
     let arguments = format!("rebuild --data-dir new --genesis other.toml --peer {}", seed.listen_address);
     let rebuild = RunningNode::start(workspace.create_node_command(&arguments));
-    let summary = crate::support::wait_until(|| {
+    let summary = wait_until(|| {
         let summary =
             run_expecting(&mut create_command(&format!("status --api {}", rebuild.api_address)), 0, "");
         String::from_utf8(summary).ok().filter(|summary| summary.contains("genesis"))

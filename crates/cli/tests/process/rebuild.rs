@@ -82,8 +82,10 @@ fn closed_output_pipe_is_named_and_the_rebuild_resumes() {
 fn signal_stops_a_rebuild_whose_consumer_does_not_read() {
     let workspace = Workspace::new(BLOCK_COUNT);
     let seed = start_seed(&workspace);
-    let mut command = workspace
-        .create_node_command(&format!("rebuild --data-dir data --peer {} --output -", seed.listen_address));
+    let mut command = workspace.create_node_command(&format!(
+        "rebuild --data-dir data --peer {} --output - --timeout-s 60",
+        seed.listen_address
+    ));
     let (mut reader, writer) = std::io::pipe().unwrap();
     command.stdout(writer);
     let mut rebuild = RunningNode::start(command);

@@ -5,7 +5,7 @@ use std::process::Command;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use cistern_ledger::reference::ChainBuilder;
-use cistern_ledger::{ChainParameters, CodingParameters, Record, parse_record, write_record};
+use cistern_ledger::{ChainParameters, CodingParameters, Parsed, Record, parse_record, write_record};
 use tempfile::TempDir;
 
 use super::create_command;
@@ -57,9 +57,7 @@ impl TestChain {
         let mut found_heights = Vec::new();
         while !stream.is_empty() {
             let parsed = parse_record(&*self.builder.get_genesis().ledger, &mut stream).unwrap();
-            let cistern_ledger::Parsed::Complete(record) = parsed else {
-                panic!("the stream ends in a record")
-            };
+            let Parsed::Complete(record) = parsed else { panic!("the stream ends in a record") };
             let expected = &self.records[record.header.height as usize];
             assert!(record.header == expected.header && record.body == expected.body);
             found_heights.push(record.header.height);
