@@ -8,7 +8,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use cistern_code::BufferPool;
-use cistern_protocol::{Action, Event, Now, Outcome, PeerKey, Protocol, StreamId};
+use cistern_protocol::{Action, Event, Now, Outcome, Protocol, StreamId};
 use cistern_store::Store;
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot};
@@ -41,7 +41,6 @@ pub(crate) struct Components {
     pub(crate) handle: NodeHandle,
     pub(crate) store: Arc<Store>,
     pub(crate) pool: BufferPool,
-    pub(crate) key: PeerKey,
     pub(crate) seeds: Vec<String>,
     pub(crate) clock_offset_ms: i64,
 }
@@ -221,7 +220,6 @@ impl Driver {
             downloaded_bytes: counters.get_downloaded_bytes(),
             uploaded_bytes: counters.get_uploaded_bytes(),
             listen_address: self.node.handle.get_listen_address(),
-            key: self.node.key.to_string(),
         }
     }
 

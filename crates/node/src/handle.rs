@@ -25,8 +25,6 @@ pub struct NodeStatus {
     pub uploaded_bytes: u64,
     /// The address that the node listens on, with the actual port.
     pub listen_address: SocketAddr,
-    /// The node's ed25519 public key in hexadecimal.
-    pub key: String,
 }
 
 /// The node has stopped or is stopping.

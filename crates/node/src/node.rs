@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use cistern_code::{BufferPool, CodingError};
-use cistern_protocol::{Config, Event, PeerKey, Protocol, StreamId};
+use cistern_protocol::{Config, Event, Protocol, StreamId};
 use cistern_store::{Store, StoreError};
 use tokio::sync::mpsc;
 use tokio::task::{JoinError, JoinHandle, coop, spawn_blocking};
@@ -123,7 +123,6 @@ fn create_components(config: NodeConfig, hooks: NodeHooks) -> Result<Components,
     let executor = Executor::start(config.genesis.clone(), store.clone(), pool.clone(), options, send_report);
 
     let peering = config.create_peering_config(secret_key, listen_address, socket_limits);
-    let key = PeerKey(peering.signing_key.verifying_key().to_bytes());
     let protocol_config = Config {
         chain_id: config.genesis.ledger.get_chain_id(),
         block_interval_ms: config.genesis.ledger.get_block_interval_ms(),
@@ -143,7 +142,6 @@ fn create_components(config: NodeConfig, hooks: NodeHooks) -> Result<Components,
         protocol.handle_event(now, Event::StreamOpened { stream: StreamId::OUTPUT, heights });
     }
 
-    tracing::info!(%key, "listening for peers on {listen_address}");
     let (command_sender, commands) = mpsc::unbounded_channel();
     let handle = NodeHandle { commands: command_sender, genesis: config.genesis, listen_address };
     let (seeds, clock_offset_ms) = (config.seeds, hooks.clock_offset_ms);
@@ -156,7 +154,6 @@ fn create_components(config: NodeConfig, hooks: NodeHooks) -> Result<Components,
         handle,
         store,
         pool,
-        key,
         seeds,
         clock_offset_ms,
     })

@@ -45,7 +45,10 @@ async fn node_restarts_in_process_with_its_blocks_under_its_own_or_a_new_key() {
         let config = NodeConfig { listen: first_status.listen_address, ..network.create_config(1, &[]) };
         let node = Node::start(config, NodeHooks { secret_key, ..NodeHooks::default() }).await.unwrap();
         let status = wait_until_delivered(&node, 10).await;
-        assert_eq!(status.key == first_status.key, secret_key.is_none());
+        assert_eq!(
+            status.protocol.peering.node_key == first_status.protocol.peering.node_key,
+            secret_key.is_none()
+        );
         stop_node(node).await;
     }
 }

@@ -12,7 +12,7 @@ pub const MAX_READY_LAG: u64 = 20;
 #[derive(Clone, Debug, Default, Deserialize)]
 #[expect(missing_docs, reason = "the fields are those of the HTTP API")]
 pub struct StatusSample {
-    pub key: String,
+    pub node_key: String,
     pub ready: bool,
     pub not_ready_reason: Option<String>,
     pub delivered_height: Option<u64>,

@@ -77,7 +77,7 @@ pub fn sample_status(network: &Network, client: &ApiClient, node: &Node) {
 
 fn record_status(network: &Network, node: &Node, start_count: u32, status: StatusSample) {
     let state = &mut *node.state.lock();
-    state.keys.insert(status.key.clone());
+    state.keys.insert(status.node_key.clone());
     state.bans.extend(status.banned_peers.iter().map(|peer| (peer.key.clone(), peer.reason.clone())));
     let Some(running) = state.running.as_mut().filter(|_| state.start_count == start_count) else { return };
 
