@@ -13,7 +13,7 @@ const ROUND_DURATION_S: f64 = 0.008;
 /// system calls and show the node nothing sooner: it decrypts whole TLS records.
 const MIN_SHARED_QUANTUM_BYTES: usize = 16 << 10;
 /// The size of a turn on a fast or unlimited link.
-pub(super) const MAX_QUANTUM_BYTES: usize = 256 << 10;
+const MAX_QUANTUM_BYTES: usize = 256 << 10;
 /// A link that has no bytes to carry for longer than this is idle, and accumulates no credit.
 const MAX_BUSY_GAP: Duration = Duration::from_millis(3);
 /// A busy link makes up for this much timer and scheduling delay, during which a real link would have

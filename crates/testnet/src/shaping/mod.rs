@@ -43,6 +43,8 @@ const RECEIVE_BUFFER_BYTES: usize = 64 << 10;
 
 /// A connection buffers two writes. On a slow link, that equals the unsent bytes that the node's sockets allow.
 const MIN_WRITE_BYTES: usize = 32 << 10;
+/// A fast link takes larger writes, which cost fewer system calls, but must not buffer a whole droplet.
+const MAX_WRITE_BYTES: usize = 64 << 10;
 
 /// The access link of one node.
 pub struct Shaper {
@@ -96,7 +98,7 @@ impl Shaper {
             inbound,
             unread: Bytes::new(),
             outbound: PollSender::new(outbound),
-            max_write_bytes: quantum_bytes.max(MIN_WRITE_BYTES),
+            max_write_bytes: quantum_bytes.clamp(MIN_WRITE_BYTES, MAX_WRITE_BYTES),
         })
     }
 
