@@ -71,6 +71,7 @@ fn measure_group(
     let ready_s = Percentiles::compute(
         nodes.iter().map(|node| node.ready.map_or(timeout_s, |ready| ready.elapsed.as_secs_f64())),
     )?;
+    let ready_count = nodes.iter().filter(|node| node.ready.is_some()).count();
     let joiners = if nodes[0].plan.group.is_joiner() { nodes } else { &[] };
 
     let get_download_time_s = |node: &&FinishedNode| {
@@ -103,11 +104,12 @@ fn measure_group(
     let max_stored_bytes = nodes.iter().map(|node| node.coded_directory_bytes).max()?;
 
     Some(GroupReport {
+        is_joiner: !joiners.is_empty(),
         count: nodes.len(),
-        ready_count: nodes.iter().filter(|node| node.ready.is_some()).count(),
+        ready_count,
         limit_s,
         ready_s,
-        hours_for_14_tb: scale_to_hours(ready_s.p99),
+        hours_for_14_tb: scale_to_hours(ready_s.p99).filter(|_| ready_count == nodes.len()),
         limit_hours_for_14_tb: limit_s.and_then(scale_to_hours),
         download_ratio: Percentiles::compute(download_ratios),
         cpu_s_per_gb: divide(ready_cpu_s, lacked_gb),

@@ -42,6 +42,8 @@ pub struct Report {
     pub connect_s: f64,
     /// The run's clock at the end.
     pub run_s: f64,
+    /// The time to stop the nodes and check their directories.
+    pub check_s: f64,
     /// The honest groups by name.
     pub groups: BTreeMap<String, GroupReport>,
 }
@@ -56,6 +58,8 @@ impl Report {
 /// The measurements of one honest group. A figure is `None` where it does not apply.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GroupReport {
+    /// Whether the nodes lacked history at their first start.
+    pub is_joiner: bool,
     /// The number of nodes.
     pub count: usize,
     /// The number of nodes that were ready by the timeout.
@@ -64,7 +68,8 @@ pub struct GroupReport {
     pub limit_s: Option<f64>,
     /// From each node's first start; the timeout for a node that was never ready.
     pub ready_s: Percentiles,
-    /// The p99 of `ready_s`, scaled from the span of the ledger that the joiners lacked to 14 TB.
+    /// The p99 of `ready_s`, scaled from the span of the ledger that the joiners lacked to 14 TB; `None`
+    /// unless all were ready.
     pub hours_for_14_tb: Option<f64>,
     /// `limit_s`, scaled likewise.
     pub limit_hours_for_14_tb: Option<f64>,

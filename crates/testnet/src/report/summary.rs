@@ -22,11 +22,12 @@ impl Display for Report {
         )?;
         writeln!(
             formatter,
-            "setup {:.1} s, connecting {:.1} s, run {:.1} s at {:.0}% host CPU",
+            "setup {:.1} s, connecting {:.1} s, run {:.1} s at {:.0}% host CPU, check {:.1} s",
             self.setup_s,
             self.connect_s,
             self.run_s,
-            self.host_cpu_fraction * 100.0
+            self.host_cpu_fraction * 100.0,
+            self.check_s
         )?;
         for (name, group) in &self.groups {
             writeln!(formatter, "\n{name}: {} of {} ready", group.ready_count, group.count)?;
@@ -57,15 +58,16 @@ impl Display for Report {
 
 fn write_group(formatter: &mut Formatter<'_>, group: &GroupReport) -> fmt::Result {
     let mut write_row = |label: &str, value: String| writeln!(formatter, "  {label:<16}{value}");
-    if let Some(hours) = group.hours_for_14_tb {
+    if group.is_joiner {
         let ready_s = group.ready_s;
         let times = format!("p50 {:.2} s, p99 {:.2} s, max {:.2} s", ready_s.p50, ready_s.p99, ready_s.max);
-        write_row("time to ready", format!("{times}; {hours:.1} h for 14 TB"))?;
-        let limit = match group.limit_s.zip(group.limit_hours_for_14_tb) {
+        write_row("time to ready", times + &format_hours(group.hours_for_14_tb))?;
+        let limit = match group.limit_s {
             None => "honest nodes hold too little".to_owned(),
-            Some((0.0, _)) => "none: the links are unlimited".to_owned(),
-            Some((limit_s, hours)) => {
-                format!("{limit_s:.2} s; {hours:.1} h for 14 TB; p99 / limit = {:.2}", ready_s.p99 / limit_s)
+            Some(0.0) => "none: the links are unlimited".to_owned(),
+            Some(limit_s) => {
+                let hours = format_hours(group.limit_hours_for_14_tb);
+                format!("{limit_s:.2} s{hours}; p99 / limit = {:.2}", ready_s.p99 / limit_s)
             }
         };
         write_row("link limit", limit)?;
@@ -87,4 +89,8 @@ fn write_group(formatter: &mut Formatter<'_>, group: &GroupReport) -> fmt::Resul
         "bans",
         format!("{} of liars, {} of honest nodes", group.liar_banned_count, group.honest_banned_count),
     )
+}
+
+fn format_hours(hours_for_14_tb: Option<f64>) -> String {
+    hours_for_14_tb.map(|hours| format!("; {hours:.1} h for 14 TB")).unwrap_or_default()
 }

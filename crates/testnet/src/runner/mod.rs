@@ -27,6 +27,7 @@ use std::time::Instant;
 use std::{fs, path};
 
 use anyhow::{Context, Result, ensure};
+use rayon::iter::{ParallelBridge, ParallelIterator};
 
 pub(crate) use cores::pin_thread;
 pub(crate) use outcome::FinishedNode;
@@ -87,9 +88,17 @@ pub fn run_scenario(scenario: &Scenario, options: &RunOptions) -> Result<Report>
         }
         None => {
             let directory = tempfile::Builder::new().prefix("cistern-testnet-").tempdir()?;
-            run_in_directory(scenario, options, directory.path())
+            let result = run_in_directory(scenario, options, directory.path());
+            remove_node_directories(directory.path());
+            result
         }
     }
+}
+
+/// Frees gigabytes of page cache on all cores. The drop of the temporary directory removes whatever remains.
+fn remove_node_directories(directory: &Path) {
+    let entries = directory.join(plan::NODES_DIRECTORY_NAME).read_dir().into_iter().flatten().flatten();
+    entries.par_bridge().for_each(|entry| drop(fs::remove_dir_all(entry.path())));
 }
 
 fn run_in_directory(scenario: &Scenario, options: &RunOptions, directory: &Path) -> Result<Report> {
@@ -119,8 +128,9 @@ fn run_in_directory(scenario: &Scenario, options: &RunOptions, directory: &Path)
     let session = Session { scenario, options, network: &network, shared_directory: &shared_directory };
     session.publish_coding_state()?;
     let summary = session.run_phases()?;
+    let check_start_time = Instant::now();
     let nodes = outcome::finish_network(&network, &digests, scenario.timeout_s)?;
-    Ok(build_report(scenario, &network, &nodes, setup_s, summary))
+    Ok(build_report(scenario, &network, &nodes, setup_s, summary, check_start_time.elapsed().as_secs_f64()))
 }
 
 fn build_report(
@@ -129,6 +139,7 @@ fn build_report(
     nodes: &[FinishedNode],
     setup_s: f64,
     summary: SessionSummary,
+    check_s: f64,
 ) -> Report {
     let chain = &network.chain;
     let never_ready = nodes
@@ -151,6 +162,7 @@ fn build_report(
         setup_s,
         connect_s: summary.connect_s,
         run_s: summary.run_s,
+        check_s,
         groups: measure_groups(scenario, chain, nodes),
     }
 }

@@ -17,6 +17,8 @@ use crate::random::derive_rng;
 use crate::scenario::{Distribution, GroupSpec, InitialState, JoinMode, Scenario};
 use crate::shared::{AddressList, SharedDirectory};
 
+/// The subdirectory of the work directory that has a directory for each node.
+pub const NODES_DIRECTORY_NAME: &str = "nodes";
 /// The number of addresses that liars may list as made-up peers.
 const UNUSED_ADDRESS_COUNT: usize = 1024;
 
@@ -109,7 +111,7 @@ pub fn plan_nodes(
                 shared_directory: shared_directory.clone(),
             };
             let name = format!("{}.{member_index}", group.name);
-            let directory = work_directory.join("nodes").join(&name);
+            let directory = work_directory.join(NODES_DIRECTORY_NAME).join(&name);
             fs::create_dir_all(&directory)
                 .with_context(|| format!("cannot create {}", directory.display()))?;
             let cores = group.cores.map(|count| cores.allocate_cores(count));
