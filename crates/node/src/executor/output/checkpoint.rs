@@ -108,9 +108,7 @@ fn sync_file(context: &Context, file: &File, checkpoint: &Checkpoint) -> bool {
         Ok(()) => {
             context.finish_background_task("saving the output checkpoint", checkpoint.save(&context.store))
         }
-        Err(error) => {
-            context.report_fatal(format!("cannot sync the output file: {error}; a restart repairs it"))
-        }
+        Err(error) => context.report_fatal(format!("cannot sync the output file: {error}")),
     }
     result.is_ok()
 }

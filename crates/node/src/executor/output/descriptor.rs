@@ -131,7 +131,7 @@ impl DescriptorSink {
     }
 }
 
-/// Gives a pipe the largest buffer that Linux grants by default, which saves most of the wakeups
+/// Gives a pipe the largest buffer that Linux grants by default, which halves the context switches
 /// (`journal/executor-threads.md`). Any other descriptor refuses, and works as it is.
 pub(crate) fn enlarge_pipe(file: &File) {
     #[cfg(target_os = "linux")]
