@@ -198,7 +198,12 @@ impl Peering {
             self.record_dial_failure(now, address, reason.unwrap_or("closed during the handshake"));
         }
         if let Some(entry) = connection.get_listen_address().and_then(|address| self.book.get_mut(address)) {
-            let delay = if reason.is_some() { CLOSED_REDIAL_DELAY } else { LOST_REDIAL_DELAY };
+            // A node that a full seed evicted before answering knows no other address.
+            let needs_addresses = connection.is_joined
+                && connection.queries.requested_count.is_some()
+                && self.connections.get_joined_count() == 0;
+            let delay =
+                if reason.is_some() && !needs_addresses { CLOSED_REDIAL_DELAY } else { LOST_REDIAL_DELAY };
             entry.defer_dial(now + add_jitter(delay, &mut self.random));
         }
         if let Some(reason) = reason {

@@ -59,6 +59,16 @@ fn nodes_with_one_seed_that_starts_last_find_each_other() {
 }
 
 #[test]
+fn nodes_that_a_full_seed_evicts_unanswered_retry_soon() {
+    let mut network = Network::default();
+    network.add_custom_node(create_address(0), Vec::new(), &[], |config| config.max_inbound_count = 8);
+    for _ in 0..60 {
+        network.add_node(&[0]);
+    }
+    assert!(network.run_until(Duration::from_secs(4), knows_most_addresses).is_some());
+}
+
+#[test]
 fn nodes_on_one_loopback_address_find_each_other() {
     let mut network = Network::default();
     let create_loopback_address = |index: u16| SocketAddr::from(([127, 0, 0, 1], 7000 + index));

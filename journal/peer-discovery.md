@@ -1,0 +1,65 @@
+# Peer discovery
+
+## Problem
+
+A peer holds 1.2% of an epoch, so a newcomer cannot start until it has over a hundred honest peers, and is fast only with
+several hundred. Discovery is on the critical path, and two of three seeds may lie.
+
+All figures come from the virtual-time network in `crates/protocol/src/peering/tests` (50 ms round trip, no bandwidth limit,
+IPv6 addresses). Runs are deterministic, so each figure is one run. The floor for 300 connections is six round trips: TCP, TLS
+and hello to a seed, then the same to the peers. The first query travels in the hello to stay on that floor.
+
+## What each mechanism gains
+
+Each column removes one mechanism and keeps the others.
+
+| Measurement | Chosen | No Bloom filter | First response fills the target | Uniform choice of addresses |
+| --- | --- | --- | --- | --- |
+| Time to 300 peers, 450 nodes | 325 ms | 325 ms | 325 ms | 325 ms |
+| Bytes received by that newcomer | 231 KB | 604 KB | 231 KB | 228 KB |
+| Bytes received by an idle node | 10 B/s | 71 B/s | 10 B/s | 10 B/s |
+| Honest peers of 90, when 200 of 300 nodes and 2 of 3 seeds report only liars | 44 | 44 | **1** | 26 |
+| Time to 95 of 100 honest peers, when 50 liars report made-up and forged records | 400 ms | 400 ms | 400 ms | 975 ms |
+| Bytes received in that case, in about 5 s | 1,034 KB | 864 KB | 964 KB | 884 KB |
+
+The largest effect is the least obvious one. With a fair choice among sources but no wait, the first seed to answer is the only
+source, and it chooses every peer. The newcomer now reserves the share of slower seeds for two round trips (0.1 to 1 s).
+
+The filter does not help against liars, who ignore it; a budget of 6,144 records bounds them. Made-up records still cost about
+3,600 failed dials in that test, because the node stays below its target and tries every address that it has.
+
+## Signatures
+
+One verification took 46 to 49 µs on an AMD EPYC core. If each of 2,400 nodes verified each record on receipt, a network start
+would cost about 270 s of CPU, so this was not built. It would also prove little: keys are free, so a liar can sign any address.
+
+The book is indexed by address instead of by key. A false key then hides nothing, since the TLS handshake reveals the true one.
+A signature is checked only before a reported address is dialed, or when a record would replace another: about 10 checks for a
+starting idle node. The cost is that honest nodes forward unchecked records, so a bad signature is no proof of a lie.
+
+## Network start
+
+The time until every node knows 90% of the others:
+
+| Network | Time | Bytes received per node |
+| --- | --- | --- |
+| 300 nodes on one loopback address, one seed each | 2.2 s | |
+| 400 nodes, one common seed that starts 20 s late | 2.3 s | |
+| 2,400 nodes, three seeds each | 1.7 s | 304 KB |
+| 2,400 nodes, one common seed, first version | 9.3 s | 344 KB |
+| The same, with the fix below | 2.3 s | 311 KB |
+
+The last run took 37 s in one thread, which is 15 ms a node, the test network included.
+
+## Failures
+
+- **A full seed left nodes with no address.** It evicted most of 2,400 simultaneous connections before their hellos arrived, and
+  those nodes waited the 4 to 8 s that follow a deliberate close. A node with no peers and an unanswered query now retries within 1 s.
+- **A node behind a firewall took minutes to notice.** Only the latest dial-back request was remembered, and a dropped SYN fails
+  after the next request has replaced it. All outstanding requests now count.
+
+## Limits
+
+- Idle partitions merge through rotation and retries: 34 s in a test with 61 nodes after a 15-minute split.
+- Sources are subnets. Where all nodes share one, as on a single loopback address, the choice is uniform.
+- Reported records do not expire by age. They leave a full book by eviction, failed ones first.
