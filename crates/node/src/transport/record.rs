@@ -1,7 +1,7 @@
 //! TLS 1.3 record protection (RFC 8446, section 5.2) with AES-128-GCM.
 //!
-//! rustls's own record layer copies each byte twice more and keeps buffers in every connection. This one
-//! encrypts out of a payload and decrypts into one (journal/transport.md).
+//! rustls's own record layer copies through buffers that each connection keeps. This one encrypts out of a
+//! payload and decrypts into one (journal/transport.md).
 
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use rustls::ConnectionTrafficSecrets;
