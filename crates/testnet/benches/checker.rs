@@ -4,7 +4,7 @@ use std::io::{self, Write};
 use std::thread;
 
 use cistern_testnet::chain::TrueChain;
-use cistern_testnet::checker::{OutputProgress, check_output};
+use cistern_testnet::checker::{OutputProgress, PipeRelay, check_output};
 use cistern_testnet::scenario::Scenario;
 use criterion::{Criterion, Throughput, criterion_group, criterion_main};
 
@@ -30,6 +30,9 @@ fn measure_checker(criterion: &mut Criterion) {
             heights.clone().for_each(|height| chain.get_bodies().open_body(height).fill_bytes(&mut body))
         });
     });
+    group.bench_function("check_memory", |bencher| {
+        bencher.iter(|| check_output(&chain, &OutputProgress::new(heights.clone()), &stream[..]).unwrap());
+    });
     group.bench_function("check_pipe", |bencher| {
         bencher.iter(|| {
             let (reader, mut writer) = io::pipe().unwrap();
@@ -37,7 +40,7 @@ fn measure_checker(criterion: &mut Criterion) {
             let (stream, progress) = (&stream, OutputProgress::new(heights.clone()));
             thread::scope(|scope| {
                 scope.spawn(move || writer.write_all(stream).unwrap());
-                check_output(&chain, &progress, reader).unwrap();
+                check_output(&chain, &progress, PipeRelay::new(reader).unwrap()).unwrap();
             });
             assert_eq!(progress.get_next_height(), heights.end);
         });

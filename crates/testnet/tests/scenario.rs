@@ -31,6 +31,7 @@ fn shipped_scenarios_parse() {
         }
     }
     assert!(file_count >= 6);
+    Scenario::parse(include_str!("../src/demo.toml")).unwrap();
 }
 
 #[test]

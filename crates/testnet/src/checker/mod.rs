@@ -3,6 +3,7 @@
 mod disk;
 mod inventory;
 mod output;
+mod pipe;
 mod status;
 mod storage;
 
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 pub use disk::{check_disk_use, list_files, measure_directory};
 pub use output::{OutputProgress, check_output};
+pub use pipe::PipeRelay;
 pub use status::{BannedPeer, MAX_READY_LAG, StatusSample, check_readiness};
 pub use storage::{DropletDigests, PRUNE_GRACE_PERIOD, StorageResult, StoredNode, check_storage};
 

@@ -56,6 +56,9 @@ impl ProgressDisplay {
     /// Shows the joiners at `now_s`, when `live_block_count` blocks have been produced.
     pub fn show_joiners(&mut self, now_s: f64, joiners: &JoinerSummary, live_block_count: u64) {
         let JoinerSummary { count, ready_count, peer_count, banned_count, .. } = joiners;
+        if *count == 0 {
+            return self.show_progress(1.0, format!("{now_s:.1} s, {live_block_count} new blocks"));
+        }
         let message = format!(
             "{now_s:.1} s, {}, {peer_count} peers, {banned_count} banned, {live_block_count} new blocks, \
              {ready_count}/{count} ready",

@@ -1,6 +1,7 @@
 //! Starts and stops the node processes of a run.
 
 use std::ffi::OsString;
+use std::io::Read;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::ChildStdout;
@@ -16,13 +17,15 @@ use rustix::process::Signal;
 use super::node::{Node, RunningProcess, Totals};
 use super::process::NodeProcess;
 use crate::chain::TrueChain;
-use crate::checker::{OutputProgress, ViolationKind, ViolationLog, check_output};
+use crate::checker::{OutputProgress, PipeRelay, ViolationKind, ViolationLog, check_output};
 use crate::node_process::NodeLaunch;
 use crate::random::derive_rng;
 use crate::scenario::SeedPeers;
 
 /// For a group without `seed_peers`. The liars make a third of the seeds, and connect the honest nodes to them.
 const DEFAULT_SEED_PEERS: SeedPeers = SeedPeers { honest: 2, liars: 1 };
+/// A run with more outputs than this reads them directly, to save descriptors and pipe pages.
+const MAX_RELAY_COUNT: usize = 32;
 
 /// The nodes of a run and the ledger that they store.
 ///
@@ -161,9 +164,12 @@ impl Network {
     fn spawn_output_check(
         &self,
         name: &str,
-        mut output: ChildStdout,
+        output: ChildStdout,
         progress: Arc<OutputProgress>,
     ) -> io::Result<JoinHandle<bool>> {
+        let is_relayed = self.nodes.iter().filter(|node| node.plan.has_output()).count() <= MAX_RELAY_COUNT;
+        let mut output: Box<dyn Read + Send> =
+            if is_relayed { Box::new(PipeRelay::new(output)?) } else { Box::new(output) };
         let (name, chain, violations) = (name.to_owned(), self.chain.clone(), self.violations.clone());
         thread::Builder::new().name("check-output".into()).spawn(move || {
             let result = check_output(&chain, &progress, &mut output);
