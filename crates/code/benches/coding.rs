@@ -6,7 +6,8 @@
 mod fixture;
 
 use cistern_code::{
-    BufferPool, Decoder, DropletId, EpochLayout, PeelGraph, SliceEncoder, SymbolBuilder, VerifiedDroplet,
+    BufferPool, Decoder, DropletId, EpochLayout, Offer, PeelGraph, SLICE_DROPLET_COUNT, SliceEncoder,
+    SymbolBuilder, VerifiedDroplet,
 };
 use criterion::{BatchSize, Criterion, SamplingMode, Throughput, criterion_group, criterion_main};
 use fixture::TestEpoch;
@@ -14,6 +15,8 @@ use fixture::TestEpoch;
 const BLOCK_BYTES: usize = 2_000_000;
 const BLOCK_COUNT: usize = 135;
 const PEER_COUNT: u32 = 300;
+/// Enough for full rank, and far too few to peel.
+const STALLED_PEER_COUNT: u32 = 90;
 
 fn list_droplets(slice_count: u32) -> impl Iterator<Item = DropletId> {
     (0..slice_count).flat_map(DropletId::list_slice)
@@ -38,6 +41,23 @@ fn plan_rebuild(layout: &EpochLayout) -> Vec<DropletId> {
     }
     let plan = graph.plan_peel(None, |droplet| Some(graph.get_neighbors(droplet).len() as u32));
     plan.steps.iter().map(|step| offers[step.droplet as usize]).collect()
+}
+
+fn solve_epoch(epoch: &TestEpoch, droplets: &[VerifiedDroplet], pool: &BufferPool) {
+    let build_offer = |droplet: DropletId| Offer { droplet, source: droplet.slice.into(), suspicion: 0 };
+    let offers: Vec<Offer> = droplets.iter().map(|droplet| build_offer(droplet.get_id())).collect();
+    let mut decoder = Decoder::new(epoch.layout.get_graph().clone(), epoch.layout.clone(), pool);
+    while !decoder.is_complete() {
+        let result = decoder.solve(&offers);
+        assert!(!result.events.is_empty() || !result.needed.is_empty(), "the offers do not have full rank");
+        for (id, source) in result.needed {
+            decoder.add_droplet(
+                id,
+                source,
+                pool.take_copy(&droplets[(id.slice * SLICE_DROPLET_COUNT + id.slot) as usize]),
+            );
+        }
+    }
 }
 
 fn measure_coding(criterion: &mut Criterion) {
@@ -80,6 +100,10 @@ fn measure_coding(criterion: &mut Criterion) {
             bencher.iter_batched(copy_payloads, decode, BatchSize::PerIteration)
         });
     }
+    let offered = encode_droplets(&epoch, list_droplets(STALLED_PEER_COUNT), &pool);
+    group.bench_function(format!("solve from {STALLED_PEER_COUNT} slices"), |bencher| {
+        bencher.iter(|| solve_epoch(&epoch, &offered, &pool))
+    });
     group.bench_function("import", |bencher| {
         bencher.iter(|| {
             let (mut builder, mut encoder) = (SymbolBuilder::new(layout.clone(), &pool), create_encoder());

@@ -23,4 +23,9 @@ impl SplitMix64 {
     pub(crate) fn draw_below(&mut self, bound: u64) -> u64 {
         ((u128::from(self.draw_word()) * u128::from(bound)) >> u64::BITS) as u64
     }
+
+    /// Returns a value between 0 and 1. The droplet graph does not use it.
+    pub(crate) fn draw_fraction(&mut self) -> f64 {
+        self.draw_word() as f64 / u64::MAX as f64
+    }
 }

@@ -5,27 +5,35 @@
 //! send. So the search looks for the combinations most likely to be honest, and learns from each failure.
 //! `journal/stalled-peel.md` has the alternatives and the measurements behind the constants.
 
+mod basis;
 mod elimination;
-mod paths;
+mod parity;
 mod risk;
 
 use crate::prng::{SplitMix64, mix_bits};
 use crate::{DropletId, Offer, SourceId, SymbolIndex};
+pub(crate) use parity::{Fingerprint, fingerprint_payloads};
 use risk::RiskModel;
 use std::collections::{BTreeMap, BTreeSet};
 
-/// Combinations that each generator contributes to a step.
+/// Combinations that each elimination order contributes to a step.
 const BATCH_SIZE: usize = 16;
 /// A fetch covers the best combinations until this many are expected to verify.
 const EXPECTED_SUCCESSES_PER_FETCH: f64 = 1.0;
 /// Cost of a download, in the unit of source costs: −ln P(honest).
 const FETCH_COST: f64 = 0.05;
+/// A combination that costs this much more than the best (20 times less likely) is not worth a step.
+const COST_MARGIN: f64 = 3.0;
 /// Work limit of one round, in symbol XORs: about 4 s at the default symbol size.
 const MAX_ROUND_WORK: usize = 400_000;
 const VERIFICATION_WORK: usize = 6;
 const GENERATION_WORK: usize = 1_000;
 /// A round ends after this many consecutive batches with only combinations that have already failed.
 const MAX_STALE_BATCHES: usize = 16;
+/// Failed batches in a round after which parity checks are worth a pass over the retained payloads.
+const BATCHES_BEFORE_PARITY: usize = 2;
+/// Suspicion added for each observed withholding, in the unit of [`Offer::suspicion`].
+const WITHHOLDING_SUSPICION: u32 = 3;
 /// A source is skipped after delivering nothing for this many fetches, until the search is exhausted.
 const MAX_MISSED_FETCHES: u32 = 2;
 
@@ -72,12 +80,17 @@ pub(crate) enum Step {
     /// Test these combinations of retained droplets, in order.
     Test(Vec<Combination>),
     Fetch(Vec<(DropletId, SourceId)>),
+    /// Fill in [`Round::fingerprints`].
+    Fingerprint,
     Exhausted,
 }
 
 /// The state of one `solve` call, during which the candidates do not change.
 pub(crate) struct Round {
     pub(crate) candidates: Vec<Candidate>,
+    /// By candidate. Empty until ordering by cost has failed.
+    pub(crate) fingerprints: BTreeMap<usize, Fingerprint>,
+    tested_batch_count: usize,
     symbol_count: usize,
     work: usize,
 }
@@ -90,12 +103,18 @@ pub(crate) struct Search {
     /// Sources of the last fetch that have delivered nothing since.
     awaited_sources: BTreeSet<SourceId>,
     missed_fetch_counts: BTreeMap<SourceId, u32>,
+    reported_suspicions: BTreeMap<SourceId, u32>,
+    withholding_sources: BTreeSet<SourceId>,
     generator: SplitMix64,
 }
 
 impl Search {
     pub(crate) fn record_delivery(&mut self, source: SourceId) {
         self.awaited_sources.remove(&source);
+    }
+
+    pub(crate) fn record_withholding(&mut self, sources: impl Iterator<Item = SourceId>) {
+        self.withholding_sources.extend(sources);
     }
 
     pub(crate) fn record_lie(&mut self, source: SourceId) {
@@ -121,24 +140,30 @@ impl Search {
             *self.missed_fetch_counts.entry(source).or_default() += 1;
         }
         let get_missed_count = |source| self.missed_fetch_counts.get(&source).copied().unwrap_or(0);
-        // Only differences in suspicion carry information: a slow local link makes every source time out.
-        let baseline = offers.iter().map(|offer| offer.suspicion).min().unwrap_or(0);
-        for offer in offers {
-            let suspicion = (offer.suspicion - baseline).saturating_add(get_missed_count(offer.source));
-            self.risk.set_suspicion(offer.source, suspicion);
-        }
+        self.reported_suspicions.extend(offers.iter().map(|offer| (offer.source, offer.suspicion)));
+        let compute_suspicion = |source| {
+            let withheld_count =
+                get_missed_count(source) + u32::from(self.withholding_sources.contains(&source));
+            let reported = self.reported_suspicions.get(&source).copied().unwrap_or(0);
+            (source, reported.saturating_add(WITHHOLDING_SUSPICION * withheld_count))
+        };
+        let sources: BTreeSet<SourceId> = candidates.iter().map(|candidate| candidate.source).collect();
+        self.risk.set_suspicions(sources.into_iter().map(compute_suspicion).collect());
         candidates.retain(|candidate| {
             let is_obtainable =
                 candidate.retained_index.is_some() || get_missed_count(candidate.source) < MAX_MISSED_FETCHES;
             is_obtainable && !self.risk.is_liar(candidate.source)
         });
-        Round { candidates, symbol_count, work: 0 }
+        Round { candidates, fingerprints: BTreeMap::new(), tested_batch_count: 0, symbol_count, work: 0 }
     }
 
     pub(crate) fn choose_step(&mut self, round: &mut Round) -> Step {
         let singletons = self.list_clean_singletons(&round.candidates);
         if !singletons.is_empty() {
             return self.start_fetch(singletons);
+        }
+        if round.tested_batch_count == BATCHES_BEFORE_PARITY && round.fingerprints.is_empty() {
+            return Step::Fingerprint;
         }
         for _ in 0..MAX_STALE_BATCHES {
             if round.work > MAX_ROUND_WORK {
@@ -183,17 +208,18 @@ impl Search {
                 source_costs[&candidate.source] + candidate.retained_index.map_or(FETCH_COST, |_| 0.0)
             })
             .collect();
-        let mut combinations = paths::find_combinations(candidates, &costs, round.symbol_count, BATCH_SIZE);
-        combinations.extend(elimination::find_combinations(
-            candidates,
-            &costs,
-            round.symbol_count,
-            BATCH_SIZE,
-        ));
+        let orders = [
+            elimination::order_by_cost(candidates, &costs),
+            parity::order_by_consistency(candidates, &costs, &round.fingerprints, round.symbol_count),
+        ];
         let mut digests = BTreeSet::new();
-        combinations.retain(|combination| digests.insert(combination.compute_digest(candidates)));
+        let combinations = orders
+            .iter()
+            .flat_map(|order| {
+                elimination::find_combinations(candidates, order, round.symbol_count, BATCH_SIZE)
+            })
+            .filter(|combination| digests.insert(combination.compute_digest(candidates)));
         let mut ranked: Vec<(f64, Combination)> = combinations
-            .into_iter()
             .map(|combination| {
                 let risk: f64 =
                     combination.list_sources(candidates).iter().map(|source| source_costs[source]).sum();
@@ -210,14 +236,16 @@ impl Search {
             .into_iter()
             .partition(|(_, combination)| combination.list_missing(&round.candidates).next().is_none());
         let best_incomplete_cost = incomplete.first().map_or(f64::INFINITY, |(cost, _)| *cost);
-        if testable.first().is_some_and(|(cost, _)| *cost < best_incomplete_cost + 3.0) {
+        if testable.first().is_some_and(|(cost, _)| *cost < best_incomplete_cost + COST_MARGIN) {
             round.work +=
                 testable.iter().map(|(_, test)| test.members.len() + VERIFICATION_WORK).sum::<usize>();
+            round.tested_batch_count += 1;
             return Step::Test(testable.into_iter().map(|(_, combination)| combination).collect());
         }
         let (mut needed, mut expected_successes) = (BTreeSet::new(), 0.0);
         for (cost, combination) in incomplete {
-            if expected_successes >= EXPECTED_SUCCESSES_PER_FETCH || cost > best_incomplete_cost + 3.0 {
+            if expected_successes >= EXPECTED_SUCCESSES_PER_FETCH || cost > best_incomplete_cost + COST_MARGIN
+            {
                 break;
             }
             needed.extend(combination.list_missing(&round.candidates));

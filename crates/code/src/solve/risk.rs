@@ -6,7 +6,7 @@
 
 use crate::SourceId;
 use crate::prng::SplitMix64;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Prior log-odds that a source with a clean record lies.
 const CLEAN_LOG_ODDS: f64 = -2.5;
@@ -16,8 +16,9 @@ const SUSPICION_LOG_ODDS: f64 = 3.0;
 const MIN_OTHER_CAUSE: f64 = 0.02;
 /// Half-width of the uniform noise on the log-odds, which makes batches differ after a failure.
 const NOISE_LOG_ODDS: f64 = 1.0;
-/// Older failures are forgotten, which bounds memory and the time of a propagation sweep.
-const MAX_FAILURES: usize = 4096;
+/// Beyond this count the failures with the most sources, which say the least, are forgotten. That bounds
+/// memory and the time of a propagation sweep.
+const MAX_FAILURES: usize = 2048;
 
 #[derive(Clone, Copy, Default)]
 struct SourceRecord {
@@ -37,18 +38,22 @@ impl SourceRecord {
     }
 }
 
-/// The sources of a failed combination, each with the log-likelihood ratio last sent to it.
-type Failure = Vec<(SourceId, f64)>;
-
 #[derive(Default)]
 pub(super) struct RiskModel {
     sources: BTreeMap<SourceId, SourceRecord>,
-    failures: VecDeque<Failure>,
+    /// The source count and the sources of each failure, with the log-likelihood ratio last sent to each.
+    failures: BTreeMap<(usize, Vec<SourceId>), Vec<f64>>,
 }
 
 impl RiskModel {
-    pub(super) fn set_suspicion(&mut self, source: SourceId, suspicion: u32) {
-        self.sources.entry(source).or_default().suspicion = suspicion;
+    /// Only differences in suspicion carry information, since a slow local link makes every source time
+    /// out. So the least suspected quarter of the sources counts as clean.
+    pub(super) fn set_suspicions(&mut self, mut suspicions: Vec<(SourceId, u32)>) {
+        suspicions.sort_by_key(|&(_, suspicion)| suspicion);
+        let baseline = suspicions.get(suspicions.len() / 4).map_or(0, |&(_, suspicion)| suspicion);
+        for (source, suspicion) in suspicions {
+            self.sources.entry(source).or_default().suspicion = suspicion.saturating_sub(baseline);
+        }
     }
 
     pub(super) fn is_suspected(&self, source: SourceId) -> bool {
@@ -64,12 +69,15 @@ impl RiskModel {
     }
 
     pub(super) fn record_failure(&mut self, sources: BTreeSet<SourceId>) {
-        if self.failures.len() == MAX_FAILURES {
-            for (source, message) in self.failures.pop_front().into_iter().flatten() {
+        let messages = vec![0.0; sources.len()];
+        self.failures.entry((sources.len(), sources.into_iter().collect())).or_insert(messages);
+        if self.failures.len() > MAX_FAILURES
+            && let Some(((_, sources), messages)) = self.failures.pop_last()
+        {
+            for (source, message) in sources.into_iter().zip(messages) {
                 self.sources.entry(source).or_default().evidence -= message;
             }
         }
-        self.failures.push_back(sources.into_iter().map(|source| (source, 0.0)).collect());
     }
 
     /// Runs one propagation sweep, and returns −ln P(honest) of each of `sources`, with noise.
@@ -81,7 +89,7 @@ impl RiskModel {
         self.propagate_beliefs();
         let noise_scale = if self.failures.is_empty() { 0.0 } else { NOISE_LOG_ODDS };
         let sample_cost = |source| {
-            let noise = generator.draw_word() as i64 as f64 / i64::MAX as f64;
+            let noise = 2.0 * generator.draw_fraction() - 1.0;
             (source, self.get_record(source).compute_cost(noise * noise_scale))
         };
         sources.into_iter().map(sample_cost).collect()
@@ -93,16 +101,14 @@ impl RiskModel {
 
     fn propagate_beliefs(&mut self) {
         let mut costs = Vec::new();
-        for failure in &mut self.failures {
+        for ((_, sources), messages) in &mut self.failures {
             // Each source's cost without this failure's own message, so that it is not counted twice.
             costs.clear();
-            costs.extend(
-                failure
-                    .iter()
-                    .map(|&(source, message)| self.sources.entry(source).or_default().compute_cost(-message)),
-            );
+            for (source, message) in sources.iter().zip(&*messages) {
+                costs.push(self.sources.entry(*source).or_default().compute_cost(-message));
+            }
             let total_cost: f64 = costs.iter().sum();
-            for ((source, message), cost) in failure.iter_mut().zip(&costs) {
+            for ((source, message), cost) in sources.iter().zip(messages).zip(&costs) {
                 let other_cause = 1.0 - (cost - total_cost).exp();
                 let new_message = -other_cause.max(MIN_OTHER_CAUSE).ln();
                 self.sources.entry(*source).or_default().evidence += new_message - *message;

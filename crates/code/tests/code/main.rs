@@ -1,5 +1,6 @@
 //! Tests of `cistern-code` through its public interface.
 
+mod adversary;
 mod buffer;
 mod decoder;
 mod encoder;
@@ -7,4 +8,6 @@ mod fixture;
 mod graph;
 mod layout;
 mod planner;
+mod selection;
+mod solver;
 mod vectors;

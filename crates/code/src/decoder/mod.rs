@@ -1,13 +1,15 @@
 //! The verified peeling decoder of one epoch.
 
-use crate::solve::{Candidate, Combination, Search, Step};
-use crate::xor::{is_zero, write_xor, xor_into};
+mod stall;
+
+use crate::solve::Search;
+use crate::xor::{is_zero, xor_into};
 use crate::{
-    Buffer, BufferPool, DecodeEvent, DropletGraph, DropletId, DropletIndex, Offer, PeelGraph, SliceEncoder,
-    SolveResult, SourceId, SymbolIndex, SymbolVerifier, VerifiedSymbol,
+    Buffer, BufferPool, DecodeEvent, DropletGraph, DropletId, DropletIndex, PeelGraph, SliceEncoder,
+    SourceId, SymbolIndex, SymbolVerifier, VerifiedSymbol,
 };
 use smallvec::SmallVec;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 /// An unverified payload.
@@ -104,38 +106,6 @@ impl Decoder {
         events
     }
 
-    /// Continues past a stalled peel, by testing combinations of droplets whose XOR is one unknown symbol.
-    ///
-    /// `offers` lists what can be fetched now; droplets already added may be listed or not. The result is
-    /// one of:
-    /// - `events`: symbols were resolved. Peel on, and call again at the next stall.
-    /// - `needed`: fetch and add these, then call again once each has arrived or failed. A source that
-    ///   delivered none of them is avoided from then on.
-    /// - neither: no combination exists, or none verified within a few seconds of work at the default
-    ///   symbol size. Find more sources; a later call resumes the search with what this one learned.
-    ///
-    /// A failed combination rejects no droplet. A wrong droplet is rejected once peeling reaches it.
-    pub fn solve(&mut self, offers: &[Offer]) -> SolveResult {
-        let mut result = SolveResult::default();
-        let mut round = self.search.start_round(self.list_candidates(offers), offers, self.symbols.len());
-        while result.events.is_empty() {
-            match self.search.choose_step(&mut round) {
-                Step::Exhausted => break,
-                Step::Fetch(needed) => return SolveResult { needed, ..result },
-                Step::Test(combinations) => {
-                    for combination in &combinations {
-                        if self.test_combination(combination, &round.candidates, &mut result.events)
-                            == Some(false)
-                        {
-                            self.search.record_failure(&round.candidates, combination);
-                        }
-                    }
-                }
-            }
-        }
-        result
-    }
-
     /// Returns the symbol `index` if it is known.
     pub fn get_symbol(&self, index: SymbolIndex) -> Option<&VerifiedSymbol> {
         self.symbols.get(usize::from(index))?.as_ref()
@@ -190,55 +160,5 @@ impl Decoder {
                 events.push(self.check_droplet(droplet));
             }
         }
-    }
-
-    /// Returns the retained and the offered droplets that have unknown neighbors, each once.
-    fn list_candidates(&self, offers: &[Offer]) -> Vec<Candidate> {
-        let mut retained_indices: BTreeMap<_, _> =
-            offers.iter().map(|offer| ((offer.droplet, offer.source), None)).collect();
-        for (index, droplet) in self.retained.iter().enumerate() {
-            retained_indices
-                .extend(droplet.as_ref().map(|droplet| ((droplet.id, droplet.source), Some(index))));
-        }
-        let candidates = retained_indices.into_iter().filter_map(|((id, source), retained_index)| {
-            let mut unknown = self.graph.get_neighbors(id);
-            unknown.retain(|&symbol| !self.peel_graph.is_known(symbol));
-            (!unknown.is_empty()).then_some(Candidate { id, source, retained_index, unknown })
-        });
-        candidates.collect()
-    }
-
-    /// Returns whether the XOR of the retained members is the combination's symbol, and peels if it is.
-    /// Returns `None` if an earlier success made the test moot.
-    fn test_combination(
-        &mut self,
-        combination: &Combination,
-        candidates: &[Candidate],
-        events: &mut Vec<DecodeEvent>,
-    ) -> Option<bool> {
-        let members = || combination.members.iter().map(|&member| &candidates[member]);
-        if self.peel_graph.is_known(combination.symbol)
-            || members().any(|member| self.search.is_liar(member.source))
-        {
-            return None;
-        }
-        // A member that peeling has accepted meanwhile has only known neighbors, and so reduces to zero.
-        let retained_indices = || members().filter_map(|member| member.retained_index);
-        for index in retained_indices() {
-            if let Some(droplet) = &mut self.retained[index] {
-                droplet.reduce_payload(&self.symbols);
-            }
-        }
-        let payloads: Vec<&[u8]> =
-            retained_indices().filter_map(|index| Some(&*self.retained[index].as_ref()?.payload)).collect();
-        let mut sum = self.pool.take(self.verifier.get_symbol_bytes());
-        write_xor(&mut sum, &payloads);
-        let Ok(symbol) = VerifiedSymbol::verify(&*self.verifier, combination.symbol, sum) else {
-            return Some(false);
-        };
-        events.push(DecodeEvent::Resolved { symbol: combination.symbol, origin: None });
-        self.insert_symbol(symbol);
-        self.peel_ripple(events);
-        Some(true)
     }
 }
