@@ -134,7 +134,7 @@ impl BodyFetcher {
 
     fn has_capacity(&self, context: &Context) -> bool {
         self.iter_claims().count() < RESERVED_REQUEST_COUNT
-            || (context.requests.has_capacity(MAX_BODY_BATCH_BYTES)
+            || (context.has_link_capacity(MAX_BODY_BATCH_BYTES)
                 && self.iter_claims().map(|claim| claim.byte_count).sum::<u64>() < MAX_CLAIMED_BYTES)
     }
 

@@ -40,6 +40,11 @@ impl Context {
         self.now.monotonic
     }
 
+    /// Whether the link's window admits another request of `request_bytes`.
+    pub(crate) fn has_link_capacity(&self, request_bytes: u64) -> bool {
+        self.requests.has_capacity(self.get_time(), request_bytes)
+    }
+
     pub(crate) fn send_request(
         &mut self,
         connection: ConnectionId,

@@ -3,7 +3,7 @@
 //! In-order verification needs no assumption about the validator set of a later range, so every failure
 //! is a proven lie. A peer's claimed tip only selects it for a request.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -15,10 +15,18 @@ use crate::context::Context;
 use crate::ids::{ConnectionId, RequestId};
 use crate::job::{Job, JobError};
 use crate::message::{MAX_HEADERS_PER_REQUEST, Request};
-use crate::transfer::Requester;
+use crate::transfer::{Peer, Requester};
 
-/// How far past the tip headers are requested.
-const LOOKAHEAD_HEIGHTS: u64 = 32 * MAX_HEADERS_PER_REQUEST;
+/// Headers are requested this far past the tip at first, and further only while full ranges verify. Peers
+/// that inflate their height thus attract few requests.
+const MIN_LOOKAHEAD_HEIGHTS: u64 = 2 * CHECKPOINT_INTERVAL;
+const MAX_LOOKAHEAD_HEIGHTS: u64 = 32 * MAX_HEADERS_PER_REQUEST;
+/// The lookahead that each verified header adds.
+const LOOKAHEAD_GAIN: u64 = 8;
+/// The most requests on time at peers that are suspect or claim an implausible tip.
+const MAX_DOUBTFUL_COUNT: usize = 2;
+/// The blocks by which a claimed tip may exceed what the local clock allows and still be plausible.
+const PLAUSIBLE_EXCESS_BLOCKS: u64 = 5;
 /// The most payload bytes that wait for earlier headers. Beyond it, such responses are discarded.
 const MAX_BUFFERED_BYTES: usize = 16 << 20;
 /// The assumed size of a compact header, used only for timing.
@@ -33,8 +41,11 @@ struct Response {
 
 #[derive(Debug, Default)]
 pub(crate) struct HeaderSync {
-    /// The requests that are on time and went to a peer that is not suspect.
+    /// The requests that are on time and not doubtful. Their heights are not requested again.
     claims: BTreeMap<RequestId, Range<u64>>,
+    doubtful_requests: BTreeSet<RequestId>,
+    /// The lookahead beyond the minimum.
+    extra_lookahead: u64,
     responses: Vec<Response>,
     /// The heights requested and the size of the response that is being verified.
     appending: Option<(Range<u64>, u64)>,
@@ -74,6 +85,7 @@ impl HeaderSync {
     /// Lets a request's heights be requested from another peer.
     pub(crate) fn release_claim(&mut self, id: RequestId) {
         self.claims.remove(&id);
+        self.doubtful_requests.remove(&id);
         self.is_poll_due = true;
     }
 
@@ -83,10 +95,18 @@ impl HeaderSync {
         source: ConnectionId,
         result: Result<(), JobError>,
     ) {
-        let payload_bytes = self.appending.take().map_or(0, |(_, payload_bytes)| payload_bytes);
+        let (heights, payload_bytes) = self.appending.take().expect("each AppendHeaders job has one outcome");
         self.is_poll_due = true;
         match result {
-            Ok(()) => context.credit_peer(source, payload_bytes),
+            Ok(()) => {
+                let verified_count = context.local.get_next_height().saturating_sub(heights.start);
+                self.extra_lookahead = if verified_count < CHECKPOINT_INTERVAL / 2 {
+                    self.extra_lookahead / 2
+                } else {
+                    (self.extra_lookahead + LOOKAHEAD_GAIN * verified_count).min(MAX_LOOKAHEAD_HEIGHTS)
+                };
+                context.credit_peer(source, payload_bytes);
+            }
             Err(error) => {
                 self.responses.retain(|response| response.source != source);
                 self.retry_at = context.handle_job_error(source, error);
@@ -118,7 +138,8 @@ impl HeaderSync {
             .cloned()
             .collect();
         let next_height = context.local.get_next_height();
-        let window_end = (next_height + LOOKAHEAD_HEIGHTS) / CHECKPOINT_INTERVAL * CHECKPOINT_INTERVAL + 1;
+        let lookahead = MIN_LOOKAHEAD_HEIGHTS + self.extra_lookahead;
+        let window_end = (next_height + lookahead) / CHECKPOINT_INTERVAL * CHECKPOINT_INTERVAL + 1;
         for gap in covered.gaps(&(next_height..window_end)) {
             let mut start = gap.start;
             while start < gap.end {
@@ -135,20 +156,36 @@ impl HeaderSync {
     /// Requests a prefix of `heights`, and returns the prefix's end.
     fn request_range(&mut self, context: &mut Context, heights: Range<u64>) -> Option<u64> {
         let byte_count = (heights.end - heights.start) * ESTIMATED_HEADER_BYTES;
-        if !self.claims.is_empty() && !context.requests.has_capacity(byte_count) {
+        if !self.claims.is_empty() && !context.has_link_capacity(byte_count) {
             return None;
         }
-        // Ranking by claimed height would prefer the peers that inflate it.
-        let connection =
-            context.select_peer(byte_count, |peer| (peer.get_next_height() > heights.start).then_some(0))?;
+        let max_next_height = get_max_plausible_next_height(context);
+        let is_doubtful = |peer: &Peer| peer.is_suspect() || peer.get_next_height() > max_next_height;
+        let admits_doubtful = self.doubtful_requests.len() < MAX_DOUBTFUL_COUNT;
+        let connection = context.select_peer(byte_count, |peer| {
+            let is_admitted =
+                peer.get_next_height() > heights.start && (admits_doubtful || !is_doubtful(peer));
+            is_admitted.then(|| is_doubtful(peer).into())
+        })?;
         let peer = context.peers.get(connection)?;
-        let (end, is_suspect) = (heights.end.min(peer.get_next_height()), peer.is_suspect());
+        let (end, is_doubtful) = (heights.end.min(peer.get_next_height()), is_doubtful(peer));
         let id = send_request(context, connection, heights.start..end);
-        if !is_suspect {
+        if is_doubtful {
+            self.doubtful_requests.insert(id);
+        } else {
             self.claims.insert(id, heights.start..end);
         }
         Some(end)
     }
+}
+
+/// The longest chain that the local clock allows. The clock may be slow, so this only ranks peers.
+fn get_max_plausible_next_height(context: &Context) -> u64 {
+    context.local.get_tip().map_or(u64::MAX, |tip| {
+        let elapsed_blocks =
+            context.now.unix_ms.saturating_sub(tip.timestamp_ms) / context.config.block_interval_ms;
+        tip.height + 1 + elapsed_blocks + PLAUSIBLE_EXCESS_BLOCKS
+    })
 }
 
 fn send_request(context: &mut Context, connection: ConnectionId, heights: Range<u64>) -> RequestId {

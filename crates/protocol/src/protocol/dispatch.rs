@@ -65,7 +65,7 @@ impl Protocol {
             match change {
                 PeerChange::Joined(connection, info) => {
                     let address_lie_count = context.peering.get_lie_count(info.address.ip());
-                    context.peers.insert(connection, info, address_lie_count);
+                    context.peers.insert(context.get_time(), connection, info, address_lie_count);
                     self.announcer.send_announcement(context, connection);
                 }
                 PeerChange::Left(connection) => {

@@ -7,6 +7,7 @@ use cistern_code::{
     Buffer, DecodeEvent, DropletGraph, DropletId, EpochSummary, SLICE_DROPLET_COUNT, SPARSE_SLOT_COUNT,
     SliceId, SymbolIndex,
 };
+use rand::RngExt;
 use rustc_hash::FxHashSet;
 
 use super::ripple::Ripple;
@@ -56,7 +57,7 @@ pub(super) struct EpochFetch {
 }
 
 impl EpochFetch {
-    pub(super) fn new(context: &Context, summary: &EpochSummary) -> Self {
+    pub(super) fn new(context: &mut Context, summary: EpochSummary) -> Self {
         let symbol_count = context.config.coding.symbol_count;
         let graph = DropletGraph::new(context.config.chain_id, summary.last_block_id, symbol_count);
         let mut fetch = Self {
@@ -64,7 +65,7 @@ impl EpochFetch {
             symbol_bytes: summary.body_bytes.div_ceil(symbol_count.into()),
             symbol_count,
             is_open: false,
-            ripple: Ripple::new(graph, symbol_count),
+            ripple: Ripple::new(graph, symbol_count, context.rng.random()),
             holders: BTreeMap::new(),
             excluded: FxHashSet::default(),
             attempts: BTreeMap::new(),

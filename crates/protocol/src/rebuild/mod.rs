@@ -11,7 +11,7 @@ use std::time::Duration;
 use cistern_code::{Buffer, DecodeEvent, DropletId, SolveResult};
 
 use self::fetch::{EpochFetch, Source};
-use self::select::PeerFilter;
+use self::select::{PeerFilter, Trust};
 use crate::context::Context;
 use crate::ids::ConnectionId;
 use crate::job::{Job, LocalError};
@@ -23,6 +23,9 @@ use crate::transfer::PendingRequest;
 pub(crate) const MAX_OPEN_EPOCHS: usize = 16;
 /// Hedging stops when the bytes fetched twice exceed one part in this many verified bytes.
 const VERIFIED_BYTES_PER_DUPLICATE_BYTE: u64 = 100;
+/// New keys at addresses that have lied get requests while their false bytes stay under one part in this many
+/// verified bytes, and otherwise only when the first epoch has no other source.
+const VERIFIED_BYTES_PER_LIE_BYTE: u64 = 400;
 /// The droplets that may be fetched twice before any are verified.
 const INITIAL_DUPLICATE_DROPLETS: u64 = 16;
 
@@ -31,6 +34,8 @@ pub(crate) struct Rebuild {
     fetches: BTreeMap<u64, EpochFetch>,
     /// The bytes of droplets that arrived after their symbol was known.
     duplicate_bytes: u64,
+    /// The bytes of false droplets from addresses that had lied before.
+    repeated_lie_bytes: u64,
     retry_at: Duration,
 }
 
@@ -161,6 +166,9 @@ impl Rebuild {
         for event in events {
             if let DecodeEvent::Rejected { droplet: DropletId { slice, slot }, source } = *event {
                 let reason = format!("sent a false droplet (epoch {epoch}, slice {slice}, slot {slot})");
+                if context.peers.get(ConnectionId(source)).is_some_and(|peer| peer.count_address_lies() > 0) {
+                    self.repeated_lie_bytes += self.fetches.get(&epoch).map_or(0, |fetch| fetch.symbol_bytes);
+                }
                 context.ban_sender(ConnectionId(source), reason);
             }
         }
@@ -188,9 +196,7 @@ impl Rebuild {
             is_kept
         });
         let allowances = self.divide_memory(context, epochs);
-        for allows_suspects in [false, true] {
-            self.request_droplets(context, &allowances, allows_suspects);
-        }
+        self.request_droplets(context, &allowances);
         self.hedge_requests(context, &allowances);
         self.handle_stalls(context, &allowances);
     }
@@ -222,27 +228,29 @@ impl Rebuild {
     }
 
     fn open_fetch(&mut self, context: &mut Context, epoch: u64) {
-        let Some(summary) = context.local.get_epoch(epoch) else { return };
+        let Some(&summary) = context.local.get_epoch(epoch) else { return };
         self.fetches.insert(epoch, EpochFetch::new(context, summary));
         let slice = (!context.local.has_slice(epoch)).then_some(context.slice);
         context.actions.run_job(Job::OpenDecoder { epoch, slice });
     }
 
-    fn request_droplets(&mut self, context: &mut Context, allowances: &[(u64, u64)], allows_suspects: bool) {
-        let mut preceding_bytes = 0;
-        for &(epoch, allowance_bytes) in allowances {
-            let fetch = self.fetches.get_mut(&epoch).expect("allowances name open fetches");
-            preceding_bytes += fetch.get_unknown_bytes();
-            let filter =
-                PeerFilter::with_horizon(context, fetch.symbol_bytes, preceding_bytes, allows_suspects);
-            fetch.request_singletons(context, allowance_bytes, filter);
-            if allows_suspects {
-                continue;
+    /// Fills the link's window from clean peers, and then from suspects.
+    fn request_droplets(&mut self, context: &mut Context, allowances: &[(u64, u64)]) {
+        let has_lie_budget = self.repeated_lie_bytes <= context.verified_bytes / VERIFIED_BYTES_PER_LIE_BYTE;
+        for trust in [Trust::Clean, if has_lie_budget { Trust::Any } else { Trust::CleanAddress }] {
+            let mut preceding_bytes = 0;
+            for (position, &(epoch, allowance_bytes)) in allowances.iter().enumerate() {
+                let fetch = self.fetches.get_mut(&epoch).expect("allowances name open fetches");
+                preceding_bytes += fetch.get_unknown_bytes();
+                let filter = PeerFilter::with_horizon(context, fetch.symbol_bytes, preceding_bytes, trust);
+                fetch.request_singletons(context, allowance_bytes, filter);
+                if trust == Trust::Clean {
+                    fetch.request_needed(context);
+                    if position == 0 && !fetch.has_active_attempt() {
+                        fetch.request_singletons(context, allowance_bytes, PeerFilter::ANY);
+                    }
+                }
             }
-            if !fetch.has_active_attempt() {
-                fetch.request_singletons(context, allowance_bytes, PeerFilter::ANY);
-            }
-            fetch.request_needed(context);
         }
     }
 

@@ -5,6 +5,8 @@
 //! peers are free. A lie or a stall then invalidates nothing but its own request.
 
 use cistern_code::{DropletGraph, DropletId, DropletIndex, PeelGraph, SymbolIndex};
+use rand::{RngExt, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -34,16 +36,19 @@ pub(super) struct Ripple {
     indices: FxHashMap<DropletId, DropletIndex>,
     /// The droplets that have had exactly one unknown neighbor, by degree. Scans remove those that have none.
     buckets: [Vec<DropletIndex>; BUCKET_COUNT],
+    /// Shuffles each bucket, so that the peers that connected first do not get all requests.
+    rng: Xoshiro256PlusPlus,
 }
 
 impl Ripple {
-    pub(super) fn new(graph: DropletGraph, symbol_count: u16) -> Self {
+    pub(super) fn new(graph: DropletGraph, symbol_count: u16, seed: u64) -> Self {
         Self {
             graph,
             peel: PeelGraph::new(symbol_count),
             droplets: Vec::new(),
             indices: FxHashMap::default(),
             buckets: Default::default(),
+            rng: Xoshiro256PlusPlus::seed_from_u64(seed),
         }
     }
 
@@ -75,7 +80,10 @@ impl Ripple {
     }
 
     fn add_to_bucket(&mut self, index: DropletIndex) {
-        self.buckets[self.peel.get_neighbors(index).len().min(BUCKET_COUNT) - 1].push(index);
+        let bucket = &mut self.buckets[self.peel.get_neighbors(index).len().min(BUCKET_COUNT) - 1];
+        bucket.push(index);
+        let last_position = bucket.len() - 1;
+        bucket.swap(last_position, self.rng.random_range(0..=last_position));
     }
 
     pub(super) fn mark_known(&mut self, symbol: SymbolIndex) {

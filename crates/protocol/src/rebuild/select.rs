@@ -5,23 +5,42 @@ use cistern_code::{DropletIndex, SymbolIndex};
 use super::fetch::{EpochFetch, Source};
 use super::ripple::RippleCursor;
 use crate::context::Context;
-use crate::transfer::Lateness;
+use crate::transfer::{Lateness, Peer};
 
 /// A peer is fast enough if it takes at most this many typical latencies, however little work remains.
 const MIN_HORIZON_FACTOR: f64 = 2.0;
 /// A hedge must be expected to take at most this fraction of the lagging request's remaining time.
 const HEDGE_GAIN_FRACTION: f64 = 0.5;
 
+/// The record that a peer needs to get a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Trust {
+    Clean,
+    /// It may have failed to send data, but no lie came from its address.
+    CleanAddress,
+    Any,
+}
+
+impl Trust {
+    fn admits_peer(self, peer: &Peer) -> bool {
+        match self {
+            Self::Clean => !peer.is_suspect(),
+            Self::CleanAddress => peer.count_address_lies() == 0,
+            Self::Any => true,
+        }
+    }
+}
+
 /// Which peers a scan of the ripple may use.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct PeerFilter {
-    pub(super) allows_suspects: bool,
+    trust: Trust,
     /// The longest expected latency.
-    pub(super) horizon_s: f64,
+    horizon_s: f64,
 }
 
 impl PeerFilter {
-    pub(super) const ANY: Self = Self { allows_suspects: true, horizon_s: f64::INFINITY };
+    pub(super) const ANY: Self = Self { trust: Trust::Any, horizon_s: f64::INFINITY };
 
     /// Admits the peers that would answer before the link has carried `preceding_bytes`. A slower one
     /// would delay the end of the epoch.
@@ -29,11 +48,11 @@ impl PeerFilter {
         context: &Context,
         symbol_bytes: u64,
         preceding_bytes: u64,
-        allows_suspects: bool,
+        trust: Trust,
     ) -> Self {
         let min_horizon_s = MIN_HORIZON_FACTOR * context.requests.get_typical_latency_s(symbol_bytes);
         Self {
-            allows_suspects,
+            trust,
             horizon_s: context.requests.link.get_transfer_time_s(preceding_bytes).max(min_horizon_s),
         }
     }
@@ -42,7 +61,7 @@ impl PeerFilter {
 impl EpochFetch {
     /// Whether both the link's window and `allowance_bytes` of memory admit another droplet.
     pub(super) fn has_capacity(&self, context: &Context, allowance_bytes: u64) -> bool {
-        context.requests.has_capacity(self.symbol_bytes) && self.get_used_bytes() < allowance_bytes
+        context.has_link_capacity(self.symbol_bytes) && self.get_used_bytes() < allowance_bytes
     }
 
     /// Requests droplets for symbols that no request covers, lowest degree first.
@@ -75,8 +94,7 @@ impl EpochFetch {
     ) -> Option<(f64, Source)> {
         let droplet = self.ripple.get_droplet(index);
         let candidates = droplet.holders.iter().filter_map(|&connection| {
-            let peer =
-                context.peers.get(connection).filter(|peer| filter.allows_suspects || !peer.is_suspect())?;
+            let peer = context.peers.get(connection).filter(|peer| filter.trust.admits_peer(peer))?;
             let latency_s =
                 peer.estimate_latency_s(context.get_time(), self.symbol_bytes, typical_latency_s)?;
             let source = (connection, droplet.id);
@@ -117,7 +135,7 @@ impl EpochFetch {
                 continue;
             }
             let horizon_s = HEDGE_GAIN_FRACTION * remaining_times_s.fold(f64::INFINITY, f64::min);
-            let filter = PeerFilter { allows_suspects: false, horizon_s };
+            let filter = PeerFilter { trust: Trust::Clean, horizon_s };
             let fastest = (self.ripple.iter_singletons_of(symbol))
                 .filter_map(|index| self.find_source(context, index, filter, typical_latency_s))
                 .min_by(|left, right| left.0.total_cmp(&right.0));

@@ -70,7 +70,7 @@ impl EpochFetch {
                 self.excluded.insert(*source);
                 return false;
             }
-            let can_send = context.requests.has_capacity(self.symbol_bytes)
+            let can_send = context.has_link_capacity(self.symbol_bytes)
                 && peer.estimate_latency_s(now, self.symbol_bytes, typical_latency_s).is_some();
             if can_send {
                 self.send_request(context, *source, None);

@@ -18,6 +18,8 @@ const MAX_WINDOW_S: f64 = 1.0;
 const WINDOW_GAIN: f64 = 3.0;
 /// The assumed cost of a request before any measurement: one second for 256 KiB.
 const INITIAL_SECONDS_PER_BYTE: f64 = 1.0 / (256 << 10) as f64;
+const BACKOFF_FACTOR: f64 = 1.1;
+const MAX_BACKOFF_SECONDS_PER_BYTE: f64 = 8.0 * INITIAL_SECONDS_PER_BYTE;
 
 /// The size that a request counts as in timing. A small one costs a round trip whatever its size.
 pub(super) fn get_timed_bytes(byte_count: u64) -> f64 {
@@ -77,6 +79,15 @@ impl Link {
         self.unloaded_seconds_per_byte.add_sample(peer_min_seconds_per_byte);
     }
 
+    /// Extends the deadlines if no byte has arrived since an overdue request was sent. The cause may then
+    /// be the local link, and repeating the requests at other peers would only add to its load.
+    pub(crate) fn back_off(&mut self, sent_at: Duration) {
+        if self.updated_at <= sent_at {
+            let mean = &mut self.seconds_per_byte.value;
+            *mean = mean.max((*mean * BACKOFF_FACTOR).min(MAX_BACKOFF_SECONDS_PER_BYTE));
+        }
+    }
+
     /// How many bytes to keep requested when each request has `request_bytes`.
     pub(crate) fn get_window_bytes(&self, request_bytes: u64) -> u64 {
         let unloaded_latency_s = self.unloaded_seconds_per_byte.value * get_timed_bytes(request_bytes);
@@ -90,11 +101,11 @@ impl Link {
         if self.peak_bytes_per_s < IDLE_BYTES_PER_S { 0.0 } else { byte_count as f64 / self.peak_bytes_per_s }
     }
 
-    /// The latency to expect of a typical peer while `active_bytes` share the link.
+    /// The latency to expect of a typical peer while `receiving_bytes` share the link.
     ///
     /// On a slow local link the second term dominates, so that no peer is blamed for it.
-    pub(crate) fn get_typical_latency_s(&self, request_bytes: u64, active_bytes: u64) -> f64 {
+    pub(crate) fn get_typical_latency_s(&self, request_bytes: u64, receiving_bytes: u64) -> f64 {
         let observed_s = self.seconds_per_byte.value * get_timed_bytes(request_bytes);
-        observed_s.max(self.get_transfer_time_s(active_bytes))
+        observed_s.max(self.get_transfer_time_s(receiving_bytes))
     }
 }

@@ -19,6 +19,12 @@ const RESPONSES_PER_FAILURE: u32 = 4;
 /// The delay after a first failure. It doubles with each further one.
 const FAILURE_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_FAILURE_COUNT: u32 = 8;
+/// The least delay after a `Busy` refusal. It doubles with each further one before any data, so that a peer
+/// that only ever refuses cannot keep the request window occupied.
+const BUSY_BACKOFF: Duration = Duration::from_millis(50);
+const MAX_BUSY_COUNT: u32 = 6;
+/// The verified responses that outweigh one lie from the same IP address.
+const RESPONSES_PER_ADDRESS_LIE: u32 = 4;
 /// How many former peers stay known, so that a lie found after its sender left is still attributed.
 const MAX_DEPARTED_COUNT: usize = 1024;
 
@@ -39,6 +45,8 @@ pub(crate) struct Peer {
     verified_count: u32,
     /// Recent false claims and overdue requests. They lower the peer's rank and never earn a ban.
     failure_count: u32,
+    /// `Busy` refusals since the last data.
+    busy_count: u32,
     retry_at: Duration,
     last_response_at: Duration,
     /// The time between consecutive responses, per byte.
@@ -48,7 +56,12 @@ pub(crate) struct Peer {
 
 impl Peer {
     pub(crate) fn get_suspicion(&self) -> u32 {
-        self.failure_count + self.address_lie_count.min(MAX_FAILURE_COUNT)
+        self.failure_count + self.count_address_lies()
+    }
+
+    /// The lies from the peer's IP address that its own verified responses do not outweigh yet.
+    pub(crate) fn count_address_lies(&self) -> u32 {
+        self.address_lie_count.saturating_sub(self.verified_count / RESPONSES_PER_ADDRESS_LIE)
     }
 
     pub(crate) fn is_suspect(&self) -> bool {
@@ -112,6 +125,7 @@ impl Peer {
         self.seconds_per_byte =
             Some(self.seconds_per_byte.map_or(service_sample, |mean| (mean + service_sample) / 2.0));
         self.last_response_at = now;
+        self.busy_count = 0;
         let latency_sample = get_seconds_per_byte(sent_at);
         self.min_seconds_per_byte = self.min_seconds_per_byte.min(latency_sample);
         (latency_sample, self.min_seconds_per_byte)
@@ -138,7 +152,12 @@ impl Peer {
         self.failure_count = (self.failure_count + 1).min(MAX_FAILURE_COUNT);
     }
 
-    pub(super) fn defer_until(&mut self, retry_at: Duration) {
+    pub(super) fn record_busy(&mut self, now: Duration, retry_after: Duration, jitter: f64) {
+        self.defer_until(now + retry_after.max(BUSY_BACKOFF * (1 << self.busy_count)).mul_f64(jitter));
+        self.busy_count = (self.busy_count + 1).min(MAX_BUSY_COUNT);
+    }
+
+    fn defer_until(&mut self, retry_at: Duration) {
         self.retry_at = self.retry_at.max(retry_at);
     }
 }
@@ -150,7 +169,17 @@ pub(crate) struct Peers {
 }
 
 impl Peers {
-    pub(crate) fn insert(&mut self, connection: ConnectionId, info: PeerInfo, address_lie_count: u32) {
+    pub(crate) fn insert(
+        &mut self,
+        now: Duration,
+        connection: ConnectionId,
+        info: PeerInfo,
+        address_lie_count: u32,
+    ) {
+        let address_lie_count = address_lie_count.min(MAX_FAILURE_COUNT);
+        // A banned liar can dial in under a new key at once; the dialer delays outbound connections itself.
+        let is_delayed = address_lie_count > 0 && !info.is_outbound;
+        let retry_at = if is_delayed { now + FAILURE_BACKOFF * (1 << address_lie_count) } else { now };
         let peer = Peer {
             info,
             announcement: Announcement::default(),
@@ -161,7 +190,8 @@ impl Peers {
             unverified_count: 0,
             verified_count: 0,
             failure_count: 0,
-            retry_at: Duration::ZERO,
+            busy_count: 0,
+            retry_at,
             last_response_at: Duration::ZERO,
             seconds_per_byte: None,
             min_seconds_per_byte: f64::INFINITY,

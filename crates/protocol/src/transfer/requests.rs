@@ -21,8 +21,11 @@ const TIMEOUT_FACTOR: f64 = 30.0;
 const TIMEOUT_MARGIN_S: f64 = 20.0;
 /// The longest retry time that a `Busy` refusal can impose.
 const MAX_RETRY_AFTER: Duration = Duration::from_secs(10);
-/// The shortest one, which keeps a peer from driving a request loop.
-const MIN_RETRY_AFTER: Duration = Duration::from_millis(10);
+/// A full window still admits one request in this interval. Slow senders and a slow local link look the
+/// same until another peer is tried.
+const PROBE_INTERVAL: Duration = Duration::from_millis(40);
+/// How far such requests may exceed the window.
+const MAX_PROBE_BYTES: u64 = 6 << 20;
 
 /// The component that gets a request's response.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,7 +36,7 @@ pub(crate) enum Requester {
     Saving,
 }
 
-/// How late a request is. It never decreases.
+/// How late a request is. Only `Overdue` is final.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Lateness {
     OnTime,
@@ -55,6 +58,8 @@ pub(crate) struct PendingRequest {
     received_bytes: u64,
     sent_at: Duration,
     progress_at: Duration,
+    /// How long the peer's earlier responses took, which a slow but steady peer is allowed again.
+    usual_time_s: f64,
     is_cancelled: bool,
 }
 
@@ -73,6 +78,22 @@ impl PendingRequest {
 
     fn get_age_s(&self, now: Duration) -> f64 {
         now.saturating_sub(self.sent_at).as_secs_f64()
+    }
+
+    /// Whether the response has started and has not stopped for most of its age.
+    fn is_receiving(&self, now: Duration) -> bool {
+        self.received_bytes > 0 && now.saturating_sub(self.progress_at) <= self.progress_at - self.sent_at
+    }
+
+    fn classify_lateness(&self, now: Duration, typical_s: f64) -> Lateness {
+        let (age_s, remaining_s) = (self.get_age_s(now), self.estimate_remaining_s(now));
+        if age_s.max(remaining_s) > OVERDUE_FACTOR * typical_s + 2.0 * self.usual_time_s + OVERDUE_MARGIN_S {
+            Lateness::Overdue
+        } else if age_s.min(remaining_s) > LAG_FACTOR * typical_s + LAG_MARGIN_S {
+            Lateness::Lagging
+        } else {
+            Lateness::OnTime
+        }
     }
 
     fn send_cancel(&mut self, actions: &mut Actions) {
@@ -98,11 +119,22 @@ pub(crate) struct Requests {
     next_id: u64,
     /// The bytes of the requests that are on time.
     active_bytes: u64,
+    /// The bytes of the requests whose responses were arriving at the last deadline check. Silent peers put
+    /// no load on the link, so they cannot extend the deadlines.
+    receiving_bytes: u64,
+    last_sent_at: Duration,
 }
 
 impl Requests {
     pub(crate) fn new(now: Duration) -> Self {
-        Self { link: Link::new(now), pending: BTreeMap::new(), next_id: 0, active_bytes: 0 }
+        Self {
+            link: Link::new(now),
+            pending: BTreeMap::new(),
+            next_id: 0,
+            active_bytes: 0,
+            receiving_bytes: 0,
+            last_sent_at: now,
+        }
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -114,12 +146,13 @@ impl Requests {
     }
 
     /// Whether the link's window admits another request of `request_bytes`.
-    pub(crate) fn has_capacity(&self, request_bytes: u64) -> bool {
-        self.active_bytes < self.link.get_window_bytes(request_bytes)
+    pub(crate) fn has_capacity(&self, now: Duration, request_bytes: u64) -> bool {
+        let probe_bytes = if now >= self.last_sent_at + PROBE_INTERVAL { MAX_PROBE_BYTES } else { 0 };
+        self.active_bytes < self.link.get_window_bytes(request_bytes) + probe_bytes
     }
 
     pub(crate) fn get_typical_latency_s(&self, request_bytes: u64) -> f64 {
-        self.link.get_typical_latency_s(request_bytes, self.active_bytes)
+        self.link.get_typical_latency_s(request_bytes, self.receiving_bytes)
     }
 
     /// Registers a request, and returns the action that sends it.
@@ -135,7 +168,9 @@ impl Requests {
         let id = RequestId(self.next_id);
         self.next_id += 1;
         self.active_bytes += byte_count;
-        peers.get_mut(connection).expect("requests go to connected peers").outstanding_count += 1;
+        self.last_sent_at = now;
+        let peer = peers.get_mut(connection).expect("requests go to connected peers");
+        peer.outstanding_count += 1;
         let is_size_known = !matches!(request, Request::Headers { .. });
         let max_payload_bytes = if is_size_known { byte_count } else { MAX_HEADER_PAYLOAD_BYTES };
         let action = Action::Request { connection, id, request: request.clone(), max_payload_bytes };
@@ -149,6 +184,7 @@ impl Requests {
             received_bytes: 0,
             sent_at: now,
             progress_at: now,
+            usual_time_s: peer.get_service_time_s(byte_count).unwrap_or(0.0),
             is_cancelled: false,
         };
         self.pending.insert(id, pending);
@@ -213,9 +249,11 @@ impl Requests {
         let peer = peers.get_mut(connection)?;
         match refusal {
             Refusal::Busy { retry_after_ms } => {
-                let delay =
-                    Duration::from_millis(retry_after_ms.into()).clamp(MIN_RETRY_AFTER, MAX_RETRY_AFTER);
-                peer.defer_until(now + delay.mul_f64(jitter));
+                peer.record_busy(
+                    now,
+                    Duration::from_millis(retry_after_ms.into()).min(MAX_RETRY_AFTER),
+                    jitter,
+                );
             }
             Refusal::Cancelled if pending.is_cancelled => {}
             Refusal::Cancelled | Refusal::Unavailable => peer.record_failure(now),
@@ -254,41 +292,34 @@ impl Requests {
         actions: &mut Actions,
     ) -> DeadlineReport {
         let mut report = DeadlineReport::default();
-        // Lagging requests that still receive bytes load the link too. Without them, each round of lagging
-        // requests on a slow link would admit another.
-        let loading_bytes = (self.pending.values())
-            .filter(|pending| pending.lateness != Lateness::Overdue)
-            .map(|pending| pending.byte_count)
-            .sum();
+        let receiving = self.pending.values().filter(|pending| pending.is_receiving(now));
+        self.receiving_bytes = receiving.map(|pending| pending.byte_count).sum();
+        self.active_bytes = 0;
         for pending in self.pending.values_mut() {
-            let typical_s = self.link.get_typical_latency_s(pending.byte_count, loading_bytes);
-            let (age_s, remaining_s) = (pending.get_age_s(now), pending.estimate_remaining_s(now));
-            if pending.lateness == Lateness::Overdue && age_s > TIMEOUT_FACTOR * typical_s + TIMEOUT_MARGIN_S
-            {
-                report.timed_out_connections.push(pending.connection);
-            }
-            let overdue_s = OVERDUE_FACTOR * typical_s + OVERDUE_MARGIN_S;
-            let lateness = if age_s.max(remaining_s) > overdue_s {
-                Lateness::Overdue
-            } else if age_s.min(remaining_s) > LAG_FACTOR * typical_s + LAG_MARGIN_S {
-                Lateness::Lagging
-            } else {
-                Lateness::OnTime
-            };
-            if lateness <= pending.lateness {
+            let typical_s = self.link.get_typical_latency_s(pending.byte_count, self.receiving_bytes);
+            if pending.lateness == Lateness::Overdue {
+                if pending.get_age_s(now) > TIMEOUT_FACTOR * typical_s + TIMEOUT_MARGIN_S {
+                    report.timed_out_connections.push(pending.connection);
+                }
                 continue;
             }
-            if pending.lateness == Lateness::OnTime {
-                self.active_bytes -= pending.byte_count;
+            let lateness = pending.classify_lateness(now, typical_s);
+            let has_risen = lateness > std::mem::replace(&mut pending.lateness, lateness);
+            match lateness {
+                Lateness::OnTime => self.active_bytes += pending.byte_count,
+                Lateness::Lagging => {}
+                Lateness::Overdue => {
+                    pending.send_cancel(actions);
+                    let peer =
+                        peers.get_mut(pending.connection).expect("a peer's requests end when it leaves");
+                    peer.overdue_count += 1;
+                    peer.record_failure(now);
+                    self.link.back_off(pending.sent_at);
+                }
             }
-            pending.lateness = lateness;
-            if lateness == Lateness::Overdue {
-                pending.send_cancel(actions);
-                let peer = peers.get_mut(pending.connection).expect("a peer's requests end when it leaves");
-                peer.overdue_count += 1;
-                peer.record_failure(now);
+            if has_risen {
+                report.late_requests.push(pending.clone());
             }
-            report.late_requests.push(pending.clone());
         }
         report
     }
