@@ -33,7 +33,7 @@ struct Arguments {
     #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u64).range(1..))]
     seed_count: u64,
     /// Steps of the adversary's search for a stopping set.
-    #[arg(long, default_value_t = 20_000)]
+    #[arg(long, default_value_t = 60_000)]
     swap_count: usize,
     /// Tells the method which sources withheld droplets, through `Offer::suspicion`.
     #[arg(long)]

@@ -32,6 +32,9 @@ const GENERATION_WORK: usize = 1_000;
 const MAX_STALE_BATCHES: usize = 16;
 /// Failed batches in a round after which parity checks are worth a pass over the retained payloads.
 const BATCHES_BEFORE_PARITY: usize = 2;
+/// Failed batches in a round after which more droplets are fetched, and how many.
+const BATCHES_BEFORE_WIDENING: usize = 16;
+const WIDENING_DROPLET_COUNT: usize = 64;
 /// Suspicion added for each observed withholding, in the unit of [`Offer::suspicion`].
 const WITHHOLDING_SUSPICION: u32 = 3;
 /// A source is skipped after delivering nothing for this many fetches, until the search is exhausted.
@@ -165,6 +168,12 @@ impl Search {
         if round.tested_batch_count == BATCHES_BEFORE_PARITY && round.fingerprints.is_empty() {
             return Step::Fingerprint;
         }
+        if round.tested_batch_count == BATCHES_BEFORE_WIDENING {
+            let unused = self.list_unused_offers(&round.candidates);
+            if !unused.is_empty() {
+                return self.start_fetch(unused);
+            }
+        }
         for _ in 0..MAX_STALE_BATCHES {
             if round.work > MAX_ROUND_WORK {
                 break;
@@ -194,6 +203,15 @@ impl Search {
         let by_symbol: BTreeMap<_, _> =
             singletons.map(|candidate| (candidate.unknown[0], (candidate.id, candidate.source))).collect();
         by_symbol.into_values().collect()
+    }
+
+    /// Returns the offers of some unsuspected sources. Without them a failing search would keep to the retained
+    /// droplets, in which the liars that it has met are overrepresented.
+    fn list_unused_offers(&self, candidates: &[Candidate]) -> BTreeSet<(DropletId, SourceId)> {
+        let unused = candidates.iter().filter(|candidate| {
+            candidate.retained_index.is_none() && !self.risk.is_suspected(candidate.source)
+        });
+        unused.take(WIDENING_DROPLET_COUNT).map(|candidate| (candidate.id, candidate.source)).collect()
     }
 
     /// Returns distinct combinations with their costs, cheapest first; none only if none exists.
