@@ -81,7 +81,7 @@ fn liars_that_evade_suspicion_are_overcome() {
     }
 }
 
-/// With these seeds the stall has only combinations of over 50 droplets, which need the parity checks.
+/// With these seeds and independent errors, the search fails without its parity checks.
 #[test]
 fn hidden_liars_in_a_stall_without_short_combinations_are_overcome() {
     for (seed, errors) in [(1, Errors::Independent), (8, Errors::LowRank(32)), (19, Errors::LowRank(12))] {
@@ -92,6 +92,17 @@ fn hidden_liars_in_a_stall_without_short_combinations_are_overcome() {
             1.3,
         );
     }
+}
+
+/// With this seed the droplets that the first combinations fetch do not suffice to separate the liars.
+#[test]
+fn a_search_that_keeps_failing_fetches_more_droplets() {
+    let (selection, errors) = (Selection::StoppingSet(60_000), Errors::LowRank(16));
+    check_rebuild(
+        Attack { liar_count: 65, hidden_liar_count: 15, selection, errors, ..HONEST_NETWORK },
+        11,
+        1.3,
+    );
 }
 
 #[test]
