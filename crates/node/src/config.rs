@@ -104,7 +104,7 @@ impl NodeConfig {
 
     /// Returns the memory for droplets and symbols. A sixteenth of the limit is left for the pool's rounding
     /// and the decoders' graphs, which grow with the budget.
-    pub(crate) fn get_decode_budget_bytes(&self) -> u64 {
+    pub fn get_decode_budget_bytes(&self) -> u64 {
         self.memory_limit_bytes - self.memory_limit_bytes / 16 - FIXED_MEMORY_MARGIN_BYTES
     }
 

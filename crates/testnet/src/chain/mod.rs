@@ -49,12 +49,16 @@ pub struct TrueEpoch {
     pub sealed_at: Instant,
 }
 
+/// Computes the `body_hash` of the block with this height and body length.
+type BodyHasher = fn(&BodyGenerator, u64, u64) -> blake3::Hash;
+
 /// The chain of a run, which grows while other threads read it.
 pub struct TrueChain {
     seed: u64,
     spec: LedgerSpec,
     genesis: Genesis,
     bodies: BodyGenerator,
+    hash_body: BodyHasher,
     history_block_count: u64,
     initial_block_count: u64,
     state: RwLock<ChainState>,
@@ -72,6 +76,17 @@ struct ChainState {
 impl TrueChain {
     /// Generates the history and the tail.
     pub fn generate(seed: u64, spec: &LedgerSpec) -> Result<Self> {
+        Self::build_chain(seed, spec, |bodies, height, length| {
+            blake3::hash(&bodies.generate_body(height, length))
+        })
+    }
+
+    /// Generates the same block sizes with headers that match no body, at a cost that does not depend on the sizes.
+    pub fn generate_without_bodies(seed: u64, spec: &LedgerSpec) -> Result<Self> {
+        Self::build_chain(seed, spec, |_, height, _| blake3::hash(&height.to_le_bytes()))
+    }
+
+    fn build_chain(seed: u64, spec: &LedgerSpec, hash_body: BodyHasher) -> Result<Self> {
         let builder = ChainBuilder::new(&build_parameters(seed, spec)?)?;
         let genesis = builder.get_genesis().clone();
         cistern_code::validate_coding(&genesis)?;
@@ -88,7 +103,7 @@ impl TrueChain {
         let body_hashes: Vec<_> = body_lengths
             .par_iter()
             .enumerate()
-            .map(|(height, &body_length)| blake3::hash(&bodies.generate_body(height as u64, body_length)))
+            .map(|(height, &body_length)| hash_body(&bodies, height as u64, body_length))
             .collect();
         let sealer = EpochSealer::new(&genesis.coding, None);
         let mut state =
@@ -103,6 +118,7 @@ impl TrueChain {
             spec: spec.clone(),
             genesis,
             bodies,
+            hash_body,
             history_block_count,
             initial_block_count,
             state,
@@ -114,7 +130,7 @@ impl TrueChain {
         let height = self.get_block_count();
         let distribution = self.spec.live_block_bytes.as_ref().unwrap_or(self.spec.get_block_bytes(height));
         let body_length = distribution.sample(&mut derive_rng(self.seed, "body length", height)).as_u64();
-        let body_hash = blake3::hash(&self.bodies.generate_body(height, body_length));
+        let body_hash = (self.hash_body)(&self.bodies, height, body_length);
         self.state.write().append_block(timestamp_ms, body_length, body_hash, true);
     }
 

@@ -22,9 +22,11 @@ const FRAMING_BYTES: usize = 128;
 
 /// Messages to send in order. With none, the peer gets no response.
 #[derive(Debug, Default)]
-pub(super) struct Delivery {
-    pub(super) messages: Vec<Message>,
-    pub(super) timing: Timing,
+pub struct Delivery {
+    /// The messages.
+    pub messages: Vec<Message>,
+    /// When their bytes are written.
+    pub timing: Timing,
 }
 
 impl Delivery {
@@ -35,7 +37,8 @@ impl Delivery {
 
 /// When the bytes of a [`Delivery`] are written.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) enum Timing {
+pub enum Timing {
+    /// As fast as the link allows.
     #[default]
     Immediate,
     /// All at once, after this time.

@@ -6,27 +6,26 @@ use std::sync::Arc;
 use cistern_code::{DropletGraph, DropletId, PeelGraph, SymbolIndex};
 use parking_lot::Mutex;
 
-use crate::shared::{CodingState, SharedDirectory};
-use crate::shared_cache::SharedCache;
+use super::LiarEnvironment;
 
 pub(super) struct EpochGraphs {
-    state: SharedCache<CodingState>,
+    environment: Arc<dyn LiarEnvironment>,
     /// By epoch and symbol: whether the honest slices alone leave the symbol unknown after peeling.
     stopping_sets: Mutex<HashMap<u64, Arc<[bool]>>>,
 }
 
 impl EpochGraphs {
-    pub(super) fn new(directory: SharedDirectory) -> Self {
-        Self { state: SharedCache::new(directory), stopping_sets: Mutex::default() }
+    pub(super) fn new(environment: Arc<dyn LiarEnvironment>) -> Self {
+        Self { environment, stopping_sets: Mutex::default() }
     }
 
     pub(super) fn get_epoch_count(&self) -> usize {
-        self.state.get_state().epochs.len()
+        self.environment.get_coding_state().epochs.len()
     }
 
     /// Returns the sealed epoch that contains `height`.
     pub(super) fn find_epoch(&self, height: u64) -> Option<u64> {
-        let state = self.state.get_state();
+        let state = self.environment.get_coding_state();
         state.epochs.iter().find(|epoch| epoch.get_heights().contains(&height)).map(|epoch| epoch.index)
     }
 
@@ -44,7 +43,7 @@ impl EpochGraphs {
     }
 
     fn create_graph(&self, epoch: u64) -> Option<DropletGraph> {
-        let state = self.state.get_state();
+        let state = self.environment.get_coding_state();
         Some(DropletGraph::new(
             state.chain_id?,
             state.epochs.get(epoch as usize)?.last_block_id,
@@ -54,7 +53,9 @@ impl EpochGraphs {
 
     fn find_stopping_set(&self, graph: &DropletGraph) -> Arc<[bool]> {
         let mut peel = PeelGraph::new(graph.get_symbol_count());
-        for droplet in self.state.get_state().honest_slices.iter().copied().flat_map(DropletId::list_slice) {
+        for droplet in
+            self.environment.get_coding_state().honest_slices.iter().copied().flat_map(DropletId::list_slice)
+        {
             peel.add_droplet(&graph.get_neighbors(droplet));
         }
         let mut is_unknown = vec![true; graph.get_symbol_count().into()];

@@ -10,7 +10,7 @@ use rand::RngExt;
 use crate::random::derive_rng;
 
 /// Which key a liar uses. Changing it takes a restart of the node within its process.
-pub(crate) struct Identity {
+pub struct Identity {
     seed: u64,
     state: Mutex<IdentityState>,
 }
@@ -30,7 +30,7 @@ impl Identity {
     }
 
     /// Returns `None` while the node uses its stored key.
-    pub(crate) fn get_secret_key(&self) -> Option<[u8; 32]> {
+    pub fn get_secret_key(&self) -> Option<[u8; 32]> {
         let restart_count = self.state.lock().restart_count;
         (restart_count > 0).then(|| derive_rng(self.seed, "identity", restart_count).random())
     }
@@ -49,7 +49,7 @@ impl Identity {
     }
 
     /// Advances to the next key and returns the nodes to dial, if a ban stopped the node.
-    pub(crate) fn take_restart(&self) -> Option<BTreeSet<SocketAddr>> {
+    pub fn take_restart(&self) -> Option<BTreeSet<SocketAddr>> {
         let mut state = self.state.lock();
         std::mem::take(&mut state.is_restart_due).then(|| {
             state.restart_count += 1;

@@ -5,6 +5,7 @@
 //! coordinate through their common seed, without messages.
 
 mod delivery;
+mod environment;
 mod graphs;
 mod greedy;
 mod identity;
@@ -26,28 +27,30 @@ use cistern_node::{ByteStream, WrappedConnection};
 use parking_lot::Mutex;
 use rand::SeedableRng;
 
+pub use self::delivery::{Delivery, Timing};
+pub use self::environment::LiarEnvironment;
+pub use self::identity::Identity;
+pub use self::session::Session;
+
+use self::environment::ProcessEnvironment;
 use self::graphs::EpochGraphs;
-use self::identity::Identity;
 use self::lie::Lie;
 use self::payload::ServedPayloads;
 use self::peers::FalsePeers;
-use self::session::Session;
 use self::tip::TipHistory;
 use crate::profile::NodeProfile;
 use crate::random::{SeededRng, derive_rng};
 use crate::scenario::Behavior;
-use crate::shared::RunProgress;
-use crate::shared_cache::SharedCache;
 
 /// The state that the connections and the identities of one lying node share.
 pub struct Liar {
     /// The node's current key, and the request to replace it.
-    pub(crate) identity: Identity,
+    pub identity: Identity,
     /// In the scenario's order, which is the order in which they change a message.
     behaviors: Vec<(Lie, Behavior)>,
     group_seed: u64,
     rng: Mutex<SeededRng>,
-    progress: SharedCache<RunProgress>,
+    environment: Arc<dyn LiarEnvironment>,
     graphs: EpochGraphs,
     served: Mutex<ServedPayloads>,
     tips: Mutex<TipHistory>,
@@ -55,25 +58,29 @@ pub struct Liar {
 }
 
 impl Liar {
-    /// Draws the modes that `profile` leaves open, and reads the addresses of the run.
+    /// Creates the liar of a node process, which reads the state that the runner publishes.
     pub fn new(profile: &NodeProfile) -> io::Result<Arc<Self>> {
+        Ok(Self::with_environment(profile, Arc::new(ProcessEnvironment::open(&profile.shared_directory)?)))
+    }
+
+    /// Draws the modes that `profile` leaves open.
+    pub fn with_environment(profile: &NodeProfile, environment: Arc<dyn LiarEnvironment>) -> Arc<Self> {
         let mut rng = derive_rng(profile.seed, "liar", 0);
         let mut group_rng = derive_rng(profile.group_seed, "liar modes", 0);
         let behaviors = (profile.behaviors.iter())
             .map(|behavior| (Lie::draw_mode(behavior.kind, &mut rng, &mut group_rng), behavior.clone()))
             .collect();
-        let directory = &profile.shared_directory;
-        Ok(Arc::new(Self {
+        Arc::new(Self {
             identity: Identity::new(profile.seed),
             behaviors,
             group_seed: profile.group_seed,
             rng: Mutex::new(rng),
-            progress: SharedCache::new(directory.clone()),
-            graphs: EpochGraphs::new(directory.clone()),
+            graphs: EpochGraphs::new(environment.clone()),
             served: Mutex::default(),
             tips: Mutex::default(),
-            peers: FalsePeers::new(directory.read()?, profile.address, profile.seed),
-        }))
+            peers: FalsePeers::new(environment.get_addresses(), profile.address, profile.seed),
+            environment,
+        })
     }
 
     /// Applies the behaviors to the connection that runs on `stream`.
@@ -85,7 +92,8 @@ impl Liar {
         delivery::wrap_session(self.start_session(remote_ip), stream)
     }
 
-    fn start_session(self: &Arc<Self>, remote_ip: IpAddr) -> Session {
+    /// Starts the state of one connection, for a caller that moves the messages itself.
+    pub fn start_session(self: &Arc<Self>, remote_ip: IpAddr) -> Session {
         Session::new(self.clone(), remote_ip, SeededRng::from_rng(&mut *self.rng.lock()))
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use cistern_code::SliceId;
 use cistern_protocol::peering::{MAX_RECORDS_PER_MESSAGE, PeerRecord};
@@ -21,7 +21,7 @@ const MADE_UP_SLICE_COUNT: SliceId = 1024;
 const HONEST_ADDRESS_FRACTION: f64 = 0.25;
 
 pub(super) struct FalsePeers {
-    addresses: AddressList,
+    addresses: Arc<AddressList>,
     own_address: SocketAddr,
     seed: u64,
     /// The last record that the node has seen for each address of the run.
@@ -31,9 +31,7 @@ pub(super) struct FalsePeers {
 }
 
 impl FalsePeers {
-    pub(super) fn new(mut addresses: AddressList, own_address: SocketAddr, seed: u64) -> Self {
-        addresses.honest.sort_unstable();
-        addresses.liars.sort_unstable();
+    pub(super) fn new(addresses: Arc<AddressList>, own_address: SocketAddr, seed: u64) -> Self {
         Self { addresses, own_address, seed, observed: Mutex::default(), made_up: OnceLock::new() }
     }
 

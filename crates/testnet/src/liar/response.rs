@@ -7,8 +7,8 @@ use rand::RngExt;
 
 use super::delivery::{Delivery, Timing};
 use super::lie::Lie;
+use super::payload;
 use super::session::Session;
-use super::{payload, tip};
 use crate::scenario::{ColludeMode, StallMode, TipLieMode, WithholdMode};
 
 /// A client gives up on a request after one second plus a multiple of its typical latency, so it never gives
@@ -98,7 +98,7 @@ impl Session {
             }
             // Silence holds the client's request for longer than a refusal.
             (TipLieMode::Inflated, Err(_)) => response.copy_count = 0,
-            (TipLieMode::Forked, Ok(payload)) => tip::fork_headers(payload),
+            (TipLieMode::Forked, Ok(payload)) => self.liar.environment.fork_headers(payload),
             (TipLieMode::SlowHeaders, _) => self.stall_response(StallMode::Drip, response),
             _ => {}
         }

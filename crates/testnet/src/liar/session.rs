@@ -16,7 +16,6 @@ use super::lie::Lie;
 use super::response::{MIN_STALL_TIME, Response};
 use super::trigger::Target;
 use super::{Liar, tip};
-use crate::chain::get_unix_ms;
 use crate::random::SeededRng;
 use crate::scenario::{Behavior, PeerLieMode};
 
@@ -25,7 +24,8 @@ const BAN_REASON_PREFIX: &str = "banned";
 /// A greedy client ignores the server's retry time. This delay only keeps it from spinning on loopback.
 const GREEDY_RETRY_DELAY: Duration = Duration::from_millis(20);
 
-pub(super) struct Session {
+/// The state of one connection of a liar.
+pub struct Session {
     pub(super) liar: Arc<Liar>,
     pub(super) rng: SeededRng,
     /// How long the next stalled response takes.
@@ -55,7 +55,7 @@ impl Session {
     }
 
     /// Notes a message from the peer, and returns the messages that the liar sends of its own accord.
-    pub(super) fn handle_inbound(&mut self, message: &Message) -> Vec<Delivery> {
+    pub fn handle_inbound(&mut self, message: &Message) -> Vec<Delivery> {
         let mut greedy_timing = Timing::Immediate;
         match message {
             Message::Data { id, .. } => _ = self.greedy.record_response(*id),
@@ -80,7 +80,7 @@ impl Session {
     }
 
     /// Returns what the peer gets instead of the node's `message`.
-    pub(super) fn handle_outbound(&mut self, message: Message) -> Delivery {
+    pub fn handle_outbound(&mut self, message: Message) -> Delivery {
         match message {
             Message::Data { id, payload } => self.answer_request(id, Ok(payload)),
             Message::Control(Control::Refuse { id, refusal }) => self.answer_request(id, Err(refusal)),
@@ -118,7 +118,7 @@ impl Session {
         let lies = self.draw_lies(Some(&request));
         let result = result.map(|payload| payload.to_vec());
         if let Ok(payload) = &result {
-            self.target.served_bytes += payload.len() as u64;
+            self.target.served_bytes += self.liar.environment.get_wire_bytes(payload);
             if self.liar.behaviors.iter().any(|(lie, _)| matches!(lie, Lie::Mislabel | Lie::Duplicate)) {
                 self.liar.served.lock().insert(&request, payload);
             }
@@ -172,7 +172,10 @@ impl Session {
         if self.iter_announcement_lies().map(|(lie, _)| lie).eq(lies) {
             return None;
         }
-        Some(self.send_announcement(Announcement { clock_unix_ms: get_unix_ms(), ..announcement.clone() }))
+        Some(self.send_announcement(Announcement {
+            clock_unix_ms: self.liar.environment.get_unix_ms(),
+            ..announcement.clone()
+        }))
     }
 
     /// These ignore `rate`, because a claim that comes and goes would contradict itself.

@@ -7,7 +7,6 @@ use cistern_protocol::Request;
 
 use super::Liar;
 use super::lie::Lie;
-use crate::chain::get_unix_ms;
 use crate::scenario::{Behavior, DropletClass, RequestClass};
 
 /// The fraction of an epoch by which progress may fall short of an epoch boundary that it has reached.
@@ -36,9 +35,10 @@ impl Liar {
     /// Returns whether every trigger of `behavior` has passed. A trigger of 0 has passed before the run starts.
     pub(super) fn is_triggered(&self, behavior: &Behavior, target: Target) -> bool {
         let get_run_time_s = || {
-            let start_unix_ms = self.progress.get_state().start_unix_ms;
-            start_unix_ms
-                .map_or(0.0, |start_unix_ms| get_unix_ms().saturating_sub(start_unix_ms) as f64 / 1000.0)
+            let start_unix_ms = self.environment.get_progress().start_unix_ms;
+            start_unix_ms.map_or(0.0, |start_unix_ms| {
+                self.environment.get_unix_ms().saturating_sub(start_unix_ms) as f64 / 1000.0
+            })
         };
         target.served_bytes >= behavior.after_bytes
             && (behavior.after_s == 0.0 || get_run_time_s() >= behavior.after_s)
@@ -94,6 +94,6 @@ impl Liar {
 
     /// Returns `None` for a peer that is not a joiner.
     fn get_progress(&self, target: Target) -> Option<f64> {
-        self.progress.get_state().joiners.get(&target.ip).copied()
+        self.environment.get_progress().joiners.get(&target.ip).copied()
     }
 }

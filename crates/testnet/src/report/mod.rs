@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 pub use limit::compute_supply_time_s;
-pub(crate) use measurement::measure_groups;
+pub use measurement::measure_groups;
 
 use crate::checker::Violation;
 

@@ -78,10 +78,13 @@ fn write_group(formatter: &mut Formatter<'_>, group: &GroupReport) -> fmt::Resul
     if let Some(rate) = group.steady_gb_per_s {
         write_row("steady output", format!("{rate:.3} GB/s"))?;
     }
-    let cpu_per_gb =
-        group.cpu_s_per_gb.map(|cost| format!(", {cost:.2} s/GB until ready")).unwrap_or_default();
-    write_row("CPU", format!("{:.1} s{cpu_per_gb}", group.cpu_s))?;
-    write_row("peak memory", ByteSize(group.peak_rss_bytes).to_string())?;
+    // A simulated node has no process to measure.
+    if group.peak_rss_bytes > 0 {
+        let cpu_per_gb =
+            group.cpu_s_per_gb.map(|cost| format!(", {cost:.2} s/GB until ready")).unwrap_or_default();
+        write_row("CPU", format!("{:.1} s{cpu_per_gb}", group.cpu_s))?;
+        write_row("peak memory", ByteSize(group.peak_rss_bytes).to_string())?;
+    }
     if let Some(fraction) = group.storage_fraction {
         write_row("storage", format!("{:.2}% of sealed history", fraction * 100.0))?;
     }

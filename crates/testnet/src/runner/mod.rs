@@ -30,9 +30,14 @@ use anyhow::{Context, Result, ensure};
 use rayon::iter::{ParallelBridge, ParallelIterator};
 
 pub(crate) use cores::pin_thread;
-pub(crate) use outcome::FinishedNode;
-pub(crate) use plan::NodePlan;
+pub use network::DEFAULT_SEED_PEERS;
+pub use node::{ReadyObservation, Totals};
+pub use outcome::FinishedNode;
+pub use plan::{NodePlan, list_addresses, sample_plans};
+pub use producer::SUBMITTER_COUNT;
+pub use selection::{Candidate, select_nodes};
 pub use stop::StopFlag;
+pub use timeline::DEFAULT_THROTTLE_MBIT;
 
 use self::address::AddressRange;
 use self::cores::CoreAllocator;

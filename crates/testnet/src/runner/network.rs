@@ -23,7 +23,7 @@ use crate::random::derive_rng;
 use crate::scenario::SeedPeers;
 
 /// For a group without `seed_peers`. The liars make a third of the seeds, and connect the honest nodes to them.
-const DEFAULT_SEED_PEERS: SeedPeers = SeedPeers { honest: 2, liars: 1 };
+pub const DEFAULT_SEED_PEERS: SeedPeers = SeedPeers { honest: 2, liars: 1 };
 /// A run with more outputs than this reads them directly, to save descriptors and pipe pages.
 const MAX_RELAY_COUNT: usize = 32;
 

@@ -86,6 +86,25 @@ pub fn plan_nodes(
         "the scenario has {node_count} nodes; the limit is {max_node_count}"
     );
 
+    let get_address = |index| addresses.get_peer_address(index);
+    let mut plans = sample_plans(scenario, chain, get_address, work_directory, shared_directory);
+    for plan in &mut plans {
+        fs::create_dir_all(&plan.directory)
+            .with_context(|| format!("cannot create {}", plan.directory.display()))?;
+        plan.cores = plan.group.cores.map(|count| cores.allocate_cores(count));
+    }
+    shared_directory.write(&list_addresses(&plans, get_address))?;
+    Ok(plans)
+}
+
+/// Samples every node. It touches no file and pins no node. `get_address` maps a node's index to its address.
+pub fn sample_plans(
+    scenario: &Scenario,
+    chain: &TrueChain,
+    get_address: impl Fn(usize) -> SocketAddr,
+    work_directory: &Path,
+    shared_directory: &SharedDirectory,
+) -> Vec<NodePlan> {
     let mut plans: Vec<NodePlan> = Vec::new();
     for (group_index, group) in (0..).zip(&scenario.groups) {
         let group_seed = derive_rng(scenario.seed, "group", group_index).next_u64();
@@ -99,7 +118,7 @@ pub fn plan_nodes(
             let profile = NodeProfile {
                 group: group.name.clone(),
                 group_seed,
-                address: addresses.get_peer_address(plans.len()),
+                address: get_address(plans.len()),
                 uplink_mbit: sample(&group.uplink_mbit),
                 downlink_mbit: sample(&group.downlink_mbit),
                 rtt_ms: group.rtt_ms.sample(&mut rng),
@@ -112,9 +131,6 @@ pub fn plan_nodes(
             };
             let name = format!("{}.{member_index}", group.name);
             let directory = work_directory.join(NODES_DIRECTORY_NAME).join(&name);
-            fs::create_dir_all(&directory)
-                .with_context(|| format!("cannot create {}", directory.display()))?;
-            let cores = group.cores.map(|count| cores.allocate_cores(count));
             let group = group.clone();
             plans.push(NodePlan {
                 name,
@@ -124,27 +140,28 @@ pub fn plan_nodes(
                 slice_id: None,
                 held_block_count,
                 start_s,
-                cores,
+                cores: None,
             });
         }
     }
     assign_slice_ids(&mut plans, scenario.seed, chain.get_genesis().coding.slice_count);
+    plans
+}
 
-    let list_addresses = |is_honest: bool| {
+/// Lists the addresses of `plans`, and those of the indices after them as unused.
+pub fn list_addresses(plans: &[NodePlan], get_address: impl Fn(usize) -> SocketAddr) -> AddressList {
+    let list_members = |is_honest: bool| {
         plans
             .iter()
             .filter(|plan| plan.group.is_honest() == is_honest)
             .map(|plan| plan.profile.address)
             .collect()
     };
-    shared_directory.write(&AddressList {
-        honest: list_addresses(true),
-        liars: list_addresses(false),
-        unused: (0..UNUSED_ADDRESS_COUNT)
-            .map(|index| addresses.get_peer_address(node_count + index))
-            .collect(),
-    })?;
-    Ok(plans)
+    AddressList {
+        honest: list_members(true),
+        liars: list_members(false),
+        unused: (plans.len()..plans.len() + UNUSED_ADDRESS_COUNT).map(get_address).collect(),
+    }
 }
 
 fn get_held_block_count(chain: &TrueChain, state: InitialState) -> u64 {

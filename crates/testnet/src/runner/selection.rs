@@ -10,22 +10,48 @@ use super::node::Node;
 use crate::chain::TrueChain;
 use crate::scenario::Selection;
 
+/// What a selection needs to know about a node.
+pub trait Candidate {
+    /// Returns when the node first started, in any ordered form.
+    fn get_first_start(&self) -> Option<impl Ord>;
+
+    /// Returns `None` for an unlimited uplink.
+    fn get_uplink_mbit(&self) -> Option<f64>;
+
+    /// Returns `None` if the node has not drawn its slice yet.
+    fn get_slice_id(&self) -> Option<SliceId>;
+}
+
+impl Candidate for Node {
+    fn get_first_start(&self) -> Option<impl Ord> {
+        self.state.lock().first_start
+    }
+
+    fn get_uplink_mbit(&self) -> Option<f64> {
+        self.plan.profile.uplink_mbit
+    }
+
+    fn get_slice_id(&self) -> Option<SliceId> {
+        Node::get_slice_id(self)
+    }
+}
+
 /// Returns at most `count` of `candidates`. Ties are broken at random.
-pub fn select_nodes<'a>(
+pub fn select_nodes<'a, N: Candidate>(
     chain: &TrueChain,
-    mut candidates: Vec<&'a Node>,
+    mut candidates: Vec<&'a N>,
     selection: Selection,
     count: usize,
     rng: &mut impl Rng,
-) -> Vec<&'a Node> {
+) -> Vec<&'a N> {
     candidates.shuffle(rng);
     match selection {
         Selection::Random => {}
         Selection::Oldest => {
-            candidates.sort_by_cached_key(|node| Reverse(node.state.lock().first_start.map(Reverse)))
+            candidates.sort_by_cached_key(|&node| Reverse(node.get_first_start().map(Reverse)))
         }
         Selection::Fastest => {
-            let get_rate = |node: &Node| node.plan.profile.uplink_mbit.unwrap_or(f64::INFINITY);
+            let get_rate = |node: &N| node.get_uplink_mbit().unwrap_or(f64::INFINITY);
             candidates.sort_by(|first, second| get_rate(second).total_cmp(&get_rate(first)));
         }
         Selection::RarestSymbol => {

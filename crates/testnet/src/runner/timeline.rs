@@ -17,7 +17,8 @@ use crate::random::derive_rng;
 use crate::scenario::{Action, EventSpec, Scenario};
 use crate::shared::{LinkFaults, SharedDirectory};
 
-const DEFAULT_THROTTLE_MBIT: f64 = 1.0;
+/// The rate of a `throttle` event without `rate_mbit`.
+pub const DEFAULT_THROTTLE_MBIT: f64 = 1.0;
 const DAMAGED_BYTE_COUNT: usize = 8;
 
 /// An event that has been applied and not undone.

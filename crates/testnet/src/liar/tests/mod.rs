@@ -21,7 +21,7 @@ use super::delivery::{Delivery, Pace, PacedStream, Timing};
 use super::*;
 use crate::chain::get_unix_ms;
 use crate::scenario::BehaviorSpec;
-use crate::shared::{AddressList, CodingState, SharedDirectory};
+use crate::shared::{AddressList, CodingState, RunProgress, SharedDirectory};
 
 const SYMBOL_COUNT: u16 = 64;
 const PAYLOAD: [u8; 4096] = [0; 4096];
