@@ -13,6 +13,10 @@ use cistern_ledger::ChainId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::scenario::{Action, EventSpec};
+
+const DEFAULT_THROTTLE_MBIT: f64 = 1.0;
+
 /// A value that has its own file in a [`SharedDirectory`].
 pub trait SharedState: Serialize + DeserializeOwned {
     /// The name of the file.
@@ -94,6 +98,17 @@ pub struct LinkFaults {
 }
 
 impl LinkFaults {
+    /// Adds the fault of an active event that selected the nodes at `addresses`, if it is a link fault.
+    pub fn add_event(&mut self, spec: &EventSpec, addresses: impl Iterator<Item = IpAddr>) {
+        let rate_mbit = spec.rate_mbit.unwrap_or(DEFAULT_THROTTLE_MBIT);
+        match spec.action {
+            Action::Throttle => self.throttles_mbit.extend(addresses.map(|address| (address, rate_mbit))),
+            Action::Isolate => self.partitions.extend(addresses.map(|address| [address].into())),
+            Action::Partition => self.partitions.push(addresses.collect()),
+            _ => {}
+        }
+    }
+
     /// Returns whether a partition separates the two addresses.
     pub fn is_blocked(&self, first: IpAddr, second: IpAddr) -> bool {
         self.partitions.iter().any(|side| side.contains(&first) != side.contains(&second))

@@ -76,12 +76,14 @@ struct ChainState {
 impl TrueChain {
     /// Generates the history and the tail.
     pub fn generate(seed: u64, spec: &LedgerSpec) -> Result<Self> {
+        cistern_code::validate_coding(ChainBuilder::new(&build_parameters(seed, spec)?)?.get_genesis())?;
         Self::build_chain(seed, spec, |bodies, height, length| {
             blake3::hash(&bodies.generate_body(height, length))
         })
     }
 
     /// Generates the same block sizes with headers that match no body, at a cost that does not depend on the sizes.
+    /// It accepts coding parameters that break the storage cap, so that a few nodes can hold an epoch.
     pub fn generate_without_bodies(seed: u64, spec: &LedgerSpec) -> Result<Self> {
         Self::build_chain(seed, spec, |_, height, _| blake3::hash(&height.to_le_bytes()))
     }
@@ -89,7 +91,6 @@ impl TrueChain {
     fn build_chain(seed: u64, spec: &LedgerSpec, hash_body: BodyHasher) -> Result<Self> {
         let builder = ChainBuilder::new(&build_parameters(seed, spec)?)?;
         let genesis = builder.get_genesis().clone();
-        cistern_code::validate_coding(&genesis)?;
         let (body_lengths, history_block_count) =
             sample_body_lengths(seed, spec, genesis.coding.epoch_bytes)?;
         let initial_block_count = body_lengths.len() as u64;

@@ -11,15 +11,7 @@ const MAX_LISTED_FAILURES: usize = 10;
 
 impl Display for Report {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
-        writeln!(
-            formatter,
-            "{} nodes, {} of them lying; {} of history and {} new blocks; seed {}",
-            self.node_count,
-            self.liar_count,
-            ByteSize(self.history_bytes).display().si(),
-            self.live_block_count,
-            self.seed
-        )?;
+        self.write_network(formatter)?;
         writeln!(
             formatter,
             "setup {:.1} s, connecting {:.1} s, run {:.1} s at {:.0}% host CPU, check {:.1} s",
@@ -30,19 +22,9 @@ impl Display for Report {
             self.check_s
         )?;
         for (name, group) in &self.groups {
-            writeln!(formatter, "\n{name}: {} of {} ready", group.ready_count, group.count)?;
-            write_group(formatter, group)?;
+            group.write_figures(formatter, name)?;
         }
-        writeln!(formatter)?;
-        if self.pending_event_count > 0 {
-            writeln!(formatter, "warning: the run ended before {} of its events", self.pending_event_count)?;
-        }
-        for violation in self.violations.iter().take(MAX_LISTED_FAILURES) {
-            writeln!(formatter, "violation: {violation}")?;
-        }
-        for (name, reason) in self.never_ready.iter().take(MAX_LISTED_FAILURES) {
-            writeln!(formatter, "never ready: {name}: {reason}")?;
-        }
+        self.write_failures(formatter)?;
         if self.has_passed() {
             write!(
                 formatter,
@@ -56,42 +38,77 @@ impl Display for Report {
     }
 }
 
-fn write_group(formatter: &mut Formatter<'_>, group: &GroupReport) -> fmt::Result {
-    let mut write_row = |label: &str, value: String| writeln!(formatter, "  {label:<16}{value}");
-    if group.is_joiner {
-        let ready_s = group.ready_s;
-        let times = format!("p50 {:.2} s, p99 {:.2} s, max {:.2} s", ready_s.p50, ready_s.p99, ready_s.max);
-        write_row("time to ready", times + &format_hours(group.hours_for_14_tb))?;
-        let limit = match group.limit_s {
-            None => "honest nodes hold too little".to_owned(),
-            Some(0.0) => "none: the links are unlimited".to_owned(),
-            Some(limit_s) => {
-                let hours = format_hours(group.limit_hours_for_14_tb);
-                format!("{limit_s:.2} s{hours}; p99 / limit = {:.2}", ready_s.p99 / limit_s)
-            }
-        };
-        write_row("link limit", limit)?;
+impl Report {
+    /// Writes the line that describes the network and the ledger.
+    pub fn write_network(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        writeln!(
+            formatter,
+            "{} nodes, {} of them lying; {} of history and {} new blocks; seed {}",
+            self.node_count,
+            self.liar_count,
+            ByteSize(self.history_bytes).display().si(),
+            self.live_block_count,
+            self.seed
+        )
     }
-    if let Some(ratio) = group.download_ratio {
-        write_row("download ratio", format!("p50 {:.3}, max {:.3}", ratio.p50, ratio.max))?;
+
+    /// Writes the warnings, the first violations and the first joiners that were never ready.
+    pub fn write_failures(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        writeln!(formatter)?;
+        if self.pending_event_count > 0 {
+            writeln!(formatter, "warning: the run ended before {} of its events", self.pending_event_count)?;
+        }
+        for violation in self.violations.iter().take(MAX_LISTED_FAILURES) {
+            writeln!(formatter, "violation: {violation}")?;
+        }
+        for (name, reason) in self.never_ready.iter().take(MAX_LISTED_FAILURES) {
+            writeln!(formatter, "never ready: {name}: {reason}")?;
+        }
+        Ok(())
     }
-    if let Some(rate) = group.steady_gb_per_s {
-        write_row("steady output", format!("{rate:.3} GB/s"))?;
+}
+
+impl GroupReport {
+    /// Writes the figures of the group called `name`.
+    pub fn write_figures(&self, formatter: &mut Formatter<'_>, name: &str) -> fmt::Result {
+        writeln!(formatter, "\n{name}: {} of {} ready", self.ready_count, self.count)?;
+        let mut write_row = |label: &str, value: String| writeln!(formatter, "  {label:<16}{value}");
+        if self.is_joiner {
+            let ready_s = self.ready_s;
+            let times =
+                format!("p50 {:.2} s, p99 {:.2} s, max {:.2} s", ready_s.p50, ready_s.p99, ready_s.max);
+            write_row("time to ready", times + &format_hours(self.hours_for_14_tb))?;
+            let limit = match self.limit_s {
+                None => "honest nodes hold too little".to_owned(),
+                Some(0.0) => "none: the links are unlimited".to_owned(),
+                Some(limit_s) => {
+                    let hours = format_hours(self.limit_hours_for_14_tb);
+                    format!("{limit_s:.2} s{hours}; p99 / limit = {:.2}", ready_s.p99 / limit_s)
+                }
+            };
+            write_row("link limit", limit)?;
+        }
+        if let Some(ratio) = self.download_ratio {
+            write_row("download ratio", format!("p50 {:.3}, max {:.3}", ratio.p50, ratio.max))?;
+        }
+        if let Some(rate) = self.steady_gb_per_s {
+            write_row("steady output", format!("{rate:.3} GB/s"))?;
+        }
+        // A simulated node has no process to measure.
+        if self.peak_rss_bytes > 0 {
+            let cpu_per_gb =
+                self.cpu_s_per_gb.map(|cost| format!(", {cost:.2} s/GB until ready")).unwrap_or_default();
+            write_row("CPU", format!("{:.1} s{cpu_per_gb}", self.cpu_s))?;
+            write_row("peak memory", ByteSize(self.peak_rss_bytes).to_string())?;
+        }
+        if let Some(fraction) = self.storage_fraction {
+            write_row("storage", format!("{:.2}% of sealed history", fraction * 100.0))?;
+        }
+        write_row(
+            "bans",
+            format!("{} of liars, {} of honest nodes", self.liar_banned_count, self.honest_banned_count),
+        )
     }
-    // A simulated node has no process to measure.
-    if group.peak_rss_bytes > 0 {
-        let cpu_per_gb =
-            group.cpu_s_per_gb.map(|cost| format!(", {cost:.2} s/GB until ready")).unwrap_or_default();
-        write_row("CPU", format!("{:.1} s{cpu_per_gb}", group.cpu_s))?;
-        write_row("peak memory", ByteSize(group.peak_rss_bytes).to_string())?;
-    }
-    if let Some(fraction) = group.storage_fraction {
-        write_row("storage", format!("{:.2}% of sealed history", fraction * 100.0))?;
-    }
-    write_row(
-        "bans",
-        format!("{} of liars, {} of honest nodes", group.liar_banned_count, group.honest_banned_count),
-    )
 }
 
 fn format_hours(hours_for_14_tb: Option<f64>) -> String {

@@ -37,7 +37,6 @@ pub use plan::{NodePlan, list_addresses, sample_plans};
 pub use producer::SUBMITTER_COUNT;
 pub use selection::{Candidate, select_nodes};
 pub use stop::StopFlag;
-pub use timeline::DEFAULT_THROTTLE_MBIT;
 
 use self::address::AddressRange;
 use self::cores::CoreAllocator;

@@ -17,8 +17,6 @@ use crate::random::derive_rng;
 use crate::scenario::{Action, EventSpec, Scenario};
 use crate::shared::{LinkFaults, SharedDirectory};
 
-/// The rate of a `throttle` event without `rate_mbit`.
-pub const DEFAULT_THROTTLE_MBIT: f64 = 1.0;
 const DAMAGED_BYTE_COUNT: usize = 8;
 
 /// An event that has been applied and not undone.
@@ -137,16 +135,7 @@ impl<'a> Timeline<'a> {
     fn publish_link_faults(&self) -> Result<()> {
         let mut faults = LinkFaults::default();
         for ActiveEvent { spec, nodes, .. } in &self.active_events {
-            let addresses = nodes.iter().map(|node| node.plan.profile.address.ip());
-            let rate_mbit = spec.rate_mbit.unwrap_or(DEFAULT_THROTTLE_MBIT);
-            match spec.action {
-                Action::Throttle => {
-                    faults.throttles_mbit.extend(addresses.map(|address| (address, rate_mbit)))
-                }
-                Action::Isolate => faults.partitions.extend(addresses.map(|address| [address].into())),
-                Action::Partition => faults.partitions.push(addresses.collect()),
-                _ => {}
-            }
+            faults.add_event(spec, nodes.iter().map(|node| node.plan.profile.address.ip()));
         }
         Ok(self.shared_directory.write(&faults)?)
     }

@@ -1,0 +1,134 @@
+//! The true chain, with real headers and layouts and symbolic bodies.
+
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+
+use anyhow::Result;
+use cistern_code::{DropletGraph, DropletId, EpochLayout, EpochSummary, SymbolIndex, SymbolVerifier};
+use cistern_ledger::{CHECKPOINT_INTERVAL, Header};
+use cistern_protocol::Tip;
+use cistern_testnet::chain::TrueChain;
+use cistern_testnet::scenario::Scenario;
+
+use crate::payload::{CONTENT_BYTES, Payload, derive_content};
+
+/// The sizes of the reference ledger with four validators.
+const COMPACT_HEADER_BYTES: u64 = 44;
+const CERTIFICATE_BYTES: u64 = 204;
+const BATCH_OVERHEAD_BYTES: u64 = 40;
+
+/// The symbols of one epoch, which are a function of their indices.
+pub struct SymbolicEpoch {
+    pub summary: EpochSummary,
+    pub layout: EpochLayout,
+}
+
+impl SymbolicEpoch {
+    pub fn get_graph(&self) -> &DropletGraph {
+        self.layout.get_graph()
+    }
+
+    /// Returns the real length of a symbol.
+    pub fn get_real_symbol_bytes(&self) -> u64 {
+        self.layout.get_symbol_bytes() as u64
+    }
+
+    pub fn encode_droplet(&self, droplet: DropletId) -> Payload {
+        let symbols = self.get_graph().get_neighbors(droplet).into_iter().map(|index| self.get_symbol(index));
+        Payload::new(self.get_real_symbol_bytes(), symbols.fold(0, |sum, symbol| sum ^ symbol))
+    }
+
+    pub fn encode_sample(&self, droplet: DropletId, range: &Range<u64>) -> Payload {
+        Payload::new(range.end - range.start, derive_content(("sample", self.summary.index, droplet, range)))
+    }
+
+    fn get_symbol(&self, index: SymbolIndex) -> u128 {
+        Payload::new(self.get_real_symbol_bytes(), derive_content((self.summary.index, index))).content
+    }
+}
+
+impl SymbolVerifier for SymbolicEpoch {
+    fn get_symbol_bytes(&self) -> usize {
+        CONTENT_BYTES
+    }
+
+    fn verify_symbol(&self, index: SymbolIndex, bytes: &[u8]) -> bool {
+        bytes == self.get_symbol(index).to_le_bytes()
+    }
+}
+
+pub struct Chain {
+    pub blocks: TrueChain,
+    pub summaries: Vec<EpochSummary>,
+    /// Each layout is computed at its first use.
+    epochs: Vec<OnceLock<Arc<SymbolicEpoch>>>,
+}
+
+impl Chain {
+    pub fn generate(scenario: &Scenario) -> Result<Self> {
+        let blocks = TrueChain::generate_without_bodies(scenario.seed, &scenario.ledger)?;
+        let mut chain = Self { blocks, summaries: Vec::new(), epochs: Vec::new() };
+        chain.update_epochs();
+        Ok(chain)
+    }
+
+    /// Returns whether the new block sealed an epoch.
+    pub fn append_block(&mut self, timestamp_ms: u64) -> bool {
+        self.blocks.append_live_block(timestamp_ms);
+        let is_sealing = self.blocks.get_sealed_block_count() == self.blocks.get_block_count();
+        if is_sealing {
+            self.update_epochs();
+        }
+        is_sealing
+    }
+
+    /// # Panics
+    /// If the epoch is not sealed.
+    pub fn get_epoch(&self, index: u64) -> &Arc<SymbolicEpoch> {
+        self.epochs[index as usize].get_or_init(|| {
+            let summary = self.summaries[index as usize];
+            let headers = summary.get_heights().map(|height| self.get_header(height)).collect();
+            let layout = EpochLayout::new(self.blocks.get_genesis(), headers).expect("the epoch is sealed");
+            Arc::new(SymbolicEpoch { summary, layout })
+        })
+    }
+
+    /// Returns the number of epochs that the first `block_count` blocks seal.
+    pub fn count_epochs(&self, block_count: u64) -> u64 {
+        self.summaries.partition_point(|epoch| epoch.last_height < block_count) as u64
+    }
+
+    /// Returns the tip of a node that holds `block_count` headers.
+    pub fn get_tip(&self, block_count: u64) -> Option<Tip> {
+        let Header { height, id, timestamp_ms, .. } = self.get_header(block_count.checked_sub(1)?);
+        Some(Tip { height, id, timestamp_ms })
+    }
+
+    pub fn encode_bodies(&self, heights: &Range<u64>) -> Payload {
+        Payload::new(self.blocks.get_body_bytes(heights.clone()), derive_content(("bodies", heights)))
+    }
+
+    /// The low half of the content is the end of the batch, and the high half authenticates it.
+    pub fn encode_headers(&self, heights: &Range<u64>) -> Payload {
+        let header_count = heights.end - heights.start;
+        let certificate_bytes = header_count.div_ceil(CHECKPOINT_INTERVAL) * CERTIFICATE_BYTES;
+        let byte_count = BATCH_OVERHEAD_BYTES + header_count * COMPACT_HEADER_BYTES + certificate_bytes;
+        Payload::new(byte_count, derive_content(("headers", heights)) << u64::BITS | u128::from(heights.end))
+    }
+
+    /// Returns the end of the batch if `payload` is a true one that starts at `first_height`.
+    pub fn verify_headers(&self, first_height: u64, payload: Payload) -> Option<u64> {
+        let end_height = payload.content as u64;
+        let is_in_chain = (first_height + 1..=self.blocks.get_block_count()).contains(&end_height);
+        (is_in_chain && payload == self.encode_headers(&(first_height..end_height))).then_some(end_height)
+    }
+
+    fn get_header(&self, height: u64) -> Header {
+        self.blocks.get_block(height).expect("the block was produced").header
+    }
+
+    fn update_epochs(&mut self) {
+        self.summaries = self.blocks.get_epochs().iter().map(|epoch| epoch.summary).collect();
+        self.epochs.resize_with(self.summaries.len(), OnceLock::new);
+    }
+}

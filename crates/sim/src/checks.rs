@@ -1,0 +1,92 @@
+//! The checks that need the state of the whole network.
+
+use std::collections::BTreeSet;
+
+use cistern_code::SLICE_DROPLET_COUNT;
+use cistern_testnet::checker::ViolationKind;
+use rangemap::RangeSet;
+
+use crate::node::Node;
+use crate::world::World;
+
+/// Checks each claim that an epoch is saved.
+#[derive(Default)]
+pub struct SavedEpochs(RangeSet<u64>);
+
+impl SavedEpochs {
+    /// Liars count as holders, since one that has not lied yet is a valid one.
+    pub fn check_claims(&mut self, world: &World, nodes: &mut [Node]) {
+        let min_slice_count = world.chain.blocks.get_genesis().coding.min_saved_slices as usize;
+        for index in 0..nodes.len() {
+            for epoch in std::mem::take(&mut nodes[index].observer.unchecked_saved_epochs) {
+                if self.0.contains(&epoch) {
+                    continue;
+                }
+                let holdings =
+                    nodes.iter().filter(|node| world.plans[node.index].group.inbound).flat_map(|node| {
+                        let former = node.former_slices.iter().map(|(slice, epochs)| (*slice, epochs));
+                        former
+                            .chain(node.store.slice.map(|slice| (slice, &node.store.inventory.slice_epochs)))
+                    });
+                let slices: BTreeSet<_> =
+                    holdings.filter(|(_, epochs)| epochs.contains(&epoch)).map(|(slice, _)| slice).collect();
+                if slices.len() >= min_slice_count {
+                    self.0.insert(epoch..epoch + 1);
+                } else {
+                    let message = format!(
+                        "called epoch {epoch} saved with {} of {min_slice_count} slices",
+                        slices.len()
+                    );
+                    nodes[index].observer.record_finding(ViolationKind::FalseSaved, message);
+                }
+            }
+        }
+    }
+}
+
+/// Returns what an honest node still has to do after the faults were healed at `block_count` blocks.
+pub fn find_missing_progress(world: &World, node: &Node, now_ns: u64, block_count: u64) -> Option<String> {
+    let (plan, inventory) = (&world.plans[node.index], &node.store.inventory);
+    let status = node.get_status(now_ns).expect("healing starts every node");
+    let epochs = 0..world.chain.count_epochs(block_count);
+    let is_unpruned = |&epoch: &u64| {
+        inventory.saved_epochs.contains(&epoch)
+            && inventory.raw_heights.overlaps(&world.chain.summaries[epoch as usize].get_heights())
+    };
+    // A fast clock rightly keeps a node from being ready.
+    if !status.ready && plan.profile.clock_offset_s <= 0.0 {
+        status.not_ready_reason
+    } else if status.delivered_height.min(status.held_height) < block_count.checked_sub(1) {
+        Some(format!(
+            "delivered {:?} and holds {:?} of {block_count} blocks",
+            status.delivered_height, status.held_height
+        ))
+    } else if let Some(gap) = inventory.slice_epochs.gaps(&epochs).next() {
+        Some(format!("lacks its slice of epochs {gap:?}"))
+    } else {
+        epochs.into_iter().find(is_unpruned).map(|epoch| format!("keeps raw blocks of saved epoch {epoch}"))
+    }
+}
+
+/// Returns whether the honest nodes that can be dialed hold every block, raw or in enough distinct slices.
+///
+/// Wipes and damage can destroy more than any protocol could restore. Progress is not required then.
+pub fn is_chain_recoverable(world: &World, nodes: &[Node]) -> bool {
+    let stores = || {
+        let is_source =
+            |node: &&Node| world.plans[node.index].group.is_honest() && world.plans[node.index].group.inbound;
+        nodes.iter().filter(is_source).map(|node| &node.store)
+    };
+    let mut heights: RangeSet<u64> =
+        stores().flat_map(|store| store.inventory.raw_heights.iter().cloned()).collect();
+    // The margin makes a rank deficit improbable also for small symbol counts.
+    let symbol_count = usize::from(world.chain.blocks.get_genesis().coding.symbol_count);
+    let min_slice_count = (symbol_count * 3 / 2).div_ceil(SLICE_DROPLET_COUNT as usize) + 2;
+    for epoch in &world.chain.summaries {
+        let holders = stores().filter(|store| store.inventory.slice_epochs.contains(&epoch.index));
+        if holders.map(|store| store.slice).collect::<BTreeSet<_>>().len() >= min_slice_count {
+            heights.insert(epoch.get_heights());
+        }
+    }
+    heights.gaps(&(0..world.chain.blocks.get_block_count())).next().is_none()
+}

@@ -1,0 +1,46 @@
+//! Counts of where a node's bytes and requests went.
+
+use enum_map::{Enum, EnumMap};
+use serde::Serialize;
+
+/// One count of a node, over all of its processes. Byte counts are of received bytes unless named otherwise.
+#[derive(Clone, Copy, Debug, Enum, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Counter {
+    /// All bytes sent.
+    UploadedBytes,
+    /// All bytes received, including framing and the parts of payloads that were never completed.
+    DownloadedBytes,
+    /// Handshakes and control messages.
+    ControlBytes,
+    /// Complete header batches.
+    HeaderBytes,
+    /// Complete raw bodies.
+    BodyBytes,
+    /// Complete responses of any other kind, such as droplet samples.
+    OtherPayloadBytes,
+    /// Complete droplets.
+    DropletBytes,
+    /// Droplets that resolved a symbol.
+    ResolvingBytes,
+    /// Correct droplets and bodies that added nothing.
+    DuplicateBytes,
+    /// Droplets, bodies and headers that failed verification.
+    LieBytes,
+    /// Requests sent.
+    RequestCount,
+    /// Requests withdrawn.
+    CancelCount,
+    /// `Busy` refusals received.
+    BusyCount,
+    /// `Unavailable` refusals received.
+    UnavailableCount,
+    /// Dials started.
+    DialCount,
+    /// Connections that ended.
+    DisconnectCount,
+    /// Calls of the solver.
+    SolveCount,
+}
+
+pub type Counters = EnumMap<Counter, u64>;

@@ -1,0 +1,234 @@
+//! The effect of each job on the simulated store and decoders.
+
+use std::ops::Range;
+
+use cistern_code::{BufferPool, DecodeEvent, Decoder, SliceId};
+use cistern_protocol::{BlockOrigin, Job, JobError, LocalError, Outcome, Refusal, Sample};
+use cistern_testnet::checker::ViolationKind;
+use rand::RngExt;
+
+use super::Executor;
+use crate::counters::{Counter, Counters};
+use crate::observer::Observer;
+use crate::payload::Payload;
+use crate::store::Store;
+use crate::world::World;
+
+/// How long a client waits after a local fault of the server.
+const LOCAL_FAULT_RETRY_MS: u32 = 1000;
+
+pub struct JobContext<'a> {
+    pub world: &'a World,
+    pub now_ns: u64,
+    pub store: &'a mut Store,
+    pub counters: &'a mut Counters,
+    pub observer: &'a mut Observer,
+}
+
+impl Executor {
+    pub(super) fn execute_job(&mut self, context: &mut JobContext, job: Job) -> Option<Outcome> {
+        let chain = &context.world.chain;
+        let is_failing = self.rng.random_bool(context.world.options.disk_error_rate);
+        let disk = if is_failing { Err(LocalError("simulated disk error".to_owned())) } else { Ok(()) };
+        Some(match job {
+            Job::AppendHeaders { source, first_height, payload } => {
+                let result = disk.map_err(JobError::Local);
+                let result = result
+                    .and_then(|()| append_headers(context, first_height, Payload::from_buffer(&payload)));
+                Outcome::HeadersAppended { source, result }
+            }
+            Job::LoadBodyLengths(heights) => {
+                let lengths = heights.clone().map(|height| chain.blocks.get_body_bytes(height..height + 1));
+                Outcome::BodyLengthsLoaded {
+                    first_height: heights.start,
+                    result: disk.map(|()| lengths.collect()),
+                }
+            }
+            Job::StoreBodies { source, heights, payload } => {
+                let result = disk.map_err(JobError::Local);
+                let result =
+                    result.and_then(|()| store_bodies(context, &heights, Payload::from_buffer(&payload)));
+                Outcome::BodiesStored { source, heights, result }
+            }
+            Job::OpenDecoder { epoch, .. } => {
+                let symbols = chain.get_epoch(epoch);
+                let result = disk.map(|()| {
+                    let decoder =
+                        Decoder::new(symbols.get_graph().clone(), symbols.clone(), &BufferPool::new());
+                    self.decoders.insert(epoch, decoder);
+                    symbols.get_real_symbol_bytes()
+                });
+                Outcome::DecoderOpened { epoch, result }
+            }
+            Job::Decode { epoch, droplet, source, payload } => {
+                let Payload { byte_count, content } = Payload::from_buffer(&payload);
+                let has_true_length = byte_count == chain.get_epoch(epoch).get_real_symbol_bytes();
+                let bytes = if has_true_length { content.to_le_bytes().to_vec() } else { Vec::new() };
+                let events = self
+                    .decoders
+                    .get_mut(&epoch)
+                    .map(|decoder| decoder.add_droplet(droplet, source.0, bytes.into()));
+                let events = events.unwrap_or_default();
+                self.record_decode_events(context, epoch, &events);
+                Outcome::Decoded { epoch, droplet, source, events }
+            }
+            Job::Solve { epoch, offers } => {
+                context.counters[Counter::SolveCount] += 1;
+                let result =
+                    self.decoders.get_mut(&epoch).map(|decoder| decoder.solve(&offers)).unwrap_or_default();
+                self.record_decode_events(context, epoch, &result.events);
+                Outcome::Solved { epoch, result }
+            }
+            Job::CloseDecoder(epoch) => {
+                self.decoders.remove(&epoch);
+                return None;
+            }
+            Job::StoreSlice { epoch, slice, origin } => {
+                let heights = chain.summaries[epoch as usize].get_heights();
+                let result = disk.and_then(|()| self.find_bodies(context, &heights, origin));
+                Outcome::SliceStored { epoch, result: result.map(|()| store_slice(context, epoch, slice)) }
+            }
+            Job::Deliver { stream, heights, origin } => {
+                let result = disk.and_then(|()| self.find_bodies(context, &heights, origin));
+                let next_height = if result.is_ok() { heights.end } else { heights.start };
+                context.observer.record_delivery(
+                    context.world,
+                    context.now_ns,
+                    stream,
+                    heights.start..next_height,
+                );
+                Outcome::Delivered { stream, next_height, result }
+            }
+            Job::LoadSymbolSize(epoch) => Outcome::SymbolSizeLoaded {
+                epoch,
+                result: disk.map(|()| chain.get_epoch(epoch).get_real_symbol_bytes()),
+            },
+            Job::CheckSamples { epoch, samples } => {
+                let symbols = chain.get_epoch(epoch);
+                let result = disk.and_then(|()| {
+                    self.find_bodies(context, &symbols.summary.get_heights(), BlockOrigin::Raw)
+                });
+                let check_sample = |Sample { source, droplet, range, payload }| {
+                    (source, Payload::from_buffer(&payload) == symbols.encode_sample(droplet, &range))
+                };
+                Outcome::SamplesChecked {
+                    epoch,
+                    result: result.map(|()| samples.into_iter().map(check_sample).collect()),
+                }
+            }
+            Job::MarkSaved(epoch) => {
+                disk.ok()?;
+                context.observer.unchecked_saved_epochs.push(epoch);
+                context.store.inventory.saved_epochs.insert(epoch..epoch + 1);
+                return None;
+            }
+            Job::Prune(epoch) => {
+                Outcome::Pruned { epoch, result: disk.and_then(|()| prune_epoch(context, epoch)) }
+            }
+            Job::Serve { connection, id, request } => {
+                let result = match disk {
+                    Ok(()) => context.store.read_response(chain, &request).ok_or(Refusal::Unavailable),
+                    Err(_) => Err(Refusal::Busy { retry_after_ms: LOCAL_FAULT_RETRY_MS }),
+                };
+                Outcome::Served { connection, id, result: result.map(Payload::to_buffer) }
+            }
+            Job::SaveAddressBook(bytes) => {
+                disk.ok()?;
+                context.store.address_book = bytes;
+                return None;
+            }
+        })
+    }
+
+    /// Fails as the real executor does if `origin` lacks a body of `heights`.
+    fn find_bodies(
+        &self,
+        context: &JobContext,
+        heights: &Range<u64>,
+        origin: BlockOrigin,
+    ) -> Result<(), LocalError> {
+        let is_held = match origin {
+            BlockOrigin::Raw => context.store.has_bodies(heights),
+            BlockOrigin::Decoder(epoch) => self.decoders.get(&epoch).is_some_and(|decoder| {
+                let layout = &context.world.chain.get_epoch(epoch).layout;
+                heights.clone().all(|height| {
+                    layout.get_heights().contains(&height)
+                        && layout.get_symbol_range(height).all(|symbol| decoder.get_symbol(symbol).is_some())
+                })
+            }),
+        };
+        if is_held {
+            Ok(())
+        } else {
+            Err(LocalError(format!("{origin:?} lacks a body of heights {heights:?}")))
+        }
+    }
+
+    fn record_decode_events(&self, context: &mut JobContext, epoch: u64, events: &[DecodeEvent]) {
+        let symbol_bytes = context.world.chain.get_epoch(epoch).get_real_symbol_bytes();
+        for event in events {
+            let counter = match event {
+                DecodeEvent::Resolved { .. } => Counter::ResolvingBytes,
+                DecodeEvent::Redundant { .. } => Counter::DuplicateBytes,
+                DecodeEvent::Rejected { .. } => Counter::LieBytes,
+                DecodeEvent::Retained { .. } => continue,
+            };
+            context.counters[counter] += symbol_bytes;
+        }
+        if self.decoders.get(&epoch).is_some_and(Decoder::is_complete) {
+            context.store.inventory.verified_epochs.insert(epoch..epoch + 1);
+        }
+    }
+}
+
+fn append_headers(context: &mut JobContext, first_height: u64, payload: Payload) -> Result<(), JobError> {
+    let header_count = context.store.header_count;
+    assert!(
+        first_height <= header_count,
+        "headers from {first_height} do not follow the {header_count} stored"
+    );
+    let Some(end_height) = context.world.chain.verify_headers(first_height, payload) else {
+        context.counters[Counter::LieBytes] += payload.byte_count;
+        return Err(JobError::Lie(format!("false headers from height {first_height}")));
+    };
+    context.store.header_count = header_count.max(end_height);
+    Ok(())
+}
+
+fn store_bodies(context: &mut JobContext, heights: &Range<u64>, payload: Payload) -> Result<(), JobError> {
+    assert!(heights.end <= context.store.header_count, "the bodies of {heights:?} have no stored headers");
+    if payload != context.world.chain.encode_bodies(heights) {
+        context.counters[Counter::LieBytes] += payload.byte_count;
+        return Err(JobError::Lie(format!("false bodies of heights {heights:?}")));
+    }
+    if context.store.has_bodies(heights) {
+        context.counters[Counter::DuplicateBytes] += payload.byte_count;
+    }
+    context.store.inventory.raw_heights.insert(heights.clone());
+    Ok(())
+}
+
+fn store_slice(context: &mut JobContext, epoch: u64, slice: SliceId) {
+    let store = &mut *context.store;
+    if store.slice != Some(slice) && !store.inventory.slice_epochs.is_empty() {
+        let message = format!("stored slice {slice} of epoch {epoch} beside slice {:?}", store.slice);
+        context.observer.record_finding(ViolationKind::WrongStoredData, message);
+    }
+    store.slice = Some(slice);
+    store.inventory.verified_epochs.insert(epoch..epoch + 1);
+    store.inventory.slice_epochs.insert(epoch..epoch + 1);
+}
+
+fn prune_epoch(context: &mut JobContext, epoch: u64) -> Result<(), LocalError> {
+    let inventory = &mut context.store.inventory;
+    if !inventory.slice_epochs.contains(&epoch) {
+        return Err(LocalError(format!("epoch {epoch} has no slice")));
+    }
+    if !inventory.saved_epochs.contains(&epoch) {
+        context
+            .observer
+            .record_finding(ViolationKind::LostData, format!("pruned epoch {epoch}, which is not saved"));
+    }
+    inventory.raw_heights.remove(context.world.chain.summaries[epoch as usize].get_heights());
+    Ok(())
+}

@@ -1,0 +1,124 @@
+//! Queues the protocol's jobs on simulated workers. A job takes effect when it ends, so a kill can lose it.
+//!
+//! A new [`Job`] variant needs an arm in `estimate_cost` below and one in `execute_job` in `jobs.rs`.
+
+mod jobs;
+
+use std::collections::BTreeMap;
+
+use cistern_code::Decoder;
+use cistern_protocol::{BlockOrigin, Inventory, Job, Outcome};
+use cistern_testnet::random::SeededRng;
+use enum_map::{Enum, EnumMap};
+use rand::RngExt;
+
+pub use self::jobs::JobContext;
+
+use crate::chain::Chain;
+use crate::store::Store;
+use crate::time::{MILLISECOND_NS, TimerQueue};
+
+/// The rates of one core, from the roofline of the real executor.
+const DECODE_BYTES_PER_NS: u64 = 3;
+const OUTPUT_BYTES_PER_NS: u64 = 6;
+const STORE_BYTES_PER_NS: u64 = 1;
+const SYNC_NS: u64 = 5 * MILLISECOND_NS;
+
+/// The jobs of one worker run in the order given, as on the real executor's threads.
+#[derive(Clone, Copy, Enum)]
+enum Worker {
+    Chain,
+    Decode,
+    Output,
+    Serve,
+    Slice,
+    State,
+}
+
+pub struct Executor {
+    rng: SeededRng,
+    free_at_ns: EnumMap<Worker, u64>,
+    jobs: TimerQueue<Job>,
+    decoders: BTreeMap<u64, Decoder>,
+    /// What the protocol last heard of the store.
+    published_header_count: u64,
+    published_inventory: Inventory,
+}
+
+impl Executor {
+    pub fn new(store: &Store, rng: SeededRng) -> Self {
+        Self {
+            rng,
+            free_at_ns: EnumMap::default(),
+            jobs: TimerQueue::default(),
+            decoders: BTreeMap::new(),
+            published_header_count: store.header_count,
+            published_inventory: store.inventory.clone(),
+        }
+    }
+
+    pub fn queue_job(&mut self, chain: &Chain, now_ns: u64, max_delay_ns: u64, job: Job) {
+        let (worker, cost_ns) = estimate_cost(chain, &job);
+        let end_ns = self.free_at_ns[worker].max(now_ns) + cost_ns + 1;
+        // Delays overlap, so that they reorder the workers without limiting their throughput.
+        self.free_at_ns[worker] = end_ns.max(now_ns + self.rng.random_range(0..=max_delay_ns));
+        self.jobs.push(self.free_at_ns[worker], job);
+    }
+
+    pub fn get_due_ns(&self) -> u64 {
+        self.jobs.get_due_ns()
+    }
+
+    /// Runs the jobs that have ended, and returns their outcomes and the changes of the store.
+    pub fn finish_jobs(&mut self, context: &mut JobContext) -> Vec<Outcome> {
+        let mut outcomes = Vec::new();
+        while let Some(job) = self.jobs.pop_due(context.now_ns) {
+            let outcome = self.execute_job(context, job);
+            self.publish_changes(context, &mut outcomes);
+            outcomes.extend(outcome);
+        }
+        self.publish_changes(context, &mut outcomes);
+        outcomes
+    }
+
+    fn publish_changes(&mut self, context: &JobContext, outcomes: &mut Vec<Outcome>) {
+        let (chain, store) = (&context.world.chain, &*context.store);
+        if store.header_count != self.published_header_count {
+            let epochs =
+                chain.count_epochs(self.published_header_count)..chain.count_epochs(store.header_count);
+            let sealed = chain.summaries[epochs.start as usize..epochs.end as usize].to_vec();
+            outcomes.push(Outcome::ChainChanged { tip: chain.get_tip(store.header_count), sealed });
+            self.published_header_count = store.header_count;
+        }
+        if store.inventory != self.published_inventory {
+            self.published_inventory.clone_from(&store.inventory);
+            outcomes.push(Outcome::InventoryChanged(store.inventory.clone()));
+        }
+    }
+}
+
+/// Returns the worker of a job, and its duration in nanoseconds.
+fn estimate_cost(chain: &Chain, job: &Job) -> (Worker, u64) {
+    let get_epoch_bytes = |epoch: &u64| chain.summaries[*epoch as usize].body_bytes;
+    match job {
+        Job::AppendHeaders { payload, .. } | Job::StoreBodies { payload, .. } => {
+            (Worker::Chain, payload.len() as u64 / STORE_BYTES_PER_NS)
+        }
+        Job::LoadBodyLengths(_) => (Worker::Chain, 0),
+        Job::OpenDecoder { .. } | Job::CloseDecoder(_) => (Worker::Decode, 0),
+        Job::Decode { payload, .. } => (Worker::Decode, payload.len() as u64 / DECODE_BYTES_PER_NS),
+        Job::Solve { .. } => (Worker::Decode, 10 * MILLISECOND_NS),
+        Job::StoreSlice { origin: BlockOrigin::Decoder(_), .. } => (Worker::Decode, SYNC_NS),
+        Job::StoreSlice { epoch, .. } | Job::CheckSamples { epoch, .. } => {
+            (Worker::Slice, get_epoch_bytes(epoch) / DECODE_BYTES_PER_NS + SYNC_NS)
+        }
+        Job::Deliver { heights, origin, .. } => {
+            let worker = if *origin == BlockOrigin::Raw { Worker::Output } else { Worker::Decode };
+            (worker, chain.blocks.get_body_bytes(heights.clone()) / OUTPUT_BYTES_PER_NS)
+        }
+        Job::LoadSymbolSize(_) => (Worker::Slice, 0),
+        Job::Prune(_) => (Worker::Slice, SYNC_NS),
+        Job::Serve { .. } => (Worker::Serve, 0),
+        Job::MarkSaved(_) | Job::SaveAddressBook(_) => (Worker::State, SYNC_NS),
+    }
+}

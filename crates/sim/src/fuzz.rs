@@ -1,0 +1,192 @@
+//! Small random scenarios with every kind of fault and liar.
+
+use std::fmt::Write;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use anyhow::{Result, anyhow, bail};
+use cistern_testnet::random::{SeededRng, derive_rng};
+use cistern_testnet::scenario::Scenario;
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+
+use crate::report::SimulationReport;
+use crate::simulation::run_simulation;
+use crate::world::Options;
+
+const HEAL_TIMEOUT_S: f64 = 300.0;
+const BEHAVIOR_KINDS: [&str; 10] = [
+    "corrupt",
+    "collude",
+    "mislabel",
+    "duplicate",
+    "stall",
+    "withhold",
+    "tip_lie",
+    "peer_lie",
+    "greedy",
+    "reidentify",
+];
+const ACTIONS: [&str; 8] = ["kill", "restart", "pause", "wipe", "damage", "throttle", "isolate", "partition"];
+
+/// A generated run.
+pub struct FuzzCase {
+    /// The scenario file.
+    pub scenario_text: String,
+    /// The settings that are not in that file.
+    pub options: Options,
+}
+
+impl FuzzCase {
+    /// Generates the case of `seed`.
+    pub fn generate(seed: u64) -> Self {
+        let mut generator =
+            Generator { rng: derive_rng(seed, "fuzz", 0), text: String::new(), groups: Vec::new() };
+        let options = Options {
+            disk_error_rate: generator.choose(&[0.0, 0.0, 0.002, 0.05]),
+            max_job_delay_ms: generator.choose(&[0, 0, 20, 300]),
+            heal_timeout_s: Some(HEAL_TIMEOUT_S),
+            trace_node: None,
+        };
+        generator.write_scenario(seed).expect("a String accepts every write");
+        Self { scenario_text: generator.text, options }
+    }
+
+    /// Runs the case. It fails on a panic, a violation, or a node that does not catch up after healing.
+    pub fn run_checks(&self) -> Result<SimulationReport> {
+        let scenario = Scenario::parse(&self.scenario_text)?;
+        let report = catch_unwind(AssertUnwindSafe(|| run_simulation(&scenario, &self.options)))
+            .map_err(|_| anyhow!("the run panicked"))??;
+        if let Some(violation) = report.summary.violations.first() {
+            bail!("{:?}: {violation}", violation.finding.kind);
+        }
+        if let Some((name, reason)) = report.find_stalled_node() {
+            bail!("stalled after healing: {name}: {reason}");
+        }
+        Ok(report)
+    }
+}
+
+struct Generator {
+    rng: SeededRng,
+    text: String,
+    /// The name and size of each honest group.
+    groups: Vec<(&'static str, usize)>,
+}
+
+impl Generator {
+    fn choose<T: Copy>(&mut self, values: &[T]) -> T {
+        *values.choose(&mut self.rng).expect("`values` is not empty")
+    }
+
+    fn write_scenario(&mut self, seed: u64) -> std::fmt::Result {
+        let duration_s = self.choose(&[10, 25, 50]);
+        writeln!(self.text, "seed = {seed}\ntimeout_s = {duration_s}\nduration_s = {duration_s}")?;
+        let honest_count = self.write_ledger()?;
+        self.write_group("honest", honest_count, "\"stored\"")?;
+        if self.rng.random_bool(0.4) {
+            let count = self.rng.random_range(1..=honest_count / 2);
+            self.write_group("hidden", count, "\"stored\"")?;
+            writeln!(self.text, "inbound = false")?;
+        }
+        for (name, state) in [("newcomer", "\"empty\""), ("returning", "{ behind = \"1 MB\" }")] {
+            let count = self.rng.random_range(1..=2);
+            self.write_group(name, count, state)?;
+            self.write_joiner_keys(duration_s)?;
+        }
+        for name in ["first-liar", "second-liar"].into_iter().take(self.rng.random_range(0..=2)) {
+            let count = self.rng.random_range(1..=honest_count / 4);
+            self.write_group(name, count, "\"stored\"")?;
+            self.groups.pop();
+            self.write_behaviors(duration_s)?;
+        }
+        (0..self.rng.random_range(0..=8)).try_for_each(|_| self.write_event(duration_s))
+    }
+
+    /// Returns a number of honest nodes that holds the history.
+    fn write_ledger(&mut self) -> Result<usize, std::fmt::Error> {
+        let symbol_count: usize = self.choose(&[16, 32, 64, 128]);
+        let min_slice_count = symbol_count / 8 + 3;
+        let honest_count = min_slice_count + self.rng.random_range(0..=12);
+        let epoch_kb = self.choose(&[512, 2048]);
+        let history_kb = self.choose(&[0, 2, 3, 6, 24]) * epoch_kb;
+        let tail_kb = self.choose(&[0, 100, 3 * epoch_kb]);
+        let block_bytes = self.choose(&[
+            "\"40 KB\"",
+            "{ uniform = [\"0 B\", \"8 KB\"] }",
+            "{ mix = [[0.3, \"0 B\"], [0.6, \"20 KB\"], [0.1, \"450 KB\"]] }",
+        ]);
+        let live_block_bytes = self.choose(&["\"0 B\"", "\"5 KB\"", "{ uniform = [\"0 B\", \"120 KB\"] }"]);
+        let block_interval_ms = self.choose(&[500, 1000, 5000]);
+        let min_saved_slices = self.choose(&[min_slice_count, honest_count - 1, 100]).max(min_slice_count);
+        writeln!(
+            self.text,
+            "\n[ledger]\nhistory_bytes = \"{history_kb} KB\"\ntail_bytes = \"{tail_kb} KB\"\nepoch_bytes = \"{epoch_kb} KB\"\n\
+             block_bytes = {block_bytes}\nlive_block_bytes = {live_block_bytes}\nblock_interval_ms = {block_interval_ms}\n\
+             symbol_count = {symbol_count}\nmin_saved_slices = {min_saved_slices}"
+        )?;
+        Ok(honest_count)
+    }
+
+    fn write_group(&mut self, name: &'static str, count: usize, state: &str) -> std::fmt::Result {
+        self.groups.push((name, count));
+        writeln!(self.text, "\n[[group]]\nname = \"{name}\"\ncount = {count}\nstate = {state}")?;
+        let rtt_ms = self.choose(&["0", "20", "{ uniform = [5, 300] }"]);
+        writeln!(self.text, "rtt_ms = {rtt_ms}")?;
+        for key in ["uplink_mbit", "downlink_mbit"] {
+            if let Some(rate) = self.choose(&[None, Some("100"), Some("{ uniform = [4, 30] }")]) {
+                writeln!(self.text, "{key} = {rate}")?;
+            }
+        }
+        Ok(())
+    }
+
+    fn write_joiner_keys(&mut self, duration_s: u32) -> std::fmt::Result {
+        let (inbound, clock_offset_s) = (self.rng.random_bool(0.7), self.choose(&[0, 0, 0, -600, 600]));
+        let join = self.choose(&["rebuild", "rebuild", "slice"]);
+        let memory_limit = self.choose(&["1 GiB", "64 MiB"]);
+        writeln!(
+            self.text,
+            "start_s = {{ uniform = [0, {}] }}\ninbound = {inbound}\nclock_offset_s = {clock_offset_s}\n\
+             join = \"{join}\"\nmemory_limit = \"{memory_limit}\"",
+            duration_s / 2
+        )
+    }
+
+    fn write_behaviors(&mut self, duration_s: u32) -> std::fmt::Result {
+        let behaviors: Vec<String> = (0..self.rng.random_range(1..=3))
+            .map(|_| {
+                let (kind, rate) = (self.choose(&BEHAVIOR_KINDS), self.choose(&[1.0, 1.0, 0.5, 0.1]));
+                let option = match self.rng.random_range(0..6) {
+                    0 => format!(", after_s = {{ uniform = [0, {duration_s}] }}"),
+                    1 => ", after_bytes = \"50 KB\"".to_owned(),
+                    2 => ", requests = [\"headers\", \"blocks\", \"droplets\", \"audits\", \"peers\"]"
+                        .to_owned(),
+                    _ => String::new(),
+                };
+                format!("{{ kind = \"{kind}\", rate = {rate:.1}{option} }}")
+            })
+            .collect();
+        writeln!(self.text, "behaviors = [{}]", behaviors.join(", "))
+    }
+
+    fn write_event(&mut self, duration_s: u32) -> std::fmt::Result {
+        let (group, group_count) = self.groups[self.rng.random_range(..self.groups.len())];
+        let action = self.choose(&ACTIONS);
+        // Most runs must stay recoverable, or they would not test progress.
+        let max_count =
+            if matches!(action, "wipe" | "damage") { group_count.div_ceil(6) } else { group_count };
+        let count = self.rng.random_range(1..=max_count);
+        let select = self.choose(&["random", "oldest", "fastest", "rarest_symbol"]);
+        writeln!(
+            self.text,
+            "\n[[event]]\naction = \"{action}\"\ngroup = \"{group}\"\ncount = {count}\nselect = \"{select}\""
+        )?;
+        if self.rng.random_bool(0.3) {
+            writeln!(self.text, "at_progress = {:.2}", self.rng.random_range(0.0..1.0))?;
+        } else {
+            writeln!(self.text, "at_s = {:.2}", self.rng.random_range(0.0..f64::from(duration_s)))?;
+        }
+        let fault_s = self.choose(&[0.2, 3.0, 15.0, 1000.0]);
+        writeln!(self.text, "duration_s = {fault_s:.1}")
+    }
+}

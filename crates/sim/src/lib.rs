@@ -1,0 +1,26 @@
+//! Runs the real [`Protocol`](cistern_protocol::Protocol) of many nodes in virtual time.
+//!
+//! The simulator replaces the driver, the transport, the executor and the store. A run is a pure function of
+//! its scenario and options, whatever the number of threads. `docs/simulator.md` describes the model.
+
+mod chain;
+mod checks;
+mod counters;
+mod executor;
+pub mod fuzz;
+mod liar;
+mod node;
+mod observer;
+mod payload;
+mod producer;
+pub mod report;
+mod simulation;
+mod store;
+mod time;
+mod timeline;
+mod transport;
+mod world;
+
+pub use counters::Counter;
+pub use simulation::run_simulation;
+pub use world::Options;

@@ -1,0 +1,146 @@
+//! What the checker and the report know about one node, across all of its processes.
+
+use std::ops::Range;
+
+use cistern_protocol::{Status, StreamId};
+use cistern_testnet::checker::{Finding, StatusSample, ViolationKind, check_readiness};
+use enum_map::{Enum, EnumMap};
+use serde::Serialize;
+
+use crate::counters::{Counter, Counters};
+use crate::time::NEVER_NS;
+use crate::world::World;
+
+/// The fractions of the lacked bytes between which the steady rate is measured.
+const STEADY_FRACTIONS: [f64; 2] = [0.2, 0.9];
+
+/// A step on a joiner's way to being ready.
+#[derive(Clone, Copy, Debug, Enum, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Milestone {
+    /// It holds every header that existed at its start.
+    Headers,
+    /// It has verified a droplet.
+    FirstDroplet,
+    /// It has delivered a block.
+    FirstBlock,
+    /// It has delivered every block that existed at its start.
+    History,
+    /// It has reported that it is ready.
+    Ready,
+}
+
+#[derive(Default)]
+pub struct Observer {
+    /// `None` before the first start.
+    pub first_start_ns: Option<u64>,
+    /// The blocks that the node lacked at its first start.
+    pub lacked_heights: Range<u64>,
+    /// The end of the gapless prefix that was written to the output.
+    pub output_count: u64,
+    /// The time of each milestone since the first start.
+    pub milestones_ns: EnumMap<Milestone, Option<u64>>,
+    /// The counters and the delivered block count when the node was first ready.
+    pub ready_state: Option<(Counters, u64)>,
+    /// The time and the delivered bytes at which each of `STEADY_FRACTIONS` was passed.
+    pub steady_marks: [Option<(u64, u64)>; 2],
+    pub honest_banned_count: usize,
+    pub liar_banned_count: usize,
+    /// The epochs that the node called saved since the last check of the whole network.
+    pub unchecked_saved_epochs: Vec<u64>,
+    /// The first finding of each kind.
+    pub findings: Vec<Finding>,
+}
+
+impl Observer {
+    pub fn record_finding(&mut self, kind: ViolationKind, message: String) {
+        if self.findings.iter().all(|finding| finding.kind != kind) {
+            self.findings.push(kind.describe(message));
+        }
+    }
+
+    /// Returns the delivered fraction of the lacked bytes.
+    pub fn get_progress(&self, world: &World) -> f64 {
+        let (blocks, Range { start, end }) = (&world.chain.blocks, self.lacked_heights.clone());
+        match blocks.get_body_bytes(start..end) {
+            _ if self.first_start_ns.is_none() => 0.0,
+            0 => 1.0,
+            lacked_bytes => {
+                blocks.get_body_bytes(start..self.output_count.min(end)) as f64 / lacked_bytes as f64
+            }
+        }
+    }
+
+    pub fn record_delivery(&mut self, world: &World, now_ns: u64, stream: StreamId, heights: Range<u64>) {
+        if stream != StreamId::OUTPUT {
+            return;
+        }
+        if heights.start != self.output_count {
+            let message = format!("delivered heights {heights:?} after {} blocks", self.output_count);
+            self.record_finding(ViolationKind::Gap, message);
+        }
+        self.output_count = heights.end;
+        let (progress, delivered_bytes) =
+            (self.get_progress(world), world.chain.blocks.get_body_bytes(0..heights.end));
+        for (mark, fraction) in self.steady_marks.iter_mut().zip(STEADY_FRACTIONS) {
+            if progress >= fraction {
+                mark.get_or_insert((now_ns, delivered_bytes));
+            }
+        }
+    }
+
+    /// Records the milestones that need no status.
+    pub fn record_milestones(&mut self, now_ns: u64, header_count: u64, counters: &Counters) {
+        for (milestone, is_reached) in [
+            (Milestone::Headers, header_count >= self.lacked_heights.end),
+            (Milestone::FirstDroplet, counters[Counter::ResolvingBytes] > 0),
+            (Milestone::FirstBlock, self.output_count > self.lacked_heights.start),
+            (Milestone::History, self.output_count >= self.lacked_heights.end),
+        ] {
+            if is_reached {
+                self.record_milestone(now_ns, milestone);
+            }
+        }
+    }
+
+    /// Checks an honest node's status. `has_time_source` is the assumption under which readiness is promised.
+    pub fn check_status(
+        &mut self,
+        world: &World,
+        now_ns: u64,
+        status: &Status,
+        counters: &Counters,
+        has_time_source: bool,
+    ) {
+        let ready = status.ready && has_time_source;
+        let sample =
+            StatusSample { ready, delivered_height: status.delivered_height, ..StatusSample::default() };
+        let block_count = world.chain.blocks.get_block_count();
+        if let Err(finding) = check_readiness(&sample, block_count, block_count) {
+            self.record_finding(finding.kind, finding.message);
+        }
+        if status.ready && self.ready_state.is_none() {
+            self.ready_state = Some((*counters, sample.get_delivered_count()));
+            self.record_milestone(now_ns, Milestone::Ready);
+        }
+
+        let mut honest_count = 0;
+        for ban in &status.peering.banned_peers {
+            let plan = &world.plans[world.find_node(ban.address.ip()).expect("only nodes connect")];
+            if plan.group.is_honest() {
+                honest_count += 1;
+                self.record_finding(
+                    ViolationKind::HonestBan,
+                    format!("banned honest node {}: {:?}", plan.name, ban.reason),
+                );
+            }
+        }
+        self.honest_banned_count = self.honest_banned_count.max(honest_count);
+        self.liar_banned_count = self.liar_banned_count.max(status.peering.banned_peer_count - honest_count);
+    }
+
+    fn record_milestone(&mut self, now_ns: u64, milestone: Milestone) {
+        self.milestones_ns[milestone]
+            .get_or_insert(now_ns.saturating_sub(self.first_start_ns.unwrap_or(NEVER_NS)));
+    }
+}

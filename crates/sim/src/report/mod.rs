@@ -1,0 +1,186 @@
+//! The result of a simulation: the testnet's report, and where the time and the bytes went.
+
+mod series;
+mod summary;
+
+use std::collections::BTreeMap;
+use std::hash::{Hash, Hasher};
+use std::time::Duration;
+
+use cistern_testnet::checker::{Violation, ViolationKind};
+use cistern_testnet::report::{Percentiles, Report, measure_groups};
+use cistern_testnet::runner::{FinishedNode, ReadyObservation, Totals};
+use cistern_testnet::scenario::Scenario;
+use enum_map::EnumMap;
+use rustc_hash::FxHasher;
+use serde::Serialize;
+
+pub use self::series::Sample;
+pub(crate) use self::series::SeriesRecorder;
+pub use crate::observer::Milestone;
+
+use crate::counters::{Counter, Counters};
+use crate::node::Node;
+use crate::time::convert_to_s;
+use crate::world::World;
+
+/// The result of a simulation.
+#[derive(Clone, Debug, Serialize)]
+pub struct SimulationReport {
+    /// The fields of the testnet's report. Times are virtual, and those of the host are 0.
+    #[serde(flatten)]
+    pub summary: Report,
+    /// Covers the time and kind of every event and action, and every counter, of every node.
+    pub trace_hash: String,
+    /// The result of the healing phase, if there was one.
+    pub healing: Option<Healing>,
+    /// Every group, lying ones included, by name.
+    pub profiles: BTreeMap<String, GroupProfile>,
+}
+
+/// The state after all faults were undone.
+#[derive(Clone, Debug, Serialize)]
+pub struct Healing {
+    /// The honest nodes that did not catch up, each with what it lacks.
+    pub stalled_nodes: BTreeMap<String, String>,
+    /// Whether the honest nodes held enough data for that. If not, a stalled node is no failure.
+    pub is_recoverable: bool,
+}
+
+/// Where the time and the bytes of one group went.
+#[derive(Clone, Debug, Serialize)]
+pub struct GroupProfile {
+    /// The mean over the nodes since the start of the run's clock; for a joiner, until it was ready.
+    pub counters: EnumMap<Counter, f64>,
+    /// The time since the first start, over the nodes that reached the milestone.
+    pub milestones_s: EnumMap<Milestone, Option<Percentiles>>,
+    /// One sample for each second.
+    pub series: Vec<Sample>,
+}
+
+impl SimulationReport {
+    /// Returns whether the run had no violation, and every node that should have caught up did.
+    pub fn has_passed(&self) -> bool {
+        self.summary.has_passed() && self.find_stalled_node().is_none()
+    }
+
+    /// Returns a node that did not catch up after healing although it could have, and what it lacks.
+    pub fn find_stalled_node(&self) -> Option<(&String, &String)> {
+        self.healing.as_ref().filter(|healing| healing.is_recoverable)?.stalled_nodes.first_key_value()
+    }
+
+    pub(crate) fn record_healing(&mut self, stalled_nodes: BTreeMap<String, String>, is_recoverable: bool) {
+        self.healing = Some(Healing { stalled_nodes, is_recoverable });
+    }
+
+    /// Adds what covers the healing phase too.
+    pub(crate) fn record_findings(&mut self, world: &World, nodes: &[Node]) {
+        let mut hasher = FxHasher::default();
+        for (node, plan) in nodes.iter().zip(&world.plans) {
+            (node.trace_hasher.finish(), node.counters.as_slice()).hash(&mut hasher);
+            let findings = node.observer.findings.iter().cloned();
+            self.summary
+                .violations
+                .extend(findings.map(|finding| Violation { node: plan.name.clone(), finding }));
+        }
+        self.trace_hash = format!("{:016x}", hasher.finish());
+    }
+}
+
+pub(crate) fn build_report(
+    scenario: &Scenario,
+    world: &World,
+    nodes: &[Node],
+    now_ns: u64,
+    series: SeriesRecorder,
+    pending_event_count: usize,
+) -> SimulationReport {
+    let blocks = &world.chain.blocks;
+    let finished: Vec<FinishedNode> = (nodes.iter().filter(|node| world.plans[node.index].group.is_honest()))
+        .map(|node| finish_node(world, node, now_ns, scenario.timeout_s))
+        .collect();
+    let never_ready = (finished.iter())
+        .filter(|node| node.plan.group.is_joiner() && node.plan.group.expect_ready && node.ready.is_none())
+        .map(|node| (node.plan.name.clone(), node.not_ready_reason.clone().unwrap_or("not running".into())));
+    let unexpected =
+        finished.iter().filter(|node| !node.plan.group.expect_ready && node.ready.is_some()).map(|node| {
+            let finding = ViolationKind::FalseReady
+                .describe("ready, although its group has expect_ready = false".into());
+            Violation { node: node.plan.name.clone(), finding }
+        });
+    let mut groups = measure_groups(scenario, blocks, &finished);
+    groups.values_mut().for_each(|group| (group.cpu_s_per_gb, group.storage_fraction) = (None, None));
+    let summary = Report {
+        violations: unexpected.collect(),
+        never_ready: never_ready.collect(),
+        host_cpu_fraction: 0.0,
+        seed: scenario.seed,
+        node_count: nodes.len(),
+        liar_count: nodes.len() - finished.len(),
+        history_bytes: blocks.get_body_bytes(0..blocks.get_history_block_count()),
+        live_block_count: blocks.get_block_count() - blocks.get_initial_block_count(),
+        pending_event_count,
+        checked_droplet_count: 0,
+        setup_s: 0.0,
+        connect_s: convert_to_s(world.start_ns),
+        run_s: convert_to_s(now_ns - world.start_ns),
+        check_s: 0.0,
+        groups,
+    };
+    let profiles = (scenario.groups.iter().zip(series.into_groups())).map(|(group, (members, series))| {
+        (group.name.clone(), build_profile(&nodes[members], group.is_joiner(), series))
+    });
+    SimulationReport { summary, trace_hash: String::new(), healing: None, profiles: profiles.collect() }
+}
+
+fn finish_node<'a>(world: &'a World, node: &Node, now_ns: u64, timeout_s: f64) -> FinishedNode<'a> {
+    let (plan, observer) = (&world.plans[node.index], &node.observer);
+    let get_totals = |counters: &Counters| Totals {
+        downloaded_bytes: counters[Counter::DownloadedBytes],
+        uploaded_bytes: counters[Counter::UploadedBytes],
+        ..Totals::default()
+    };
+    let ready = observer.milestones_ns[Milestone::Ready].zip(observer.ready_state).map(
+        |(elapsed_ns, (counters, delivered_count))| ReadyObservation {
+            elapsed: Duration::from_nanos(elapsed_ns),
+            delivered_count,
+            totals: get_totals(&counters),
+        },
+    );
+    let steady_bytes_per_s = match observer.steady_marks {
+        [Some((start_ns, start_bytes)), Some((end_ns, end_bytes))] if end_ns > start_ns => {
+            Some((end_bytes - start_bytes) as f64 / convert_to_s(end_ns - start_ns))
+        }
+        _ => None,
+    };
+    FinishedNode {
+        plan,
+        lacked_heights: observer.lacked_heights.clone(),
+        ready: ready.filter(|ready| !plan.group.is_joiner() || ready.elapsed.as_secs_f64() <= timeout_s),
+        not_ready_reason: node.get_status(now_ns).and_then(|status| status.not_ready_reason),
+        steady_bytes_per_s,
+        totals: get_totals(&node.counters),
+        is_left_down: !node.is_running(),
+        coded_directory_bytes: 0,
+        checked_droplet_count: 0,
+        honest_banned_count: observer.honest_banned_count,
+        liar_banned_count: observer.liar_banned_count,
+    }
+}
+
+fn build_profile(nodes: &[Node], is_joiner: bool, series: Vec<Sample>) -> GroupProfile {
+    let get_counters =
+        |node: &Node| node.observer.ready_state.filter(|_| is_joiner).map_or(node.counters, |state| state.0);
+    GroupProfile {
+        counters: EnumMap::from_fn(|counter| {
+            nodes.iter().map(|node| get_counters(node)[counter]).sum::<u64>() as f64
+                / nodes.len().max(1) as f64
+        }),
+        milestones_s: EnumMap::from_fn(|milestone| {
+            Percentiles::compute(
+                nodes.iter().filter_map(|node| node.observer.milestones_ns[milestone]).map(convert_to_s),
+            )
+        }),
+        series,
+    }
+}

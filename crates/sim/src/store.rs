@@ -1,0 +1,113 @@
+//! A node's data directory. Every stored byte is verified, so it suffices to record what is held.
+
+use std::ops::Range;
+
+use cistern_code::{DropletId, SLICE_DROPLET_COUNT, SliceId};
+use cistern_ledger::CHECKPOINT_INTERVAL;
+use cistern_protocol::{
+    Inventory, MAX_BODIES_PER_REQUEST, MAX_BODY_BATCH_BYTES, MAX_HEADERS_PER_REQUEST, Request, StoredState,
+};
+use cistern_testnet::runner::NodePlan;
+use rand::seq::IteratorRandom;
+use rand::{Rng, RngExt};
+use rangemap::RangeSet;
+
+use crate::chain::Chain;
+use crate::payload::Payload;
+
+/// The most slices and the most bodies that one `damage` event destroys.
+const MAX_DAMAGED_COUNT: usize = 4;
+
+pub struct Store {
+    pub secret_key: [u8; 32],
+    pub header_count: u64,
+    pub slice: Option<SliceId>,
+    pub inventory: Inventory,
+    pub address_book: Vec<u8>,
+}
+
+impl Store {
+    pub fn create_empty(plan: &NodePlan, rng: &mut impl Rng) -> Self {
+        Self {
+            secret_key: rng.random(),
+            header_count: 0,
+            slice: plan.slice_id,
+            inventory: Inventory::default(),
+            address_book: Vec::new(),
+        }
+    }
+
+    /// Adds what a node holds after it has followed the chain up to `block_count`.
+    pub fn add_history(&mut self, chain: &Chain, block_count: u64, is_saved: bool) {
+        let history_block_count = block_count.min(chain.blocks.get_history_block_count());
+        let create_set =
+            |range: Range<u64>| RangeSet::from_iter([range].into_iter().filter(|range| !range.is_empty()));
+        let epochs = create_set(0..chain.count_epochs(history_block_count));
+        self.header_count = block_count;
+        self.inventory = Inventory {
+            slice_epochs: epochs.clone(),
+            raw_heights: create_set(history_block_count..block_count),
+            saved_epochs: if is_saved { epochs.clone() } else { RangeSet::new() },
+            verified_epochs: epochs,
+        };
+    }
+
+    pub fn load_state(&self, chain: &Chain) -> StoredState {
+        StoredState {
+            tip: chain.get_tip(self.header_count),
+            epochs: chain.summaries[..chain.count_epochs(self.header_count) as usize].to_vec(),
+            inventory: self.inventory.clone(),
+            slice: self.slice,
+            address_book: self.address_book.clone(),
+        }
+    }
+
+    pub fn has_bodies(&self, heights: &Range<u64>) -> bool {
+        self.inventory.raw_heights.gaps(heights).next().is_none()
+    }
+
+    /// Returns `None` if the data is not held or the request exceeds a limit.
+    pub fn read_response(&self, chain: &Chain, request: &Request) -> Option<Payload> {
+        let has_valid_count =
+            |heights: &Range<u64>, limit| (1..=limit).contains(&heights.end.saturating_sub(heights.start));
+        let find_epoch = |epoch: u64, droplet: DropletId| {
+            let is_in_slice = Some(droplet.slice) == self.slice && droplet.slot < SLICE_DROPLET_COUNT;
+            (is_in_slice && self.inventory.slice_epochs.contains(&epoch)).then(|| chain.get_epoch(epoch))
+        };
+        match request {
+            Request::Headers { heights } => (has_valid_count(heights, MAX_HEADERS_PER_REQUEST)
+                && heights.start < self.header_count)
+                .then(|| chain.encode_headers(&(heights.start..self.find_batch_end(heights)))),
+            Request::Bodies { heights } => (has_valid_count(heights, MAX_BODIES_PER_REQUEST)
+                && self.has_bodies(heights))
+            .then(|| chain.encode_bodies(heights))
+            .filter(|payload| heights.end - heights.start == 1 || payload.byte_count <= MAX_BODY_BATCH_BYTES),
+            &Request::Droplet { epoch, droplet } => Some(find_epoch(epoch, droplet)?.encode_droplet(droplet)),
+            &Request::DropletRange { epoch, droplet, ref range } => find_epoch(epoch, droplet)
+                .filter(|epoch| !range.is_empty() && range.end <= epoch.get_real_symbol_bytes())
+                .map(|epoch| epoch.encode_sample(droplet, range)),
+        }
+    }
+
+    /// Drops some slices and bodies, as the store does when their checksums fail.
+    pub fn drop_damaged_data(&mut self, rng: &mut impl Rng) {
+        for set in [&mut self.inventory.slice_epochs, &mut self.inventory.raw_heights] {
+            let damaged_count = rng.random_range(0..=MAX_DAMAGED_COUNT);
+            for index in set.iter().cloned().flatten().sample(rng, damaged_count) {
+                set.remove(index..index + 1);
+            }
+        }
+    }
+
+    /// A batch ends at the last certificate within `heights`, or else at the first one after them. The store
+    /// has those of the checkpoints and of the tip.
+    fn find_batch_end(&self, heights: &Range<u64>) -> u64 {
+        if heights.end >= self.header_count {
+            return self.header_count;
+        }
+        let checkpoint = (heights.end - 1) / CHECKPOINT_INTERVAL * CHECKPOINT_INTERVAL;
+        let last_height =
+            if checkpoint >= heights.start { checkpoint } else { checkpoint + CHECKPOINT_INTERVAL };
+        self.header_count.min(last_height + 1)
+    }
+}

@@ -1,0 +1,88 @@
+//! Dialing and accepting. The dialer is connected after two round trips, and the acceptor half a trip later.
+
+use std::net::SocketAddr;
+
+use cistern_protocol::{ConnectionId, Event, PeerKey};
+
+use super::endpoint::Endpoint;
+use super::packet::{Body, Socket};
+use super::{Context, Timer, Transport};
+use crate::counters::Counter;
+use crate::time::SECOND_NS;
+use crate::world::get_address;
+
+/// The real transport's limit for the TCP handshake.
+const CONNECT_TIMEOUT_NS: u64 = 5 * SECOND_NS;
+/// What each side of a TLS handshake sends. It is counted, but takes no link time.
+const HANDSHAKE_BYTES: u64 = 600;
+const EPHEMERAL_PORT: u16 = 40_000;
+
+pub enum Handshake {
+    Dialing(SocketAddr),
+    Accepting(Socket),
+}
+
+impl Transport {
+    pub fn dial(&mut self, context: &mut Context, address: SocketAddr) {
+        context.counters[Counter::DialCount] += 1;
+        let connection = self.start_handshake(Handshake::Dialing(address));
+        let target = context.world.find_node(address.ip()).filter(|&node| get_address(node) == address);
+        let (delay_ns, cause) = match target {
+            Some(node) => {
+                self.send_packet(context, connection, Socket { node, connection }, Body::Connect);
+                (CONNECT_TIMEOUT_NS, "timed out")
+            }
+            None => (2 * context.world.get_latency_ns(self.node, self.node), "connection refused"),
+        };
+        self.timers.push(context.now_ns + delay_ns, Timer::FailHandshake(connection, cause));
+    }
+
+    pub(super) fn handle_connect(&mut self, context: &mut Context, remote: Socket) {
+        // A router drops the packet without a reply.
+        if !context.world.plans[self.node].profile.inbound {
+            return;
+        }
+        let Some(key) = self.key else {
+            return self.send_packet(context, ConnectionId(0), remote, Body::Reset);
+        };
+        let connection = self.start_handshake(Handshake::Accepting(remote));
+        self.send_packet(context, connection, remote, Body::Accept(key));
+    }
+
+    pub(super) fn finish_handshake(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        remote: Socket,
+        key: PeerKey,
+    ) {
+        let (address, is_outbound) = match self.handshakes.remove(&connection).zip(self.key) {
+            None => return self.send_packet(context, connection, remote, Body::Reset),
+            Some((Handshake::Accepting(_), _)) => {
+                ((get_address(remote.node).ip(), EPHEMERAL_PORT).into(), false)
+            }
+            Some((Handshake::Dialing(address), own_key)) => {
+                self.send_packet(context, connection, remote, Body::Finish(own_key));
+                (address, true)
+            }
+        };
+        for counter in [Counter::UploadedBytes, Counter::DownloadedBytes, Counter::ControlBytes] {
+            context.counters[counter] += HANDSHAKE_BYTES;
+        }
+        let session = self.liar.as_ref().map(|liar| liar.start_session(address.ip()));
+        self.endpoints.insert(connection, Box::new(Endpoint::new(remote, session)));
+        self.events.push_back(Event::Connected { connection, key, address, is_outbound });
+    }
+
+    pub(super) fn fail_handshake(&mut self, connection: ConnectionId, cause: &str) {
+        if let Some(Handshake::Dialing(address)) = self.handshakes.remove(&connection) {
+            self.events.push_back(Event::DialFailed { address, cause: cause.to_owned() });
+        }
+    }
+
+    fn start_handshake(&mut self, handshake: Handshake) -> ConnectionId {
+        self.last_connection.0 += 1;
+        self.handshakes.insert(self.last_connection, handshake);
+        self.last_connection
+    }
+}

@@ -1,0 +1,210 @@
+//! A node's connections. A segment crosses the sender's uplink, the latency and the receiver's downlink.
+//!
+//! Each link belongs to one node and flow control is by packets, so nodes share no state and run in parallel.
+
+mod endpoint;
+mod handshake;
+mod link;
+mod packet;
+mod receive;
+mod send;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use cistern_protocol::{ConnectionId, Event, PeerKey};
+use cistern_testnet::liar::Liar;
+use rustc_hash::FxHashMap;
+
+pub use self::packet::Packet;
+
+use self::endpoint::Endpoint;
+use self::handshake::Handshake;
+use self::link::Link;
+use self::packet::{Body, Segment, Socket};
+use self::send::OutboundMessage;
+use crate::counters::{Counter, Counters};
+use crate::time::TimerQueue;
+use crate::world::{NodeIndex, World, get_address};
+
+const BYTES_PER_S_PER_MBIT: f64 = 125_000.0;
+/// A packet's rank has the sender's index above this many bits of sequence number.
+const SEQUENCE_BITS: u32 = 48;
+
+/// What a node's components use while they handle one batch.
+pub struct Context<'a> {
+    pub world: &'a World,
+    pub now_ns: u64,
+    pub counters: &'a mut Counters,
+}
+
+enum Timer {
+    /// Fails a handshake that is not complete, with this cause.
+    FailHandshake(ConnectionId, &'static str),
+    /// Ends the pause after a part of a dripped payload.
+    ResumeDrip(ConnectionId),
+    /// Queues messages that a liar delayed.
+    QueueMessages(ConnectionId, Vec<OutboundMessage>),
+}
+
+/// It outlives the node's processes, as the kernel does.
+pub struct Transport {
+    node: NodeIndex,
+    /// `None` while no process listens.
+    key: Option<PeerKey>,
+    pub liar: Option<Arc<Liar>>,
+    last_connection: ConnectionId,
+    packet_count: u64,
+    handshakes: FxHashMap<ConnectionId, Handshake>,
+    endpoints: FxHashMap<ConnectionId, Box<Endpoint>>,
+    /// Each segment with its own and its remote end.
+    uplink: Link<(ConnectionId, Socket, Segment)>,
+    downlink: Link<(ConnectionId, Segment)>,
+    timers: TimerQueue<Timer>,
+    /// The packets that a partition or a pause holds back. They arrive afterwards, as retransmissions would.
+    held_packets: Vec<Packet>,
+    pub events: VecDeque<Event>,
+}
+
+impl Transport {
+    pub fn new(world: &World, node: NodeIndex) -> Self {
+        let profile = &world.plans[node].profile;
+        let is_liar = !profile.behaviors.is_empty();
+        Self {
+            node,
+            key: None,
+            liar: is_liar.then(|| Liar::with_environment(profile, world.environment.clone())),
+            last_connection: ConnectionId(0),
+            packet_count: 0,
+            handshakes: FxHashMap::default(),
+            endpoints: FxHashMap::default(),
+            uplink: Link::new(get_bytes_per_s(profile.uplink_mbit)),
+            downlink: Link::new(get_bytes_per_s(profile.downlink_mbit)),
+            timers: TimerQueue::default(),
+            held_packets: Vec::new(),
+            events: VecDeque::new(),
+        }
+    }
+
+    pub fn start_listening(&mut self, key: PeerKey) {
+        self.key = Some(key);
+    }
+
+    /// Resets every connection, as the end of a process does.
+    pub fn reset_connections(&mut self, context: &mut Context) {
+        let endpoints = self.endpoints.drain().map(|(connection, endpoint)| (connection, endpoint.remote));
+        let accepted = self.handshakes.drain().filter_map(|(connection, handshake)| match handshake {
+            Handshake::Accepting(remote) => Some((connection, remote)),
+            Handshake::Dialing(_) => None,
+        });
+        let closing =
+            self.uplink.drain_items().into_iter().map(|(connection, remote, _)| (connection, remote));
+        let mut connections: Vec<_> = endpoints.chain(accepted).chain(closing).collect();
+        connections.sort_by_key(|(connection, _)| *connection);
+        connections.dedup_by_key(|(connection, _)| *connection);
+        for (connection, remote) in connections {
+            self.send_packet(context, connection, remote, Body::Reset);
+        }
+        self.downlink.drain_items();
+        (self.key, self.timers, self.events) = Default::default();
+    }
+
+    /// Applies the current throttle, and takes the held packets that may arrive now.
+    pub fn apply_faults(&mut self, context: &mut Context, is_paused: bool) {
+        let profile = &context.world.plans[self.node].profile;
+        let throttle_mbit = context.world.faults.throttles_mbit.get(&profile.address.ip()).copied();
+        self.uplink.bytes_per_s = get_bytes_per_s(profile.uplink_mbit).min(get_bytes_per_s(throttle_mbit));
+        self.downlink.bytes_per_s =
+            get_bytes_per_s(profile.downlink_mbit).min(get_bytes_per_s(throttle_mbit));
+        for packet in std::mem::take(&mut self.held_packets) {
+            self.handle_packet(context, packet, is_paused);
+        }
+    }
+
+    pub fn handle_packet(&mut self, context: &mut Context, packet: Packet, is_paused: bool) {
+        let (own_ip, sender_ip) = (get_address(self.node).ip(), get_address(packet.sender.node).ip());
+        if is_paused || context.world.faults.is_blocked(own_ip, sender_ip) {
+            return self.held_packets.push(packet);
+        }
+        let Packet { sender, connection, body } = packet;
+        match body {
+            Body::Connect => self.handle_connect(context, sender),
+            Body::Accept(key) | Body::Finish(key) => self.finish_handshake(context, connection, sender, key),
+            Body::Reset => {
+                self.fail_handshake(connection, "connection refused");
+                self.remove_endpoint(context, connection);
+            }
+            Body::Window(limit) => {
+                if let Some(endpoint) = self.endpoints.get_mut(&connection) {
+                    endpoint.send_limit = limit;
+                    self.fill_socket(context, connection);
+                }
+            }
+            Body::Segment(segment) if self.endpoints.contains_key(&connection) => {
+                self.downlink.push(context.now_ns, connection, segment.byte_count, (connection, segment));
+            }
+            Body::Segment(_) => {}
+        }
+    }
+
+    /// Runs the timers and the links up to the present.
+    pub fn advance_links(&mut self, context: &mut Context) {
+        while let Some(timer) = self.timers.pop_due(context.now_ns) {
+            match timer {
+                Timer::FailHandshake(connection, cause) => self.fail_handshake(connection, cause),
+                Timer::ResumeDrip(connection) => self.resume_drip(context, connection),
+                Timer::QueueMessages(connection, messages) => {
+                    self.queue_messages(context, connection, messages)
+                }
+            }
+        }
+        while let Some((connection, segment)) = self.downlink.pop_transmitted(context.now_ns) {
+            self.receive_segment(context, connection, segment);
+        }
+        while let Some((connection, remote, segment)) = self.uplink.pop_transmitted(context.now_ns) {
+            context.counters[Counter::UploadedBytes] += segment.byte_count;
+            if let Some(endpoint) = self.endpoints.get_mut(&connection) {
+                endpoint.unsent_bytes -= segment.byte_count;
+            }
+            self.send_packet(context, connection, remote, Body::Segment(segment));
+            self.fill_socket(context, connection);
+        }
+    }
+
+    pub fn get_due_ns(&self) -> u64 {
+        self.timers.get_due_ns().min(self.uplink.get_due_ns()).min(self.downlink.get_due_ns())
+    }
+
+    /// Lists the other end of each connection, in no particular order.
+    pub fn list_peers(&self) -> impl ExactSizeIterator<Item = NodeIndex> {
+        self.endpoints.values().map(|endpoint| endpoint.remote.node)
+    }
+
+    /// Returns the number of requests that have no complete response yet.
+    pub fn count_outstanding_requests(&self) -> usize {
+        self.endpoints.values().map(|endpoint| endpoint.expected.len()).sum()
+    }
+
+    fn send_packet(&mut self, context: &Context, connection: ConnectionId, remote: Socket, body: Body) {
+        let latency_count = if matches!(body, Body::Connect) { 3 } else { 1 };
+        let arrival_ns =
+            context.now_ns + latency_count * context.world.get_latency_ns(self.node, remote.node);
+        self.packet_count += 1;
+        let rank = (self.node as u64) << SEQUENCE_BITS | self.packet_count;
+        let packet =
+            Packet { sender: Socket { node: self.node, connection }, connection: remote.connection, body };
+        context.world.post_packet(remote.node, arrival_ns, rank, packet);
+    }
+
+    fn remove_endpoint(&mut self, context: &mut Context, connection: ConnectionId) -> Option<Box<Endpoint>> {
+        let endpoint = self.endpoints.remove(&connection)?;
+        context.counters[Counter::DisconnectCount] += 1;
+        self.events.push_back(Event::Disconnected(connection));
+        Some(endpoint)
+    }
+}
+
+/// `None` is an unlimited rate.
+pub fn get_bytes_per_s(rate_mbit: Option<f64>) -> f64 {
+    rate_mbit.map_or(f64::INFINITY, |rate_mbit| rate_mbit * BYTES_PER_S_PER_MBIT)
+}

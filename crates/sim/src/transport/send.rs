@@ -1,0 +1,150 @@
+//! The path of a message from the protocol, through a liar's session if there is one, to the uplink.
+
+use cistern_protocol::{ConnectionId, Control, Event, Message, Request, RequestId, wire};
+use cistern_testnet::liar::{Delivery, Timing};
+
+use super::endpoint::{PROGRESS_INTERVAL_NS, QueuedPayload, RECORD_OVERHEAD_BYTES};
+use super::packet::{Frame, Segment};
+use super::{Context, Timer, Transport};
+use crate::counters::Counter;
+use crate::liar::{compact_payload, expand_payload};
+use crate::payload::Payload;
+
+/// A part takes the uplink for this long, within [`PART_BYTES_LIMITS`].
+const PART_DURATION_S: f64 = 0.008;
+const PART_BYTES_LIMITS: (u64, u64) = (16 << 10, 64 << 10);
+
+pub enum OutboundMessage {
+    Control(Control),
+    Data(QueuedPayload),
+}
+
+impl Transport {
+    pub fn send_request(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        id: RequestId,
+        request: Request,
+        max_payload_bytes: u64,
+    ) {
+        let Some(endpoint) = self.endpoints.get_mut(&connection) else { return };
+        context.counters[Counter::RequestCount] += 1;
+        endpoint.expect_response(id, &request, max_payload_bytes);
+        self.send_message(context, connection, Message::Control(Control::Request { id, request }));
+    }
+
+    pub fn send_message(&mut self, context: &mut Context, connection: ConnectionId, mut message: Message) {
+        let Some(endpoint) = self.endpoints.get_mut(&connection) else { return };
+        let mut original = None;
+        match &mut message {
+            Message::Data { id, payload } => {
+                let symbolic = Payload::from_buffer(payload);
+                (original, *payload) = (Some((*id, symbolic)), compact_payload(symbolic));
+            }
+            Message::Control(Control::Cancel { .. }) => context.counters[Counter::CancelCount] += 1,
+            Message::Control(_) => {}
+        }
+        let delivery = match &mut endpoint.session {
+            Some(session) => session.handle_outbound(message),
+            None => Delivery { messages: vec![message], timing: Timing::Immediate },
+        };
+        self.send_delivery(context, connection, delivery, original);
+    }
+
+    /// Flushes the queued control messages, drops the queued payloads and closes.
+    pub fn disconnect(&mut self, context: &mut Context, connection: ConnectionId) {
+        let Some(endpoint) = self.remove_endpoint(context, connection) else { return };
+        let controls =
+            endpoint.controls.into_iter().map(|(byte_count, control)| (byte_count, Frame::Control(control)));
+        for (byte_count, frame) in controls.chain([(RECORD_OVERHEAD_BYTES, Frame::Close)]) {
+            let item = (connection, endpoint.remote, Segment { byte_count, frame });
+            self.uplink.push(context.now_ns, connection, byte_count, item);
+        }
+    }
+
+    /// `original` is the response of the protocol from which the payloads of `delivery` derive.
+    pub(super) fn send_delivery(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        Delivery { messages, timing }: Delivery,
+        original: Option<(RequestId, Payload)>,
+    ) {
+        let mut awaited_id = original.map(|(id, _)| id);
+        let convert_message = |message| match message {
+            Message::Control(control) => OutboundMessage::Control(control),
+            Message::Data { id, payload } => {
+                let (_, true_payload) = original.expect("a liar sends data only in place of data");
+                let (payload, is_awaited) =
+                    (expand_payload(true_payload, &payload), awaited_id.take().is_some());
+                OutboundMessage::Data(QueuedPayload { id, payload, timing, is_awaited, sent_bytes: 0 })
+            }
+        };
+        let messages = messages.into_iter().map(convert_message).collect();
+        self.events.extend(awaited_id.map(|id| Event::DataSent { connection, id }));
+        match timing {
+            Timing::Delay(delay) => {
+                self.timers.push(
+                    context.now_ns + delay.as_nanos() as u64,
+                    Timer::QueueMessages(connection, messages),
+                );
+            }
+            _ => self.queue_messages(context, connection, messages),
+        }
+    }
+
+    pub(super) fn queue_messages(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        messages: Vec<OutboundMessage>,
+    ) {
+        let Some(endpoint) = self.endpoints.get_mut(&connection) else { return };
+        for message in messages {
+            match message {
+                OutboundMessage::Data(payload) => endpoint.payloads.push_back(payload),
+                OutboundMessage::Control(control) => {
+                    // A greedy liar adds requests of its own.
+                    if let Control::Request { id, request } = &control
+                        && endpoint.find_expected(*id).is_none()
+                    {
+                        endpoint.expect_response(*id, request, u64::MAX);
+                    }
+                    let mut frame = Vec::new();
+                    wire::encode_control(&control, &mut frame)
+                        .expect("the protocol respects the frame limit");
+                    endpoint.controls.push_back((frame.len() as u64 + RECORD_OVERHEAD_BYTES, control));
+                }
+            }
+        }
+        self.fill_socket(context, connection);
+    }
+
+    pub(super) fn resume_drip(&mut self, context: &mut Context, connection: ConnectionId) {
+        if let Some(endpoint) = self.endpoints.get_mut(&connection) {
+            endpoint.is_pausing = false;
+            self.fill_socket(context, connection);
+        }
+    }
+
+    /// Moves queued bytes to the uplink while the socket and the receiver's window take them.
+    pub(super) fn fill_socket(&mut self, context: &mut Context, connection: ConnectionId) {
+        let Some(endpoint) = self.endpoints.get_mut(&connection) else { return };
+        let max_part_bytes = ((self.uplink.bytes_per_s * PART_DURATION_S) as u64)
+            .clamp(PART_BYTES_LIMITS.0, PART_BYTES_LIMITS.1);
+        let was_pausing = endpoint.is_pausing;
+        while let Some((segment, sent_id)) = endpoint.take_segment(max_part_bytes) {
+            self.events.extend(sent_id.map(|id| Event::DataSent { connection, id }));
+            self.uplink.push(
+                context.now_ns,
+                connection,
+                segment.byte_count,
+                (connection, endpoint.remote, segment),
+            );
+        }
+        if endpoint.is_pausing && !was_pausing {
+            self.timers.push(context.now_ns + PROGRESS_INTERVAL_NS, Timer::ResumeDrip(connection));
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! The state that all nodes share. While nodes run, only the inboxes change.
+
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use anyhow::{Result, ensure};
+use cistern_testnet::runner::{NodePlan, list_addresses, sample_plans};
+use cistern_testnet::scenario::Scenario;
+use cistern_testnet::shared::{LinkFaults, SharedDirectory};
+use parking_lot::Mutex;
+
+use crate::chain::Chain;
+use crate::liar::SimulatedEnvironment;
+use crate::time::{NEVER_NS, TICK_NS, TimerQueue, convert_to_ns};
+use crate::transport::Packet;
+
+/// Each node has its own /24 in `10.0.0.0/8`, and some are left for made-up peers.
+const MAX_NODE_COUNT: usize = 64_000;
+const PEER_PORT: u16 = 17_600;
+
+/// The position of a node in [`World::plans`].
+pub type NodeIndex = usize;
+
+/// The settings of a run that a scenario file does not have.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    /// The probability that a job fails with a local disk error
+    #[arg(long, value_name = "PROBABILITY", default_value_t = 0.0, value_parser = parse_probability)]
+    pub disk_error_rate: f64,
+
+    /// Delay each job by a random time of up to this many milliseconds
+    #[arg(long, value_name = "MS", default_value_t = 0)]
+    pub max_job_delay_ms: u32,
+
+    /// After the run, undo every fault and require all honest nodes to catch up within this time
+    #[arg(long, value_name = "SECONDS")]
+    pub heal_timeout_s: Option<f64>,
+
+    /// Print the events and actions of this node, such as `newcomer.0`, to standard error
+    #[arg(long, value_name = "NAME")]
+    pub trace_node: Option<String>,
+}
+
+fn parse_probability(text: &str) -> Result<f64> {
+    let value = text.parse()?;
+    ensure!((0.0..=1.0).contains(&value), "{value} is not between 0 and 1");
+    Ok(value)
+}
+
+pub struct World {
+    pub options: Options,
+    pub chain: Chain,
+    pub plans: Vec<NodePlan>,
+    pub faults: LinkFaults,
+    pub environment: Arc<SimulatedEnvironment>,
+    /// The start of the run's clock; [`NEVER_NS`] while the stored nodes connect.
+    pub start_ns: u64,
+    /// What each node adds to the one-way latency of its connections.
+    latencies_ns: Vec<u64>,
+    inboxes: Vec<Mutex<TimerQueue<Packet>>>,
+    /// When each node has its next event. An element is written only under the lock of its inbox.
+    due_times_ns: Vec<AtomicU64>,
+}
+
+impl World {
+    pub fn new(scenario: &Scenario, options: &Options) -> Result<Self> {
+        let node_count = scenario.groups.iter().map(|group| group.count).fold(0, usize::saturating_add);
+        ensure!(
+            node_count <= MAX_NODE_COUNT,
+            "the scenario has {node_count} nodes; the limit is {MAX_NODE_COUNT}"
+        );
+        let chain = Chain::generate(scenario)?;
+        let plans = sample_plans(
+            scenario,
+            &chain.blocks,
+            get_address,
+            Path::new(""),
+            &SharedDirectory(PathBuf::new()),
+        );
+        if let Some(name) = &options.trace_node {
+            ensure!(plans.iter().any(|plan| plan.name == *name), "the scenario has no node called {name:?}");
+        }
+        Ok(Self {
+            options: options.clone(),
+            chain,
+            faults: LinkFaults::default(),
+            environment: Arc::new(SimulatedEnvironment::new(list_addresses(&plans, get_address))),
+            start_ns: NEVER_NS,
+            latencies_ns: plans.iter().map(|plan| convert_to_ns(plan.profile.rtt_ms / 2000.0)).collect(),
+            inboxes: plans.iter().map(|_| Mutex::default()).collect(),
+            due_times_ns: plans.iter().map(|_| AtomicU64::new(NEVER_NS)).collect(),
+            plans,
+        })
+    }
+
+    /// Returns the node that has the address `ip`.
+    pub fn find_node(&self, ip: IpAddr) -> Option<NodeIndex> {
+        let IpAddr::V4(ipv4) = ip else { return None };
+        let [_, high, low, _] = ipv4.octets();
+        let index = usize::from(u16::from_be_bytes([high, low]));
+        (index < self.plans.len() && get_address(index).ip() == ip).then_some(index)
+    }
+
+    /// Returns the one-way latency, which is a positive multiple of [`TICK_NS`].
+    pub fn get_latency_ns(&self, first: NodeIndex, second: NodeIndex) -> u64 {
+        round_latency(self.latencies_ns[first] + self.latencies_ns[second])
+    }
+
+    /// Returns the least latency. Within a window of this length no node can affect another.
+    pub fn get_lookahead_ns(&self) -> u64 {
+        round_latency(2 * self.latencies_ns.iter().min().unwrap_or(&0))
+    }
+
+    /// `rank` orders packets that arrive together, so that the order of the calls does not matter.
+    pub fn post_packet(&self, receiver: NodeIndex, arrival_ns: u64, rank: u64, packet: Packet) {
+        let mut inbox = self.inboxes[receiver].lock();
+        inbox.push_ranked(arrival_ns, rank, packet);
+        self.due_times_ns[receiver].fetch_min(arrival_ns, Ordering::Relaxed);
+    }
+
+    pub fn take_packet(&self, receiver: NodeIndex, now_ns: u64) -> Option<Packet> {
+        self.inboxes[receiver].lock().pop_due(now_ns)
+    }
+
+    /// Records and returns the earlier of `timer_ns` and the arrival of the node's next packet.
+    pub fn schedule_node(&self, node: NodeIndex, timer_ns: u64) -> u64 {
+        let inbox = self.inboxes[node].lock();
+        let due_ns = inbox.get_due_ns().min(timer_ns.min(NEVER_NS).next_multiple_of(TICK_NS));
+        self.due_times_ns[node].store(due_ns, Ordering::Relaxed);
+        due_ns
+    }
+
+    pub fn get_due_ns(&self, node: NodeIndex) -> u64 {
+        self.due_times_ns[node].load(Ordering::Relaxed)
+    }
+}
+
+/// Returns the listen address of a node. Addresses ascend with the index.
+pub fn get_address(node: NodeIndex) -> SocketAddr {
+    let [high, low] = (node as u16).to_be_bytes();
+    (Ipv4Addr::new(10, high, low, 1), PEER_PORT).into()
+}
+
+fn round_latency(latency_ns: u64) -> u64 {
+    latency_ns.clamp(1, NEVER_NS / 8).next_multiple_of(TICK_NS)
+}
