@@ -82,10 +82,11 @@ impl TrueChain {
         })
     }
 
-    /// Generates the same block sizes with headers that match no body, at a cost that does not depend on the sizes.
+    /// Generates the same block sizes with the hash of an empty body in every header, at a cost that does not depend on the sizes.
     /// It accepts coding parameters that break the storage cap, so that a few nodes can hold an epoch.
     pub fn generate_without_bodies(seed: u64, spec: &LedgerSpec) -> Result<Self> {
-        Self::build_chain(seed, spec, |_, height, _| blake3::hash(&height.to_le_bytes()))
+        // The hash is the true one for an empty body, which an epoch's layout checks.
+        Self::build_chain(seed, spec, |_, _, _| blake3::hash(&[]))
     }
 
     fn build_chain(seed: u64, spec: &LedgerSpec, hash_body: BodyHasher) -> Result<Self> {
