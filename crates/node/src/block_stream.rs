@@ -29,6 +29,14 @@ pub enum StreamError {
         /// The first block that is missing.
         height: u64,
     },
+    /// The node has as many open streams, or reads of one block, as it admits.
+    #[error("the limit of {max_count} open {kind} is reached; try again later")]
+    LimitReached {
+        /// The limit. That of streams grows with the memory limit.
+        max_count: usize,
+        /// `"streams"` or `"reads"`.
+        kind: &'static str,
+    },
     /// The node stopped before the stream's end.
     #[error(transparent)]
     Stopped(#[from] NodeStopped),

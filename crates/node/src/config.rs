@@ -2,6 +2,7 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZeroU64;
+use std::ops::Range;
 use std::path::PathBuf;
 
 use cistern_code::{SliceId, validate_coding};
@@ -58,7 +59,8 @@ pub struct NodeConfig {
     pub allowed_scopes: Vec<Scope>,
     /// Where the node writes the block stream. The default is nowhere.
     pub output: Option<OutputConfig>,
-    /// The last height that is written to `output`. The default is to follow the tip.
+    /// The last height that is written to `output`. The node then fetches only the epochs from the output's
+    /// `from_height` to this height. The default is to follow the tip.
     pub until_height: Option<u64>,
 }
 
@@ -102,10 +104,28 @@ impl NodeConfig {
         Err(NodeError::InvalidConfig(cause))
     }
 
+    pub(crate) fn get_sync_heights(&self) -> Range<u64> {
+        let from_height = self.output.as_ref().and_then(|output| output.from_height).unwrap_or(0);
+        self.until_height.map_or(0..u64::MAX, |height| from_height..height.saturating_add(1))
+    }
+
     /// Returns the memory for droplets and symbols. A sixteenth of the limit is left for the pool's rounding
     /// and the decoders' graphs, which grow with the budget.
     pub fn get_decode_budget_bytes(&self) -> u64 {
-        self.memory_limit_bytes - self.memory_limit_bytes / 16 - FIXED_MEMORY_MARGIN_BYTES
+        self.memory_limit_bytes
+            - self.memory_limit_bytes / 16
+            - FIXED_MEMORY_MARGIN_BYTES
+            - self.get_read_budget_bytes()
+    }
+
+    /// Returns the memory that historic reads have even during a rebuild.
+    pub fn get_read_budget_bytes(&self) -> u64 {
+        self.memory_limit_bytes / 32
+    }
+
+    /// Returns the bound on open streams of more than one block. A stuck one keeps about 8 MiB.
+    pub(crate) fn get_max_stream_count(&self) -> usize {
+        (self.memory_limit_bytes / (32 << 20)).max(4) as usize
     }
 
     pub(crate) fn create_peering_config(

@@ -28,6 +28,9 @@ use crate::transport::Transport;
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_IDLE_TRAFFIC_BYTES: u64 = 8 << 20;
 
+/// The bound on open streams of one block. Each may have a thread.
+const MAX_READ_COUNT: usize = 128;
+
 /// `Break` carries the result of [`crate::Node::wait`].
 type Flow = ControlFlow<Result<(), NodeError>>;
 
@@ -43,11 +46,13 @@ pub(crate) struct Components {
     pub(crate) pool: BufferPool,
     pub(crate) seeds: Vec<String>,
     pub(crate) clock_offset_ms: i64,
+    pub(crate) max_stream_count: usize,
 }
 
 /// The driver's side of a [`BlockStream`].
 struct OpenStream {
     end_height: u64,
+    is_single_block: bool,
     result: oneshot::Sender<Result<(), StreamError>>,
 }
 
@@ -226,6 +231,12 @@ impl Driver {
     fn open_stream(&mut self, request: StreamRequest) -> Result<BlockStream, StreamError> {
         let header_height = self.node.protocol.get_status(self.now).header_height;
         let heights = request.get_heights(header_height.map_or(0, |height| height + 1))?;
+        let is_single_block = heights.end - heights.start == 1;
+        let (max_count, kind) =
+            if is_single_block { (MAX_READ_COUNT, "reads") } else { (self.node.max_stream_count, "streams") };
+        if self.streams.values().filter(|open| open.is_single_block == is_single_block).count() >= max_count {
+            return Err(StreamError::LimitReached { max_count, kind });
+        }
         self.last_stream.0 += 1;
         let stream = self.last_stream;
         let (sink, pieces) = create_channel_sink();
@@ -233,7 +244,7 @@ impl Driver {
         if heights.is_empty() {
             _ = result.send(Ok(()));
         } else {
-            self.streams.insert(stream, OpenStream { end_height: heights.end, result });
+            self.streams.insert(stream, OpenStream { end_height: heights.end, is_single_block, result });
             self.node.executor.add_stream(stream, sink);
             self.node.protocol.handle_event(self.now, Event::StreamOpened { stream, heights });
         }

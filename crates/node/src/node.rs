@@ -129,19 +129,21 @@ fn create_components(config: NodeConfig, hooks: NodeHooks) -> Result<Components,
         coding: config.genesis.coding,
         peering,
         decode_budget_bytes,
+        read_budget_bytes: config.get_read_budget_bytes(),
         max_holders_per_subnet: config.max_holders_per_subnet,
+        sync_heights: config.get_sync_heights(),
         has_seeds: !config.seeds.is_empty(),
         random_seed: rand::random(),
     };
     let now = read_clocks(hooks.clock_offset_ms);
     let mut protocol = Protocol::new(now, protocol_config, stored);
     if let Some((sink, first_height)) = output {
-        let end_height = config.until_height.map_or(u64::MAX, |height| height.saturating_add(1));
-        let heights = first_height..end_height.max(first_height);
+        let heights = first_height..config.get_sync_heights().end.max(first_height);
         executor.add_stream(StreamId::OUTPUT, sink);
         protocol.handle_event(now, Event::StreamOpened { stream: StreamId::OUTPUT, heights });
     }
 
+    let max_stream_count = config.get_max_stream_count();
     let (command_sender, commands) = mpsc::unbounded_channel();
     let handle = NodeHandle { commands: command_sender, genesis: config.genesis, listen_address };
     let (seeds, clock_offset_ms) = (config.seeds, hooks.clock_offset_ms);
@@ -156,5 +158,6 @@ fn create_components(config: NodeConfig, hooks: NodeHooks) -> Result<Components,
         pool,
         seeds,
         clock_offset_ms,
+        max_stream_count,
     })
 }

@@ -121,7 +121,7 @@ impl BodyFetcher {
         }
         let mut covered = context.local.get_inventory().raw_heights.clone();
         covered.extend(self.iter_claims().map(|claim| claim.heights.clone()));
-        let needed_ranges: Vec<Range<u64>> = std::iter::once(context.local.get_unsealed_heights())
+        let needed_ranges: Vec<Range<u64>> = std::iter::once(context.local.get_unsealed_sync_heights())
             .chain(epochs.iter().map(|&epoch| context.local.get_heights(epoch)))
             .collect();
         for mut gap in needed_ranges.iter().flat_map(|heights| covered.gaps(heights)) {

@@ -1,5 +1,7 @@
 //! What the state machine starts from.
 
+use std::ops::Range;
+
 use cistern_code::{EpochSummary, SliceId};
 use cistern_ledger::{ChainId, CodingParameters};
 
@@ -18,10 +20,14 @@ pub struct Config {
     pub coding: CodingParameters,
     /// Identity, addresses and connection limits.
     pub peering: PeeringConfig,
+    /// The heights whose epochs the node fetches for its store; normally `0..u64::MAX`.
+    pub sync_heights: Range<u64>,
     /// Whether the operator named any seed address.
     pub has_seeds: bool,
     /// The memory for droplets and symbols. One epoch is always admitted, even if it is larger.
     pub decode_budget_bytes: u64,
+    /// The memory for historic reads, in addition. They borrow from `decode_budget_bytes` while that is idle.
+    pub read_budget_bytes: u64,
     /// How many holders in one subnet count toward `min_saved_slices`.
     pub max_holders_per_subnet: u32,
     /// Seeds every random choice. Peers must not be able to guess it.

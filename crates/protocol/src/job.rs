@@ -11,6 +11,7 @@ use rangemap::RangeSet;
 
 use crate::ids::{ConnectionId, RequestId, StreamId};
 use crate::message::{Refusal, Request, Tip};
+use crate::reads::{ReadJob, ReadOutcome};
 
 /// One unit of work for the executor.
 #[derive(Debug)]
@@ -80,6 +81,8 @@ pub enum Job {
         /// Where their bodies are.
         origin: BlockOrigin,
     },
+    /// Change the cache of historic reads. Some of these give [`Outcome::Read`].
+    Read(ReadJob),
     /// Compute the symbol size of an epoch. Gives [`Outcome::SymbolSizeLoaded`].
     LoadSymbolSize(u64),
     /// Compare responses to [`Request::DropletRange`] with a raw epoch. Gives [`Outcome::SamplesChecked`].
@@ -113,6 +116,8 @@ pub enum BlockOrigin {
     Raw,
     /// In the decoder of the epoch with this index.
     Decoder(u64),
+    /// In the cached symbols of the epoch with this index. Only [`Job::Deliver`] has this origin.
+    Cache(u64),
 }
 
 /// A holder's response to a [`Request::DropletRange`].
@@ -152,6 +157,8 @@ pub enum Outcome {
     SliceStored { epoch: u64, result: Result<(), LocalError> },
     /// Answers [`Job::Deliver`]. All blocks below `next_height` were written, also if `result` is an error.
     Delivered { stream: StreamId, next_height: u64, result: Result<(), LocalError> },
+    /// Answers [`Job::Read`].
+    Read(ReadOutcome),
     /// Answers [`Job::LoadSymbolSize`] with the symbol size in bytes.
     SymbolSizeLoaded { epoch: u64, result: Result<u64, LocalError> },
     /// Answers [`Job::CheckSamples`] with each sample's sender and whether it is correct.

@@ -1,5 +1,6 @@
 //! The peer protocol of Cistern as a state machine with no I/O.
 
+mod admission;
 mod announce;
 mod bodies;
 mod config;
@@ -15,6 +16,7 @@ mod needs;
 pub mod peering;
 mod protocol;
 mod readiness;
+mod reads;
 mod rebuild;
 mod saving;
 mod serving;
@@ -30,4 +32,5 @@ pub use ids::{ConnectionId, Now, PeerKey, RequestId, StreamId};
 pub use job::{BlockOrigin, Inventory, Job, JobError, LocalError, Outcome, Sample};
 pub use message::*;
 pub use protocol::Protocol;
+pub use reads::{ReadJob, ReadOutcome, ReadStep, SymbolMap};
 pub use status::Status;

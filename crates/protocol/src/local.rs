@@ -19,10 +19,17 @@ pub(crate) struct LocalChain {
     complete_raw_epochs: RangeSet<u64>,
     /// The sealed epochs of which at least one raw body is stored.
     raw_epochs: RangeSet<u64>,
+    /// The heights whose epochs the node fetches for its store.
+    pub(crate) sync_heights: Range<u64>,
 }
 
 impl LocalChain {
-    pub(crate) fn new(tip: Option<Tip>, epochs: Vec<EpochSummary>, inventory: Inventory) -> Self {
+    pub(crate) fn new(
+        tip: Option<Tip>,
+        epochs: Vec<EpochSummary>,
+        inventory: Inventory,
+        sync_heights: Range<u64>,
+    ) -> Self {
         let mut chain = Self {
             tip: None,
             epochs: Vec::with_capacity(epochs.len()),
@@ -30,6 +37,7 @@ impl LocalChain {
             inventory,
             complete_raw_epochs: RangeSet::new(),
             raw_epochs: RangeSet::new(),
+            sync_heights,
         };
         chain.set_tip(tip, epochs);
         chain
@@ -140,14 +148,23 @@ impl LocalChain {
         self.raw_epochs.iter().flat_map(|epochs| self.complete_raw_epochs.gaps(epochs)).flatten()
     }
 
-    /// The ranges of sealed epochs whose slice is not stored.
-    pub(crate) fn get_missing_slices(&self) -> Vec<Range<u64>> {
-        self.inventory.slice_epochs.gaps(&(0..self.get_epoch_count())).collect()
+    /// The unsealed blocks among `sync_heights`.
+    pub(crate) fn get_unsealed_sync_heights(&self) -> Range<u64> {
+        let heights = self.get_unsealed_heights();
+        heights.start..heights.end.min(self.sync_heights.end).max(heights.start)
     }
 
-    /// The first height that the node holds neither raw nor as its slice.
+    /// The ranges of sealed epochs that overlap `sync_heights` and whose slice is not stored.
+    pub(crate) fn get_missing_slices(&self) -> Vec<Range<u64>> {
+        let end_epoch =
+            self.epochs.partition_point(|epoch| epoch.first_height < self.sync_heights.end) as u64;
+        let epochs = self.find_epoch(self.sync_heights.start).min(end_epoch)..end_epoch;
+        self.inventory.slice_epochs.gaps(&epochs).collect()
+    }
+
+    /// The first height from the start of `sync_heights` that the node holds neither raw nor as its slice.
     pub(crate) fn get_first_missing_height(&self) -> u64 {
-        let mut height = 0;
+        let mut height = self.sync_heights.start.min(self.get_next_height());
         loop {
             let slice_end = (self.inventory.slice_epochs.get(&self.find_epoch(height)))
                 .map_or(0, |epochs| self.get_heights(epochs.end).start);

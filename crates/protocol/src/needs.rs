@@ -1,8 +1,11 @@
 //! Which sealed epochs the node needs next, and whether to fetch each raw or as droplets.
 
+use std::ops::Range;
+
 use cistern_code::SLICE_DROPLET_COUNT;
 use rustc_hash::FxHashSet;
 
+use crate::admission::{Admission, admit_epochs};
 use crate::bodies::find_offer;
 use crate::context::Context;
 use crate::rebuild::{MAX_OPEN_EPOCHS, Rebuild};
@@ -16,12 +19,16 @@ const PREFERRED_DROPLET_PERCENT: u64 = 150;
 pub(crate) struct Needs {
     pub(crate) coded_epochs: Vec<u64>,
     pub(crate) raw_epochs: Vec<u64>,
+    /// The blocks to fetch without the rest of their epochs.
+    pub(crate) read_ranges: Vec<Range<u64>>,
 }
 
 impl Needs {
     pub(crate) fn compute(context: &Context, streams: &Streams, rebuild: &Rebuild) -> Self {
-        let mut needs = Self::default();
-        for epoch in list_needed_epochs(context, streams) {
+        let Admission { whole_epochs, read_ranges } =
+            admit_epochs(context, streams, rebuild, iter_store_epochs(context));
+        let mut needs = Self { read_ranges, ..Self::default() };
+        for epoch in whole_epochs {
             let is_raw_preferred = !rebuild.has_fetch(epoch) && is_raw_preferred(context, epoch);
             if !is_raw_preferred {
                 needs.coded_epochs.push(epoch);
@@ -34,22 +41,14 @@ impl Needs {
     }
 }
 
-/// Every stream's next epoch, then every stream's second one and so on; then those that the store needs.
-fn list_needed_epochs(context: &Context, streams: &Streams) -> Vec<u64> {
+/// The epochs that the store needs, in order.
+fn iter_store_epochs(context: &Context) -> impl Iterator<Item = u64> {
     let local = &context.local;
-    let mut stream_epochs: Vec<(usize, u64)> =
-        streams.iter_epoch_windows(local).flat_map(|window| window.enumerate()).collect();
-    stream_epochs.sort_by_key(|(distance, _)| *distance);
     let missing_slices = local.get_missing_slices().into_iter().flatten().take(MAX_OPEN_EPOCHS);
     // Part of a raw epoch can neither check holders nor be deleted, until the epoch is whole in either form.
     let partial_epochs =
         local.iter_partial_raw_epochs().filter(|&epoch| local.has_slice(epoch) && !local.is_saved(epoch));
-    let mut listed = FxHashSet::default();
-    (stream_epochs.into_iter().map(|(_, epoch)| epoch))
-        .chain(missing_slices)
-        .chain(partial_epochs.take(MAX_OPEN_EPOCHS))
-        .filter(|&epoch| !local.has_all_bodies(epoch) && listed.insert(epoch))
-        .collect()
+    missing_slices.chain(partial_epochs.take(MAX_OPEN_EPOCHS)).filter(|&epoch| !local.has_all_bodies(epoch))
 }
 
 /// Whether a peer offers the epoch's next raw body, and either few droplets exist or most bodies are here.

@@ -115,7 +115,7 @@ fn find_unencoded_raw_epoch(context: &Context) -> Option<u64> {
 fn find_prunable_epoch(context: &Context, rebuild: &Rebuild, streams: &Streams) -> Option<u64> {
     let local = &context.local;
     let saved_epochs = (local.get_raw_epochs().intersection(&local.get_inventory().saved_epochs).flatten())
-        .filter(|epoch| !streams.iter_epoch_windows(local).any(|window| window.contains(epoch)));
+        .filter(|epoch| !streams.is_epoch_awaited(local, *epoch));
     let rebuilt_epochs = local.iter_partial_raw_epochs().filter(|&epoch| rebuild.is_complete(epoch));
     saved_epochs.chain(rebuilt_epochs).find(|&epoch| local.has_slice(epoch))
 }

@@ -30,6 +30,8 @@ pub struct Status {
     pub sealed_epoch_count: u64,
     /// The number of sealed epochs of which the node holds its slice.
     pub slice_epoch_count: u64,
+    /// The number of sealed epochs whose slice the node lacks and will fetch.
+    pub missing_slice_count: u64,
     /// The number of sealed epochs that the node keeps raw because they are not saved yet.
     pub unsaved_epoch_count: u64,
     /// The body bytes in sealed epochs.

@@ -9,10 +9,17 @@ use crate::event::Action;
 use crate::ids::StreamId;
 use crate::job::{BlockOrigin, Job, LocalError};
 use crate::local::LocalChain;
+use crate::reads::Reads;
 use crate::rebuild::{MAX_OPEN_EPOCHS, Rebuild};
 
 /// How long a block must have had no source before it is reported unavailable.
 pub(crate) const UNAVAILABLE_DELAY: Duration = Duration::from_secs(5);
+/// The typical size of one delivery from memory, which is all that a stuck consumer can keep allocated.
+const CHUNK_BYTES: u64 = 4 << 20;
+/// A consumer that takes longer for one delivery counts as slow until the end of that epoch.
+const SLOW_DELIVERY_TIME: Duration = Duration::from_secs(2);
+/// A stream that needs at most one block, or one part in this many of an epoch's blocks, does not rebuild it.
+const PARTIAL_READ_DIVISOR: u64 = 8;
 
 /// Detects that the block at a cursor has had no source for [`UNAVAILABLE_DELAY`].
 #[derive(Debug, Default)]
@@ -33,14 +40,78 @@ impl UnavailableWatch {
     }
 }
 
+/// What one stream needs of the sealed epochs.
 #[derive(Debug)]
+pub(crate) struct StreamWindow {
+    pub(crate) is_output: bool,
+    /// The epoch of the next block.
+    pub(crate) next_epoch: u64,
+    /// The next epochs of which it needs enough to rebuild them whole. They may start after `next_epoch`.
+    pub(crate) whole_epochs: Range<u64>,
+    /// The blocks of its next delivery, unless one is under way.
+    pub(crate) chunk: Option<Range<u64>>,
+    pub(crate) is_slow: bool,
+    /// Whether a partial read of `next_epoch` has failed.
+    pub(crate) needs_rebuild: bool,
+}
+
+#[derive(Debug, Default)]
 struct Stream {
     /// The heights that are not delivered yet.
     heights: Range<u64>,
-    is_delivering: bool,
+    /// The start time and the origin of the delivery under way.
+    delivery: Option<(Duration, BlockOrigin)>,
+    slow_epoch: Option<u64>,
+    unreadable_epoch: Option<u64>,
     retry_at: Duration,
     watch: UnavailableWatch,
     reported_height: Option<u64>,
+}
+
+impl Stream {
+    /// The part of `heights` that lies in `epoch`.
+    fn get_portion(&self, local: &LocalChain, epoch: u64) -> Range<u64> {
+        let heights = local.get_heights(epoch);
+        heights.start.max(self.heights.start)..heights.end.min(self.heights.end)
+    }
+
+    fn get_chunk(&self, local: &LocalChain) -> Range<u64> {
+        let epoch = local.find_epoch(self.heights.start);
+        let portion = self.get_portion(local, epoch);
+        let block_count = local.get_epoch(epoch).map_or(u64::MAX, |summary| {
+            (summary.last_height + 1 - summary.first_height) * CHUNK_BYTES / summary.body_bytes.max(1)
+        });
+        portion.start..portion.end.min(portion.start.saturating_add(block_count.max(1)))
+    }
+
+    fn is_partial_read(&self, local: &LocalChain, epoch: u64) -> bool {
+        let count_heights = |heights: Range<u64>| heights.end - heights.start;
+        let epoch_count = count_heights(local.get_heights(epoch));
+        epoch_count > 1
+            && self.unreadable_epoch != Some(epoch)
+            && count_heights(self.get_portion(local, epoch)) <= (epoch_count / PARTIAL_READ_DIVISOR).max(1)
+    }
+
+    /// Returns `None` if the stream's next block is in no sealed epoch.
+    fn get_window(&self, local: &LocalChain, is_output: bool) -> Option<StreamWindow> {
+        let next_epoch = local.find_epoch(self.heights.start);
+        if self.heights.is_empty() || next_epoch >= local.get_epoch_count() {
+            return None;
+        }
+        let last_epoch = (local.find_epoch(self.heights.end - 1).min(local.get_epoch_count() - 1))
+            .min(next_epoch + MAX_OPEN_EPOCHS as u64 - 1);
+        // The node's own output also yields its slice, which takes the whole epoch.
+        let is_partial = |epoch| u64::from(!is_output && self.is_partial_read(local, epoch));
+        let first_whole_epoch = next_epoch + is_partial(next_epoch);
+        Some(StreamWindow {
+            is_output,
+            next_epoch,
+            whole_epochs: first_whole_epoch..(last_epoch + 1 - is_partial(last_epoch)).max(first_whole_epoch),
+            chunk: self.delivery.is_none().then(|| self.get_chunk(local)),
+            is_slow: self.slow_epoch == Some(next_epoch),
+            needs_rebuild: self.unreadable_epoch == Some(next_epoch),
+        })
+    }
 }
 
 #[derive(Debug, Default)]
@@ -48,11 +119,7 @@ pub(crate) struct Streams(BTreeMap<StreamId, Stream>);
 
 impl Streams {
     pub(crate) fn open(&mut self, id: StreamId, heights: Range<u64>) {
-        let watch = UnavailableWatch::default();
-        self.0.insert(
-            id,
-            Stream { heights, is_delivering: false, retry_at: Duration::ZERO, watch, reported_height: None },
-        );
+        self.0.insert(id, Stream { heights, ..Stream::default() });
     }
 
     pub(crate) fn close(&mut self, id: StreamId) {
@@ -68,13 +135,33 @@ impl Streams {
         self.0.get(&StreamId::OUTPUT)?.watch.get_unavailable_height(now)
     }
 
-    /// For each stream, the next sealed epochs that it needs.
-    pub(crate) fn iter_epoch_windows(&self, local: &LocalChain) -> impl Iterator<Item = Range<u64>> {
-        self.0.values().filter(|stream| !stream.heights.is_empty()).map(|stream| {
-            let first_epoch = local.find_epoch(stream.heights.start);
-            let end_epoch = (local.find_epoch(stream.heights.end - 1) + 1).min(local.get_epoch_count());
-            first_epoch..end_epoch.min(first_epoch + MAX_OPEN_EPOCHS as u64)
-        })
+    /// The window of each stream that waits for a sealed block, oldest first.
+    pub(crate) fn iter_windows(&self, local: &LocalChain) -> impl Iterator<Item = StreamWindow> {
+        self.0.iter().filter_map(|(&id, stream)| stream.get_window(local, id == StreamId::OUTPUT))
+    }
+
+    /// Whether a consumer that keeps up is about to need `epoch`, which delays its pruning.
+    pub(crate) fn is_epoch_awaited(&self, local: &LocalChain, epoch: u64) -> bool {
+        (self.iter_windows(local))
+            .any(|window| !window.is_slow && (window.next_epoch..window.whole_epochs.end).contains(&epoch))
+    }
+
+    /// Makes the streams that are in `epoch` rebuild it whole.
+    pub(crate) fn mark_unreadable(&mut self, local: &LocalChain, epoch: u64) {
+        for stream in self.0.values_mut().filter(|stream| local.find_epoch(stream.heights.start) == epoch) {
+            stream.unreadable_epoch = Some(epoch);
+        }
+    }
+
+    pub(crate) fn mark_slow_consumers(&mut self, context: &Context) {
+        for stream in self.0.values_mut() {
+            if stream
+                .delivery
+                .is_some_and(|(started_at, _)| context.get_time() >= started_at + SLOW_DELIVERY_TIME)
+            {
+                stream.slow_epoch = Some(context.local.find_epoch(stream.heights.start));
+            }
+        }
     }
 
     pub(crate) fn handle_delivered(
@@ -85,30 +172,38 @@ impl Streams {
         result: Result<(), LocalError>,
     ) {
         let Some(stream) = self.0.get_mut(&id) else { return };
-        stream.is_delivering = false;
+        let was_pruned = stream.delivery.take().is_some_and(|(_, origin)| origin == BlockOrigin::Raw)
+            && !context.local.get_inventory().raw_heights.contains(&next_height);
         stream.heights.start = next_height;
-        if let Err(error) = result {
+        if let Err(error) = result
+            && !was_pruned
+        {
             stream.retry_at = context.record_local_error(error);
         }
     }
 
-    /// Starts a delivery for each idle stream whose next block is at hand.
-    pub(crate) fn deliver_blocks(&mut self, context: &mut Context, rebuild: &Rebuild) {
+    /// Starts a delivery for each idle stream whose next blocks are at hand.
+    pub(crate) fn deliver_blocks(&mut self, context: &mut Context, rebuild: &Rebuild, reads: &Reads) {
         for (&id, stream) in &mut self.0 {
-            let start = stream.heights.start;
-            let epoch = context.local.find_epoch(start);
-            let end = stream.heights.end.min(context.local.get_heights(epoch).end);
-            if stream.is_delivering || start >= end || context.get_time() < stream.retry_at {
+            if stream.delivery.is_some() || context.get_time() < stream.retry_at {
                 continue;
             }
-            let (heights, origin) = if rebuild.is_complete(epoch) {
-                (start..end, BlockOrigin::Decoder(epoch))
-            } else if let Some(raw_heights) = context.local.get_inventory().raw_heights.get(&start) {
-                (start..end.min(raw_heights.end), BlockOrigin::Raw)
+            let (local, start) = (&context.local, stream.heights.start);
+            let (epoch, chunk) = (local.find_epoch(start), stream.get_chunk(local));
+            // The node's own output is never preempted, so it needs no chunks.
+            let heights = if id == StreamId::OUTPUT { stream.get_portion(local, epoch) } else { chunk };
+            let (heights, origin) = if heights.is_empty() {
+                continue;
+            } else if rebuild.is_complete(epoch) {
+                (heights, BlockOrigin::Decoder(epoch))
+            } else if let Some(raw_heights) = local.get_inventory().raw_heights.get(&start) {
+                (start..heights.end.min(raw_heights.end), BlockOrigin::Raw)
+            } else if epoch < local.get_epoch_count() && reads.has_blocks(epoch, &heights) {
+                (heights, BlockOrigin::Cache(epoch))
             } else {
                 continue;
             };
-            stream.is_delivering = true;
+            stream.delivery = Some((context.get_time(), origin));
             context.actions.run_job(Job::Deliver { stream: id, heights, origin });
         }
     }
@@ -122,7 +217,7 @@ impl Streams {
         let now = context.get_time();
         for (&id, stream) in &mut self.0 {
             let height = stream.heights.start;
-            let is_waiting = !stream.is_delivering && !stream.heights.is_empty();
+            let is_waiting = stream.delivery.is_none() && !stream.heights.is_empty();
             stream.watch.update(now, height, get_blocked_time(context, height).filter(|_| is_waiting));
             if stream.watch.get_unavailable_height(now).is_some()
                 && stream.reported_height.replace(height) != Some(height)

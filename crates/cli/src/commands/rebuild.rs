@@ -23,7 +23,7 @@ const MAX_FOLLOWING_LAG: u64 = 20;
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct RebuildOptions {
-    /// Exit once this height is delivered, ready or not, and output nothing past it
+    /// Exit once this height is delivered, ready or not, and fetch no epoch outside --from-height to this height
     #[arg(long, value_name = "HEIGHT")]
     until_height: Option<u64>,
 
@@ -140,14 +140,10 @@ impl Monitor {
     }
 
     fn has_reached_goal(&self, status: &Status) -> bool {
-        let has_all_slices = status.slice_epoch_count == status.sealed_epoch_count;
+        let has_all_slices = status.missing_slice_count == 0;
         match self.until_height {
             None => status.ready && has_all_slices,
-            // With nothing left to fetch, a slice that is missing is being encoded from raw blocks.
-            Some(_) => {
-                status.delivered_height.min(status.held_height) >= self.until_height
-                    && (has_all_slices || status.remaining_bytes > 0)
-            }
+            Some(_) => status.delivered_height.min(status.held_height) >= self.until_height && has_all_slices,
         }
     }
 
@@ -199,8 +195,6 @@ mod tests {
             delivered_height: Some(delivered_height),
             held_height: Some(delivered_height),
             header_height: Some(header_height),
-            sealed_epoch_count: 4,
-            slice_epoch_count: 4,
             ..Status::default()
         }
     }
@@ -209,7 +203,7 @@ mod tests {
     fn ready_node_waits_for_its_slices() {
         let mut monitor = Monitor::new(None, None);
         let status = Status { ready: true, ..create_status(100, 100) };
-        assert!(!monitor.check_done(&Status { slice_epoch_count: 3, ..status.clone() }, SECOND).unwrap());
+        assert!(!monitor.check_done(&Status { missing_slice_count: 1, ..status.clone() }, SECOND).unwrap());
         assert!(monitor.check_done(&status, SECOND).unwrap());
     }
 

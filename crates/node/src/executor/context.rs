@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use cistern_code::{Buffer, BufferPool, EpochLayout, LayoutError, MissingSymbolsError};
+use cistern_code::{Buffer, BufferPool, DropletId, EpochLayout, LayoutError, MissingSymbolsError};
 use cistern_ledger::{ChainCursor, Genesis};
 use cistern_protocol::{Inventory, LocalError, Outcome, StoredState, Tip};
 use cistern_store::{Store, StoreError};
@@ -31,6 +31,8 @@ pub(super) enum HostError {
     UndecodedBody { height: u64 },
     #[error("epoch {epoch} has no open decoder")]
     MissingDecoder { epoch: u64 },
+    #[error("the droplet ({droplet}) of epoch {epoch}, or one of its neighbors, is no longer held")]
+    MissingReadInput { epoch: u64, droplet: DropletId },
     #[error("cannot write the output: {0}")]
     Output(io::Error),
 }

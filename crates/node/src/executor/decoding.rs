@@ -175,6 +175,14 @@ pub(super) struct DecodedSymbols {
 }
 
 impl DecodedSymbols {
+    pub(super) fn new(layout: Arc<EpochLayout>, symbols: impl Iterator<Item = VerifiedSymbol>) -> Self {
+        Self {
+            layout,
+            symbols: symbols.map(|symbol| (symbol.get_index(), symbol)).collect(),
+            scratch_pool: None,
+        }
+    }
+
     /// Returns the body at `height` in pieces that share the memory of the symbols.
     pub(super) fn get_body_pieces(&self, height: u64) -> Result<Vec<Bytes>, HostError> {
         let pieces = self.layout.get_heights().contains(&height).then(|| {

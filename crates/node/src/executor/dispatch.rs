@@ -10,6 +10,7 @@ use super::chain::{self, BlockError};
 use super::context::{ADDRESS_BOOK_BLOB, Context, HostError};
 use super::decoding::{DecoderTable, EpochDecoder};
 use super::delivery::BodySource;
+use super::reads::SymbolCache;
 use super::worker::Worker;
 use super::{Executor, serve, slices};
 
@@ -57,6 +58,11 @@ impl Executor {
             Job::CloseDecoder(epoch) => self.close_decoder(epoch),
             Job::StoreSlice { epoch, slice, origin } => self.store_slice(epoch, slice, origin),
             Job::Deliver { stream, heights, origin } => self.deliver_blocks(stream, heights, origin),
+            Job::Read(job) => self.spawn_cache_task(move |context, cache| {
+                if let Some(outcome) = cache.run_job(context, job) {
+                    context.report_outcome(Outcome::Read(outcome));
+                }
+            }),
             Job::LoadSymbolSize(epoch) => self.spawn_job(&self.slice_worker, move |context| {
                 let result = context.load_layout(epoch).map(|layout| layout.get_symbol_bytes() as u64);
                 Outcome::SymbolSizeLoaded { epoch, result: context.finish_job(result) }
@@ -139,15 +145,28 @@ impl Executor {
         let Some(stream) = self.streams.lock().get(&id).cloned() else {
             return self.context.report_outcome(create_failure(format!("stream {} is not open", id.0)));
         };
-        let BlockOrigin::Decoder(epoch) = origin else {
-            return stream.deliver_blocks(&self.context, heights, BodySource::Store);
+        let deliver = move |context: &Arc<Context>, heights, symbols: Result<_, HostError>| match symbols {
+            Ok(symbols) => stream.deliver_blocks(context, heights, symbols),
+            Err(error) => context.report_outcome(create_failure(error.to_string())),
         };
-        self.decode_workers.spawn_task(&self.context, epoch, move |context, decoders| {
-            match get_decoder(decoders, epoch).map(|decoder| decoder.share_bodies(&heights)) {
-                Ok(symbols) => stream.deliver_blocks(context, heights, BodySource::Symbols(symbols)),
-                Err(error) => context.report_outcome(create_failure(error.to_string())),
+        match origin {
+            BlockOrigin::Raw => deliver(&self.context, heights, Ok(BodySource::Store)),
+            BlockOrigin::Decoder(epoch) => {
+                self.decode_workers.spawn_task(&self.context, epoch, move |context, decoders| {
+                    let symbols = get_decoder(decoders, epoch).map(|decoder| decoder.share_bodies(&heights));
+                    deliver(context, heights, symbols.map(BodySource::Symbols));
+                })
             }
-        });
+            BlockOrigin::Cache(epoch) => self.spawn_cache_task(move |context, cache| {
+                let symbols = cache.share_bodies(epoch, heights.clone());
+                deliver(context, heights, symbols.map(BodySource::Symbols));
+            }),
+        }
+    }
+
+    fn spawn_cache_task(&self, task: impl FnOnce(&Arc<Context>, &mut SymbolCache) + Send + 'static) {
+        let cache = Arc::clone(&self.symbol_cache);
+        self.context.spawn_task(&self.read_worker, move |context| task(context, &mut cache.lock()));
     }
 }
 

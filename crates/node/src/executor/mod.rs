@@ -4,6 +4,7 @@
 //! | --- | --- | --- |
 //! | `chain` | 1 | headers, raw bodies and submitted blocks, in order |
 //! | `decode` | 2 to 4 | the decoders; an epoch stays on one thread |
+//! | `read` | 1 | the symbol cache of historic reads, in order |
 //! | `slice` | up to 4 | slice writes, prunes and other passes over a raw epoch |
 //! | `state` | 1 | small durable records, in order |
 //! | `serve` | up to 4 | reads for peers, which never wait behind an `fsync` or a decode |
@@ -19,6 +20,7 @@ mod delivery;
 mod dispatch;
 mod maintenance;
 mod output;
+mod reads;
 mod serve;
 pub(crate) mod slices;
 mod submit;
@@ -43,6 +45,7 @@ pub(crate) use self::output::enlarge_pipe;
 pub use self::output::{
     BlockReceiver, OutputConfig, OutputError, OutputTarget, Sink, create_channel_sink, open_output,
 };
+use self::reads::SymbolCache;
 pub use self::submit::SubmitError;
 use self::worker::Worker;
 
@@ -72,6 +75,8 @@ pub struct Executor {
     context: Arc<Context>,
     chain_worker: Worker,
     decode_workers: DecodeWorkers,
+    read_worker: Worker,
+    symbol_cache: Arc<Mutex<SymbolCache>>,
     slice_worker: Arc<Worker>,
     state_worker: Arc<Worker>,
     serve_worker: Worker,
@@ -102,6 +107,8 @@ impl Executor {
             context,
             chain_worker: Worker::new("chain", 1),
             decode_workers: DecodeWorkers::new(),
+            read_worker: Worker::new("read", 1),
+            symbol_cache: Arc::default(),
             slice_worker: Arc::new(Worker::new("slice", MAX_DISK_THREAD_COUNT)),
             state_worker: Arc::new(Worker::new("state", 1)),
             serve_worker: Worker::new("serve", MAX_DISK_THREAD_COUNT),
@@ -138,8 +145,9 @@ impl Executor {
         self.maintenance_stop.lock().take();
         let streams = std::mem::take(&mut *self.streams.lock());
         streams.values().for_each(|stream| stream.close());
-        // Decode workers pass work on to the others, so they end first.
+        // The decode and read workers pass work on to the others, so they end first.
         self.decode_workers.join();
+        self.read_worker.join();
         streams.into_values().for_each(|stream| stream.finish(&self.context));
         for worker in [
             &self.chain_worker,

@@ -35,7 +35,7 @@ const SHORT_ROTATION_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Debug)]
 pub(super) struct Dialer {
     /// The start time and the address's source of each dial in progress.
-    pending: BTreeMap<SocketAddr, (Duration, Source)>,
+    pub pending: BTreeMap<SocketAddr, (Duration, Source)>,
     /// Addresses to dial although their owners are connected.
     queued_probes: BTreeSet<SocketAddr>,
     budget: TokenBucket,
@@ -213,7 +213,7 @@ impl Peering {
         target_count * answered_count.max(1) / seeds.len()
     }
 
-    fn start_dial(&mut self, now: Duration, address: SocketAddr, actions: &mut Actions) {
+    pub(super) fn start_dial(&mut self, now: Duration, address: SocketAddr, actions: &mut Actions) {
         let source = self.book.get_mut(address).map_or(Source::Inbound, |entry| {
             entry.is_attempted = true;
             entry.source
@@ -233,11 +233,11 @@ impl Peering {
         dials.chain(handshakes.map(|(_, connection)| connection.opened_at))
     }
 
-    fn get_slow_dial_delay(&self) -> Duration {
+    pub(super) fn get_slow_dial_delay(&self) -> Duration {
         SLOW_DIAL_DELAY.max(self.typical_rtt.unwrap_or_default() * 4)
     }
 
-    fn count_free_descriptors(&self) -> usize {
+    pub(super) fn count_free_descriptors(&self) -> usize {
         self.config
             .max_outbound_count
             .saturating_sub(self.get_outbound_count() + self.iter_attempt_times().count())

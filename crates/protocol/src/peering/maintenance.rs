@@ -29,6 +29,8 @@ pub(super) struct Maintenance {
     pub next_tick_at: Duration,
     tick_interval: Duration,
     surplus_since: Option<Duration>,
+    /// No surplus connection is closed before this time.
+    pub retain_until: Duration,
     next_save_at: Duration,
     save_interval: Duration,
     last_resolve_at: Option<Duration>,
@@ -41,6 +43,7 @@ impl Maintenance {
             next_tick_at: now,
             tick_interval: MIN_TICK_INTERVAL,
             surplus_since: None,
+            retain_until: now,
             next_save_at: now,
             save_interval: MIN_TICK_INTERVAL,
             last_resolve_at: None,
@@ -84,7 +87,7 @@ impl Peering {
 
     fn trim_surplus(&mut self, now: Duration, actions: &mut Actions) {
         let target_count = self.get_target_count();
-        if self.get_outbound_count() <= target_count {
+        if self.get_outbound_count() <= target_count || now < self.maintenance.retain_until {
             self.maintenance.surplus_since = None;
         } else if now >= *self.maintenance.surplus_since.get_or_insert(now) + TRIM_DELAY {
             self.maintenance.surplus_since = None;

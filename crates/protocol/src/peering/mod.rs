@@ -10,6 +10,7 @@ mod dialer;
 mod entry;
 mod exchange;
 mod handshake;
+mod holders;
 mod maintenance;
 mod message;
 mod reachability;

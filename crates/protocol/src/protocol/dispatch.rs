@@ -127,6 +127,7 @@ impl Protocol {
         self.announcer.handle_announcement(peer);
         self.headers.handle_announcement(context, connection);
         self.bodies.request_poll();
+        self.reads.handle_announcement();
         self.rebuild.update_holder(context, connection);
         self.slices.avoid_slice(context, slice);
         if context.slice != own_slice {
@@ -150,6 +151,7 @@ impl Protocol {
             (_, Request::Bodies { heights }) => {
                 self.bodies.handle_response(context, id, connection, heights, payload)
             }
+            (Requester::Reads, _) => self.reads.handle_response(&pending, Some(payload)),
             (Requester::Saving, _) => self.saver.handle_response(&pending, Some(payload)),
             _ => self.rebuild.handle_response(context, &pending, payload),
         }
@@ -159,6 +161,7 @@ impl Protocol {
         match pending.requester {
             Requester::Headers => self.headers.release_claim(pending.id),
             Requester::Bodies => self.bodies.release_claim(pending.id),
+            Requester::Reads => self.reads.handle_response(pending, None),
             Requester::Rebuild => self.rebuild.handle_failure(pending, is_unavailable),
             Requester::Saving => self.saver.handle_response(pending, None),
         }
@@ -217,6 +220,7 @@ impl Protocol {
                 self.rebuild.handle_decoded(context, epoch, (source, droplet), &events);
             }
             Outcome::Solved { epoch, result } => self.rebuild.handle_solved(context, epoch, result),
+            Outcome::Read(outcome) => self.reads.handle_outcome(context, outcome),
             Outcome::SliceStored { epoch, result } => self.slices.handle_stored(context, epoch, result),
             Outcome::Pruned { result, .. } => self.slices.handle_pruned(context, result),
             Outcome::SymbolSizeLoaded { result, .. } => self.saver.handle_symbol_size(context, result),

@@ -20,6 +20,7 @@ use crate::local::LocalChain;
 use crate::needs::Needs;
 use crate::peering::Peering;
 use crate::readiness::Readiness;
+use crate::reads::Reads;
 use crate::rebuild::Rebuild;
 use crate::saving::Saver;
 use crate::serving::ServeQueue;
@@ -45,6 +46,7 @@ pub struct Protocol {
     demand: PeerDemand,
     headers: HeaderSync,
     readiness: Readiness,
+    reads: Reads,
     rebuild: Rebuild,
     saver: Saver,
     serving: ServeQueue,
@@ -73,7 +75,7 @@ impl Protocol {
         let expects_peers = config.has_seeds || !stored.address_book.is_empty();
         let context = Context {
             now,
-            local: LocalChain::new(stored.tip, stored.epochs, stored.inventory),
+            local: LocalChain::new(stored.tip, stored.epochs, stored.inventory, config.sync_heights.clone()),
             slice,
             peering: Peering::new(now, config.peering.clone(), slice, &stored.address_book, rng.random()),
             peers: Peers::default(),
@@ -93,6 +95,7 @@ impl Protocol {
             demand: PeerDemand::default(),
             headers: HeaderSync::default(),
             readiness,
+            reads: Reads::default(),
             rebuild: Rebuild::default(),
             saver: Saver::default(),
             serving: ServeQueue::new(),
@@ -125,7 +128,7 @@ impl Protocol {
     }
 
     fn get_next_tick(&self) -> Duration {
-        if self.context.requests.is_empty() && !self.rebuild.is_active() {
+        if self.context.requests.is_empty() && !self.rebuild.is_active() && !self.reads.is_active() {
             return self.last_tick_at + IDLE_TICK_INTERVAL;
         }
         let interval = Duration::from_secs_f64(self.context.requests.get_typical_latency_s(0) / 2.0);
@@ -144,10 +147,16 @@ impl Protocol {
         self.serving.poll(context.now, &mut context.actions);
         self.headers.poll(context, is_tick);
         if is_review_due {
+            self.streams.mark_slow_consumers(context);
             self.needs = Needs::compute(context, &self.streams, &self.rebuild);
         }
         self.bodies.poll(context, &self.needs.raw_epochs, is_review_due);
-        self.streams.deliver_blocks(context, &self.rebuild);
+        let is_rebuilding = !self.needs.coded_epochs.is_empty();
+        for epoch in self.reads.poll(context, &self.needs.read_ranges, is_rebuilding, is_review_due) {
+            self.streams.mark_unreadable(&context.local, epoch);
+            self.are_needs_outdated = true;
+        }
+        self.streams.deliver_blocks(context, &self.rebuild, &self.reads);
         self.slices.poll(context, &self.rebuild, &self.streams);
         self.rebuild.poll(context, &self.needs.coded_epochs);
         self.saver.poll(context);
@@ -166,11 +175,15 @@ impl Protocol {
         // For how long a certified block has had no source, as far as is known.
         let get_blocked_time = |context: &Context, height: u64| {
             let local = &context.local;
-            if height >= local.get_next_height() || local.get_inventory().raw_heights.contains(&height) {
+            if height >= local.get_next_height().min(local.sync_heights.end)
+                || local.get_inventory().raw_heights.contains(&height)
+            {
                 return None;
             }
             let epoch = local.find_epoch(height);
-            if bodies.is_fetching(&(height..height + 1)) {
+            if bodies.is_fetching(&(height..height + 1))
+                || needs.read_ranges.iter().any(|heights| heights.start == height)
+            {
                 None
             } else if needs.coded_epochs.contains(&epoch) {
                 rebuild.get_stall_time(context.get_time(), epoch)

@@ -38,7 +38,8 @@ impl Protocol {
             slice_id: self.context.slice,
             sealed_epoch_count: epoch_count,
             slice_epoch_count: epoch_count
-                - missing_slices.iter().map(|gap| gap.end - gap.start).sum::<u64>(),
+                - inventory.slice_epochs.gaps(&(0..epoch_count)).map(|gap| gap.end - gap.start).sum::<u64>(),
+            missing_slice_count: missing_slices.iter().map(|gap| gap.end - gap.start).sum(),
             unsaved_epoch_count: (raw_epochs.flat_map(|epochs| inventory.saved_epochs.gaps(epochs)))
                 .map(|gap| gap.end - gap.start)
                 .sum(),

@@ -32,6 +32,7 @@ const MAX_PROBE_BYTES: u64 = 6 << 20;
 pub(crate) enum Requester {
     Headers,
     Bodies,
+    Reads,
     Rebuild,
     Saving,
 }

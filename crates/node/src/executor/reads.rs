@@ -1,0 +1,87 @@
+//! The cache of verified symbols that historic reads are delivered from. The protocol decides what it holds.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use cistern_code::{Buffer, EpochLayout, SymbolIndex, VerifiedSymbol, xor_into};
+use cistern_protocol::{ReadJob, ReadOutcome, ReadStep, SymbolMap};
+use rustc_hash::FxHashMap;
+
+use super::context::{Context, HostError};
+use super::decoding::DecodedSymbols;
+
+struct CachedEpoch {
+    layout: Arc<EpochLayout>,
+    symbols: FxHashMap<SymbolIndex, VerifiedSymbol>,
+}
+
+#[derive(Default)]
+pub(super) struct SymbolCache(FxHashMap<u64, CachedEpoch>);
+
+impl SymbolCache {
+    pub(super) fn run_job(&mut self, context: &Context, job: ReadJob) -> Option<ReadOutcome> {
+        match job {
+            ReadJob::Open(epoch) => Some(ReadOutcome::Opened {
+                epoch,
+                result: context.finish_job(self.open_epoch(context, epoch)),
+            }),
+            ReadJob::Resolve { step, payload } => {
+                let result = context.finish_job(self.resolve_symbol(context, step, payload));
+                Some(ReadOutcome::Resolved { step, result })
+            }
+            ReadJob::Evict { epoch, symbol } => {
+                self.0.get_mut(&epoch)?.symbols.remove(&symbol);
+                None
+            }
+            ReadJob::Close(epoch) => {
+                self.0.remove(&epoch);
+                None
+            }
+        }
+    }
+
+    /// Shares the symbols that hold the bodies of `heights` with another thread.
+    pub(super) fn share_bodies(&self, epoch: u64, heights: Range<u64>) -> Result<DecodedSymbols, HostError> {
+        let CachedEpoch { layout, symbols } =
+            self.0.get(&epoch).ok_or(HostError::MissingDecoder { epoch })?;
+        let indices = heights.flat_map(|height| layout.get_symbol_range(height));
+        Ok(DecodedSymbols::new(layout.clone(), indices.filter_map(|index| symbols.get(&index).cloned())))
+    }
+
+    fn open_epoch(&mut self, context: &Context, epoch: u64) -> Result<SymbolMap, HostError> {
+        let layout = context.load_layout(epoch)?;
+        let map = SymbolMap {
+            symbol_bytes: layout.get_symbol_bytes() as u64,
+            first_height: layout.get_heights().start,
+            block_symbols: layout.get_heights().map(|height| layout.get_symbol_range(height)).collect(),
+        };
+        self.0.insert(epoch, CachedEpoch { layout, symbols: FxHashMap::default() });
+        Ok(map)
+    }
+
+    /// Returns whether the droplet is correct. Data that this host lacks is an error, and never blames a peer.
+    fn resolve_symbol(
+        &mut self,
+        context: &Context,
+        ReadStep { epoch, droplet, symbol, .. }: ReadStep,
+        payload: Option<Buffer>,
+    ) -> Result<bool, HostError> {
+        let CachedEpoch { layout, symbols } =
+            self.0.get_mut(&epoch).ok_or(HostError::MissingDecoder { epoch })?;
+        let missing_input = || HostError::MissingReadInput { epoch, droplet };
+        let mut payload = match payload {
+            Some(payload) => payload,
+            None => context.store.read_droplet(epoch, droplet, &context.pool)?.ok_or_else(missing_input)?,
+        };
+        if payload.len() != layout.get_symbol_bytes() {
+            return Ok(false);
+        }
+        let neighbors =
+            layout.get_graph().get_neighbors(droplet).into_iter().filter(|&index| index != symbol);
+        let known: Option<Vec<&[u8]>> =
+            neighbors.map(|index| symbols.get(&index).map(AsRef::as_ref)).collect();
+        xor_into(&mut payload, &known.ok_or_else(missing_input)?);
+        let verified = VerifiedSymbol::verify(&**layout, symbol, payload);
+        Ok(verified.map(|verified| symbols.insert(symbol, verified)).is_ok())
+    }
+}

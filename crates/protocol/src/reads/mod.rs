@@ -1,0 +1,212 @@
+//! Historic reads: a few blocks of a sealed epoch, from only the droplets that they depend on.
+//!
+//! A read plans over every peer in the address book, and dials the holders that its plan names.
+//! `journal/historic-reads.md` has the measurements.
+
+mod cache;
+mod fetch;
+mod holders;
+mod job;
+mod planner;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use cistern_code::{Buffer, DropletGraph, SymbolIndex};
+
+use self::cache::{SymbolCache, SymbolKey};
+use self::fetch::SymbolFetch;
+use self::holders::HolderHistory;
+pub use self::job::{ReadJob, ReadOutcome, ReadStep, SymbolMap};
+use crate::context::Context;
+use crate::job::LocalError;
+use crate::message::Request;
+use crate::transfer::PendingRequest;
+
+/// The most epochs that are read at once. Each has a graph of up to about 500 KB.
+const MAX_ACTIVE_EPOCHS: usize = 32;
+/// While no epoch is rebuilt, reads also use one part in this many of the decode budget.
+const BORROWED_BUDGET_DIVISOR: u64 = 4;
+
+#[derive(Default)]
+pub(crate) struct Reads {
+    cache: SymbolCache,
+    fetches: BTreeMap<u64, SymbolFetch>,
+    history: HolderHistory,
+    retry_at: Duration,
+    is_poll_due: bool,
+}
+
+impl Reads {
+    pub(crate) fn is_active(&self) -> bool {
+        !self.fetches.is_empty()
+    }
+
+    /// Whether the executor can deliver `heights`, which lie in `epoch`, from its cache.
+    pub(crate) fn has_blocks(&self, epoch: u64, heights: &Range<u64>) -> bool {
+        (self.cache.get_map(epoch))
+            .is_some_and(|map| map.iter_symbols(heights).all(|symbol| self.cache.contains((epoch, symbol))))
+    }
+
+    /// Schedules a poll, since a holder that was dialed may have announced itself.
+    pub(crate) fn handle_announcement(&mut self) {
+        self.is_poll_due |= self.is_active();
+    }
+
+    /// Ends a request, with `payload` if it was answered.
+    pub(crate) fn handle_response(&mut self, pending: &PendingRequest, payload: Option<Buffer>) {
+        if let Request::Droplet { epoch, .. } = pending.request
+            && let Some(fetch) = self.fetches.get_mut(&epoch)
+        {
+            fetch.handle_response(pending.id, payload, &mut self.history);
+            self.is_poll_due = true;
+        }
+    }
+
+    pub(crate) fn handle_outcome(&mut self, context: &mut Context, outcome: ReadOutcome) {
+        self.is_poll_due = true;
+        match outcome {
+            ReadOutcome::Opened { epoch, result } => {
+                let map = result.map_err(|error| self.retry_at = context.record_local_error(error)).ok();
+                self.cache.handle_opened(epoch, map);
+            }
+            ReadOutcome::Resolved { step, result } => self.handle_resolved(context, step, result),
+        }
+    }
+
+    fn handle_resolved(&mut self, context: &mut Context, step: ReadStep, result: Result<bool, LocalError>) {
+        let ReadStep { epoch, droplet, symbol, source } = step;
+        self.cache.resolving.remove(&(epoch, symbol));
+        if let Some(fetch) = self.fetches.get_mut(&epoch) {
+            if result == Ok(true) { fetch.note_progress(context.get_time()) } else { fetch.note_failure() }
+        }
+        match (result, source) {
+            (Ok(true), _) => {
+                self.cache.touch_symbol((epoch, symbol));
+                let Some(source) = source else { return };
+                context.credit_peer(source, self.cache.get_symbol_bytes(epoch));
+                if let Some(info) = context.peers.find_sender(source) {
+                    self.history.record_success(info.address);
+                }
+            }
+            (Ok(false), Some(source)) => {
+                let (slice, slot) = (droplet.slice, droplet.slot);
+                let reason = format!("sent a false droplet (epoch {epoch}, slice {slice}, slot {slot})");
+                context.ban_sender(source, reason);
+            }
+            (Ok(false), None) => {
+                let error = LocalError(format!("the stored droplet ({droplet}) of epoch {epoch} is false"));
+                self.retry_at = context.record_local_error(error);
+            }
+            (Err(error), _) => self.retry_at = context.record_local_error(error),
+        }
+    }
+
+    /// Works on `ranges`, which are in order of priority and each lie in one sealed epoch. Returns the epochs
+    /// that cannot be read this way.
+    pub(crate) fn poll(
+        &mut self,
+        context: &mut Context,
+        ranges: &[Range<u64>],
+        is_rebuilding: bool,
+        is_review_due: bool,
+    ) -> Vec<u64> {
+        if !(std::mem::take(&mut self.is_poll_due) || is_review_due) || context.get_time() < self.retry_at {
+            return Vec::new();
+        }
+        let borrowed_bytes = context.config.decode_budget_bytes / BORROWED_BUDGET_DIVISOR;
+        let budget_bytes = context.config.read_budget_bytes + if is_rebuilding { 0 } else { borrowed_bytes };
+        let (epochs, targets) = self.collect_targets(context, ranges);
+        self.update_fetches(context, &epochs, &targets);
+        self.advance_fetches(context, &epochs, &targets, budget_bytes);
+        let pinned = self.collect_pinned_symbols(&targets);
+        let limit_bytes = budget_bytes.saturating_sub(self.count_attempt_bytes());
+        self.cache.evict_symbols(limit_bytes, &pinned, &mut context.actions);
+        self.cache.close_empty_epochs(|epoch| epochs.contains(&epoch), &mut context.actions);
+        self.fetches.iter().filter(|(_, fetch)| fetch.has_failed(context)).map(|(&epoch, _)| epoch).collect()
+    }
+
+    /// Returns the active epochs in order of priority, and the symbols that their reads need.
+    fn collect_targets(
+        &mut self,
+        context: &mut Context,
+        ranges: &[Range<u64>],
+    ) -> (Vec<u64>, BTreeSet<SymbolKey>) {
+        let (mut epochs, mut targets) = (Vec::new(), BTreeSet::new());
+        for heights in ranges {
+            let epoch = context.local.find_epoch(heights.start);
+            if !epochs.contains(&epoch) {
+                if epochs.len() == MAX_ACTIVE_EPOCHS {
+                    continue;
+                }
+                epochs.push(epoch);
+                self.cache.open_epoch(epoch, &mut context.actions);
+            }
+            if let Some(map) = self.cache.get_map(epoch) {
+                targets.extend(map.iter_symbols(heights).map(|symbol| (epoch, symbol)));
+            }
+        }
+        for &key in &targets {
+            if self.cache.contains(key) {
+                self.cache.touch_symbol(key);
+            }
+        }
+        (epochs, targets)
+    }
+
+    /// Keeps a fetch for exactly the epochs that lack a target.
+    fn update_fetches(&mut self, context: &mut Context, epochs: &[u64], targets: &BTreeSet<SymbolKey>) {
+        let mut previous = std::mem::take(&mut self.fetches);
+        for &epoch in epochs {
+            let keys = targets.range((epoch, 0)..=(epoch, SymbolIndex::MAX));
+            let missing: Vec<_> = keys.filter(|&&key| !self.cache.contains(key)).map(|key| key.1).collect();
+            let Some(summary) = context.local.get_epoch(epoch).filter(|_| !missing.is_empty()) else {
+                continue;
+            };
+            let mut fetch = previous.remove(&epoch).unwrap_or_else(|| {
+                let config = &context.config;
+                let graph =
+                    DropletGraph::new(config.chain_id, summary.last_block_id, config.coding.symbol_count);
+                SymbolFetch::new(context.get_time(), epoch, self.cache.get_symbol_bytes(epoch), graph)
+            });
+            fetch.set_targets(missing);
+            self.fetches.insert(epoch, fetch);
+        }
+        previous.values().for_each(|fetch| fetch.cancel_requests(context));
+    }
+
+    /// The first fetch may exceed the memory that is free, so that one read always finishes.
+    fn advance_fetches(
+        &mut self,
+        context: &mut Context,
+        epochs: &[u64],
+        targets: &BTreeSet<SymbolKey>,
+        budget_bytes: u64,
+    ) {
+        let pinned = self.collect_pinned_symbols(targets).into_iter();
+        let held = pinned.filter(|&key| self.cache.contains(key)).chain(self.cache.resolving.iter().copied());
+        let held_bytes: u64 = held.map(|key| self.cache.get_symbol_bytes(key.0)).sum();
+        let mut free_bytes = budget_bytes.saturating_sub(held_bytes + self.count_attempt_bytes());
+        let mut is_first = true;
+        for epoch in epochs {
+            let Some(fetch) = self.fetches.get_mut(epoch) else { continue };
+            let allowance_bytes = if std::mem::take(&mut is_first) { u64::MAX } else { free_bytes };
+            fetch.mark_late_requests(context, &mut self.history);
+            let previous_bytes = fetch.get_attempt_bytes();
+            fetch.request_droplets(context, (&self.cache, &self.history), allowance_bytes, budget_bytes);
+            free_bytes = free_bytes.saturating_sub(fetch.get_attempt_bytes() - previous_bytes);
+            fetch.resolve_droplets(context, &mut self.cache);
+        }
+    }
+
+    fn collect_pinned_symbols(&self, targets: &BTreeSet<SymbolKey>) -> BTreeSet<SymbolKey> {
+        let planned = (self.fetches.iter())
+            .flat_map(|(&epoch, fetch)| fetch.iter_pinned_symbols().map(move |symbol| (epoch, symbol)));
+        planned.chain(targets.iter().copied()).collect()
+    }
+
+    fn count_attempt_bytes(&self) -> u64 {
+        self.fetches.values().map(SymbolFetch::get_attempt_bytes).sum()
+    }
+}
