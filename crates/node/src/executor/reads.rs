@@ -50,11 +50,7 @@ impl SymbolCache {
 
     fn open_epoch(&mut self, context: &Context, epoch: u64) -> Result<SymbolMap, HostError> {
         let layout = context.load_layout(epoch)?;
-        let map = SymbolMap {
-            symbol_bytes: layout.get_symbol_bytes() as u64,
-            first_height: layout.get_heights().start,
-            block_symbols: layout.get_heights().map(|height| layout.get_symbol_range(height)).collect(),
-        };
+        let map = SymbolMap::new(&layout);
         self.0.insert(epoch, CachedEpoch { layout, symbols: FxHashMap::default() });
         Ok(map)
     }

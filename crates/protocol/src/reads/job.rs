@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use cistern_code::{Buffer, DropletId, SymbolIndex};
+use cistern_code::{Buffer, DropletId, EpochLayout, SymbolIndex};
 
 use crate::ids::ConnectionId;
 use crate::job::LocalError;
@@ -66,14 +66,23 @@ pub enum ReadOutcome {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SymbolMap {
     /// The length of every symbol and droplet.
-    pub symbol_bytes: u64,
+    pub(super) symbol_bytes: u64,
     /// The height of the epoch's first block.
-    pub first_height: u64,
+    first_height: u64,
     /// The symbols of each block, in height order.
-    pub block_symbols: Vec<Range<SymbolIndex>>,
+    pub(super) block_symbols: Vec<Range<SymbolIndex>>,
 }
 
 impl SymbolMap {
+    /// Takes what the state machine needs of `layout`.
+    pub fn new(layout: &EpochLayout) -> Self {
+        Self {
+            symbol_bytes: layout.get_symbol_bytes() as u64,
+            first_height: layout.get_heights().start,
+            block_symbols: layout.get_heights().map(|height| layout.get_symbol_range(height)).collect(),
+        }
+    }
+
     /// The symbols of `heights`, which lie in the epoch. One that two blocks share is repeated.
     pub(super) fn iter_symbols(&self, heights: &Range<u64>) -> impl Iterator<Item = SymbolIndex> {
         let indices =

@@ -99,6 +99,7 @@ impl Executor {
                 );
                 Outcome::Delivered { stream, next_height, result }
             }
+            Job::Read(job) => Outcome::Read(self.execute_read_job(context, job, disk)?),
             Job::LoadSymbolSize(epoch) => Outcome::SymbolSizeLoaded {
                 epoch,
                 result: disk.map(|()| chain.get_epoch(epoch).get_real_symbol_bytes()),
@@ -149,6 +150,11 @@ impl Executor {
     ) -> Result<(), LocalError> {
         let is_held = match origin {
             BlockOrigin::Raw => context.store.has_bodies(heights),
+            BlockOrigin::Cache(epoch) => {
+                let layout = &context.world.chain.get_epoch(epoch).layout;
+                let mut symbols = heights.clone().flat_map(|height| layout.get_symbol_range(height));
+                symbols.all(|symbol| self.cached_symbols.contains(&(epoch, symbol)))
+            }
             BlockOrigin::Decoder(epoch) => self.decoders.get(&epoch).is_some_and(|decoder| {
                 let layout = &context.world.chain.get_epoch(epoch).layout;
                 heights.clone().all(|height| {

@@ -3,10 +3,11 @@
 //! A new [`Job`] variant needs an arm in `estimate_cost` below and one in `execute_job` in `jobs.rs`.
 
 mod jobs;
+mod reads;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use cistern_code::Decoder;
+use cistern_code::{Decoder, SymbolIndex};
 use cistern_protocol::{BlockOrigin, Inventory, Job, Outcome};
 use cistern_testnet::random::SeededRng;
 use enum_map::{Enum, EnumMap};
@@ -40,6 +41,7 @@ pub struct Executor {
     free_at_ns: EnumMap<Worker, u64>,
     jobs: TimerQueue<Job>,
     decoders: BTreeMap<u64, Decoder>,
+    cached_symbols: BTreeSet<(u64, SymbolIndex)>,
     /// What the protocol last heard of the store.
     published_header_count: u64,
     published_inventory: Inventory,
@@ -52,6 +54,7 @@ impl Executor {
             free_at_ns: EnumMap::default(),
             jobs: TimerQueue::default(),
             decoders: BTreeMap::new(),
+            cached_symbols: BTreeSet::new(),
             published_header_count: store.header_count,
             published_inventory: store.inventory.clone(),
         }
@@ -105,7 +108,7 @@ fn estimate_cost(chain: &Chain, job: &Job) -> (Worker, u64) {
             (Worker::Chain, payload.len() as u64 / STORE_BYTES_PER_NS)
         }
         Job::LoadBodyLengths(_) => (Worker::Chain, 0),
-        Job::OpenDecoder { .. } | Job::CloseDecoder(_) => (Worker::Decode, 0),
+        Job::OpenDecoder { .. } | Job::CloseDecoder(_) | Job::Read(_) => (Worker::Decode, 0),
         Job::Decode { payload, .. } => (Worker::Decode, payload.len() as u64 / DECODE_BYTES_PER_NS),
         Job::Solve { .. } => (Worker::Decode, 10 * MILLISECOND_NS),
         Job::StoreSlice { origin: BlockOrigin::Decoder(_), .. } => (Worker::Decode, SYNC_NS),

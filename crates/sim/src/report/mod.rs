@@ -125,6 +125,7 @@ pub(crate) fn build_report(
         connect_s: convert_to_s(world.start_ns),
         run_s: convert_to_s(now_ns - world.start_ns),
         check_s: 0.0,
+        reads: None,
         groups,
     };
     let profiles = (scenario.groups.iter().zip(series.into_groups())).map(|(group, (members, series))| {

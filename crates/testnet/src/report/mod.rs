@@ -2,6 +2,7 @@
 
 mod limit;
 mod measurement;
+mod reads;
 mod summary;
 
 use std::collections::BTreeMap;
@@ -10,6 +11,8 @@ use serde::{Deserialize, Serialize};
 
 pub use limit::compute_supply_time_s;
 pub use measurement::measure_groups;
+pub(crate) use reads::ReadSample;
+pub use reads::ReadsReport;
 
 use crate::checker::Violation;
 
@@ -44,14 +47,20 @@ pub struct Report {
     pub run_s: f64,
     /// The time to stop the nodes and check their directories.
     pub check_s: f64,
+    /// The result of the scenario's `[reads]`.
+    pub reads: Option<ReadsReport>,
     /// The honest groups by name.
     pub groups: BTreeMap<String, GroupReport>,
 }
 
 impl Report {
-    /// Returns whether the run had no violation and every joiner that should be ready was.
+    /// Returns whether the run had no violation, no read failed, and every joiner that should be ready was.
     pub fn has_passed(&self) -> bool {
-        self.violations.is_empty() && self.never_ready.is_empty()
+        self.violations.is_empty() && self.never_ready.is_empty() && self.count_failed_reads() == 0
+    }
+
+    fn count_failed_reads(&self) -> usize {
+        self.reads.as_ref().map_or(0, |reads| reads.failed_count)
     }
 }
 

@@ -33,7 +33,11 @@ impl Display for Report {
             )
         } else {
             let (violation_count, joiner_count) = (self.violations.len(), self.never_ready.len());
-            write!(formatter, "FAILED: {violation_count} violations, {joiner_count} joiners never ready")
+            let read_count = self.count_failed_reads();
+            write!(
+                formatter,
+                "FAILED: {violation_count} violations, {joiner_count} joiners never ready, {read_count} failed reads"
+            )
         }
     }
 }
@@ -54,6 +58,9 @@ impl Report {
 
     /// Writes the warnings, the first violations and the first joiners that were never ready.
     pub fn write_failures(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        if let Some(reads) = &self.reads {
+            write!(formatter, "\n{reads}")?;
+        }
         writeln!(formatter)?;
         if self.pending_event_count > 0 {
             writeln!(formatter, "warning: the run ended before {} of its events", self.pending_event_count)?;

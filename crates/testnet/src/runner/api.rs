@@ -27,18 +27,29 @@ pub struct ApiClient(Agent);
 impl ApiClient {
     /// Creates a client that ignores proxy settings.
     pub fn new() -> Self {
+        Self::with_timeout(REQUEST_TIMEOUT)
+    }
+
+    /// Like [`new`](Self::new), with another bound on the time of each request.
+    pub fn with_timeout(timeout: Duration) -> Self {
         let config = Agent::config_builder()
             .proxy(None)
             .max_redirects(0)
             .max_idle_connections(0)
             .http_status_as_error(false)
-            .timeout_global(Some(REQUEST_TIMEOUT));
+            .timeout_global(Some(timeout));
         Self(config.build().into())
     }
 
     /// Requests `/v1/status`.
     pub fn fetch_status(&self, address: SocketAddr) -> Result<StatusSample, ureq::Error> {
         self.0.get(format!("http://{address}/v1/status")).call()?.body_mut().read_json()
+    }
+
+    /// Requests the record at `height`. Any status but 200 is an error.
+    pub fn fetch_block(&self, address: SocketAddr, height: u64) -> Result<Vec<u8>, ureq::Error> {
+        let request = self.0.get(format!("http://{address}/v1/blocks/{height}"));
+        request.config().http_status_as_error(true).build().call()?.body_mut().with_config().read_to_vec()
     }
 
     /// Posts the block stream `records`.

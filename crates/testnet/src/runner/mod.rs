@@ -14,6 +14,7 @@ mod outcome;
 mod plan;
 mod process;
 mod producer;
+mod reads;
 mod sampler;
 mod selection;
 mod session;
@@ -77,7 +78,6 @@ pub struct RunOptions {
 /// If a group sets `cores`, the calling thread stays restricted to the other cores.
 pub fn run_scenario(scenario: &Scenario, options: &RunOptions) -> Result<Report> {
     ensure!(scenario.churn.is_none(), "the runner does not support [churn]");
-    ensure!(scenario.reads.is_none(), "the runner does not support [reads]");
     ensure!(!scenario.ledger.manifests, "the runner does not support manifests");
     match &options.work_directory {
         Some(directory) => {
@@ -167,6 +167,7 @@ fn build_report(
         connect_s: summary.connect_s,
         run_s: summary.run_s,
         check_s,
+        reads: summary.reads,
         groups: measure_groups(scenario, chain, nodes),
     }
 }

@@ -13,12 +13,14 @@ use super::display::{JoinerSummary, ProgressDisplay};
 use super::network::Network;
 use super::node::Node;
 use super::producer::{SUBMITTER_COUNT, produce_blocks, submit_blocks};
+use super::reads::issue_reads;
 use super::sampler::{sample_nodes, sample_status};
 use super::stop::StopFlag;
 use super::timeline::Timeline;
 use super::{RunMode, RunOptions};
 use crate::chain::get_unix_ms;
 use crate::random::derive_rng;
+use crate::report::ReadsReport;
 use crate::scenario::Scenario;
 use crate::shared::{CodingState, RunProgress, SharedDirectory};
 
@@ -33,7 +35,7 @@ const CONNECTED_PEER_COUNT: usize = 6;
 const SAMPLER_THREAD_COUNT: usize = 3;
 
 /// The measurements that belong to no group.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct SessionSummary {
     /// The time until the stored nodes had connected.
     pub connect_s: f64,
@@ -43,6 +45,8 @@ pub struct SessionSummary {
     pub host_cpu_fraction: f64,
     /// The number of events whose trigger was never reached.
     pub pending_event_count: usize,
+    /// The result of the scenario's `[reads]`.
+    pub reads: Option<ReadsReport>,
 }
 
 /// A network with its scenario.
@@ -69,13 +73,20 @@ impl Drop for StopGuard<'_> {
 impl<'a> Session<'a> {
     /// Runs the scenario to its end, and leaves the nodes running.
     pub fn run_phases(&self) -> Result<SessionSummary> {
-        let stop = StopFlag::default();
+        let (stop, reads_stop) = (StopFlag::default(), StopFlag::default());
         let summary = thread::scope(|scope| {
             let _guard = StopGuard(&stop);
             self.spawn_threads(scope, &stop);
             let start_time = Instant::now();
             self.connect_stored_nodes()?;
-            self.run_timeline(start_time.elapsed().as_secs_f64())
+            let reader = (self.scenario.reads.as_ref())
+                .map(|spec| scope.spawn(|| issue_reads(self.network, spec, self.scenario.seed, &reads_stop)));
+            let summary = {
+                let _guard = StopGuard(&reads_stop);
+                self.run_timeline(start_time.elapsed().as_secs_f64())?
+            };
+            let reads = reader.map(|reader| reader.join().expect("the reader does not panic"));
+            anyhow::Ok(SessionSummary { reads, ..summary })
         })?;
         // The last sample has the bans of the last period.
         let client = ApiClient::new();
@@ -191,6 +202,7 @@ impl<'a> Session<'a> {
                     run_s: now_s,
                     host_cpu_fraction,
                     pending_event_count,
+                    reads: None,
                 });
             }
             thread::sleep(TICK_INTERVAL);

@@ -33,6 +33,7 @@ pub(super) fn validate_scenario(scenario: &Scenario) -> Result<(), String> {
     }
     if let Some(reads) = &scenario.reads {
         get_group(scenario, &reads.group).map_err(|cause| format!("[reads]: {cause}"))?;
+        require!(scenario.duration_s.is_some(), "[reads] needs a duration_s");
         validate_positive("reads.rate_per_s", Some(reads.rate_per_s))?;
         validate_time("reads.deadline_s", Some(reads.deadline_s))?;
         require!(reads.zipf_exponent >= 0.0, "reads.zipf_exponent is {}, below 0", reads.zipf_exponent);
