@@ -8,7 +8,7 @@ use crate::{
 
 /// Up to this many droplets (4 slices) are accumulated as the symbols pass. With more, the accumulators
 /// no longer stay in cache, and one striped pass over the whole epoch is faster.
-const MAX_STREAMED_DROPLETS: usize = 48;
+pub const MAX_STREAMED_DROPLETS: usize = 48;
 
 /// [`SliceEncoder::finish`] was called before every needed symbol was added.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -28,7 +28,7 @@ pub use droplet::{
     DegreeClass, DropletId, SLICE_DROPLET_COUNT, SPARSE_SLOT_COUNT, SliceId, SourceId, SymbolIndex,
     VerifiedDroplet,
 };
-pub use encoder::{MissingSymbolsError, SliceEncoder};
+pub use encoder::{MAX_STREAMED_DROPLETS, MissingSymbolsError, SliceEncoder};
 pub use epoch::{EpochSealer, EpochSummary};
 pub use event::{DecodeEvent, Offer, SolveResult};
 pub use graph::DropletGraph;

@@ -1,18 +1,25 @@
 //! The `cistern-testnet` command.
 
+mod host_commands;
+
+use std::fmt::Display;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use cistern_testnet::node_process::{SUBCOMMAND_NAME, run_node_process};
+use cistern_testnet::runner::hosts::run_host;
 use cistern_testnet::runner::{RunMode, RunOptions, StopFlag, run_scenario};
 use cistern_testnet::scenario::Scenario;
 use clap::{Args, Parser};
+use serde::Serialize;
+
+use self::host_commands::{HostArguments, HostCommand, run_host_command};
 
 const DEMO_SCENARIO: &str = include_str!("demo.toml");
 
-/// Runs networks of Cistern nodes on this machine, and checks them against the true ledger
+/// Runs networks of Cistern nodes on one or several machines, and checks them against the true ledger
 #[derive(Parser)]
 #[command(version)]
 enum Command {
@@ -21,7 +28,14 @@ enum Command {
     /// Start a network, print its genesis path and seed addresses, and keep it running until Ctrl-C
     Up(ScenarioArguments),
     /// Run and check a scenario; exit with 1 on a violation or a joiner that is never ready
-    Run(ScenarioArguments),
+    Run {
+        #[command(flatten)]
+        arguments: ScenarioArguments,
+        #[command(flatten)]
+        host: HostArguments,
+    },
+    #[command(flatten)]
+    Host(HostCommand),
     #[command(name = SUBCOMMAND_NAME, hide = true)]
     NodeProcess { launch_path: PathBuf },
 }
@@ -62,12 +76,17 @@ fn main() -> ExitCode {
 }
 
 fn run_command(command: Command) -> Result<ExitCode> {
+    let mut host_run = None;
     let (mut scenario, arguments, mode) = match command {
         Command::Demo(arguments) => (Scenario::parse(DEMO_SCENARIO)?, arguments, RunMode::ToEnd),
         Command::Up(arguments) => {
             (read_scenario(&arguments.scenario)?, arguments.run, RunMode::UntilInterrupted)
         }
-        Command::Run(arguments) => (read_scenario(&arguments.scenario)?, arguments.run, RunMode::ToEnd),
+        Command::Run { arguments, host } => {
+            host_run = host.read_options()?;
+            (read_scenario(&arguments.scenario)?, arguments.run, RunMode::ToEnd)
+        }
+        Command::Host(command) => return run_host_command(command),
         Command::NodeProcess { launch_path } => return run_node_process(&launch_path),
     };
     scenario.seed = arguments.seed.unwrap_or(scenario.seed);
@@ -81,13 +100,26 @@ fn run_command(command: Command) -> Result<ExitCode> {
         node_binary: arguments.node_binary.map(resolve_binary).transpose()?,
         interrupt: StopFlag::register_signals()?,
     };
+    if let Some((host, start_unix_s)) = host_run {
+        let report = run_host(&scenario, &options, &host, start_unix_s)?;
+        return publish_report(&report, report.has_passed(), arguments.report);
+    }
     let report = run_scenario(&scenario, &options)?;
+    publish_report(&report, report.has_passed(), arguments.report)
+}
+
+/// Prints `report`, writes it to `path` as JSON, and returns the exit code.
+fn publish_report(
+    report: &(impl Display + Serialize),
+    has_passed: bool,
+    path: Option<PathBuf>,
+) -> Result<ExitCode> {
     println!("{report}");
-    if let Some(path) = arguments.report {
-        let json = serde_json::to_string_pretty(&report)? + "\n";
+    if let Some(path) = path {
+        let json = serde_json::to_string_pretty(report)? + "\n";
         fs::write(&path, json).with_context(|| format!("cannot write the report to {}", path.display()))?;
     }
-    Ok(if report.has_passed() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 fn read_scenario(path: &Path) -> Result<Scenario> {

@@ -25,14 +25,8 @@ pub struct EpochEncoder<'a> {
 impl<'a> EpochEncoder<'a> {
     /// Regenerates the bodies of `epoch` and builds its symbols.
     pub fn new(chain: &TrueChain, epoch: &EpochSummary, pool: &'a BufferPool) -> Result<Self> {
-        let headers =
-            epoch.get_heights().filter_map(|height| Some(chain.get_block(height)?.header)).collect();
-        let layout = Arc::new(EpochLayout::new(chain.get_genesis(), headers)?);
-        let generate_body = |header: &Header| {
-            let mut body = pool.take(header.body_length as usize);
-            chain.get_bodies().open_body(header.height).fill_bytes(&mut body);
-            (header.height, body)
-        };
+        let layout = build_layout(chain, epoch)?;
+        let generate_body = |header: &Header| (header.height, generate_body(chain, header, pool));
         let bodies: Vec<(u64, Buffer)> = layout.get_headers().par_iter().map(generate_body).collect();
         let proven_bodies: Vec<ProvenBody> = (bodies.par_iter())
             .map(|(height, body)| ProvenBody::new(&layout, *height, body))
@@ -56,4 +50,35 @@ impl<'a> EpochEncoder<'a> {
         self.symbols.iter().for_each(|symbol| encoder.add_symbol(symbol));
         Ok(encoder.finish()?)
     }
+}
+
+/// Returns the droplets in the order of `ids`, on one thread. For up to [`cistern_code::MAX_STREAMED_DROPLETS`] droplets each body
+/// is used while it is in cache, and the epoch is never in memory (`journal/scale-runs.md`).
+pub fn encode_streamed(
+    chain: &TrueChain,
+    epoch: &EpochSummary,
+    ids: impl IntoIterator<Item = DropletId>,
+    pool: &BufferPool,
+) -> Result<Vec<VerifiedDroplet>> {
+    let layout = build_layout(chain, epoch)?;
+    let mut encoder = SliceEncoder::new(layout.get_graph(), ids, pool);
+    let mut builder = SymbolBuilder::new(layout.clone(), pool);
+    for header in layout.get_headers() {
+        builder.add_body(header.height, &generate_body(chain, header, pool), |symbol| {
+            encoder.add_symbol(&symbol)
+        })?;
+    }
+    builder.finish(|symbol| encoder.add_symbol(&symbol))?;
+    Ok(encoder.finish()?)
+}
+
+fn build_layout(chain: &TrueChain, epoch: &EpochSummary) -> Result<Arc<EpochLayout>> {
+    let headers = epoch.get_heights().filter_map(|height| Some(chain.get_block(height)?.header)).collect();
+    Ok(Arc::new(EpochLayout::new(chain.get_genesis(), headers)?))
+}
+
+fn generate_body(chain: &TrueChain, header: &Header, pool: &BufferPool) -> Buffer {
+    let mut body = pool.take(header.body_length as usize);
+    chain.get_bodies().open_body(header.height).fill_bytes(&mut body);
+    body
 }

@@ -5,8 +5,10 @@
 
 mod body;
 mod encoding;
+mod hash_cache;
 
 use std::ops::Range;
+use std::path::Path;
 use std::time::{Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
@@ -21,7 +23,7 @@ use parking_lot::RwLock;
 use rayon::prelude::*;
 
 pub use body::{BodyGenerator, BodyReader};
-pub use encoding::EpochEncoder;
+pub use encoding::{EpochEncoder, encode_streamed};
 
 use crate::random::derive_rng;
 use crate::scenario::LedgerSpec;
@@ -76,20 +78,33 @@ struct ChainState {
 impl TrueChain {
     /// Generates the history and the tail.
     pub fn generate(seed: u64, spec: &LedgerSpec) -> Result<Self> {
+        Self::build_true_chain(seed, spec, None)
+    }
+
+    /// Like [`generate`](Self::generate), with the body hashes in the file at `cache_path`, which is written if it
+    /// does not exist.
+    pub fn generate_with_cache(seed: u64, spec: &LedgerSpec, cache_path: &Path) -> Result<Self> {
+        Self::build_true_chain(seed, spec, Some(cache_path))
+    }
+
+    fn build_true_chain(seed: u64, spec: &LedgerSpec, cache_path: Option<&Path>) -> Result<Self> {
         cistern_code::validate_coding(ChainBuilder::new(&build_parameters(seed, spec)?)?.get_genesis())?;
-        Self::build_chain(seed, spec, |bodies, height, length| {
-            blake3::hash(&bodies.generate_body(height, length))
-        })
+        Self::build_chain(seed, spec, hash_true_body, cache_path)
     }
 
     /// Generates the same block sizes with the hash of an empty body in every header, at a cost that does not depend on the sizes.
     /// It accepts coding parameters that break the storage cap, so that a few nodes can hold an epoch.
     pub fn generate_without_bodies(seed: u64, spec: &LedgerSpec) -> Result<Self> {
         // The hash is the true one for an empty body, which an epoch's layout checks.
-        Self::build_chain(seed, spec, |_, _, _| blake3::hash(&[]))
+        Self::build_chain(seed, spec, |_, _, _| blake3::hash(&[]), None)
     }
 
-    fn build_chain(seed: u64, spec: &LedgerSpec, hash_body: BodyHasher) -> Result<Self> {
+    fn build_chain(
+        seed: u64,
+        spec: &LedgerSpec,
+        hash_body: BodyHasher,
+        cache_path: Option<&Path>,
+    ) -> Result<Self> {
         let builder = ChainBuilder::new(&build_parameters(seed, spec)?)?;
         let genesis = builder.get_genesis().clone();
         let (body_lengths, history_block_count) =
@@ -102,11 +117,20 @@ impl TrueChain {
         );
 
         let bodies = BodyGenerator::new(seed, spec.payload);
-        let body_hashes: Vec<_> = body_lengths
-            .par_iter()
-            .enumerate()
-            .map(|(height, &body_length)| hash_body(&bodies, height as u64, body_length))
-            .collect();
+        let compute_hashes = || {
+            body_lengths
+                .par_iter()
+                .enumerate()
+                .map(|(height, &body_length)| hash_body(&bodies, height as u64, body_length))
+                .collect()
+        };
+        let body_hashes: Vec<_> = match cache_path {
+            Some(path) => {
+                let key = hash_cache::compute_cache_key(seed, spec.payload, &body_lengths);
+                hash_cache::load_hashes(path, key, body_lengths.len(), compute_hashes)?
+            }
+            None => compute_hashes(),
+        };
         let sealer = EpochSealer::new(&genesis.coding, None);
         let mut state =
             ChainState { builder, sealer, blocks: Vec::new(), body_offsets: vec![0], epochs: Vec::new() };
@@ -231,6 +255,10 @@ impl ChainState {
         let certificate = is_certified.then(|| self.builder.certify_header(&header));
         self.blocks.push(TrueBlock { header, certificate });
     }
+}
+
+fn hash_true_body(bodies: &BodyGenerator, height: u64, body_length: u64) -> blake3::Hash {
+    blake3::hash(&bodies.generate_body(height, body_length))
 }
 
 /// Returns the wall clock in milliseconds since the Unix epoch.

@@ -5,19 +5,20 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use cistern_code::{BufferPool, DropletId, VerifiedDroplet};
+use cistern_code::{BufferPool, DropletId, MAX_STREAMED_DROPLETS, VerifiedDroplet};
 use parking_lot::Mutex;
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 
 use super::inventory::{DropletKey, Inventory, read_inventory};
 use super::{Finding, ViolationKind, check_disk_use, measure_directory};
-use crate::chain::{EpochEncoder, TrueChain, TrueEpoch};
+use crate::chain::{EpochEncoder, TrueChain, TrueEpoch, encode_streamed};
 
 /// The time that a node has to prune an epoch, once the epoch, the node and enough holders are all present.
 pub const PRUNE_GRACE_PERIOD: Duration = Duration::from_secs(60);
 
 /// The BLAKE3 hashes of true droplets, so that those written during the setup need not be encoded again.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct DropletDigests(Mutex<HashMap<DropletKey, blake3::Hash>>);
 
 impl DropletDigests {
@@ -40,7 +41,16 @@ impl DropletDigests {
             missing.entry(epoch).or_default().insert(id);
         }
         let pool = BufferPool::new();
-        for (epoch, ids) in missing {
+        let (streamed, bulk): (Vec<_>, Vec<_>) =
+            missing.into_iter().partition(|(_, ids)| ids.len() <= MAX_STREAMED_DROPLETS);
+        streamed.into_par_iter().try_for_each(|(epoch, ids)| {
+            self.insert_droplets(
+                epoch,
+                &encode_streamed(chain, &epochs[epoch as usize].summary, ids, &pool)?,
+            );
+            anyhow::Ok(())
+        })?;
+        for (epoch, ids) in bulk {
             let encoder = EpochEncoder::new(chain, &epochs[epoch as usize].summary, &pool)?;
             for batch in Vec::from_iter(ids).chunks(encoder.get_batch_droplet_count()) {
                 self.insert_droplets(epoch, &encoder.encode_droplets(batch.iter().copied())?);

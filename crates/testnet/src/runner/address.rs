@@ -11,7 +11,6 @@ use anyhow::{Context, Result, bail};
 
 /// Below the ephemeral port range, so an outgoing connection never occupies the port of a restarting node.
 const PEER_PORT: u16 = 17_600;
-const API_PORT: u16 = 17_601;
 const OCTET_COUNT: usize = 254;
 /// The number of addresses in an [`AddressRange`].
 pub const MAX_ADDRESS_COUNT: usize = OCTET_COUNT * 256;
@@ -51,9 +50,10 @@ impl AddressRange {
     }
 }
 
-/// Returns the API address of the node that listens on `peer_address`.
+/// Returns the API address of the node that listens on `peer_address`. It is always on loopback.
 pub fn get_api_address(peer_address: SocketAddr) -> SocketAddr {
-    SocketAddr::new(peer_address.ip(), API_PORT)
+    let ip = if peer_address.ip().is_loopback() { peer_address.ip() } else { Ipv4Addr::LOCALHOST.into() };
+    SocketAddr::new(ip, peer_address.port() + 1)
 }
 
 #[cfg(test)]

@@ -8,6 +8,7 @@ mod address;
 mod api;
 mod cores;
 mod display;
+pub mod hosts;
 mod network;
 mod node;
 mod outcome;
@@ -45,6 +46,7 @@ use self::network::Network;
 use self::node::Node;
 use self::session::{Session, SessionSummary};
 use crate::chain::TrueChain;
+use crate::checker::ViolationLog;
 use crate::report::{Report, measure_groups};
 use crate::scenario::Scenario;
 use crate::shared::{LinkFaults, RunProgress, SharedDirectory};
@@ -117,13 +119,14 @@ fn run_in_directory(scenario: &Scenario, options: &RunOptions, directory: &Path)
     let addresses = AddressRange::reserve()?;
     let mut cores = CoreAllocator::new(addresses.get_run_index())?;
     let plans = plan::plan_nodes(scenario, &chain, &addresses, &mut cores, directory, &shared_directory)?;
-    let digests = setup::store_history(&chain, &plans, &options.interrupt)?;
+    let digests = setup::store_history(&chain, &plans, &[], &options.interrupt)?;
     let setup_s = start_time.elapsed().as_secs_f64();
 
     pin_thread(cores.get_shared_cores())?;
     let network = Network {
         chain: Arc::new(chain),
         nodes: plans.into_iter().map(Node::new).collect(),
+        remote_plans: Vec::new(),
         violations: Arc::default(),
         genesis_path,
         testnet_binary: options.testnet_binary.clone(),
@@ -134,18 +137,19 @@ fn run_in_directory(scenario: &Scenario, options: &RunOptions, directory: &Path)
     let summary = session.run_phases()?;
     let check_start_time = Instant::now();
     let nodes = outcome::finish_network(&network, &digests, scenario.timeout_s)?;
-    Ok(build_report(scenario, &network, &nodes, setup_s, summary, check_start_time.elapsed().as_secs_f64()))
+    let check_s = check_start_time.elapsed().as_secs_f64();
+    Ok(build_report(scenario, &network.chain, &network.violations, &nodes, setup_s, summary, check_s))
 }
 
 fn build_report(
     scenario: &Scenario,
-    network: &Network,
+    chain: &TrueChain,
+    violations: &ViolationLog,
     nodes: &[FinishedNode],
     setup_s: f64,
     summary: SessionSummary,
     check_s: f64,
 ) -> Report {
-    let chain = &network.chain;
     let never_ready = nodes
         .iter()
         .filter(|node| node.plan.group.is_joiner() && node.plan.group.expect_ready && node.ready.is_none())
@@ -153,12 +157,12 @@ fn build_report(
             (node.plan.name.clone(), node.not_ready_reason.clone().unwrap_or("no reason sampled".into()))
         });
     Report {
-        violations: network.violations.get_violations(),
+        violations: violations.get_violations(),
         never_ready: never_ready.collect(),
         host_cpu_fraction: summary.host_cpu_fraction,
         seed: scenario.seed,
-        node_count: network.nodes.len(),
-        liar_count: network.nodes.len() - nodes.len(),
+        node_count: scenario.groups.iter().map(|group| group.count).sum(),
+        liar_count: scenario.groups.iter().filter(|group| !group.is_honest()).map(|group| group.count).sum(),
         history_bytes: chain.get_body_bytes(0..chain.get_history_block_count()),
         live_block_count: chain.get_block_count() - chain.get_initial_block_count(),
         pending_event_count: summary.pending_event_count,

@@ -15,6 +15,7 @@ use rand::seq::SliceRandom;
 use rustix::process::Signal;
 
 use super::node::{Node, RunningProcess, Totals};
+use super::plan::NodePlan;
 use super::process::NodeProcess;
 use crate::chain::TrueChain;
 use crate::checker::{OutputProgress, PipeRelay, ViolationKind, ViolationLog, check_output};
@@ -36,6 +37,8 @@ pub struct Network {
     pub chain: Arc<TrueChain>,
     /// The nodes in the order of their groups.
     pub nodes: Vec<Node>,
+    /// The nodes on the run's other machines.
+    pub remote_plans: Vec<NodePlan>,
     /// What the checker has found so far.
     pub violations: Arc<ViolationLog>,
     /// The value of `--genesis`.
@@ -50,6 +53,11 @@ impl Network {
     /// Returns the nodes that do not lie, which are the ones that are checked.
     pub fn list_honest_nodes(&self) -> impl Iterator<Item = &Node> {
         self.nodes.iter().filter(|node| node.plan.group.is_honest())
+    }
+
+    /// Returns the plans of the nodes on all machines.
+    pub fn list_plans(&self) -> impl Iterator<Item = &NodePlan> {
+        self.nodes.iter().map(|node| &node.plan).chain(&self.remote_plans)
     }
 
     /// Returns the nodes of the group called `name`.
@@ -207,22 +215,25 @@ impl Network {
     }
 
     /// Prefers nodes that are up. The first nodes of a run have too few of those, and get later ones as well.
+    ///
+    /// A node on another machine is assumed to be up if it starts before the run's clock.
     fn draw_seed_peers(&self, node: &Node) -> Vec<SocketAddr> {
         let mut rng = derive_rng(node.plan.profile.seed, "seed peers", node.state.lock().start_count.into());
-        let mut candidates: Vec<&Node> = self
-            .nodes
-            .iter()
-            .filter(|other| other.plan.group.inbound && !std::ptr::eq(*other, node))
+        let local_nodes = self.nodes.iter().map(|other| (&other.plan, other.is_up()));
+        let remote_nodes = self.remote_plans.iter().map(|plan| (plan, plan.start_s.is_none()));
+        let mut candidates: Vec<(&NodePlan, bool)> = local_nodes
+            .chain(remote_nodes)
+            .filter(|(plan, _)| plan.group.inbound && !std::ptr::eq(*plan, &node.plan))
             .collect();
         candidates.shuffle(&mut rng);
-        candidates.sort_by_cached_key(|other| (!other.is_up()).then_some(other.plan.start_s.is_some()));
+        candidates.sort_by_key(|(plan, is_up)| (!is_up).then_some(plan.start_s.is_some()));
 
         let counts = node.plan.group.seed_peers.unwrap_or(DEFAULT_SEED_PEERS);
         let list_seeds = |is_honest: bool, count: usize| {
-            candidates.iter().filter(move |other| other.plan.group.is_honest() == is_honest).take(count)
+            candidates.iter().filter(move |(plan, _)| plan.group.is_honest() == is_honest).take(count)
         };
         let seeds = list_seeds(true, counts.honest).chain(list_seeds(false, counts.liars));
-        seeds.map(|other| other.plan.profile.address).collect()
+        seeds.map(|(plan, _)| plan.profile.address).collect()
     }
 }
 

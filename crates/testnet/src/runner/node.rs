@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use cistern_code::SliceId;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use super::plan::NodePlan;
 use super::process::{NodeProcess, ResourceUse};
@@ -66,7 +67,7 @@ pub struct RunningProcess {
 }
 
 /// Counters that restart with each process.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Totals {
     /// Processor time and memory.
     pub resources: ResourceUse,
@@ -88,7 +89,7 @@ impl Totals {
 }
 
 /// The cost of becoming ready.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ReadyObservation {
     /// The time since the node's first start.
     pub elapsed: Duration,

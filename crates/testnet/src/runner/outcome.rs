@@ -55,9 +55,15 @@ pub fn finish_network<'a>(
         names_by_key.extend(node.state.lock().keys.iter().map(|key| (key.clone(), node.plan.name.as_str())));
     }
     // Liars count too: one that has not lied yet is a valid holder.
-    let slice_ids: BTreeSet<_> = network.nodes.iter().filter_map(Node::get_slice_id).collect();
-    let max_slice_count =
-        slice_ids.len() + network.nodes.iter().filter(|node| node.get_slice_id().is_none()).count();
+    let slice_ids: BTreeSet<_> = network
+        .nodes
+        .iter()
+        .filter_map(Node::get_slice_id)
+        .chain(network.remote_plans.iter().filter_map(|plan| plan.slice_id))
+        .collect();
+    let max_slice_count = slice_ids.len()
+        + network.nodes.iter().filter(|node| node.get_slice_id().is_none()).count()
+        + network.remote_plans.iter().filter(|plan| plan.slice_id.is_none()).count();
 
     let finish_node = |((node, storage), is_left_down): ((&&'a Node, StorageResult), bool)| {
         let (plan, state) = (&node.plan, node.state.lock());

@@ -7,12 +7,13 @@ use std::process::{Child, ChildStdout, Command, ExitStatus, Stdio};
 
 use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, kill_process};
+use serde::{Deserialize, Serialize};
 
 use super::plan::NodePlan;
 use crate::node_process::{NodeLaunch, SUBCOMMAND_NAME};
 
 /// The resources that a node has used.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct ResourceUse {
     /// User and kernel time of all threads.
     pub cpu_s: f64,

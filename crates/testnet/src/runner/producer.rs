@@ -3,6 +3,7 @@
 use std::thread;
 use std::time::Duration;
 
+use rand::Rng;
 use rand::seq::IteratorRandom;
 
 use super::api::{ApiClient, SubmitReply};
@@ -19,18 +20,26 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// A request has more than one block only while it is smaller than this.
 const MAX_BATCH_BYTES: usize = 4 << 20;
 
-/// Appends a block at once and then at every block interval, until `stop` is set.
+/// Appends a block at `start_unix_ms` and then at every block interval, until `stop` is set.
 ///
 /// No request blocks this thread, so the true tip advances whatever the nodes do.
-pub fn produce_blocks(chain: &TrueChain, stop: &StopFlag) {
-    let mut timestamp_ms = get_unix_ms();
+pub fn produce_blocks(chain: &TrueChain, start_unix_ms: u64, stop: &StopFlag) {
     while !stop.is_set() {
-        if get_unix_ms() < timestamp_ms {
-            thread::sleep(POLL_INTERVAL);
-            continue;
+        append_due_blocks(chain, start_unix_ms);
+        thread::sleep(POLL_INTERVAL);
+    }
+}
+
+/// Appends the live blocks whose time has come. They depend only on the seed and on `start_unix_ms`.
+pub fn append_due_blocks(chain: &TrueChain, start_unix_ms: u64) {
+    let interval_ms = chain.get_genesis().ledger.get_block_interval_ms();
+    loop {
+        let timestamp_ms =
+            start_unix_ms + (chain.get_block_count() - chain.get_initial_block_count()) * interval_ms;
+        if timestamp_ms > get_unix_ms() {
+            return;
         }
         chain.append_live_block(timestamp_ms);
-        timestamp_ms += chain.get_genesis().ledger.get_block_interval_ms();
     }
 }
 
@@ -44,12 +53,17 @@ pub fn submit_blocks(network: &Network, seed: u64, submitter_index: u64, stop: &
             thread::sleep(POLL_INTERVAL);
             continue;
         }
-        let target = network.list_honest_nodes().filter(|node| can_receive_blocks(node)).choose(&mut rng);
-        match target.and_then(|target| submit_range(chain, &client, target, next_height)) {
+        match submit_block(network, &client, next_height, &mut rng) {
             Some(end_height) => next_height = end_height,
             None => thread::sleep(RETRY_INTERVAL),
         }
     }
+}
+
+/// Posts the block at `height` to a random honest node that is up, and returns the end of the accepted blocks.
+pub fn submit_block(network: &Network, client: &ApiClient, height: u64, rng: &mut impl Rng) -> Option<u64> {
+    let target = network.list_honest_nodes().filter(|node| can_receive_blocks(node)).choose(rng)?;
+    submit_range(&network.chain, client, target, height)
 }
 
 /// A joiner gets no block from the ledger before it is ready, since that would bypass what the run measures.

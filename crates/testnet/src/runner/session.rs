@@ -62,7 +62,7 @@ pub struct Session<'a> {
 }
 
 /// Ends the background threads on every path out of their scope, a panic included.
-struct StopGuard<'a>(&'a StopFlag);
+pub struct StopGuard<'a>(pub &'a StopFlag);
 
 impl Drop for StopGuard<'_> {
     fn drop(&mut self) {
@@ -99,10 +99,19 @@ impl<'a> Session<'a> {
         'a: 'scope,
     {
         let (network, seed) = (self.network, self.scenario.seed);
-        scope.spawn(move || produce_blocks(&network.chain, stop));
+        scope.spawn(move || produce_blocks(&network.chain, get_unix_ms(), stop));
         for submitter_index in 0..SUBMITTER_COUNT {
             scope.spawn(move || submit_blocks(network, seed, submitter_index, stop));
         }
+        self.spawn_samplers(scope, stop);
+    }
+
+    /// Starts the threads that sample the honest nodes until `stop` is set.
+    pub fn spawn_samplers<'scope>(&self, scope: &'scope Scope<'scope, '_>, stop: &'scope StopFlag)
+    where
+        'a: 'scope,
+    {
+        let network = self.network;
         let (joiners, stored_nodes): (Vec<_>, Vec<_>) =
             network.list_honest_nodes().partition(|node| node.plan.group.is_joiner());
         for nodes in [joiners, stored_nodes] {
@@ -217,7 +226,12 @@ impl<'a> Session<'a> {
             chain_id: Some(genesis.ledger.get_chain_id()),
             symbol_count: genesis.coding.symbol_count,
             epochs: chain.get_epochs().iter().map(|epoch| epoch.summary).collect(),
-            honest_slices: self.network.list_honest_nodes().filter_map(|node| node.plan.slice_id).collect(),
+            honest_slices: self
+                .network
+                .list_plans()
+                .filter(|plan| plan.group.is_honest())
+                .filter_map(|plan| plan.slice_id)
+                .collect(),
         })?;
         Ok(sealed_block_count)
     }
@@ -280,7 +294,7 @@ impl<'a> Session<'a> {
 }
 
 /// Returns the busy and the total clock ticks of all cores.
-fn read_host_ticks() -> Result<(f64, f64)> {
+pub fn read_host_ticks() -> Result<(f64, f64)> {
     let time = KernelStats::current()?.total;
     let busy_ticks = time.user + time.nice + time.system + time.irq.unwrap_or(0) + time.softirq.unwrap_or(0);
     Ok((busy_ticks as f64, (busy_ticks + time.idle + time.iowait.unwrap_or(0)) as f64))

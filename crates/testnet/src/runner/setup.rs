@@ -3,14 +3,16 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
-use cistern_code::{BufferPool, DropletId, EpochSummary, SLICE_DROPLET_COUNT, SliceId};
+use cistern_code::{
+    BufferPool, DropletId, EpochSummary, MAX_STREAMED_DROPLETS, SLICE_DROPLET_COUNT, SliceId, VerifiedDroplet,
+};
 use cistern_store::{AccessMode, Store, StoreOptions};
 use rayon::prelude::*;
 
 use super::display::ProgressDisplay;
 use super::plan::NodePlan;
 use super::stop::StopFlag;
-use crate::chain::{EpochEncoder, TrueChain};
+use crate::chain::{EpochEncoder, TrueChain, encode_streamed};
 use crate::checker::DropletDigests;
 
 /// The number of tail blocks that are in memory at once.
@@ -19,11 +21,23 @@ const TAIL_BATCH_BLOCK_COUNT: usize = 64;
 /// Fills the directory of every node that holds blocks, and returns the digests of the droplets written.
 ///
 /// A store is open only while it is written, since a run has more nodes than descriptors.
-pub fn store_history(chain: &TrueChain, plans: &[NodePlan], interrupt: &StopFlag) -> Result<DropletDigests> {
+pub fn store_history(
+    chain: &TrueChain,
+    plans: &[NodePlan],
+    remote_plans: &[NodePlan],
+    interrupt: &StopFlag,
+) -> Result<DropletDigests> {
     let holders: Vec<&NodePlan> = plans.iter().filter(|plan| plan.held_block_count > 0).collect();
     let mut epochs: Vec<EpochSummary> = chain.get_epochs().iter().map(|epoch| epoch.summary).collect();
     epochs.retain(|epoch| epoch.last_height < chain.get_history_block_count());
-    store_headers(chain, &holders, &epochs)?;
+    let all_plans = Vec::from_iter(plans.iter().chain(remote_plans).filter(|plan| plan.held_block_count > 0));
+    let slice_count = group_by_slice(&all_plans, chain.get_history_block_count()).len();
+    store_headers(
+        chain,
+        &holders,
+        &epochs,
+        slice_count >= chain.get_genesis().coding.min_saved_slices as usize,
+    )?;
 
     let (digests, pool) = (DropletDigests::default(), BufferPool::new());
     let mut display = ProgressDisplay::new("encoding");
@@ -37,9 +51,12 @@ pub fn store_history(chain: &TrueChain, plans: &[NodePlan], interrupt: &StopFlag
     Ok(digests)
 }
 
-fn store_headers(chain: &TrueChain, holders: &[&NodePlan], epochs: &[EpochSummary]) -> Result<()> {
-    let slices = group_by_slice(holders, chain.get_history_block_count());
-    let is_saved = slices.len() >= chain.get_genesis().coding.min_saved_slices as usize;
+fn store_headers(
+    chain: &TrueChain,
+    holders: &[&NodePlan],
+    epochs: &[EpochSummary],
+    is_saved: bool,
+) -> Result<()> {
     for group in holders.chunk_by(|first, second| first.held_block_count == second.held_block_count) {
         let held_block_count = group[0].held_block_count;
         let headers = chain.verify_headers(held_block_count)?;
@@ -66,19 +83,26 @@ fn store_slices(
     pool: &BufferPool,
 ) -> Result<()> {
     let slices = Vec::from_iter(group_by_slice(holders, epoch.last_height + 1));
-    let encoder = EpochEncoder::new(chain, epoch, pool)?;
     let slice_length = SLICE_DROPLET_COUNT as usize;
-    for batch in slices.chunks(encoder.get_batch_droplet_count().div_ceil(slice_length)) {
-        let droplets = encoder
-            .encode_droplets(batch.iter().flat_map(|(slice_id, _)| DropletId::list_slice(*slice_id)))?;
+    let list_droplets = |batch: &[(SliceId, Vec<&NodePlan>)]| {
+        Vec::from_iter(batch.iter().flat_map(|(slice_id, _)| DropletId::list_slice(*slice_id)))
+    };
+    let write_batch = |batch: &[(SliceId, Vec<&NodePlan>)], droplets: Vec<VerifiedDroplet>| {
         batch.par_iter().zip(droplets.par_chunks(slice_length)).try_for_each(|((_, plans), slice)| {
             digests.insert_droplets(epoch.index, slice);
             plans
                 .iter()
                 .try_for_each(|plan| anyhow::Ok(open_store(chain, plan)?.write_slice(epoch.index, slice)?))
-        })?;
+        })
+    };
+    if slices.is_empty() {
+        return Ok(());
+    } else if slices.len() * slice_length <= MAX_STREAMED_DROPLETS {
+        return write_batch(&slices, encode_streamed(chain, epoch, list_droplets(&slices), pool)?);
     }
-    Ok(())
+    let encoder = EpochEncoder::new(chain, epoch, pool)?;
+    (slices.chunks(encoder.get_batch_droplet_count().div_ceil(slice_length)))
+        .try_for_each(|batch| write_batch(batch, encoder.encode_droplets(list_droplets(batch))?))
 }
 
 fn store_tail(chain: &TrueChain, holders: &[&NodePlan], interrupt: &StopFlag) -> Result<()> {

@@ -155,6 +155,8 @@ pub struct GroupSpec {
     pub inbound: bool,
     /// The number of cores to which each node is pinned. Default: no pinning.
     pub cores: Option<usize>,
+    /// The indices of the first and the last machine that run the nodes. Default: all. One machine ignores it.
+    pub hosts: Option<[usize; 2]>,
     /// The value of `--memory-limit`.
     pub memory_limit: Option<ByteSize>,
     /// The error of each node's wall clock; negative is slow.

@@ -1,0 +1,177 @@
+//! The phase of a run on several machines in which one machine's nodes are running.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use rand::RngExt;
+
+use super::HostOptions;
+use super::checkpoint::Checkpoint;
+use crate::chain::get_unix_ms;
+use crate::random::derive_rng;
+use crate::runner::api::ApiClient;
+use crate::runner::network::Network;
+use crate::runner::producer::{SUBMITTER_COUNT, append_due_blocks, produce_blocks, submit_block};
+use crate::runner::sampler::sample_status;
+use crate::runner::session::{Session, StopGuard, read_host_ticks};
+use crate::runner::timeline::Timeline;
+use crate::runner::{RunOptions, StopFlag};
+use crate::scenario::Scenario;
+use crate::shared::{RunProgress, SharedDirectory};
+
+const TICK_INTERVAL: Duration = Duration::from_millis(50);
+/// Bounds the observations that a power loss discards.
+const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(2);
+
+/// The measurements that belong to no node.
+pub struct HostSummary {
+    /// The run's clock at the end.
+    pub run_s: f64,
+    /// The busy fraction of the machine's cores while this process ran nodes.
+    pub host_cpu_fraction: f64,
+}
+
+/// One machine's nodes with their scenario.
+pub struct HostSession<'a> {
+    session: Session<'a>,
+    host: &'a HostOptions,
+    checkpoint: Checkpoint,
+}
+
+impl<'a> HostSession<'a> {
+    /// Creates the session of a `network` whose nodes have not started, continuing from `checkpoint`.
+    pub fn new(
+        scenario: &'a Scenario,
+        options: &'a RunOptions,
+        host: &'a HostOptions,
+        network: &'a Network,
+        shared_directory: &'a SharedDirectory,
+        checkpoint: Checkpoint,
+    ) -> Self {
+        checkpoint.restore_network(network);
+        Self { session: Session { scenario, options, network, shared_directory }, host, checkpoint }
+    }
+
+    /// Waits for the start time, runs the nodes to the end of the run, and leaves them running.
+    pub fn run_nodes(&mut self) -> Result<HostSummary> {
+        let Session { scenario, options, network, shared_directory } = self.session;
+        let start_unix_ms = self.checkpoint.start_unix_s.saturating_mul(1000);
+        while get_unix_ms() < start_unix_ms {
+            options.interrupt.ensure_unset()?;
+            thread::sleep(TICK_INTERVAL);
+        }
+        self.save_checkpoint()?;
+        // Resumed nodes hold live blocks, which the checker must know before its first sample.
+        append_due_blocks(&network.chain, start_unix_ms);
+        shared_directory.write(&RunProgress { start_unix_ms: Some(start_unix_ms), ..Default::default() })?;
+
+        let (stop, host) = (&StopFlag::default(), self.host);
+        let summary = thread::scope(|scope| {
+            let _guard = StopGuard(stop);
+            scope.spawn(move || produce_blocks(&network.chain, start_unix_ms, stop));
+            scope.spawn(move || submit_assigned_blocks(network, scenario.seed, host, stop));
+            self.session.spawn_samplers(scope, stop);
+            self.run_timeline(start_unix_ms)
+        })?;
+        let client = ApiClient::new();
+        network.list_honest_nodes().for_each(|node| sample_status(network, &client, node));
+        append_due_blocks(&network.chain, start_unix_ms);
+        Ok(summary)
+    }
+
+    /// Makes the current observations durable, and returns them.
+    pub fn save_checkpoint(&mut self) -> Result<Checkpoint> {
+        self.checkpoint.update_from(self.session.network);
+        self.checkpoint.save(&self.session.shared_directory.0)?;
+        Ok(self.checkpoint.clone())
+    }
+
+    /// No machine knows when all joiners are ready, so only the clock or a signal ends the run.
+    fn run_timeline(&mut self, start_unix_ms: u64) -> Result<HostSummary> {
+        let Session { scenario, options, network, shared_directory } = self.session;
+        let start_ticks = read_host_ticks()?;
+        let mut published_block_count = self.session.publish_coding_state()?;
+        for node in network.nodes.iter().filter(|node| node.plan.start_s.is_none()) {
+            network.start_node(node)?;
+        }
+        let mut timeline = Timeline::new(scenario, network, shared_directory);
+        let (mut checkpoint_time, mut logged_violation_count) = (Instant::now(), 0);
+        loop {
+            let now_s = get_unix_ms().saturating_sub(start_unix_ms) as f64 / 1000.0;
+            if options.interrupt.is_set() || now_s >= scenario.duration_s.unwrap_or(scenario.timeout_s) {
+                let (busy_ticks, total_ticks) = read_host_ticks()?;
+                let host_cpu_fraction = (busy_ticks - start_ticks.0) / (total_ticks - start_ticks.1).max(1.0);
+                return Ok(HostSummary { run_s: now_s, host_cpu_fraction });
+            }
+            timeline.advance_to(now_s, 0.0)?;
+            network.nodes.iter().try_for_each(|node| network.check_exit(node))?;
+            if network.chain.get_sealed_block_count() != published_block_count {
+                published_block_count = self.session.publish_coding_state()?;
+            }
+            if checkpoint_time.elapsed() >= CHECKPOINT_INTERVAL {
+                for violation in self.save_checkpoint()?.violations.iter().skip(logged_violation_count) {
+                    eprintln!("{now_s:6.1} s  violation: {violation}");
+                    logged_violation_count += 1;
+                }
+                log_joiners(network, now_s);
+                checkpoint_time = Instant::now();
+            }
+            thread::sleep(TICK_INTERVAL);
+        }
+    }
+}
+
+/// Posts each block for which this machine is drawn to a local node. The other machines depend on gossip.
+///
+/// A block whose machines are all down enters the network with the next one, whose receiver reports the gap.
+fn submit_assigned_blocks(network: &Network, seed: u64, host: &HostOptions, stop: &StopFlag) {
+    let mut honest_ips: Vec<_> = network
+        .list_plans()
+        .filter(|plan| plan.group.is_honest() && !plan.group.is_joiner())
+        .map(|plan| plan.profile.address.ip())
+        .collect();
+    honest_ips.sort();
+    honest_ips.dedup();
+    let Ok(own_index) = honest_ips.binary_search(&host.hosts.get_addresses()[host.host_index]) else {
+        return;
+    };
+
+    let (client, mut target_rng) = (ApiClient::new(), derive_rng(seed, "submitter", own_index as u64));
+    let mut next_height = network.chain.get_block_count() - 1;
+    while !stop.is_set() {
+        let block_count = network.chain.get_block_count();
+        for height in next_height..block_count {
+            let mut rng = derive_rng(seed, "submitting hosts", height);
+            if (0..SUBMITTER_COUNT).any(|_| rng.random_range(0..honest_ips.len()) == own_index) {
+                submit_block(network, &client, height, &mut target_rng);
+            }
+        }
+        next_height = block_count;
+        thread::sleep(TICK_INTERVAL);
+    }
+}
+
+/// Logs one line for each started joiner that is not ready, as the only live view of a run.
+fn log_joiners(network: &Network, now_s: f64) {
+    for node in network.list_honest_nodes() {
+        let state = node.state.lock();
+        let (Some(progress), Some(status), None) =
+            (node.progress.get(), &state.last_status, state.first_ready)
+        else {
+            continue;
+        };
+        let resources = state.running.as_ref().and_then(|running| running.process.read_resource_use());
+        let resources = resources.unwrap_or_default();
+        eprintln!(
+            "{now_s:6.1} s  {}: {:.1}%, {} MB received, {} peers, {} banned, CPU {:.1} s, peak {} MiB",
+            node.plan.name,
+            progress.get_fraction(&network.chain) * 100.0,
+            status.downloaded_bytes / 1_000_000,
+            status.connected_peer_count,
+            status.banned_peer_count,
+            resources.cpu_s,
+            resources.peak_rss_bytes >> 20
+        );
+    }
+}
