@@ -1,8 +1,12 @@
 //! Telling peers what this node holds. New blocks spread this way: announce, then fetch.
+//!
+//! Each node subscribes to a few of its peers, which announce every change at once. The others announce at a
+//! low rate, so the traffic for a block does not grow with the hundreds of connections of a rebuild.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use rand::seq::SliceRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 use rangemap::RangeSet;
 
 use crate::context::Context;
@@ -10,20 +14,37 @@ use crate::ids::ConnectionId;
 use crate::message::{Announcement, Control, MAX_ANNOUNCED_RANGES};
 use crate::transfer::Peer;
 
-/// The peers told at once. The others get the then latest state in later rounds, so a node with hundreds
-/// of connections sends a bounded number of announcements however fast its holdings change.
+/// With a third of peers lying, all of this many are liars for one node in 500,000.
+const SUBSCRIPTION_COUNT: usize = 12;
+/// A peer that has not subscribed is told at most once in this many block intervals, or in the maximum.
+const UNSUBSCRIBED_INTERVAL_BLOCKS: u64 = 8;
+const MAX_UNSUBSCRIBED_INTERVAL: Duration = Duration::from_secs(10);
+/// Announcements to such peers are sent together, at most this much late.
+const UNSUBSCRIBED_BATCH_DELAY: Duration = Duration::from_millis(250);
+/// The peers told at once. The others get the then latest state in later rounds, which bounds the rate of
+/// announcements however fast the holdings change.
 const PEERS_PER_ROUND: usize = 24;
 /// The pause that each announcement adds before the next round.
 const PAUSE_PER_ANNOUNCEMENT: Duration = Duration::from_millis(4);
+
+/// The announcement that one peer was last sent.
+#[derive(Debug)]
+struct SentAnnouncement {
+    version: u64,
+    sent_at: Duration,
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct Announcer {
     current: Announcement,
     version: u64,
-    /// The last version that changed more than the tip and the raw bodies.
+    /// The last version that did more than add headers and raw bodies.
     slice_version: u64,
-    is_round_due: bool,
-    next_round_at: Duration,
+    sent: BTreeMap<ConnectionId, SentAnnouncement>,
+    /// The peers that this node has subscribed to; the one that last supplied a header comes last.
+    subscriptions: VecDeque<ConnectionId>,
+    round_at: Option<Duration>,
+    paused_until: Duration,
 }
 
 impl Announcer {
@@ -31,11 +52,11 @@ impl Announcer {
     pub(crate) fn refresh(&mut self, context: &Context) {
         let inventory = context.local.get_inventory();
         let next = Announcement {
-            clock_unix_ms: 0,
             tip: context.local.get_tip(),
             slice: context.slice,
             slice_epochs: limit_ranges(&inventory.slice_epochs),
             raw_heights: limit_ranges(&inventory.raw_heights),
+            ..Announcement::default()
         };
         if next == self.current {
             return;
@@ -47,51 +68,122 @@ impl Announcer {
             self.slice_version = self.version;
         }
         self.current = next;
-        self.is_round_due = true;
+        self.schedule_round(context.get_time());
     }
 
-    /// Schedules a round if a peer that was skipped now lacks something.
-    pub(crate) fn handle_announcement(&mut self, peer: &Peer) {
-        self.is_round_due |= self.is_outdated(peer);
+    pub(crate) fn handle_joined(&mut self, context: &mut Context, connection: ConnectionId) {
+        if self.subscriptions.len() < SUBSCRIPTION_COUNT {
+            self.subscriptions.push_back(connection);
+        }
+        self.send_announcement(context, connection);
     }
 
-    pub(crate) fn send_announcement(&self, context: &mut Context, connection: ConnectionId) {
-        if let Some(peer) = context.peers.get_mut(connection) {
-            peer.announced_version = self.version;
-            let announcement = Announcement { clock_unix_ms: context.now.unix_ms, ..self.current.clone() };
-            context.actions.send_control(connection, Control::Announce(Box::new(announcement)));
+    pub(crate) fn handle_left(&mut self, context: &mut Context, connection: ConnectionId) {
+        self.sent.remove(&connection);
+        if self.remove_subscription(connection) {
+            let others = self.sent.keys().filter(|other| !self.subscriptions.contains(other));
+            if let Some(&replacement) = others.choose(&mut context.rng) {
+                self.subscriptions.push_back(replacement);
+                self.send_announcement(context, replacement);
+            }
         }
     }
 
-    /// Whether `peer` has an old announcement, and the current one offers it anything new.
-    fn is_outdated(&self, peer: &Peer) -> bool {
-        let lacks_header = || self.current.tip.is_some_and(|tip| tip.height >= peer.get_next_height());
-        let lacks_body = || {
-            let last_heights = self.current.raw_heights.last();
-            last_heights.is_some_and(|heights| peer.announcement.raw_heights.gaps(heights).next().is_some())
+    /// Subscribes to the peer that supplied the newest header, instead of the one that did so longest ago.
+    /// Subscriptions to peers that withhold blocks are thus replaced.
+    pub(crate) fn handle_new_header(&mut self, context: &mut Context, source: ConnectionId) {
+        if !self.sent.contains_key(&source) {
+            return;
+        }
+        let was_subscribed = self.remove_subscription(source);
+        self.subscriptions.push_back(source);
+        if !was_subscribed {
+            self.send_announcement(context, source);
+        }
+        if self.subscriptions.len() > SUBSCRIPTION_COUNT
+            && let Some(replaced) = self.subscriptions.pop_front()
+        {
+            self.send_announcement(context, replaced);
+        }
+    }
+
+    fn remove_subscription(&mut self, connection: ConnectionId) -> bool {
+        let position = self.subscriptions.iter().position(|subscribed| *subscribed == connection);
+        position.and_then(|position| self.subscriptions.remove(position)).is_some()
+    }
+
+    /// Schedules a round if the peer has subscribed, or now lacks something.
+    pub(crate) fn handle_announcement(&mut self, context: &Context, connection: ConnectionId) {
+        if let Some(due_at) = self.get_due_time(context, connection) {
+            self.schedule_round(due_at);
+        }
+    }
+
+    fn send_announcement(&mut self, context: &mut Context, connection: ConnectionId) {
+        self.sent.insert(connection, SentAnnouncement { version: self.version, sent_at: context.get_time() });
+        let announcement = Announcement {
+            clock_unix_ms: context.now.unix_ms,
+            is_subscribed: self.subscriptions.contains(&connection),
+            ..self.current.clone()
         };
-        peer.announced_version < self.version
-            && (peer.announced_version < self.slice_version || lacks_header() || lacks_body())
+        context.actions.send_control(connection, Control::Announce(Box::new(announcement)));
+    }
+
+    /// When to tell a peer, if the current announcement offers it anything that its last one did not.
+    fn get_due_time(&self, context: &Context, connection: ConnectionId) -> Option<Duration> {
+        let sent = self.sent.get(&connection).filter(|sent| sent.version < self.version)?;
+        let peer = (context.peers.get(connection))
+            .filter(|peer| sent.version < self.slice_version || self.has_blocks_for(peer))?;
+        let interval = Duration::from_millis(
+            context.config.block_interval_ms.saturating_mul(UNSUBSCRIBED_INTERVAL_BLOCKS),
+        );
+        let delay = if peer.announcement.is_subscribed {
+            Duration::ZERO
+        } else {
+            interval.min(MAX_UNSUBSCRIBED_INTERVAL)
+        };
+        Some(sent.sent_at + delay)
+    }
+
+    fn has_blocks_for(&self, peer: &Peer) -> bool {
+        let last_heights = self.current.raw_heights.last();
+        self.current.tip.is_some_and(|tip| tip.height >= peer.get_next_height())
+            || last_heights
+                .is_some_and(|heights| peer.announcement.raw_heights.gaps(heights).next().is_some())
+    }
+
+    fn schedule_round(&mut self, time: Duration) {
+        self.round_at = Some(self.round_at.map_or(time, |round_at| round_at.min(time)));
     }
 
     pub(crate) fn get_next_timeout(&self) -> Option<Duration> {
-        self.is_round_due.then_some(self.next_round_at)
+        self.round_at.map(|round_at| round_at.max(self.paused_until))
     }
 
     pub(crate) fn poll(&mut self, context: &mut Context) {
-        if !self.is_round_due || context.get_time() < self.next_round_at {
+        let now = context.get_time();
+        if self.get_next_timeout().is_none_or(|timeout| now < timeout) {
             return;
         }
-        let mut outdated: Vec<(u64, ConnectionId)> = (context.peers.iter())
-            .filter(|(_, peer)| self.is_outdated(peer))
-            .map(|(connection, peer)| (peer.announced_version, connection))
+        let mut outdated: Vec<(Duration, ConnectionId)> = self
+            .sent
+            .keys()
+            .filter_map(|&connection| Some((self.get_due_time(context, connection)?, connection)))
             .collect();
-        self.is_round_due = outdated.len() > PEERS_PER_ROUND;
         outdated.shuffle(&mut context.rng);
-        outdated.sort_by_key(|(version, _)| *version);
-        outdated.truncate(PEERS_PER_ROUND);
-        self.next_round_at = context.get_time() + PAUSE_PER_ANNOUNCEMENT * outdated.len() as u32;
-        outdated.into_iter().for_each(|(_, connection)| self.send_announcement(context, connection));
+        // Subscribers come first, and then the peers that have waited longest.
+        let is_subscriber =
+            |connection| context.peers.get(connection).is_some_and(|peer| peer.announcement.is_subscribed);
+        outdated.sort_by_cached_key(|&(due_at, connection)| (!is_subscriber(connection), due_at));
+        let sent_count =
+            outdated.iter().take(PEERS_PER_ROUND).take_while(|(due_at, _)| *due_at <= now).count();
+        self.round_at = outdated
+            .get(sent_count)
+            .map(|&(due_at, _)| if due_at <= now { now } else { due_at + UNSUBSCRIBED_BATCH_DELAY });
+        self.paused_until = now + PAUSE_PER_ANNOUNCEMENT * sent_count as u32;
+        outdated[..sent_count]
+            .iter()
+            .for_each(|&(_, connection)| self.send_announcement(context, connection));
     }
 }
 

@@ -49,6 +49,7 @@ pub(crate) struct HeaderSync {
     responses: Vec<Response>,
     /// The heights requested and the size of the response that is being verified.
     appending: Option<(Range<u64>, u64)>,
+    next_height_before_append: u64,
     retry_at: Duration,
     is_poll_due: bool,
 }
@@ -89,12 +90,13 @@ impl HeaderSync {
         self.is_poll_due = true;
     }
 
+    /// Returns whether `source` supplied the newest header.
     pub(crate) fn handle_appended(
         &mut self,
         context: &mut Context,
         source: ConnectionId,
         result: Result<(), JobError>,
-    ) {
+    ) -> bool {
         let (heights, payload_bytes) = self.appending.take().expect("each AppendHeaders job has one outcome");
         self.is_poll_due = true;
         match result {
@@ -106,10 +108,12 @@ impl HeaderSync {
                     (self.extra_lookahead + LOOKAHEAD_GAIN * verified_count).min(MAX_LOOKAHEAD_HEIGHTS)
                 };
                 context.credit_peer(source, payload_bytes);
+                context.local.get_next_height() > self.next_height_before_append
             }
             Err(error) => {
                 self.responses.retain(|response| response.source != source);
                 self.retry_at = context.handle_job_error(source, error);
+                false
             }
         }
     }
@@ -127,6 +131,7 @@ impl HeaderSync {
         if let (None, Some(index)) = (&self.appending, index) {
             let Response { heights, source, payload } = self.responses.remove(index);
             self.appending = Some((heights.clone(), payload.len() as u64));
+            self.next_height_before_append = next_height;
             context.actions.run_job(Job::AppendHeaders { source, first_height: heights.start, payload });
         }
     }

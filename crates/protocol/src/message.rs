@@ -128,6 +128,8 @@ pub struct Announcement {
     /// The heights for which the sender holds the raw body.
     #[serde(deserialize_with = "crate::wire::deserialize_range_set")]
     pub raw_heights: RangeSet<u64>,
+    /// Whether the sender asks to be told of each change at once, and not every few blocks.
+    pub is_subscribed: bool,
 }
 
 /// The newest header of a chain.

@@ -60,7 +60,7 @@ fn create_vectors() -> Vec<(Control, &'static str)> {
     vec![
         (Control::Peering(PeeringMessage::Hello(Box::new(hello))), HELLO_BODY),
         (Control::Peering(PeeringMessage::Goodbye("x".into())), "00 01 0178"),
-        (Control::Announce(Box::new(announcement)), "01 01 00 05 02 0002 0409 00"),
+        (Control::Announce(Box::new(announcement)), "01 01 00 05 02 0002 0409 00 00"),
         (create_request(Request::Headers { heights: 0..256 }), "02 07 00 00 8002"),
         (create_request(Request::Bodies { heights: 1..2 }), "02 07 01 01 02"),
         (create_request(Request::Droplet { epoch: 2, droplet }), "02 07 02 02 ac02 0b"),
@@ -146,8 +146,8 @@ fn invalid_frames_are_refused_before_their_body() {
 fn announcement_with_empty_reversed_or_too_many_ranges_is_refused() {
     let raw_heights = (0..=MAX_ANNOUNCED_RANGES as u64).map(|index| 2 * index..2 * index + 1).collect();
     let too_many = Control::Announce(Box::new(Announcement { raw_heights, ..Announcement::default() }));
-    let empty = create_control_frame("01 01 00 05 01 0202 00");
-    let reversed = create_control_frame("01 01 00 05 00 01 0902");
+    let empty = create_control_frame("01 01 00 05 01 0202 00 00");
+    let reversed = create_control_frame("01 01 00 05 00 01 0902 00");
     for frame in [empty, reversed, encode_control(&too_many)] {
         assert!(matches!(decode_pieces(&frame, 100), Err(WireError::MalformedControl(_))));
     }

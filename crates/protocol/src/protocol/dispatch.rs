@@ -66,11 +66,12 @@ impl Protocol {
                 PeerChange::Joined(connection, info) => {
                     let address_lie_count = context.peering.get_lie_count(info.address.ip());
                     context.peers.insert(context.get_time(), connection, info, address_lie_count);
-                    self.announcer.send_announcement(context, connection);
+                    self.announcer.handle_joined(context, connection);
                 }
                 PeerChange::Left(connection) => {
                     let unanswered = context.requests.take_all(&mut context.peers, connection);
                     context.peers.remove(connection);
+                    self.announcer.handle_left(context, connection);
                     self.serving.handle_left(context.now, connection, &mut context.actions);
                     self.rebuild.update_holder(context, connection);
                     unanswered.iter().for_each(|pending| self.handle_failure(pending, false));
@@ -124,7 +125,7 @@ impl Protocol {
         }
         self.readiness.observe_peer_clock(context.now, &peer.info, announcement.clock_unix_ms);
         peer.announcement = announcement;
-        self.announcer.handle_announcement(peer);
+        self.announcer.handle_announcement(context, connection);
         self.headers.handle_announcement(context, connection);
         self.bodies.request_poll();
         self.reads.handle_announcement();
@@ -207,7 +208,9 @@ impl Protocol {
                 self.are_needs_outdated = true;
             }
             Outcome::HeadersAppended { source, result } => {
-                self.headers.handle_appended(context, source, result)
+                if self.headers.handle_appended(context, source, result) {
+                    self.announcer.handle_new_header(context, source);
+                }
             }
             Outcome::BodyLengthsLoaded { first_height, result } => {
                 self.bodies.handle_lengths(context, first_height, result)

@@ -32,8 +32,7 @@ const MAX_DEPARTED_COUNT: usize = 1024;
 pub(crate) struct Peer {
     pub(crate) info: PeerInfo,
     pub(crate) announcement: Announcement,
-    /// The version of the local announcement that this peer was last sent.
-    pub(crate) announced_version: u64,
+
     /// Proven lies from the peer's IP address before it connected. Honest nodes may share that address.
     address_lie_count: u32,
     /// Requests that have no response yet.
@@ -183,7 +182,7 @@ impl Peers {
         let peer = Peer {
             info,
             announcement: Announcement::default(),
-            announced_version: 0,
+
             address_lie_count,
             outstanding_count: 0,
             overdue_count: 0,

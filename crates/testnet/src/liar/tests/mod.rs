@@ -122,6 +122,7 @@ fn create_announcement(height: u64) -> Announcement {
         slice: 5,
         slice_epochs: std::iter::once(0..2).collect(),
         raw_heights: std::iter::once(30..height + 1).collect(),
+        ..Announcement::default()
     }
 }
 
