@@ -123,9 +123,10 @@ impl Executor {
                 context.store.inventory.saved_epochs.insert(epoch..epoch + 1);
                 return None;
             }
-            Job::Prune(epoch) => {
-                Outcome::Pruned { epoch, result: disk.and_then(|()| prune_epoch(context, epoch)) }
-            }
+            Job::Prune(epoch) => Outcome::Pruned {
+                epoch,
+                result: disk.and_then(|()| prune_epoch(context, epoch, self.rebuilt_epochs.contains(&epoch))),
+            },
             Job::Serve { connection, id, request } => {
                 let result = match disk {
                     Ok(()) => context.store.read_response(chain, &request).ok_or(Refusal::Unavailable),
@@ -170,7 +171,7 @@ impl Executor {
         }
     }
 
-    fn record_decode_events(&self, context: &mut JobContext, epoch: u64, events: &[DecodeEvent]) {
+    fn record_decode_events(&mut self, context: &mut JobContext, epoch: u64, events: &[DecodeEvent]) {
         let symbol_bytes = context.world.chain.get_epoch(epoch).get_real_symbol_bytes();
         for event in events {
             let counter = match event {
@@ -182,6 +183,7 @@ impl Executor {
             context.counters[counter] += symbol_bytes;
         }
         if self.decoders.get(&epoch).is_some_and(Decoder::is_complete) {
+            self.rebuilt_epochs.insert(epoch..epoch + 1);
             context.store.inventory.verified_epochs.insert(epoch..epoch + 1);
         }
     }
@@ -225,12 +227,12 @@ fn store_slice(context: &mut JobContext, epoch: u64, slice: SliceId) {
     store.inventory.slice_epochs.insert(epoch..epoch + 1);
 }
 
-fn prune_epoch(context: &mut JobContext, epoch: u64) -> Result<(), LocalError> {
+fn prune_epoch(context: &mut JobContext, epoch: u64, is_rebuilt: bool) -> Result<(), LocalError> {
     let inventory = &mut context.store.inventory;
     if !inventory.slice_epochs.contains(&epoch) {
         return Err(LocalError(format!("epoch {epoch} has no slice")));
     }
-    if !inventory.saved_epochs.contains(&epoch) {
+    if !is_rebuilt && !inventory.saved_epochs.contains(&epoch) {
         context
             .observer
             .record_finding(ViolationKind::LostData, format!("pruned epoch {epoch}, which is not saved"));

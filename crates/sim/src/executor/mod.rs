@@ -12,6 +12,7 @@ use cistern_protocol::{BlockOrigin, Inventory, Job, Outcome};
 use cistern_testnet::random::SeededRng;
 use enum_map::{Enum, EnumMap};
 use rand::RngExt;
+use rangemap::RangeSet;
 
 pub use self::jobs::JobContext;
 
@@ -42,6 +43,8 @@ pub struct Executor {
     jobs: TimerQueue<Job>,
     decoders: BTreeMap<u64, Decoder>,
     cached_symbols: BTreeSet<(u64, SymbolIndex)>,
+    /// The epochs that came from droplets, and so need no raw copy.
+    rebuilt_epochs: RangeSet<u64>,
     /// What the protocol last heard of the store.
     published_header_count: u64,
     published_inventory: Inventory,
@@ -55,6 +58,7 @@ impl Executor {
             jobs: TimerQueue::default(),
             decoders: BTreeMap::new(),
             cached_symbols: BTreeSet::new(),
+            rebuilt_epochs: RangeSet::new(),
             published_header_count: store.header_count,
             published_inventory: store.inventory.clone(),
         }
