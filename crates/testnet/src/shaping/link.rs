@@ -8,10 +8,10 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 /// The link time of one round over all connections. A saturated sender wakes once in this time.
-const ROUND_DURATION_S: f64 = 0.025;
+const ROUND_DURATION_S: f64 = 0.008;
 /// A round grows beyond its duration instead of dividing into turns below this size, which would cost more
-/// system calls and wake-ups than the node's own work on those bytes.
-const MIN_SHARED_QUANTUM_BYTES: usize = 64 << 10;
+/// system calls and show the node nothing sooner: it decrypts whole TLS records.
+const MIN_SHARED_QUANTUM_BYTES: usize = 16 << 10;
 /// The size of a turn on a fast or unlimited link.
 const MAX_QUANTUM_BYTES: usize = 256 << 10;
 /// A link that has no bytes to carry for longer than this is idle, and accumulates no credit.
