@@ -31,6 +31,8 @@ pub(crate) struct Context {
     pub(crate) actions: Actions,
     pub(crate) rng: Xoshiro256PlusPlus,
     pub(crate) verified_bytes: u64,
+    /// The droplets that are with the executor and have no outcome yet.
+    pub(crate) decoding_count: u64,
     pub(crate) last_local_error: Option<(Duration, LocalError)>,
 }
 

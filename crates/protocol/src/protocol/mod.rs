@@ -83,6 +83,7 @@ impl Protocol {
             actions: Actions::default(),
             rng,
             verified_bytes: 0,
+            decoding_count: 0,
             last_local_error: None,
             config,
         };

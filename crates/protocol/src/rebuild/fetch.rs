@@ -174,6 +174,7 @@ impl EpochFetch {
         if let Some(peer) = context.peers.get_mut(connection) {
             peer.start_verification();
         }
+        context.decoding_count += 1;
         context.actions.run_job(Job::Decode { epoch: self.epoch, droplet, source: connection, payload });
     }
 

@@ -21,6 +21,9 @@ use crate::transfer::PendingRequest;
 
 /// The most decoders that are open at once, which bounds the time of a scheduling pass.
 pub(crate) const MAX_OPEN_EPOCHS: usize = 16;
+/// No epoch is opened while this many are complete and wait for a consumer or the disk. Running further ahead
+/// of those would gain no time, and would only touch more memory.
+const MAX_WAITING_EPOCHS: usize = 2;
 /// Hedging stops when the bytes fetched twice exceed one part in this many verified bytes.
 const VERIFIED_BYTES_PER_DUPLICATE_BYTE: u64 = 100;
 /// New keys at addresses that have lied get requests while their false bytes stay under one part in this many
@@ -140,6 +143,7 @@ impl Rebuild {
         (source, droplet): (ConnectionId, DropletId),
         events: &[DecodeEvent],
     ) {
+        context.decoding_count -= 1;
         if let Some(peer) = context.peers.get_mut(source) {
             peer.end_verification();
         }
@@ -208,6 +212,7 @@ impl Rebuild {
         let mut committed_bytes: u64 = self.fetches.values().map(EpochFetch::get_used_bytes).sum();
         let mut allowances = Vec::new();
         let mut may_open = self.retry_at <= context.get_time() && self.fetches.len() < MAX_OPEN_EPOCHS;
+        may_open &= self.iter_complete_epochs().count() < MAX_WAITING_EPOCHS;
         for (position, &epoch) in epochs.iter().enumerate() {
             let free_bytes = context.config.decode_budget_bytes.saturating_sub(committed_bytes);
             let Some(fetch) = self.fetches.get(&epoch) else {

@@ -31,6 +31,10 @@ impl Trust {
     }
 }
 
+/// No droplet is requested while more bytes than this wait for a decoder. A longer queue leaves the CPU
+/// cache, and lets later epochs take the time that the first one needs (journal/fast-path.md).
+const MAX_DECODING_BYTES: u64 = 8 << 20;
+
 /// Which peers a scan of the ripple may use.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct PeerFilter {
@@ -59,9 +63,11 @@ impl PeerFilter {
 }
 
 impl EpochFetch {
-    /// Whether both the link's window and `allowance_bytes` of memory admit another droplet.
+    /// Whether the link's window, the decoders' queue and `allowance_bytes` of memory admit another droplet.
     pub(super) fn has_capacity(&self, context: &Context, allowance_bytes: u64) -> bool {
-        context.has_link_capacity(self.symbol_bytes) && self.get_used_bytes() < allowance_bytes
+        context.has_link_capacity(self.symbol_bytes)
+            && context.decoding_count.saturating_sub(1) * self.symbol_bytes < MAX_DECODING_BYTES
+            && self.get_used_bytes() < allowance_bytes
     }
 
     /// Requests droplets for symbols that no request covers, lowest degree first.
