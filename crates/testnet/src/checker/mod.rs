@@ -34,6 +34,8 @@ pub enum ViolationKind {
     LostData,
     /// The data directory exceeds its cap.
     DiskUse,
+    /// The peak resident memory exceeds `--memory-limit`.
+    MemoryUse,
     /// The node keeps raw blocks of a saved epoch.
     UnprunedEpoch,
     /// The node calls an epoch saved of which the run has too few distinct slices.

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::Instant;
 
 use anyhow::Result;
+use cistern_node::DEFAULT_MEMORY_LIMIT_BYTES;
 
 use super::network::Network;
 use super::node::{Node, ReadyObservation, Totals};
@@ -81,6 +82,12 @@ pub fn finish_network<'a>(
             let message =
                 format!("ready after {:.1?}, although its group has expect_ready = false", ready.elapsed);
             record_finding(ViolationKind::FalseReady.describe(message));
+        }
+        let peak_rss_bytes = state.get_totals().resources.peak_rss_bytes;
+        let limit_bytes = plan.group.memory_limit.map_or(DEFAULT_MEMORY_LIMIT_BYTES, |limit| limit.as_u64());
+        if peak_rss_bytes > limit_bytes {
+            let message = format!("peak resident memory is {peak_rss_bytes} bytes, limit {limit_bytes}");
+            record_finding(ViolationKind::MemoryUse.describe(message));
         }
         let min_saved_slices = network.chain.get_genesis().coding.min_saved_slices as usize;
         let saved_height = state.last_status.as_ref().and_then(|status| status.saved_height);
