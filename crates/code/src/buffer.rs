@@ -1,4 +1,4 @@
-//! Pooled payload buffers, carved from large memory mappings. See `journal/buffers.md`.
+//! Pooled payload buffers, carved from large memory mappings. See `journal/fast-path.md`.
 #![allow(unsafe_code)]
 
 use memmap2::{MmapMut, MmapRaw, UncheckedAdvice};
@@ -8,6 +8,7 @@ use std::alloc::{Layout, handle_alloc_error};
 use std::fs::File;
 use std::ops::{Deref, DerefMut, Range};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::{fmt, io, slice};
 
 const SLAB_BYTES: usize = 32 << 20;
@@ -18,18 +19,31 @@ const MIN_POOLED_BYTES: usize = 16 << 10;
 const SIZE_CLASS_BITS: u32 = 5;
 /// A multiple of the page size of every supported platform.
 const RELEASE_ALIGNMENT: usize = 64 << 10;
+/// The pages of a scratch file are unmapped each time this many of its bytes were accessed.
+const MAX_ACCESSED_FILE_BYTES: usize = 8 << 20;
 
 /// One mapping. Each of its bytes is either in `free_ranges` or owned by exactly one [`Buffer`].
 struct Slab {
     mapping: MmapRaw,
     free_ranges: Mutex<RangeSet<usize>>,
     is_file_backed: bool,
+    /// The bytes of a scratch file that were accessed since its pages were last unmapped.
+    accessed_bytes: AtomicUsize,
+    /// Whether no range may be allocated any more. It is set while a buffer still owns the range that must
+    /// not be reused, so the lock of `free_ranges` orders it before any allocation of that range.
+    is_frozen: AtomicBool,
 }
 
 impl Slab {
     fn new(mapping: MmapRaw, is_file_backed: bool) -> Arc<Self> {
         let free_ranges = Mutex::new(std::iter::once(0..mapping.len()).collect());
-        Arc::new(Self { mapping, free_ranges, is_file_backed })
+        Arc::new(Self {
+            mapping,
+            free_ranges,
+            is_file_backed,
+            accessed_bytes: 0.into(),
+            is_frozen: false.into(),
+        })
     }
 
     fn map_anonymous(byte_count: usize) -> Arc<Self> {
@@ -45,9 +59,22 @@ impl Slab {
     /// First fit in address order, which keeps the touched part of the pool compact.
     fn allocate_range(self: &Arc<Self>, capacity: usize) -> Option<Storage> {
         let mut free_ranges = self.free_ranges.lock();
+        if self.is_frozen.load(Ordering::Relaxed) {
+            return None;
+        }
         let start = free_ranges.iter().find(|range| range.len() >= capacity)?.start;
         free_ranges.remove(start..start + capacity);
         Some(Storage::Pooled(self.clone(), start..start + capacity))
+    }
+
+    /// Bounds the resident pages of a scratch file, provided that each access soon follows its call.
+    fn record_access(&self, byte_count: usize) {
+        if self.is_file_backed
+            && self.accessed_bytes.fetch_add(byte_count, Ordering::Relaxed) >= MAX_ACCESSED_FILE_BYTES
+        {
+            self.accessed_bytes.store(byte_count, Ordering::Relaxed);
+            self.release_pages();
+        }
     }
 
     fn release_pages(&self) {
@@ -84,8 +111,8 @@ impl BufferPool {
         Self::default()
     }
 
-    /// Creates a pool whose buffers are pages of `file`, which the kernel can evict, for an epoch larger
-    /// than the memory limit. Buffers beyond the file's length come from anonymous memory.
+    /// Creates a pool whose buffers are pages of `file`, of which about 8 MiB are resident at a time.
+    /// Buffers beyond the file's length come from anonymous memory.
     ///
     /// `file` must be writable, unlinked so that nothing else modifies it, and preallocated: a write to a
     /// sparse file on a full disk raises SIGBUS. Size it with [`get_capacity`](Self::get_capacity).
@@ -131,6 +158,12 @@ impl BufferPool {
         slabs.iter().for_each(|slab| slab.release_pages());
     }
 
+    /// Unmaps the slabs that no buffer uses, except the first, which serves steady traffic without faults.
+    pub fn release_unused_slabs(&self) {
+        let mut is_first = true;
+        self.slabs.lock().retain(|slab| std::mem::take(&mut is_first) || Arc::strong_count(slab) > 1);
+    }
+
     /// Returns the address space of all slabs, an upper bound of the pool's resident memory.
     pub fn get_mapped_bytes(&self) -> usize {
         self.slabs.lock().iter().map(|slab| slab.mapping.len()).sum()
@@ -159,6 +192,13 @@ impl Buffer {
     pub fn truncate(&mut self, byte_count: usize) {
         self.byte_count = self.byte_count.min(byte_count);
     }
+
+    /// Stops all allocation from the buffer's slab. Returns `false` for heap memory and a scratch file.
+    pub(crate) fn freeze_slab(&self) -> bool {
+        let Storage::Pooled(slab, _) = &self.storage else { return false };
+        slab.is_frozen.store(!slab.is_file_backed, Ordering::Relaxed);
+        !slab.is_file_backed
+    }
 }
 
 impl From<Vec<u8>> for Buffer {
@@ -173,11 +213,12 @@ impl Deref for Buffer {
     fn deref(&self) -> &[u8] {
         match &self.storage {
             Storage::Heap(bytes) => &bytes[..self.byte_count],
-            // SAFETY: this buffer alone owns `range`, which is at least `byte_count` long and lies in a
-            // mapping that `slab` keeps alive. Mapped pages are always initialized.
-            Storage::Pooled(slab, range) => unsafe {
-                slice::from_raw_parts(slab.mapping.as_ptr().add(range.start), self.byte_count)
-            },
+            Storage::Pooled(slab, range) => {
+                slab.record_access(self.byte_count);
+                // SAFETY: this buffer alone owns `range`, which is at least `byte_count` long and lies in a
+                // mapping that `slab` keeps alive. Mapped pages are always initialized.
+                unsafe { slice::from_raw_parts(slab.mapping.as_ptr().add(range.start), self.byte_count) }
+            }
         }
     }
 }
@@ -186,10 +227,13 @@ impl DerefMut for Buffer {
     fn deref_mut(&mut self) -> &mut [u8] {
         match &mut self.storage {
             Storage::Heap(bytes) => &mut bytes[..self.byte_count],
-            // SAFETY: as in `deref`, and `&mut self` excludes other references to the range.
-            Storage::Pooled(slab, range) => unsafe {
-                slice::from_raw_parts_mut(slab.mapping.as_mut_ptr().add(range.start), self.byte_count)
-            },
+            Storage::Pooled(slab, range) => {
+                slab.record_access(self.byte_count);
+                // SAFETY: as in `deref`, and `&mut self` excludes other references to the range.
+                unsafe {
+                    slice::from_raw_parts_mut(slab.mapping.as_mut_ptr().add(range.start), self.byte_count)
+                }
+            }
         }
     }
 }

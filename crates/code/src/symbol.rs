@@ -43,6 +43,14 @@ impl VerifiedSymbol {
     pub fn get_index(&self) -> SymbolIndex {
         self.index
     }
+
+    /// Tries to ensure that the pages under the symbol's bytes keep them even after it is dropped, so that
+    /// they may be given to `vmsplice`, and returns whether they do.
+    ///
+    /// The pool then allocates nothing more from the symbol's slab, so it should hold only this epoch.
+    pub fn freeze_pages(&self) -> bool {
+        self.payload.freeze_slab()
+    }
 }
 
 impl Deref for VerifiedSymbol {

@@ -3,7 +3,7 @@
 mod stall;
 
 use crate::solve::Search;
-use crate::xor::{is_zero, xor_into};
+use crate::xor::{is_zero, xor_buffers_into};
 use crate::{
     Buffer, BufferPool, DecodeEvent, DropletGraph, DropletId, DropletIndex, PeelGraph, SliceEncoder,
     SourceId, SymbolIndex, SymbolVerifier, VerifiedSymbol,
@@ -24,13 +24,13 @@ struct PendingDroplet {
 impl PendingDroplet {
     /// XORs the known neighbors out of the payload.
     fn reduce_payload(&mut self, symbols: &[Option<VerifiedSymbol>]) {
-        let mut known = SmallVec::<[&[u8]; 8]>::new();
+        let mut known = SmallVec::<[&VerifiedSymbol; 8]>::new();
         self.neighbors.retain(|&index| {
-            let symbol = symbols[usize::from(index)].as_deref();
+            let symbol = symbols[usize::from(index)].as_ref();
             known.extend(symbol);
             symbol.is_none()
         });
-        xor_into(&mut self.payload, &known);
+        xor_buffers_into(&mut self.payload, &known);
     }
 }
 
@@ -66,6 +66,11 @@ impl Decoder {
             encoder: None,
             search: Search::default(),
         }
+    }
+
+    /// Replaces the pool that supplies the working buffers of [`solve`](Self::solve).
+    pub fn set_pool(&mut self, pool: &BufferPool) {
+        self.pool = pool.clone();
     }
 
     /// Feeds `encoder` the known symbols, and from now on each new one while it is still in cache.

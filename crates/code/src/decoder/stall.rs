@@ -2,7 +2,7 @@
 
 use super::Decoder;
 use crate::solve::{Candidate, Combination, Fingerprint, Step, fingerprint_payloads};
-use crate::xor::write_xor;
+use crate::xor::xor_buffers_into;
 use crate::{
     DecodeEvent, DropletId, Offer, SLICE_DROPLET_COUNT, SolveResult, SourceId, SymbolIndex, VerifiedSymbol,
 };
@@ -83,7 +83,7 @@ impl Decoder {
     fn compute_fingerprints(&mut self, candidates: &[Candidate]) -> BTreeMap<usize, Fingerprint> {
         self.retained.iter_mut().flatten().for_each(|droplet| droplet.reduce_payload(&self.symbols));
         let get_payload =
-            |candidate: &Candidate| Some(&*self.retained[candidate.retained_index?].as_ref()?.payload);
+            |candidate: &Candidate| Some(&self.retained[candidate.retained_index?].as_ref()?.payload);
         let payloads = candidates
             .iter()
             .enumerate()
@@ -112,10 +112,11 @@ impl Decoder {
                 droplet.reduce_payload(&self.symbols);
             }
         }
-        let payloads: Vec<&[u8]> =
-            retained_indices().filter_map(|index| Some(&*self.retained[index].as_ref()?.payload)).collect();
+        let payloads: Vec<_> =
+            retained_indices().filter_map(|index| Some(&self.retained[index].as_ref()?.payload)).collect();
         let mut sum = self.pool.take(self.verifier.get_symbol_bytes());
-        write_xor(&mut sum, &payloads);
+        sum.fill(0);
+        xor_buffers_into(&mut sum, &payloads);
         let Ok(symbol) = VerifiedSymbol::verify(&*self.verifier, combination.symbol, sum) else {
             return Some(false);
         };

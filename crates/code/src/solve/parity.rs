@@ -7,6 +7,7 @@
 
 use super::Candidate;
 use super::basis::Basis;
+use crate::Buffer;
 use polyval::Polyval;
 use polyval::universal_hash::UniversalHash;
 use std::collections::BTreeMap;
@@ -19,14 +20,14 @@ pub(crate) type Fingerprint = [u128; WORD_COUNT];
 
 /// Fingerprints `payloads` with POLYVAL. The keys are a hash of the payloads, so no sender can choose an
 /// error that the fingerprint misses.
-pub(crate) fn fingerprint_payloads(payloads: &BTreeMap<usize, &[u8]>) -> BTreeMap<usize, Fingerprint> {
+pub(crate) fn fingerprint_payloads(payloads: &BTreeMap<usize, &Buffer>) -> BTreeMap<usize, Fingerprint> {
     let mut hasher = blake3::Hasher::new();
     for payload in payloads.values() {
         hasher.update(payload);
     }
     let mut keys = [[0; polyval::KEY_SIZE]; WORD_COUNT];
     hasher.finalize_xof().fill(keys.as_flattened_mut());
-    let compute_word = |key: [u8; polyval::KEY_SIZE], payload| {
+    let compute_word = |key: [u8; polyval::KEY_SIZE], payload: &[u8]| {
         let mut polyval = Polyval::new(&key.into());
         polyval.update_padded(payload);
         u128::from_le_bytes(polyval.finalize().into())

@@ -1,4 +1,4 @@
-use cistern_code::{Buffer, BufferPool};
+use cistern_code::{Buffer, BufferPool, SymbolIndex, SymbolVerifier, VerifiedSymbol};
 use proptest::prelude::*;
 use proptest::sample::Index;
 use std::io::Read;
@@ -66,4 +66,41 @@ fn scratch_buffers_are_pages_of_the_file() {
     let mut contents = [0; 100_000];
     file.read_exact(&mut contents).unwrap();
     assert!(contents.iter().all(|&byte| byte == 9));
+}
+
+struct LengthVerifier(usize);
+
+impl SymbolVerifier for LengthVerifier {
+    fn get_symbol_bytes(&self) -> usize {
+        self.0
+    }
+
+    fn verify_symbol(&self, _index: SymbolIndex, _bytes: &[u8]) -> bool {
+        true
+    }
+}
+
+#[test]
+fn frozen_range_is_not_reused_and_only_anonymous_slabs_freeze() {
+    let create_symbol =
+        |buffer: Buffer| VerifiedSymbol::verify(&LengthVerifier(buffer.len()), 0, buffer).unwrap();
+    let pool = BufferPool::new();
+    let address = pool.take(MIB).as_ptr();
+    let symbol = create_symbol(pool.take(MIB));
+    assert_eq!(symbol.as_ptr(), address);
+    assert!(symbol.freeze_pages());
+    drop(symbol);
+    assert_ne!(pool.take(MIB).as_ptr(), address);
+
+    assert!(!create_symbol(vec![0; MIB].into()).freeze_pages());
+    assert!(!create_symbol(create_scratch_pool(MIB).0.take(MIB)).freeze_pages());
+}
+
+#[test]
+fn unused_slabs_after_the_first_are_unmapped() {
+    let pool = BufferPool::new();
+    let mut buffers: Vec<Buffer> = (0..4).map(|_| pool.take(32 * MIB)).collect();
+    buffers.drain(..3);
+    pool.release_unused_slabs();
+    assert_eq!(pool.get_mapped_bytes(), 64 * MIB);
 }

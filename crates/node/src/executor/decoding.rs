@@ -1,29 +1,24 @@
 //! The open decoders, each pinned to one worker so that its jobs keep their order and its cache stays warm.
 
-use std::io;
 use std::num::NonZeroUsize;
 use std::ops::Range;
-use std::path::Path;
 use std::sync::Arc;
 use std::thread::available_parallelism;
 
-use bytes::Bytes;
 use cistern_code::{
     Buffer, BufferPool, DecodeEvent, Decoder, DropletId, EpochLayout, Offer, SliceEncoder, SliceId,
     SolveResult, SourceId, SymbolIndex, VerifiedDroplet, VerifiedSymbol,
 };
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use rustix::fs::{FallocateFlags, fallocate};
 
 use super::context::{Context, HostError};
+use super::output::OutputPiece;
+use super::placement::Placement;
 use super::worker::Worker;
 
 /// With two, a long `solve` does not stop every epoch. Four decode faster than one I/O thread receives.
 const WORKER_COUNT_LIMITS: (usize, usize) = (2, 4);
-
-/// The pages of a scratch file are unmapped each time this many payload bytes were added.
-const SCRATCH_RELEASE_BYTES: usize = 16 << 20;
 
 /// The open decoders of one worker, by epoch.
 pub(super) type DecoderTable = FxHashMap<u64, EpochDecoder>;
@@ -59,20 +54,14 @@ pub(super) struct EpochDecoder {
     decoder: Decoder,
     /// The slice of the encoder that `decoder` feeds.
     slice: Option<SliceId>,
-    /// Holds the payloads of an epoch that exceeds the memory budget.
-    scratch_pool: Option<BufferPool>,
-    unreleased_bytes: usize,
+    placement: Placement,
 }
 
 impl EpochDecoder {
     pub(super) fn open(context: &Context, epoch: u64, slice: Option<SliceId>) -> Result<Self, HostError> {
         let layout = context.load_layout(epoch)?;
-        let epoch_bytes = layout.get_symbol_bytes() as u64 * u64::from(layout.get_symbol_count());
-        let scratch_pool = (epoch_bytes > context.options.decode_budget_bytes)
-            .then(|| create_scratch_pool(&context.options.scratch_directory, &layout))
-            .transpose()?;
-        let pool = scratch_pool.as_ref().unwrap_or(&context.pool);
-        let mut decoder = Decoder::new(layout.get_graph().clone(), layout.clone(), pool);
+        let placement = Placement::new(context, &layout)?;
+        let mut decoder = Decoder::new(layout.get_graph().clone(), layout.clone(), &context.pool);
         if let Some(slice) = slice {
             decoder.set_encoder(SliceEncoder::new(
                 layout.get_graph(),
@@ -80,7 +69,7 @@ impl EpochDecoder {
                 &context.pool,
             ));
         }
-        Ok(Self { layout, decoder, slice, scratch_pool, unreleased_bytes: 0 })
+        Ok(Self { layout, decoder, slice, placement })
     }
 
     pub(super) fn get_symbol_bytes(&self) -> u64 {
@@ -96,20 +85,15 @@ impl EpochDecoder {
         &mut self,
         droplet: DropletId,
         source: SourceId,
-        mut payload: Buffer,
+        payload: Buffer,
     ) -> Vec<DecodeEvent> {
-        if let Some(pool) = &self.scratch_pool {
-            payload = pool.take_copy(&payload);
-            self.unreleased_bytes += payload.len();
-            if self.unreleased_bytes >= SCRATCH_RELEASE_BYTES {
-                self.unreleased_bytes = 0;
-                pool.release_idle();
-            }
-        }
+        let known_count = usize::from(self.layout.get_symbol_count()) - self.decoder.get_unknown_count();
+        let payload = self.placement.place_payload(payload, known_count + self.decoder.get_retained_count());
         self.decoder.add_droplet(droplet, source, payload)
     }
 
     pub(super) fn solve(&mut self, offers: &[Offer]) -> SolveResult {
+        self.decoder.set_pool(self.placement.get_overflow_pool());
         self.decoder.solve(offers)
     }
 
@@ -138,7 +122,11 @@ impl EpochDecoder {
     fn share_symbols(&self, indices: Range<SymbolIndex>) -> DecodedSymbols {
         let symbols =
             indices.filter_map(|index| Some((index, self.decoder.get_symbol(index)?.clone()))).collect();
-        DecodedSymbols { layout: self.layout.clone(), symbols, scratch_pool: self.scratch_pool.clone() }
+        DecodedSymbols {
+            layout: self.layout.clone(),
+            symbols,
+            has_epoch_pool: self.placement.has_epoch_pool(),
+        }
     }
 }
 
@@ -171,7 +159,7 @@ impl SliceSource {
 pub(super) struct DecodedSymbols {
     layout: Arc<EpochLayout>,
     symbols: FxHashMap<SymbolIndex, VerifiedSymbol>,
-    scratch_pool: Option<BufferPool>,
+    has_epoch_pool: bool,
 }
 
 impl DecodedSymbols {
@@ -179,39 +167,28 @@ impl DecodedSymbols {
         Self {
             layout,
             symbols: symbols.map(|symbol| (symbol.get_index(), symbol)).collect(),
-            scratch_pool: None,
+            has_epoch_pool: false,
         }
     }
 
     /// Returns the body at `height` in pieces that share the memory of the symbols.
-    pub(super) fn get_body_pieces(&self, height: u64) -> Result<Vec<Bytes>, HostError> {
+    pub(super) fn get_body_pieces(
+        &self,
+        height: u64,
+        can_splice: bool,
+    ) -> Result<Vec<OutputPiece>, HostError> {
         let pieces = self.layout.get_heights().contains(&height).then(|| {
             (self.layout.list_pieces(height))
                 .map(|piece| {
-                    Some(Bytes::from_owner(self.symbols.get(&piece.symbol)?.clone()).slice(piece.data_range))
+                    let symbol = self.symbols.get(&piece.symbol)?;
+                    Some(OutputPiece::from_symbol(
+                        symbol,
+                        piece.data_range,
+                        can_splice && self.has_epoch_pool,
+                    ))
                 })
                 .collect()
         });
         pieces.flatten().ok_or(HostError::UndecodedBody { height })
     }
-
-    /// Unmaps the pages of a scratch file, so that reading an epoch does not make all of it resident.
-    pub(super) fn release_scratch_pages(&self) {
-        if let Some(pool) = &self.scratch_pool {
-            pool.release_idle();
-        }
-    }
-}
-
-/// The file has no name, so no crash leaves it behind. It has a quarter more room than the symbols need,
-/// for the droplets that `solve` retains.
-fn create_scratch_pool(directory: &Path, layout: &EpochLayout) -> Result<BufferPool, HostError> {
-    let buffer_count = u64::from(layout.get_symbol_count()) * 5 / 4;
-    let byte_count = buffer_count * BufferPool::get_capacity(layout.get_symbol_bytes()) as u64;
-    let create_pool = || -> io::Result<BufferPool> {
-        let file = tempfile::tempfile_in(directory)?;
-        fallocate(&file, FallocateFlags::empty(), 0, byte_count)?;
-        BufferPool::from_scratch_file(file)
-    };
-    create_pool().map_err(|cause| HostError::Scratch { byte_count, cause })
 }

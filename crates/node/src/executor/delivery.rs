@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 
 use super::context::{Context, HostError};
 use super::decoding::DecodedSymbols;
-use super::output::{OutputRecord, Sink, SinkError};
+use super::output::{OutputPiece, OutputRecord, Sink, SinkError};
 use super::worker::Worker;
 
 /// How many headers are read at a time.
@@ -117,8 +117,8 @@ impl Stream {
                 let certificate = certificates.next_if(|entry| entry.0 == header.height).map(|entry| entry.1);
                 let mut prefix = Vec::new();
                 context.genesis.ledger.write_record_prefix(header, certificate.as_ref(), &mut prefix);
-                let mut pieces = vec![Bytes::from(prefix)];
-                pieces.extend(source.read_body_pieces(context, header.height)?);
+                let mut pieces = vec![Bytes::from(prefix).into()];
+                pieces.extend(source.read_body_pieces(context, header.height, sink.can_splice())?);
                 batch.push(OutputRecord { id: header.id, pieces });
                 batch_bytes += header.body_length;
                 if batch_bytes < BATCH_BYTES && header.height + 1 < heights.end {
@@ -129,9 +129,6 @@ impl Stream {
                 }
                 sink.write_records(context, std::mem::take(&mut batch), next_height)?;
                 batch_bytes = 0;
-                if let BodySource::Symbols(symbols) = source {
-                    symbols.release_scratch_pages();
-                }
             }
         }
         Ok(())
@@ -139,12 +136,17 @@ impl Stream {
 }
 
 impl BodySource {
-    fn read_body_pieces(&self, context: &Context, height: u64) -> Result<Vec<Bytes>, HostError> {
+    fn read_body_pieces(
+        &self,
+        context: &Context,
+        height: u64,
+        can_splice: bool,
+    ) -> Result<Vec<OutputPiece>, HostError> {
         match self {
-            Self::Symbols(symbols) => symbols.get_body_pieces(height),
+            Self::Symbols(symbols) => symbols.get_body_pieces(height, can_splice),
             Self::Store => {
                 let body = context.read_body(height)?;
-                Ok(Vec::from_iter((!body.is_empty()).then(|| Bytes::from_owner(body))))
+                Ok(Vec::from_iter((!body.is_empty()).then(|| Bytes::from_owner(body).into())))
             }
         }
     }

@@ -20,6 +20,7 @@ mod delivery;
 mod dispatch;
 mod maintenance;
 mod output;
+mod placement;
 mod reads;
 mod serve;
 pub(crate) mod slices;
@@ -129,6 +130,9 @@ impl Executor {
 
     /// Names `sink` for later `Job::Deliver` jobs.
     pub fn add_stream(&self, stream: StreamId, sink: Sink) {
+        if sink.can_splice() {
+            self.context.note_splicing_sink();
+        }
         self.streams.lock().insert(stream, Arc::new(Stream::new(stream, sink)));
     }
 

@@ -41,6 +41,16 @@ impl Chain {
         })
     }
 
+    /// A chain whose symbols have 128 KiB, so that they come from a pool and can be spliced.
+    pub fn generate_with_large_symbols() -> Self {
+        let mut parameters = create_parameters(0, 64_000);
+        parameters.coding.symbol_count = 64;
+        let mut builder = reference::ChainBuilder::new(&parameters).unwrap();
+        Self::build(builder.get_genesis().clone(), 0, |time, body, flag| {
+            builder.append_block(time, body, flag)
+        })
+    }
+
     /// A chain with a flat body hash, whose validators change every 100 blocks.
     pub fn generate_rotating() -> Self {
         let parameters = create_parameters(0, 64_000);

@@ -52,6 +52,32 @@ fn fifo_gets_the_stream_from_the_given_height() {
 }
 
 #[test]
+fn unread_pipe_keeps_its_bytes_while_later_epochs_are_decoded() {
+    let chain = Chain::generate_with_large_symbols();
+    let mut harness = Harness::with_headers(&chain);
+    let consumer = add_fifo(&harness, &chain, 0, |path| File::open(path).unwrap());
+    let mut read_end = consumer.join().unwrap();
+    // Each part fits in the pipe, and is read only after its decoder's memory was released and replaced.
+    let mut output = Vec::new();
+    for heights in [0..8, 8..16, 16..24] {
+        harness.decode_epoch(&chain, 0, None);
+        assert_eq!(harness.deliver_blocks(heights.clone(), BlockOrigin::Decoder(0)), (heights.end, Ok(())));
+        for epoch in [0, 2] {
+            harness.executor.run_job(Job::CloseDecoder(epoch));
+        }
+        harness.decode_epoch(&chain, 2, None);
+        read_end
+            .by_ref()
+            .take(chain.encode_stream(heights).len() as u64 - 1000)
+            .read_to_end(&mut output)
+            .unwrap();
+    }
+    harness.executor.shutdown();
+    read_end.read_to_end(&mut output).unwrap();
+    chain.assert_stream(&output, 0..24);
+}
+
+#[test]
 fn closed_pipe_is_fatal() {
     let chain = Chain::new();
     let mut harness = Harness::with_blocks(&chain);

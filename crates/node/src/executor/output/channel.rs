@@ -34,7 +34,7 @@ impl ChannelSink {
     ) -> Result<(), SinkError> {
         let record_count = records.len() as u64;
         let mut small_pieces = BytesMut::new();
-        for piece in records.into_iter().flat_map(|record| record.pieces) {
+        for piece in records.into_iter().flat_map(|record| record.pieces).map(|piece| piece.bytes) {
             if piece.len() < MIN_SHARED_BYTES {
                 small_pieces.extend_from_slice(&piece);
             } else {

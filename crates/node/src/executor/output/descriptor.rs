@@ -10,12 +10,14 @@ use rustix::event::{PollFd, PollFlags, poll};
 
 use super::checkpoint::{Checkpoint, Checkpointer, RecordLocation};
 use super::resume::Position;
+use super::splice::SplicePipe;
 use super::writev::RecordWriter;
 use super::{OutputError, OutputFault, OutputRecord, SinkError};
 use crate::executor::context::{Context, HostError};
 
 pub(super) struct DescriptorSink {
     file: Arc<File>,
+    splice_pipe: Option<SplicePipe>,
     name: String,
     next_height: u64,
     /// Where the record at `next_height` starts.
@@ -30,8 +32,10 @@ pub(super) struct DescriptorSink {
 impl DescriptorSink {
     pub(super) fn new(file: File, name: String, next_height: u64) -> Self {
         enlarge_pipe(&file);
+        let file = Arc::new(file);
         Self {
-            file: Arc::new(file),
+            splice_pipe: SplicePipe::new(&file),
+            file,
             name,
             next_height,
             offset: 0,
@@ -72,6 +76,10 @@ impl DescriptorSink {
         self.next_height
     }
 
+    pub(super) fn can_splice(&self) -> bool {
+        self.splice_pipe.is_some()
+    }
+
     pub(super) fn is_regular_file(&self) -> bool {
         self.checkpointer.is_some()
     }
@@ -84,7 +92,13 @@ impl DescriptorSink {
     ) -> Result<(), SinkError> {
         assert_eq!(*next_height, self.next_height, "a delivery must start at the output's next height");
         self.truncate_file(&context.store).map_err(|cause| self.classify_fault(cause))?;
-        let result = self.writer.write_records(BlockingFile(&self.file), records, |id, record_bytes| {
+        let write_slices = |slices: &[IoSlice], are_frozen| {
+            write_blocking(&self.file, || match &self.splice_pipe {
+                Some(pipe) if are_frozen => pipe.splice(slices),
+                _ => (&*self.file).write_vectored(slices),
+            })
+        };
+        let result = self.writer.write_records(write_slices, records, |id, record_bytes| {
             if let Some(checkpointer) = &mut self.checkpointer {
                 checkpointer.note_record(context, RecordLocation { offset: self.offset, id });
             }
@@ -139,25 +153,13 @@ pub(crate) fn enlarge_pipe(file: &File) {
 }
 
 /// Waits for a descriptor even if it is non-blocking, which an inherited standard output may be.
-struct BlockingFile<'a>(&'a File);
-
-impl Write for BlockingFile<'_> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.write_vectored(&[IoSlice::new(bytes)])
-    }
-
-    fn write_vectored(&mut self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
-        loop {
-            match self.0.write_vectored(slices) {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
-                    poll(&mut [PollFd::new(self.0, PollFlags::OUT)], None)?
-                }
-                result => return result,
-            };
-        }
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
+fn write_blocking(file: &File, write: impl Fn() -> io::Result<usize>) -> io::Result<usize> {
+    loop {
+        match write() {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                poll(&mut [PollFd::new(file, PollFlags::OUT)], None)?
+            }
+            result => return result,
+        };
     }
 }

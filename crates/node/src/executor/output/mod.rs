@@ -4,6 +4,7 @@ mod channel;
 mod checkpoint;
 mod descriptor;
 mod resume;
+mod splice;
 mod writev;
 
 use std::fs::{self, File};
@@ -12,7 +13,6 @@ use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use bytes::Bytes;
 use cistern_ledger::{BlockId, Genesis};
 use cistern_store::{Store, StoreError};
 
@@ -20,6 +20,7 @@ pub use self::channel::BlockReceiver;
 use self::channel::ChannelSink;
 use self::descriptor::DescriptorSink;
 pub(crate) use self::descriptor::enlarge_pipe;
+pub(super) use self::splice::OutputPiece;
 use super::context::{Context, HostError};
 
 /// Where the node writes its block stream.
@@ -67,7 +68,7 @@ enum OutputFault {
 /// One record as the buffers that make it up. None of them is empty.
 pub(super) struct OutputRecord {
     pub(super) id: BlockId,
-    pub(super) pieces: Vec<Bytes>,
+    pub(super) pieces: Vec<OutputPiece>,
 }
 
 /// Why a sink did not take all records.
@@ -113,6 +114,10 @@ impl Sink {
         if let SinkKind::Descriptor(sink) = &mut self.0 {
             sink.finish(context);
         }
+    }
+
+    pub(super) fn can_splice(&self) -> bool {
+        matches!(&self.0, SinkKind::Descriptor(sink) if sink.can_splice())
     }
 
     pub(super) fn is_regular_file(&self) -> bool {

@@ -1,12 +1,12 @@
-//! Writes records with `writev`, straight from the memory that holds their bodies.
+//! Writes records with vectored writes, straight from the memory that holds their bodies.
 
 use std::collections::VecDeque;
-use std::io::{self, IoSlice, Write};
+use std::io::{self, IoSlice};
 
-use bytes::{Buf, Bytes};
+use bytes::Buf;
 use cistern_ledger::BlockId;
 
-use super::OutputRecord;
+use super::{OutputPiece, OutputRecord};
 
 /// `IOV_MAX` on Linux.
 const MAX_SLICES_PER_WRITE: usize = 1024;
@@ -16,15 +16,17 @@ const MAX_SLICES_PER_WRITE: usize = 1024;
 pub(super) struct RecordWriter {
     /// The unwritten pieces of the record at which a write failed, and that record's length. A retry writes
     /// these and not the record anew: a pipe cannot be rewound, and the store may hold another certificate.
-    remainder: Option<(Vec<Bytes>, u64)>,
+    remainder: Option<(Vec<OutputPiece>, u64)>,
 }
 
 impl RecordWriter {
     /// Calls `on_written` with the id and the length of each record that was written in full. After an error,
     /// the next call must start with the first record that was not.
+    ///
+    /// `write_slices` writes a prefix of its slices, and is told whether their pieces are frozen.
     pub(super) fn write_records(
         &mut self,
-        mut output: impl Write,
+        write_slices: impl FnMut(&[IoSlice], bool) -> io::Result<usize>,
         records: Vec<OutputRecord>,
         mut on_written: impl FnMut(BlockId, u64),
     ) -> io::Result<()> {
@@ -32,14 +34,14 @@ impl RecordWriter {
         // For each record: its id, its length, and the number of pieces up to its end.
         let mut extents = Vec::with_capacity(records.len());
         for record in records {
-            let record_bytes = record.pieces.iter().map(|piece| piece.len() as u64).sum();
+            let record_bytes = record.pieces.iter().map(|piece| piece.bytes.len() as u64).sum();
             let (record_pieces, record_bytes) =
                 self.remainder.take().unwrap_or((record.pieces, record_bytes));
             pieces.extend(record_pieces);
             extents.push((record.id, record_bytes, pieces.len()));
         }
         let piece_count = pieces.len();
-        let result = write_pieces(&mut output, &mut pieces);
+        let result = write_pieces(write_slices, &mut pieces);
         let written_count = piece_count - pieces.len();
         for (id, record_bytes, end_count) in extents {
             if end_count > written_count {
@@ -53,20 +55,24 @@ impl RecordWriter {
 }
 
 /// Removes from `pieces` what it has written.
-fn write_pieces(output: &mut impl Write, pieces: &mut VecDeque<Bytes>) -> io::Result<()> {
-    while !pieces.is_empty() {
+fn write_pieces(
+    mut write_slices: impl FnMut(&[IoSlice], bool) -> io::Result<usize>,
+    pieces: &mut VecDeque<OutputPiece>,
+) -> io::Result<()> {
+    while let Some(are_frozen) = pieces.front().map(OutputPiece::is_frozen) {
+        let alike_pieces = pieces.iter().take_while(|piece| piece.is_frozen() == are_frozen);
         let slices: Vec<IoSlice> =
-            pieces.iter().take(MAX_SLICES_PER_WRITE).map(|piece| IoSlice::new(piece)).collect();
-        let mut byte_count = match output.write_vectored(&slices) {
+            alike_pieces.take(MAX_SLICES_PER_WRITE).map(|piece| IoSlice::new(&piece.bytes)).collect();
+        let mut byte_count = match write_slices(&slices, are_frozen) {
             Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
             Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
             result => result?,
         };
-        while let Some(piece) = pieces.pop_front_if(|piece| piece.len() <= byte_count) {
-            byte_count -= piece.len();
+        while let Some(piece) = pieces.pop_front_if(|piece| piece.bytes.len() <= byte_count) {
+            byte_count -= piece.bytes.len();
         }
         if let Some(piece) = pieces.front_mut() {
-            piece.advance(byte_count);
+            piece.bytes.advance(byte_count);
         }
     }
     Ok(())
@@ -74,11 +80,17 @@ fn write_pieces(output: &mut impl Write, pieces: &mut VecDeque<Bytes>) -> io::Re
 
 #[cfg(test)]
 mod tests {
+    use std::io::Write;
+
+    use bytes::Bytes;
+
     use super::*;
 
     fn create_records(texts: &[[&'static str; 2]]) -> Vec<OutputRecord> {
-        let create_record =
-            |pieces: &[_; 2]| OutputRecord { id: BlockId::default(), pieces: pieces.map(Bytes::from).into() };
+        let create_record = |pieces: &[_; 2]| OutputRecord {
+            id: BlockId::default(),
+            pieces: pieces.map(|text| Bytes::from(text).into()).into(),
+        };
         texts.iter().map(create_record).collect()
     }
 
@@ -89,15 +101,26 @@ mod tests {
         for free_bytes in 0..expected.len() {
             let (mut writer, mut output, mut lengths) =
                 (RecordWriter::default(), vec![0; free_bytes], Vec::new());
+            let mut free_space = &mut output[..];
             writer
-                .write_records(&mut output[..], create_records(&texts), |_, length| lengths.push(length))
+                .write_records(
+                    |slices, _| free_space.write_vectored(slices),
+                    create_records(&texts),
+                    |_, length| lengths.push(length),
+                )
                 .unwrap_err();
 
             // The first record of the retry has another prefix, as if its certificate had been dropped.
             let mut remaining_texts = texts[lengths.len()..].to_vec();
             remaining_texts[0][0] = "x";
             let records = create_records(&remaining_texts);
-            writer.write_records(&mut output, records, |_, length| lengths.push(length)).unwrap();
+            writer
+                .write_records(
+                    |slices, _| output.write_vectored(slices),
+                    records,
+                    |_, length| lengths.push(length),
+                )
+                .unwrap();
             assert_eq!(
                 (&output[..], &lengths[..]),
                 (&expected[..], &[5, 3, 6][..]),
