@@ -14,7 +14,6 @@ mod transfer;
 
 use std::path::{self, Path, PathBuf};
 use std::sync::Arc;
-use std::time::Instant;
 
 use anyhow::{Context, Result};
 
@@ -29,7 +28,7 @@ use self::preparation::PreparedHost;
 use self::session::HostSession;
 use super::network::Network;
 use super::node::Node;
-use super::{RunOptions, StopFlag, outcome, pin_thread};
+use super::{RunOptions, StopFlag, pin_thread};
 use crate::scenario::Scenario;
 use crate::shared::SharedDirectory;
 
@@ -81,20 +80,5 @@ pub fn run_host(
     };
     let shared_directory = SharedDirectory(directory);
     let mut session = HostSession::new(scenario, options, host, &network, &shared_directory, checkpoint);
-    let summary = session.run_nodes()?;
-
-    let check_start_time = Instant::now();
-    let nodes = outcome::finish_network(&network, &prepared.digests, scenario.timeout_s)?;
-    let checkpoint = session.save_checkpoint()?;
-    Ok(HostReport {
-        host_index: host.host_index,
-        seed: scenario.seed,
-        setup_s: prepared.setup_s,
-        run_s: summary.run_s,
-        check_s: check_start_time.elapsed().as_secs_f64(),
-        host_cpu_fraction: summary.host_cpu_fraction,
-        block_count: network.chain.get_block_count(),
-        nodes: nodes.iter().map(|node| (node.plan.name.clone(), node.into())).collect(),
-        checkpoint,
-    })
+    Ok(HostReport { setup_s: prepared.setup_s, ..session.run_nodes(&prepared.digests)? })
 }

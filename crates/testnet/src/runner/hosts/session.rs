@@ -8,10 +8,13 @@ use rand::RngExt;
 
 use super::HostOptions;
 use super::checkpoint::Checkpoint;
+use super::host_report::HostReport;
 use crate::chain::get_unix_ms;
+use crate::checker::DropletDigests;
 use crate::random::derive_rng;
 use crate::runner::api::ApiClient;
 use crate::runner::network::Network;
+use crate::runner::outcome::finish_network;
 use crate::runner::producer::{SUBMITTER_COUNT, append_due_blocks, produce_blocks, submit_block};
 use crate::runner::sampler::sample_status;
 use crate::runner::session::{Session, StopGuard, read_host_ticks};
@@ -21,15 +24,17 @@ use crate::scenario::Scenario;
 use crate::shared::{RunProgress, SharedDirectory};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
+/// A block is submitted this late, so that a machine whose clock is behind by less knows it before its nodes do.
+const SUBMIT_DELAY: Duration = Duration::from_millis(400);
 /// Bounds the observations that a power loss discards.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The measurements that belong to no node.
-pub struct HostSummary {
+struct HostSummary {
     /// The run's clock at the end.
-    pub run_s: f64,
+    run_s: f64,
     /// The busy fraction of the machine's cores while this process ran nodes.
-    pub host_cpu_fraction: f64,
+    host_cpu_fraction: f64,
 }
 
 /// One machine's nodes with their scenario.
@@ -53,8 +58,8 @@ impl<'a> HostSession<'a> {
         Self { session: Session { scenario, options, network, shared_directory }, host, checkpoint }
     }
 
-    /// Waits for the start time, runs the nodes to the end of the run, and leaves them running.
-    pub fn run_nodes(&mut self) -> Result<HostSummary> {
+    /// Waits for the start time, runs the nodes to the end of the run, and stops and checks them.
+    pub fn run_nodes(&mut self, digests: &DropletDigests) -> Result<HostReport> {
         let Session { scenario, options, network, shared_directory } = self.session;
         let start_unix_ms = self.checkpoint.start_unix_s.saturating_mul(1000);
         while get_unix_ms() < start_unix_ms {
@@ -66,22 +71,49 @@ impl<'a> HostSession<'a> {
         append_due_blocks(&network.chain, start_unix_ms);
         shared_directory.write(&RunProgress { start_unix_ms: Some(start_unix_ms), ..Default::default() })?;
 
+        let producer_stop = StopFlag::default();
+        thread::scope(|scope| {
+            // Other machines go on, so the true chain must grow for as long as a node can receive a block.
+            let _guard = StopGuard(&producer_stop);
+            scope.spawn(|| produce_blocks(&network.chain, start_unix_ms, &producer_stop));
+            let summary = self.observe_nodes(start_unix_ms)?;
+            self.check_nodes(digests, summary)
+        })
+    }
+
+    fn observe_nodes(&mut self, start_unix_ms: u64) -> Result<HostSummary> {
+        let Session { scenario, network, .. } = self.session;
         let (stop, host) = (&StopFlag::default(), self.host);
         let summary = thread::scope(|scope| {
             let _guard = StopGuard(stop);
-            scope.spawn(move || produce_blocks(&network.chain, start_unix_ms, stop));
             scope.spawn(move || submit_assigned_blocks(network, scenario.seed, host, stop));
             self.session.spawn_samplers(scope, stop);
             self.run_timeline(start_unix_ms)
         })?;
         let client = ApiClient::new();
         network.list_honest_nodes().for_each(|node| sample_status(network, &client, node));
-        append_due_blocks(&network.chain, start_unix_ms);
         Ok(summary)
     }
 
+    fn check_nodes(&mut self, digests: &DropletDigests, summary: HostSummary) -> Result<HostReport> {
+        let Session { scenario, network, .. } = self.session;
+        let (start_time, block_count) = (Instant::now(), network.chain.get_block_count());
+        let nodes = finish_network(network, digests, scenario.timeout_s)?;
+        Ok(HostReport {
+            host_index: self.host.host_index,
+            seed: scenario.seed,
+            setup_s: 0.0,
+            run_s: summary.run_s,
+            check_s: start_time.elapsed().as_secs_f64(),
+            host_cpu_fraction: summary.host_cpu_fraction,
+            block_count,
+            nodes: nodes.iter().map(|node| (node.plan.name.clone(), node.into())).collect(),
+            checkpoint: self.save_checkpoint()?,
+        })
+    }
+
     /// Makes the current observations durable, and returns them.
-    pub fn save_checkpoint(&mut self) -> Result<Checkpoint> {
+    fn save_checkpoint(&mut self) -> Result<Checkpoint> {
         self.checkpoint.update_from(self.session.network);
         self.checkpoint.save(&self.session.shared_directory.0)?;
         Ok(self.checkpoint.clone())
@@ -144,6 +176,7 @@ fn submit_assigned_blocks(network: &Network, seed: u64, host: &HostOptions, stop
         for height in next_height..block_count {
             let mut rng = derive_rng(seed, "submitting hosts", height);
             if (0..SUBMITTER_COUNT).any(|_| rng.random_range(0..honest_ips.len()) == own_index) {
+                thread::sleep(SUBMIT_DELAY);
                 submit_block(network, &client, height, &mut target_rng);
             }
         }
