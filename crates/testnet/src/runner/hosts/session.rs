@@ -60,7 +60,7 @@ impl<'a> HostSession<'a> {
 
     /// Waits for the start time, runs the nodes to the end of the run, and stops and checks them.
     pub fn run_nodes(&mut self, digests: &DropletDigests) -> Result<HostReport> {
-        let Session { scenario, options, network, shared_directory } = self.session;
+        let Session { options, network, shared_directory, .. } = self.session;
         let start_unix_ms = self.checkpoint.start_unix_s.saturating_mul(1000);
         while get_unix_ms() < start_unix_ms {
             options.interrupt.ensure_unset()?;
