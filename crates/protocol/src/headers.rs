@@ -56,13 +56,15 @@ pub(crate) struct HeaderSync {
 
 impl HeaderSync {
     pub(crate) fn handle_announcement(&mut self, context: &mut Context, connection: ConnectionId) {
-        let Some(peer) = context.peers.get(connection) else { return };
+        let Some(peer) = context.peers.get_mut(connection) else { return };
         self.is_poll_due |= peer.get_next_height() > context.local.get_next_height();
-        // A longer conflicting chain shows in the next range; one of equal length shows only here.
+        // A longer conflicting chain shows in the next range; one of equal length shows only here. Each claim
+        // is checked once, or a peer could fill `responses` by repeating it and answering with the true header.
         if let (Some(claimed), Some(tip)) = (peer.announcement.tip, context.local.get_tip())
             && claimed.height == tip.height
             && claimed.id != tip.id
-            && peer.estimate_latency_s(context.get_time(), 0, 0.0).is_some()
+            && peer.estimate_latency_s(context.now.monotonic, 0, 0.0).is_some()
+            && peer.fork_probe_height.replace(tip.height) != Some(tip.height)
         {
             send_request(context, connection, tip.height..tip.height + 1);
         }

@@ -42,6 +42,8 @@ pub(super) struct AddressBook {
     configured_scopes: BTreeSet<Scope>,
     /// Stored, so that the addresses stay usable after the seeds' names stop resolving.
     seed_scopes: BTreeSet<Scope>,
+    /// The scopes from which compatible peers have connected. They apply only if the operator named none.
+    inbound_scopes: BTreeSet<Scope>,
     /// The length after the limits were last enforced.
     pruned_length: usize,
     /// Whether the stored form is out of date.
@@ -69,6 +71,7 @@ impl AddressBook {
             seeds: BTreeSet::new(),
             configured_scopes: own_scopes.chain(config.allowed_scopes.iter().copied()).collect(),
             seed_scopes: saved.seed_scopes,
+            inbound_scopes: BTreeSet::new(),
             is_dirty: false,
         }
     }
@@ -120,10 +123,19 @@ impl AddressBook {
         self.seeds = seeds;
     }
 
+    /// Notes that a compatible peer connected from `address`. A wildcard listening address has no scope, so
+    /// the first node of a network would else dial nobody, confirm no holder and never prune.
+    pub(super) fn note_inbound_peer(&mut self, address: SocketAddr) {
+        self.inbound_scopes.extend(Scope::from_ip(address.ip()));
+    }
+
     /// Whether the operator's seeds or settings permit a dial to `address`.
     pub(super) fn is_allowed(&self, address: SocketAddr) -> bool {
+        let has_named_scope = !(self.configured_scopes.is_empty() && self.seed_scopes.is_empty());
         let is_in_scope = Scope::from_ip(address.ip()).is_some_and(|scope| {
-            self.configured_scopes.contains(&scope) || self.seed_scopes.contains(&scope)
+            self.configured_scopes.contains(&scope)
+                || self.seed_scopes.contains(&scope)
+                || (!has_named_scope && self.inbound_scopes.contains(&scope))
         });
         (is_in_scope && address.port() != 0) || self.seeds.contains(&address)
     }

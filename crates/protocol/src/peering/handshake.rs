@@ -132,6 +132,9 @@ impl Peering {
         if is_outbound && self.book.get_seeds().contains(&address) {
             self.last_seed_error = None;
         }
+        if !is_outbound {
+            self.book.note_inbound_peer(address);
+        }
         self.accept_own_record(now, id, hello.record);
         self.reachability.note_observed_ip(hello.observed_ip);
         if let Some(query) = hello.query {

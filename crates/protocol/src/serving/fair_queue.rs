@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use crate::ids::{ConnectionId, RequestId};
 use crate::message::Request;
+use crate::peering::{PeerInfo, Scope, Subnet};
 
 #[derive(Debug)]
 pub(super) struct QueuedRequest {
@@ -12,20 +13,46 @@ pub(super) struct QueuedRequest {
     pub estimated_bytes: u64,
 }
 
-#[derive(Debug, Default)]
-struct Client {
-    requests: VecDeque<QueuedRequest>,
-    queued_bytes: u64,
-    /// The virtual time, in bytes, at which the client's next request starts.
-    start_tag: u64,
+/// The owner of one share of the uplink.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum FlowId {
+    /// All clients in a public subnet, since keys and connections are free.
+    Subnet(Subnet),
+    /// A loopback or private client, since a whole local network is often one subnet.
+    Connection(ConnectionId),
 }
 
-/// Gives each client with waiting requests an equal share of bytes.
+impl FlowId {
+    pub(super) fn new(connection: ConnectionId, peer: &PeerInfo) -> Self {
+        match Scope::from_ip(peer.address.ip()) {
+            Some(Scope::Public) => Self::Subnet(peer.subnet),
+            _ => Self::Connection(connection),
+        }
+    }
+}
+
+#[derive(Debug, Default)]
+struct Flow {
+    requests: VecDeque<(ConnectionId, QueuedRequest)>,
+    queued_bytes: u64,
+    /// The virtual time, in bytes, at which the flow's next request starts.
+    start_tag: u64,
+    client_count: usize,
+}
+
+#[derive(Debug)]
+struct Client {
+    flow: FlowId,
+    request_count: usize,
+}
+
+/// Gives each flow with waiting requests an equal share of bytes.
 #[derive(Debug, Default)]
 pub(super) struct FairQueue {
     clients: BTreeMap<ConnectionId, Client>,
-    /// The clients that have requests, by start tag.
-    order: BTreeSet<(u64, ConnectionId)>,
+    flows: BTreeMap<FlowId, Flow>,
+    /// The flows that have requests, by start tag.
+    order: BTreeSet<(u64, FlowId)>,
     virtual_time: u64,
     request_count: usize,
     queued_bytes: u64,
@@ -41,69 +68,98 @@ impl FairQueue {
     }
 
     pub(super) fn get_client_request_count(&self, connection: ConnectionId) -> usize {
-        self.clients.get(&connection).map_or(0, |client| client.requests.len())
+        self.clients.get(&connection).map_or(0, |client| client.request_count)
     }
 
-    pub(super) fn push(&mut self, connection: ConnectionId, request: QueuedRequest) {
-        let client = self.clients.entry(connection).or_default();
-        if client.requests.is_empty() {
-            client.start_tag = client.start_tag.max(self.virtual_time);
-            self.order.insert((client.start_tag, connection));
+    pub(super) fn push(&mut self, connection: ConnectionId, flow_id: FlowId, request: QueuedRequest) {
+        let flow = self.flows.entry(flow_id).or_default();
+        let client = self.clients.entry(connection).or_insert_with(|| {
+            flow.client_count += 1;
+            Client { flow: flow_id, request_count: 0 }
+        });
+        if flow.requests.is_empty() {
+            flow.start_tag = flow.start_tag.max(self.virtual_time);
+            self.order.insert((flow.start_tag, flow_id));
         }
-        client.queued_bytes += request.estimated_bytes;
+        client.request_count += 1;
+        flow.queued_bytes += request.estimated_bytes;
         self.queued_bytes += request.estimated_bytes;
         self.request_count += 1;
-        client.requests.push_back(request);
+        flow.requests.push_back((connection, request));
     }
 
-    /// Takes the next request of the least served client for which `is_eligible` holds.
+    /// Takes the least served flow's oldest request from a client for which `is_eligible` holds.
     pub(super) fn pop_next(
         &mut self,
         is_eligible: impl Fn(ConnectionId) -> bool,
     ) -> Option<(ConnectionId, QueuedRequest)> {
-        let &(start_tag, connection) = self.order.iter().find(|(_, connection)| is_eligible(*connection))?;
-        let request = self.remove_at(connection, 0)?;
+        let (start_tag, flow_id, index) = self.order.iter().find_map(|&(start_tag, flow_id)| {
+            let mut requests = self.flows[&flow_id].requests.iter();
+            Some((start_tag, flow_id, requests.position(|(connection, _)| is_eligible(*connection))?))
+        })?;
+        let (connection, request) = self.remove_at(flow_id, index)?;
         self.virtual_time = self.virtual_time.max(start_tag);
-        let client = self.clients.get_mut(&connection)?;
-        // A client that was not eligible for a while keeps no credit from that time.
-        client.start_tag = self.virtual_time + request.estimated_bytes;
-        if self.order.remove(&(start_tag, connection)) {
-            self.order.insert((client.start_tag, connection));
+        let flow = self.flows.get_mut(&flow_id)?;
+        // A flow that was not eligible for a while keeps no credit from that time.
+        flow.start_tag = self.virtual_time + request.estimated_bytes;
+        if self.order.remove(&(start_tag, flow_id)) {
+            self.order.insert((flow.start_tag, flow_id));
         }
         Some((connection, request))
     }
 
-    /// Takes the request that would be served last. Of equal ones, it takes that of `newest`.
+    /// Takes a request of the flow that would finish last; of equal flows, of that of `newest`. Within the
+    /// flow, it takes the newest request of the client that has the most.
     pub(super) fn pop_last(&mut self, newest: ConnectionId) -> Option<(ConnectionId, QueuedRequest)> {
-        let &(_, connection) = self.order.iter().max_by_key(|(start_tag, connection)| {
-            (start_tag + self.clients[connection].queued_bytes, *connection == newest)
+        let newest_flow = self.clients.get(&newest).map(|client| client.flow);
+        let &(_, flow_id) = self.order.iter().max_by_key(|(start_tag, flow_id)| {
+            (start_tag + self.flows[flow_id].queued_bytes, Some(*flow_id) == newest_flow)
         })?;
-        Some((connection, self.remove_at(connection, self.get_client_request_count(connection) - 1)?))
+        let requests = self.flows[&flow_id].requests.iter().enumerate();
+        let (index, _) =
+            requests.max_by_key(|(_, (connection, _))| self.clients[connection].request_count)?;
+        self.remove_at(flow_id, index)
     }
 
     pub(super) fn remove(&mut self, connection: ConnectionId, id: RequestId) -> Option<QueuedRequest> {
-        let index = self.clients.get(&connection)?.requests.iter().position(|request| request.id == id)?;
-        self.remove_at(connection, index)
+        self.remove_first(connection, |request| request.id == id)
     }
 
     /// Removes a client, and returns its requests.
-    pub(super) fn remove_client(&mut self, connection: ConnectionId) -> VecDeque<QueuedRequest> {
-        let client = self.clients.remove(&connection).unwrap_or_default();
-        self.order.remove(&(client.start_tag, connection));
-        self.request_count -= client.requests.len();
-        self.queued_bytes -= client.queued_bytes;
-        client.requests
+    pub(super) fn remove_client(&mut self, connection: ConnectionId) -> Vec<QueuedRequest> {
+        let requests = std::iter::from_fn(|| self.remove_first(connection, |_| true)).collect();
+        if let Some(client) = self.clients.remove(&connection)
+            && let Some(flow) = self.flows.get_mut(&client.flow)
+        {
+            flow.client_count -= 1;
+            if flow.client_count == 0 {
+                self.flows.remove(&client.flow);
+            }
+        }
+        requests
     }
 
-    fn remove_at(&mut self, connection: ConnectionId, index: usize) -> Option<QueuedRequest> {
-        let client = self.clients.get_mut(&connection)?;
-        let request = client.requests.remove(index)?;
-        client.queued_bytes -= request.estimated_bytes;
+    fn remove_first(
+        &mut self,
+        connection: ConnectionId,
+        is_match: impl Fn(&QueuedRequest) -> bool,
+    ) -> Option<QueuedRequest> {
+        let flow_id = self.clients.get(&connection)?.flow;
+        let mut requests = self.flows[&flow_id].requests.iter();
+        let index = requests.position(|(owner, request)| *owner == connection && is_match(request))?;
+        Some(self.remove_at(flow_id, index)?.1)
+    }
+
+    fn remove_at(&mut self, flow_id: FlowId, index: usize) -> Option<(ConnectionId, QueuedRequest)> {
+        let flow = self.flows.get_mut(&flow_id)?;
+        let (connection, request) = flow.requests.remove(index)?;
+        self.clients.get_mut(&connection)?.request_count -= 1;
+        flow.queued_bytes -= request.estimated_bytes;
         self.queued_bytes -= request.estimated_bytes;
         self.request_count -= 1;
-        if client.requests.is_empty() {
-            self.order.remove(&(client.start_tag, connection));
+        if flow.requests.is_empty() {
+            self.order.remove(&(flow.start_tag, flow_id));
         }
-        Some(request)
+        Some((connection, request))
     }
 }

@@ -16,7 +16,7 @@ use std::time::Duration;
 use cistern_code::Buffer;
 
 use self::concurrency::ConcurrencyProbe;
-use self::fair_queue::{FairQueue, QueuedRequest};
+use self::fair_queue::{FairQueue, FlowId, QueuedRequest};
 use self::uplink::UplinkMeter;
 use crate::event::{Action, Actions};
 use crate::ids::{ConnectionId, Now, RequestId};
@@ -67,6 +67,7 @@ enum Class {
 
 #[derive(Debug)]
 struct ActiveResponse {
+    flow: FlowId,
     class: Class,
     /// An estimate until the job has finished.
     byte_count: u64,
@@ -79,9 +80,9 @@ struct ActiveResponse {
 
 #[derive(Debug)]
 struct Client {
+    flow: FlowId,
+    /// The client is served while its flow has fewer active responses of a class than this.
     window: usize,
-    /// Active responses by class, stalled ones included.
-    active_counts: [usize; 2],
     stalled_count: usize,
 }
 
@@ -126,17 +127,14 @@ impl ServeQueue {
             tracing::debug!(key = %peer.key, address = %peer.address, ?request, "refused a request past the limits");
             return send_refusal(actions, connection, id, Refusal::Unavailable);
         };
-        let client = self.clients.entry(connection).or_insert(Client {
-            window: 1,
-            active_counts: [0; 2],
-            stalled_count: 0,
-        });
+        let flow = FlowId::new(connection, peer);
+        let client = self.clients.entry(connection).or_insert(Client { flow, window: 1, stalled_count: 0 });
         if client.stalled_count > 0
             || self.queues[class as usize].get_client_request_count(connection) >= MAX_CLIENT_QUEUED_COUNT
         {
             return self.send_busy(class, connection, id, actions);
         }
-        self.queues[class as usize].push(connection, QueuedRequest { id, request, estimated_bytes });
+        self.queues[class as usize].push(connection, flow, QueuedRequest { id, request, estimated_bytes });
         self.start_responses(now.monotonic, actions);
         self.shed_excess(class, connection, actions);
     }
@@ -277,9 +275,10 @@ impl ServeQueue {
             while self.queues[index].get_request_count() > 0
                 && self.has_active_capacity(class)
                 && let Some((connection, queued)) = self.queues[index].pop_next(|connection| {
-                    self.clients
-                        .get(&connection)
-                        .is_some_and(|client| client.active_counts[index] < client.window)
+                    let client = &self.clients[&connection];
+                    let is_own =
+                        |response: &&ActiveResponse| (response.flow, response.class) == (client.flow, class);
+                    self.active.values().filter(is_own).count() < client.window
                 })
             {
                 let QueuedRequest { id, request, estimated_bytes } = queued;
@@ -289,6 +288,7 @@ impl ServeQueue {
                     continue;
                 }
                 let response = ActiveResponse {
+                    flow: self.clients[&connection].flow,
                     class,
                     byte_count: estimated_bytes,
                     is_size_predicted: matches!(request, Request::Bodies { .. } | Request::Droplet { .. }),
@@ -297,7 +297,6 @@ impl ServeQueue {
                     stalls_at: None,
                 };
                 self.active.insert((connection, id), response);
-                self.clients.entry(connection).and_modify(|client| client.active_counts[index] += 1);
                 actions.run_job(Job::Serve { connection, id, request });
             }
         }
@@ -318,12 +317,7 @@ impl ServeQueue {
 
     fn finish_response(&mut self, key: ResponseKey) -> Option<ActiveResponse> {
         let client = self.clients.get_mut(&key.0)?;
-        let response = self
-            .active
-            .remove(&key)
-            .or_else(|| self.stalled.remove(&key).inspect(|_| client.stalled_count -= 1))?;
-        client.active_counts[response.class as usize] -= 1;
-        Some(response)
+        self.active.remove(&key).or_else(|| self.stalled.remove(&key).inspect(|_| client.stalled_count -= 1))
     }
 
     fn has_active_capacity(&self, class: Class) -> bool {

@@ -27,6 +27,8 @@ struct TestClient {
     window: usize,
     downlink_bytes_per_s: f64,
     ignores_busy: bool,
+    /// `None` for a loopback client.
+    public_subnet: Option<u16>,
     retry_at: Duration,
     outstanding: BTreeMap<RequestId, Duration>,
     /// Responses in the driver, with their unsent bytes.
@@ -77,7 +79,11 @@ fn run_server(uplink_bytes_per_s: f64, clients: &mut [TestClient], step: Duratio
             {
                 next_id += 1;
                 client.outstanding.insert(RequestId(next_id), now.monotonic);
-                server.handle_request(now, connection, &PEER, RequestId(next_id), DROPLET, &mut actions);
+                let peer = client.public_subnet.map_or(PEER, |subnet| {
+                    let address = SocketAddr::from(([0x2001, 0xdb8, subnet, 0, 0, 0, 0, 1], 1));
+                    PeerInfo { address, subnet: Subnet::from_ip(address.ip()), ..PEER }
+                });
+                server.handle_request(now, connection, &peer, RequestId(next_id), DROPLET, &mut actions);
             }
         }
         server.poll(now, &mut actions);
@@ -233,4 +239,17 @@ fn requests_past_the_limits_are_refused() {
         );
         assert_eq!(drain_actions(&mut actions), (vec![], vec![(0, Refusal::Unavailable)]));
     }
+}
+
+#[test]
+fn public_subnet_with_many_connections_gets_one_share() {
+    let create_public_client = |subnet| TestClient {
+        public_subnet: Some(subnet),
+        ignores_busy: subnet == 0,
+        ..create_client(4, 1e12)
+    };
+    let mut clients: Vec<_> = [1, 2, 3].into_iter().chain([0; 32]).map(create_public_client).collect();
+    run_server(12.5e6, &mut clients, Duration::from_millis(2), 5000);
+    let share = count_received_bytes(&clients[3..]) / count_received_bytes(&clients);
+    assert!((0.2..0.4).contains(&share), "32 of 35 connections got a share of {share}");
 }

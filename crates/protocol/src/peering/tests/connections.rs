@@ -198,3 +198,27 @@ fn node_learns_its_address_and_whether_it_is_dialable() {
         assert_eq!(status.advertised_address, accepts_inbound.then_some(create_address(8)));
     }
 }
+
+#[test]
+fn first_node_on_a_wildcard_address_dials_only_the_scopes_of_its_inbound_peers() {
+    let mut network = Network::default();
+    network.add_custom_node(create_address(0), Vec::new(), &[], |config| {
+        config.listen = Some("[::]:7000".parse().unwrap());
+    });
+    network.add_node(&[0]);
+    let liar = network.add_node(&[0]);
+    let private_address: SocketAddr = "[fc00::1]:7000".parse().unwrap();
+    let key = ed25519_dalek::SigningKey::from_bytes(&[9; 32]);
+    let record = crate::peering::PeerRecord::sign(&key, private_address, 0, 1);
+    network.nodes[liar].rewrite = Some(Box::new(move |message| {
+        if let PeeringMessage::Records(records) = message {
+            *records = vec![record.clone()];
+        }
+    }));
+    network.run_for_s(1);
+    let key = network.nodes[1].peering.key;
+    network.call_node(0, |peering, now, _| peering.request_dial(now, key));
+    network.run_for_s(300);
+    assert!(network.nodes[0].peering.is_dialable(key));
+    assert!(!network.nodes[0].dialed.contains(&private_address));
+}
