@@ -45,7 +45,7 @@ impl FuzzCase {
             disk_error_rate: generator.choose(&[0.0, 0.0, 0.002, 0.05]),
             max_job_delay_ms: generator.choose(&[0, 0, 20, 300]),
             heal_timeout_s: Some(HEAL_TIMEOUT_S),
-            trace_node: None,
+            ..Options::default()
         };
         generator.write_scenario(seed).expect("a String accepts every write");
         Self { scenario_text: generator.text, options }

@@ -115,9 +115,11 @@ fn run_fuzz_seeds(seeds: Range<u64>) -> bool {
     // A release build aborts at a panic, so the message itself must name the seed.
     std::panic::set_hook(Box::new(|panic| eprintln!("seed {}: {panic}", CURRENT_SEED.get())));
     let run_seed = |seed| {
-        CURRENT_SEED.set(seed);
+        // A thread that waits inside one seed may run another.
+        let outer_seed = CURRENT_SEED.replace(seed);
         let report =
             FuzzCase::generate(seed).run_checks().inspect_err(|error| println!("seed {seed}: {error:#}"));
+        CURRENT_SEED.set(outer_seed);
         Some(report.ok()?.healing?.is_recoverable)
     };
     let results: Vec<Option<bool>> = seeds.par_bridge().map(run_seed).collect();

@@ -282,15 +282,19 @@ impl Node {
         defaults.memory_limit_bytes =
             plan.group.memory_limit.map_or(defaults.memory_limit_bytes, |size| size.as_u64());
         let new_key = self.transport.liar.as_ref().and_then(|liar| liar.identity.get_secret_key());
+        let mut peering = PeeringConfig::new(
+            new_key.unwrap_or(self.store.secret_key),
+            genesis.describe(),
+            Some(plan.profile.address),
+        );
+        if let Some(count) = world.options.max_address_count.filter(|_| !plan.group.is_joiner()) {
+            peering.max_address_count = count;
+        }
         Config {
             chain_id: genesis.ledger.get_chain_id(),
             block_interval_ms: genesis.ledger.get_block_interval_ms(),
             coding: genesis.coding,
-            peering: PeeringConfig::new(
-                new_key.unwrap_or(self.store.secret_key),
-                genesis.describe(),
-                Some(plan.profile.address),
-            ),
+            peering,
             sync_heights: 0..u64::MAX,
             has_seeds,
             read_budget_bytes: defaults.get_read_budget_bytes(),

@@ -169,6 +169,14 @@ impl<'a> Simulation<'a> {
             self.run_windows(end_ns.min(self.producer.next_block_ns));
         }
         self.saved_epochs.check_claims(&self.world, &mut self.nodes);
+        if self.world.options.progress && self.now_ns.is_multiple_of(SECOND_NS) {
+            let ready_count = self.nodes.iter().filter(|node| node.observer.ready_state.is_some()).count();
+            eprintln!(
+                "{} s: {ready_count} of {} nodes have been ready",
+                self.now_ns / SECOND_NS,
+                self.nodes.len()
+            );
+        }
     }
 
     fn run_windows(&mut self, end_ns: u64) {

@@ -133,14 +133,15 @@ impl<'a> Timeline<'a> {
 }
 
 /// Starts those of `starting` that have no process. Their seeds are nodes that are up or, if there are too few
-/// of those, nodes that start now.
+/// of those, nodes that start now, and then any.
 pub fn start_nodes(world: &World, nodes: &mut [Node], now_ns: u64, starting: &[NodeIndex]) {
     if starting.is_empty() {
         return;
     }
     let up: Vec<NodeIndex> = nodes.iter().filter(|node| node.is_up()).map(|node| node.index).collect();
+    let all: Vec<NodeIndex> = (0..nodes.len()).collect();
     let list_candidates = |is_honest: bool| {
-        [&up[..], starting].map(|indices| {
+        [&up[..], starting, &all].map(|indices| {
             let is_candidate = |&index: &NodeIndex| {
                 let group = &world.plans[index].group;
                 group.inbound && group.is_honest() == is_honest

@@ -24,7 +24,7 @@ const PEER_PORT: u16 = 17_600;
 pub type NodeIndex = usize;
 
 /// The settings of a run that a scenario file does not have.
-#[derive(Clone, Debug, clap::Args)]
+#[derive(Clone, Debug, Default, clap::Args)]
 pub struct Options {
     /// The probability that a job fails with a local disk error
     #[arg(long, value_name = "PROBABILITY", default_value_t = 0.0, value_parser = parse_probability)]
@@ -37,6 +37,14 @@ pub struct Options {
     /// After the run, undo every fault and require all honest nodes to catch up within this time
     #[arg(long, value_name = "SECONDS")]
     pub heal_timeout_s: Option<f64>,
+
+    /// Limit the address book of each stored node, to fit a large network in memory [default: as in a real node]
+    #[arg(long, value_name = "N")]
+    pub max_address_count: Option<usize>,
+
+    /// Print a line to standard error for each virtual second
+    #[arg(long)]
+    pub progress: bool,
 
     /// Print the events and actions of this node, such as `newcomer.0`, to standard error
     #[arg(long, value_name = "NAME")]

@@ -67,9 +67,10 @@ impl Liar {
     pub fn with_environment(profile: &NodeProfile, environment: Arc<dyn LiarEnvironment>) -> Arc<Self> {
         let mut rng = derive_rng(profile.seed, "liar", 0);
         let mut group_rng = derive_rng(profile.group_seed, "liar modes", 0);
-        let behaviors = (profile.behaviors.iter())
+        let behaviors: Vec<_> = (profile.behaviors.iter())
             .map(|behavior| (Lie::draw_mode(behavior.kind, &mut rng, &mut group_rng), behavior.clone()))
             .collect();
+        let has_peer_lie = behaviors.iter().any(|(lie, _)| matches!(lie, Lie::Peer(_)));
         Arc::new(Self {
             identity: Identity::new(profile.seed),
             behaviors,
@@ -78,7 +79,7 @@ impl Liar {
             graphs: EpochGraphs::new(environment.clone()),
             served: Mutex::default(),
             tips: Mutex::default(),
-            peers: FalsePeers::new(environment.get_addresses(), profile.address, profile.seed),
+            peers: FalsePeers::new(environment.get_addresses(), profile.address, profile.seed, has_peer_lie),
             environment,
         })
     }

@@ -24,6 +24,8 @@ pub(super) struct FalsePeers {
     addresses: Arc<AddressList>,
     own_address: SocketAddr,
     seed: u64,
+    /// Whether the node has a `peer_lie` behavior, the only one that needs `observed`.
+    is_observing: bool,
     /// The last record that the node has seen for each address of the run.
     observed: Mutex<BTreeMap<SocketAddr, PeerRecord>>,
     /// Signed at first use, with one new key each.
@@ -31,8 +33,20 @@ pub(super) struct FalsePeers {
 }
 
 impl FalsePeers {
-    pub(super) fn new(addresses: Arc<AddressList>, own_address: SocketAddr, seed: u64) -> Self {
-        Self { addresses, own_address, seed, observed: Mutex::default(), made_up: OnceLock::new() }
+    pub(super) fn new(
+        addresses: Arc<AddressList>,
+        own_address: SocketAddr,
+        seed: u64,
+        is_observing: bool,
+    ) -> Self {
+        Self {
+            addresses,
+            own_address,
+            seed,
+            is_observing,
+            observed: Mutex::default(),
+            made_up: OnceLock::new(),
+        }
     }
 
     /// Returns the listen address of the honest node that connects from `source`.
@@ -41,6 +55,9 @@ impl FalsePeers {
     }
 
     pub(super) fn observe_records<'a>(&self, records: impl IntoIterator<Item = &'a PeerRecord>) {
+        if !self.is_observing {
+            return;
+        }
         let members = records.into_iter().filter(|record| self.is_honest(record) || self.is_liar(record));
         self.observed.lock().extend(members.map(|record| (record.address, record.clone())));
     }
