@@ -1,10 +1,12 @@
 //! A client for the HTTP API of a running node.
 
+use std::io::Read;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use serde::Deserialize;
-use ureq::http::StatusCode;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use ureq::http::{Response, StatusCode};
 use ureq::{Agent, Body};
 
 use crate::Unavailable;
@@ -30,6 +32,37 @@ struct ErrorBody {
 impl ClientOptions {
     /// Sends a GET request and returns the body of a 200 response. A 503 becomes [`Unavailable`].
     pub(crate) fn fetch(&self, path: &str) -> Result<Vec<u8>> {
+        let mut body =
+            self.send_request(path, Some(self.get_timeout()), |agent, url| agent.get(url).call())?;
+        body.with_config().read_to_vec().with_context(|| format!("the response to {path} is incomplete"))
+    }
+
+    /// Like [`fetch`](Self::fetch), for a response that may take any time.
+    pub(crate) fn open_stream(&self, path: &str) -> Result<impl Read + use<>> {
+        Ok(self.send_request(path, None, |agent, url| agent.get(url).call())?.into_reader())
+    }
+
+    /// Like [`fetch`](Self::fetch), for a POST request and its response in JSON.
+    pub(crate) fn post_json<Reply: DeserializeOwned>(
+        &self,
+        path: &str,
+        value: &impl Serialize,
+    ) -> Result<Reply> {
+        let mut body =
+            self.send_request(path, Some(self.get_timeout()), |agent, url| agent.post(url).send_json(value))?;
+        body.read_json().with_context(|| format!("the response to {path} is not that of a Cistern node"))
+    }
+
+    fn get_timeout(&self) -> Duration {
+        Duration::from_secs(self.timeout_s.into())
+    }
+
+    fn send_request(
+        &self,
+        path: &str,
+        timeout: Option<Duration>,
+        send: impl FnOnce(&Agent, &str) -> Result<Response<Body>, ureq::Error>,
+    ) -> Result<Body> {
         let scheme = if self.api.contains("://") { "" } else { "http://" };
         let url = format!("{scheme}{}{path}", self.api.trim_end_matches('/'));
         // The request goes only to the address that the operator named: no proxy and no redirect.
@@ -37,19 +70,15 @@ impl ClientOptions {
             .proxy(None)
             .max_redirects(0)
             .http_status_as_error(false)
-            .timeout_global(Some(Duration::from_secs(self.timeout_s.into())))
+            .timeout_global(timeout)
             .build()
             .into();
-        let response = agent
-            .get(&url)
-            .call()
+        let response = send(&agent, &url)
             .with_context(|| format!("no response from a node's API at {} (see --api)", self.api))?;
-        let status_code = response.status();
-        let mut body = response.into_body();
-        if status_code != StatusCode::OK {
-            return Err(read_error(&url, status_code, body));
+        match response.status() {
+            StatusCode::OK => Ok(response.into_body()),
+            status_code => Err(read_error(&url, status_code, response.into_body())),
         }
-        body.with_config().read_to_vec().with_context(|| format!("the response from {url} is incomplete"))
     }
 }
 

@@ -17,7 +17,7 @@ use cistern_node::{NodeError, NodeHooks};
 use clap::{ArgAction, ArgMatches, CommandFactory, FromArgMatches, Parser, Subcommand};
 
 use crate::client::ClientOptions;
-use crate::commands::{import, init, node, rebuild, status, verify};
+use crate::commands::{import, init, node, rebuild, sign, status, verify};
 
 const EXIT_CODES_HELP: &str = "Data goes to standard output; logs and progress go to standard error.\n\
     Exit codes: 0 done, 1 error, 2 usage, 3 history unavailable or not ready at the timeout.";
@@ -53,6 +53,8 @@ enum Command {
     Status(status::StatusOptions),
     /// Check a stopped node's data; exit 1 if any is damaged or missing
     Verify(verify::VerifyOptions),
+    /// Compute and sign the manifests of sealed epochs as a validator, and hand them to a node
+    SignManifests(sign::SignOptions),
     /// Write a genesis file and validator keys for a new network
     InitNetwork(init::InitOptions),
     /// Write a shell completion script to standard output
@@ -111,6 +113,7 @@ fn run_command(matches: &ArgMatches, hooks: NodeHooks) -> Result<()> {
         }
         Command::Status(options) => status::show_status(&options),
         Command::Verify(options) => verify::verify_data(options),
+        Command::SignManifests(options) => sign::sign_manifests(&options),
         Command::InitNetwork(options) => init::init_network(&options),
         Command::Completions { shell } => {
             let mut script = Vec::new();

@@ -167,6 +167,7 @@ impl NodeOptions {
                 .map_or(defaults.max_holders_per_subnet, NonZeroU32::get),
             max_peers_per_subnet: self.max_peers_per_subnet.map(NonZeroUsize::get),
             allowed_scopes: self.allow_scopes.clone(),
+            is_full_rebuild: self.full_rebuild.unwrap_or(false),
             output,
             ..defaults
         })
@@ -235,7 +236,7 @@ fn require_path<'a>(path: &'a Option<PathBuf>, flag: &str) -> Result<&'a Path, U
     })
 }
 
-fn read_genesis(path: &Path) -> Result<Genesis> {
+pub(crate) fn read_genesis(path: &Path) -> Result<Genesis> {
     let text = fs::read_to_string(path)
         .with_context(|| format!("cannot read the genesis file {}", path.display()))?;
     Genesis::parse(&text).with_context(|| format!("invalid genesis file {}", path.display()))

@@ -81,7 +81,7 @@ impl fmt::Display for DropletId {
     }
 }
 
-/// A droplet payload computed from verified symbols.
+/// A droplet payload computed from verified symbols, or checked against a verified manifest.
 #[derive(Debug)]
 pub struct VerifiedDroplet {
     id: DropletId,

@@ -12,6 +12,7 @@ mod epoch;
 mod event;
 mod graph;
 mod layout;
+mod manifest;
 mod packing;
 mod parameters;
 mod peel;
@@ -33,8 +34,12 @@ pub use epoch::{EpochSealer, EpochSummary};
 pub use event::{DecodeEvent, Offer, SolveResult};
 pub use graph::DropletGraph;
 pub use layout::{EpochLayout, LayoutError, Piece};
+pub use manifest::{
+    Commitment, DROPLET_HASHES_BYTES, MAX_MANIFEST_BYTES, Manifest, ManifestError, SLICE_HASH_BYTES,
+    SliceVerifier, VerifiedManifest, compute_slice_hashes, hash_droplets,
+};
 pub use packing::get_max_symbol_bytes;
-pub use parameters::{CodingError, validate_coding};
+pub use parameters::{CodingError, ManifestSizeError, check_manifest_size, validate_coding};
 pub use peel::{DropletIndex, PeelGraph, Plan, PlanStep};
 pub use symbol::{SymbolVerifier, VerifiedSymbol};
 pub use xor::xor_into;

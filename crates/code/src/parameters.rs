@@ -1,6 +1,6 @@
 //! Checks the `[coding]` table of a genesis against the storage cap and the durability promise.
 
-use crate::{SLICE_DROPLET_COUNT, get_max_symbol_bytes};
+use crate::{MAX_MANIFEST_BYTES, SLICE_DROPLET_COUNT, SLICE_HASH_BYTES, get_max_symbol_bytes};
 use cistern_ledger::{CodingParameters, Genesis};
 
 /// A node stores at most this share of sealed history, in thousandths.
@@ -65,4 +65,32 @@ pub fn validate_coding(genesis: &Genesis) -> Result<(), CodingError> {
         return refuse("min_saved_slices", min_saved_slices);
     }
     Ok(())
+}
+
+/// A network's manifests do not fit beside its slices.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "a manifest takes up to {byte_count} bytes, and the 1.5% storage cap and the message limit leave {limit}; \
+     manifests need a larger coding.epoch_bytes or a smaller coding.slice_count"
+)]
+pub struct ManifestSizeError {
+    /// The most disk space that a manifest takes.
+    pub byte_count: u64,
+    /// The space that is left for it in the smallest epoch.
+    pub limit: u64,
+}
+
+/// Returns the most disk space that one manifest takes, or an error if a node cannot keep one for each epoch.
+pub fn check_manifest_size(genesis: &Genesis) -> Result<u64, ManifestSizeError> {
+    const DISK_BLOCK_BYTES: u64 = 4096;
+    let CodingParameters { epoch_bytes, slice_count, .. } = genesis.coding;
+    // A record prefix can hold a certificate of all validators, and so bounds a manifest's signatures.
+    let byte_count = u64::from(slice_count) * SLICE_HASH_BYTES as u64
+        + genesis.ledger.get_max_prefix_bytes()
+        + DISK_BLOCK_BYTES;
+    let slice_bytes =
+        u64::from(SLICE_DROPLET_COUNT) * get_max_symbol_bytes(genesis, epoch_bytes) + DISK_BLOCK_BYTES;
+    let limit =
+        (epoch_bytes / 1000 * STORAGE_CAP_PER_MILLE).saturating_sub(slice_bytes).min(MAX_MANIFEST_BYTES);
+    if byte_count <= limit { Ok(byte_count) } else { Err(ManifestSizeError { byte_count, limit }) }
 }

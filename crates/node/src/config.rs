@@ -57,6 +57,8 @@ pub struct NodeConfig {
     pub max_peers_per_subnet: Option<usize>,
     /// The address scopes that may be dialed besides those of `seeds`, `listen` and `advertise`.
     pub allowed_scopes: Vec<Scope>,
+    /// Whether to verify every body of history, even where manifests allow a slice join. `output` implies it.
+    pub is_full_rebuild: bool,
     /// Where the node writes the block stream. The default is nowhere.
     pub output: Option<OutputConfig>,
     /// The last height that is written to `output`. The node then fetches only the epochs from the output's
@@ -80,6 +82,7 @@ impl NodeConfig {
             max_holders_per_subnet: DEFAULT_MAX_HOLDERS_PER_SUBNET,
             max_peers_per_subnet: None,
             allowed_scopes: Vec::new(),
+            is_full_rebuild: false,
             output: None,
             until_height: None,
         }

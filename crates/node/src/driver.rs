@@ -19,6 +19,7 @@ use crate::block_stream::{BlockStream, StreamError, StreamRequest};
 use crate::clock::read_clocks;
 use crate::executor::{Executor, Report, create_channel_sink};
 use crate::handle::{Command, NodeHandle, NodeStatus};
+use crate::manifests::ManifestProgress;
 use crate::node::NodeError;
 use crate::seeds::resolve_seeds;
 use crate::transport::Transport;
@@ -208,6 +209,12 @@ impl Driver {
             Command::GetStatus(reply) => _ = reply.send(self.get_status()),
             Command::SubmitBlocks(records, reply) => {
                 self.node.executor.submit_blocks(records, move |result| _ = reply.send(result));
+            }
+            Command::SubmitManifest(submission, reply) => {
+                self.node.executor.submit_manifest(submission, move |result| _ = reply.send(result));
+            }
+            Command::GetManifestProgress(from_epoch, reply) => {
+                _ = reply.send(ManifestProgress::new(&self.node.store, from_epoch))
             }
             Command::OpenStream(request, reply) => _ = reply.send(self.open_stream(request)),
             Command::CloseStream(stream) => self.close_stream(stream, Ok(())),

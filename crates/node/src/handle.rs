@@ -10,6 +10,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::block_stream::{BlockStream, StreamError, StreamRequest};
 use crate::executor::SubmitError;
+use crate::manifests::{ManifestProgress, ManifestSubmission, SubmitManifestError};
 
 /// The state of a node at one instant.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -36,6 +37,8 @@ pub struct NodeStopped;
 pub(crate) enum Command {
     GetStatus(oneshot::Sender<NodeStatus>),
     SubmitBlocks(Bytes, oneshot::Sender<Result<u64, SubmitError>>),
+    SubmitManifest(ManifestSubmission, oneshot::Sender<Result<bool, SubmitManifestError>>),
+    GetManifestProgress(u64, oneshot::Sender<ManifestProgress>),
     OpenStream(StreamRequest, oneshot::Sender<Result<BlockStream, StreamError>>),
     CloseStream(StreamId),
     Shutdown,
@@ -70,6 +73,18 @@ impl NodeHandle {
     pub async fn submit_blocks(&self, records: Bytes) -> Result<u64, SubmitError> {
         let result = self.call_driver(|reply| Command::SubmitBlocks(records, reply)).await;
         result.map_err(|stopped| LocalError(stopped.to_string()))?
+    }
+
+    /// Verifies, durably stores and gossips validators' signatures of a manifest. Returns whether a quorum has
+    /// signed the epoch's manifest now.
+    pub async fn submit_manifest(&self, submission: ManifestSubmission) -> Result<bool, SubmitManifestError> {
+        let result = self.call_driver(|reply| Command::SubmitManifest(submission, reply)).await;
+        result.map_err(|stopped| LocalError(stopped.to_string()))?
+    }
+
+    /// Returns which epochs have manifests, and where a validator that starts at `from_epoch` continues.
+    pub async fn get_manifest_progress(&self, from_epoch: u64) -> Result<ManifestProgress, NodeStopped> {
+        self.call_driver(|reply| Command::GetManifestProgress(from_epoch, reply)).await
     }
 
     /// Opens a block stream from `from_height` through `until_height`. Unless `should_follow` is set, it also

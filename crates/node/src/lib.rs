@@ -9,6 +9,7 @@ pub mod executor;
 mod handle;
 mod hooks;
 pub mod import;
+pub mod manifests;
 mod node;
 mod seeds;
 pub mod transport;

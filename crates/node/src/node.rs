@@ -133,6 +133,7 @@ fn create_components(config: NodeConfig, hooks: NodeHooks) -> Result<Components,
         max_holders_per_subnet: config.max_holders_per_subnet,
         sync_heights: config.get_sync_heights(),
         has_seeds: !config.seeds.is_empty(),
+        is_full_rebuild: config.is_full_rebuild || config.output.is_some(),
         random_seed: rand::random(),
     };
     let now = read_clocks(hooks.clock_offset_ms);

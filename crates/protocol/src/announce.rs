@@ -56,7 +56,8 @@ impl Announcer {
             slice: context.slice,
             slice_epochs: limit_ranges(&inventory.slice_epochs),
             raw_heights: limit_ranges(&inventory.raw_heights),
-            ..Announcement::default()
+manifest_epochs: limit_ranges(&inventory.manifest_epochs),
+..Announcement::default()
         };
         if next == self.current {
             return;
@@ -64,7 +65,11 @@ impl Announcer {
         self.version += 1;
         let has_pruned = next.raw_heights.first().map(|heights| heights.start)
             != self.current.raw_heights.first().map(|heights| heights.start);
-        if has_pruned || next.slice != self.current.slice || next.slice_epochs != self.current.slice_epochs {
+        if has_pruned
+            || next.manifest_epochs != self.current.manifest_epochs
+            || next.slice != self.current.slice
+            || next.slice_epochs != self.current.slice_epochs
+        {
             self.slice_version = self.version;
         }
         self.current = next;

@@ -10,6 +10,7 @@ use cistern_code::{Buffer, DecodeEvent, DropletId, EpochSummary, Offer, SliceId,
 use rangemap::RangeSet;
 
 use crate::ids::{ConnectionId, RequestId, StreamId};
+use crate::manifests::{ManifestJob, ManifestOutcome};
 use crate::message::{Refusal, Request, Tip};
 use crate::reads::{ReadJob, ReadOutcome};
 
@@ -105,6 +106,8 @@ pub enum Job {
         /// The data requested.
         request: Request,
     },
+    /// Work on a manifest or a slice copy. Gives [`Outcome::Manifest`].
+    Manifest(ManifestJob),
     /// Replace the stored address book. It has no outcome.
     SaveAddressBook(Vec<u8>),
 }
@@ -165,6 +168,8 @@ pub enum Outcome {
     SamplesChecked { epoch: u64, result: Result<Vec<(ConnectionId, bool)>, LocalError> },
     /// Answers [`Job::Prune`].
     Pruned { epoch: u64, result: Result<(), LocalError> },
+    /// Answers [`Job::Manifest`].
+    Manifest(ManifestOutcome),
     /// Answers [`Job::Serve`].
     Served { connection: ConnectionId, id: RequestId, result: Result<Buffer, Refusal> },
 }
@@ -180,6 +185,10 @@ pub struct Inventory {
     pub saved_epochs: RangeSet<u64>,
     /// The epochs of which this node has checked every body itself.
     pub verified_epochs: RangeSet<u64>,
+    /// The epochs whose manifest is stored.
+    pub manifest_epochs: RangeSet<u64>,
+    /// The epochs for which a validator has submitted a manifest that has no quorum yet.
+    pub draft_epochs: RangeSet<u64>,
 }
 
 /// A fault of this host, such as a full disk. It blames no peer, and the job is tried again.

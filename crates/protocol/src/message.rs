@@ -8,6 +8,7 @@ use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::RequestId;
+use crate::manifests::ManifestSignature;
 use crate::peering::PeeringMessage;
 
 /// The largest number of headers that one request may name.
@@ -65,6 +66,8 @@ pub enum Control {
         /// Why there is no data.
         refusal: Refusal,
     },
+    /// A validator's signature of a manifest, which the sender has verified.
+    Signature(Box<ManifestSignature>),
 }
 
 /// Data that a peer can ask for.
@@ -96,6 +99,18 @@ pub enum Request {
         droplet: DropletId,
         /// Byte offsets in the droplet.
         range: Range<u64>,
+    },
+    /// The encoded `Manifest` of an epoch, with a quorum of signatures.
+    Manifest {
+        /// The epoch's index.
+        epoch: u64,
+    },
+    /// The hashes of the droplets of the server's slice, which a manifest verifies.
+    DropletHashes {
+        /// The epoch's index.
+        epoch: u64,
+        /// The server's slice.
+        slice: SliceId,
     },
 }
 
@@ -130,6 +145,9 @@ pub struct Announcement {
     pub raw_heights: RangeSet<u64>,
     /// Whether the sender asks to be told of each change at once, and not every few blocks.
     pub is_subscribed: bool,
+    /// The epochs whose manifest the sender holds.
+    #[serde(deserialize_with = "crate::wire::deserialize_range_set")]
+    pub manifest_epochs: RangeSet<u64>,
 }
 
 /// The newest header of a chain.

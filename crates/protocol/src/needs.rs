@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use cistern_code::SLICE_DROPLET_COUNT;
+use rangemap::RangeSet;
 use rustc_hash::FxHashSet;
 
 use crate::admission::{Admission, admit_epochs};
@@ -24,9 +25,14 @@ pub(crate) struct Needs {
 }
 
 impl Needs {
-    pub(crate) fn compute(context: &Context, streams: &Streams, rebuild: &Rebuild) -> Self {
+    pub(crate) fn compute(
+        context: &Context,
+        streams: &Streams,
+        rebuild: &Rebuild,
+        deferred_epochs: &RangeSet<u64>,
+    ) -> Self {
         let Admission { whole_epochs, read_ranges } =
-            admit_epochs(context, streams, rebuild, iter_store_epochs(context));
+            admit_epochs(context, streams, rebuild, iter_store_epochs(context, rebuild, deferred_epochs));
         let mut needs = Self { read_ranges, ..Self::default() };
         for epoch in whole_epochs {
             let is_raw_preferred = !rebuild.has_fetch(epoch) && is_raw_preferred(context, epoch);
@@ -42,9 +48,26 @@ impl Needs {
 }
 
 /// The epochs that the store needs, in order.
-fn iter_store_epochs(context: &Context) -> impl Iterator<Item = u64> {
+///
+/// The slices of `deferred_epochs` are being copied. A rebuild of one that has started continues.
+fn iter_store_epochs(
+    context: &Context,
+    rebuild: &Rebuild,
+    deferred_epochs: &RangeSet<u64>,
+) -> impl Iterator<Item = u64> {
     let local = &context.local;
-    let missing_slices = local.get_missing_slices().into_iter().flatten().take(MAX_OPEN_EPOCHS);
+    let inventory = local.get_inventory();
+    let undeferred_ranges: Vec<_> =
+        local.get_missing_slices().iter().flat_map(|epochs| deferred_epochs.gaps(epochs)).collect();
+    let started_epochs = rebuild.iter_open_epochs().filter(|epoch| deferred_epochs.contains(epoch));
+    // A full rebuild also verifies the epochs whose slice an earlier run copied.
+    let copied_epochs = (inventory.slice_epochs.iter().filter(|_| context.config.is_full_rebuild))
+        .flat_map(|epochs| inventory.verified_epochs.gaps(epochs))
+        .flatten();
+    let missing_slices = started_epochs
+        .chain(undeferred_ranges.into_iter().flatten())
+        .chain(copied_epochs)
+        .take(MAX_OPEN_EPOCHS);
     // Part of a raw epoch can neither check holders nor be deleted, until the epoch is whole in either form.
     let partial_epochs =
         local.iter_partial_raw_epochs().filter(|&epoch| local.has_slice(epoch) && !local.is_saved(epoch));

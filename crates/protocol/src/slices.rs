@@ -50,6 +50,21 @@ impl SliceKeeper {
         context.peering.set_slice(context.slice);
     }
 
+    /// Draws another id with no regard for what peers claim.
+    pub(crate) fn redraw_uniformly(&self, context: &mut Context) {
+        context.slice = context.rng.random_range(0..context.config.coding.slice_count);
+        context.peering.set_slice(context.slice);
+    }
+
+    pub(crate) fn is_slice_fixed(&self) -> bool {
+        self.remaining_redraw_count == 0
+    }
+
+    /// Keeps the id from now on, because a slice is about to be stored.
+    pub(crate) fn fix_slice(&mut self) {
+        self.remaining_redraw_count = 0;
+    }
+
     pub(crate) fn handle_stored(
         &mut self,
         context: &mut Context,
@@ -93,7 +108,7 @@ impl SliceKeeper {
 
     fn store_slice(&mut self, context: &mut Context, epoch: u64, origin: BlockOrigin) {
         if !context.local.has_slice(epoch) && self.storing_epochs.insert(epoch) {
-            self.remaining_redraw_count = 0;
+            self.fix_slice();
             context.actions.run_job(Job::StoreSlice { epoch, slice: context.slice, origin });
         }
     }

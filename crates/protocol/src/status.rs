@@ -5,6 +5,19 @@ use serde::{Deserialize, Serialize};
 
 use crate::peering::PeeringStatus;
 
+/// How a node has verified sealed history.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum HistoryVerification {
+    /// Some epoch is not verified in either way.
+    #[default]
+    Incomplete,
+    /// Of some epochs it has verified only the headers, and its own slice against the manifest.
+    Manifests,
+    /// It has checked every body against its header.
+    Bodies,
+}
+
 /// The state of a node at one instant. A height is `None` where there is none.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
@@ -24,6 +37,12 @@ pub struct Status {
     pub unavailable_height: Option<u64>,
     /// Whether the node has itself checked every body up to the last sealed epoch.
     pub history_verified: bool,
+    /// What the node's trust in sealed history rests on.
+    pub history_verification: HistoryVerification,
+    /// The number of sealed epochs of which the node copied its slice, and has not checked the bodies.
+    pub copied_epoch_count: u64,
+    /// The number of sealed epochs whose manifest the node holds.
+    pub manifest_epoch_count: u64,
     /// The slice that the node keeps.
     pub slice_id: SliceId,
     /// The number of sealed epochs.

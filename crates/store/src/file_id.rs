@@ -11,6 +11,8 @@
 //! raw/<epoch>.log            raw bodies                                      frame log
 //! raw/<epoch>.complete       the log holds the whole epoch durably           empty
 //! slices/<epoch>.slice       droplets                                        slice file
+//! slices/<epoch>.manifest    the certified manifest                          record
+//! slices/<epoch>.draft       a manifest that collects signatures             record
 //! ```
 
 /// The suffix of a file that is not yet renamed to its final name.
@@ -30,10 +32,12 @@ pub(crate) enum FileKind {
     RawLog = 7,
     RawMarker = 8,
     Slice = 9,
+    Manifest = 10,
+    ManifestDraft = 11,
 }
 
 impl FileKind {
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 12] = [
         Self::Format,
         Self::Identity,
         Self::State,
@@ -44,6 +48,8 @@ impl FileKind {
         Self::RawLog,
         Self::RawMarker,
         Self::Slice,
+        Self::Manifest,
+        Self::ManifestDraft,
     ];
 
     /// Returns the subdirectory, and the file name or, after a dot, the extension of numbered files.
@@ -59,6 +65,8 @@ impl FileKind {
             Self::RawLog => ("raw", ".log"),
             Self::RawMarker => ("raw", ".complete"),
             Self::Slice => ("slices", ".slice"),
+            Self::Manifest => ("slices", ".manifest"),
+            Self::ManifestDraft => ("slices", ".draft"),
         }
     }
 

@@ -4,6 +4,7 @@ pub(crate) mod import;
 pub(crate) mod init;
 pub(crate) mod node;
 pub(crate) mod rebuild;
+pub(crate) mod sign;
 pub(crate) mod status;
 pub(crate) mod verify;
 

@@ -45,7 +45,7 @@ pub(crate) fn run_rebuild(
         bail!(UsageError(format!("--until-height {until} is below --from-height {from}")));
     }
     let runner = NodeRunner {
-        config: NodeConfig { until_height, ..node.create_node_config()? },
+        config: NodeConfig { until_height, is_full_rebuild: true, ..node.create_node_config()? },
         hooks,
         api_address: Some(node.api.unwrap_or(EPHEMERAL_API_ADDRESS)),
         api_config: node.create_api_config(),

@@ -2,8 +2,8 @@
 
 use anyhow::{Context, Result};
 use cistern_node::NodeStatus;
-use cistern_protocol::Status;
 use cistern_protocol::peering::PeeringStatus;
+use cistern_protocol::{HistoryVerification, Status};
 
 use super::write_output;
 use crate::client::ClientOptions;
@@ -89,7 +89,12 @@ fn format_history(status: &Status) -> String {
         format_bytes(status.sealed_bytes),
         status.sealed_epoch_count,
         format_bytes(status.remaining_bytes),
-        if status.history_verified { "verified by this node" } else { "not all verified by this node" },
+        match status.history_verification {
+            HistoryVerification::Bodies => "verified by this node".to_owned(),
+            HistoryVerification::Manifests =>
+                format!("{} copied and verified only against manifests", status.copied_epoch_count),
+            HistoryVerification::Incomplete => "not all verified by this node".to_owned(),
+        },
     )
 }
 

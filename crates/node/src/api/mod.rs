@@ -3,6 +3,7 @@
 mod assets;
 mod error;
 mod guard;
+mod manifests;
 mod metrics;
 mod read;
 mod status;
@@ -87,6 +88,7 @@ fn create_router(node: NodeHandle, max_request_bytes: u64) -> Router {
             get(read::stream_blocks).merge(post(submit::submit_blocks).with_state(submitter)),
         )
         .route("/v1/blocks/{height}", get(read::get_block))
+        .route("/v1/manifests", get(manifests::get_progress).post(manifests::submit_manifest))
         .fallback(async |uri: Uri| {
             ApiError::new(
                 StatusCode::NOT_FOUND,

@@ -197,5 +197,7 @@ fn get_inventory(store: &Store) -> Inventory {
         raw_heights: store.get_raw_heights(),
         saved_epochs: store.get_saved_epochs(),
         verified_epochs: store.get_verified_epochs(),
+        manifest_epochs: store.get_manifest_epochs(),
+        draft_epochs: store.get_draft_epochs(),
     }
 }

@@ -79,11 +79,12 @@ impl Executor {
             }),
             Job::Prune(epoch) => self.spawn_job(&self.slice_worker, move |context| Outcome::Pruned {
                 epoch,
-                result: context.finish_job(context.store.prune_epoch(epoch)),
+                result: context.finish_job(slices::prune_epoch(&context.store, epoch)),
             }),
             Job::Serve { connection, id, request } => self.spawn_job(&self.serve_worker, move |context| {
                 Outcome::Served { connection, id, result: serve::serve_request(context, request) }
             }),
+            Job::Manifest(job) => self.run_manifest_job(job),
             Job::SaveAddressBook(bytes) => self.context.spawn_task(&self.state_worker, move |context| {
                 context.finish_background_task(
                     "saving the address book",

@@ -5,8 +5,8 @@
 //! | `chain` | 1 | headers, raw bodies and submitted blocks, in order |
 //! | `decode` | 2 to 4 | the decoders; an epoch stays on one thread |
 //! | `read` | 1 | the symbol cache of historic reads, in order |
-//! | `slice` | up to 4 | slice writes, prunes and other passes over a raw epoch |
-//! | `state` | 1 | small durable records, in order |
+//! | `slice` | up to 4 | slice writes and copies, prunes and other passes over a raw epoch |
+//! | `state` | 1 | manifests and other small durable records, in order |
 //! | `serve` | up to 4 | reads for peers, which never wait behind an `fsync` or a decode |
 //! | `output` | 1 per stream | writes that wait for a consumer |
 //! | `maintenance` | 1 | the scrub and the periodic sync |
@@ -15,10 +15,12 @@
 
 mod chain;
 mod context;
+mod copies;
 mod decoding;
 mod delivery;
 mod dispatch;
 mod maintenance;
+mod manifests;
 mod output;
 mod placement;
 mod reads;
@@ -40,6 +42,7 @@ use rustc_hash::FxHashMap;
 
 use self::context::Context;
 pub use self::context::load_stored_state;
+use self::copies::CopyTable;
 use self::decoding::DecodeWorkers;
 use self::delivery::Stream;
 pub(crate) use self::output::enlarge_pipe;
@@ -78,6 +81,7 @@ pub struct Executor {
     decode_workers: DecodeWorkers,
     read_worker: Worker,
     symbol_cache: Arc<Mutex<SymbolCache>>,
+    copies: Arc<CopyTable>,
     slice_worker: Arc<Worker>,
     state_worker: Arc<Worker>,
     serve_worker: Worker,
@@ -110,6 +114,7 @@ impl Executor {
             decode_workers: DecodeWorkers::new(),
             read_worker: Worker::new("read", 1),
             symbol_cache: Arc::default(),
+            copies: Arc::default(),
             slice_worker: Arc::new(Worker::new("slice", MAX_DISK_THREAD_COUNT)),
             state_worker: Arc::new(Worker::new("state", 1)),
             serve_worker: Worker::new("serve", MAX_DISK_THREAD_COUNT),

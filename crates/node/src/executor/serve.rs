@@ -44,6 +44,13 @@ fn read_response(context: &Context, request: Request) -> ReadResult {
         }
         Request::Headers { .. } | Request::Bodies { .. } => Ok(None),
         Request::Droplet { epoch, droplet } => context.store.read_droplet(epoch, droplet, &context.pool),
+        Request::Manifest { epoch } => {
+            Ok(context.store.read_manifest(epoch)?.map(|manifest| manifest.encode().into()))
+        }
+        Request::DropletHashes { epoch, slice } => {
+            let hashes = context.store.read_attachment(epoch)?.filter(|hashes| !hashes.is_empty());
+            Ok(hashes.filter(|_| slice == context.store.get_slice_id()).map(|hashes| hashes.to_vec().into()))
+        }
         Request::DropletRange { epoch, droplet, range } => {
             match (range.start.try_into(), range.end.try_into()) {
                 (Ok(start), Ok(end)) if start < end => {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use cistern_code::{
     BufferPool, DropletId, DropletSampler, EpochLayout, LayoutError, SliceEncoder, SliceId, SymbolBuilder,
-    VerifiedDroplet,
+    VerifiedDroplet, hash_droplets,
 };
 use cistern_protocol::{ConnectionId, Sample};
 use cistern_store::{Store, StoreError};
@@ -45,13 +45,34 @@ pub(crate) fn store_slice(
     slice: SliceId,
     droplets: &[VerifiedDroplet],
 ) -> Result<(), StoreError> {
+    // An epoch with a slice is not read again, so the mark must not be the write that a crash loses.
+    store.mark_epochs_verified(epoch..epoch + 1)?;
+    write_slice(store, epoch, slice, droplets)
+}
+
+/// Durably stores a slice with its droplet hashes, which a peer that copies it asks for.
+pub(super) fn write_slice(
+    store: &Store,
+    epoch: u64,
+    slice: SliceId,
+    droplets: &[VerifiedDroplet],
+) -> Result<(), StoreError> {
     // `set_slice_id` waits for the slice writes of other threads, even if it changes nothing.
     if store.get_slice_id() != slice {
         store.set_slice_id(slice)?;
     }
-    // An epoch with a slice is not read again, so the mark must not be the write that a crash loses.
-    store.mark_epochs_verified(epoch..epoch + 1)?;
-    store.write_slice(epoch, droplets)
+    store.write_slice_with_attachment(epoch, droplets, &hash_droplets(droplets))
+}
+
+/// Deletes an epoch's raw bodies. If it has all of them, the node has verified it, even if it copied its slice.
+pub(super) fn prune_epoch(store: &Store, epoch: u64) -> Result<(), StoreError> {
+    if store
+        .get_epoch(epoch)
+        .is_some_and(|summary| store.get_raw_heights().gaps(&summary.get_heights()).next().is_none())
+    {
+        store.mark_epochs_verified(epoch..epoch + 1)?;
+    }
+    store.prune_epoch(epoch)
 }
 
 pub(super) fn check_samples(

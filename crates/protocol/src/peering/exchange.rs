@@ -166,7 +166,8 @@ impl Peering {
 
     /// The budget bounds the traffic that liars can cause with made-up records.
     fn is_collecting(&mut self, now: Duration) -> bool {
-        self.book.len() < self.config.max_address_count
+        !self.is_frugal
+            && self.book.len() < self.config.max_address_count
             && self.exchange.budget.refill(now, RECORDS_PER_S) >= MAX_RECORDS_PER_MESSAGE
     }
 }

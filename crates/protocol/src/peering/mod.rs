@@ -15,6 +15,7 @@ mod maintenance;
 mod message;
 mod reachability;
 mod record;
+mod search;
 mod selection;
 mod status;
 #[cfg(test)]
@@ -32,6 +33,7 @@ pub(crate) use address::Subnet;
 pub use config::PeeringConfig;
 pub use message::*;
 pub use record::{PeerRecord, RecordFilter};
+pub(crate) use search::{HolderSearch, SearchState};
 pub use status::{PeerReport, PeeringStatus};
 
 use self::address::canonicalize_address;
@@ -92,6 +94,8 @@ pub(crate) struct Peering {
     random: Random,
     demand: Demand,
     has_demand_grown: bool,
+    /// Whether to request few records, because the node needs few peers and its link for other data.
+    is_frugal: bool,
     book: AddressBook,
     bans: BanList,
     connections: ConnectionTable,
@@ -123,6 +127,7 @@ impl Peering {
             random: Random::from_seed(seed),
             demand: Demand::default(),
             has_demand_grown: false,
+            is_frugal: false,
             book: AddressBook::load(address_book, &config),
             bans: BanList::default(),
             connections: ConnectionTable::default(),
@@ -185,6 +190,12 @@ impl Peering {
         let was_short = std::mem::replace(&mut self.demand, demand).is_short;
         self.has_demand_grown |=
             self.get_target_count() > previous_target_count || (demand.is_short && !was_short);
+    }
+
+    pub(crate) fn set_frugal(&mut self, now: Now, is_frugal: bool) {
+        if std::mem::replace(&mut self.is_frugal, is_frugal) && !is_frugal {
+            self.exchange.restart(now.monotonic);
+        }
     }
 
     pub(crate) fn set_slice(&mut self, slice: SliceId) {

@@ -103,6 +103,7 @@ impl Protocol {
                     );
                 }
             }
+            Control::Signature(signature) => self.manifests.handle_signature(context, connection, *signature),
             Control::Cancel { id } => self.serving.handle_cancel(connection, id, &mut context.actions),
             Control::Refuse { id, refusal } => {
                 let jitter = context.rng.random_range(1.0..2.0);
@@ -130,7 +131,10 @@ impl Protocol {
         self.bodies.request_poll();
         self.reads.handle_announcement();
         self.rebuild.update_holder(context, connection);
-        self.slices.avoid_slice(context, slice);
+        self.manifests.handle_announcement(context, connection);
+        if !self.manifests.join.owns_slice_id(context) {
+            self.slices.avoid_slice(context, slice);
+        }
         if context.slice != own_slice {
             self.announcer.refresh(context);
         }
@@ -153,6 +157,7 @@ impl Protocol {
                 self.bodies.handle_response(context, id, connection, heights, payload)
             }
             (Requester::Reads, _) => self.reads.handle_response(&pending, Some(payload)),
+            (Requester::Manifests, _) => self.manifests.handle_response(context, &pending, payload),
             (Requester::Saving, _) => self.saver.handle_response(&pending, Some(payload)),
             _ => self.rebuild.handle_response(context, &pending, payload),
         }
@@ -164,6 +169,7 @@ impl Protocol {
             Requester::Bodies => self.bodies.release_claim(pending.id),
             Requester::Reads => self.reads.handle_response(pending, None),
             Requester::Rebuild => self.rebuild.handle_failure(pending, is_unavailable),
+            Requester::Manifests => self.manifests.release_claim(pending),
             Requester::Saving => self.saver.handle_response(pending, None),
         }
     }
@@ -177,6 +183,7 @@ impl Protocol {
                 // Headers are small, so a second request costs less than the wait.
                 (Requester::Headers, _) => self.headers.release_claim(pending.id),
                 (Requester::Bodies, Lateness::Overdue) => self.bodies.release_claim(pending.id),
+                (Requester::Manifests, Lateness::Overdue) => self.manifests.release_claim(pending),
                 (Requester::Rebuild, Lateness::Overdue) => self.rebuild.handle_overdue(pending),
                 _ => {}
             }
@@ -228,6 +235,7 @@ impl Protocol {
             Outcome::Pruned { result, .. } => self.slices.handle_pruned(context, result),
             Outcome::SymbolSizeLoaded { result, .. } => self.saver.handle_symbol_size(context, result),
             Outcome::SamplesChecked { result, .. } => self.saver.handle_checked(context, result),
+            Outcome::Manifest(outcome) => self.manifests.handle_outcome(context, outcome),
             Outcome::Served { connection, id, result } => {
                 self.serving.handle_served(context.now, connection, id, result, &mut context.actions);
             }

@@ -17,6 +17,7 @@ use crate::event::{Action, Actions};
 use crate::headers::HeaderSync;
 use crate::ids::Now;
 use crate::local::LocalChain;
+use crate::manifests::Manifests;
 use crate::needs::Needs;
 use crate::peering::Peering;
 use crate::readiness::Readiness;
@@ -45,6 +46,7 @@ pub struct Protocol {
     bodies: BodyFetcher,
     demand: PeerDemand,
     headers: HeaderSync,
+    manifests: Manifests,
     readiness: Readiness,
     reads: Reads,
     rebuild: Rebuild,
@@ -95,6 +97,7 @@ impl Protocol {
             bodies: BodyFetcher::default(),
             demand: PeerDemand::default(),
             headers: HeaderSync::default(),
+            manifests: Manifests::default(),
             readiness,
             reads: Reads::default(),
             rebuild: Rebuild::default(),
@@ -129,7 +132,12 @@ impl Protocol {
     }
 
     fn get_next_tick(&self) -> Duration {
-        if self.context.requests.is_empty() && !self.rebuild.is_active() && !self.reads.is_active() {
+        let is_joining = !self.manifests.join.get_deferred_epochs().is_empty();
+        if self.context.requests.is_empty()
+            && !self.rebuild.is_active()
+            && !self.reads.is_active()
+            && !is_joining
+        {
             return self.last_tick_at + IDLE_TICK_INTERVAL;
         }
         let interval = Duration::from_secs_f64(self.context.requests.get_typical_latency_s(0) / 2.0);
@@ -147,9 +155,15 @@ impl Protocol {
         let context = &mut self.context;
         self.serving.poll(context.now, &mut context.actions);
         self.headers.poll(context, is_tick);
+        let slice = context.slice;
+        self.manifests.poll(context, &mut self.slices, is_review_due);
+        if context.slice != slice {
+            self.announcer.refresh(context);
+        }
         if is_review_due {
             self.streams.mark_slow_consumers(context);
-            self.needs = Needs::compute(context, &self.streams, &self.rebuild);
+            let deferred_epochs = self.manifests.join.get_deferred_epochs();
+            self.needs = Needs::compute(context, &self.streams, &self.rebuild, deferred_epochs);
         }
         self.bodies.poll(context, &self.needs.raw_epochs, is_review_due);
         let is_rebuilding = !self.needs.coded_epochs.is_empty();
@@ -165,6 +179,8 @@ impl Protocol {
         if is_review_due {
             self.watch_unavailable_blocks();
             let need = self.get_peer_need();
+            let is_frugal = need == PeerNeed::Following && self.manifests.join.is_frugal(&self.context);
+            self.context.peering.set_frugal(self.context.now, is_frugal);
             self.demand.poll(&mut self.context, need);
         }
         self.context.peering.poll(self.context.now, &mut self.context.actions);
@@ -173,6 +189,7 @@ impl Protocol {
 
     fn watch_unavailable_blocks(&mut self) {
         let (rebuild, bodies, needs) = (&self.rebuild, &self.bodies, &self.needs);
+        let deferred_epochs = self.manifests.join.get_deferred_epochs();
         // For how long a certified block has had no source, as far as is known.
         let get_blocked_time = |context: &Context, height: u64| {
             let local = &context.local;
@@ -188,6 +205,8 @@ impl Protocol {
                 None
             } else if needs.coded_epochs.contains(&epoch) {
                 rebuild.get_stall_time(context.get_time(), epoch)
+            } else if deferred_epochs.contains(&epoch) {
+                None
             } else {
                 Some(Duration::ZERO)
             }
@@ -203,6 +222,9 @@ impl Protocol {
             PeerNeed::Rebuilding { epoch, is_stalled: self.rebuild.has_stalled_epoch() }
         } else if let Some(epoch) = self.saver.find_unsaved_epoch(context) {
             PeerNeed::Saving { epoch }
+        } else if !self.manifests.join.get_deferred_epochs().is_empty() {
+            // The join finds its own holders, and a search for a newer tip would replace them.
+            PeerNeed::Following
         } else if self.missing_watch.get_unavailable_height(context.get_time()).is_some()
             || self.is_tip_stale()
         {

@@ -1,10 +1,12 @@
 //! Computes the node's status and readiness from the current state.
 
+use std::ops::Range;
+
 use rangemap::RangeSet;
 
 use super::Protocol;
 use crate::ids::Now;
-use crate::status::Status;
+use crate::status::{HistoryVerification, Status};
 
 impl Protocol {
     /// The node's state at `now`. Readiness is computed anew at each call.
@@ -22,6 +24,16 @@ impl Protocol {
         let not_ready_reason = self.check_readiness(now, next_delivered_height.checked_sub(1)).err();
         let missing_slices = local.get_missing_slices();
         let raw_epochs = local.get_complete_raw_epochs().iter();
+        let count_epochs = |epochs: Range<u64>| epochs.end - epochs.start;
+        let unverified_epochs: RangeSet<u64> = inventory.verified_epochs.gaps(&(0..epoch_count)).collect();
+        let copied_epochs: RangeSet<u64> = unverified_epochs.intersection(&inventory.slice_epochs).collect();
+        let history_verification = if local.get_tip().is_none() || copied_epochs != unverified_epochs {
+            HistoryVerification::Incomplete
+        } else if copied_epochs.is_empty() {
+            HistoryVerification::Bodies
+        } else {
+            HistoryVerification::Manifests
+        };
         Status {
             ready: not_ready_reason.is_none(),
             not_ready_reason: not_ready_reason.map(|reason| match unavailable_height {
@@ -33,8 +45,10 @@ impl Protocol {
             held_height: first_missing_height.checked_sub(1),
             saved_height: local.get_heights(count_prefix(&inventory.saved_epochs)).start.checked_sub(1),
             unavailable_height,
-            history_verified: local.get_tip().is_some()
-                && count_prefix(&inventory.verified_epochs) == epoch_count,
+            history_verified: history_verification == HistoryVerification::Bodies,
+            history_verification,
+            copied_epoch_count: copied_epochs.into_iter().map(count_epochs).sum(),
+            manifest_epoch_count: inventory.manifest_epochs.iter().cloned().map(count_epochs).sum(),
             slice_id: self.context.slice,
             sealed_epoch_count: epoch_count,
             slice_epoch_count: epoch_count

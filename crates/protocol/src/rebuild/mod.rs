@@ -51,6 +51,10 @@ impl Rebuild {
         self.fetches.contains_key(&epoch)
     }
 
+    pub(crate) fn iter_open_epochs(&self) -> impl Iterator<Item = u64> {
+        self.fetches.keys().copied()
+    }
+
     /// Whether every symbol of the epoch is verified and in its decoder.
     pub(crate) fn is_complete(&self, epoch: u64) -> bool {
         self.fetches.get(&epoch).is_some_and(EpochFetch::is_complete)

@@ -53,13 +53,14 @@ const MAX_STALLED_BYTES: u64 = 32 << 20;
 /// The least that a request is charged, for its job and its read.
 const MIN_REQUEST_BYTES: u64 = 1 << 10;
 const ESTIMATED_HEADER_BYTES: u64 = 48;
+const ESTIMATED_MANIFEST_BYTES: u64 = 16 << 10;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 /// Classes in the order in which they are served.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Class {
-    /// Headers, bodies and droplet samples.
+    /// Headers, bodies, manifests and droplet samples.
     Priority,
     /// Whole droplets.
     Bulk,
@@ -262,6 +263,8 @@ impl ServeQueue {
                 count_items(heights, MAX_BODIES_PER_REQUEST).map(|_| (Class::Priority, body_bytes))?
             }
             Request::Droplet { .. } => (Class::Bulk, droplet_bytes),
+            Request::Manifest { .. } => (Class::Priority, ESTIMATED_MANIFEST_BYTES),
+            Request::DropletHashes { .. } => (Class::Priority, MIN_REQUEST_BYTES),
             Request::DropletRange { range, .. } => {
                 (Class::Priority, count_items(range, u64::MAX)?.min(droplet_bytes))
             }

@@ -148,7 +148,7 @@ impl Peer {
         }
     }
 
-    pub(super) fn record_failure(&mut self, now: Duration) {
+    pub(crate) fn record_failure(&mut self, now: Duration) {
         self.defer_until(now + FAILURE_BACKOFF * (1 << self.failure_count));
         self.failure_count = (self.failure_count + 1).min(MAX_FAILURE_COUNT);
     }

@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use cistern_code::MAX_MANIFEST_BYTES;
+
 use super::link::Link;
 use super::peer::Peers;
 use crate::event::{Action, Actions};
@@ -35,6 +37,7 @@ pub(crate) enum Requester {
     Reads,
     Rebuild,
     Saving,
+    Manifests,
 }
 
 /// How late a request is. Only `Overdue` is final.
@@ -54,7 +57,7 @@ pub(crate) struct PendingRequest {
     pub(crate) requester: Requester,
     pub(crate) request: Request,
     pub(crate) lateness: Lateness,
-    /// The response's size; an estimate for headers.
+    /// The response's size; an estimate for headers and manifests.
     pub(crate) byte_count: u64,
     received_bytes: u64,
     sent_at: Duration,
@@ -172,8 +175,11 @@ impl Requests {
         self.last_sent_at = now;
         let peer = peers.get_mut(connection).expect("requests go to connected peers");
         peer.outstanding_count += 1;
-        let is_size_known = !matches!(request, Request::Headers { .. });
-        let max_payload_bytes = if is_size_known { byte_count } else { MAX_HEADER_PAYLOAD_BYTES };
+        let max_payload_bytes = match request {
+            Request::Headers { .. } => MAX_HEADER_PAYLOAD_BYTES,
+            Request::Manifest { .. } => MAX_MANIFEST_BYTES,
+            _ => byte_count,
+        };
         let action = Action::Request { connection, id, request: request.clone(), max_payload_bytes };
         let pending = PendingRequest {
             id,

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use cistern_code::{Buffer, BufferPool, DropletId, VerifiedDroplet};
+use cistern_code::{Buffer, BufferPool, DropletId, VerifiedDroplet, check_manifest_size};
 use rangemap::RangeSet;
 
 use super::{HEADER_FILE_KINDS, Store, truncate_set};
@@ -114,7 +114,9 @@ impl Store {
             self.directory.get_total_bytes(&HEADER_FILE_KINDS).div_ceil(self.get_next_height());
         let header_bytes = bytes_per_header * (summary.last_height + 1 - summary.first_height);
         let cap_bytes = summary.body_bytes / 1000 * STORAGE_CAP_PER_MILLE;
-        let budget_bytes = cap_bytes.saturating_sub(header_bytes + FILE_OVERHEAD_BYTES);
+        let manifest_bytes =
+            if self.manifests.is_empty() { 0 } else { check_manifest_size(&self.genesis).unwrap_or(0) };
+        let budget_bytes = cap_bytes.saturating_sub(header_bytes + manifest_bytes + FILE_OVERHEAD_BYTES);
         Ok(SliceTarget { epoch, slice_id: self.get_slice_id(), budget_bytes })
     }
 }

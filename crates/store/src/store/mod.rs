@@ -2,6 +2,7 @@
 
 mod blocks;
 mod droplets;
+mod manifests;
 
 use std::any::Any;
 use std::fmt;
@@ -14,6 +15,7 @@ use cistern_ledger::Genesis;
 use parking_lot::RwLock;
 use rangemap::RangeSet;
 
+use self::manifests::ManifestFiles;
 use crate::directory::Directory;
 use crate::error::{Damage, Result, StoreError};
 use crate::file_id::FileKind;
@@ -36,6 +38,8 @@ pub struct Store {
     pub(crate) headers: Arc<HeaderStore>,
     pub(crate) raw: RawStore,
     slices: SliceStore,
+    manifests: ManifestFiles,
+    drafts: ManifestFiles,
     pub(crate) node_state: NodeStateStore,
     /// Shared by slice writes, exclusive for a change of the slice id.
     slice_id_lock: RwLock<()>,
@@ -52,7 +56,7 @@ pub struct StorageUsage {
     pub raw_bytes: u64,
     /// Droplets and attachments.
     pub slice_bytes: u64,
-    /// All of the above, and the node's own state.
+    /// All of the above, manifests, and the node's own state.
     pub total_bytes: u64,
 }
 
@@ -97,6 +101,8 @@ impl Store {
         }
         Ok(Self {
             genesis: genesis.clone(),
+            manifests: ManifestFiles::open(&directory, FileKind::Manifest),
+            drafts: ManifestFiles::open(&directory, FileKind::ManifestDraft),
             directory,
             headers,
             raw,

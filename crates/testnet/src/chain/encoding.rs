@@ -5,9 +5,9 @@ use std::sync::Arc;
 use anyhow::Result;
 use cistern_code::{
     Buffer, BufferPool, DropletId, EpochLayout, EpochSummary, ProvenBody, SliceEncoder, SymbolBuilder,
-    VerifiedDroplet, VerifiedSymbol,
+    VerifiedDroplet, VerifiedSymbol, compute_slice_hashes,
 };
-use cistern_ledger::Header;
+use cistern_ledger::{Genesis, Header};
 use rayon::prelude::*;
 
 use super::TrueChain;
@@ -42,6 +42,11 @@ impl<'a> EpochEncoder<'a> {
     /// Returns the number of droplets to pass to one call of [`encode_droplets`](Self::encode_droplets).
     pub fn get_batch_droplet_count(&self) -> usize {
         MAX_BATCH_BYTES.div_ceil(self.layout.get_symbol_bytes())
+    }
+
+    /// Returns the slice hashes of the manifest of `epoch`, which is the one given to [`new`](Self::new).
+    pub fn compute_slice_hashes(&self, genesis: &Genesis, epoch: &EpochSummary) -> Result<Vec<u8>> {
+        Ok(compute_slice_hashes(genesis, epoch, &self.symbols, self.pool)?)
     }
 
     /// Returns the droplets in the order of `ids`.

@@ -17,7 +17,7 @@ use cistern_code::{EpochSealer, EpochSummary};
 use cistern_ledger::reference::ChainBuilder;
 use cistern_ledger::{
     CHECKPOINT_INTERVAL, Certificate, ChainCursor, ChainParameters, ChainVerifier, CodingParameters, Genesis,
-    Header, VerifiedBody, VerifiedHeaders,
+    Header, ValidatorKey, VerifiedBody, VerifiedHeaders,
 };
 use parking_lot::RwLock;
 use rayon::prelude::*;
@@ -168,6 +168,16 @@ impl TrueChain {
     /// Returns the genesis file.
     pub fn get_genesis_text(&self) -> String {
         self.state.read().builder.get_genesis_text().to_owned()
+    }
+
+    /// Returns whether the validators sign manifests.
+    pub fn has_manifests(&self) -> bool {
+        self.spec.manifests
+    }
+
+    /// Returns the validators' keys in index order.
+    pub fn get_validator_keys(&self) -> Vec<ValidatorKey> {
+        self.state.read().builder.get_keys().to_vec()
     }
 
     /// Returns the generator of the bodies.

@@ -24,9 +24,9 @@ pub(super) struct Target {
 pub(super) fn get_request_class(request: Option<&Request>) -> RequestClass {
     match request {
         None => RequestClass::Peers,
-        Some(Request::Headers { .. }) => RequestClass::Headers,
+        Some(Request::Headers { .. } | Request::Manifest { .. }) => RequestClass::Headers,
         Some(Request::Bodies { .. }) => RequestClass::Blocks,
-        Some(Request::Droplet { .. }) => RequestClass::Droplets,
+        Some(Request::Droplet { .. } | Request::DropletHashes { .. }) => RequestClass::Droplets,
         Some(Request::DropletRange { .. }) => RequestClass::Audits,
     }
 }

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use cistern_node::manifests::ManifestSubmission;
 use serde::Deserialize;
 use ureq::Agent;
 use ureq::http::StatusCode;
@@ -50,6 +51,12 @@ impl ApiClient {
     pub fn fetch_block(&self, address: SocketAddr, height: u64) -> Result<Vec<u8>, ureq::Error> {
         let request = self.0.get(format!("http://{address}/v1/blocks/{height}"));
         request.config().http_status_as_error(true).build().call()?.body_mut().with_config().read_to_vec()
+    }
+
+    /// Posts a validator's signature of a manifest, and returns whether the node accepted it.
+    pub fn submit_manifest(&self, address: SocketAddr, submission: &ManifestSubmission) -> bool {
+        let response = self.0.post(format!("http://{address}/v1/manifests")).send_json(submission);
+        response.is_ok_and(|response| response.status() == StatusCode::OK)
     }
 
     /// Posts the block stream `records`.

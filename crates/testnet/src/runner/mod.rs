@@ -22,6 +22,7 @@ mod session;
 mod setup;
 mod stop;
 mod timeline;
+mod validators;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -80,7 +81,6 @@ pub struct RunOptions {
 /// If a group sets `cores`, the calling thread stays restricted to the other cores.
 pub fn run_scenario(scenario: &Scenario, options: &RunOptions) -> Result<Report> {
     ensure!(scenario.churn.is_none(), "the runner does not support [churn]");
-    ensure!(!scenario.ledger.manifests, "the runner does not support manifests");
     match &options.work_directory {
         Some(directory) => {
             fs::create_dir_all(directory)

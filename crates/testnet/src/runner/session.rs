@@ -17,6 +17,7 @@ use super::reads::issue_reads;
 use super::sampler::{sample_nodes, sample_status};
 use super::stop::StopFlag;
 use super::timeline::Timeline;
+use super::validators::sign_live_epochs;
 use super::{RunMode, RunOptions};
 use crate::chain::get_unix_ms;
 use crate::random::derive_rng;
@@ -100,6 +101,9 @@ impl<'a> Session<'a> {
     {
         let (network, seed) = (self.network, self.scenario.seed);
         scope.spawn(move || produce_blocks(&network.chain, get_unix_ms(), stop));
+        if self.scenario.ledger.manifests {
+            scope.spawn(move || sign_live_epochs(network, seed, stop));
+        }
         for submitter_index in 0..SUBMITTER_COUNT {
             scope.spawn(move || submit_blocks(network, seed, submitter_index, stop));
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
 use cistern_code::{
-    BufferPool, DropletId, EpochSummary, MAX_STREAMED_DROPLETS, SLICE_DROPLET_COUNT, SliceId, VerifiedDroplet,
+    BufferPool, DropletId, EpochSummary, MAX_STREAMED_DROPLETS, SLICE_DROPLET_COUNT, SliceId, VerifiedDroplet, VerifiedManifest, hash_droplets,
 };
 use cistern_store::{AccessMode, Store, StoreOptions};
 use rayon::prelude::*;
@@ -12,6 +12,7 @@ use rayon::prelude::*;
 use super::display::ProgressDisplay;
 use super::plan::NodePlan;
 use super::stop::StopFlag;
+use super::validators::certify_epoch;
 use crate::chain::{EpochEncoder, TrueChain, encode_streamed};
 use crate::checker::DropletDigests;
 
@@ -87,22 +88,26 @@ fn store_slices(
     let list_droplets = |batch: &[(SliceId, Vec<&NodePlan>)]| {
         Vec::from_iter(batch.iter().flat_map(|(slice_id, _)| DropletId::list_slice(*slice_id)))
     };
-    let write_batch = |batch: &[(SliceId, Vec<&NodePlan>)], droplets: Vec<VerifiedDroplet>| {
+    let write_batch = |batch: &[(SliceId, Vec<&NodePlan>)], droplets: Vec<VerifiedDroplet>, manifest: Option<&VerifiedManifest>| {
         batch.par_iter().zip(droplets.par_chunks(slice_length)).try_for_each(|((_, plans), slice)| {
             digests.insert_droplets(epoch.index, slice);
-            plans
-                .iter()
-                .try_for_each(|plan| anyhow::Ok(open_store(chain, plan)?.write_slice(epoch.index, slice)?))
+            let droplet_hashes = hash_droplets(slice);
+            plans.iter().try_for_each(|plan| {
+                let store = open_store(chain, plan)?;
+                store.write_slice_with_attachment(epoch.index, slice, &droplet_hashes)?;
+                anyhow::Ok(manifest.map_or(Ok(()), |manifest| store.write_manifest(manifest))?)
+            })
         })
     };
     if slices.is_empty() {
         return Ok(());
-    } else if slices.len() * slice_length <= MAX_STREAMED_DROPLETS {
-        return write_batch(&slices, encode_streamed(chain, epoch, list_droplets(&slices), pool)?);
+    } else if slices.len() * slice_length <= MAX_STREAMED_DROPLETS && !chain.has_manifests() {
+        return write_batch(&slices, encode_streamed(chain, epoch, list_droplets(&slices), pool)?, None);
     }
     let encoder = EpochEncoder::new(chain, epoch, pool)?;
+    let manifest = chain.has_manifests().then(|| certify_epoch(chain, epoch, &encoder)).transpose()?;
     (slices.chunks(encoder.get_batch_droplet_count().div_ceil(slice_length)))
-        .try_for_each(|batch| write_batch(batch, encoder.encode_droplets(list_droplets(batch))?))
+        .try_for_each(|batch| write_batch(batch, encoder.encode_droplets(list_droplets(batch))?, manifest.as_ref()))
 }
 
 fn store_tail(chain: &TrueChain, holders: &[&NodePlan], interrupt: &StopFlag) -> Result<()> {

@@ -112,7 +112,7 @@ function renderProgress(status) {
     "Header height": formatCount(status.header_height),
     "Delivered height": formatCount(status.delivered_height),
     "Saved height": formatCount(status.saved_height),
-    "Every body verified here": status.history_verified ? "yes" : "no",
+    "Every body verified here": status.history_verified ? "yes" : status.history_verification === "manifests" ? "no: slice verified against manifests" : "no",
   });
 }
 

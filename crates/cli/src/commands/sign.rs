@@ -1,0 +1,149 @@
+//! `cistern sign-manifests`.
+
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+use std::time::Instant;
+
+use anyhow::{Context, Result, bail};
+use cistern_code::BufferPool;
+use cistern_ledger::{Genesis, RecordParser, ValidatorKey};
+use cistern_node::manifests::{EpochCollector, ManifestProgress, ManifestSubmission, RawEpoch};
+use serde::Deserialize;
+
+use crate::client::ClientOptions;
+use crate::options::{is_standard_stream, read_genesis};
+
+const READ_BUFFER_BYTES: usize = 1 << 20;
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct SignOptions {
+    /// The network's genesis file
+    #[arg(long, value_name = "FILE")]
+    genesis: PathBuf,
+
+    /// A validator's secret key, as `init-network` writes it. Repeat it to sign for several validators
+    #[arg(long = "key", value_name = "FILE", required = true)]
+    keys: Vec<PathBuf>,
+
+    /// Skip the epochs before this one. Epochs that have a manifest are always skipped
+    #[arg(long, value_name = "INDEX", default_value_t = 0)]
+    from_epoch: u64,
+
+    /// Sign the epochs that end before this height as a validator of this height, because their own validators
+    /// have retired. All signers must give the same value
+    #[arg(long, value_name = "HEIGHT", default_value_t = 0, hide_default_value = true)]
+    validator_height: u64,
+
+    /// Keep signing the node's epochs as they are sealed
+    #[arg(long, conflicts_with = "inputs")]
+    follow: bool,
+
+    #[command(flatten)]
+    client: ClientOptions,
+
+    /// Block streams in chain order, or `-` for standard input [default: the node's blocks]
+    #[arg(value_name = "FILE")]
+    inputs: Vec<PathBuf>,
+}
+
+#[derive(Deserialize)]
+struct SubmitReply {
+    certified: bool,
+}
+
+struct Signer<'a> {
+    options: &'a SignOptions,
+    genesis: Genesis,
+    keys: Vec<ValidatorKey>,
+    progress: ManifestProgress,
+    collector: EpochCollector,
+    pool: BufferPool,
+    signed_count: u64,
+}
+
+pub(crate) fn sign_manifests(options: &SignOptions) -> Result<()> {
+    let genesis = read_genesis(&options.genesis)?;
+    let keys = options.keys.iter().map(|path| read_key(path)).collect::<Result<_>>()?;
+    let progress: ManifestProgress =
+        serde_json::from_slice(&options.client.fetch(&format!("/v1/manifests?from={}", options.from_epoch))?)
+            .context("the response is not that of a Cistern node")?;
+    let collector = EpochCollector::new(&genesis, progress.previous_epoch.as_ref())?;
+    let first_height = collector.get_next_height();
+    let node_query = match progress.sealed_height {
+        _ if !options.inputs.is_empty() => None,
+        _ if options.follow => Some("follow=true".to_owned()),
+        sealed_height => {
+            sealed_height.filter(|&height| height >= first_height).map(|height| format!("until={height}"))
+        }
+    };
+    let mut signer =
+        Signer { options, genesis, keys, progress, collector, pool: BufferPool::new(), signed_count: 0 };
+    if let Some(query) = node_query {
+        let stream = options.client.open_stream(&format!("/v1/blocks?from={first_height}&{query}"))?;
+        signer.sign_stream(stream).context("the node's block stream")?;
+        if options.follow {
+            bail!("the node's block stream has ended");
+        }
+    }
+    for path in &options.inputs {
+        let result = match is_standard_stream(path) {
+            true => signer.sign_stream(io::stdin().lock()),
+            false => File::open(path).map_err(Into::into).and_then(|file| signer.sign_stream(file)),
+        };
+        result.with_context(|| path.display().to_string())?;
+    }
+    tracing::info!("signed {} epochs", signer.signed_count);
+    Ok(())
+}
+
+impl Signer<'_> {
+    fn sign_stream(&mut self, mut stream: impl Read) -> Result<()> {
+        let mut parser = RecordParser::new(self.genesis.ledger.clone());
+        let mut buffer = vec![0; READ_BUFFER_BYTES];
+        while let byte_count @ 1.. = stream.read(&mut buffer)? {
+            parser.push_bytes(&buffer[..byte_count]);
+            while let Some(record) = parser.pop_record()? {
+                if let Some(epoch) = self.collector.push_record(record)? {
+                    let index = epoch.get_summary().index;
+                    self.sign_epoch(epoch).with_context(|| format!("cannot sign epoch {index}"))?;
+                }
+            }
+        }
+        Ok(parser.finish()?)
+    }
+
+    fn sign_epoch(&mut self, epoch: RawEpoch) -> Result<()> {
+        let (summary, options) = (epoch.get_summary(), self.options);
+        let is_certified =
+            self.progress.certified_epochs.iter().any(|&(start, end)| (start..end).contains(&summary.index));
+        if is_certified || summary.index < options.from_epoch {
+            return Ok(());
+        }
+        let start_time = Instant::now();
+        let slice_hashes = epoch.compute_slice_hashes(&self.genesis, &self.pool)?;
+        let submission = ManifestSubmission::sign(
+            &self.genesis,
+            &summary,
+            slice_hashes,
+            options.validator_height,
+            &self.keys,
+        );
+        let reply: SubmitReply = options.client.post_json("/v1/manifests", &submission)?;
+        self.signed_count += 1;
+        let state = if reply.certified { "it has a quorum" } else { "it needs more signatures" };
+        tracing::info!("signed epoch {} in {:.1?}; {state}", summary.index, start_time.elapsed());
+        Ok(())
+    }
+}
+
+/// The error never quotes the file, which may be a secret.
+fn read_key(path: &Path) -> Result<ValidatorKey> {
+    let text =
+        fs::read_to_string(path).with_context(|| format!("cannot read the key file {}", path.display()))?;
+    let mut secret = [0; 32];
+    if hex::decode_to_slice(text.trim(), &mut secret).is_err() {
+        bail!("{} is not a validator key; expected 64 hexadecimal digits", path.display());
+    }
+    Ok(ValidatorKey::from_secret(&secret))
+}

@@ -1,0 +1,258 @@
+//! Verifies and stores manifests, and combines validators' signatures into them.
+//!
+//! Drafts are read, changed and written back, so all jobs on manifests run on the one `state` thread.
+
+use std::sync::Arc;
+
+use cistern_code::{
+    Commitment, EpochSummary, Manifest, ManifestError, ManifestSizeError, VerifiedManifest,
+    check_manifest_size,
+};
+use cistern_ledger::{ValidatorSignature, ValidatorState};
+use cistern_protocol::{JobError, LocalError, ManifestJob, ManifestOutcome, ManifestSignature, Outcome};
+use cistern_store::StoreError;
+
+use super::Executor;
+use super::context::{Context, HostError};
+use crate::manifests::{ManifestSubmission, SubmitManifestError};
+
+/// Why a manifest, a signature or part of a copy was not accepted.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum ManifestFault {
+    #[error(transparent)]
+    False(#[from] ManifestError),
+    #[error("this node has no header at height {height} yet")]
+    UnknownHeight { height: u64 },
+    #[error("this node has not sealed epoch {epoch} yet")]
+    UnsealedEpoch { epoch: u64 },
+    #[error("the key {public_key} is not that of a validator at height {height}")]
+    UnknownValidator { public_key: String, height: u64 },
+    #[error(transparent)]
+    Size(#[from] ManifestSizeError),
+    #[error("the manifest of epoch {epoch} is not stored")]
+    MissingManifest { epoch: u64 },
+    #[error("the stored manifest is not usable: {0}")]
+    Stored(Box<Self>),
+    #[error("epoch {epoch} has no open slice copy")]
+    MissingCopy { epoch: u64 },
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error(transparent)]
+    Host(#[from] HostError),
+}
+
+impl From<ManifestFault> for SubmitManifestError {
+    fn from(fault: ManifestFault) -> Self {
+        let cause = fault.to_string();
+        match fault {
+            ManifestFault::False(_) | ManifestFault::UnknownValidator { .. } | ManifestFault::Size(_) => {
+                Self::Invalid(cause)
+            }
+            ManifestFault::UnknownHeight { .. } | ManifestFault::UnsealedEpoch { .. } => Self::Early(cause),
+            _ => Self::Local(LocalError(cause)),
+        }
+    }
+}
+
+impl Executor {
+    pub(super) fn run_manifest_job(&self, job: ManifestJob) {
+        let worker = match job {
+            ManifestJob::CloseCopy(copy) => return self.copies.close_copy(copy),
+            ManifestJob::OpenCopy { .. } | ManifestJob::CopyDroplet { .. } | ManifestJob::StoreCopy(_) => {
+                &self.slice_worker
+            }
+            _ => &self.state_worker,
+        };
+        let copies = Arc::clone(&self.copies);
+        self.context.spawn_task(worker, move |context| {
+            let outcome = match job {
+                ManifestJob::StoreManifest { source, epoch, payload } => {
+                    let result = judge_response(epoch, store_manifest(context, epoch, &payload));
+                    ManifestOutcome::ManifestStored { source, epoch, result }
+                }
+                ManifestJob::CheckSignature { source, signature } => {
+                    let result = judge_response(signature.epoch, add_signature(context, &signature));
+                    ManifestOutcome::SignatureChecked { source, signature, result }
+                }
+                ManifestJob::LoadSignatures(epoch) => {
+                    let draft = context
+                        .store
+                        .read_manifest_draft(epoch)
+                        .inspect_err(|error| tracing::warn!("{error}"));
+                    ManifestOutcome::SignaturesLoaded(
+                        draft.iter().flatten().flat_map(|draft| list_signatures(epoch, draft)).collect(),
+                    )
+                }
+                ManifestJob::OpenCopy { source, copy, payload } => {
+                    let result = copies
+                        .open_copy(context, copy, &payload)
+                        .map_err(|fault| assign_blame(copy.epoch, fault));
+                    ManifestOutcome::CopyOpened { source, copy, result }
+                }
+                ManifestJob::CopyDroplet { source, epoch, droplet, payload } => {
+                    let result = copies
+                        .add_droplet(epoch, droplet, payload)
+                        .map_err(|fault| assign_blame(epoch, fault));
+                    ManifestOutcome::DropletCopied { source, epoch, droplet, result }
+                }
+                ManifestJob::StoreCopy(copy) => {
+                    let result =
+                        copies.store_copy(context, copy).map_err(|fault| LocalError(fault.to_string()));
+                    ManifestOutcome::CopyStored { copy, result }
+                }
+                ManifestJob::CloseCopy(_) => unreachable!("it ran on the caller's thread"),
+            };
+            context.publish_changes();
+            context.report_outcome(Outcome::Manifest(outcome));
+        });
+    }
+
+    /// Verifies and durably stores a validator's signatures and gossips them, then calls `reply` with whether
+    /// the epoch has a manifest now.
+    pub fn submit_manifest(
+        &self,
+        submission: ManifestSubmission,
+        reply: impl FnOnce(Result<bool, SubmitManifestError>) + Send + 'static,
+    ) {
+        self.context.spawn_task(&self.state_worker, |context| {
+            let result = submit_manifest(context, submission);
+            context.publish_changes();
+            reply(result.map_err(Into::into));
+        });
+    }
+}
+
+fn assign_blame(epoch: u64, fault: ManifestFault) -> JobError {
+    match fault {
+        ManifestFault::False(error) => JobError::Lie(format!("epoch {epoch}: {error}")),
+        _ => JobError::Local(LocalError(fault.to_string())),
+    }
+}
+
+/// Returns false if the node lacks the headers that `result` needed.
+fn judge_response(epoch: u64, result: Result<(), ManifestFault>) -> Result<bool, JobError> {
+    match result {
+        Ok(()) => Ok(true),
+        Err(ManifestFault::UnknownHeight { .. } | ManifestFault::UnsealedEpoch { .. }) => Ok(false),
+        Err(fault) => Err(assign_blame(epoch, fault)),
+    }
+}
+
+/// Returns the sealed `epoch`, and the validators that certify `height`.
+fn load_signers(
+    context: &Context,
+    epoch: u64,
+    height: u64,
+) -> Result<(EpochSummary, ValidatorState), ManifestFault> {
+    let summary = context.store.get_epoch(epoch).ok_or(ManifestFault::UnsealedEpoch { epoch })?;
+    if height >= context.store.get_next_height() {
+        return Err(ManifestFault::UnknownHeight { height });
+    }
+    Ok((summary, context.store.read_cursor(height)?.validators))
+}
+
+pub(super) fn verify_manifest(
+    context: &Context,
+    epoch: u64,
+    manifest: Manifest,
+) -> Result<VerifiedManifest, ManifestFault> {
+    let (summary, validators) = load_signers(context, epoch, manifest.validator_height)?;
+    Ok(VerifiedManifest::verify(&context.genesis, summary, &validators, manifest)?)
+}
+
+fn store_manifest(context: &Context, epoch: u64, payload: &[u8]) -> Result<(), ManifestFault> {
+    Ok(context.store.write_manifest(&verify_manifest(context, epoch, Manifest::parse(payload)?)?)?)
+}
+
+fn verify_signature(
+    context: &Context,
+    (summary, validators): &(EpochSummary, ValidatorState),
+    commitment: &Commitment,
+    signature: &ValidatorSignature,
+) -> Result<(), ManifestError> {
+    let digest = commitment.compute_digest(&context.genesis, summary)?;
+    Ok(context.genesis.ledger.verify_manifest_signature(validators, &digest, signature)?)
+}
+
+fn add_signature(context: &Context, gossiped: &ManifestSignature) -> Result<(), ManifestFault> {
+    let ManifestSignature { epoch, commitment, signature } = gossiped;
+    let signers = load_signers(context, *epoch, commitment.validator_height)?;
+    verify_signature(context, &signers, commitment, signature)?;
+    if let Some(mut draft) = read_draft(context, *epoch, commitment)?
+        && draft.add_signature(signature.clone())
+    {
+        store_draft(context, &signers, draft)?;
+    }
+    Ok(())
+}
+
+fn submit_manifest(context: &Context, submission: ManifestSubmission) -> Result<bool, ManifestFault> {
+    let ManifestSubmission { epoch, validator_height: height, slice_hashes, signatures } = submission;
+    check_manifest_size(&context.genesis)?;
+    let signers = load_signers(context, epoch, height)?;
+    let mut draft = Manifest { validator_height: height, slice_hashes, signatures: Vec::new() };
+    draft.check_length(&context.genesis)?;
+    let commitment = draft.compute_commitment();
+    for entry in signatures {
+        let validator_index =
+            (context.genesis.ledger.find_validator(&signers.1, &entry.public_key)).ok_or_else(|| {
+                ManifestFault::UnknownValidator { public_key: hex::encode(&entry.public_key), height }
+            })?;
+        let signature = ValidatorSignature { validator_index, signature: entry.signature.into() };
+        verify_signature(context, &signers, &commitment, &signature)?;
+        draft.add_signature(signature);
+    }
+    if draft.signatures.is_empty() {
+        return Err(ManifestError::Unsigned.into());
+    }
+    if context.store.get_manifest_epochs().contains(&epoch) {
+        return Ok(true);
+    }
+    let submitted = list_signatures(epoch, &draft);
+    for signature in read_draft(context, epoch, &commitment)?.into_iter().flat_map(|stored| stored.signatures)
+    {
+        draft.add_signature(signature);
+    }
+    let is_certified = store_draft(context, &signers, draft)?;
+    if !is_certified {
+        context.report_outcome(Outcome::Manifest(ManifestOutcome::SignaturesLoaded(submitted)));
+    }
+    Ok(is_certified)
+}
+
+/// Returns the draft of `epoch` if it has this `commitment`.
+fn read_draft(
+    context: &Context,
+    epoch: u64,
+    commitment: &Commitment,
+) -> Result<Option<Manifest>, StoreError> {
+    Ok(context.store.read_manifest_draft(epoch)?.filter(|draft| draft.compute_commitment() == *commitment))
+}
+
+/// Stores `draft`, whose signatures are verified, and returns whether they made it a manifest.
+fn store_draft(
+    context: &Context,
+    (summary, validators): &(EpochSummary, ValidatorState),
+    draft: Manifest,
+) -> Result<bool, ManifestFault> {
+    let indices: Vec<u16> = draft.signatures.iter().map(|signature| signature.validator_index).collect();
+    if !context.genesis.ledger.is_quorum(validators, &indices) {
+        context.store.write_manifest_draft(summary.index, &draft)?;
+        return Ok(false);
+    }
+    let manifest = VerifiedManifest::verify(&context.genesis, *summary, validators, draft);
+    context
+        .store
+        .write_manifest(&manifest.map_err(|error| ManifestFault::Stored(Box::new(error.into())))?)?;
+    tracing::info!("a quorum has signed the manifest of epoch {}", summary.index);
+    Ok(true)
+}
+
+fn list_signatures(epoch: u64, draft: &Manifest) -> Vec<ManifestSignature> {
+    let commitment = draft.compute_commitment();
+    draft
+        .signatures
+        .iter()
+        .map(|signature| ManifestSignature { epoch, commitment, signature: signature.clone() })
+        .collect()
+}

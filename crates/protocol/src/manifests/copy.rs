@@ -1,0 +1,228 @@
+//! Copies the node's slice from its other holders: for each epoch the droplet hashes, then the droplets.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use cistern_code::{Buffer, DROPLET_HASHES_BYTES, DropletId, SLICE_DROPLET_COUNT, SliceId};
+use rangemap::RangeSet;
+
+use super::job::{CopyId, ManifestJob};
+use super::run_job;
+use crate::context::Context;
+use crate::ids::{ConnectionId, RequestId};
+use crate::job::{JobError, LocalError};
+use crate::message::Request;
+use crate::slices::SliceKeeper;
+use crate::transfer::{Peer, PendingRequest, Requester};
+
+/// The most epochs in progress. At the default sizes their droplets take 25 MB.
+const MAX_COPY_COUNT: usize = 8;
+
+/// The state of one response that a copy needs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Part {
+    #[default]
+    Missing,
+    Requested(RequestId),
+    Verifying,
+    Verified,
+}
+
+impl Part {
+    /// Returns whether a response that arrives now is needed, and if so waits for its verification.
+    fn accept_response(&mut self) -> bool {
+        let is_needed = matches!(self, Self::Missing | Self::Requested(_));
+        if is_needed {
+            *self = Self::Verifying;
+        }
+        is_needed
+    }
+}
+
+#[derive(Debug, Default)]
+struct SliceCopy {
+    hashes: Part,
+    /// Known once `hashes` is verified.
+    droplet_bytes: u64,
+    droplets: [Part; SLICE_DROPLET_COUNT as usize],
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Copier {
+    copies: BTreeMap<CopyId, SliceCopy>,
+    storing: BTreeSet<CopyId>,
+    /// When the last droplet was verified.
+    pub(super) progress_at: Duration,
+    retry_at: Duration,
+    is_poll_due: bool,
+}
+
+/// Whether `peer` claims `slice` for any epoch.
+pub(super) fn is_holder(peer: &Peer, slice: SliceId) -> bool {
+    peer.announcement.slice == slice && !peer.announcement.slice_epochs.is_empty()
+}
+
+impl Copier {
+    pub(super) fn handle_response(
+        &mut self,
+        pending: &PendingRequest,
+        payload: Buffer,
+    ) -> Option<ManifestJob> {
+        let source = pending.connection;
+        self.is_poll_due = true;
+        match pending.request {
+            Request::DropletHashes { epoch, slice } => {
+                let copy = CopyId { epoch, slice };
+                let is_needed = self.copies.get_mut(&copy)?.hashes.accept_response();
+                is_needed.then_some(ManifestJob::OpenCopy { source, copy, payload })
+            }
+            Request::Droplet { epoch, droplet } => {
+                let copy = self.copies.get_mut(&CopyId { epoch, slice: droplet.slice })?;
+                let is_needed =
+                    copy.hashes == Part::Verified && copy.droplets[droplet.slot as usize].accept_response();
+                is_needed.then_some(ManifestJob::CopyDroplet { source, epoch, droplet, payload })
+            }
+            _ => None,
+        }
+    }
+
+    pub(super) fn release_claim(&mut self, id: RequestId) {
+        let parts =
+            self.copies.values_mut().flat_map(|copy| copy.droplets.iter_mut().chain([&mut copy.hashes]));
+        parts.filter(|part| **part == Part::Requested(id)).for_each(|part| *part = Part::Missing);
+        self.is_poll_due = true;
+    }
+
+    pub(super) fn handle_opened(
+        &mut self,
+        context: &mut Context,
+        source: ConnectionId,
+        id: CopyId,
+        result: Result<u64, JobError>,
+    ) {
+        match (self.copies.get_mut(&id), &result) {
+            (Some(copy), &Ok(droplet_bytes)) => {
+                (copy.hashes, copy.droplet_bytes) = (Part::Verified, droplet_bytes)
+            }
+            (Some(copy), Err(_)) => copy.hashes = Part::Missing,
+            (None, _) => run_job(context, ManifestJob::CloseCopy(id)),
+        }
+        self.finish_verification(context, source, id, result.map(|_| DROPLET_HASHES_BYTES as u64));
+    }
+
+    pub(super) fn handle_copied(
+        &mut self,
+        context: &mut Context,
+        source: ConnectionId,
+        epoch: u64,
+        droplet: DropletId,
+        result: Result<(), JobError>,
+    ) {
+        let id = CopyId { epoch, slice: droplet.slice };
+        let mut droplet_bytes = 0;
+        if let Some(copy) = self.copies.get_mut(&id) {
+            copy.droplets[droplet.slot as usize] =
+                if result.is_ok() { Part::Verified } else { Part::Missing };
+            droplet_bytes = copy.droplet_bytes;
+        }
+        if result.is_ok() {
+            self.progress_at = context.get_time();
+        }
+        self.finish_verification(context, source, id, result.map(|()| droplet_bytes));
+    }
+
+    pub(super) fn handle_stored(
+        &mut self,
+        context: &mut Context,
+        id: CopyId,
+        result: Result<(), LocalError>,
+    ) {
+        self.storing.remove(&id);
+        self.is_poll_due = true;
+        if let Err(error) = result {
+            self.retry_at = context.record_local_error(error);
+        }
+    }
+
+    fn finish_verification(
+        &mut self,
+        context: &mut Context,
+        source: ConnectionId,
+        id: CopyId,
+        result: Result<u64, JobError>,
+    ) {
+        self.is_poll_due = true;
+        match result {
+            Ok(byte_count) => context.credit_peer(source, byte_count),
+            Err(error) => {
+                // After a local fault the executor's copy may differ from this one, so it starts again.
+                if matches!(error, JobError::Local(_)) && self.copies.remove(&id).is_some() {
+                    run_job(context, ManifestJob::CloseCopy(id));
+                }
+                self.retry_at = self.retry_at.max(context.handle_job_error(source, error));
+            }
+        }
+    }
+
+    /// Keeps copies open for the first of `epochs`, and closes all others.
+    pub(super) fn select_epochs(&mut self, context: &mut Context, epochs: &RangeSet<u64>) {
+        let slice = context.slice;
+        let is_obsolete = |id: &CopyId, _: &mut SliceCopy| id.slice != slice || !epochs.contains(&id.epoch);
+        for (id, _) in self.copies.extract_if(.., is_obsolete) {
+            run_job(context, ManifestJob::CloseCopy(id));
+        }
+        for id in epochs.iter().cloned().flatten().map(|epoch| CopyId { epoch, slice }) {
+            if self.copies.len() + self.storing.len() >= MAX_COPY_COUNT {
+                break;
+            }
+            if !self.storing.contains(&id) {
+                self.copies.entry(id).or_default();
+            }
+        }
+        self.is_poll_due = true;
+    }
+
+    pub(super) fn poll(&mut self, context: &mut Context, slices: &mut SliceKeeper) {
+        if !std::mem::take(&mut self.is_poll_due) || context.get_time() < self.retry_at {
+            return;
+        }
+        let is_complete =
+            |_: &CopyId, copy: &mut SliceCopy| copy.droplets.iter().all(|part| *part == Part::Verified);
+        for (id, _) in self.copies.extract_if(.., is_complete) {
+            if id.slice == context.slice {
+                slices.fix_slice();
+                self.storing.insert(id);
+                run_job(context, ManifestJob::StoreCopy(id));
+            } else {
+                run_job(context, ManifestJob::CloseCopy(id));
+            }
+        }
+        // The hashes go first: they cost a round trip and no bandwidth.
+        for (&id, copy) in &mut self.copies {
+            let request = Request::DropletHashes { epoch: id.epoch, slice: id.slice };
+            request_part(context, id, &mut copy.hashes, request, DROPLET_HASHES_BYTES as u64);
+        }
+        for (&id, copy) in self.copies.iter_mut().filter(|(_, copy)| copy.hashes == Part::Verified) {
+            for (droplet, part) in DropletId::list_slice(id.slice).zip(&mut copy.droplets) {
+                request_part(
+                    context,
+                    id,
+                    part,
+                    Request::Droplet { epoch: id.epoch, droplet },
+                    copy.droplet_bytes,
+                );
+            }
+        }
+    }
+}
+
+/// Requests a missing part if the link and a holder have capacity.
+fn request_part(context: &mut Context, id: CopyId, part: &mut Part, request: Request, byte_count: u64) {
+    let get_rank = |peer: &Peer| (is_holder(peer, id.slice) && peer.has_slice(id.epoch)).then_some(0);
+    if *part == Part::Missing
+        && context.has_link_capacity(byte_count)
+        && let Some(connection) = context.select_peer(byte_count, get_rank)
+    {
+        *part = Part::Requested(context.send_request(connection, Requester::Manifests, request, byte_count));
+    }
+}
