@@ -6,5 +6,6 @@ mod failures;
 mod init;
 mod rebuild;
 mod reference;
+mod sign;
 mod storage;
 mod support;

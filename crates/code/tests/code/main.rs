@@ -7,6 +7,7 @@ mod encoder;
 mod fixture;
 mod graph;
 mod layout;
+mod manifest;
 mod planner;
 mod selection;
 mod solver;

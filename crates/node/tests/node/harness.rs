@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use cistern_ledger::reference::ChainBuilder;
 use cistern_ledger::{
-    ChainParameters, CodingParameters, Genesis, Parsed, Record, parse_record, write_record,
+    ChainParameters, CodingParameters, Genesis, Parsed, Record, ValidatorKey, parse_record, write_record,
 };
 use cistern_node::{BlockStream, Node, NodeConfig, NodeHandle, NodeHooks, NodeStatus, StreamError};
 use futures_util::TryStreamExt;
@@ -29,15 +29,26 @@ pub const BLOCK_COUNT: u64 = 330;
 pub struct Network {
     pub genesis: Genesis,
     pub directory: TempDir,
-    records: Vec<Record>,
+    pub keys: Vec<ValidatorKey>,
+    pub records: Vec<Record>,
 }
 
 impl Network {
     pub fn new() -> Self {
         let coding = CodingParameters { epoch_bytes: 8 << 20, ..CodingParameters::default() };
+        Self::generate(coding, 120_000)
+    }
+
+    /// A chain with epochs that are large enough for manifests. It too has two epochs and a tail.
+    pub fn with_manifests() -> Self {
+        let coding = CodingParameters { epoch_bytes: 16 << 20, slice_count: 200, ..CodingParameters::default() };
+        Self::generate(coding, 240_000)
+    }
+
+    fn generate(coding: CodingParameters, max_block_bytes: u32) -> Self {
         let parameters = ChainParameters {
             block_interval_ms: BLOCK_INTERVAL_MS,
-            max_block_bytes: 120_000,
+            max_block_bytes,
             coding,
             ..ChainParameters::default()
         };
@@ -45,12 +56,12 @@ impl Network {
         let mut random = StdRng::seed_from_u64(1);
         let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
         let create_record = |height| {
-            let mut body = vec![0; random.random_range(0..=120_000)];
+            let mut body = vec![0; random.random_range(0..=max_block_bytes as usize)];
             random.fill_bytes(&mut body);
             builder.append_block(now_ms - (BLOCK_COUNT - height) * BLOCK_INTERVAL_MS, body.into(), true)
         };
         let records = (0..BLOCK_COUNT).map(create_record).collect();
-        Self { genesis: builder.get_genesis().clone(), directory: TempDir::new().unwrap(), records }
+        Self { genesis: builder.get_genesis().clone(), keys: builder.get_keys().to_vec(), directory: TempDir::new().unwrap(), records }
     }
 
     /// Returns the settings of the node with this `index`, which has its own subnet and data directory.

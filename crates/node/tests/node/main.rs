@@ -2,4 +2,5 @@
 
 mod harness;
 mod lifecycle;
+mod manifests;
 mod sync;

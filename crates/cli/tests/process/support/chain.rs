@@ -25,11 +25,15 @@ impl TestChain {
 
     pub fn new(seed: u64, block_count: u64) -> Self {
         let epoch_bytes = Self::EPOCH_BLOCK_COUNT * BODY_BYTES as u64;
+        Self::with_coding(seed, block_count, CodingParameters { epoch_bytes, ..Default::default() })
+    }
+
+    pub fn with_coding(seed: u64, block_count: u64, coding: CodingParameters) -> Self {
         let mut builder = ChainBuilder::new(&ChainParameters {
             seed,
             block_interval_ms: BLOCK_INTERVAL_MS,
             max_block_bytes: BODY_BYTES as u32,
-            coding: CodingParameters { epoch_bytes, ..Default::default() },
+            coding,
             ..Default::default()
         })
         .unwrap();
@@ -41,6 +45,11 @@ impl TestChain {
         };
         let records = (0..block_count).map(append_block).collect();
         Self { builder, records }
+    }
+
+    /// Returns the text of each validator's key file.
+    pub fn list_key_files(&self) -> Vec<String> {
+        self.builder.get_keys().iter().map(|key| format!("{}\n", hex::encode(key.get_secret()))).collect()
     }
 
     pub fn encode_records(&self, heights: Range<u64>) -> Vec<u8> {
@@ -74,7 +83,11 @@ pub struct Workspace {
 
 impl Workspace {
     pub fn new(block_count: u64) -> Self {
-        let workspace = Self { chain: TestChain::new(0, block_count), directory: TempDir::new().unwrap() };
+        Self::from_chain(TestChain::new(0, block_count))
+    }
+
+    pub fn from_chain(chain: TestChain) -> Self {
+        let workspace = Self { chain, directory: TempDir::new().unwrap() };
         workspace.write_genesis("genesis.toml", &workspace.chain);
         workspace
     }

@@ -1,0 +1,72 @@
+//! `cistern sign-manifests` and `/v1/manifests`.
+
+use std::process::Stdio;
+
+use cistern_ledger::CodingParameters;
+use rustix::process::Signal;
+use serde_json::json;
+
+use crate::support::*;
+
+/// An epoch has 256 blocks.
+fn create_workspace(block_count: u64) -> Workspace {
+    let coding = CodingParameters { epoch_bytes: 16 << 20, slice_count: 200, ..Default::default() };
+    let workspace = Workspace::from_chain(TestChain::with_coding(0, block_count, coding));
+    for (index, text) in workspace.chain.list_key_files().iter().enumerate() {
+        workspace.write_file(&format!("{index}.key"), text);
+    }
+    workspace
+}
+
+#[track_caller]
+fn run_signer(workspace: &Workspace, node: &RunningNode, arguments: &str, exit_code: i32, cause: &str) {
+    let arguments = format!("sign-manifests --genesis genesis.toml --api {} {arguments}", node.api_address);
+    run_expecting(&mut workspace.create_command(&arguments), exit_code, cause);
+}
+
+#[test]
+fn validators_sign_from_files_and_from_a_node() {
+    let workspace = create_workspace(520);
+    workspace.write_file("first.blocks", workspace.chain.encode_records(0..300));
+    workspace.write_file("second.blocks", workspace.chain.encode_records(290..520));
+    let mut node = RunningNode::start(workspace.create_node_command("node --data-dir data"));
+    assert_eq!(node.post_blocks(workspace.chain.encode_records(0..300)).0, 200);
+
+    run_signer(&workspace, &node, "--key 0.key first.blocks second.blocks", 1, "has not sealed epoch 1");
+    assert_eq!(node.get_json("/v1/manifests").1["draft_epochs"], json!([[0, 1]]));
+    run_signer(&workspace, &node, "--key 1.key --key 2.key", 0, "it has a quorum");
+    run_signer(&workspace, &node, "--key 3.key", 0, "signed 0 epochs");
+    assert_eq!(node.get_status()["manifest_epoch_count"], 1);
+
+    let arguments =
+        format!("sign-manifests --genesis genesis.toml --api {} --follow --key 0.key --key 1.key --key 3.key", node.api_address);
+    let mut follower = workspace.create_command(&arguments).stderr(Stdio::null()).spawn().unwrap();
+    assert_eq!(node.post_blocks(workspace.chain.encode_records(300..520)).0, 200);
+    wait_until(|| (node.get_json("/v1/manifests").1["certified_epochs"] == json!([[0, 2]])).then_some(()));
+    assert_eq!(node.stop(Signal::TERM), Some(0));
+    assert_eq!(follower.wait().unwrap().code(), Some(1));
+}
+
+#[test]
+fn bad_input_is_never_signed() {
+    let workspace = create_workspace(260);
+    let node = RunningNode::start(workspace.create_node_command("node --data-dir data"));
+    let mut records = workspace.chain.encode_records(0..260);
+    assert_eq!(node.post_blocks(&records).0, 200);
+    records[1000] ^= 1;
+    workspace.write_file("damaged.blocks", records);
+    workspace.write_file("late.blocks", workspace.chain.encode_records(10..260));
+    workspace.write_file("short.key", "00");
+    workspace.write_file("other.key", "11".repeat(32));
+    for (arguments, cause) in [
+        ("--key 0.key damaged.blocks", "cannot sign epoch 0"),
+        ("--key 0.key late.blocks", "has height 10; expected 0"),
+        ("--key short.key", "expected 64 hexadecimal digits"),
+        ("--key other.key", "not that of a validator"),
+    ] {
+        run_signer(&workspace, &node, arguments, 1, cause);
+    }
+    let headers = [("content-type", "application/json")];
+    assert_eq!(node.send_request("POST", "/v1/manifests", &headers, "{}").status(), 422);
+    assert_eq!(node.get_json("/v1/manifests").1["draft_epochs"], json!([]));
+}
