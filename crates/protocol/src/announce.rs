@@ -56,8 +56,8 @@ impl Announcer {
             slice: context.slice,
             slice_epochs: limit_ranges(&inventory.slice_epochs),
             raw_heights: limit_ranges(&inventory.raw_heights),
-manifest_epochs: limit_ranges(&inventory.manifest_epochs),
-..Announcement::default()
+            manifest_epochs: limit_ranges(&inventory.manifest_epochs),
+            ..Announcement::default()
         };
         if next == self.current {
             return;

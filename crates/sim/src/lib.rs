@@ -9,6 +9,7 @@ mod counters;
 mod executor;
 pub mod fuzz;
 mod liar;
+mod manifests;
 mod node;
 mod observer;
 mod payload;

@@ -36,7 +36,10 @@ fn sign_manifest(chain: &Chain, epoch: u64, validator_index: u16) -> ManifestSig
     let signature = content.repeat(SIGNATURE_BYTES / content.len()).into();
     ManifestSignature {
         epoch,
-        commitment: Commitment { validator_height: chain.summaries[epoch as usize].last_height, root: [0; 32] },
+        commitment: Commitment {
+            validator_height: chain.summaries[epoch as usize].last_height,
+            root: [0; 32],
+        },
         signature: ValidatorSignature { validator_index, signature },
     }
 }
@@ -80,7 +83,9 @@ impl Validators {
         for (validator_index, next_epoch) in (0..).zip(&mut self.next_epochs) {
             let Some(epoch) = world.chain.summaries.get(*next_epoch as usize) else { continue };
             let is_target = |node: &&mut Node| {
-                node.is_up() && world.plans[node.index].group.is_honest() && node.store.header_count > epoch.last_height
+                node.is_up()
+                    && world.plans[node.index].group.is_honest()
+                    && node.store.header_count > epoch.last_height
             };
             if let Some(node) = nodes.iter_mut().filter(is_target).choose(&mut self.rng) {
                 node.store.add_signature(epoch.index, validator_index);
@@ -97,10 +102,16 @@ pub struct CopyTable(BTreeMap<CopyId, BTreeSet<u32>>);
 
 impl CopyTable {
     /// `disk` is an error if the job is to fail with a local fault.
-    pub fn execute_job(&mut self, context: &mut JobContext, job: ManifestJob, disk: Result<(), LocalError>) -> Option<ManifestOutcome> {
+    pub fn execute_job(
+        &mut self,
+        context: &mut JobContext,
+        job: ManifestJob,
+        disk: Result<(), LocalError>,
+    ) -> Option<ManifestOutcome> {
         let chain = &context.world.chain;
         let peer_disk = disk.clone().map_err(JobError::Local);
-        let describe_missing = |copy: CopyId| LocalError(format!("epoch {} has no open slice copy", copy.epoch));
+        let describe_missing =
+            |copy: CopyId| LocalError(format!("epoch {} has no open slice copy", copy.epoch));
         Some(match job {
             ManifestJob::StoreManifest { source, epoch, payload } => {
                 // Without manifests no payload is true, not even the one that would be.
@@ -112,7 +123,9 @@ impl CopyTable {
             ManifestJob::CheckSignature { source, signature } => {
                 let (epoch, validator_index) = (signature.epoch, signature.signature.validator_index);
                 let is_true = signature == sign_manifest(chain, epoch, validator_index);
-                let result = peer_disk.and_then(|()| is_true.then_some(true).ok_or(JobError::Lie("false signature".to_owned())));
+                let result = peer_disk.and_then(|()| {
+                    is_true.then_some(true).ok_or(JobError::Lie("false signature".to_owned()))
+                });
                 if result.is_ok() && context.store.drafts.contains_key(&epoch) {
                     context.store.add_signature(epoch, validator_index);
                 }
@@ -120,12 +133,18 @@ impl CopyTable {
             }
             ManifestJob::LoadSignatures(epoch) => {
                 let signers = context.store.drafts.get(&epoch).filter(|_| disk.is_ok()).into_iter().flatten();
-                ManifestOutcome::SignaturesLoaded(signers.map(|&index| sign_manifest(chain, epoch, index)).collect())
+                ManifestOutcome::SignaturesLoaded(
+                    signers.map(|&index| sign_manifest(chain, epoch, index)).collect(),
+                )
             }
             ManifestJob::OpenCopy { source, copy, payload } => {
-                assert!(context.store.inventory.manifest_epochs.contains(&copy.epoch), "{copy:?} has no manifest");
+                assert!(
+                    context.store.inventory.manifest_epochs.contains(&copy.epoch),
+                    "{copy:?} has no manifest"
+                );
                 let expected = Some(encode_droplet_hashes(copy));
-                let result = peer_disk.and_then(|()| check_payload(context, &payload, expected, "droplet hashes"));
+                let result =
+                    peer_disk.and_then(|()| check_payload(context, &payload, expected, "droplet hashes"));
                 let result = result.map(|()| {
                     self.0.entry(copy).or_default();
                     chain.get_epoch(copy.epoch).get_real_symbol_bytes()
@@ -136,7 +155,12 @@ impl CopyTable {
                 let copy = CopyId { epoch, slice: droplet.slice };
                 let slots = self.0.get_mut(&copy).ok_or_else(|| JobError::Local(describe_missing(copy)));
                 let result = slots.and_then(|slots| {
-                    check_payload(context, &payload, Some(chain.get_epoch(epoch).encode_droplet(droplet)), "droplet")?;
+                    check_payload(
+                        context,
+                        &payload,
+                        Some(chain.get_epoch(epoch).encode_droplet(droplet)),
+                        "droplet",
+                    )?;
                     context.counters[Counter::ResolvingBytes] += payload.len() as u64;
                     slots.insert(droplet.slot);
                     Ok(())
@@ -146,7 +170,10 @@ impl CopyTable {
             ManifestJob::StoreCopy(copy) => {
                 let slots = self.0.remove(&copy).filter(|slots| slots.len() == SLICE_DROPLET_COUNT as usize);
                 let result = slots.ok_or_else(|| describe_missing(copy)).and(disk);
-                ManifestOutcome::CopyStored { copy, result: result.map(|()| store_slice(context, copy.epoch, copy.slice)) }
+                ManifestOutcome::CopyStored {
+                    copy,
+                    result: result.map(|()| store_slice(context, copy.epoch, copy.slice)),
+                }
             }
             ManifestJob::CloseCopy(copy) => {
                 self.0.remove(&copy);
@@ -156,7 +183,12 @@ impl CopyTable {
     }
 }
 
-fn check_payload(context: &mut JobContext, payload: &[u8], expected: Option<Payload>, subject: &str) -> Result<(), JobError> {
+fn check_payload(
+    context: &mut JobContext,
+    payload: &[u8],
+    expected: Option<Payload>,
+    subject: &str,
+) -> Result<(), JobError> {
     if Some(Payload::from_buffer(payload)) == expected {
         return Ok(());
     }

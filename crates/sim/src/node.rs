@@ -297,6 +297,7 @@ impl Node {
             peering,
             sync_heights: 0..u64::MAX,
             has_seeds,
+            is_full_rebuild: plan.is_rebuilding(),
             read_budget_bytes: defaults.get_read_budget_bytes(),
             decode_budget_bytes: defaults.get_decode_budget_bytes(),
             max_holders_per_subnet: defaults.max_holders_per_subnet,

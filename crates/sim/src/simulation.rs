@@ -14,6 +14,7 @@ use rayon::prelude::*;
 
 use crate::checks::{SavedEpochs, find_missing_progress, is_chain_recoverable};
 use crate::counters::Counters;
+use crate::manifests::Validators;
 use crate::node::Node;
 use crate::producer::Producer;
 use crate::report::{SeriesRecorder, SimulationReport, build_report};
@@ -38,6 +39,7 @@ struct Simulation<'a> {
     now_ns: u64,
     lookahead_ns: u64,
     producer: Producer,
+    validators: Option<Validators>,
     saved_epochs: SavedEpochs,
 }
 
@@ -48,7 +50,6 @@ struct Simulation<'a> {
 pub fn run_simulation(scenario: &Scenario, options: &Options) -> Result<SimulationReport> {
     ensure!(scenario.churn.is_none(), "the simulator does not support [churn]");
     ensure!(scenario.reads.is_none(), "the simulator does not support [reads]");
-    ensure!(!scenario.ledger.manifests, "the simulator does not support manifests");
     let mut simulation = Simulation::new(scenario, World::new(scenario, options)?);
     let mut timeline = Timeline::new(scenario, &simulation.world);
     simulation.connect_stored_nodes();
@@ -77,6 +78,7 @@ impl<'a> Simulation<'a> {
             now_ns: 0,
             lookahead_ns: world.get_lookahead_ns(),
             producer: Producer::new(&world, scenario.seed),
+            validators: scenario.ledger.manifests.then(|| Validators::new(&world, scenario.seed)),
             saved_epochs: SavedEpochs::default(),
             world,
         };
@@ -166,6 +168,9 @@ impl<'a> Simulation<'a> {
                 self.check_statuses();
             }
             self.producer.submit_blocks(&self.world, &mut self.nodes, self.now_ns);
+            if let Some(validators) = &mut self.validators {
+                validators.submit_signatures(&self.world, &mut self.nodes, self.now_ns);
+            }
             self.run_windows(end_ns.min(self.producer.next_block_ns));
         }
         self.saved_epochs.check_claims(&self.world, &mut self.nodes);

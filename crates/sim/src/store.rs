@@ -1,11 +1,13 @@
 //! A node's data directory. Every stored byte is verified, so it suffices to record what is held.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use cistern_code::{DropletId, SLICE_DROPLET_COUNT, SliceId};
 use cistern_ledger::CHECKPOINT_INTERVAL;
 use cistern_protocol::{
-    Inventory, MAX_BODIES_PER_REQUEST, MAX_BODY_BATCH_BYTES, MAX_HEADERS_PER_REQUEST, Request, StoredState,
+    CopyId, Inventory, MAX_BODIES_PER_REQUEST, MAX_BODY_BATCH_BYTES, MAX_HEADERS_PER_REQUEST, Request,
+    StoredState,
 };
 use cistern_testnet::runner::NodePlan;
 use rand::seq::IteratorRandom;
@@ -13,6 +15,7 @@ use rand::{Rng, RngExt};
 use rangemap::RangeSet;
 
 use crate::chain::Chain;
+use crate::manifests::{encode_droplet_hashes, encode_manifest};
 use crate::payload::Payload;
 
 /// The most slices and the most bodies that one `damage` event destroys.
@@ -23,6 +26,8 @@ pub struct Store {
     pub header_count: u64,
     pub slice: Option<SliceId>,
     pub inventory: Inventory,
+    /// The validators that have signed each draft manifest.
+    pub drafts: BTreeMap<u64, BTreeSet<u16>>,
     pub address_book: Vec<u8>,
 }
 
@@ -33,6 +38,7 @@ impl Store {
             header_count: 0,
             slice: plan.slice_id,
             inventory: Inventory::default(),
+            drafts: BTreeMap::new(),
             address_book: Vec::new(),
         }
     }
@@ -48,6 +54,8 @@ impl Store {
             slice_epochs: epochs.clone(),
             raw_heights: create_set(history_block_count..block_count),
             saved_epochs: if is_saved { epochs.clone() } else { RangeSet::new() },
+            manifest_epochs: if chain.blocks.has_manifests() { epochs.clone() } else { RangeSet::new() },
+            draft_epochs: RangeSet::new(),
             verified_epochs: epochs,
         };
     }
@@ -83,6 +91,11 @@ impl Store {
             .then(|| chain.encode_bodies(heights))
             .filter(|payload| heights.end - heights.start == 1 || payload.byte_count <= MAX_BODY_BATCH_BYTES),
             &Request::Droplet { epoch, droplet } => Some(find_epoch(epoch, droplet)?.encode_droplet(droplet)),
+            &Request::Manifest { epoch } => {
+                self.inventory.manifest_epochs.contains(&epoch).then(|| encode_manifest(chain, epoch))
+            }
+            &Request::DropletHashes { epoch, slice } => find_epoch(epoch, DropletId { slice, slot: 0 })
+                .map(|_| encode_droplet_hashes(CopyId { epoch, slice })),
             &Request::DropletRange { epoch, droplet, ref range } => find_epoch(epoch, droplet)
                 .filter(|epoch| !range.is_empty() && range.end <= epoch.get_real_symbol_bytes())
                 .map(|epoch| epoch.encode_sample(droplet, range)),

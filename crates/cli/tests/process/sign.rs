@@ -38,8 +38,10 @@ fn validators_sign_from_files_and_from_a_node() {
     run_signer(&workspace, &node, "--key 3.key", 0, "signed 0 epochs");
     assert_eq!(node.get_status()["manifest_epoch_count"], 1);
 
-    let arguments =
-        format!("sign-manifests --genesis genesis.toml --api {} --follow --key 0.key --key 1.key --key 3.key", node.api_address);
+    let arguments = format!(
+        "sign-manifests --genesis genesis.toml --api {} --follow --key 0.key --key 1.key --key 3.key",
+        node.api_address
+    );
     let mut follower = workspace.create_command(&arguments).stderr(Stdio::null()).spawn().unwrap();
     assert_eq!(node.post_blocks(workspace.chain.encode_records(300..520)).0, 200);
     wait_until(|| (node.get_json("/v1/manifests").1["certified_epochs"] == json!([[0, 2]])).then_some(()));

@@ -6,7 +6,9 @@ use cistern_code::{
     BufferPool, DropletId, EpochSummary, Manifest, ManifestError, SLICE_HASH_BYTES, VerifiedManifest,
     check_manifest_size, compute_slice_hashes,
 };
-use cistern_ledger::{BlockId, ChainParameters, CodingParameters, Genesis, ValidatorKey, ValidatorState, reference, rotating};
+use cistern_ledger::{
+    BlockId, ChainParameters, CodingParameters, Genesis, ValidatorKey, ValidatorState, reference, rotating,
+};
 
 use crate::fixture::TestEpoch;
 
@@ -16,7 +18,11 @@ fn sign_manifest(genesis: &Genesis, epoch: &EpochSummary, manifest: &mut Manifes
     let digest = manifest.compute_commitment().compute_digest(genesis, epoch).unwrap();
     manifest.signatures.clear();
     for (index, key) in keys.iter().enumerate().rev() {
-        assert!(manifest.add_signature(key.sign_manifest(genesis.ledger.get_chain_id(), index as u16, &digest)));
+        assert!(manifest.add_signature(key.sign_manifest(
+            genesis.ledger.get_chain_id(),
+            index as u16,
+            &digest
+        )));
     }
 }
 
@@ -30,15 +36,21 @@ impl SignedEpoch {
     fn new() -> Self {
         let epoch = TestEpoch::from_lengths(32, &[30_000, 0, 20_000]);
         let last_block_id = epoch.layout.get_headers()[2].id;
-        let summary = EpochSummary { index: 0, first_height: 0, last_height: 2, body_bytes: 50_000, last_block_id };
-        let slice_hashes = compute_slice_hashes(&epoch.genesis, &summary, &epoch.symbols, &BufferPool::new()).unwrap();
+        let summary =
+            EpochSummary { index: 0, first_height: 0, last_height: 2, body_bytes: 50_000, last_block_id };
+        let slice_hashes =
+            compute_slice_hashes(&epoch.genesis, &summary, &epoch.symbols, &BufferPool::new()).unwrap();
         let mut manifest = Manifest { validator_height: 2, slice_hashes, signatures: Vec::new() };
         let builder = reference::ChainBuilder::new(&ChainParameters::default()).unwrap();
         sign_manifest(&epoch.genesis, &summary, &mut manifest, &builder.get_keys()[..3]);
         Self { epoch, summary, manifest }
     }
 
-    fn verify_manifest(&self, summary: EpochSummary, manifest: Manifest) -> Result<VerifiedManifest, ManifestError> {
+    fn verify_manifest(
+        &self,
+        summary: EpochSummary,
+        manifest: Manifest,
+    ) -> Result<VerifiedManifest, ManifestError> {
         VerifiedManifest::verify(&self.epoch.genesis, summary, &ValidatorState::default(), manifest)
     }
 
@@ -69,7 +81,9 @@ fn only_the_true_droplet_of_a_slot_verifies() {
     let signed = SignedEpoch::new();
     let manifest = signed.verify_manifest(signed.summary, signed.manifest.clone()).unwrap();
     let hashes = signed.hash_droplets(SLICE);
-    for (slice, hashes) in [(SLICE - 1, &hashes[..]), (SLICE + 1, &hashes), (SLICE, &hashes[1..]), (SLICE, &[])] {
+    for (slice, hashes) in
+        [(SLICE - 1, &hashes[..]), (SLICE + 1, &hashes), (SLICE, &hashes[1..]), (SLICE, &[])]
+    {
         assert_eq!(manifest.verify_slice(slice, hashes).err(), Some(ManifestError::FalseHashes { slice }));
     }
     let verifier = manifest.verify_slice(SLICE, &hashes).unwrap();
@@ -113,14 +127,29 @@ fn manifest_is_bound_to_its_quorum_its_hashes_and_its_epoch() {
 
 #[test]
 fn later_validators_can_sign_an_earlier_epoch() {
-    let mut chain = rotating::ChainBuilder::new(&ChainParameters::default(), NonZeroU64::new(4).unwrap()).unwrap();
-    let headers: Vec<_> = (0..5).map(|height| chain.append_block(height * 5000, vec![1].into(), true).header).collect();
+    let mut chain =
+        rotating::ChainBuilder::new(&ChainParameters::default(), NonZeroU64::new(4).unwrap()).unwrap();
+    let headers: Vec<_> =
+        (0..5).map(|height| chain.append_block(height * 5000, vec![1].into(), true).header).collect();
     let (genesis, validators) = (chain.get_genesis(), &chain.get_cursor().validators);
-    let summary = EpochSummary { index: 0, first_height: 0, last_height: 1, body_bytes: 2, last_block_id: headers[1].id };
-    let mut manifest = Manifest { validator_height: 4, slice_hashes: vec![0; 1024 * SLICE_HASH_BYTES], signatures: Vec::new() };
+    let summary = EpochSummary {
+        index: 0,
+        first_height: 0,
+        last_height: 1,
+        body_bytes: 2,
+        last_block_id: headers[1].id,
+    };
+    let mut manifest = Manifest {
+        validator_height: 4,
+        slice_hashes: vec![0; 1024 * SLICE_HASH_BYTES],
+        signatures: Vec::new(),
+    };
     for (key_height, is_valid) in [(1, false), (4, true)] {
         sign_manifest(genesis, &summary, &mut manifest, &chain.derive_keys(key_height));
-        assert_eq!(VerifiedManifest::verify(genesis, summary, validators, manifest.clone()).is_ok(), is_valid);
+        assert_eq!(
+            VerifiedManifest::verify(genesis, summary, validators, manifest.clone()).is_ok(),
+            is_valid
+        );
     }
 }
 
@@ -128,7 +157,11 @@ fn later_validators_can_sign_an_earlier_epoch() {
 fn manifests_need_room_under_the_storage_cap() {
     let check_size = |epoch_bytes, slice_count| {
         let coding = CodingParameters { epoch_bytes, slice_count, ..CodingParameters::default() };
-        check_manifest_size(reference::ChainBuilder::new(&ChainParameters { coding, ..Default::default() }).unwrap().get_genesis())
+        check_manifest_size(
+            reference::ChainBuilder::new(&ChainParameters { coding, ..Default::default() })
+                .unwrap()
+                .get_genesis(),
+        )
     };
     assert_eq!(check_size(256 << 20, 1024), Ok(16_384 + 350 + 4096));
     assert!(check_size(32 << 20, 1024).is_ok());

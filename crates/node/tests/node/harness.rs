@@ -41,7 +41,8 @@ impl Network {
 
     /// A chain with epochs that are large enough for manifests. It too has two epochs and a tail.
     pub fn with_manifests() -> Self {
-        let coding = CodingParameters { epoch_bytes: 16 << 20, slice_count: 200, ..CodingParameters::default() };
+        let coding =
+            CodingParameters { epoch_bytes: 16 << 20, slice_count: 200, ..CodingParameters::default() };
         Self::generate(coding, 240_000)
     }
 
@@ -61,7 +62,12 @@ impl Network {
             builder.append_block(now_ms - (BLOCK_COUNT - height) * BLOCK_INTERVAL_MS, body.into(), true)
         };
         let records = (0..BLOCK_COUNT).map(create_record).collect();
-        Self { genesis: builder.get_genesis().clone(), keys: builder.get_keys().to_vec(), directory: TempDir::new().unwrap(), records }
+        Self {
+            genesis: builder.get_genesis().clone(),
+            keys: builder.get_keys().to_vec(),
+            directory: TempDir::new().unwrap(),
+            records,
+        }
     }
 
     /// Returns the settings of the node with this `index`, which has its own subnet and data directory.

@@ -25,14 +25,25 @@ impl SignedNetwork {
         let mut collector = EpochCollector::new(&network.genesis, None).unwrap();
         let epochs = (network.records.iter())
             .filter_map(|record| collector.push_record(record.clone()).unwrap())
-            .map(|epoch| (epoch.get_summary(), epoch.compute_slice_hashes(&network.genesis, &BufferPool::new()).unwrap()))
+            .map(|epoch| {
+                (
+                    epoch.get_summary(),
+                    epoch.compute_slice_hashes(&network.genesis, &BufferPool::new()).unwrap(),
+                )
+            })
             .collect();
         Self { network, epochs }
     }
 
     fn sign_epoch(&self, epoch: usize, validators: std::ops::Range<usize>) -> ManifestSubmission {
         let (summary, slice_hashes) = &self.epochs[epoch];
-        ManifestSubmission::sign(&self.network.genesis, summary, slice_hashes.clone(), 0, &self.network.keys[validators])
+        ManifestSubmission::sign(
+            &self.network.genesis,
+            summary,
+            slice_hashes.clone(),
+            0,
+            &self.network.keys[validators],
+        )
     }
 
     async fn certify_epochs(&self, node: &Node, epoch_count: usize) {
@@ -47,7 +58,8 @@ impl SignedNetwork {
         fs::write(&archive_path, self.network.encode_records(0..BLOCK_COUNT)).unwrap();
         let NodeConfig { genesis, data_directory, .. } = self.network.create_config(index, &[]);
         let inputs = vec![ImportInput::Path(archive_path)];
-        import_blocks(ImportConfig { genesis, data_directory, slice_id: Some(SLICE), inputs }, |_| ()).unwrap();
+        import_blocks(ImportConfig { genesis, data_directory, slice_id: Some(SLICE), inputs }, |_| ())
+            .unwrap();
         self.network.start_node(index, &[]).await
     }
 
@@ -60,15 +72,21 @@ impl SignedNetwork {
     }
 
     async fn start_joiner(&self, index: u8, seeds: &[&Node], is_full_rebuild: bool) -> Node {
-        let config = NodeConfig { slice_id: Some(SLICE), is_full_rebuild, ..self.network.create_config(index, seeds) };
+        let config =
+            NodeConfig { slice_id: Some(SLICE), is_full_rebuild, ..self.network.create_config(index, seeds) };
         Node::start(config, NodeHooks::default()).await.unwrap()
     }
 
     fn read_slice(&self, index: u8) -> Vec<Vec<u8>> {
         let config = self.network.create_config(index, &[]);
         let store = Store::open_read_only(config.data_directory, &config.genesis).unwrap();
-        let droplets = (0..2).flat_map(|epoch| DropletId::list_slice(SLICE).map(move |droplet| (epoch, droplet)));
-        droplets.map(|(epoch, droplet)| store.read_droplet(epoch, droplet, &BufferPool::new()).unwrap().unwrap().to_vec()).collect()
+        let droplets =
+            (0..2).flat_map(|epoch| DropletId::list_slice(SLICE).map(move |droplet| (epoch, droplet)));
+        droplets
+            .map(|(epoch, droplet)| {
+                store.read_droplet(epoch, droplet, &BufferPool::new()).unwrap().unwrap().to_vec()
+            })
+            .collect()
     }
 }
 
@@ -104,7 +122,8 @@ async fn signatures_at_three_nodes_combine_although_the_first_node_restarts() {
 async fn false_submissions_are_refused_and_leave_nothing() {
     let signed = SignedNetwork::new();
     let node = signed.start_holder(1).await;
-    let edits: [(fn(&mut ManifestSubmission), &str); 8] = [
+    type Edit = fn(&mut ManifestSubmission);
+    let edits: [(Edit, &str); 8] = [
         (|submission| submission.slice_hashes[0] ^= 1, "not validly signed"),
         (|submission| submission.slice_hashes.truncate(16), "has 16 bytes of slice hashes"),
         (|submission| submission.signatures[2].public_key[0] ^= 1, "not that of a validator"),
@@ -119,7 +138,10 @@ async fn false_submissions_are_refused_and_leave_nothing() {
         edit(&mut submission);
         let error = node.get_handle().submit_manifest(submission).await.unwrap_err();
         assert!(error.to_string().contains(cause), "expected `{cause}` in: {error}");
-        assert_eq!(matches!(error, SubmitManifestError::Early(_)), error.to_string().starts_with("this node"));
+        assert_eq!(
+            matches!(error, SubmitManifestError::Early(_)),
+            error.to_string().starts_with("this node")
+        );
     }
     let progress = node.get_handle().get_manifest_progress(0).await.unwrap();
     assert!(progress.certified_epochs.is_empty() && progress.draft_epochs.is_empty());

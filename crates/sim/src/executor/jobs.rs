@@ -86,7 +86,11 @@ impl Executor {
             Job::StoreSlice { epoch, slice, origin } => {
                 let heights = chain.summaries[epoch as usize].get_heights();
                 let result = disk.and_then(|()| self.find_bodies(context, &heights, origin));
-                Outcome::SliceStored { epoch, result: result.map(|()| store_slice(context, epoch, slice)) }
+                let result = result.map(|()| {
+                    context.store.inventory.verified_epochs.insert(epoch..epoch + 1);
+                    store_slice(context, epoch, slice);
+                });
+                Outcome::SliceStored { epoch, result }
             }
             Job::Deliver { stream, heights, origin } => {
                 let result = disk.and_then(|()| self.find_bodies(context, &heights, origin));
@@ -134,6 +138,7 @@ impl Executor {
                 };
                 Outcome::Served { connection, id, result: result.map(Payload::to_buffer) }
             }
+            Job::Manifest(job) => Outcome::Manifest(self.copies.execute_job(context, job, disk)?),
             Job::SaveAddressBook(bytes) => {
                 disk.ok()?;
                 context.store.address_book = bytes;
@@ -216,18 +221,20 @@ fn store_bodies(context: &mut JobContext, heights: &Range<u64>, payload: Payload
     Ok(())
 }
 
-fn store_slice(context: &mut JobContext, epoch: u64, slice: SliceId) {
+pub fn store_slice(context: &mut JobContext, epoch: u64, slice: SliceId) {
     let store = &mut *context.store;
     if store.slice != Some(slice) && !store.inventory.slice_epochs.is_empty() {
         let message = format!("stored slice {slice} of epoch {epoch} beside slice {:?}", store.slice);
         context.observer.record_finding(ViolationKind::WrongStoredData, message);
     }
     store.slice = Some(slice);
-    store.inventory.verified_epochs.insert(epoch..epoch + 1);
     store.inventory.slice_epochs.insert(epoch..epoch + 1);
 }
 
 fn prune_epoch(context: &mut JobContext, epoch: u64, is_rebuilt: bool) -> Result<(), LocalError> {
+    if context.store.has_bodies(&context.world.chain.summaries[epoch as usize].get_heights()) {
+        context.store.inventory.verified_epochs.insert(epoch..epoch + 1);
+    }
     let inventory = &mut context.store.inventory;
     if !inventory.slice_epochs.contains(&epoch) {
         return Err(LocalError(format!("epoch {epoch} has no slice")));

@@ -8,15 +8,16 @@ mod reads;
 use std::collections::{BTreeMap, BTreeSet};
 
 use cistern_code::{Decoder, SymbolIndex};
-use cistern_protocol::{BlockOrigin, Inventory, Job, Outcome};
+use cistern_protocol::{BlockOrigin, Inventory, Job, ManifestJob, Outcome};
 use cistern_testnet::random::SeededRng;
 use enum_map::{Enum, EnumMap};
 use rand::RngExt;
 use rangemap::RangeSet;
 
-pub use self::jobs::JobContext;
+pub use self::jobs::{JobContext, store_slice};
 
 use crate::chain::Chain;
+use crate::manifests::CopyTable;
 use crate::store::Store;
 use crate::time::{MILLISECOND_NS, TimerQueue};
 
@@ -42,6 +43,7 @@ pub struct Executor {
     free_at_ns: EnumMap<Worker, u64>,
     jobs: TimerQueue<Job>,
     decoders: BTreeMap<u64, Decoder>,
+    copies: CopyTable,
     cached_symbols: BTreeSet<(u64, SymbolIndex)>,
     /// The epochs that came from droplets, and so need no raw copy.
     rebuilt_epochs: RangeSet<u64>,
@@ -57,6 +59,7 @@ impl Executor {
             free_at_ns: EnumMap::default(),
             jobs: TimerQueue::default(),
             decoders: BTreeMap::new(),
+            copies: CopyTable::default(),
             cached_symbols: BTreeSet::new(),
             rebuilt_epochs: RangeSet::new(),
             published_header_count: store.header_count,
@@ -125,6 +128,10 @@ fn estimate_cost(chain: &Chain, job: &Job) -> (Worker, u64) {
         }
         Job::LoadSymbolSize(_) => (Worker::Slice, 0),
         Job::Prune(_) => (Worker::Slice, SYNC_NS),
+        Job::Manifest(ManifestJob::StoreManifest { .. } | ManifestJob::StoreCopy(_)) => {
+            (Worker::State, SYNC_NS)
+        }
+        Job::Manifest(_) => (Worker::Slice, 0),
         Job::Serve { .. } => (Worker::Serve, 0),
         Job::MarkSaved(_) | Job::SaveAddressBook(_) => (Worker::State, SYNC_NS),
     }

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
 use cistern_code::{
-    BufferPool, DropletId, EpochSummary, MAX_STREAMED_DROPLETS, SLICE_DROPLET_COUNT, SliceId, VerifiedDroplet, VerifiedManifest, hash_droplets,
+    BufferPool, DropletId, EpochSummary, MAX_STREAMED_DROPLETS, SLICE_DROPLET_COUNT, SliceId,
+    VerifiedDroplet, VerifiedManifest, hash_droplets,
 };
 use cistern_store::{AccessMode, Store, StoreOptions};
 use rayon::prelude::*;
@@ -88,7 +89,9 @@ fn store_slices(
     let list_droplets = |batch: &[(SliceId, Vec<&NodePlan>)]| {
         Vec::from_iter(batch.iter().flat_map(|(slice_id, _)| DropletId::list_slice(*slice_id)))
     };
-    let write_batch = |batch: &[(SliceId, Vec<&NodePlan>)], droplets: Vec<VerifiedDroplet>, manifest: Option<&VerifiedManifest>| {
+    let write_batch = |batch: &[(SliceId, Vec<&NodePlan>)],
+                       droplets: Vec<VerifiedDroplet>,
+                       manifest: Option<&VerifiedManifest>| {
         batch.par_iter().zip(droplets.par_chunks(slice_length)).try_for_each(|((_, plans), slice)| {
             digests.insert_droplets(epoch.index, slice);
             let droplet_hashes = hash_droplets(slice);
@@ -106,8 +109,9 @@ fn store_slices(
     }
     let encoder = EpochEncoder::new(chain, epoch, pool)?;
     let manifest = chain.has_manifests().then(|| certify_epoch(chain, epoch, &encoder)).transpose()?;
-    (slices.chunks(encoder.get_batch_droplet_count().div_ceil(slice_length)))
-        .try_for_each(|batch| write_batch(batch, encoder.encode_droplets(list_droplets(batch))?, manifest.as_ref()))
+    (slices.chunks(encoder.get_batch_droplet_count().div_ceil(slice_length))).try_for_each(|batch| {
+        write_batch(batch, encoder.encode_droplets(list_droplets(batch))?, manifest.as_ref())
+    })
 }
 
 fn store_tail(chain: &TrueChain, holders: &[&NodePlan], interrupt: &StopFlag) -> Result<()> {
