@@ -25,7 +25,10 @@ impl Protocol {
         let missing_slices = local.get_missing_slices();
         let raw_epochs = local.get_complete_raw_epochs().iter();
         let count_epochs = |epochs: Range<u64>| epochs.end - epochs.start;
-        let unverified_epochs: RangeSet<u64> = inventory.verified_epochs.gaps(&(0..epoch_count)).collect();
+        let mut unverified_epochs: RangeSet<u64> =
+            inventory.verified_epochs.gaps(&(0..epoch_count)).collect();
+        // Raw bodies are verified too, and their epoch is marked before they are pruned.
+        local.get_complete_raw_epochs().iter().for_each(|raw| unverified_epochs.remove(raw.clone()));
         let copied_epochs: RangeSet<u64> = unverified_epochs.intersection(&inventory.slice_epochs).collect();
         let history_verification = if local.get_tip().is_none() || copied_epochs != unverified_epochs {
             HistoryVerification::Incomplete
