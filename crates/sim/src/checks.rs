@@ -7,6 +7,7 @@ use cistern_testnet::checker::ViolationKind;
 use rangemap::RangeSet;
 
 use crate::node::Node;
+use crate::store::Store;
 use crate::world::World;
 
 /// Checks each claim that an epoch is saved.
@@ -45,12 +46,18 @@ impl SavedEpochs {
 }
 
 /// Returns what an honest node still has to do after the faults were healed at `block_count` blocks.
-pub fn find_missing_progress(world: &World, node: &Node, now_ns: u64, block_count: u64) -> Option<String> {
+pub fn find_missing_progress(
+    world: &World,
+    node: &Node,
+    now_ns: u64,
+    block_count: u64,
+    can_save_epochs: bool,
+) -> Option<String> {
     let (plan, inventory) = (&world.plans[node.index], &node.store.inventory);
     let status = node.get_status(now_ns).expect("healing starts every node");
     let epochs = 0..world.chain.count_epochs(block_count);
     let is_unpruned = |&epoch: &u64| {
-        inventory.saved_epochs.contains(&epoch)
+        (inventory.saved_epochs.contains(&epoch) || can_save_epochs)
             && inventory.raw_heights.overlaps(&world.chain.summaries[epoch as usize].get_heights())
     };
     // A fast clock rightly keeps a node from being ready.
@@ -63,20 +70,24 @@ pub fn find_missing_progress(world: &World, node: &Node, now_ns: u64, block_coun
         ))
     } else if let Some(gap) = inventory.slice_epochs.gaps(&epochs).next() {
         Some(format!("lacks its slice of epochs {gap:?}"))
+    } else if node.has_open_decoder() {
+        Some("keeps a decoder open".to_owned())
     } else {
-        epochs.into_iter().find(is_unpruned).map(|epoch| format!("keeps raw blocks of saved epoch {epoch}"))
+        epochs.into_iter().find(is_unpruned).map(|epoch| format!("keeps raw blocks of epoch {epoch}"))
     }
+}
+
+/// Returns whether each node can find enough other honest holders to prove that an epoch is saved.
+pub fn can_save_epochs(world: &World, nodes: &[Node]) -> bool {
+    let slices: BTreeSet<_> = iter_source_stores(world, nodes).filter_map(|store| store.slice).collect();
+    slices.len() > world.chain.blocks.get_genesis().coding.min_saved_slices as usize
 }
 
 /// Returns whether the honest nodes that can be dialed hold every block, raw or in enough distinct slices.
 ///
 /// Wipes and damage can destroy more than any protocol could restore. Progress is not required then.
 pub fn is_chain_recoverable(world: &World, nodes: &[Node]) -> bool {
-    let stores = || {
-        let is_source =
-            |node: &&Node| world.plans[node.index].group.is_honest() && world.plans[node.index].group.inbound;
-        nodes.iter().filter(is_source).map(|node| &node.store)
-    };
+    let stores = || iter_source_stores(world, nodes);
     let mut heights: RangeSet<u64> =
         stores().flat_map(|store| store.inventory.raw_heights.iter().cloned()).collect();
     // The margin makes a rank deficit improbable also for small symbol counts.
@@ -89,4 +100,11 @@ pub fn is_chain_recoverable(world: &World, nodes: &[Node]) -> bool {
         }
     }
     heights.gaps(&(0..world.chain.blocks.get_block_count())).next().is_none()
+}
+
+/// Lists the stores of the honest nodes that can be dialed.
+fn iter_source_stores<'a>(world: &World, nodes: &'a [Node]) -> impl Iterator<Item = &'a Store> {
+    let sources =
+        nodes.iter().zip(&world.plans).filter(|(_, plan)| plan.group.is_honest() && plan.group.inbound);
+    sources.map(|(node, _)| &node.store)
 }

@@ -14,6 +14,8 @@ use crate::simulation::run_simulation;
 use crate::world::Options;
 
 const HEAL_TIMEOUT_S: f64 = 300.0;
+/// The slowest link carries this and the tail in under half of `HEAL_TIMEOUT_S`.
+const MAX_HISTORY_KB: u64 = 45_000;
 const BEHAVIOR_KINDS: [&str; 10] = [
     "corrupt",
     "collude",
@@ -79,7 +81,7 @@ impl Generator {
     }
 
     fn write_scenario(&mut self, seed: u64) -> std::fmt::Result {
-        let duration_s = self.choose(&[10, 25, 50]);
+        let duration_s = self.choose(&[10, 10, 25, 25, 50, 150]);
         writeln!(self.text, "seed = {seed}\ntimeout_s = {duration_s}\nduration_s = {duration_s}")?;
         let honest_count = self.write_ledger()?;
         self.write_group("honest", honest_count, "\"stored\"")?;
@@ -107,9 +109,10 @@ impl Generator {
         let symbol_count: usize = self.choose(&[16, 32, 64, 128]);
         let min_slice_count = symbol_count / 8 + 3;
         let honest_count = min_slice_count + self.rng.random_range(0..=12);
-        let epoch_kb = self.choose(&[512, 2048]);
-        let history_kb = self.choose(&[0, 2, 3, 6, 24]) * epoch_kb;
-        let tail_kb = self.choose(&[0, 100, 3 * epoch_kb]);
+        // The largest epochs exceed the decode budget of the lowest memory limit.
+        let epoch_kb = self.choose(&[512, 512, 2048, 2048, 6000, 14_000]);
+        let history_kb = (self.choose(&[0, 2, 3, 6, 24]) * epoch_kb).min(MAX_HISTORY_KB);
+        let tail_kb = self.choose(&[0, 100, (3 * epoch_kb).min(MAX_HISTORY_KB / 3)]);
         let block_bytes = self.choose(&[
             "\"40 KB\"",
             "{ uniform = [\"0 B\", \"8 KB\"] }",

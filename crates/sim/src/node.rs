@@ -99,6 +99,10 @@ impl Node {
         self.process.is_some()
     }
 
+    pub fn has_open_decoder(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| process.executor.has_open_decoder())
+    }
+
     /// Returns whether the node runs and no event impairs it.
     pub fn is_up(&self) -> bool {
         self.is_responsive() && self.link_fault_count == 0

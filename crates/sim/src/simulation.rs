@@ -12,7 +12,7 @@ use cistern_testnet::scenario::Scenario;
 use cistern_testnet::shared::{CodingState, RunProgress};
 use rayon::prelude::*;
 
-use crate::checks::{SavedEpochs, find_missing_progress, is_chain_recoverable};
+use crate::checks::{SavedEpochs, can_save_epochs, find_missing_progress, is_chain_recoverable};
 use crate::counters::Counters;
 use crate::manifests::Validators;
 use crate::node::Node;
@@ -144,10 +144,17 @@ impl<'a> Simulation<'a> {
             .collect();
         while !stalled.is_empty() && self.now_ns < end_ns {
             (0..SECOND_NS / STEP_NS).for_each(|_| self.advance_step());
+            let can_save = can_save_epochs(&self.world, &self.nodes);
             let check_node = |(index, _): &(NodeIndex, _)| {
                 Some((
                     *index,
-                    find_missing_progress(&self.world, &self.nodes[*index], self.now_ns, block_count)?,
+                    find_missing_progress(
+                        &self.world,
+                        &self.nodes[*index],
+                        self.now_ns,
+                        block_count,
+                        can_save,
+                    )?,
                 ))
             };
             stalled = stalled.iter().filter_map(check_node).collect();

@@ -24,6 +24,8 @@ const MAX_DAMAGED_COUNT: usize = 4;
 pub struct Store {
     pub secret_key: [u8; 32],
     pub header_count: u64,
+    /// The stored headers that fail their checksum. The protocol sees the chain end before them.
+    pub damaged_heights: Range<u64>,
     pub slice: Option<SliceId>,
     pub inventory: Inventory,
     /// The validators that have signed each draft manifest.
@@ -36,6 +38,7 @@ impl Store {
         Self {
             secret_key: rng.random(),
             header_count: 0,
+            damaged_heights: 0..0,
             slice: plan.slice_id,
             inventory: Inventory::default(),
             drafts: BTreeMap::new(),
@@ -62,11 +65,24 @@ impl Store {
 
     pub fn load_state(&self, chain: &Chain) -> StoredState {
         StoredState {
-            tip: chain.get_tip(self.header_count),
-            epochs: chain.summaries[..chain.count_epochs(self.header_count) as usize].to_vec(),
+            tip: chain.get_tip(self.get_intact_count()),
+            epochs: chain.summaries[..chain.count_epochs(self.get_intact_count()) as usize].to_vec(),
             inventory: self.inventory.clone(),
             slice: self.slice,
             address_book: self.address_book.clone(),
+        }
+    }
+
+    /// Returns the number of headers before the first damaged one.
+    pub fn get_intact_count(&self) -> u64 {
+        if self.damaged_heights.is_empty() { self.header_count } else { self.damaged_heights.start }
+    }
+
+    /// Stores verified headers, which also replace damaged ones.
+    pub fn append_headers(&mut self, heights: Range<u64>) {
+        self.header_count = self.header_count.max(heights.end);
+        if heights.contains(&self.damaged_heights.start) {
+            self.damaged_heights.start = heights.end;
         }
     }
 
@@ -84,8 +100,9 @@ impl Store {
         };
         match request {
             Request::Headers { heights } => (has_valid_count(heights, MAX_HEADERS_PER_REQUEST)
-                && heights.start < self.header_count)
-                .then(|| chain.encode_headers(&(heights.start..self.find_batch_end(heights)))),
+                && heights.start < self.header_count
+                && !self.overlaps_damage(heights))
+            .then(|| chain.encode_headers(&(heights.start..self.find_batch_end(heights)))),
             Request::Bodies { heights } => (has_valid_count(heights, MAX_BODIES_PER_REQUEST)
                 && self.has_bodies(heights))
             .then(|| chain.encode_bodies(heights))
@@ -102,14 +119,22 @@ impl Store {
         }
     }
 
-    /// Drops some slices and bodies, as the store does when their checksums fail.
+    /// Drops some slices, bodies and headers, as the store does when their checksums fail.
     pub fn drop_damaged_data(&mut self, rng: &mut impl Rng) {
+        if self.header_count > 0 && self.damaged_heights.is_empty() && rng.random() {
+            let start = rng.random_range(0..self.header_count);
+            self.damaged_heights = start..self.header_count.min(start + CHECKPOINT_INTERVAL);
+        }
         for set in [&mut self.inventory.slice_epochs, &mut self.inventory.raw_heights] {
             let damaged_count = rng.random_range(0..=MAX_DAMAGED_COUNT);
             for index in set.iter().cloned().flatten().sample(rng, damaged_count) {
                 set.remove(index..index + 1);
             }
         }
+    }
+
+    fn overlaps_damage(&self, heights: &Range<u64>) -> bool {
+        heights.start.max(self.damaged_heights.start) < heights.end.min(self.damaged_heights.end)
     }
 
     /// A batch ends at the last certificate within `heights`, or else at the first one after them. The store

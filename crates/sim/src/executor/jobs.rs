@@ -204,7 +204,7 @@ fn append_headers(context: &mut JobContext, first_height: u64, payload: Payload)
         context.counters[Counter::LieBytes] += payload.byte_count;
         return Err(JobError::Lie(format!("false headers from height {first_height}")));
     };
-    context.store.header_count = header_count.max(end_height);
+    context.store.append_headers(first_height..end_height);
     Ok(())
 }
 

@@ -62,7 +62,7 @@ impl Executor {
             copies: CopyTable::default(),
             cached_symbols: BTreeSet::new(),
             rebuilt_epochs: RangeSet::new(),
-            published_header_count: store.header_count,
+            published_header_count: store.get_intact_count(),
             published_inventory: store.inventory.clone(),
         }
     }
@@ -73,6 +73,10 @@ impl Executor {
         // Delays overlap, so that they reorder the workers without limiting their throughput.
         self.free_at_ns[worker] = end_ns.max(now_ns + self.rng.random_range(0..=max_delay_ns));
         self.jobs.push(self.free_at_ns[worker], job);
+    }
+
+    pub fn has_open_decoder(&self) -> bool {
+        !self.decoders.is_empty()
     }
 
     pub fn get_due_ns(&self) -> u64 {
@@ -93,12 +97,13 @@ impl Executor {
 
     fn publish_changes(&mut self, context: &JobContext, outcomes: &mut Vec<Outcome>) {
         let (chain, store) = (&context.world.chain, &*context.store);
-        if store.header_count != self.published_header_count {
-            let epochs =
-                chain.count_epochs(self.published_header_count)..chain.count_epochs(store.header_count);
+        let header_count = store.get_intact_count();
+        if header_count != self.published_header_count {
+            let epochs = chain.count_epochs(self.published_header_count.min(header_count))
+                ..chain.count_epochs(header_count);
             let sealed = chain.summaries[epochs.start as usize..epochs.end as usize].to_vec();
-            outcomes.push(Outcome::ChainChanged { tip: chain.get_tip(store.header_count), sealed });
-            self.published_header_count = store.header_count;
+            outcomes.push(Outcome::ChainChanged { tip: chain.get_tip(header_count), sealed });
+            self.published_header_count = header_count;
         }
         if store.inventory != self.published_inventory {
             self.published_inventory.clone_from(&store.inventory);
