@@ -1,6 +1,7 @@
 //! Which sealed epochs the node needs next, and whether to fetch each raw or as droplets.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use cistern_code::SLICE_DROPLET_COUNT;
 use rangemap::RangeSet;
@@ -9,11 +10,17 @@ use rustc_hash::FxHashSet;
 use crate::admission::{Admission, admit_epochs};
 use crate::bodies::find_offer;
 use crate::context::Context;
+use crate::message::MAX_BODY_BATCH_BYTES;
 use crate::rebuild::{MAX_OPEN_EPOCHS, Rebuild};
 use crate::streams::Streams;
 
 /// Droplets are preferred to raw bodies once peers offer this many percent of the symbol count.
 const PREFERRED_DROPLET_PERCENT: u64 = 150;
+/// A raw fetch has stalled if it gains no body in this time plus this many typical latencies.
+const RAW_STALL_TIME: Duration = Duration::from_secs(5);
+const RAW_STALL_LATENCY_COUNT: f64 = 8.0;
+/// For how long after such a stall every epoch is fetched as droplets first.
+const RAW_DISTRUST_TIME: Duration = Duration::from_secs(30);
 
 /// The sealed epochs to fetch, in order of priority. An epoch whose peel has stalled is in both lists.
 #[derive(Debug, Default)]
@@ -22,28 +29,50 @@ pub(crate) struct Needs {
     pub(crate) raw_epochs: Vec<u64>,
     /// The blocks to fetch without the rest of their epochs.
     pub(crate) read_ranges: Vec<Range<u64>>,
+    /// The first epoch that is fetched only raw with its number of missing bodies, and since when those hold.
+    raw_progress: Option<((u64, u64), Duration)>,
+    raw_distrusted_until: Duration,
 }
 
 impl Needs {
-    pub(crate) fn compute(
+    pub(crate) fn update(
+        &mut self,
         context: &Context,
         streams: &Streams,
         rebuild: &Rebuild,
         deferred_epochs: &RangeSet<u64>,
-    ) -> Self {
+    ) {
         let Admission { whole_epochs, read_ranges } =
             admit_epochs(context, streams, rebuild, iter_store_epochs(context, rebuild, deferred_epochs));
-        let mut needs = Self { read_ranges, ..Self::default() };
+        (self.coded_epochs, self.raw_epochs, self.read_ranges) = (Vec::new(), Vec::new(), read_ranges);
+        let is_raw_trusted = context.get_time() >= self.raw_distrusted_until;
         for epoch in whole_epochs {
-            let is_raw_preferred = !rebuild.has_fetch(epoch) && is_raw_preferred(context, epoch);
+            let is_raw_preferred =
+                is_raw_trusted && !rebuild.has_fetch(epoch) && is_raw_preferred(context, epoch);
             if !is_raw_preferred {
-                needs.coded_epochs.push(epoch);
+                self.coded_epochs.push(epoch);
             }
             if is_raw_preferred || rebuild.get_stall_time(context.get_time(), epoch).is_some() {
-                needs.raw_epochs.push(epoch);
+                self.raw_epochs.push(epoch);
             }
         }
-        needs
+        self.watch_raw_progress(context);
+    }
+
+    /// An offer is only a claim. Peers that offer bodies and never send them must not keep droplets away.
+    fn watch_raw_progress(&mut self, context: &Context) {
+        let now = context.get_time();
+        let Some(&epoch) = self.raw_epochs.iter().find(|epoch| !self.coded_epochs.contains(epoch)) else {
+            return self.raw_progress = None;
+        };
+        let state = (epoch, count_missing_bodies(context, epoch));
+        let since =
+            self.raw_progress.filter(|(last_state, _)| *last_state == state).map_or(now, |(_, since)| since);
+        self.raw_progress = Some((state, since));
+        let latency_s = context.requests.get_typical_latency_s(MAX_BODY_BATCH_BYTES);
+        if now > since + RAW_STALL_TIME + Duration::from_secs_f64(RAW_STALL_LATENCY_COUNT * latency_s) {
+            self.raw_distrusted_until = now + RAW_DISTRUST_TIME;
+        }
     }
 }
 
@@ -77,13 +106,17 @@ fn iter_store_epochs(
 /// Whether a peer offers the epoch's next raw body, and either few droplets exist or most bodies are here.
 fn is_raw_preferred(context: &Context, epoch: u64) -> bool {
     let heights = context.local.get_heights(epoch);
-    let gaps: Vec<_> = context.local.get_inventory().raw_heights.gaps(&heights).collect();
-    let is_offered = gaps.first().is_some_and(|gap| {
+    let is_offered = context.local.get_inventory().raw_heights.gaps(&heights).next().is_some_and(|gap| {
         let first_missing = gap.start..gap.start + 1;
         context.peers.iter().any(|(_, peer)| !peer.is_suspect() && find_offer(peer, &first_missing).is_some())
     });
-    let missing_count: u64 = gaps.iter().map(|gap| gap.end - gap.start).sum();
+    let missing_count = count_missing_bodies(context, epoch);
     is_offered && (2 * missing_count <= heights.end - heights.start || !has_enough_droplets(context, epoch))
+}
+
+fn count_missing_bodies(context: &Context, epoch: u64) -> u64 {
+    let heights = context.local.get_heights(epoch);
+    context.local.get_inventory().raw_heights.gaps(&heights).map(|gap| gap.end - gap.start).sum()
 }
 
 fn has_enough_droplets(context: &Context, epoch: u64) -> bool {

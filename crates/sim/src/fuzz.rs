@@ -127,6 +127,7 @@ impl Generator {
              block_bytes = {block_bytes}\nlive_block_bytes = {live_block_bytes}\nblock_interval_ms = {block_interval_ms}\n\
              symbol_count = {symbol_count}\nmin_saved_slices = {min_saved_slices}"
         )?;
+        writeln!(self.text, "manifests = {}", self.rng.random_bool(0.3))?;
         Ok(honest_count)
     }
 

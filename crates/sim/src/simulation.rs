@@ -18,12 +18,10 @@ use crate::manifests::Validators;
 use crate::node::Node;
 use crate::producer::Producer;
 use crate::report::{SeriesRecorder, SimulationReport, build_report};
-use crate::time::{MILLISECOND_NS, NEVER_NS, SECOND_NS, convert_to_ns, get_unix_ms};
+use crate::time::{NEVER_NS, SECOND_NS, STEP_NS, convert_to_ns, get_unix_ms};
 use crate::timeline::{Timeline, start_nodes};
 use crate::world::{NodeIndex, Options, World, get_address};
 
-/// The resolution of start times, events and progress triggers.
-const STEP_NS: u64 = 50 * MILLISECOND_NS;
 /// The stored nodes start evenly over this time.
 const START_SPREAD_NS: u64 = SECOND_NS;
 /// The run's clock starts when the stored nodes are ready and have this many peers, or else at the timeout.
@@ -167,7 +165,7 @@ impl<'a> Simulation<'a> {
         let end_ns = self.now_ns + STEP_NS;
         self.world.environment.unix_ms.store(get_unix_ms(self.now_ns), Ordering::Relaxed);
         while self.now_ns < end_ns {
-            if self.now_ns == self.producer.next_block_ns {
+            while self.now_ns >= self.producer.next_block_ns {
                 if self.producer.append_block(&mut self.world) {
                     self.publish_coding_state();
                 }
@@ -178,7 +176,7 @@ impl<'a> Simulation<'a> {
             if let Some(validators) = &mut self.validators {
                 validators.submit_signatures(&self.world, &mut self.nodes, self.now_ns);
             }
-            self.run_windows(end_ns.min(self.producer.next_block_ns));
+            self.run_windows(end_ns.min(self.producer.next_block_ns.next_multiple_of(self.world.tick_ns)));
         }
         self.saved_epochs.check_claims(&self.world, &mut self.nodes);
         if self.world.options.progress && self.now_ns.is_multiple_of(SECOND_NS) {

@@ -6,11 +6,11 @@ use std::collections::BinaryHeap;
 pub const MILLISECOND_NS: u64 = 1_000_000;
 pub const SECOND_NS: u64 = 1000 * MILLISECOND_NS;
 
-/// A node handles one batch of events at each multiple of this time. It is also the least one-way latency.
-pub const TICK_NS: u64 = MILLISECOND_NS / 2;
+/// The resolution of start times, events and progress triggers. Every tick divides it.
+pub const STEP_NS: u64 = 50 * MILLISECOND_NS;
 
-/// A multiple of [`TICK_NS`] that no run reaches.
-pub const NEVER_NS: u64 = u64::MAX / 2 / TICK_NS * TICK_NS;
+/// A multiple of [`STEP_NS`] that no run reaches.
+pub const NEVER_NS: u64 = u64::MAX / 2 / STEP_NS * STEP_NS;
 
 /// The true wall clock at time 0: 2027-01-15T08:00:00Z.
 const START_UNIX_MS: u64 = 1_800_000_000_000;

@@ -13,11 +13,12 @@ use parking_lot::Mutex;
 
 use crate::chain::Chain;
 use crate::liar::SimulatedEnvironment;
-use crate::time::{NEVER_NS, TICK_NS, TimerQueue, convert_to_ns};
+use crate::time::{MILLISECOND_NS, NEVER_NS, STEP_NS, TimerQueue, convert_to_ns};
 use crate::transport::Packet;
 
 /// Each node has its own /24 in `10.0.0.0/8`, and some are left for made-up peers.
 const MAX_NODE_COUNT: usize = 64_000;
+const DEFAULT_TICK_MS: f64 = 0.5;
 const PEER_PORT: u16 = 17_600;
 
 /// The position of a node in [`World::plans`].
@@ -37,6 +38,10 @@ pub struct Options {
     /// After the run, undo every fault and require all honest nodes to catch up within this time
     #[arg(long, value_name = "SECONDS")]
     pub heal_timeout_s: Option<f64>,
+
+    /// The resolution of time, which must divide 50. A longer tick runs faster and adds latency [default: 0.5]
+    #[arg(long, value_name = "MS")]
+    pub tick_ms: Option<f64>,
 
     /// Limit the address book of each stored node, to fit a large network in memory [default: as in a real node]
     #[arg(long, value_name = "N")]
@@ -63,6 +68,8 @@ pub struct World {
     pub plans: Vec<NodePlan>,
     pub faults: LinkFaults,
     pub environment: Arc<SimulatedEnvironment>,
+    /// A node handles one batch of events at each multiple of this time. It is also the least latency.
+    pub tick_ns: u64,
     /// The start of the run's clock; [`NEVER_NS`] while the stored nodes connect.
     pub start_ns: u64,
     /// What each node adds to the one-way latency of its connections.
@@ -78,6 +85,13 @@ impl World {
         ensure!(
             node_count <= MAX_NODE_COUNT,
             "the scenario has {node_count} nodes; the limit is {MAX_NODE_COUNT}"
+        );
+        let tick_ms = options.tick_ms.unwrap_or(DEFAULT_TICK_MS);
+        let tick_ns = (tick_ms * MILLISECOND_NS as f64) as u64;
+        ensure!(
+            STEP_NS.is_multiple_of(tick_ns),
+            "--tick-ms {tick_ms} does not divide {} ms",
+            STEP_NS / MILLISECOND_NS
         );
         let chain = Chain::generate(scenario)?;
         let plans = sample_plans(
@@ -95,6 +109,7 @@ impl World {
             chain,
             faults: LinkFaults::default(),
             environment: Arc::new(SimulatedEnvironment::new(list_addresses(&plans, get_address))),
+            tick_ns,
             start_ns: NEVER_NS,
             latencies_ns: plans.iter().map(|plan| convert_to_ns(plan.profile.rtt_ms / 2000.0)).collect(),
             inboxes: plans.iter().map(|_| Mutex::default()).collect(),
@@ -111,14 +126,14 @@ impl World {
         (index < self.plans.len() && get_address(index).ip() == ip).then_some(index)
     }
 
-    /// Returns the one-way latency, which is a positive multiple of [`TICK_NS`].
+    /// Returns the one-way latency, which is a positive multiple of the tick.
     pub fn get_latency_ns(&self, first: NodeIndex, second: NodeIndex) -> u64 {
-        round_latency(self.latencies_ns[first] + self.latencies_ns[second])
+        self.round_latency(self.latencies_ns[first] + self.latencies_ns[second])
     }
 
     /// Returns the least latency. Within a window of this length no node can affect another.
     pub fn get_lookahead_ns(&self) -> u64 {
-        round_latency(2 * self.latencies_ns.iter().min().unwrap_or(&0))
+        self.round_latency(2 * self.latencies_ns.iter().min().unwrap_or(&0))
     }
 
     /// `rank` orders packets that arrive together, so that the order of the calls does not matter.
@@ -135,7 +150,7 @@ impl World {
     /// Records and returns the earlier of `timer_ns` and the arrival of the node's next packet.
     pub fn schedule_node(&self, node: NodeIndex, timer_ns: u64) -> u64 {
         let inbox = self.inboxes[node].lock();
-        let due_ns = inbox.get_due_ns().min(timer_ns.min(NEVER_NS).next_multiple_of(TICK_NS));
+        let due_ns = inbox.get_due_ns().min(timer_ns.min(NEVER_NS).next_multiple_of(self.tick_ns));
         self.due_times_ns[node].store(due_ns, Ordering::Relaxed);
         due_ns
     }
@@ -143,14 +158,14 @@ impl World {
     pub fn get_due_ns(&self, node: NodeIndex) -> u64 {
         self.due_times_ns[node].load(Ordering::Relaxed)
     }
+
+    fn round_latency(&self, latency_ns: u64) -> u64 {
+        latency_ns.clamp(1, NEVER_NS / 8).next_multiple_of(self.tick_ns)
+    }
 }
 
 /// Returns the listen address of a node. Addresses ascend with the index.
 pub fn get_address(node: NodeIndex) -> SocketAddr {
     let [high, low] = (node as u16).to_be_bytes();
     (Ipv4Addr::new(10, high, low, 1), PEER_PORT).into()
-}
-
-fn round_latency(latency_ns: u64) -> u64 {
-    latency_ns.clamp(1, NEVER_NS / 8).next_multiple_of(TICK_NS)
 }

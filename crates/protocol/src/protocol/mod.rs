@@ -163,7 +163,7 @@ impl Protocol {
         if is_review_due {
             self.streams.mark_slow_consumers(context);
             let deferred_epochs = self.manifests.join.get_deferred_epochs();
-            self.needs = Needs::compute(context, &self.streams, &self.rebuild, deferred_epochs);
+            self.needs.update(context, &self.streams, &self.rebuild, deferred_epochs);
         }
         self.bodies.poll(context, &self.needs.raw_epochs, is_review_due);
         let is_rebuilding = !self.needs.coded_epochs.is_empty();

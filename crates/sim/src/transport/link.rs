@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use cistern_protocol::ConnectionId;
 use rustc_hash::FxHashMap;
 
-use crate::time::{NEVER_NS, SECOND_NS, TICK_NS};
+use crate::time::{NEVER_NS, SECOND_NS};
 
 /// An item below this size does not end its connection's turn.
 const MIN_TURN_BYTES: u64 = 2 << 10;
@@ -13,6 +13,7 @@ const MIN_TURN_BYTES: u64 = 2 << 10;
 pub struct Link<T> {
     /// Infinite for an unlimited link.
     pub bytes_per_s: f64,
+    tick_ns: u64,
     /// The end of the last transmission that has started.
     free_at_ns: u64,
     in_progress: Option<T>,
@@ -23,9 +24,10 @@ pub struct Link<T> {
 }
 
 impl<T> Link<T> {
-    pub fn new(bytes_per_s: f64) -> Self {
+    pub fn new(bytes_per_s: f64, tick_ns: u64) -> Self {
         Self {
             bytes_per_s,
+            tick_ns,
             free_at_ns: 0,
             in_progress: None,
             queues: FxHashMap::default(),
@@ -69,7 +71,7 @@ impl<T> Link<T> {
     }
 
     pub fn get_due_ns(&self) -> u64 {
-        if self.in_progress.is_some() { self.free_at_ns - self.free_at_ns % TICK_NS } else { NEVER_NS }
+        if self.in_progress.is_some() { self.free_at_ns - self.free_at_ns % self.tick_ns } else { NEVER_NS }
     }
 
     /// Removes and returns every item.
@@ -91,7 +93,7 @@ mod tests {
 
     #[test]
     fn connections_share_the_rate_equally() {
-        let mut link = Link::new(1e6);
+        let mut link = Link::new(1e6, 1);
         for (connection, item_count) in [(1, 30), (2, 10)] {
             (0..item_count).for_each(|_| link.push(0, ConnectionId(connection), 10_000, connection));
         }
