@@ -1,9 +1,10 @@
 //! Runs the `cistern-testnet` binary on small networks of real node processes.
 
 use std::fs;
-use std::io::{BufRead, BufReader};
+use std::io::{self, BufRead, BufReader, Write};
+use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -54,6 +55,17 @@ fn run_to_report(mut command: Command, directory: &Path, expected_code: i32) -> 
 fn run_scenario(scenario: &str, expected_code: i32) -> Report {
     let directory = TempDir::new().unwrap();
     run_to_report(create_command("run", scenario, directory.path()), directory.path(), expected_code)
+}
+
+fn list_violation_kinds(report: &Report) -> Vec<ViolationKind> {
+    report.violations.iter().map(|violation| violation.finding.kind).collect()
+}
+
+fn write_script(directory: &Path, commands: &str) -> PathBuf {
+    let path = directory.join("node.sh");
+    fs::write(&path, format!("#!/bin/sh\n{commands}\n")).unwrap();
+    fs::set_permissions(&path, fs::Permissions::from_mode(0o755)).unwrap();
+    path
 }
 
 /// Returns the number of live processes with an argument under `directory`.
@@ -128,17 +140,58 @@ fn joiner_that_is_never_ready_fails_unless_expected() {
 #[test]
 fn node_binary_with_wrong_output_fails_the_run() {
     let directory = TempDir::new().unwrap();
-    let script_path = directory.path().join("wrong-node.sh");
-    fs::write(&script_path, "#!/bin/sh\nhead -c 1000 /dev/zero\n").unwrap();
-    fs::set_permissions(&script_path, fs::Permissions::from_mode(0o755)).unwrap();
+    let script_path = write_script(directory.path(), "head -c 1000 /dev/zero");
     // A shaped group runs the linked code, so only the newcomer runs the script.
     let mut command =
         create_command("run", &format!("{TAIL_NETWORK}rtt_ms = 1\n{NEWCOMER}"), directory.path());
     command.arg("--node-binary").arg(script_path);
 
     let report = run_to_report(command, directory.path(), 1);
-    let kinds: Vec<_> = report.violations.iter().map(|violation| violation.finding.kind).collect();
-    assert_eq!(kinds, [ViolationKind::WrongBlock, ViolationKind::UnexpectedExit]);
+    assert_eq!(list_violation_kinds(&report), [ViolationKind::WrongBlock, ViolationKind::UnexpectedExit]);
+}
+
+#[test]
+fn node_that_bans_an_honest_key_and_calls_an_epoch_saved_fails_the_run() {
+    let directory = TempDir::new().unwrap();
+    let scenario = format!(
+        "duration_s = 0.1\n{TAIL_NETWORK}rtt_ms = 1\n[[group]]\nname = 'faulty'\ncount = 1\nstate = 'stored'"
+    );
+    // The script names the API address of the node that it replaces, and this test answers there.
+    let script =
+        "while [ \"$1\" != --api ]; do shift; done; echo $2 > api.tmp; mv api.tmp api; exec sleep 600";
+    let mut command = create_command("run", &scenario, directory.path());
+    command.arg("--node-binary").arg(write_script(directory.path(), script));
+    let address_path = directory.path().join("api");
+    thread::spawn(move || {
+        while !address_path.exists() {
+            thread::sleep(Duration::from_millis(10));
+        }
+        let listener = TcpListener::bind(fs::read_to_string(address_path).unwrap().trim()).unwrap();
+        let status = r#"{ "node_key": "aa", "ready": true, "delivered_height": 29, "saved_height": 0,
+            "slice_id": 0, "downloaded_bytes": 0, "uploaded_bytes": 0, "connected_peer_count": 3,
+            "banned_peer_count": 1, "banned_peers": [{ "key": "aa", "reason": "planted" }] }"#;
+        for mut stream in listener.incoming().flatten() {
+            BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
+            let head = format!("HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: {}", status.len());
+            // The runner may have given up on the request.
+            _ = write!(stream, "{head}\r\n\r\n{status}")
+                .and_then(|()| io::copy(&mut stream, &mut io::sink()));
+        }
+    });
+
+    let kinds = list_violation_kinds(&run_to_report(command, directory.path(), 1));
+    assert!(
+        kinds.contains(&ViolationKind::HonestBan) && kinds.contains(&ViolationKind::FalseSaved),
+        "{kinds:?}"
+    );
+}
+
+#[test]
+fn node_that_stays_not_ready_fails_its_recovery_timeout() {
+    let fast_clock_group =
+        "[[group]]\nname = 'fast-clock'\ncount = 1\nstate = 'stored'\nclock_offset_s = 600";
+    let scenario = format!("duration_s = 0.1\n{TAIL_NETWORK}{fast_clock_group}\nrecovery_timeout_s = 0");
+    assert_eq!(list_violation_kinds(&run_scenario(&scenario, 1)), [ViolationKind::NoRecovery]);
 }
 
 #[test]
@@ -162,4 +215,16 @@ fn no_node_outlives_a_killed_runner() {
         assert!(Instant::now() < deadline, "nodes are still running");
         thread::sleep(Duration::from_millis(10));
     }
+}
+
+fn run_scenario_file(name: &str) -> Report {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/{name}.toml"));
+    run_scenario(&fs::read_to_string(path).unwrap(), 0)
+}
+
+#[test]
+#[ignore = "takes a minute"]
+fn slow_local_link_causes_no_ban_and_few_wasted_bytes() {
+    let newcomer = &run_scenario_file("slow-link").groups["newcomer"];
+    assert!(newcomer.download_ratio.unwrap().max <= 1.05, "{newcomer:?}");
 }

@@ -28,6 +28,8 @@ pub enum ViolationKind {
     Gap,
     /// The node was ready more than 20 blocks behind the true tip, or in a group that must not be ready.
     FalseReady,
+    /// The node was not ready although it had run unimpaired for its group's `recovery_timeout_s`.
+    NoRecovery,
     /// A stored droplet differs from the true one, or the store cannot be read.
     WrongStoredData,
     /// The node lost data although no event touched its directory.

@@ -7,7 +7,9 @@ use super::api::ApiClient;
 use super::network::Network;
 use super::node::{Node, ReadyObservation};
 use super::stop::StopFlag;
-use crate::checker::{MAX_READY_LAG, StatusSample, check_disk_use, check_readiness, measure_directory};
+use crate::checker::{
+    Finding, MAX_READY_LAG, StatusSample, ViolationKind, check_disk_use, check_readiness, measure_directory,
+};
 
 /// For a joiner that may become ready at any moment; the resolution of `ready_s`.
 const FAST_PERIOD: Duration = Duration::from_millis(20);
@@ -72,7 +74,19 @@ pub fn sample_status(network: &Network, client: &ApiClient, node: &Node) {
     };
     let result = check_readiness(&status, count_before, network.chain.get_block_count());
     network.violations.record_result(&node.plan.name, result);
+    network.violations.record_result(&node.plan.name, check_recovery(node, &status));
     record_status(network, node, start_count, status);
+}
+
+fn check_recovery(node: &Node, status: &StatusSample) -> Result<(), Finding> {
+    let Some(timeout_s) = node.plan.group.recovery_timeout_s else { return Ok(()) };
+    let unimpaired_s = node.state.lock().last_recovery.map_or(0.0, |time| time.elapsed().as_secs_f64());
+    if status.ready || !node.is_up() || unimpaired_s < timeout_s {
+        return Ok(());
+    }
+    let reason = status.not_ready_reason.as_deref().unwrap_or_default();
+    Err(ViolationKind::NoRecovery
+        .describe(format!("not ready after {unimpaired_s:.1} s unimpaired: {reason:?}")))
 }
 
 fn record_status(network: &Network, node: &Node, start_count: u32, status: StatusSample) {

@@ -170,6 +170,8 @@ pub struct GroupSpec {
     /// `false` states that these joiners are expected never to be ready.
     #[serde(default = "get_true")]
     pub expect_ready: bool,
+    /// These nodes must be ready whenever they have run unimpaired for this long.
+    pub recovery_timeout_s: Option<f64>,
 }
 
 impl GroupSpec {

@@ -63,6 +63,7 @@ fn validate_group(scenario: &Scenario, group: &GroupSpec) -> Result<(), String> 
     );
     require!(group.count > 0, "count is 0");
     require!(group.cores != Some(0), "cores is 0");
+    validate_time("recovery_timeout_s", group.recovery_timeout_s)?;
     validate_time("start_s", group.start_s.as_ref().map(Distribution::get_max))?;
     validate_time("the magnitude of clock_offset_s", Some(group.clock_offset_s.abs()))?;
     validate_positive("uplink_mbit", group.uplink_mbit.as_ref().map(Distribution::get_max))?;
