@@ -173,7 +173,7 @@ impl Protocol {
         }
         self.streams.deliver_blocks(context, &self.rebuild, &self.reads);
         self.slices.poll(context, &self.rebuild, &self.streams);
-        self.rebuild.poll(context, &self.needs.coded_epochs);
+        self.rebuild.poll(context, &self.needs.coded_epochs, is_tick);
         self.saver.poll(context);
         self.announcer.poll(context);
         if is_review_due {

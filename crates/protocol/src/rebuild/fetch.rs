@@ -125,6 +125,13 @@ impl EpochFetch {
         }
     }
 
+    /// Includes a peer's droplets in the next scan, since its window has room again.
+    pub(super) fn note_free_holder(&mut self, connection: ConnectionId) {
+        if let Some(&slice) = self.holders.get(&connection) {
+            (0..SPARSE_SLOT_COUNT).for_each(|slot| self.ripple.note_free_droplet(DropletId { slice, slot }));
+        }
+    }
+
     /// Whether `source` is neither in flight nor excluded.
     pub(super) fn is_requestable(&self, source: &Source) -> bool {
         !self.attempts.contains_key(source)

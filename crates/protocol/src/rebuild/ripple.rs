@@ -4,6 +4,8 @@
 //! with exactly one unknown neighbor is a valid next step, and the scheduler picks by degree and by which
 //! peers are free. A lie or a stall then invalidates nothing but its own request.
 
+use std::cmp::Reverse;
+
 use cistern_code::{DropletGraph, DropletId, DropletIndex, PeelGraph, SymbolIndex};
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -23,10 +25,18 @@ pub(super) struct OfferedDroplet {
 }
 
 /// A position in a scan of the ripple.
-#[derive(Debug, Default)]
-pub(super) struct RippleCursor {
-    bucket: usize,
-    index: usize,
+#[derive(Debug)]
+pub(super) enum RippleCursor {
+    Full {
+        bucket: usize,
+        index: usize,
+    },
+    /// The droplets that are left to visit, highest degree first.
+    Changed(Vec<DropletIndex>),
+}
+
+impl RippleCursor {
+    pub(super) const FULL: Self = Self::Full { bucket: 0, index: 0 };
 }
 
 pub(super) struct Ripple {
@@ -36,6 +46,9 @@ pub(super) struct Ripple {
     indices: FxHashMap<DropletId, DropletIndex>,
     /// The droplets that have had exactly one unknown neighbor, by degree. Scans remove those that have none.
     buckets: [Vec<DropletIndex>; BUCKET_COUNT],
+    /// The droplets that may have become requestable since the last scan; `None` if any may have. While peers
+    /// are the bottleneck, each response changes a few of thousands.
+    changed: Option<Vec<DropletIndex>>,
     /// Shuffles each bucket, so that the peers that connected first do not get all requests.
     rng: Xoshiro256PlusPlus,
 }
@@ -48,6 +61,7 @@ impl Ripple {
             droplets: Vec::new(),
             indices: FxHashMap::default(),
             buckets: Default::default(),
+            changed: None,
             rng: Xoshiro256PlusPlus::seed_from_u64(seed),
         }
     }
@@ -60,6 +74,7 @@ impl Ripple {
         let holders = &mut self.droplets[index as usize].holders;
         if !holders.contains(&holder) {
             holders.push(holder);
+            self.note_changed(index);
         }
     }
 
@@ -80,6 +95,7 @@ impl Ripple {
     }
 
     fn add_to_bucket(&mut self, index: DropletIndex) {
+        self.note_changed(index);
         let bucket = &mut self.buckets[self.peel.get_neighbors(index).len().min(BUCKET_COUNT) - 1];
         bucket.push(index);
         let last_position = bucket.len() - 1;
@@ -96,24 +112,59 @@ impl Ripple {
         self.peel.get_unknown_count()
     }
 
+    fn note_changed(&mut self, index: DropletIndex) {
+        if let Some(changed) = &mut self.changed
+            && self.peel.get_singleton(index).is_some()
+        {
+            changed.push(index);
+        }
+    }
+
+    /// Includes a droplet in the next scan, since one of its holders can take a request.
+    pub(super) fn note_free_droplet(&mut self, id: DropletId) {
+        if self.changed.is_some()
+            && let Some(&index) = self.indices.get(&id)
+        {
+            self.note_changed(index);
+        }
+    }
+
+    pub(super) fn require_full_scan(&mut self) {
+        self.changed = None;
+    }
+
+    /// Starts a scan. A caller that does not finish it must call [`Self::require_full_scan`].
+    pub(super) fn start_scan(&mut self) -> RippleCursor {
+        let Some(mut changed) = self.changed.replace(Vec::new()) else { return RippleCursor::FULL };
+        changed.sort_by_key(|&index| Reverse(self.peel.get_neighbors(index).len()));
+        RippleCursor::Changed(changed)
+    }
+
     /// Advances `cursor` to the next droplet with one unknown neighbor, lowest degree first.
     pub(super) fn find_next_singleton(
         &mut self,
         cursor: &mut RippleCursor,
     ) -> Option<(DropletIndex, SymbolIndex)> {
-        while let Some(bucket) = self.buckets.get_mut(cursor.bucket) {
-            while let Some(&index) = bucket.get(cursor.index) {
-                match self.peel.get_singleton(index) {
-                    Some(symbol) => {
-                        cursor.index += 1;
-                        return Some((index, symbol));
+        loop {
+            let droplet = match cursor {
+                RippleCursor::Changed(droplets) => droplets.pop()?,
+                RippleCursor::Full { bucket, index } => {
+                    let droplets = self.buckets.get_mut(*bucket)?;
+                    let Some(&droplet) = droplets.get(*index) else {
+                        (*bucket, *index) = (*bucket + 1, 0);
+                        continue;
+                    };
+                    match self.peel.get_singleton(droplet) {
+                        Some(_) => *index += 1,
+                        None => _ = droplets.swap_remove(*index),
                     }
-                    None => _ = bucket.swap_remove(cursor.index),
+                    droplet
                 }
+            };
+            if let Some(symbol) = self.peel.get_singleton(droplet) {
+                return Some((droplet, symbol));
             }
-            *cursor = RippleCursor { bucket: cursor.bucket + 1, index: 0 };
         }
-        None
     }
 
     /// The droplets whose only unknown neighbor is `symbol`.

@@ -1,16 +1,14 @@
 //! Choosing which droplet of an epoch to request next, and from whom.
 
-use cistern_code::{DropletIndex, SymbolIndex};
+use cistern_code::DropletIndex;
 
 use super::fetch::{EpochFetch, Source};
 use super::ripple::RippleCursor;
 use crate::context::Context;
-use crate::transfer::{Lateness, Peer};
+use crate::transfer::Peer;
 
 /// A peer is fast enough if it takes at most this many typical latencies, however little work remains.
 const MIN_HORIZON_FACTOR: f64 = 2.0;
-/// A hedge must be expected to take at most this fraction of the lagging request's remaining time.
-const HEDGE_GAIN_FRACTION: f64 = 0.5;
 
 /// The record that a peer needs to get a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,9 +36,9 @@ const MAX_DECODING_BYTES: u64 = 8 << 20;
 /// Which peers a scan of the ripple may use.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct PeerFilter {
-    trust: Trust,
+    pub(super) trust: Trust,
     /// The longest expected latency.
-    horizon_s: f64,
+    pub(super) horizon_s: f64,
 }
 
 impl PeerFilter {
@@ -78,20 +76,24 @@ impl EpochFetch {
         filter: PeerFilter,
     ) {
         let typical_latency_s = context.requests.get_typical_latency_s(self.symbol_bytes);
-        let mut cursor = RippleCursor::default();
-        let mut has_capacity = self.has_capacity(context, allowance_bytes);
-        while has_capacity && let Some((index, symbol)) = self.ripple.find_next_singleton(&mut cursor) {
+        if !self.has_capacity(context, allowance_bytes) {
+            return self.ripple.require_full_scan();
+        }
+        let mut cursor = self.ripple.start_scan();
+        while let Some((index, symbol)) = self.ripple.find_next_singleton(&mut cursor) {
             if self.claim_counts[usize::from(symbol)] == 0
                 && let Some((_, source)) = self.find_source(context, index, filter, typical_latency_s)
             {
                 self.send_request(context, source, Some(symbol));
-                has_capacity = self.has_capacity(context, allowance_bytes);
+                if !self.has_capacity(context, allowance_bytes) {
+                    return self.ripple.require_full_scan();
+                }
             }
         }
     }
 
     /// The admitted holder of a droplet with the lowest expected latency, and that latency.
-    fn find_source(
+    pub(super) fn find_source(
         &self,
         context: &Context,
         index: DropletIndex,
@@ -111,7 +113,7 @@ impl EpochFetch {
 
     /// Whether a connected peer offers a droplet that would resolve a symbol, even if it is busy now.
     pub(super) fn has_offered_singleton(&mut self) -> bool {
-        let mut cursor = RippleCursor::default();
+        let mut cursor = RippleCursor::FULL;
         while let Some((index, _)) = self.ripple.find_next_singleton(&mut cursor) {
             let droplet = self.ripple.get_droplet(index);
             if droplet.holders.iter().any(|&connection| self.is_requestable(&(connection, droplet.id))) {
@@ -119,37 +121,5 @@ impl EpochFetch {
             }
         }
         false
-    }
-
-    /// Requests a different droplet for symbols whose requests all lag. Returns the bytes requested.
-    pub(super) fn hedge_lagging_requests(&mut self, context: &mut Context, budget_bytes: u64) -> u64 {
-        let now = context.get_time();
-        let lagging: Vec<(SymbolIndex, f64)> = (self.attempts.values())
-            .filter(|attempt| !attempt.is_overdue)
-            .filter_map(|attempt| Some((attempt.symbol?, context.requests.get(attempt.request?)?)))
-            .filter(|(_, pending)| pending.lateness == Lateness::Lagging)
-            .map(|(symbol, pending)| (symbol, pending.estimate_remaining_s(now)))
-            .collect();
-        let typical_latency_s = context.requests.get_typical_latency_s(self.symbol_bytes);
-        let mut hedged_bytes = 0;
-        for &(symbol, _) in &lagging {
-            let remaining_times_s =
-                lagging.iter().filter(|(other, _)| *other == symbol).map(|(_, time_s)| *time_s);
-            let is_all_lagging =
-                remaining_times_s.clone().count() == self.claim_counts[usize::from(symbol)].into();
-            if !is_all_lagging || hedged_bytes >= budget_bytes {
-                continue;
-            }
-            let horizon_s = HEDGE_GAIN_FRACTION * remaining_times_s.fold(f64::INFINITY, f64::min);
-            let filter = PeerFilter { trust: Trust::Clean, horizon_s };
-            let fastest = (self.ripple.iter_singletons_of(symbol))
-                .filter_map(|index| self.find_source(context, index, filter, typical_latency_s))
-                .min_by(|left, right| left.0.total_cmp(&right.0));
-            if let Some((_, source)) = fastest {
-                self.send_request(context, source, Some(symbol));
-                hedged_bytes += self.symbol_bytes;
-            }
-        }
-        hedged_bytes
     }
 }

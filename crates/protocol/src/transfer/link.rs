@@ -90,10 +90,19 @@ impl Link {
 
     /// How many bytes to keep requested when each request has `request_bytes`.
     pub(crate) fn get_window_bytes(&self, request_bytes: u64) -> u64 {
-        let unloaded_latency_s = self.unloaded_seconds_per_byte.value * get_timed_bytes(request_bytes);
-        let delay_bytes = WINDOW_GAIN * self.peak_bytes_per_s * unloaded_latency_s;
+        let delay_bytes = WINDOW_GAIN * self.peak_bytes_per_s * self.get_unloaded_latency_s(request_bytes);
         let queue_bytes = self.peak_bytes_per_s * MAX_WINDOW_S;
         (MIN_WINDOW_BYTES + delay_bytes.max(FAST_LINK_WINDOW_BYTES).min(queue_bytes)) as u64
+    }
+
+    pub(super) fn get_unloaded_latency_s(&self, request_bytes: u64) -> f64 {
+        self.unloaded_seconds_per_byte.value * get_timed_bytes(request_bytes)
+    }
+
+    /// Whether the link now carries much less than it recently did.
+    pub(crate) fn is_underused(&self, now: Duration) -> bool {
+        let elapsed_s = now.saturating_sub(self.updated_at).as_secs_f64();
+        self.bytes_per_s * (-elapsed_s / RATE_TIME_CONSTANT_S).exp() < self.peak_bytes_per_s / 2.0
     }
 
     /// The time that the link needs for `byte_count` bytes; zero while its rate is unknown.

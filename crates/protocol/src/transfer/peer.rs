@@ -32,7 +32,6 @@ const MAX_DEPARTED_COUNT: usize = 1024;
 pub(crate) struct Peer {
     pub(crate) info: PeerInfo,
     pub(crate) announcement: Announcement,
-
     /// The last height at which this peer was asked for a header that it claims to differ from the local one.
     pub(crate) fork_probe_height: Option<u64>,
     /// Proven lies from the peer's IP address before it connected. Honest nodes may share that address.
@@ -184,7 +183,6 @@ impl Peers {
         let peer = Peer {
             info,
             announcement: Announcement::default(),
-
             fork_probe_height: None,
             address_lie_count,
             outstanding_count: 0,

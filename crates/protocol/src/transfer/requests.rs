@@ -44,7 +44,7 @@ pub(crate) enum Requester {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Lateness {
     OnTime,
-    /// Clearly slower than typical: it no longer counts against the link's window, and may be hedged.
+    /// Clearly slower than typical: it no longer counts against the link's window.
     Lagging,
     /// Given up on: the data is requested elsewhere. A response is still used if it arrives.
     Overdue,
@@ -72,7 +72,7 @@ impl PendingRequest {
     pub(crate) fn estimate_remaining_s(&self, now: Duration) -> f64 {
         let silence_s = 2.0 * now.saturating_sub(self.progress_at).as_secs_f64();
         if self.received_bytes == 0 {
-            return silence_s;
+            return silence_s.max(self.usual_time_s - self.get_age_s(now));
         }
         let remaining_ratio =
             self.byte_count.saturating_sub(self.received_bytes) as f64 / self.received_bytes as f64;
@@ -80,7 +80,7 @@ impl PendingRequest {
         silence_s.max(self.get_age_s(now) * remaining_ratio.min(4.0))
     }
 
-    fn get_age_s(&self, now: Duration) -> f64 {
+    pub(crate) fn get_age_s(&self, now: Duration) -> f64 {
         now.saturating_sub(self.sent_at).as_secs_f64()
     }
 
@@ -157,6 +157,13 @@ impl Requests {
 
     pub(crate) fn get_typical_latency_s(&self, request_bytes: u64) -> f64 {
         self.link.get_typical_latency_s(request_bytes, self.receiving_bytes)
+    }
+
+    /// The latency to expect of a typical peer whose queue is empty.
+    pub(crate) fn get_unloaded_latency_s(&self, request_bytes: u64) -> f64 {
+        self.link
+            .get_unloaded_latency_s(request_bytes)
+            .max(self.link.get_transfer_time_s(self.receiving_bytes))
     }
 
     /// Registers a request, and returns the action that sends it.

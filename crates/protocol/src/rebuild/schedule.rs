@@ -1,0 +1,132 @@
+//! The scheduling pass of a rebuild: which epochs are open, and how they share memory and the link.
+
+use super::fetch::EpochFetch;
+use super::select::{PeerFilter, Trust};
+use super::{MAX_OPEN_EPOCHS, Rebuild};
+use crate::context::Context;
+use crate::job::Job;
+
+/// No epoch is opened while this many are complete and wait for a consumer or the disk. Running further ahead
+/// of those would gain no time, and would only touch more memory.
+const MAX_WAITING_EPOCHS: usize = 2;
+/// Hedging stops when the bytes fetched twice exceed one part in this many verified bytes.
+const VERIFIED_BYTES_PER_DUPLICATE_BYTE: u64 = 100;
+/// New keys at addresses that have lied get requests while their false bytes stay under one part in this many
+/// verified bytes, and otherwise only when the first epoch has no other source.
+const VERIFIED_BYTES_PER_LIE_BYTE: u64 = 400;
+/// The droplets that may be fetched twice before any are verified.
+const INITIAL_DUPLICATE_DROPLETS: u64 = 32;
+/// The part of the remaining work's time for which a slow request may be left alone. Other symbols may
+/// depend on it, so it must end earlier than they do.
+const SLACK_FRACTION: f64 = 0.5;
+
+impl Rebuild {
+    /// Works on `epochs`, which are in order of priority, and closes all other decoders.
+    pub(crate) fn poll(&mut self, context: &mut Context, epochs: &[u64], is_tick: bool) {
+        self.fetches.retain(|epoch, fetch| {
+            let is_kept = epochs.contains(epoch) || !fetch.is_open;
+            if !is_kept {
+                fetch.cancel_requests(context, None);
+                context.actions.run_job(Job::CloseDecoder(*epoch));
+            }
+            is_kept
+        });
+        let allowances = self.divide_memory(context, epochs);
+        self.request_droplets(context, &allowances, is_tick);
+        if is_tick {
+            self.hedge_requests(context, &allowances);
+        }
+        self.handle_stalls(context, &allowances);
+    }
+
+    /// Returns the memory that each incomplete epoch may use, and opens the next one if memory is left.
+    ///
+    /// Each epoch reserves its whole size before a later one gets any, so the first can always finish.
+    fn divide_memory(&mut self, context: &mut Context, epochs: &[u64]) -> Vec<(u64, u64)> {
+        let mut committed_bytes: u64 = self.fetches.values().map(EpochFetch::get_used_bytes).sum();
+        let mut allowances = Vec::new();
+        let mut may_open = self.retry_at <= context.get_time() && self.fetches.len() < MAX_OPEN_EPOCHS;
+        may_open &= self.iter_complete_epochs().count() < MAX_WAITING_EPOCHS;
+        for (position, &epoch) in epochs.iter().enumerate() {
+            let free_bytes = context.config.decode_budget_bytes.saturating_sub(committed_bytes);
+            let Some(fetch) = self.fetches.get(&epoch) else {
+                if position == 0 && self.retry_at <= context.get_time() || may_open && free_bytes > 0 {
+                    self.open_fetch(context, epoch);
+                }
+                may_open = false;
+                continue;
+            };
+            let used_bytes = fetch.get_used_bytes();
+            committed_bytes += fetch.get_total_bytes().saturating_sub(used_bytes);
+            may_open &= used_bytes > 0 || fetch.stall.is_stalled;
+            if fetch.is_open && !fetch.is_complete() {
+                allowances.push((epoch, if position == 0 { u64::MAX } else { used_bytes + free_bytes }));
+            }
+        }
+        allowances
+    }
+
+    fn open_fetch(&mut self, context: &mut Context, epoch: u64) {
+        let Some(&summary) = context.local.get_epoch(epoch) else { return };
+        self.fetches.insert(epoch, EpochFetch::new(context, summary));
+        let slice = (!context.local.has_slice(epoch)).then_some(context.slice);
+        context.actions.run_job(Job::OpenDecoder { epoch, slice });
+    }
+
+    /// Fills the link's window from clean peers and, at a tick, the rest of it from suspects.
+    fn request_droplets(&mut self, context: &mut Context, allowances: &[(u64, u64)], is_tick: bool) {
+        let has_lie_budget = self.repeated_lie_bytes <= context.verified_bytes / VERIFIED_BYTES_PER_LIE_BYTE;
+        let suspect_trust = if has_lie_budget { Trust::Any } else { Trust::CleanAddress };
+        for trust in std::iter::once(Trust::Clean).chain(is_tick.then_some(suspect_trust)) {
+            let mut preceding_bytes = 0;
+            for (position, &(epoch, allowance_bytes)) in allowances.iter().enumerate() {
+                let fetch = self.fetches.get_mut(&epoch).expect("allowances name open fetches");
+                preceding_bytes += fetch.get_unknown_bytes();
+                let filter = PeerFilter::with_horizon(context, fetch.symbol_bytes, preceding_bytes, trust);
+                if is_tick {
+                    fetch.ripple.require_full_scan();
+                }
+                fetch.request_singletons(context, allowance_bytes, filter);
+                if trust == Trust::Clean {
+                    fetch.request_needed(context);
+                    if position == 0 && !fetch.has_active_attempt() {
+                        fetch.ripple.require_full_scan();
+                        fetch.request_singletons(context, allowance_bytes, PeerFilter::ANY);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Hedges the requests that would still be open when nothing else is left to request.
+    fn hedge_requests(&mut self, context: &mut Context, allowances: &[(u64, u64)]) {
+        let count_requestable_bytes = |&(epoch, allowance_bytes): &(u64, u64)| {
+            let fetch = &self.fetches[&epoch];
+            fetch.get_total_bytes().min(allowance_bytes).saturating_sub(fetch.get_used_bytes())
+        };
+        let requestable_bytes: u64 = allowances.iter().map(count_requestable_bytes).sum();
+        let slack_s = SLACK_FRACTION * context.requests.link.get_transfer_time_s(requestable_bytes);
+        let earned_bytes = context.verified_bytes / VERIFIED_BYTES_PER_DUPLICATE_BYTE;
+        let mut spent_bytes = self.duplicate_bytes;
+        for (position, &(epoch, allowance_bytes)) in allowances.iter().enumerate() {
+            let fetch = self.fetches.get_mut(&epoch).expect("allowances name open fetches");
+            if position == 0 || fetch.get_used_bytes() < allowance_bytes {
+                let budget_bytes = earned_bytes + INITIAL_DUPLICATE_DROPLETS * fetch.symbol_bytes;
+                spent_bytes +=
+                    fetch.hedge_slow_requests(context, slack_s, budget_bytes.saturating_sub(spent_bytes));
+            }
+        }
+    }
+
+    fn handle_stalls(&mut self, context: &mut Context, allowances: &[(u64, u64)]) {
+        for &(epoch, allowance_bytes) in allowances {
+            let fetch = self.fetches.get_mut(&epoch).expect("allowances name open fetches");
+            fetch.stall.is_stalled =
+                !fetch.has_active_attempt() && fetch.has_capacity(context, allowance_bytes);
+            // The solver may retain up to twice the epoch, so a later epoch waits until that much is free.
+            if fetch.stall.is_stalled && allowance_bytes / 2 >= fetch.get_total_bytes() {
+                fetch.start_solver(context);
+            }
+        }
+    }
+}
