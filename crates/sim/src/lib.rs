@@ -14,6 +14,7 @@ mod node;
 mod observer;
 mod payload;
 mod producer;
+mod reads;
 pub mod report;
 mod simulation;
 mod store;

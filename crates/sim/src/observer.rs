@@ -1,5 +1,6 @@
 //! What the checker and the report know about one node, across all of its processes.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use cistern_protocol::{Status, StreamId};
@@ -48,6 +49,8 @@ pub struct Observer {
     pub liar_banned_count: usize,
     /// The epochs that the node called saved since the last check of the whole network.
     pub unchecked_saved_epochs: Vec<u64>,
+    /// When the block of each read was delivered.
+    pub read_deliveries_ns: BTreeMap<StreamId, u64>,
     /// The first finding of each kind.
     pub findings: Vec<Finding>,
 }
@@ -73,6 +76,7 @@ impl Observer {
 
     pub fn record_delivery(&mut self, world: &World, now_ns: u64, stream: StreamId, heights: Range<u64>) {
         if stream != StreamId::OUTPUT {
+            self.read_deliveries_ns.extend((!heights.is_empty()).then_some((stream, now_ns)));
             return;
         }
         if heights.start != self.output_count {

@@ -17,6 +17,7 @@ use crate::counters::Counters;
 use crate::manifests::Validators;
 use crate::node::Node;
 use crate::producer::Producer;
+use crate::reads::Reader;
 use crate::report::{SeriesRecorder, SimulationReport, build_report};
 use crate::time::{NEVER_NS, SECOND_NS, STEP_NS, convert_to_ns, get_unix_ms};
 use crate::timeline::{Timeline, start_nodes};
@@ -47,14 +48,15 @@ struct Simulation<'a> {
 /// If the protocol panics, spins, or gives the executor a job that breaks its contract.
 pub fn run_simulation(scenario: &Scenario, options: &Options) -> Result<SimulationReport> {
     ensure!(scenario.churn.is_none(), "the simulator does not support [churn]");
-    ensure!(scenario.reads.is_none(), "the simulator does not support [reads]");
     let mut simulation = Simulation::new(scenario, World::new(scenario, options)?);
     let mut timeline = Timeline::new(scenario, &simulation.world);
     simulation.connect_stored_nodes();
-    let series = simulation.run_timeline(&mut timeline);
+    let mut reader = scenario.reads.as_ref().map(|spec| Reader::new(&simulation.world, spec, scenario.seed));
+    let series = simulation.run_timeline(&mut timeline, reader.as_mut());
     simulation.check_statuses();
     let Simulation { world, nodes, now_ns, .. } = &simulation;
     let mut report = build_report(scenario, world, nodes, *now_ns, series, timeline.pending_events.len());
+    report.summary.reads = reader.map(|reader| reader.build_report(world));
     if let Some(timeout_s) = options.heal_timeout_s {
         let stalled_nodes = simulation.heal_network(&mut timeline, convert_to_ns(timeout_s));
         report.record_healing(stalled_nodes, is_chain_recoverable(&simulation.world, &simulation.nodes));
@@ -109,7 +111,7 @@ impl<'a> Simulation<'a> {
         }
     }
 
-    fn run_timeline(&mut self, timeline: &mut Timeline) -> SeriesRecorder {
+    fn run_timeline(&mut self, timeline: &mut Timeline, mut reader: Option<&mut Reader>) -> SeriesRecorder {
         self.world.start_ns = self.now_ns;
         self.nodes.iter_mut().for_each(|node| node.counters = Counters::default());
         let joiners: Vec<NodeIndex> = (0..self.nodes.len())
@@ -122,8 +124,17 @@ impl<'a> Simulation<'a> {
         loop {
             let progress = self.publish_progress(&joiners);
             timeline.advance_to(&mut self.world, &mut self.nodes, self.now_ns, progress);
+            if let Some(reader) = &mut reader {
+                reader.finish_reads(&self.world, &mut self.nodes, self.now_ns);
+                if self.now_ns < end_ns {
+                    reader.start_reads(&self.world, &mut self.nodes, self.now_ns);
+                }
+            }
             let is_ready = |&index: &NodeIndex| self.nodes[index].observer.ready_state.is_some();
-            if self.now_ns >= end_ns || (self.scenario.duration_s.is_none() && joiners.iter().all(is_ready)) {
+            let is_reading = reader.as_ref().is_some_and(|reader| reader.has_pending_reads());
+            if (self.now_ns >= end_ns && !is_reading)
+                || (self.scenario.duration_s.is_none() && joiners.iter().all(is_ready))
+            {
                 return series;
             }
             self.advance_step();

@@ -7,6 +7,7 @@ pub mod liar;
 pub mod node_process;
 pub mod profile;
 pub mod random;
+pub mod read_workload;
 pub mod report;
 pub mod runner;
 pub mod scenario;

@@ -11,8 +11,7 @@ use serde::{Deserialize, Serialize};
 
 pub use limit::compute_supply_time_s;
 pub use measurement::measure_groups;
-pub(crate) use reads::ReadSample;
-pub use reads::ReadsReport;
+pub use reads::{ReadSample, ReadsReport};
 
 use crate::checker::Violation;
 

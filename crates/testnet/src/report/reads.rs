@@ -1,22 +1,23 @@
 //! The measurements of `[reads]`.
 
 use std::fmt::{self, Display, Formatter};
-use std::time::Instant;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use super::Percentiles;
+use crate::chain::TrueChain;
+use crate::read_workload::PlannedRead;
 
 /// One request of `GET /v1/blocks/{height}`.
 #[derive(Clone, Debug)]
-pub(crate) struct ReadSample {
-    pub node: String,
-    /// When the request was due, so that a delay of the runner counts too.
-    pub start_time: Instant,
-    pub end_time: Instant,
+pub struct ReadSample {
+    /// The request. Latency runs from its planned start, so that a delay of the runner counts too.
+    pub read: PlannedRead,
+    /// On the run's clock.
+    pub end_time: Duration,
+    /// Whether the block arrived by the deadline.
     pub is_answered: bool,
-    /// The body's size, if this node was not asked for the block before.
-    pub first_read_bytes: Option<u64>,
     /// The node's counter just before the request.
     pub downloaded_bytes: Option<u64>,
 }
@@ -42,28 +43,31 @@ pub struct ReadsReport {
 }
 
 impl ReadsReport {
-    pub(crate) fn measure(mut samples: Vec<ReadSample>) -> Self {
-        samples.sort_by(|left, right| (&left.node, left.start_time).cmp(&(&right.node, right.start_time)));
+    /// Summarizes `samples`, which are in any order.
+    pub fn measure(chain: &TrueChain, mut samples: Vec<ReadSample>) -> Self {
+        samples.sort_by_key(|sample| (sample.read.node_index, sample.read.start_time));
         let (mut ratios, mut downloaded_bytes, mut first_bytes) = (Vec::new(), 0, 0);
-        for node_samples in samples.chunk_by(|left, right| left.node == right.node) {
-            let mut busy_until = node_samples[0].start_time;
+        for node_samples in samples.chunk_by(|left, right| left.read.node_index == right.read.node_index) {
+            let mut busy_until = node_samples[0].read.start_time;
             for [sample, next] in node_samples.array_windows() {
-                let is_isolated = busy_until <= sample.start_time && sample.end_time <= next.start_time;
+                let is_isolated =
+                    busy_until <= sample.read.start_time && sample.end_time <= next.read.start_time;
                 busy_until = busy_until.max(sample.end_time);
                 // A restart resets the counter.
                 let counters = next.downloaded_bytes.zip(sample.downloaded_bytes);
                 let Some(byte_count) = counters.and_then(|(after, before)| after.checked_sub(before)) else {
                     continue;
                 };
-                let body_bytes = sample.first_read_bytes.unwrap_or(0);
+                let PlannedRead { height, is_first, .. } = sample.read;
+                let body_bytes = if is_first { chain.get_body_bytes(height..height + 1) } else { 0 };
                 (downloaded_bytes, first_bytes) = (downloaded_bytes + byte_count, first_bytes + body_bytes);
                 if is_isolated && body_bytes > 0 {
                     ratios.push(byte_count as f64 / body_bytes as f64);
                 }
             }
         }
-        let get_latency_s = |sample: &ReadSample| (sample.end_time - sample.start_time).as_secs_f64();
-        let first_samples = samples.iter().filter(|sample| sample.first_read_bytes.is_some());
+        let get_latency_s = |sample: &ReadSample| (sample.end_time - sample.read.start_time).as_secs_f64();
+        let first_samples = samples.iter().filter(|sample| sample.read.is_first);
         Self {
             count: samples.len(),
             first_count: first_samples.clone().count(),
@@ -99,24 +103,24 @@ impl Display for ReadsReport {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     #[test]
     fn download_ratio_counts_only_first_reads_that_overlap_no_other() {
-        let origin = Instant::now();
-        let create_sample = |start_s, end_s, downloaded_bytes| ReadSample {
-            node: "reader.0".to_owned(),
-            start_time: origin + Duration::from_secs(start_s),
-            end_time: origin + Duration::from_secs(end_s),
+        let spec = toml::from_str("tail_bytes = 1000\nblock_bytes = 100\nblock_interval_ms = 1000").unwrap();
+        let create_sample = |(start_s, end_s, downloaded_bytes)| ReadSample {
+            read: PlannedRead {
+                start_time: Duration::from_secs(start_s),
+                node_index: 0,
+                height: start_s,
+                is_first: true,
+            },
+            end_time: Duration::from_secs(end_s),
             is_answered: true,
-            first_read_bytes: Some(100),
             downloaded_bytes: Some(downloaded_bytes),
         };
-        let samples = [(0, 1, 0), (2, 5, 150), (3, 4, 160), (6, 7, 900)];
-        let report =
-            ReadsReport::measure(samples.map(|(start, end, bytes)| create_sample(start, end, bytes)).into());
+        let samples = [(0, 1, 0), (2, 5, 150), (3, 4, 160), (6, 7, 900)].map(create_sample);
+        let report = ReadsReport::measure(&TrueChain::generate(0, &spec).unwrap(), samples.into());
         assert_eq!(report.first_download_ratio, Some(Percentiles { p50: 1.5, p99: 1.5, max: 1.5 }));
         assert_eq!(report.mean_download_ratio, Some(3.0));
     }
