@@ -44,9 +44,16 @@ pub(crate) fn admit_epochs(
 ) -> Admission {
     let local = &context.local;
     let windows: Vec<StreamWindow> = streams.iter_windows(local).collect();
-    let store_claims = store_epochs
-        .enumerate()
-        .map(|(index, epoch)| (if index == 0 { Claim::NextOfStore } else { Claim::StoreLookahead }, epoch));
+    // The store waits for a consumer that is about to need the same epoch, or the epoch would be fetched twice.
+    let is_streamed_soon = |epoch| {
+        windows
+            .iter()
+            .any(|window| (window.is_output || !window.is_slow) && window.whole_epochs.contains(&epoch))
+    };
+    let store_claims = store_epochs.enumerate().map(|(index, epoch)| {
+        let is_next = index == 0 && !is_streamed_soon(epoch);
+        (if is_next { Claim::NextOfStore } else { Claim::StoreLookahead }, epoch)
+    });
     let mut claims: Vec<(Claim, u64)> =
         windows.iter().flat_map(|window| list_claims(window, rebuild)).chain(store_claims).collect();
     claims.sort_by_key(|(claim, _)| *claim);

@@ -29,6 +29,8 @@ const LATE_FACTOR: f64 = 1.5;
 const LATE_MARGIN_S: f64 = 0.05;
 /// The interval of new plans while a droplet of the plan waits for a dial or for a peer's window.
 const REPLAN_INTERVAL: Duration = Duration::from_millis(200);
+/// Bounds the dials ahead of need that one plan causes.
+const MAX_FALLBACK_DIAL_COUNT: usize = 32;
 /// How long a fetch may have no plan, in case the holders are only busy or not yet known.
 const NO_PLAN_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a fetch may gain no symbol while it receives nothing.
@@ -199,7 +201,12 @@ impl SymbolFetch {
         }
         let holders = list_holders(context, history, self.epoch, self.symbol_bytes, self.delay_cost);
         if is_plan_due {
-            self.plan_droplets(now, cache, &holders, max_plan_bytes);
+            // A handshake costs about 1% of a droplet, and halves the time that a second attempt takes.
+            for droplet in self.plan_droplets(now, cache, &holders, max_plan_bytes) {
+                if let Some(&(_, Holder::Known(address))) = holders.get(&droplet.id.slice) {
+                    context.peering.dial_holder(context.now, address, &mut context.actions);
+                }
+            }
         }
         for droplet in std::mem::take(&mut self.unstarted) {
             let holder = holders.get(&droplet.id.slice).filter(|_| free_bytes >= self.symbol_bytes);
@@ -217,13 +224,14 @@ impl SymbolFetch {
         }
     }
 
+    /// Replaces `unstarted`, and returns the plan that would follow if all of those droplets failed.
     fn plan_droplets(
         &mut self,
         now: Duration,
         cache: &SymbolCache,
         holders: &HolderTable,
         max_plan_bytes: u64,
-    ) {
+    ) -> Vec<PlannedDroplet> {
         holders.keys().for_each(|&slice| self.planner.add_slice(slice));
         let is_cached =
             |symbol| cache.contains((self.epoch, symbol)) || cache.resolving.contains(&(self.epoch, symbol));
@@ -243,7 +251,16 @@ impl SymbolFetch {
         let unplanned_since = plan.is_none().then(|| self.unplanned_since.unwrap_or(now));
         let mut unstarted = plan.unwrap_or_default();
         unstarted.retain(|droplet| get_attempt_cost(droplet.id) != get_cost(droplet.id));
+        let get_fallback_cost =
+            |id| get_cost(id).filter(|_| unstarted.iter().all(|droplet| droplet.id != id));
+        let mut fallback = Vec::new();
+        if !unstarted.is_empty() {
+            fallback =
+                self.planner.plan_droplets(&self.targets, is_cached, get_fallback_cost).unwrap_or_default();
+            fallback.truncate(MAX_FALLBACK_DIAL_COUNT);
+        }
         (self.unstarted, self.unplanned_since) = (unstarted, unplanned_since);
+        fallback
     }
 
     fn iter_attempts(&self, id: DropletId) -> impl Iterator<Item = &Attempt> {

@@ -1,0 +1,194 @@
+//! Reads and streams on nodes that hold only their slices, in a network with liars.
+
+use std::fs;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpStream;
+use std::ops::Range;
+use std::process::{Child, Command, Stdio};
+
+use cistern_testnet::chain::TrueChain;
+use cistern_testnet::checker::{OutputProgress, check_output};
+use cistern_testnet::report::Report;
+use cistern_testnet::scenario::Scenario;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+
+const EPOCH_BYTES: u64 = 16 << 20;
+const EPOCH_BLOCK_COUNT: u64 = 128;
+const HISTORY_BLOCK_COUNT: u64 = 4 * EPOCH_BLOCK_COUNT;
+
+/// The memory of a reader admits two epochs, so one stream with its lookahead could hold all of it.
+const NETWORK: &str = r#"
+timeout_s = 120
+duration_s = 4
+[ledger]
+history_bytes = "64 MiB"
+epoch_bytes = "16 MiB"
+block_bytes = "128 KiB"
+live_block_bytes = "1 KB"
+block_interval_ms = 5000
+[[group]]
+name = "reader"
+count = 2
+state = "stored"
+memory_limit = "96 MiB"
+[[group]]
+name = "honest"
+count = 180
+state = "stored"
+[[group]]
+name = "liar"
+count = 60
+state = "stored"
+behaviors = [{ kind = "corrupt", requests = ["droplets"] }]
+"#;
+
+fn create_command(directory: &TempDir, subcommand: &str, scenario: &str) -> Command {
+    fs::write(directory.path().join("scenario.toml"), scenario).unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_cistern-testnet"));
+    command.current_dir(directory).args([subcommand, "scenario.toml", "--report", "report.json"]);
+    command
+}
+
+/// A running `cistern-testnet up`, with the addresses of its readers.
+struct Network {
+    runner: Child,
+    genesis_path: String,
+    seed_address: String,
+    api_addresses: [String; 2],
+    chain: TrueChain,
+    directory: TempDir,
+}
+
+impl Network {
+    fn start() -> Self {
+        let directory = TempDir::new().unwrap();
+        let mut runner = create_command(&directory, "up", NETWORK).stdout(Stdio::piped()).spawn().unwrap();
+        let mut lines = BufReader::new(runner.stdout.as_mut().unwrap()).lines();
+        let mut read_words =
+            || lines.next().unwrap().unwrap().split(' ').map(str::to_owned).collect::<Vec<_>>();
+        let (genesis, first, second) = (read_words(), read_words(), read_words());
+        let scenario = Scenario::parse(NETWORK).unwrap();
+        Self {
+            runner,
+            genesis_path: genesis[1].clone(),
+            seed_address: first[1].clone(),
+            api_addresses: [first[3].clone(), second[3].clone()],
+            chain: TrueChain::generate(scenario.seed, &scenario.ledger).unwrap(),
+            directory,
+        }
+    }
+
+    fn request(&self, node_index: usize, target: &str) -> impl Read + use<> {
+        let agent = ureq::Agent::from(ureq::Agent::config_builder().proxy(None).build());
+        let url = format!("http://{}{target}", self.api_addresses[node_index]);
+        agent.get(url).call().unwrap().into_body().into_reader()
+    }
+
+    fn open_stream(&self, node_index: usize, heights: &Range<u64>) -> impl Read + use<> {
+        self.request(node_index, &format!("/v1/blocks?from={}&until={}", heights.start, heights.end - 1))
+    }
+
+    fn get_verified_bytes(&self, node_index: usize) -> u64 {
+        let status: Value = serde_json::from_reader(self.request(node_index, "/v1/status")).unwrap();
+        status["verified_bytes"].as_u64().unwrap()
+    }
+
+    /// Checks `records`, which start at `first_height`, and returns the height after the last whole one.
+    fn check_records(&self, records: impl Read, first_height: u64) -> u64 {
+        let progress = OutputProgress::new(first_height..HISTORY_BLOCK_COUNT);
+        check_output(&self.chain, &progress, records).unwrap();
+        progress.get_next_height()
+    }
+}
+
+impl Drop for Network {
+    fn drop(&mut self) {
+        kill_process(Pid::from_child(&self.runner), Signal::INT).unwrap();
+        let is_passed = self.runner.wait().unwrap().success();
+        assert!(is_passed || std::thread::panicking(), "the runner found a violation");
+    }
+}
+
+fn check_cached_read(network: &Network) {
+    let before_bytes = network.get_verified_bytes(0);
+    assert_eq!(network.check_records(network.request(0, "/v1/blocks/300"), 300), 301);
+    let first_bytes = network.get_verified_bytes(0);
+    assert!(
+        first_bytes - before_bytes < EPOCH_BYTES / 2,
+        "one block took {} bytes",
+        first_bytes - before_bytes
+    );
+    assert_eq!(network.check_records(network.request(0, "/v1/blocks/300"), 300), 301);
+    // New blocks arrive meanwhile.
+    assert!(network.get_verified_bytes(0) - first_bytes < EPOCH_BYTES / 1024);
+}
+
+fn check_resumed_stream(network: &Network) {
+    let first_part = network.open_stream(0, &(0..HISTORY_BLOCK_COUNT)).take(EPOCH_BYTES * 3 / 2);
+    let next_height = network.check_records(first_part, 0);
+    assert!((EPOCH_BLOCK_COUNT..2 * EPOCH_BLOCK_COUNT).contains(&next_height));
+    let rest = network.open_stream(0, &(next_height..HISTORY_BLOCK_COUNT));
+    assert_eq!(network.check_records(rest, next_height), HISTORY_BLOCK_COUNT);
+}
+
+fn check_stuck_consumers(network: &Network) {
+    let address = &network.api_addresses[1];
+    let open_stuck_stream = |from_height: u64| {
+        let mut socket = TcpStream::connect(address).unwrap();
+        write!(socket, "GET /v1/blocks?from={from_height} HTTP/1.1\r\nHost: {address}\r\n\r\n").unwrap();
+        socket.read_exact(&mut [0; 4096]).unwrap();
+        socket
+    };
+    let _sockets = [0, EPOCH_BLOCK_COUNT].map(open_stuck_stream);
+    let mut paused = network.open_stream(1, &(0..HISTORY_BLOCK_COUNT));
+    let mut first_bytes = vec![0; 4096];
+    paused.read_exact(&mut first_bytes).unwrap();
+
+    let heights = 2 * EPOCH_BLOCK_COUNT..HISTORY_BLOCK_COUNT;
+    assert_eq!(network.check_records(network.open_stream(1, &heights), heights.start), heights.end);
+    assert_eq!(network.check_records(network.request(1, "/v1/blocks/200"), 200), 201);
+    assert_eq!(network.check_records(first_bytes.chain(paused), 0), HISTORY_BLOCK_COUNT);
+}
+
+fn check_range_rebuild(network: &Network) {
+    let (data_path, output_path) =
+        (network.directory.path().join("data"), network.directory.path().join("out"));
+    let arguments = format!(
+        "cistern rebuild --genesis {} --data-dir {} --output {} --peer {} --listen 127.0.0.1:0 \
+         --from-height 270 --until-height 300 --timeout-s 100",
+        network.genesis_path,
+        data_path.display(),
+        output_path.display(),
+        network.seed_address,
+    );
+    let exit_code = cistern_cli::run(arguments.split(' ').map(Into::into), Default::default());
+    assert_eq!(exit_code, std::process::ExitCode::SUCCESS);
+    assert_eq!(network.check_records(fs::File::open(output_path).unwrap(), 270), 301);
+    let store = cistern_store::Store::open_read_only(&data_path, network.chain.get_genesis()).unwrap();
+    assert_eq!(store.get_slice_epochs().into_iter().flatten().collect::<Vec<_>>(), [2]);
+    assert!(store.get_raw_heights().is_empty());
+}
+
+/// The checks share one network, since its start takes longer than they do.
+#[test]
+fn lean_nodes_serve_reads_and_streams() {
+    let network = Network::start();
+    check_cached_read(&network);
+    check_resumed_stream(&network);
+    check_stuck_consumers(&network);
+    check_range_rebuild(&network);
+}
+
+#[test]
+fn runner_checks_concurrent_reads() {
+    let directory = TempDir::new().unwrap();
+    let reads = "[reads]\ngroup = \"reader\"\nrate_per_s = 20\nzipf_exponent = 1.0\ndeadline_s = 100\n";
+    let output = create_command(&directory, "run", &format!("{NETWORK}{reads}")).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&[output.stderr, output.stdout].concat()));
+    let report: Report =
+        serde_json::from_slice(&fs::read(directory.path().join("report.json")).unwrap()).unwrap();
+    let reads = report.reads.unwrap();
+    assert!(reads.first_count > 0 && reads.count > reads.first_count, "{reads}");
+}
