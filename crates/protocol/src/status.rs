@@ -53,6 +53,8 @@ pub struct Status {
     pub missing_slice_count: u64,
     /// The number of sealed epochs that the node keeps raw because they are not saved yet.
     pub unsaved_epoch_count: u64,
+    /// Why the raw tail keeps growing, once several epochs in a row are not saved.
+    pub tail_alarm: Option<String>,
     /// The body bytes in sealed epochs.
     pub sealed_bytes: u64,
     /// The body bytes in sealed epochs that the node still has to fetch.

@@ -20,13 +20,13 @@ pub(crate) fn run_node(mut options: NodeOptions, hooks: NodeHooks) -> Result<()>
     let config = options.create_node_config()?;
     let runner =
         NodeRunner { config, hooks, api_address: options.api, api_config: options.create_api_config() };
-    runner.run_until(log_readiness)?;
+    runner.run_until(log_health)?;
     Ok(())
 }
 
-/// Logs each change of readiness, so that the log alone tells whether the node works.
-async fn log_readiness(node: NodeHandle) -> Result<Infallible> {
-    let mut was_ready = false;
+/// Logs each change of readiness and of the tail alarm, so that the log alone tells whether the node works.
+async fn log_health(node: NodeHandle) -> Result<Infallible> {
+    let (mut was_ready, mut tail_alarm) = (false, None);
     let mut next_reason_time = Instant::now() + FIRST_REASON_DELAY;
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
@@ -40,6 +40,12 @@ async fn log_readiness(node: NodeHandle) -> Result<Infallible> {
             next_reason_time = Instant::now() + REASON_LOG_INTERVAL;
             tracing::info!(%delivered_height, "not ready: {}", super::status::explain_not_ready(&status));
         }
-        was_ready = status.ready;
+        if status.tail_alarm != tail_alarm {
+            match &status.tail_alarm {
+                Some(alarm) => tracing::warn!("tail alarm: {alarm}"),
+                None => tracing::info!("the tail alarm has ended"),
+            }
+        }
+        (was_ready, tail_alarm) = (status.ready, status.tail_alarm);
     }
 }

@@ -64,6 +64,7 @@ fn format_status(node: &NodeStatus) -> String {
     ];
     rows.extend(status.unavailable_height.map(|height| ("unavailable height", height.to_string())));
     rows.extend(status.local_error.clone().filter(|_| status.ready).map(|error| ("local error", error)));
+    rows.extend(status.tail_alarm.clone().map(|alarm| ("tail alarm", alarm)));
     rows.extend([
         ("history", format_history(status)),
         ("storage", format_storage(node)),

@@ -7,5 +7,6 @@ mod init;
 mod rebuild;
 mod reference;
 mod sign;
+mod status_page;
 mod storage;
 mod support;

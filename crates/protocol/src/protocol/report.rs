@@ -8,6 +8,9 @@ use super::Protocol;
 use crate::ids::Now;
 use crate::status::{HistoryVerification, Status};
 
+/// The newest epoch is unsaved for a short time on every node, so the alarm starts at this many.
+const TAIL_ALARM_EPOCH_COUNT: u64 = 3;
+
 impl Protocol {
     /// The node's state at `now`. Readiness is computed anew at each call.
     pub fn get_status(&self, now: Now) -> Status {
@@ -37,6 +40,9 @@ impl Protocol {
         } else {
             HistoryVerification::Manifests
         };
+        let unsaved_epoch_count = (raw_epochs.flat_map(|epochs| inventory.saved_epochs.gaps(epochs)))
+            .map(|gap| gap.end - gap.start)
+            .sum();
         Status {
             ready: not_ready_reason.is_none(),
             not_ready_reason: not_ready_reason.map(|reason| match unavailable_height {
@@ -57,15 +63,24 @@ impl Protocol {
             slice_epoch_count: epoch_count
                 - inventory.slice_epochs.gaps(&(0..epoch_count)).map(|gap| gap.end - gap.start).sum::<u64>(),
             missing_slice_count: missing_slices.iter().map(|gap| gap.end - gap.start).sum(),
-            unsaved_epoch_count: (raw_epochs.flat_map(|epochs| inventory.saved_epochs.gaps(epochs)))
-                .map(|gap| gap.end - gap.start)
-                .sum(),
+            unsaved_epoch_count,
+            tail_alarm: self.describe_tail_alarm(unsaved_epoch_count),
             sealed_bytes: local.get_bytes_before(epoch_count),
             remaining_bytes: self.count_remaining_bytes(),
             verified_bytes: self.context.verified_bytes,
             local_error: self.context.get_local_error(now.monotonic).map(ToString::to_string),
             peering: self.context.peering.get_status(),
         }
+    }
+
+    fn describe_tail_alarm(&self, unsaved_epoch_count: u64) -> Option<String> {
+        (unsaved_epoch_count >= TAIL_ALARM_EPOCH_COUNT).then(|| {
+            format!(
+                "{unsaved_epoch_count} sealed epochs are kept raw, because the node has not found dialable holders \
+                 of {} distinct slices; its disk use grows at the full rate of the chain",
+                self.context.config.coding.min_saved_slices
+            )
+        })
     }
 
     /// Whether the node would not be ready even with every certified block delivered.

@@ -73,6 +73,7 @@ function listWarnings(status) {
     status.unavailable_height !== null &&
       `The block at height ${formatCount(status.unavailable_height)} is unavailable. The node keeps trying.`,
     status.connected_peer_count === 0 && `No peer is connected. ${status.last_seed_error ?? "See --peer."}`,
+    status.tail_alarm && `Growing tail: ${status.tail_alarm}.`,
     status.is_dialable === false &&
       "Peers cannot dial this node, so its slice does not count as saved. Forward the port, or set --advertise.",
   ].filter(Boolean);
