@@ -1,7 +1,9 @@
-//! The `cistern` command as a library, so that a test network can run it with hooks.
+//! The `cistern` command as a library, so that a ledger can run it with its own formats, and a test network
+//! with hooks.
 
 mod client;
 mod commands;
+mod genesis;
 mod logging;
 mod options;
 mod progress;
@@ -18,6 +20,7 @@ use clap::{ArgAction, ArgMatches, CommandFactory, FromArgMatches, Parser, Subcom
 
 use crate::client::ClientOptions;
 use crate::commands::{import, init, node, rebuild, sign, status, verify};
+pub use crate::genesis::{GenesisParser, set_genesis_parser};
 
 const EXIT_CODES_HELP: &str = "Data goes to standard output; logs and progress go to standard error.\n\
     Exit codes: 0 done, 1 error, 2 usage, 3 history unavailable or not ready at the timeout.";

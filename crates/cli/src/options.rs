@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use cistern_ledger::Genesis;
 use cistern_node::api::{ApiConfig, DEFAULT_MAX_REQUEST_BYTES};
 use cistern_node::{NodeConfig, OutputConfig, OutputTarget};
@@ -15,6 +15,7 @@ use serde::Deserialize;
 use serde::de::value::{self, StrDeserializer};
 
 use crate::UsageError;
+use crate::genesis::read_genesis;
 use crate::units::{Rate, Size};
 
 pub(crate) const DEFAULT_LISTEN_ADDRESS: SocketAddr =
@@ -234,10 +235,4 @@ fn require_path<'a>(path: &'a Option<PathBuf>, flag: &str) -> Result<&'a Path, U
     path.as_deref().ok_or_else(|| {
         UsageError(format!("--{flag} is required, or `{}` in the --config file", flag.replace('-', "_")))
     })
-}
-
-pub(crate) fn read_genesis(path: &Path) -> Result<Genesis> {
-    let text = fs::read_to_string(path)
-        .with_context(|| format!("cannot read the genesis file {}", path.display()))?;
-    Genesis::parse(&text).with_context(|| format!("invalid genesis file {}", path.display()))
 }

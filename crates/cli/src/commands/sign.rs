@@ -12,7 +12,8 @@ use cistern_node::manifests::{EpochCollector, ManifestProgress, ManifestSubmissi
 use serde::Deserialize;
 
 use crate::client::ClientOptions;
-use crate::options::{is_standard_stream, read_genesis};
+use crate::genesis::read_genesis;
+use crate::options::is_standard_stream;
 
 const READ_BUFFER_BYTES: usize = 1 << 20;
 

@@ -1,0 +1,28 @@
+//! Reads the genesis file, of a built-in ledger or of the one that an embedding program supplies.
+
+use std::fs;
+use std::path::Path;
+use std::sync::OnceLock;
+
+use anyhow::{Context, Result};
+use cistern_ledger::Genesis;
+
+/// Turns the text of a genesis file into a network's definition.
+pub type GenesisParser = fn(&str) -> Result<Genesis>;
+
+static PARSER: OnceLock<GenesisParser> = OnceLock::new();
+
+/// Makes every command of this process read `--genesis` with `parser` instead of [`Genesis::parse`].
+///
+/// # Panics
+/// If it is called twice, or after a command has read a genesis file.
+pub fn set_genesis_parser(parser: GenesisParser) {
+    assert!(PARSER.set(parser).is_ok(), "the genesis parser is already chosen");
+}
+
+pub(crate) fn read_genesis(path: &Path) -> Result<Genesis> {
+    let text = fs::read_to_string(path)
+        .with_context(|| format!("cannot read the genesis file {}", path.display()))?;
+    let parse = PARSER.get_or_init(|| |text| Ok(Genesis::parse(text)?));
+    parse(&text).with_context(|| format!("invalid genesis file {}", path.display()))
+}
