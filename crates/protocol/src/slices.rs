@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use cistern_code::SliceId;
-use rand::RngExt;
+use rand::{RngExt, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
 
 use crate::context::Context;
 use crate::job::{BlockOrigin, Job, LocalError};
@@ -50,9 +51,11 @@ impl SliceKeeper {
         context.peering.set_slice(context.slice);
     }
 
-    /// Draws another id with no regard for what peers claim.
+    /// Takes the node's second id. It comes from a random stream of its own, so no peer can affect it.
     pub(crate) fn redraw_uniformly(&self, context: &mut Context) {
-        context.slice = context.rng.random_range(0..context.config.coding.slice_count);
+        let mut rng = Xoshiro256PlusPlus::from_seed(context.config.random_seed);
+        rng.long_jump();
+        context.slice = rng.random_range(0..context.config.coding.slice_count);
         context.peering.set_slice(context.slice);
     }
 

@@ -154,24 +154,33 @@ impl Copier {
         self.is_poll_due = true;
         match result {
             Ok(byte_count) => context.credit_peer(source, byte_count),
-            Err(error) => {
-                // After a local fault the executor's copy may differ from this one, so it starts again.
-                if matches!(error, JobError::Local(_)) && self.copies.remove(&id).is_some() {
+            Err(JobError::Local(error)) => {
+                // The executor's copy may now differ from this one, so it starts again. If it was closed
+                // before, that is the cause of the error.
+                if self.copies.remove(&id).is_some() {
                     run_job(context, ManifestJob::CloseCopy(id));
+                    self.retry_at = context.record_local_error(error);
                 }
-                self.retry_at = self.retry_at.max(context.handle_job_error(source, error));
             }
+            Err(error) => _ = context.handle_job_error(source, error),
         }
     }
 
-    /// Keeps copies open for the first of `epochs`, and closes all others.
-    pub(super) fn select_epochs(&mut self, context: &mut Context, epochs: &RangeSet<u64>) {
+    /// Opens copies for the first of the `offered` epochs. A copy whose holders have left keeps its droplets
+    /// while it is `needed` and no other epoch is on offer.
+    pub(super) fn select_epochs(
+        &mut self,
+        context: &mut Context,
+        needed: &RangeSet<u64>,
+        offered: &RangeSet<u64>,
+    ) {
         let slice = context.slice;
-        let is_obsolete = |id: &CopyId, _: &mut SliceCopy| id.slice != slice || !epochs.contains(&id.epoch);
+        let kept = if offered.is_empty() { needed } else { offered };
+        let is_obsolete = |id: &CopyId, _: &mut SliceCopy| id.slice != slice || !kept.contains(&id.epoch);
         for (id, _) in self.copies.extract_if(.., is_obsolete) {
             run_job(context, ManifestJob::CloseCopy(id));
         }
-        for id in epochs.iter().cloned().flatten().map(|epoch| CopyId { epoch, slice }) {
+        for id in offered.iter().cloned().flatten().map(|epoch| CopyId { epoch, slice }) {
             if self.copies.len() + self.storing.len() >= MAX_COPY_COUNT {
                 break;
             }

@@ -95,7 +95,7 @@ impl SliceJoin {
         self.certified_epochs =
             missing.intersection(&context.local.get_inventory().manifest_epochs).collect();
         let offered = find_offered_slices(context, &self.certified_epochs);
-        self.copier.select_epochs(context, &offered);
+        self.copier.select_epochs(context, &self.certified_epochs, &offered);
         self.deferred_epochs = self.review_attempt(context, slices, offered);
         let awaited_manifests = self.find_awaited_manifests(context, &missing);
         self.deferred_epochs.extend(awaited_manifests);

@@ -127,9 +127,10 @@ impl Store {
     }
 
     /// Checks the checksums of all that is held of `epoch`, which may be the unsealed one: the slice, the
-    /// headers and the raw bodies. It stops at the first damage.
+    /// manifest, the headers and the raw bodies. It stops at the first damage.
     pub fn scrub_epoch(&self, epoch: u64) -> Result<()> {
         self.slices.scrub_file(epoch)?;
+        self.read_manifest(epoch)?;
         let heights = self.headers.get_epoch_heights(epoch);
         let heights = heights.start..heights.end.min(self.get_next_height());
         self.headers.scrub_structure(heights.clone())?;

@@ -1,0 +1,81 @@
+//! Slice joins and manifest gossip in simulated networks.
+
+use cistern_sim::report::SimulationReport;
+use cistern_sim::{Counter, Options, run_simulation};
+use cistern_testnet::scenario::Scenario;
+use clap::{Args, Command, FromArgMatches};
+
+/// Every slice id has one honest holder, and half have a liar too.
+const NETWORK: &str = r#"
+    timeout_s = 60
+    [ledger]
+    history_bytes = "280 MB"
+    block_bytes = "250 KB"
+    live_block_bytes = "1 KB"
+    block_interval_ms = 5000
+    epoch_bytes = "64 MiB"
+    slice_count = 200
+    manifests = true
+    [[group]]
+    name = "honest"
+    count = 200
+    state = "stored"
+    uplink_mbit = 15
+    rtt_ms = { uniform = [10, 80] }
+    [[group]]
+    name = "newcomer"
+    count = 9
+    state = "empty"
+    join = "slice"
+    downlink_mbit = 50
+    seed_peers = { honest = 2, liars = 1 }
+    [[group]]
+    name = "liar"
+    count = 100
+    state = "stored"
+"#;
+
+fn run_scenario(text: &str, arguments: &[&str]) -> SimulationReport {
+    let matches =
+        Options::augment_args(Command::new("test").no_binary_name(true)).get_matches_from(arguments);
+    let report =
+        run_simulation(&Scenario::parse(text).unwrap(), &Options::from_arg_matches(&matches).unwrap())
+            .unwrap();
+    assert!(report.has_passed(), "{report}");
+    assert!(report.summary.groups.values().all(|group| group.honest_banned_count == 0), "{report}");
+    report
+}
+
+#[test]
+fn joiners_copy_their_slices_among_liars_of_each_kind() {
+    for behaviors in [
+        r#"[{ kind = "corrupt", rate = 0.5 }]"#,
+        r#"[{ kind = "stall" }]"#,
+        r#"[{ kind = "withhold" }, { kind = "peer_lie", mode = "made_up" }]"#,
+    ] {
+        let report = run_scenario(&format!("{NETWORK}behaviors = {behaviors}"), &[]);
+        let ratio = report.summary.groups["newcomer"].download_ratio.as_ref().unwrap();
+        assert!(ratio.p50 <= 1.25 && ratio.max < 2.0, "{behaviors}: {report}");
+    }
+}
+
+#[test]
+fn joiners_copy_their_slices_despite_disk_errors_and_reordered_jobs() {
+    let scenario = format!(r#"{NETWORK}behaviors = [{{ kind = "corrupt" }}]"#);
+    let report = run_scenario(&scenario, &["--disk-error-rate=0.05", "--max-job-delay-ms=50"]);
+    assert!(report.summary.groups["newcomer"].download_ratio.as_ref().unwrap().p50 < 2.0, "{report}");
+}
+
+#[test]
+fn joiners_among_only_liars_ban_them_and_store_nothing() {
+    let report = run_scenario(include_str!("../../../scenarios/slice-join-eclipse.toml"), &[]);
+    assert!(report.summary.groups["newcomer"].liar_banned_count >= 8, "{report}");
+    assert!(report.profiles["newcomer"].counters[Counter::LieBytes] > 0.0);
+}
+
+#[test]
+fn live_epochs_get_manifests_through_gossip() {
+    let report = run_scenario(include_str!("../../../scenarios/slice-join-live.toml"), &[]);
+    // Three epochs of 17 MB are sealed when the joiners start. The tail is less than one.
+    assert!(report.profiles["newcomer"].counters[Counter::DownloadedBytes] < 17e6, "{report}");
+}
