@@ -1,7 +1,7 @@
 //! The payload side of decoding past a stalled peel. [`crate::solve`] decides what to test.
 
 use super::Decoder;
-use crate::solve::{Candidate, Combination, Fingerprint, Step, fingerprint_payloads};
+use crate::solve::{Candidate, Combination, Fingerprint, Round, Step, fingerprint_payloads};
 use crate::xor::xor_buffers_into;
 use crate::{
     DecodeEvent, DropletId, Offer, SLICE_DROPLET_COUNT, SolveResult, SourceId, SymbolIndex, VerifiedSymbol,
@@ -11,24 +11,41 @@ use std::collections::{BTreeMap, BTreeSet};
 impl Decoder {
     /// Continues past a stalled peel, by testing combinations of droplets whose XOR is one unknown symbol.
     ///
-    /// `offers` lists what can be fetched now; droplets already added may be listed or not. The result is
-    /// one of:
-    /// - `events`: symbols were resolved. Peel on, and call again at the next stall.
-    /// - `needed`: fetch and add these, then call again once each has arrived or failed. A source that
+    /// `offers` lists what can be fetched now; droplets already added may be listed or not. The result has:
+    /// - `events`: symbols were resolved. Call again if the epoch is incomplete.
+    /// - `needed`: fetch and add these, then call again once each has arrived or failed. The first call asks
+    ///   for the whole rest of the epoch, so other droplets fetched meanwhile are redundant. A source that
     ///   delivered none of them is avoided from then on.
     /// - neither: no combination exists, or none verified within a few seconds of work at the default
     ///   symbol size. Find more sources; a later call resumes the search with what this one learned.
     ///
     /// A failed combination rejects no droplet. A wrong droplet is rejected once peeling reaches it.
     pub fn solve(&mut self, offers: &[Offer]) -> SolveResult {
-        let mut result = SolveResult::default();
         let candidates = self.list_candidates(offers);
         self.search.record_withholding(self.find_withholding_sources(&candidates));
         let mut round = self.search.start_round(candidates, offers, self.symbols.len());
-        while result.events.is_empty() {
-            match self.search.choose_step(&mut round) {
-                Step::Exhausted => break,
-                Step::Fetch(needed) => return SolveResult { needed, ..result },
+        let mut result = SolveResult { needed: self.search.plan_fetch(&round), events: Vec::new() };
+        // Each liar that peeling rejects leaves a gap in the plan. Continuing with the retained droplets lets
+        // one later fetch fill the gaps of many.
+        while result.needed.is_empty() && self.run_round(&mut round, &mut result) && !self.is_complete() {
+            let work = round.work;
+            round = self.search.start_round(self.list_candidates(offers), offers, self.symbols.len());
+            round.work = work;
+        }
+        result
+    }
+
+    /// Tests combinations until some verify, and returns whether any did.
+    fn run_round(&mut self, round: &mut Round, result: &mut SolveResult) -> bool {
+        let event_count = result.events.len();
+        while result.events.len() == event_count {
+            match self.search.choose_step(round) {
+                Step::Exhausted => return false,
+                Step::Fetch(needed) => {
+                    // After progress the plan is out of date, and a new one replaces the narrower request.
+                    result.needed = if event_count > 0 { self.search.plan_fetch(round) } else { needed };
+                    return false;
+                }
                 Step::Fingerprint => round.fingerprints = self.compute_fingerprints(&round.candidates),
                 Step::Test(combinations) => {
                     for combination in &combinations {
@@ -41,7 +58,7 @@ impl Decoder {
                 }
             }
         }
-        result
+        true
     }
 
     /// Returns the retained and the offered droplets that have unknown neighbors, each once.

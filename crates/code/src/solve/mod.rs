@@ -7,6 +7,7 @@
 
 mod basis;
 mod elimination;
+mod lookahead;
 mod parity;
 mod risk;
 
@@ -24,8 +25,8 @@ const EXPECTED_SUCCESSES_PER_FETCH: f64 = 1.0;
 const FETCH_COST: f64 = 0.05;
 /// A combination that costs this much more than the best (20 times less likely) is not worth a step.
 const COST_MARGIN: f64 = 3.0;
-/// Work limit of one round, in symbol XORs: about 4 s at the default symbol size.
-const MAX_ROUND_WORK: usize = 400_000;
+/// Work limit of one `solve` call, in symbol XORs: about 4 s at the default symbol size.
+const MAX_CALL_WORK: usize = 400_000;
 const VERIFICATION_WORK: usize = 6;
 const GENERATION_WORK: usize = 1_000;
 /// A round ends after this many consecutive batches with only combinations that have already failed.
@@ -88,14 +89,16 @@ pub(crate) enum Step {
     Exhausted,
 }
 
-/// The state of one `solve` call, during which the candidates do not change.
+/// The state of a search until it resolves a symbol. The candidates do not change meanwhile.
 pub(crate) struct Round {
     pub(crate) candidates: Vec<Candidate>,
     /// By candidate. Empty until ordering by cost has failed.
     pub(crate) fingerprints: BTreeMap<usize, Fingerprint>,
+    has_generated: bool,
     tested_batch_count: usize,
     symbol_count: usize,
-    work: usize,
+    /// Of the whole `solve` call.
+    pub(crate) work: usize,
 }
 
 /// The state that lasts across the `solve` calls of an epoch.
@@ -157,25 +160,40 @@ impl Search {
                 candidate.retained_index.is_some() || get_missed_count(candidate.source) < MAX_MISSED_FETCHES;
             is_obtainable && !self.risk.is_liar(candidate.source)
         });
-        Round { candidates, fingerprints: BTreeMap::new(), tested_batch_count: 0, symbol_count, work: 0 }
+        Round {
+            candidates,
+            fingerprints: BTreeMap::new(),
+            has_generated: false,
+            tested_batch_count: 0,
+            symbol_count,
+            work: 0,
+        }
+    }
+
+    /// Returns the droplets that complete the epoch if no combination fails; none if they are all retained.
+    pub(crate) fn plan_fetch(&mut self, round: &Round) -> Vec<(DropletId, SourceId)> {
+        let candidates = &round.candidates;
+        let (_, costs) = self.sample_costs(candidates);
+        let is_trusted: Vec<bool> =
+            candidates.iter().map(|candidate| !self.risk.is_suspected(candidate.source)).collect();
+        let planned = lookahead::plan_fetch(candidates, &costs, &is_trusted, round.symbol_count as u16);
+        self.await_droplets(
+            planned.iter().map(|&index| (candidates[index].id, candidates[index].source)).collect(),
+        )
     }
 
     pub(crate) fn choose_step(&mut self, round: &mut Round) -> Step {
-        let singletons = self.list_clean_singletons(&round.candidates);
-        if !singletons.is_empty() {
-            return self.start_fetch(singletons);
-        }
         if round.tested_batch_count == BATCHES_BEFORE_PARITY && round.fingerprints.is_empty() {
             return Step::Fingerprint;
         }
         if round.tested_batch_count == BATCHES_BEFORE_WIDENING {
             let unused = self.list_unused_offers(&round.candidates);
             if !unused.is_empty() {
-                return self.start_fetch(unused);
+                return Step::Fetch(self.await_droplets(unused));
             }
         }
         for _ in 0..MAX_STALE_BATCHES {
-            if round.work > MAX_ROUND_WORK {
+            if round.work > MAX_CALL_WORK {
                 break;
             }
             round.work += GENERATION_WORK;
@@ -195,14 +213,15 @@ impl Search {
         Step::Exhausted
     }
 
-    /// Singletons verify on arrival, so one for each symbol can be fetched without waste.
-    fn list_clean_singletons(&self, candidates: &[Candidate]) -> BTreeSet<(DropletId, SourceId)> {
-        let singletons = candidates
-            .iter()
-            .filter(|candidate| candidate.unknown.len() == 1 && !self.risk.is_suspected(candidate.source));
-        let by_symbol: BTreeMap<_, _> =
-            singletons.map(|candidate| (candidate.unknown[0], (candidate.id, candidate.source))).collect();
-        by_symbol.into_values().collect()
+    /// Returns the cost of each source, and of each candidate.
+    fn sample_costs(&mut self, candidates: &[Candidate]) -> (BTreeMap<SourceId, f64>, Vec<f64>) {
+        let sources = candidates.iter().map(|candidate| candidate.source).collect();
+        let source_costs = self.risk.sample_costs(sources, &mut self.generator);
+        let compute_cost = |candidate: &Candidate| {
+            source_costs[&candidate.source] + candidate.retained_index.map_or(FETCH_COST, |_| 0.0)
+        };
+        let costs = candidates.iter().map(compute_cost).collect();
+        (source_costs, costs)
     }
 
     /// Returns the offers of some unsuspected sources. Without them a failing search would keep to the retained
@@ -215,19 +234,19 @@ impl Search {
     }
 
     /// Returns distinct combinations with their costs, cheapest first; none only if none exists.
-    fn generate_combinations(&mut self, round: &Round) -> Vec<(f64, Combination)> {
+    fn generate_combinations(&mut self, round: &mut Round) -> Vec<(f64, Combination)> {
         let candidates = &round.candidates;
-        let source_costs = self
-            .risk
-            .sample_costs(candidates.iter().map(|candidate| candidate.source).collect(), &mut self.generator);
-        let costs: Vec<f64> = candidates
-            .iter()
-            .map(|candidate| {
-                source_costs[&candidate.source] + candidate.retained_index.map_or(FETCH_COST, |_| 0.0)
-            })
-            .collect();
+        let (source_costs, costs) = self.sample_costs(candidates);
+        let mut order = elimination::order_by_cost(candidates, &costs);
+        // The first batch follows the plan, which needs no further download.
+        if !std::mem::replace(&mut round.has_generated, true) {
+            order.sort_by_key(|&index| {
+                let candidate = &candidates[index];
+                candidate.retained_index.is_none() || self.risk.is_suspected(candidate.source)
+            });
+        }
         let orders = [
-            elimination::order_by_cost(candidates, &costs),
+            order,
             parity::order_by_consistency(candidates, &costs, &round.fingerprints, round.symbol_count),
         ];
         let mut digests = BTreeSet::new();
@@ -269,11 +288,11 @@ impl Search {
             needed.extend(combination.list_missing(&round.candidates));
             expected_successes += (-cost).exp();
         }
-        self.start_fetch(needed)
+        Step::Fetch(self.await_droplets(needed))
     }
 
-    fn start_fetch(&mut self, needed: BTreeSet<(DropletId, SourceId)>) -> Step {
+    fn await_droplets(&mut self, needed: BTreeSet<(DropletId, SourceId)>) -> Vec<(DropletId, SourceId)> {
         self.awaited_sources = needed.iter().map(|&(_, source)| source).collect();
-        Step::Fetch(needed.into_iter().collect())
+        needed.into_iter().collect()
     }
 }

@@ -164,15 +164,22 @@ impl Rebuild {
         }
     }
 
-    /// One call of the product's solver, and the fetch that it asks for.
+    /// Calls the product's solver and fetches what it asks for, as a node does. Returns whether it succeeded.
     pub fn solve_with_decoder(&mut self) -> bool {
-        let result = self.decoder.solve(&self.list_offers());
-        self.handle_events(&result.events);
-        self.solver_fetch_count += usize::from(!result.needed.is_empty());
-        for &(droplet, source) in &result.needed {
-            self.fetch_droplet(droplet, source);
+        while !self.decoder.is_complete() {
+            let result = self.decoder.solve(&self.list_offers());
+            if result.events.is_empty() && result.needed.is_empty() {
+                return false;
+            }
+            self.handle_events(&result.events);
+            self.solver_fetch_count += usize::from(!result.needed.is_empty());
+            for &(droplet, source) in &result.needed {
+                if !self.rejected.contains(&source) {
+                    self.fetch_droplet(droplet, source);
+                }
+            }
         }
-        !result.events.is_empty() || !result.needed.is_empty()
+        true
     }
 
     /// Returns the droplets not yet requested from sources not yet rejected.

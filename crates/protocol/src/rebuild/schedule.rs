@@ -88,7 +88,7 @@ impl Rebuild {
                 }
                 fetch.request_singletons(context, allowance_bytes, filter);
                 if trust == Trust::Clean {
-                    fetch.request_needed(context);
+                    fetch.request_needed(context, allowance_bytes);
                     if position == 0 && !fetch.has_active_attempt() {
                         fetch.ripple.require_full_scan();
                         fetch.request_singletons(context, allowance_bytes, PeerFilter::ANY);
@@ -123,8 +123,8 @@ impl Rebuild {
             let fetch = self.fetches.get_mut(&epoch).expect("allowances name open fetches");
             fetch.stall.is_stalled =
                 !fetch.has_active_attempt() && fetch.has_capacity(context, allowance_bytes);
-            // The solver may retain up to twice the epoch, so a later epoch waits until that much is free.
-            if fetch.stall.is_stalled && allowance_bytes / 2 >= fetch.get_total_bytes() {
+            // The solver's plan yields few symbols until all of it has arrived, so it must fit in memory.
+            if fetch.stall.is_stalled && allowance_bytes >= fetch.get_total_bytes() {
                 fetch.start_solver(context);
             }
         }

@@ -76,7 +76,7 @@ impl EpochFetch {
         filter: PeerFilter,
     ) {
         let typical_latency_s = context.requests.get_typical_latency_s(self.symbol_bytes);
-        if !self.has_capacity(context, allowance_bytes) {
+        if self.stall.has_plan || !self.has_capacity(context, allowance_bytes) {
             return self.ripple.require_full_scan();
         }
         let mut cursor = self.ripple.start_scan();
@@ -111,12 +111,17 @@ impl EpochFetch {
         candidates.min_by(|left, right| left.0.total_cmp(&right.0))
     }
 
-    /// Whether a connected peer offers a droplet that would resolve a symbol, even if it is busy now.
-    pub(super) fn has_offered_singleton(&mut self) -> bool {
+    /// Whether a peer with a clean record offers a droplet that would resolve a symbol, even if it is busy now.
+    pub(super) fn has_offered_singleton(&mut self, context: &Context) -> bool {
+        let is_clean = |connection| context.peers.get(connection).is_some_and(|peer| !peer.is_suspect());
         let mut cursor = RippleCursor::FULL;
         while let Some((index, _)) = self.ripple.find_next_singleton(&mut cursor) {
             let droplet = self.ripple.get_droplet(index);
-            if droplet.holders.iter().any(|&connection| self.is_requestable(&(connection, droplet.id))) {
+            if droplet
+                .holders
+                .iter()
+                .any(|&connection| is_clean(connection) && self.is_requestable(&(connection, droplet.id)))
+            {
                 return true;
             }
         }

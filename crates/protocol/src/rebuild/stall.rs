@@ -13,6 +13,8 @@ use crate::job::Job;
 const DISCOVERY_QUIET_TIME: Duration = Duration::from_millis(500);
 /// The solver starts after this long with no progress, although holders still appear or are only busy.
 const MAX_SOLVER_DELAY: Duration = Duration::from_secs(3);
+/// How long the solver waits for peers that have failed before. A liar can make it wait this long each time.
+const SUSPECT_TIMEOUT: Duration = Duration::from_millis(250);
 /// An exhausted solver runs again after this long, and refused droplets are requested again.
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -22,11 +24,14 @@ pub(super) struct Stall {
     pub(super) is_stalled: bool,
     last_new_holder_at: Duration,
     is_solving: bool,
+    /// Whether the solver chooses the epoch's droplets: until it is exhausted or none that it asked for is left
+    /// unverified. It plans the whole rest of the epoch, so any other droplet would be redundant.
+    pub(super) has_plan: bool,
     /// When the solver last found nothing to do, unless a holder has appeared since.
     exhausted_at: Option<Duration>,
     /// The droplets that the solver asked for and that are not requested yet.
     needed: Vec<Source>,
-    /// When the solver last asked for droplets, or one of them was requested.
+    /// Since when only unresponsive peers have kept `needed` from being requested.
     needed_at: Duration,
 }
 
@@ -48,33 +53,37 @@ impl Stall {
         needed: Vec<(DropletId, SourceId)>,
     ) {
         self.is_solving = false;
-        self.exhausted_at = (!has_events && needed.is_empty()).then_some(now);
+        self.has_plan = has_events || !needed.is_empty();
+        self.exhausted_at = (!self.has_plan).then_some(now);
         self.needed = needed.into_iter().map(|(droplet, source)| (ConnectionId(source), droplet)).collect();
         self.needed_at = now;
     }
 }
 
 impl EpochFetch {
-    /// Requests the droplets that the solver asked for, as their peers' windows allow.
-    pub(super) fn request_needed(&mut self, context: &mut Context) {
+    /// Requests the droplets that the solver asked for, as their peers' windows and `allowance_bytes` allow.
+    pub(super) fn request_needed(&mut self, context: &mut Context, allowance_bytes: u64) {
         let now = context.get_time();
         let typical_latency_s = context.requests.get_typical_latency_s(self.symbol_bytes);
-        let is_expired = now > self.stall.needed_at + MAX_SOLVER_DELAY && !self.has_active_attempt();
+        if self.has_active_attempt() || !self.has_capacity(context, allowance_bytes) {
+            self.stall.needed_at = now;
+        }
+        let idle_time = now.saturating_sub(self.stall.needed_at);
         let mut needed = std::mem::take(&mut self.stall.needed);
         needed.retain(|source| {
             let Some(peer) = context.peers.get(source.0).filter(|_| self.is_requestable(source)) else {
                 return false;
             };
-            if is_expired {
-                // The peer has stayed unresponsive, so the solver must do without this droplet.
+            let timeout = if peer.is_suspect() { SUSPECT_TIMEOUT } else { MAX_SOLVER_DELAY };
+            if idle_time > timeout && !peer.is_responsive(now) {
+                // The solver must do without this droplet.
                 self.excluded.insert(*source);
                 return false;
             }
-            let can_send = context.has_link_capacity(self.symbol_bytes)
+            let can_send = self.has_capacity(context, allowance_bytes)
                 && peer.estimate_latency_s(now, self.symbol_bytes, typical_latency_s).is_some();
             if can_send {
                 self.send_request(context, *source, None);
-                self.stall.needed_at = now;
             }
             !can_send
         });
@@ -87,6 +96,7 @@ impl EpochFetch {
         if self.stall.is_busy() {
             return;
         }
+        self.stall.has_plan &= !self.retained.is_empty();
         match self.stall.exhausted_at {
             Some(exhausted_at) if now < exhausted_at + RETRY_INTERVAL => return,
             Some(_) => {
@@ -96,14 +106,15 @@ impl EpochFetch {
             None => {}
         }
         let is_quiet = now >= self.stall.last_new_holder_at + DISCOVERY_QUIET_TIME;
-        let is_due =
-            now >= self.progress_at + MAX_SOLVER_DELAY || (is_quiet && !self.has_offered_singleton());
+        let is_due = self.stall.has_plan
+            || now >= self.progress_at + MAX_SOLVER_DELAY
+            || (is_quiet && !self.has_offered_singleton(context));
         if !is_due {
             return;
         }
         let offers = self.collect_offers(context);
         if offers.is_empty() {
-            self.stall.exhausted_at = Some(now);
+            self.stall.handle_solved(now, false, Vec::new());
         } else {
             self.stall.is_solving = true;
             context.actions.run_job(Job::Solve { epoch: self.epoch, offers });
