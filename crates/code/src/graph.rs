@@ -46,6 +46,11 @@ impl DropletGraph {
         self.symbol_count
     }
 
+    /// Returns, by degree, the probability that a soliton droplet has it.
+    pub fn list_soliton_probabilities(&self) -> Vec<f64> {
+        self.soliton.list_probabilities()
+    }
+
     /// Returns the symbols of `droplet`: at least one, in ascending order.
     pub fn get_neighbors(&self, droplet: DropletId) -> Vec<SymbolIndex> {
         let anchor = droplet.get_anchor(self.symbol_count);

@@ -12,6 +12,7 @@ mod epoch;
 mod event;
 mod graph;
 mod layout;
+mod loss;
 mod manifest;
 mod packing;
 mod parameters;
@@ -34,6 +35,7 @@ pub use epoch::{EpochSealer, EpochSummary};
 pub use event::{DecodeEvent, Offer, SolveResult};
 pub use graph::DropletGraph;
 pub use layout::{EpochLayout, LayoutError, Piece};
+pub use loss::LossSearch;
 pub use manifest::{
     Commitment, DROPLET_HASHES_BYTES, MAX_MANIFEST_BYTES, Manifest, ManifestError, SLICE_HASH_BYTES,
     SliceVerifier, VerifiedManifest, compute_slice_hashes, hash_droplets,

@@ -35,6 +35,18 @@ impl SolitonTable {
         Self { cumulative_weights: weights.collect() }
     }
 
+    /// Returns the probability of each degree, from 0 to the symbol count.
+    pub(crate) fn list_probabilities(&self) -> Vec<f64> {
+        let Some(&total_weight) = self.cumulative_weights.last() else { return vec![0.0, 1.0] };
+        let mut probabilities = vec![0.0; MIN_DEGREE as usize];
+        let mut previous_weight = 0;
+        for &weight in self.cumulative_weights.iter() {
+            probabilities.push((weight - previous_weight) as f64 / total_weight as f64);
+            previous_weight = weight;
+        }
+        probabilities
+    }
+
     /// Draws a degree. An epoch of one symbol has only degree 1.
     pub(crate) fn draw_degree(&self, generator: &mut SplitMix64) -> usize {
         let Some(&total_weight) = self.cumulative_weights.last() else { return 1 };

@@ -11,10 +11,11 @@ use rand::{Rng, RngExt};
 
 use super::address::{AddressRange, MAX_ADDRESS_COUNT, get_api_address};
 use super::cores::CoreAllocator;
+use super::selection::order_by_attack;
 use crate::chain::TrueChain;
 use crate::profile::NodeProfile;
 use crate::random::derive_rng;
-use crate::scenario::{Distribution, GroupSpec, InitialState, JoinMode, Scenario};
+use crate::scenario::{Distribution, GroupSpec, InitialState, JoinMode, Scenario, Selection};
 use crate::shared::{AddressList, SharedDirectory};
 
 /// The subdirectory of the work directory that has a directory for each node.
@@ -145,7 +146,24 @@ pub fn sample_plans(
         }
     }
     assign_slice_ids(&mut plans, scenario.seed, chain.get_genesis().coding.slice_count);
+    for (group_index, group) in
+        (0..).zip(&scenario.groups).filter(|(_, group)| group.select != Selection::Random)
+    {
+        choose_slices(&mut plans, chain, group, &mut derive_rng(scenario.seed, "chosen slices", group_index));
+    }
     plans
+}
+
+/// Exchanges slice ids between `group` and the stored groups that do not choose, as `group.select` prefers.
+fn choose_slices(plans: &mut [NodePlan], chain: &TrueChain, group: &GroupSpec, rng: &mut impl Rng) {
+    let is_member = |plan: &NodePlan| plan.group.name == group.name;
+    let mut holders: Vec<&mut NodePlan> = (plans.iter_mut())
+        .filter(|plan| is_member(plan) || !plan.group.is_joiner() && plan.group.select == Selection::Random)
+        .collect();
+    holders.sort_by_key(|plan| !is_member(plan));
+    let slice_ids: Vec<_> = holders.iter().map(|plan| plan.slice_id).collect();
+    let order = order_by_attack(chain, &slice_ids, group.select, group.count, rng);
+    holders.into_iter().zip(order).for_each(|(plan, index)| plan.slice_id = slice_ids[index]);
 }
 
 /// Lists the addresses of `plans`, and those of the indices after them as unused.

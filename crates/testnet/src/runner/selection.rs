@@ -1,14 +1,17 @@
-//! Selects the nodes that an event applies to.
+//! Selects the nodes that an event applies to, and the slices that an adversary holds.
 
 use std::cmp::Reverse;
 
-use cistern_code::{DropletGraph, DropletId, SliceId};
-use rand::Rng;
+use cistern_code::{DropletGraph, DropletId, LossSearch, SliceId};
 use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, RngExt};
 
 use super::node::Node;
 use crate::chain::TrueChain;
 use crate::scenario::Selection;
+
+/// Steps of the search for a stopping set: about a second for 200 nodes.
+const SWAP_COUNT: usize = 60_000;
 
 /// What a selection needs to know about a node.
 pub trait Candidate {
@@ -54,21 +57,56 @@ pub fn select_nodes<'a, N: Candidate>(
             let get_rate = |node: &N| node.get_uplink_mbit().unwrap_or(f64::INFINITY);
             candidates.sort_by(|first, second| get_rate(second).total_cmp(&get_rate(first)));
         }
-        Selection::RarestSymbol => {
-            if let Some(epoch) = chain.get_epochs().choose(rng) {
-                let genesis = chain.get_genesis();
-                let (chain_id, symbol_count) = (genesis.ledger.get_chain_id(), genesis.coding.symbol_count);
-                let graph = DropletGraph::new(chain_id, epoch.summary.last_block_id, symbol_count);
-                let slice_ids: Vec<_> = candidates.iter().map(|node| node.get_slice_id()).collect();
-                let ranks = rank_by_rarest_symbol(&graph, &slice_ids);
-                let mut ranked: Vec<_> = ranks.into_iter().zip(candidates).collect();
-                ranked.sort_by_key(|(rank, _)| *rank);
-                candidates = ranked.into_iter().map(|(_, node)| node).collect();
-            }
+        Selection::RarestSymbol | Selection::StoppingSet => {
+            let slice_ids: Vec<_> = candidates.iter().map(|node| node.get_slice_id()).collect();
+            let order = order_by_attack(chain, &slice_ids, selection, count, rng);
+            candidates = order.into_iter().map(|index| candidates[index]).collect();
         }
     }
     candidates.truncate(count);
     candidates
+}
+
+/// Returns the indices of `slice_ids`, starting with the `count` that `selection` takes to attack a random epoch.
+pub(super) fn order_by_attack(
+    chain: &TrueChain,
+    slice_ids: &[Option<SliceId>],
+    selection: Selection,
+    count: usize,
+    rng: &mut impl Rng,
+) -> Vec<usize> {
+    let mut order: Vec<usize> = (0..slice_ids.len()).collect();
+    if let Some(epoch) = chain.get_epochs().choose(rng) {
+        let genesis = chain.get_genesis();
+        let (chain_id, symbol_count) = (genesis.ledger.get_chain_id(), genesis.coding.symbol_count);
+        let graph = DropletGraph::new(chain_id, epoch.summary.last_block_id, symbol_count);
+        let ranks = match selection {
+            Selection::StoppingSet => rank_by_stopping_set(&graph, slice_ids, count, rng),
+            _ => rank_by_rarest_symbol(&graph, slice_ids),
+        };
+        order.sort_by_key(|&index| ranks[index]);
+    }
+    order
+}
+
+/// Returns 0 for the `count` holders without which the epoch peels least, and a higher rank for the others.
+fn rank_by_stopping_set(
+    graph: &DropletGraph,
+    slice_ids: &[Option<SliceId>],
+    count: usize,
+    rng: &mut impl Rng,
+) -> Vec<usize> {
+    let (holders, slices): (Vec<usize>, Vec<SliceId>) =
+        slice_ids.iter().enumerate().filter_map(|(holder, &slice_id)| Some((holder, slice_id?))).unzip();
+    let mut is_lost: Vec<bool> = (0..holders.len()).map(|index| index < count).collect();
+    if count < holders.len() {
+        let mut draw_index = || rng.random_range(0..holders.len());
+        let swaps = (0..SWAP_COUNT).map(|_| (draw_index(), draw_index()));
+        LossSearch::new(graph, &slices).minimize_peeling(&mut is_lost, swaps);
+    }
+    let mut ranks = vec![usize::MAX; slice_ids.len()];
+    holders.into_iter().zip(is_lost).for_each(|(holder, is_lost)| ranks[holder] = usize::from(!is_lost));
+    ranks
 }
 
 /// Sorts the symbols by their number of holders, and returns for each holder the position of the first symbol
@@ -109,5 +147,22 @@ mod tests {
         let ranks = rank_by_rarest_symbol(&graph, &slice_ids);
         let selected: Vec<SliceId> = (0..50).filter(|&holder| ranks[holder as usize] == 0).collect();
         assert_eq!(selected, expected);
+    }
+
+    #[test]
+    fn searched_loss_stalls_peeling_where_an_arbitrary_one_does_not() {
+        let graph = DropletGraph::new(ChainId([1; 32]), BlockId([2; 32]), 256);
+        let slices: Vec<SliceId> = (0..64).collect();
+        let count_unknown = |is_lost: Vec<bool>| {
+            let stopping_set = LossSearch::new(&graph, &slices).find_stopping_set(&is_lost);
+            stopping_set.into_iter().filter(|&is_unknown| is_unknown).count()
+        };
+        let slice_ids: Vec<_> = slices.iter().copied().map(Some).collect();
+        let ranks =
+            rank_by_stopping_set(&graph, &slice_ids, 25, &mut crate::random::derive_rng(0, "test", 0));
+
+        assert_eq!(ranks.iter().filter(|&&rank| rank == 0).count(), 25);
+        assert!(count_unknown(ranks.iter().map(|&rank| rank == 0).collect()) > 128);
+        assert!(count_unknown((0..64).map(|holder| holder < 25).collect()) < 16);
     }
 }

@@ -69,6 +69,8 @@ pub enum Selection {
     Fastest,
     /// Greedy attack on one epoch: every holder of the symbol with the fewest holders, repeatedly.
     RarestSymbol,
+    /// Searched attack on one epoch: the nodes without which peeling resolves the fewest symbols.
+    StoppingSet,
 }
 
 /// The `[churn]` table.

@@ -167,6 +167,9 @@ pub struct GroupSpec {
     /// A group with behaviors lies, and is not checked.
     #[serde(default)]
     pub behaviors: Vec<BehaviorSpec>,
+    /// Lets a stored group choose its slices among those of all stored nodes.
+    #[serde(default)]
+    pub select: Selection,
     /// `false` states that these joiners are expected never to be ready.
     #[serde(default = "get_true")]
     pub expect_ready: bool,

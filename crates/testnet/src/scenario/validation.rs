@@ -1,6 +1,6 @@
 //! Range and consistency checks that the schema's types cannot express.
 
-use super::{Action, Distribution, EventSpec, GroupSpec, LedgerSpec, Scenario};
+use super::{Action, Distribution, EventSpec, GroupSpec, LedgerSpec, Scenario, Selection};
 
 /// Keeps every time representable as a `Duration` and an `Instant`.
 const MAX_TIME_S: f64 = 1e9;
@@ -62,6 +62,14 @@ fn validate_group(scenario: &Scenario, group: &GroupSpec) -> Result<(), String> 
         "name must consist of ASCII letters, digits, `-` and `_`"
     );
     require!(group.count > 0, "count is 0");
+    require!(
+        !matches!(group.select, Selection::Oldest | Selection::Fastest),
+        "select must be `random`, `rarest_symbol` or `stopping_set`"
+    );
+    require!(
+        group.select == Selection::Random || !group.is_joiner(),
+        "only a group with state = \"stored\" takes select"
+    );
     require!(group.cores != Some(0), "cores is 0");
     validate_time("recovery_timeout_s", group.recovery_timeout_s)?;
     validate_time("start_s", group.start_s.as_ref().map(Distribution::get_max))?;
