@@ -42,6 +42,15 @@ fn honest_slices_near_the_rank_threshold_rebuild_without_waste() {
 }
 
 #[test]
+fn a_stalled_epoch_without_lies_takes_one_fetch_and_no_redundant_droplet() {
+    for (seed, honest_count) in (0..).zip([90, 100]) {
+        let mut rebuild = Rebuild::new(Attack { honest_count, ..HONEST_NETWORK }, seed);
+        assert!(rebuild.run_with(Rebuild::solve_with_decoder));
+        assert_eq!((rebuild.solver_fetch_count, rebuild.download_count), (1, SYMBOL_COUNT.into()));
+    }
+}
+
+#[test]
 fn liars_that_withhold_a_stopping_set_and_collude_are_overcome() {
     for (seed, errors) in (0..).zip(ALL_ERRORS) {
         check_rebuild(
