@@ -31,6 +31,12 @@ pub enum CodingError {
         "coding.{key} is {value}; expected at least {minimum} to rebuild {symbol_count} symbols from 60% of the slices"
     )]
     TooFewSlices { key: &'static str, value: u32, minimum: u32, symbol_count: u16 },
+    #[error(
+        "coding.slice_count is {slice_count}, so nodes share slices and 60% of them can hold too few to rebuild a \
+         pruned epoch; expected at least coding.symbol_count ({symbol_count}), or a coding.min_saved_slices above \
+         {slice_count}, with which nodes never prune"
+    )]
+    TooManyDuplicates { slice_count: u32, symbol_count: u16 },
 }
 
 /// Refuses parameters with which a slice can exceed the storage cap, or too few slices exist for a rebuild.
@@ -63,6 +69,11 @@ pub fn validate_coding(genesis: &Genesis) -> Result<(), CodingError> {
     // on every node.
     if symbol_count > default.symbol_count && min_saved_slices < minimum {
         return refuse("min_saved_slices", min_saved_slices);
+    }
+    // A threshold of `minimum` or more asks for the 60% promise, which fails where random ids collide often
+    // (`docs/durability.md`).
+    if slice_count < symbol_count.into() && (minimum..=slice_count).contains(&min_saved_slices) {
+        return Err(CodingError::TooManyDuplicates { slice_count, symbol_count });
     }
     Ok(())
 }

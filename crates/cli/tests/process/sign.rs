@@ -10,7 +10,12 @@ use crate::support::*;
 
 /// An epoch has 256 blocks.
 fn create_workspace(block_count: u64) -> Workspace {
-    let coding = CodingParameters { epoch_bytes: 16 << 20, slice_count: 200, ..Default::default() };
+    let coding = CodingParameters {
+        epoch_bytes: 16 << 20,
+        slice_count: 200,
+        min_saved_slices: 201,
+        ..Default::default()
+    };
     let workspace = Workspace::from_chain(TestChain::with_coding(0, block_count, coding));
     for (index, text) in workspace.chain.list_key_files().iter().enumerate() {
         workspace.write_file(&format!("{index}.key"), text);

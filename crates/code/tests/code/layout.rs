@@ -196,6 +196,9 @@ fn coding_parameters_that_break_a_guarantee_are_refused() {
         validate(false, CodingParameters { epoch_bytes: u64::MAX, ..default }),
         Err(CodingError::SymbolTooLarge { .. })
     ));
+    let few_slices = CodingParameters { slice_count: 256, ..default };
+    assert!(matches!(validate(false, few_slices), Err(CodingError::TooManyDuplicates { .. })));
+    assert_eq!(validate(false, CodingParameters { min_saved_slices: 257, ..few_slices }), Ok(()));
     for (coding, expected_key) in [
         (CodingParameters { slice_count: 199, ..default }, "slice_count"),
         (CodingParameters { symbol_count: 2048, ..default }, "min_saved_slices"),

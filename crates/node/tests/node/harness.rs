@@ -41,8 +41,12 @@ impl Network {
 
     /// A chain with epochs that are large enough for manifests. It too has two epochs and a tail.
     pub fn with_manifests() -> Self {
-        let coding =
-            CodingParameters { epoch_bytes: 16 << 20, slice_count: 200, ..CodingParameters::default() };
+        let coding = CodingParameters {
+            epoch_bytes: 16 << 20,
+            slice_count: 200,
+            min_saved_slices: 201,
+            ..CodingParameters::default()
+        };
         Self::generate(coding, 240_000)
     }
 
