@@ -9,8 +9,10 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::Duration;
 
+use crate::context::Context;
 use crate::ids::Now;
 use crate::peering::{PeerInfo, Scope, Subnet};
+use crate::transfer::Peer;
 
 /// A ready node is at most this many blocks behind the true tip.
 const MAX_LAG_BLOCKS: u64 = 20;
@@ -23,6 +25,9 @@ const MAX_SAMPLE_COUNT: usize = 256;
 
 /// Bounds the drift of the monotonic clock that a sample accumulates: 0.4 s at 100 ppm.
 const MAX_SAMPLE_AGE: Duration = Duration::from_secs(3600);
+
+/// The longest wait, from the first clock sample, for the other peers of a node that has just started.
+const FIRST_PEERS_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The owner of one clock sample.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -47,6 +52,8 @@ pub(crate) struct Readiness {
     block_interval_ms: u64,
     samples: BTreeMap<Voter, ClockSample>,
     certified_origin_unix_ms: Option<i128>,
+    /// Until this time, the median may be that of the few peers that answered first. Liars can always be those.
+    first_peers_deadline: Option<Duration>,
 }
 
 impl Readiness {
@@ -55,6 +62,7 @@ impl Readiness {
             block_interval_ms: block_interval_ms.max(1),
             samples: BTreeMap::new(),
             certified_origin_unix_ms: None,
+            first_peers_deadline: None,
         }
     }
 
@@ -75,6 +83,25 @@ impl Readiness {
                 .min_by_key(|(_, sample)| (sample.is_outbound && sample.is_current(now), sample.observed_at));
             let evicted = *evicted.expect("the map is not empty").0;
             self.samples.remove(&evicted);
+        }
+    }
+
+    /// Keeps a node that has just started from being ready until its first peers have announced their tips, and
+    /// it has fetched those. One honest peer among them then corrects a slow clock by a certified timestamp.
+    pub(crate) fn poll(&mut self, context: &Context) {
+        let now = context.get_time();
+        if self.samples.is_empty() {
+            return;
+        }
+        let deadline = self.first_peers_deadline.get_or_insert(now + FIRST_PEERS_TIMEOUT);
+        let max_next_height = context.local.get_next_height() + MAX_LAG_BLOCKS - CLOCK_ALLOWANCE_BLOCKS;
+        let is_pending =
+            |peer: &Peer| peer.announcement.clock_unix_ms == 0 || peer.get_next_height() > max_next_height;
+        if now < *deadline
+            && !context.peering.is_dialing(now)
+            && !context.peers.iter().any(|(_, peer)| is_pending(peer))
+        {
+            *deadline = now;
         }
     }
 
@@ -117,6 +144,9 @@ impl Readiness {
             // With no peer's clock, a slow local clock would make a stale stored tip look recent.
             return match peer_age_ms {
                 None if expects_peers => Err("no peer has confirmed the local clock".to_owned()),
+                _ if expects_peers && self.first_peers_deadline.is_some_and(|time| now.monotonic < time) => {
+                    Err("waiting for the tips and clocks of the first peers".to_owned())
+                }
                 _ => Ok(()),
             };
         }

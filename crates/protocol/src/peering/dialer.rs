@@ -125,7 +125,7 @@ impl Peering {
     }
 
     /// Whether a dial or an outbound handshake is in progress and not overdue.
-    pub(super) fn is_dialing(&self, now: Duration) -> bool {
+    pub(crate) fn is_dialing(&self, now: Duration) -> bool {
         self.iter_attempt_times().any(|started_at| now < started_at + self.get_slow_dial_delay())
     }
 

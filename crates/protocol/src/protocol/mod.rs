@@ -185,6 +185,7 @@ impl Protocol {
         }
         self.context.peering.poll(self.context.now, &mut self.context.actions);
         self.apply_peer_changes();
+        self.readiness.poll(&self.context);
     }
 
     fn watch_unavailable_blocks(&mut self) {

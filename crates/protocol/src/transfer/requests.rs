@@ -21,6 +21,9 @@ const OVERDUE_MARGIN_S: f64 = 1.0;
 /// An overdue request costs its peer the connection at this many typical latencies.
 const TIMEOUT_FACTOR: f64 = 30.0;
 const TIMEOUT_MARGIN_S: f64 = 20.0;
+/// The most memory in the partial payloads of overdue requests. No window counts them, and every peer can hold
+/// a header payload open. Past it, the peer with the largest one times out early.
+const MAX_OVERDUE_BYTES: u64 = 32 << 20;
 /// The longest retry time that a `Busy` refusal can impose.
 const MAX_RETRY_AFTER: Duration = Duration::from_secs(10);
 /// A full window still admits one request in this interval. Slow senders and a slow local link look the
@@ -335,6 +338,20 @@ impl Requests {
                 report.late_requests.push(pending.clone());
             }
         }
+        report.timed_out_connections.extend(self.list_excess_overdue_connections());
         report
+    }
+
+    fn list_excess_overdue_connections(&self) -> impl Iterator<Item = ConnectionId> {
+        let mut overdue: Vec<_> = (self.pending.values())
+            .filter(|pending| pending.lateness == Lateness::Overdue)
+            .map(|pending| (pending.received_bytes, pending.connection))
+            .collect();
+        overdue.sort_unstable();
+        let mut total_bytes = 0;
+        overdue.into_iter().filter_map(move |(received_bytes, connection)| {
+            total_bytes += received_bytes;
+            (total_bytes > MAX_OVERDUE_BYTES).then_some(connection)
+        })
     }
 }

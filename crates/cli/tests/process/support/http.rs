@@ -5,7 +5,7 @@ use ureq::http::{Request, Response};
 use ureq::{Agent, AsSendBody, Body};
 
 use super::RunningNode;
-use super::process::TIMEOUT;
+use super::process::{TIMEOUT, wait_until};
 
 static DESCRIPTION: LazyLock<Value> =
     LazyLock::new(|| serde_json::from_str(include_str!("../../../../node/src/api/openapi.json")).unwrap());
@@ -43,6 +43,11 @@ impl RunningNode {
     #[track_caller]
     pub fn get_status(&self) -> Value {
         self.get_json("/v1/status").1
+    }
+
+    #[track_caller]
+    pub fn wait_for_status(&self, condition: impl Fn(&Value) -> bool) -> Value {
+        wait_until(|| Some(self.get_status()).filter(&condition))
     }
 
     #[track_caller]

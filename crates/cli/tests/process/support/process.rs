@@ -3,7 +3,7 @@ use std::net::SocketAddr;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, prlimit};
 use tempfile::NamedTempFile;
 
 /// Only a failing test waits this long.
@@ -89,6 +89,18 @@ impl RunningNode {
 
     pub fn read_log(&self) -> String {
         self.process.read_log()
+    }
+
+    /// Changes a soft limit of the running process, and returns the previous one. `None` is no limit.
+    pub fn set_soft_limit(&self, resource: Resource, limit: Option<u64>) -> Option<u64> {
+        let limits = Rlimit { current: limit, ..getrlimit(resource) };
+        prlimit(Some(Pid::from_child(&self.process.child)), resource, limits).unwrap().current
+    }
+
+    pub fn read_peak_memory_bytes(&self) -> u64 {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.process.child.id())).unwrap();
+        let kibibytes = status.split_whitespace().skip_while(|word| *word != "VmHWM:").nth(1);
+        kibibytes.unwrap().parse::<u64>().unwrap() << 10
     }
 
     /// Sends `signal` and returns the exit code.

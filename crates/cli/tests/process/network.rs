@@ -1,0 +1,202 @@
+//! Networks of `cistern node` processes whose slices come from `cistern import`.
+
+use std::fs;
+use std::io::Read;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::ops::Range;
+use std::thread;
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use rustix::process::Signal;
+
+use crate::support::{RunningNode, TestChain, Workspace, run_expecting};
+
+/// Enough slices for a rebuild, which needs about 90.
+const HOLDER_COUNT: u32 = 130;
+const EPOCH_BYTES: u64 = 8 << 20;
+/// The least `--memory-limit`. Its decode budget holds one epoch and a part of the next.
+const MIN_MEMORY_LIMIT_BYTES: u64 = 64 << 20;
+
+/// Returns a workspace with `epoch_count` sealed epochs, imported for each of `slice_count` slices, and the
+/// number of blocks.
+fn import_chain(epoch_count: u64, slice_count: u32) -> (Workspace, u64) {
+    let block_count = (epoch_count * TestChain::EPOCH_BLOCK_COUNT).next_multiple_of(10);
+    let workspace = Workspace::new(block_count);
+    workspace.write_file("chain.blocks", workspace.chain.encode_records(0..block_count));
+    let import_slice = |slice| {
+        let arguments = format!(
+            "import --genesis genesis.toml --data-dir holder-{slice} --slice-id {slice} chain.blocks"
+        );
+        run_expecting(&mut workspace.create_command(&arguments), 0, "");
+    };
+    let thread_count = thread::available_parallelism().unwrap().get().min(8);
+    thread::scope(|scope| {
+        for first_slice in 0..thread_count as u32 {
+            scope.spawn(move || (first_slice..slice_count).step_by(thread_count).for_each(import_slice));
+        }
+    });
+    (workspace, block_count)
+}
+
+/// Starts the holders of `slices` on one IP address. Without `seed`, the first one is the seed.
+fn start_holders(
+    workspace: &Workspace,
+    slices: Range<u32>,
+    mut seed: Option<SocketAddr>,
+) -> Vec<RunningNode> {
+    let start_holder = |slice| {
+        let mut command = workspace.create_node_command(&format!("node --data-dir holder-{slice}"));
+        command.args(seed.map(|seed| format!("--peer={seed}")));
+        let holder = RunningNode::start(command);
+        seed.get_or_insert(holder.listen_address);
+        holder
+    };
+    slices.map(start_holder).collect()
+}
+
+#[test]
+#[ignore = "starts 220 processes"]
+fn imported_chain_is_rebuilt_and_is_unavailable_while_too_few_holders_are_up() {
+    let (workspace, block_count) = import_chain(4, 220);
+    let holders = start_holders(&workspace, 0..40, None);
+    let (seed, last_height) = (holders[0].listen_address, block_count - 1);
+    let create_rebuild = |name: &str, timeout_s: u32| {
+        workspace.create_node_command(&format!(
+            "rebuild --data-dir {name} --output {name}.blocks --peer {seed} --until-height {last_height} \
+             --timeout-s {timeout_s}"
+        ))
+    };
+    run_expecting(&mut create_rebuild("resumed", 20), 3, "height 0 is unavailable");
+    assert!(workspace.read_file("resumed.blocks").is_empty());
+
+    let arguments = format!("node --data-dir waiting --output waiting.blocks --peer {seed}");
+    let waiting = RunningNode::start(workspace.create_node_command(&arguments));
+    assert_eq!(waiting.wait_for_status(|status| status["unavailable_height"] == 0)["ready"], false);
+
+    let _other_holders = start_holders(&workspace, 40..220, Some(seed));
+    let status = waiting.wait_for_status(|status| status["delivered_height"] == last_height);
+    assert!(status["unavailable_height"].is_null() && status["banned_peer_count"] == 0, "{status}");
+    for name in ["resumed", "new"] {
+        run_expecting(&mut create_rebuild(name, 120), 0, "");
+    }
+    for name in ["waiting", "resumed", "new"] {
+        workspace.chain.assert_stream(&workspace.read_file(&format!("{name}.blocks")), 0..block_count);
+    }
+}
+
+#[test]
+#[ignore = "starts 130 processes"]
+fn newcomer_that_is_killed_100_times_outputs_the_exact_chain() {
+    const EPOCH_COUNT: u64 = 24;
+    const MAX_IN_FLIGHT_BYTES: u64 = 2 * EPOCH_BYTES;
+    let (workspace, block_count) = import_chain(EPOCH_COUNT, HOLDER_COUNT);
+    let holders = start_holders(&workspace, 0..HOLDER_COUNT, None);
+    let options = format!(
+        "--data-dir data --output out --peer {} --memory-limit {MIN_MEMORY_LIMIT_BYTES} --download-limit 40MB/s",
+        holders[0].listen_address
+    );
+    let get_output_bytes = || fs::metadata(workspace.get_path("out")).map_or(0, |metadata| metadata.len());
+    let mut random = StdRng::seed_from_u64(1);
+    let mut kill_offsets: Vec<u64> =
+        (0..100).map(|_| random.random_range(0..EPOCH_COUNT * EPOCH_BYTES)).collect();
+    kill_offsets.sort_unstable();
+
+    let mut verified_bytes_at_kills = 0;
+    for (kill_index, kill_offset) in kill_offsets.into_iter().enumerate() {
+        let mut command = workspace.create_node_command(&format!("node {options}"));
+        let start_bytes = get_output_bytes();
+        if kill_index % 5 == 0 {
+            // These kills fall into the opening of the store and the resumption of the output.
+            let mut child = command.stderr(std::process::Stdio::null()).spawn().unwrap();
+            thread::sleep(Duration::from_micros(random.random_range(0..30_000)));
+            child.kill().unwrap();
+            assert_eq!(child.wait().unwrap().code(), None, "the node exited before kill {kill_index}");
+        } else {
+            let mut node = RunningNode::start(command);
+            let get_verified_bytes = |status: &serde_json::Value| status["verified_bytes"].as_u64().unwrap();
+            let status = node.wait_for_status(|status| {
+                (start_bytes + get_verified_bytes(status)).max(get_output_bytes()) >= kill_offset
+            });
+            thread::sleep(Duration::from_micros(random.random_range(0..10_000)));
+            assert_eq!(node.stop(Signal::KILL), None, "the node exited before kill {kill_index}");
+            let lost_bytes = (start_bytes + get_verified_bytes(&status)).saturating_sub(get_output_bytes());
+            assert!(lost_bytes <= MAX_IN_FLIGHT_BYTES, "kill {kill_index} lost {lost_bytes} verified bytes");
+            assert_eq!(status["banned_peer_count"], 0);
+            verified_bytes_at_kills += get_verified_bytes(&status);
+        }
+        // A restart may cut off one torn record.
+        assert!(get_output_bytes() + (65 << 10) >= start_bytes, "restart {kill_index} truncated the output");
+    }
+    println!("verified {verified_bytes_at_kills} bytes for an output of {} bytes", get_output_bytes());
+
+    let arguments = format!("rebuild {options} --until-height {} --timeout-s 120", block_count - 1);
+    run_expecting(&mut workspace.create_node_command(&arguments), 0, "");
+    workspace.chain.assert_stream(&workspace.read_file("out"), 0..block_count);
+    run_expecting(&mut workspace.create_command("verify --genesis genesis.toml --data-dir data"), 0, "");
+}
+
+#[test]
+#[ignore = "starts 130 processes"]
+fn slow_consumer_of_a_long_history_keeps_memory_within_the_limit() {
+    let (workspace, block_count) = import_chain(24, HOLDER_COUNT);
+    let holders = start_holders(&workspace, 0..HOLDER_COUNT, None);
+    let (mut reader, writer) = std::io::pipe().unwrap();
+    let mut command = workspace.create_node_command(&format!(
+        "node --data-dir data --output - --peer {} --memory-limit {MIN_MEMORY_LIMIT_BYTES}",
+        holders[0].listen_address
+    ));
+    command.stdout(writer);
+    let mut node = RunningNode::start(command);
+    let mut output = vec![0; 1];
+    reader.read_exact(&mut output).unwrap();
+    // Without backpressure, the node would fetch several times its limit meanwhile.
+    thread::sleep(Duration::from_secs(10));
+    let consumer = thread::spawn(move || reader.read_to_end(&mut output).map(|_| output).unwrap());
+    node.wait_for_status(|status| status["delivered_height"] == block_count - 1);
+    let peak_bytes = node.read_peak_memory_bytes();
+    assert!(peak_bytes <= MIN_MEMORY_LIMIT_BYTES, "the peak resident memory is {peak_bytes} bytes");
+    node.stop(Signal::TERM);
+    workspace.chain.assert_stream(&consumer.join().unwrap(), 0..block_count);
+}
+
+/// Checks that `identity_count` true holders of distinct slices on one host do not make a node prune, and that
+/// they do make a node prune that counts every holder of a subnet.
+fn check_identities_of_one_host(identity_count: u32, min_saved_slices: u32) {
+    let (workspace, block_count) = import_chain(1, identity_count);
+    let identities = start_holders(&workspace, 0..identity_count, None);
+    let start_raw_holder = |index: u8, options: &str| {
+        let address = Ipv4Addr::new(127, 0, index, 1);
+        let arguments =
+            format!("node --data-dir raw-{index} --listen {address}:0 --min-saved-slices {min_saved_slices}");
+        let node = RunningNode::start(workspace.create_node_command(&arguments));
+        assert_eq!(node.post_blocks(workspace.chain.encode_records(0..block_count)).0, 200);
+        drop(node);
+        let arguments = format!("{arguments} --peer {} {options}", identities[0].listen_address);
+        RunningNode::start(workspace.create_node_command(&arguments))
+    };
+    let nodes: Vec<_> = (1..=3).map(|index| start_raw_holder(index, "")).collect();
+    for node in &nodes {
+        node.wait_for_status(|status| status["connected_peer_count"].as_u64() >= Some(identity_count.into()));
+    }
+    let uncapped_node = start_raw_holder(4, &format!("--max-holders-per-subnet {identity_count}"));
+    uncapped_node.wait_for_status(|status| status["saved_height"].is_u64());
+
+    for (index, node) in (1..).zip(&nodes) {
+        let status = node.get_status();
+        assert!(status["saved_height"].is_null() && status["unsaved_epoch_count"] == 1, "{status}");
+        assert!(workspace.get_path(&format!("raw-{index}/raw/0000000000.log")).exists());
+    }
+}
+
+#[test]
+fn identities_of_one_host_count_as_one_holder() {
+    check_identities_of_one_host(8, 6);
+}
+
+#[test]
+#[ignore = "starts 300 processes"]
+fn host_with_300_identities_cannot_make_a_small_network_prune() {
+    check_identities_of_one_host(300, 200);
+}
