@@ -85,7 +85,7 @@ pub(crate) struct NodeOptions {
     #[arg(long, value_name = "COUNT", help_heading = "Peers")]
     min_saved_slices: Option<NonZeroU32>,
 
-    /// How many holders in one subnet count toward --min-saved-slices [default: 8]
+    /// How many holders in one subnet count toward --min-saved-slices [default: 1]
     #[arg(long, value_name = "COUNT", help_heading = "Peers")]
     max_holders_per_subnet: Option<NonZeroU32>,
 
