@@ -47,7 +47,7 @@ impl VerifiedSymbol {
     /// Tries to ensure that the pages under the symbol's bytes keep them even after it is dropped, so that
     /// they may be given to `vmsplice`, and returns whether they do.
     ///
-    /// The pool then allocates nothing more from the symbol's slab, so it should hold only this epoch.
+    /// It succeeds for a buffer of a pool's partition, which then allocates nothing more from that slab.
     pub fn freeze_pages(&self) -> bool {
         self.payload.freeze_slab()
     }

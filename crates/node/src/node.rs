@@ -100,7 +100,7 @@ fn create_components(config: NodeConfig, hooks: NodeHooks) -> Result<Components,
     let mut stored = load_stored_state(&store)?;
     stored.slice = config.slice_id.or(stored.slice);
     let secret_key = hooks.secret_key.unwrap_or_else(|| store.get_identity_key());
-    let pool = BufferPool::new();
+    let pool = BufferPool::with_epoch_bytes(config.genesis.coding.epoch_bytes);
     let transport_config = TransportConfig {
         listen: config.listen,
         secret_key,

@@ -81,26 +81,31 @@ impl SymbolVerifier for LengthVerifier {
 }
 
 #[test]
-fn frozen_range_is_not_reused_and_only_anonymous_slabs_freeze() {
+fn frozen_range_is_not_reused_and_only_partitions_freeze() {
     let create_symbol =
         |buffer: Buffer| VerifiedSymbol::verify(&LengthVerifier(buffer.len()), 0, buffer).unwrap();
     let pool = BufferPool::new();
-    let address = pool.take(MIB).as_ptr();
-    let symbol = create_symbol(pool.take(MIB));
-    assert_eq!(symbol.as_ptr(), address);
+    let partition = pool.select_partition(1);
+    let (symbol, _neighbor) = (create_symbol(partition.take(MIB)), partition.take(MIB));
+    let address = symbol.as_ptr();
     assert!(symbol.freeze_pages());
     drop(symbol);
-    assert_ne!(pool.take(MIB).as_ptr(), address);
+    assert_ne!(partition.take(MIB).as_ptr(), address);
 
+    assert!(!create_symbol(pool.take(MIB)).freeze_pages());
     assert!(!create_symbol(vec![0; MIB].into()).freeze_pages());
     assert!(!create_symbol(create_scratch_pool(MIB).0.take(MIB)).freeze_pages());
 }
 
 #[test]
-fn unused_slabs_after_the_first_are_unmapped() {
-    let pool = BufferPool::new();
-    let mut buffers: Vec<Buffer> = (0..4).map(|_| pool.take(32 * MIB)).collect();
-    buffers.drain(..3);
-    pool.release_unused_slabs();
-    assert_eq!(pool.get_mapped_bytes(), 64 * MIB);
+fn empty_slab_passes_to_another_partition_with_new_pages_if_it_was_frozen() {
+    let pool = BufferPool::with_epoch_bytes(64 << 20);
+    drop(pool.select_partition(1).take_copy(&[7; MIB]));
+    let symbol = VerifiedSymbol::verify(&LengthVerifier(MIB), 0, pool.select_partition(2).take(MIB)).unwrap();
+    assert!(symbol[0] == 7 && symbol.freeze_pages());
+    drop(symbol);
+    let buffer = pool.select_partition(3).take(MIB);
+    assert_eq!((buffer[0], pool.get_mapped_bytes()), (0, 2 * MIB));
+    let _other_buffer = pool.select_partition(4).take(MIB);
+    assert_eq!(pool.get_mapped_bytes(), 4 * MIB);
 }

@@ -2,7 +2,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use cistern_code::{Buffer, BufferPool, DropletId, EpochLayout, LayoutError, MissingSymbolsError};
 use cistern_ledger::{ChainCursor, Genesis};
@@ -53,7 +52,6 @@ pub(super) struct Context {
     report: Box<dyn Fn(Report) + Send + Sync>,
     /// Locked from taking a snapshot until it is reported, so that snapshots arrive in order.
     published: Mutex<Published>,
-    has_splicing_sink: AtomicBool,
 }
 
 impl Context {
@@ -70,16 +68,7 @@ impl Context {
             epoch_count: store.get_epoch_count(),
             inventory: get_inventory(&store),
         });
-        Self { genesis, store, pool, options, report, published, has_splicing_sink: false.into() }
-    }
-
-    pub(super) fn note_splicing_sink(&self) {
-        self.has_splicing_sink.store(true, Ordering::Relaxed);
-    }
-
-    /// Returns whether a stream passes the pages of symbols to a pipe.
-    pub(super) fn has_splicing_sink(&self) -> bool {
-        self.has_splicing_sink.load(Ordering::Relaxed)
+        Self { genesis, store, pool, options, report, published }
     }
 
     pub(super) fn report_outcome(&self, outcome: Outcome) {

@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 
 use super::context::{Context, HostError};
 use super::output::OutputPiece;
-use super::placement::Placement;
+use super::scratch::ScratchSpace;
 use super::worker::Worker;
 
 /// With two, a long `solve` does not stop every epoch. Four decode faster than one I/O thread receives.
@@ -54,13 +54,13 @@ pub(super) struct EpochDecoder {
     decoder: Decoder,
     /// The slice of the encoder that `decoder` feeds.
     slice: Option<SliceId>,
-    placement: Placement,
+    scratch: ScratchSpace,
 }
 
 impl EpochDecoder {
     pub(super) fn open(context: &Context, epoch: u64, slice: Option<SliceId>) -> Result<Self, HostError> {
         let layout = context.load_layout(epoch)?;
-        let placement = Placement::new(context, &layout)?;
+        let scratch = ScratchSpace::new(context, &layout)?;
         let mut decoder = Decoder::new(layout.get_graph().clone(), layout.clone(), &context.pool);
         if let Some(slice) = slice {
             decoder.set_encoder(SliceEncoder::new(
@@ -69,7 +69,7 @@ impl EpochDecoder {
                 &context.pool,
             ));
         }
-        Ok(Self { layout, decoder, slice, placement })
+        Ok(Self { layout, decoder, slice, scratch })
     }
 
     pub(super) fn get_symbol_bytes(&self) -> u64 {
@@ -88,12 +88,12 @@ impl EpochDecoder {
         payload: Buffer,
     ) -> Vec<DecodeEvent> {
         let known_count = usize::from(self.layout.get_symbol_count()) - self.decoder.get_unknown_count();
-        let payload = self.placement.place_payload(payload, known_count + self.decoder.get_retained_count());
+        let payload = self.scratch.place_payload(payload, known_count + self.decoder.get_retained_count());
         self.decoder.add_droplet(droplet, source, payload)
     }
 
     pub(super) fn solve(&mut self, offers: &[Offer]) -> SolveResult {
-        self.decoder.set_pool(self.placement.get_overflow_pool());
+        self.decoder.set_pool(self.scratch.get_pool());
         self.decoder.solve(offers)
     }
 
@@ -122,11 +122,7 @@ impl EpochDecoder {
     fn share_symbols(&self, indices: Range<SymbolIndex>) -> DecodedSymbols {
         let symbols =
             indices.filter_map(|index| Some((index, self.decoder.get_symbol(index)?.clone()))).collect();
-        DecodedSymbols {
-            layout: self.layout.clone(),
-            symbols,
-            has_epoch_pool: self.placement.has_epoch_pool(),
-        }
+        DecodedSymbols { layout: self.layout.clone(), symbols }
     }
 }
 
@@ -159,16 +155,11 @@ impl SliceSource {
 pub(super) struct DecodedSymbols {
     layout: Arc<EpochLayout>,
     symbols: FxHashMap<SymbolIndex, VerifiedSymbol>,
-    has_epoch_pool: bool,
 }
 
 impl DecodedSymbols {
     pub(super) fn new(layout: Arc<EpochLayout>, symbols: impl Iterator<Item = VerifiedSymbol>) -> Self {
-        Self {
-            layout,
-            symbols: symbols.map(|symbol| (symbol.get_index(), symbol)).collect(),
-            has_epoch_pool: false,
-        }
+        Self { layout, symbols: symbols.map(|symbol| (symbol.get_index(), symbol)).collect() }
     }
 
     /// Returns the body at `height` in pieces that share the memory of the symbols.
@@ -181,11 +172,7 @@ impl DecodedSymbols {
             (self.layout.list_pieces(height))
                 .map(|piece| {
                     let symbol = self.symbols.get(&piece.symbol)?;
-                    Some(OutputPiece::from_symbol(
-                        symbol,
-                        piece.data_range,
-                        can_splice && self.has_epoch_pool,
-                    ))
+                    Some(OutputPiece::from_symbol(symbol, piece.data_range, can_splice))
                 })
                 .collect()
         });

@@ -36,11 +36,7 @@ impl Executor {
                     Outcome::BodiesStored { source, heights, result }
                 })
             }
-            Job::OpenDecoder { epoch, slice } => self.spawn_decoder_job(epoch, move |context, decoders| {
-                let result = EpochDecoder::open(context, epoch, slice)
-                    .map(|decoder| decoders.entry(epoch).insert_entry(decoder).get().get_symbol_bytes());
-                Outcome::DecoderOpened { epoch, result: context.finish_job(result) }
-            }),
+            Job::OpenDecoder { epoch, slice } => self.open_decoder(epoch, slice),
             Job::Decode { epoch, droplet, source, payload } => {
                 self.spawn_decoder_job(epoch, move |_, decoders| {
                     let events = decoders
@@ -115,7 +111,17 @@ impl Executor {
         });
     }
 
+    fn open_decoder(&self, epoch: u64, slice: Option<SliceId>) {
+        self.open_epochs.lock().insert(epoch);
+        self.spawn_decoder_job(epoch, move |context, decoders| {
+            let result = EpochDecoder::open(context, epoch, slice)
+                .map(|decoder| decoders.entry(epoch).insert_entry(decoder).get().get_symbol_bytes());
+            Outcome::DecoderOpened { epoch, result: context.finish_job(result) }
+        });
+    }
+
     fn close_decoder(&self, epoch: u64) {
+        self.open_epochs.lock().remove(&epoch);
         self.decode_workers.spawn_task(&self.context, epoch, move |_, decoders| _ = decoders.remove(&epoch));
     }
 
