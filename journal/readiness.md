@@ -3,8 +3,8 @@
 ## Problem
 
 A node may report ready only within 20 blocks of the true tip. Liars cannot forge a tip, but all of a node's peers can show a stale
-one, and so can honest peers behind a partition. No count of agreeing peers proves that a tip is recent; only time does. These
-choices rest on the arguments below and on the tests in `crates/protocol/src/readiness.rs`, not on measurements.
+one, and so can honest peers behind a partition. No count of agreeing peers proves that a tip is recent; only time does. The
+choice of clock rests on the arguments below and on the tests in `crates/protocol/src/readiness.rs`.
 
 ## Options for the current time
 
@@ -26,7 +26,25 @@ An estimate that is too late is safe, so the maximum is correct if any one of it
 - A node that restarts with a slow clock has a stored tip that looks recent and no evidence against it. If it expects peers, it waits
   for one sample. The cost is that it is not ready until its first peer announces.
 
+## The first peers
+
+One sample was not enough: a liar can always answer first. In `scenarios/slow-clock.toml`, two of a newcomer's three seeds are
+honest and 200 ms away, and its clock is ten minutes slow. It was ready 26 or 27 blocks behind on 3 of 3 seeds.
+
+| Option | Result |
+| --- | --- |
+| Wait for 8 outbound peers | Rejected unmeasured: the 8 fastest can all lie. |
+| Always wait 3 s | Rejected unmeasured: every start pays it. |
+| **Wait until the first dials have ended, every peer has announced, and none claims over 15 more blocks; at most 3 s** | No violation on 3 of 3 seeds; ready after 1.06 to 1.11 s. |
+
+One honest peer among the first is then enough, since its headers bring a recent certified timestamp. A liar that inflates its tip
+or stays silent costs the full 3 s, once.
+
+The first three versions of the scenario passed on the faulty code. Honest nodes with no delay, and liars whose trigger had not
+passed, supplied the true tip too soon. The stale tip was also a block of the generated history, which is dated years ago and so
+looked old even to the slow clock.
+
 ## Limits
 
-A node's first samples may all come from lying seeds. They can delay readiness until honest peers outnumber them. They can cause a
-false ready only if the local clock is slow too, which is outside the guarantee.
+A false ready needs a slow local clock, lying peers in the majority, and no honest peer heard within the first 3 s or within a
+second of its dial. Lying peers in the majority can delay readiness until honest ones outnumber them.
