@@ -34,6 +34,23 @@ groups:
             {{ $labels.instance }} keeps {{ $value }} epochs raw, because it finds too few holders of distinct
             slices. Its disk use grows at the full rate of the chain.
 
+      - alert: CisternCoverageLow
+        expr: cistern_coverage_alarm == 1
+        labels: { severity: warning }
+        annotations:
+          summary: >-
+            The latest audit of {{ $labels.instance }} found few distinct slices. If other nodes agree, the
+            network needs more storing nodes. See `cistern coverage`.
+
+      - alert: CisternCoverageBelowGuarantee
+        expr: cistern_coverage_margin_slices < 0
+        for: 12h
+        labels: { severity: critical }
+        annotations:
+          summary: >-
+            {{ $labels.instance }} verifies fewer distinct slices than the 60% guarantee needs. Add nodes, or
+            write an archive with `cistern rebuild --output`.
+
       - alert: CisternNotDialable
         expr: cistern_dialable == 0
         for: 30m

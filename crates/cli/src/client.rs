@@ -53,7 +53,7 @@ impl ClientOptions {
         body.read_json().with_context(|| format!("the response to {path} is not that of a Cistern node"))
     }
 
-    fn get_timeout(&self) -> Duration {
+    pub(crate) fn get_timeout(&self) -> Duration {
         Duration::from_secs(self.timeout_s.into())
     }
 

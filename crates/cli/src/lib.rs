@@ -19,7 +19,7 @@ use cistern_node::{NodeError, NodeHooks};
 use clap::{ArgAction, ArgMatches, CommandFactory, FromArgMatches, Parser, Subcommand};
 
 use crate::client::ClientOptions;
-use crate::commands::{import, init, node, rebuild, sign, status, verify};
+use crate::commands::{coverage, import, init, node, rebuild, sign, status, verify};
 pub use crate::genesis::{GenesisParser, set_genesis_parser};
 
 const EXIT_CODES_HELP: &str = "Data goes to standard output; logs and progress go to standard error.\n\
@@ -54,6 +54,8 @@ enum Command {
     },
     /// Show the state of a running node
     Status(status::StatusOptions),
+    /// Show how many distinct slices of each epoch a running node has verified among its peers
+    Coverage(coverage::CoverageOptions),
     /// Check a stopped node's data; exit 1 if any is damaged or missing
     Verify(verify::VerifyOptions),
     /// Compute and sign the manifests of sealed epochs as a validator, and hand them to a node
@@ -115,6 +117,7 @@ fn run_command(matches: &ArgMatches, hooks: NodeHooks) -> Result<()> {
             commands::write_output(&client.fetch(&format!("/v1/blocks/{height}"))?)
         }
         Command::Status(options) => status::show_status(&options),
+        Command::Coverage(options) => coverage::show_coverage(&options),
         Command::Verify(options) => verify::verify_data(options),
         Command::SignManifests(options) => sign::sign_manifests(&options),
         Command::InitNetwork(options) => init::init_network(&options),

@@ -4,11 +4,13 @@ use std::fs;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::Result;
 use cistern_ledger::Genesis;
 use cistern_node::api::{ApiConfig, DEFAULT_MAX_REQUEST_BYTES};
 use cistern_node::{NodeConfig, OutputConfig, OutputTarget};
+use cistern_protocol::coverage::CoverageConfig;
 use cistern_protocol::peering::Scope;
 use clap::{ArgMatches, FromArgMatches};
 use serde::Deserialize;
@@ -88,6 +90,15 @@ pub(crate) struct NodeOptions {
     /// How many holders in one subnet count toward --min-saved-slices [default: 1]
     #[arg(long, value_name = "COUNT", help_heading = "Peers")]
     max_holders_per_subnet: Option<NonZeroU32>,
+
+    /// The mean time between audits, each of which downloads about a third of an epoch [default: 21600]
+    #[arg(long, value_name = "SECONDS", help_heading = "Coverage")]
+    audit_interval_s: Option<NonZeroU32>,
+
+    /// Whether to rebuild up to 8 epochs after an audit that finds low coverage, and keep more droplets of them
+    /// [default: true]
+    #[arg(long, value_name = "BOOL", help_heading = "Coverage")]
+    repair: Option<bool>,
 
     /// The bound on resident memory, such as `512MiB` [default: 1GiB]
     #[arg(long, value_name = "SIZE", help_heading = "Limits")]
@@ -169,6 +180,12 @@ impl NodeOptions {
             max_peers_per_subnet: self.max_peers_per_subnet.map(NonZeroUsize::get),
             allowed_scopes: self.allow_scopes.clone(),
             is_full_rebuild: self.full_rebuild.unwrap_or(false),
+            coverage: CoverageConfig {
+                audit_interval: (self.audit_interval_s).map_or(defaults.coverage.audit_interval, |seconds| {
+                    Duration::from_secs(seconds.get().into())
+                }),
+                is_repair_enabled: self.repair.unwrap_or(defaults.coverage.is_repair_enabled),
+            },
             output,
             ..defaults
         })

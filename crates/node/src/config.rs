@@ -7,6 +7,7 @@ use std::path::PathBuf;
 
 use cistern_code::{SliceId, validate_coding};
 use cistern_ledger::Genesis;
+use cistern_protocol::coverage::CoverageConfig;
 use cistern_protocol::peering::{PeeringConfig, Scope};
 
 use crate::executor::OutputConfig;
@@ -59,6 +60,8 @@ pub struct NodeConfig {
     pub allowed_scopes: Vec<Scope>,
     /// Whether to verify every body of history, even where manifests allow a slice join. `output` implies it.
     pub is_full_rebuild: bool,
+    /// Audit and repair.
+    pub coverage: CoverageConfig,
     /// Where the node writes the block stream. The default is nowhere.
     pub output: Option<OutputConfig>,
     /// The last height that is written to `output`. The node then fetches only the epochs from the output's
@@ -83,6 +86,7 @@ impl NodeConfig {
             max_peers_per_subnet: None,
             allowed_scopes: Vec::new(),
             is_full_rebuild: false,
+            coverage: CoverageConfig::default(),
             output: None,
             until_height: None,
         }

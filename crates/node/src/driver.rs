@@ -211,6 +211,13 @@ impl Driver {
     fn handle_command(&mut self, command: Command) -> Flow {
         match command {
             Command::GetStatus(reply) => _ = reply.send(self.get_status()),
+            Command::TakeCoverageSnapshot(epochs, reply) => {
+                _ = reply.send(self.node.protocol.take_coverage_snapshot(epochs))
+            }
+            Command::RequestAudit(epoch, reply) => {
+                self.node.protocol.request_audit(epoch);
+                _ = reply.send(());
+            }
             Command::SubmitBlocks(records, reply) => {
                 self.node.executor.submit_blocks(records, move |result| _ = reply.send(result));
             }

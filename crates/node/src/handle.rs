@@ -1,9 +1,11 @@
 //! The interface through which other tasks and threads use a running node.
 
 use std::net::SocketAddr;
+use std::ops::Range;
 
 use bytes::Bytes;
 use cistern_ledger::Genesis;
+use cistern_protocol::coverage::{CoverageReport, CoverageSnapshot};
 use cistern_protocol::{LocalError, Status, StreamId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
@@ -36,6 +38,8 @@ pub struct NodeStopped;
 /// What a handle asks of the driver.
 pub(crate) enum Command {
     GetStatus(oneshot::Sender<NodeStatus>),
+    TakeCoverageSnapshot(Range<u64>, oneshot::Sender<CoverageSnapshot>),
+    RequestAudit(Option<u64>, oneshot::Sender<()>),
     SubmitBlocks(Bytes, oneshot::Sender<Result<u64, SubmitError>>),
     SubmitManifest(ManifestSubmission, oneshot::Sender<Result<bool, SubmitManifestError>>),
     GetManifestProgress(u64, oneshot::Sender<ManifestProgress>),
@@ -66,6 +70,17 @@ impl NodeHandle {
     /// Computes the node's status, readiness included, from the clocks at the time of the call.
     pub async fn get_status(&self) -> Result<NodeStatus, NodeStopped> {
         self.call_driver(Command::GetStatus).await
+    }
+
+    /// Returns what the latest audit shows of the sealed ones among `epochs`. It needs a tokio runtime.
+    pub async fn get_coverage(&self, epochs: Range<u64>) -> Result<CoverageReport, NodeStopped> {
+        let snapshot = self.call_driver(|reply| Command::TakeCoverageSnapshot(epochs, reply)).await?;
+        tokio::task::spawn_blocking(|| snapshot.build_report()).await.map_err(|_| NodeStopped)
+    }
+
+    /// Asks for an audit of the sealed `epoch`, or of a random one. The status has `is_auditing` until it ends.
+    pub async fn request_audit(&self, epoch: Option<u64>) -> Result<(), NodeStopped> {
+        self.call_driver(|reply| Command::RequestAudit(epoch, reply)).await
     }
 
     /// Verifies and durably stores the block stream `records`, and returns the next height that the node

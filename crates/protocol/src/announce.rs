@@ -57,6 +57,7 @@ impl Announcer {
             slice_epochs: limit_ranges(&inventory.slice_epochs),
             raw_heights: limit_ranges(&inventory.raw_heights),
             manifest_epochs: limit_ranges(&inventory.manifest_epochs),
+            repair_epochs: merge_excess_ranges(&inventory.repair_epochs),
             ..Announcement::default()
         };
         if next == self.current {
@@ -67,6 +68,7 @@ impl Announcer {
             != self.current.raw_heights.first().map(|heights| heights.start);
         if has_pruned
             || next.manifest_epochs != self.current.manifest_epochs
+            || next.repair_epochs != self.current.repair_epochs
             || next.slice != self.current.slice
             || next.slice_epochs != self.current.slice_epochs
         {
@@ -190,6 +192,13 @@ impl Announcer {
             .iter()
             .for_each(|&(_, connection)| self.send_announcement(context, connection));
     }
+}
+
+/// A superset of `set` in which the ranges beyond the limit are one.
+fn merge_excess_ranges(set: &RangeSet<u64>) -> RangeSet<u64> {
+    let excess = set.iter().nth(MAX_ANNOUNCED_RANGES - 1).zip(set.last());
+    let merged = excess.map(|(first, last)| first.start..last.end);
+    set.iter().take(MAX_ANNOUNCED_RANGES - 1).cloned().chain(merged).collect()
 }
 
 /// The first ranges of `set` and its last one, which holds the newest blocks.

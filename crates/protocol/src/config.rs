@@ -5,6 +5,7 @@ use std::ops::Range;
 use cistern_code::{EpochSummary, SliceId};
 use cistern_ledger::{ChainId, CodingParameters};
 
+use crate::coverage::CoverageConfig;
 use crate::job::Inventory;
 use crate::message::Tip;
 use crate::peering::PeeringConfig;
@@ -32,6 +33,8 @@ pub struct Config {
     pub read_budget_bytes: u64,
     /// How many holders in one subnet count toward `min_saved_slices`.
     pub max_holders_per_subnet: u32,
+    /// Audit and repair.
+    pub coverage: CoverageConfig,
     /// Seeds every random choice. Peers must not be able to guess it.
     pub random_seed: [u8; 32],
 }

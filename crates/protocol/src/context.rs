@@ -13,6 +13,7 @@ use crate::job::{JobError, LocalError};
 use crate::local::LocalChain;
 use crate::message::Request;
 use crate::peering::Peering;
+use crate::repair_lists::RepairLists;
 use crate::transfer::{Peer, Peers, Requester, Requests};
 
 /// How long a job that failed locally waits before it runs again.
@@ -28,6 +29,7 @@ pub(crate) struct Context {
     pub(crate) peering: Peering,
     pub(crate) peers: Peers,
     pub(crate) requests: Requests,
+    pub(crate) repair_lists: RepairLists,
     pub(crate) actions: Actions,
     pub(crate) rng: Xoshiro256PlusPlus,
     pub(crate) verified_bytes: u64,

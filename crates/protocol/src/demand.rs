@@ -24,8 +24,8 @@ pub(crate) enum PeerNeed {
     Following,
     /// A newer tip or a raw body that the current peers lack.
     Searching,
-    /// Holders of this epoch's slices, to check that it is saved.
-    Saving { epoch: u64 },
+    /// Holders of this epoch's slices, to check that it is saved or to audit it.
+    Checking { epoch: u64 },
     /// Holders of this epoch's slices and of later ones, to rebuild them.
     Rebuilding { epoch: u64, is_stalled: bool },
 }
@@ -41,7 +41,7 @@ impl PeerDemand {
             PeerNeed::Following => (0, false),
             PeerNeed::Searching => (SEARCH_OUTBOUND_COUNT, true),
             // Twice the minimum leaves room for a third of liars and for duplicate slices.
-            PeerNeed::Saving { .. } => (2 * context.config.coding.min_saved_slices as usize, true),
+            PeerNeed::Checking { .. } => (2 * context.config.coding.min_saved_slices as usize, true),
             PeerNeed::Rebuilding { is_stalled, .. } => (REBUILD_OUTBOUND_COUNT, is_stalled),
         };
         context.peering.set_demand(Demand { outbound_count, is_short });
@@ -74,7 +74,7 @@ fn find_replacement_reason(context: &Context, peer: &Peer, need: PeerNeed) -> Op
     match need {
         PeerNeed::Following => None,
         PeerNeed::Searching => Some("has no block that this node lacks"),
-        PeerNeed::Saving { epoch } | PeerNeed::Rebuilding { epoch, .. } if !peer.has_slice(epoch) => {
+        PeerNeed::Checking { epoch } | PeerNeed::Rebuilding { epoch, .. } if !peer.has_slice(epoch) => {
             Some("holds no slice of the epoch in progress")
         }
         _ if peer.is_suspect() => Some("failed to send data that it announced"),
@@ -82,6 +82,6 @@ fn find_replacement_reason(context: &Context, peer: &Peer, need: PeerNeed) -> Op
         PeerNeed::Rebuilding { .. } => {
             peer.get_service_time_s(request_bytes).filter(|time_s| *time_s > slow_time_s).map(|_| "is slow")
         }
-        PeerNeed::Saving { .. } => None,
+        PeerNeed::Checking { .. } => None,
     }
 }

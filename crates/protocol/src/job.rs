@@ -93,8 +93,16 @@ pub enum Job {
         /// The responses.
         samples: Vec<Sample>,
     },
-    /// Durably record that an epoch is saved. It changes the inventory and has no outcome of its own.
-    MarkSaved(u64),
+    /// Durably record that epochs are saved. It changes the inventory and has no outcome of its own.
+    MarkSaved(Range<u64>),
+    /// Encode droplets from a complete decoder, and durably add those that fit under the storage cap to the
+    /// stored slice. Gives [`Outcome::RepairDropletsStored`].
+    StoreRepairDroplets {
+        /// The epoch's index.
+        epoch: u64,
+        /// The droplets, most useful first.
+        droplets: Vec<DropletId>,
+    },
     /// Delete the raw bodies of an epoch whose slice is durable. Gives [`Outcome::Pruned`].
     Prune(u64),
     /// Read the data for a peer's request. Gives [`Outcome::Served`].
@@ -166,6 +174,8 @@ pub enum Outcome {
     SymbolSizeLoaded { epoch: u64, result: Result<u64, LocalError> },
     /// Answers [`Job::CheckSamples`] with each sample's sender and whether it is correct.
     SamplesChecked { epoch: u64, result: Result<Vec<(ConnectionId, bool)>, LocalError> },
+    /// Answers [`Job::StoreRepairDroplets`] with the number that fit.
+    RepairDropletsStored { epoch: u64, result: Result<usize, LocalError> },
     /// Answers [`Job::Prune`].
     Pruned { epoch: u64, result: Result<(), LocalError> },
     /// Answers [`Job::Manifest`].
@@ -189,6 +199,8 @@ pub struct Inventory {
     pub manifest_epochs: RangeSet<u64>,
     /// The epochs for which a validator has submitted a manifest that has no quorum yet.
     pub draft_epochs: RangeSet<u64>,
+    /// The epochs whose stored slice has repair droplets.
+    pub repair_epochs: RangeSet<u64>,
 }
 
 /// A fault of this host, such as a full disk. It blames no peer, and the job is tried again.

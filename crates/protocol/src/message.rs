@@ -112,6 +112,11 @@ pub enum Request {
         /// The server's slice.
         slice: SliceId,
     },
+    /// The slots of the server's repair droplets, as at most three little-endian `u32`.
+    RepairList {
+        /// The epoch's index.
+        epoch: u64,
+    },
 }
 
 /// Why a request gets no data. No refusal is a lie.
@@ -148,6 +153,9 @@ pub struct Announcement {
     /// The epochs whose manifest the sender holds.
     #[serde(deserialize_with = "crate::wire::deserialize_range_set")]
     pub manifest_epochs: RangeSet<u64>,
+    /// A superset of the epochs for which the sender holds repair droplets.
+    #[serde(deserialize_with = "crate::wire::deserialize_range_set")]
+    pub repair_epochs: RangeSet<u64>,
 }
 
 /// The newest header of a chain.

@@ -1,19 +1,19 @@
 //! Deciding that a raw epoch is saved, by challenging the holders of its slices.
 //!
 //! A claim counts for nothing. A holder counts once this node has dialed it and has compared a random range
-//! of a random droplet with the raw epoch. Keys are free, so each subnet counts only a few times.
+//! of a random droplet with the raw epoch.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cistern_code::{Buffer, DropletId, SLICE_DROPLET_COUNT, SliceId};
+use cistern_code::{Buffer, DropletId, SLICE_DROPLET_COUNT};
 use rand::RngExt;
 
 use crate::context::Context;
+use crate::holders::{Holder, count_distinct_slices, has_enough_holders};
 use crate::ids::ConnectionId;
 use crate::job::{Job, LocalError, Sample};
 use crate::message::Request;
-use crate::peering::Subnet;
 use crate::transfer::{PendingRequest, Requester};
 
 const SAMPLE_BYTES: u64 = 256;
@@ -23,36 +23,13 @@ const CHALLENGE_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long samples wait for those of slower holders. Each check reads the whole raw epoch.
 const SAMPLE_BATCH_DELAY: Duration = Duration::from_secs(2);
 
-/// A dialable peer that holds a slice of an epoch.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Holder {
-    slice: SliceId,
-    subnet: Subnet,
-}
-
-impl Holder {
-    pub(crate) fn from_dialable_peer(
-        context: &Context,
-        connection: ConnectionId,
-        slice: SliceId,
-    ) -> Option<Self> {
-        let info = &context.peers.get(connection)?.info;
-        (info.is_outbound || context.peering.is_dialable(info.key))
-            .then_some(Self { slice, subnet: info.subnet })
-    }
-}
-
-/// Whether `holders` have `min_saved_slices` distinct slices within the cap for each subnet.
-pub(crate) fn has_enough_holders<'a>(context: &Context, holders: impl Iterator<Item = &'a Holder>) -> bool {
-    let mut slices = BTreeSet::new();
-    let mut subnet_counts = BTreeMap::<Subnet, u32>::new();
-    for holder in holders {
-        let subnet_count = subnet_counts.entry(holder.subnet).or_default();
-        if *subnet_count < context.config.max_holders_per_subnet && slices.insert(holder.slice) {
-            *subnet_count += 1;
-        }
-    }
-    slices.len() >= context.config.coding.min_saved_slices as usize
+/// The distinct slices of one epoch that a challenge has found, within the cap for each subnet.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ChallengeProgress {
+    /// Those that connected peers announce.
+    pub claimed_slice_count: u32,
+    /// Those of which a dialable holder sent a correct sample. None is asked while too few are claimed.
+    pub confirmed_slice_count: u32,
 }
 
 #[derive(Debug)]
@@ -76,9 +53,28 @@ pub(crate) struct Saver {
     /// Epochs take turns, so that one that cannot be saved does not hold back the others.
     next_epoch: u64,
     poll_at: Duration,
+    /// An epoch outside the store. If it is set, no other is challenged.
+    archived_epoch: Option<u64>,
 }
 
 impl Saver {
+    pub(crate) fn get_archived_epoch(&self) -> Option<u64> {
+        self.archived_epoch
+    }
+
+    pub(crate) fn set_archived_epoch(&mut self, epoch: u64) {
+        (self.archived_epoch, self.challenge, self.poll_at) = (Some(epoch), None, Duration::ZERO);
+    }
+
+    pub(crate) fn get_progress(&self, context: &Context) -> ChallengeProgress {
+        let epoch = self.find_unsaved_epoch(context);
+        let confirmed = self.challenge.iter().flat_map(|challenge| &challenge.confirmed);
+        ChallengeProgress {
+            claimed_slice_count: epoch.map_or(0, |epoch| count_claimed_slices(context, epoch)),
+            confirmed_slice_count: count_distinct_slices(context, confirmed),
+        }
+    }
+
     /// The raw epochs whose slice is stored and that are not saved.
     fn iter_unsaved_epochs(context: &Context) -> impl Iterator<Item = u64> {
         let local = &context.local;
@@ -92,6 +88,7 @@ impl Saver {
     pub(crate) fn find_unsaved_epoch(&self, context: &Context) -> Option<u64> {
         let find_next = || Self::iter_unsaved_epochs(context).find(|&epoch| epoch >= self.next_epoch);
         (self.challenge.as_ref().map(|challenge| challenge.epoch))
+            .or(self.archived_epoch)
             .or_else(find_next)
             .or_else(|| Self::iter_unsaved_epochs(context).next())
     }
@@ -133,7 +130,7 @@ impl Saver {
             }
         }
         if has_enough_holders(context, challenge.confirmed.iter()) {
-            context.actions.run_job(Job::MarkSaved(challenge.epoch));
+            context.actions.run_job(Job::MarkSaved(challenge.epoch..challenge.epoch + 1));
             self.challenge = None;
             self.poll_at = context.get_time() + POLL_INTERVAL;
         }
@@ -179,10 +176,7 @@ impl Saver {
     fn start_challenge(&mut self, context: &mut Context) {
         let Some(epoch) = self.find_unsaved_epoch(context) else { return };
         self.next_epoch = epoch + 1;
-        let claims: Vec<Holder> = (context.peers.iter().filter(|(_, peer)| peer.has_slice(epoch)))
-            .map(|(_, peer)| Holder { slice: peer.announcement.slice, subnet: peer.info.subnet })
-            .collect();
-        if !has_enough_holders(context, claims.iter()) {
+        if count_claimed_slices(context, epoch) < context.config.coding.min_saved_slices {
             return;
         }
         self.is_job_running = true;
@@ -198,6 +192,13 @@ impl Saver {
             confirmed: Vec::new(),
         });
     }
+}
+
+fn count_claimed_slices(context: &Context, epoch: u64) -> u32 {
+    let claims: Vec<Holder> = (context.peers.iter().filter(|(_, peer)| peer.has_slice(epoch)))
+        .map(|(_, peer)| Holder { slice: peer.announcement.slice, subnet: peer.info.subnet })
+        .collect();
+    count_distinct_slices(context, claims.iter())
 }
 
 impl Challenge {

@@ -3,6 +3,7 @@
 use cistern_code::SliceId;
 use serde::{Deserialize, Serialize};
 
+use crate::coverage::CoverageStatus;
 use crate::peering::PeeringStatus;
 
 /// How a node has verified sealed history.
@@ -63,6 +64,9 @@ pub struct Status {
     pub verified_bytes: u64,
     /// The latest fault of this host, while it lasts.
     pub local_error: Option<String>,
+    /// Audit and repair.
+    #[serde(flatten)]
+    pub coverage: CoverageStatus,
     /// Connections, bans and reachability.
     #[serde(flatten)]
     pub peering: PeeringStatus,

@@ -60,7 +60,7 @@ fn create_vectors() -> Vec<(Control, &'static str)> {
     vec![
         (Control::Peering(PeeringMessage::Hello(Box::new(hello))), HELLO_BODY),
         (Control::Peering(PeeringMessage::Goodbye("x".into())), "00 01 0178"),
-        (Control::Announce(Box::new(announcement)), "01 01 00 05 02 0002 0409 00 00"),
+        (Control::Announce(Box::new(announcement)), "01 01 00 05 02 0002 0409 00 00 00 00"),
         (create_request(Request::Headers { heights: 0..256 }), "02 07 00 00 8002"),
         (create_request(Request::Bodies { heights: 1..2 }), "02 07 01 01 02"),
         (create_request(Request::Droplet { epoch: 2, droplet }), "02 07 02 02 ac02 0b"),
@@ -68,6 +68,7 @@ fn create_vectors() -> Vec<(Control, &'static str)> {
             create_request(Request::DropletRange { epoch: 2, droplet, range: 1..9 }),
             "02 07 03 02 ac02 0b 01 09",
         ),
+        (create_request(Request::RepairList { epoch: 2 }), "02 07 06 02"),
         (Control::Cancel { id: ID }, "03 07"),
         (Control::Refuse { id: ID, refusal: Refusal::Busy { retry_after_ms: 100 } }, "04 07 00 64"),
     ]

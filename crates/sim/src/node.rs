@@ -305,6 +305,7 @@ impl Node {
             read_budget_bytes: defaults.get_read_budget_bytes(),
             decode_budget_bytes: defaults.get_decode_budget_bytes(),
             max_holders_per_subnet: defaults.max_holders_per_subnet,
+            coverage: defaults.coverage,
             random_seed: self.rng.random(),
         }
     }

@@ -7,7 +7,7 @@ use cistern_code::{DropletId, SLICE_DROPLET_COUNT, SliceId};
 use cistern_ledger::CHECKPOINT_INTERVAL;
 use cistern_protocol::{
     CopyId, Inventory, MAX_BODIES_PER_REQUEST, MAX_BODY_BATCH_BYTES, MAX_HEADERS_PER_REQUEST, Request,
-    StoredState,
+    StoredState, encode_repair_list,
 };
 use cistern_testnet::runner::NodePlan;
 use rand::seq::IteratorRandom;
@@ -20,6 +20,8 @@ use crate::payload::Payload;
 
 /// The most slices and the most bodies that one `damage` event destroys.
 const MAX_DAMAGED_COUNT: usize = 4;
+/// The share of an epoch that its droplets may take: the storage cap, less headers and file overhead.
+const DROPLET_SHARE: f64 = 0.0149;
 
 pub struct Store {
     pub secret_key: [u8; 32],
@@ -30,6 +32,7 @@ pub struct Store {
     pub inventory: Inventory,
     /// The validators that have signed each draft manifest.
     pub drafts: BTreeMap<u64, BTreeSet<u16>>,
+    pub repair_droplets: BTreeMap<u64, Vec<DropletId>>,
     pub address_book: Vec<u8>,
 }
 
@@ -42,6 +45,7 @@ impl Store {
             slice: plan.slice_id,
             inventory: Inventory::default(),
             drafts: BTreeMap::new(),
+            repair_droplets: BTreeMap::new(),
             address_book: Vec::new(),
         }
     }
@@ -60,6 +64,7 @@ impl Store {
             manifest_epochs: if chain.blocks.has_manifests() { epochs.clone() } else { RangeSet::new() },
             draft_epochs: RangeSet::new(),
             verified_epochs: epochs,
+            ..Inventory::default()
         };
     }
 
@@ -90,13 +95,30 @@ impl Store {
         self.inventory.raw_heights.gaps(heights).next().is_none()
     }
 
+    /// Adds the first of `droplets` that fit under the storage cap, and returns their number.
+    pub fn add_repair_droplets(&mut self, chain: &Chain, epoch: u64, mut droplets: Vec<DropletId>) -> usize {
+        let symbols = chain.get_epoch(epoch);
+        let capacity =
+            symbols.summary.body_bytes as f64 * DROPLET_SHARE / symbols.get_real_symbol_bytes() as f64;
+        let held = self.repair_droplets.entry(epoch).or_default();
+        droplets.truncate((capacity as usize).saturating_sub(SLICE_DROPLET_COUNT as usize + held.len()));
+        held.extend(&droplets);
+        if !held.is_empty() {
+            self.inventory.repair_epochs.insert(epoch..epoch + 1);
+        }
+        droplets.len()
+    }
+
     /// Returns `None` if the data is not held or the request exceeds a limit.
     pub fn read_response(&self, chain: &Chain, request: &Request) -> Option<Payload> {
         let has_valid_count =
             |heights: &Range<u64>, limit| (1..=limit).contains(&heights.end.saturating_sub(heights.start));
+        let list_repair_droplets =
+            |epoch: u64| self.repair_droplets.get(&epoch).into_iter().flatten().copied();
         let find_epoch = |epoch: u64, droplet: DropletId| {
             let is_in_slice = Some(droplet.slice) == self.slice && droplet.slot < SLICE_DROPLET_COUNT;
-            (is_in_slice && self.inventory.slice_epochs.contains(&epoch)).then(|| chain.get_epoch(epoch))
+            let is_held = is_in_slice || list_repair_droplets(epoch).any(|held| held == droplet);
+            (is_held && self.inventory.slice_epochs.contains(&epoch)).then(|| chain.get_epoch(epoch))
         };
         match request {
             Request::Headers { heights } => (has_valid_count(heights, MAX_HEADERS_PER_REQUEST)
@@ -113,6 +135,9 @@ impl Store {
             }
             &Request::DropletHashes { epoch, slice } => find_epoch(epoch, DropletId { slice, slot: 0 })
                 .map(|_| encode_droplet_hashes(CopyId { epoch, slice })),
+            &Request::RepairList { epoch } => {
+                Some(Payload::from_buffer(&encode_repair_list(list_repair_droplets(epoch))))
+            }
             &Request::DropletRange { epoch, droplet, ref range } => find_epoch(epoch, droplet)
                 .filter(|epoch| !range.is_empty() && range.end <= epoch.get_real_symbol_bytes())
                 .map(|epoch| epoch.encode_sample(droplet, range)),

@@ -162,7 +162,7 @@ fn every_described_get_operation_is_served() {
     let (_, description) = node.get_json("/v1/openapi.json");
     let paths = description["paths"].as_object().unwrap();
     assert!(paths.contains_key("/v1/status"));
-    for path in paths.keys() {
+    for path in paths.keys().filter(|&path| paths[path].get("get").is_some()) {
         let query = if path == "/v1/blocks" { "?from=0" } else { "" };
         assert!(!node.get_bytes(&(path.replace("{height}", "0") + query)).is_empty(), "{path}");
     }

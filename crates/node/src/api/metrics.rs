@@ -3,7 +3,7 @@
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use prometheus_client::encoding::{EncodeMetric, MetricEncoder};
+use prometheus_client::encoding::{EncodeGaugeValue, EncodeMetric, MetricEncoder};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::registry::Registry;
@@ -22,11 +22,11 @@ pub(super) async fn get_metrics(State(node): State<NodeHandle>) -> Result<impl I
 
 /// A gauge that has a description and no sample while its value is `None`.
 #[derive(Debug)]
-struct OptionalGauge(Option<u64>);
+struct OptionalGauge<Value>(Option<Value>);
 
-impl EncodeMetric for OptionalGauge {
+impl<Value: EncodeGaugeValue> EncodeMetric for OptionalGauge<Value> {
     fn encode(&self, mut encoder: MetricEncoder) -> std::fmt::Result {
-        self.0.map_or(Ok(()), |value| encoder.encode_gauge(&value))
+        self.0.as_ref().map_or(Ok(()), |value| encoder.encode_gauge(value))
     }
 
     fn metric_type(&self) -> MetricType {
@@ -38,6 +38,7 @@ impl EncodeMetric for OptionalGauge {
 fn create_registry(node: &NodeStatus) -> Registry {
     let status = &node.protocol;
     let peering = &status.peering;
+    let coverage = &status.coverage;
     let gauges = [
         ("ready", "1 if the node is provably within 20 blocks of the tip", Some(status.ready.into())),
         ("header_height", "The newest certified header", status.header_height),
@@ -51,6 +52,9 @@ fn create_registry(node: &NodeStatus) -> Registry {
         ("sealed_epochs", "Sealed epochs", Some(status.sealed_epoch_count)),
         ("slice_epochs", "Sealed epochs of which the node holds its slice", Some(status.slice_epoch_count)),
         ("unsaved_epochs", "Sealed epochs kept raw until they are saved", Some(status.unsaved_epoch_count)),
+        ("repair_epochs", "Epochs of which the node holds repair droplets", Some(coverage.repair_epoch_count)),
+        ("live_slices", "Verified distinct slices of the least covered epoch", coverage.live_slice_count.map(u64::from)),
+        ("coverage_alarm", "1 while the latest audit shows low coverage", Some(coverage.coverage_alarm.is_some().into())),
         ("sealed_bytes", "Body bytes in sealed epochs", Some(status.sealed_bytes)),
         ("remaining_bytes", "Body bytes in sealed epochs that are still to fetch", Some(status.remaining_bytes)),
         ("stored_bytes", "The size of the data directory", Some(node.stored_bytes)),
@@ -63,12 +67,14 @@ fn create_registry(node: &NodeStatus) -> Registry {
     let counters = [
         ("downloaded_bytes", "Bytes read from peer sockets", node.downloaded_bytes),
         ("uploaded_bytes", "Bytes written to peer sockets", node.uploaded_bytes),
+        ("audits", "Audits that have ended", coverage.audit_count),
         ("verified_bytes", "Bytes that passed verification", status.verified_bytes),
     ];
     let mut registry = Registry::with_prefix("cistern");
     for (name, help, value) in gauges {
         registry.register(name, help, OptionalGauge(value));
     }
+    registry.register("coverage_margin_slices", "live_slices minus min_saved_slices", OptionalGauge(coverage.coverage_margin));
     for (name, help, value) in counters {
         registry.register(name, help, ConstCounter::new(value));
     }

@@ -1,6 +1,7 @@
 //! The HTTP API: status, block reads, block submission, metrics and the status page.
 
 mod assets;
+mod coverage;
 mod error;
 mod guard;
 mod manifests;
@@ -82,6 +83,8 @@ fn create_router(node: NodeHandle, max_request_bytes: u64) -> Router {
     assets::create_asset_router()
         .route("/metrics", get(metrics::get_metrics))
         .route("/v1/status", get(status::get_status))
+        .route("/v1/coverage", get(coverage::get_coverage))
+        .route("/v1/audits", post(coverage::request_audit))
         .route("/v1/ready", get(status::get_readiness))
         .route(
             "/v1/blocks",

@@ -188,5 +188,6 @@ fn get_inventory(store: &Store) -> Inventory {
         verified_epochs: store.get_verified_epochs(),
         manifest_epochs: store.get_manifest_epochs(),
         draft_epochs: store.get_draft_epochs(),
+        repair_epochs: store.get_repair_epochs(),
     }
 }

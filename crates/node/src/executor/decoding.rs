@@ -102,8 +102,12 @@ impl EpochDecoder {
     pub(super) fn take_slice(&mut self, slice: SliceId) -> SliceSource {
         match self.decoder.take_encoder().filter(|_| self.slice == Some(slice)) {
             Some(encoder) => SliceSource::Encoder(Box::new(encoder)),
-            None => SliceSource::Symbols(self.share_symbols(0..self.layout.get_symbol_count())),
+            None => SliceSource::Symbols(self.share_all_symbols()),
         }
+    }
+
+    pub(super) fn share_all_symbols(&self) -> DecodedSymbols {
+        self.share_symbols(0..self.layout.get_symbol_count())
     }
 
     /// Shares the known symbols that hold the bodies of `heights` with another thread.
@@ -138,16 +142,10 @@ impl SliceSource {
         slice: SliceId,
         pool: &BufferPool,
     ) -> Result<Vec<VerifiedDroplet>, HostError> {
-        let encoder = match self {
-            Self::Encoder(encoder) => *encoder,
-            Self::Symbols(decoded) => {
-                let mut encoder =
-                    SliceEncoder::new(decoded.layout.get_graph(), DropletId::list_slice(slice), pool);
-                decoded.symbols.values().for_each(|symbol| encoder.add_symbol(symbol));
-                encoder
-            }
-        };
-        Ok(encoder.finish()?)
+        match self {
+            Self::Encoder(encoder) => Ok(encoder.finish()?),
+            Self::Symbols(decoded) => decoded.encode_droplets(DropletId::list_slice(slice), pool),
+        }
     }
 }
 
@@ -160,6 +158,16 @@ pub(super) struct DecodedSymbols {
 impl DecodedSymbols {
     pub(super) fn new(layout: Arc<EpochLayout>, symbols: impl Iterator<Item = VerifiedSymbol>) -> Self {
         Self { layout, symbols: symbols.map(|symbol| (symbol.get_index(), symbol)).collect() }
+    }
+
+    pub(super) fn encode_droplets(
+        &self,
+        droplets: impl IntoIterator<Item = DropletId>,
+        pool: &BufferPool,
+    ) -> Result<Vec<VerifiedDroplet>, HostError> {
+        let mut encoder = SliceEncoder::new(self.layout.get_graph(), droplets, pool);
+        self.symbols.values().for_each(|symbol| encoder.add_symbol(symbol));
+        Ok(encoder.finish()?)
     }
 
     /// Returns the body at `height` in pieces that share the memory of the symbols.

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use cistern_code::{SliceId, SolveResult, VerifiedDroplet};
+use cistern_code::{DropletId, SliceId, SolveResult, VerifiedDroplet};
 use cistern_protocol::{BlockOrigin, Job, JobError, LocalError, Outcome, StreamId};
 
 use super::chain::{self, BlockError};
@@ -53,6 +53,7 @@ impl Executor {
             }),
             Job::CloseDecoder(epoch) => self.close_decoder(epoch),
             Job::StoreSlice { epoch, slice, origin } => self.store_slice(epoch, slice, origin),
+            Job::StoreRepairDroplets { epoch, droplets } => self.store_repair_droplets(epoch, droplets),
             Job::Deliver { stream, heights, origin } => self.deliver_blocks(stream, heights, origin),
             Job::Read(job) => self.spawn_cache_task(move |context, cache| {
                 if let Some(outcome) = cache.run_job(context, job) {
@@ -67,10 +68,10 @@ impl Executor {
                 let result = context.finish_job(slices::check_samples(context, epoch, &samples));
                 Outcome::SamplesChecked { epoch, result }
             }),
-            Job::MarkSaved(epoch) => self.context.spawn_task(&self.state_worker, move |context| {
+            Job::MarkSaved(epochs) => self.context.spawn_task(&self.state_worker, move |context| {
                 context.finish_background_task(
-                    "marking an epoch as saved",
-                    context.store.mark_epochs_saved(epoch..epoch + 1),
+                    "marking epochs as saved",
+                    context.store.mark_epochs_saved(epochs),
                 );
             }),
             Job::Prune(epoch) => self.spawn_job(&self.slice_worker, move |context| Outcome::Pruned {
@@ -141,6 +142,21 @@ impl Executor {
                     slice,
                     source.and_then(|source| source.encode_slice(slice, &context.pool)),
                 );
+            });
+        });
+    }
+
+    fn store_repair_droplets(&self, epoch: u64, droplets: Vec<DropletId>) {
+        let slice_worker = Arc::clone(&self.slice_worker);
+        self.decode_workers.spawn_task(&self.context, epoch, move |context, decoders| {
+            let symbols = get_decoder(decoders, epoch).map(|decoder| decoder.share_all_symbols());
+            context.spawn_task(&slice_worker, move |context| {
+                let result = symbols
+                    .and_then(|symbols| slices::store_repair_droplets(context, epoch, droplets, &symbols));
+                context.report_outcome(Outcome::RepairDropletsStored {
+                    epoch,
+                    result: context.finish_job(result),
+                });
             });
         });
     }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use cistern_code::Buffer;
 use cistern_protocol::{
     MAX_BODIES_PER_REQUEST, MAX_BODY_BATCH_BYTES, MAX_HEADER_PAYLOAD_BYTES, MAX_HEADERS_PER_REQUEST, Refusal,
-    Request,
+    Request, encode_repair_list,
 };
 use cistern_store::StoreError;
 
@@ -50,6 +50,9 @@ fn read_response(context: &Context, request: Request) -> ReadResult {
         Request::DropletHashes { epoch, slice } => {
             let hashes = context.store.read_attachment(epoch)?.filter(|hashes| !hashes.is_empty());
             Ok(hashes.filter(|_| slice == context.store.get_slice_id()).map(|hashes| hashes.to_vec().into()))
+        }
+        Request::RepairList { epoch } => {
+            Ok(Some(encode_repair_list(context.store.read_droplet_ids(epoch)?).into()))
         }
         Request::DropletRange { epoch, droplet, range } => {
             match (range.start.try_into(), range.end.try_into()) {

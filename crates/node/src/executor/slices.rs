@@ -10,6 +10,7 @@ use cistern_protocol::{ConnectionId, Sample};
 use cistern_store::{Store, StoreError};
 
 use super::context::{Context, HostError};
+use super::decoding::DecodedSymbols;
 
 /// Verifies the bodies of an epoch and encodes droplets from them, with one hashing pass and one body in
 /// memory at a time.
@@ -75,18 +76,41 @@ pub(super) fn prune_epoch(store: &Store, epoch: u64) -> Result<(), StoreError> {
     store.prune_epoch(epoch)
 }
 
+/// Adds the first of `droplets` that fit under the storage cap to the stored slice, and returns their number.
+pub(super) fn store_repair_droplets(
+    context: &Context,
+    epoch: u64,
+    mut droplets: Vec<DropletId>,
+    symbols: &DecodedSymbols,
+) -> Result<usize, HostError> {
+    droplets.truncate(context.store.read_repair_capacity(epoch)? as usize);
+    let droplets = symbols.encode_droplets(droplets, &context.pool)?;
+    context.store.extend_slice(epoch, &droplets, None)?;
+    Ok(droplets.len())
+}
+
 pub(super) fn check_samples(
     context: &Context,
     epoch: u64,
     samples: &[Sample],
 ) -> Result<Vec<(ConnectionId, bool)>, HostError> {
     let layout = context.load_layout(epoch)?;
+    let bodies = layout.get_heights().map(|height| context.read_body(height));
+    compare_samples(layout, samples, bodies)
+}
+
+/// Returns each sample's sender, and whether the sample matches `bodies`, which are all of the epoch's.
+pub(crate) fn compare_samples<Body: AsRef<[u8]>, E: From<LayoutError>>(
+    layout: Arc<EpochLayout>,
+    samples: &[Sample],
+    bodies: impl Iterator<Item = Result<Body, E>>,
+) -> Result<Vec<(ConnectionId, bool)>, E> {
     let heights = layout.get_heights();
     let requests =
         samples.iter().map(|sample| (sample.droplet, sample.range.start as usize..sample.range.end as usize));
     let mut sampler = DropletSampler::new(layout, requests)?;
-    for height in heights {
-        sampler.add_body(height, &context.read_body(height)?)?;
+    for (height, body) in heights.zip(bodies) {
+        sampler.add_body(height, body?.as_ref())?;
     }
     let verdicts = samples.iter().zip(sampler.finish()?);
     Ok(verdicts.map(|(sample, expected)| (sample.source, *sample.payload == *expected)).collect())

@@ -117,7 +117,7 @@ fn raw_epoch_is_encoded_sampled_and_pruned() {
     let expected = [(ConnectionId(0), true), (ConnectionId(1), false), (ConnectionId(2), false)];
     assert!(matches!(outcome, Outcome::SamplesChecked { result: Ok(verdicts), .. } if verdicts == expected));
 
-    harness.executor.run_job(Job::MarkSaved(0));
+    harness.executor.run_job(Job::MarkSaved(0..1));
     harness.wait_until(|harness| harness.inventory.saved_epochs.contains(&0));
     assert!(matches!(harness.run_job(Job::Prune(0)), Outcome::Pruned { result: Ok(()), .. }));
     // A repeated submission does not bring pruned bodies back.
@@ -134,7 +134,7 @@ fn serving_does_not_wait_for_a_sync() {
     let file_system = harness.file_system.clone();
     let sync_guard = file_system.sync_lock.write();
     harness.executor.run_job(Job::StoreSlice { epoch: 1, slice: 6, origin: BlockOrigin::Raw });
-    harness.executor.run_job(Job::MarkSaved(0));
+    harness.executor.run_job(Job::MarkSaved(0..1));
     for _ in 0..100 {
         assert!(harness.serve_request(Request::Droplet { epoch: 0, droplet }).unwrap() == expected);
     }

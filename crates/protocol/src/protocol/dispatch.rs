@@ -9,6 +9,7 @@ use crate::ids::{ConnectionId, Now, RequestId};
 use crate::job::Outcome;
 use crate::message::{Announcement, Control, Message, Refusal, Request};
 use crate::peering::PeerChange;
+use crate::repair_lists::store_repair_list;
 use crate::transfer::{Lateness, PendingRequest, Requester};
 
 impl Protocol {
@@ -72,6 +73,7 @@ impl Protocol {
                     let unanswered = context.requests.take_all(&mut context.peers, connection);
                     context.peers.remove(connection);
                     self.announcer.handle_left(context, connection);
+                    context.repair_lists.remove_peer(connection);
                     self.serving.handle_left(context.now, connection, &mut context.actions);
                     self.rebuild.update_holder(context, connection);
                     unanswered.iter().for_each(|pending| self.handle_failure(pending, false));
@@ -158,6 +160,11 @@ impl Protocol {
             }
             (Requester::Reads, _) => self.reads.handle_response(&pending, Some(payload)),
             (Requester::Manifests, _) => self.manifests.handle_response(context, &pending, payload),
+            (_, Request::RepairList { epoch }) => {
+                store_repair_list(context, connection, epoch, &payload);
+                self.rebuild.update_holder(context, connection);
+            }
+            (Requester::Audit, _) => self.coverage.handle_response(context, &pending, payload),
             (Requester::Saving, _) => self.saver.handle_response(&pending, Some(payload)),
             _ => self.rebuild.handle_response(context, &pending, payload),
         }
@@ -170,6 +177,8 @@ impl Protocol {
             Requester::Reads => self.reads.handle_response(pending, None),
             Requester::Rebuild => self.rebuild.handle_failure(pending, is_unavailable),
             Requester::Manifests => self.manifests.release_claim(pending),
+            Requester::Audit => self.coverage.handle_failure(pending.id, is_unavailable),
+            Requester::RepairLists => self.context.repair_lists.handle_failure(pending, is_unavailable),
             Requester::Saving => self.saver.handle_response(pending, None),
         }
     }
@@ -185,6 +194,7 @@ impl Protocol {
                 (Requester::Bodies, Lateness::Overdue) => self.bodies.release_claim(pending.id),
                 (Requester::Manifests, Lateness::Overdue) => self.manifests.release_claim(pending),
                 (Requester::Rebuild, Lateness::Overdue) => self.rebuild.handle_overdue(pending),
+                (Requester::Audit, Lateness::Overdue) => self.coverage.handle_failure(pending.id, true),
                 _ => {}
             }
         }
@@ -224,6 +234,15 @@ impl Protocol {
             }
             Outcome::BodiesStored { source, heights, result } => {
                 self.bodies.handle_stored(context, source, heights, result)
+            }
+            Outcome::DecoderOpened { epoch, result } if self.coverage.expects_opened(epoch) => {
+                self.coverage.handle_opened(context, result)
+            }
+            Outcome::Decoded { epoch, source, events, .. } if self.coverage.expects_decoded(epoch) => {
+                self.coverage.handle_decoded(context, source, &events)
+            }
+            Outcome::RepairDropletsStored { epoch, result } => {
+                self.coverage.handle_repair_stored(context, epoch, result)
             }
             Outcome::DecoderOpened { epoch, result } => self.rebuild.handle_opened(context, epoch, result),
             Outcome::Decoded { epoch, droplet, source, events } => {

@@ -1,5 +1,6 @@
 //! The state machine of one node, and its scheduling pass.
 
+mod coverage;
 mod dispatch;
 mod report;
 
@@ -12,6 +13,7 @@ use crate::announce::Announcer;
 use crate::bodies::BodyFetcher;
 use crate::config::{Config, StoredState};
 use crate::context::Context;
+use crate::coverage::Coverage;
 use crate::demand::{PeerDemand, PeerNeed};
 use crate::event::{Action, Actions};
 use crate::headers::HeaderSync;
@@ -23,6 +25,7 @@ use crate::peering::Peering;
 use crate::readiness::Readiness;
 use crate::reads::Reads;
 use crate::rebuild::Rebuild;
+use crate::repair_lists::{RepairLists, request_repair_lists};
 use crate::saving::Saver;
 use crate::serving::ServeQueue;
 use crate::slices::SliceKeeper;
@@ -44,6 +47,7 @@ pub struct Protocol {
     context: Context,
     announcer: Announcer,
     bodies: BodyFetcher,
+    coverage: Coverage,
     demand: PeerDemand,
     headers: HeaderSync,
     manifests: Manifests,
@@ -75,13 +79,14 @@ impl Protocol {
             readiness.observe_certified_timestamp(now, tip.timestamp_ms);
         }
         let expects_peers = config.has_seeds || !stored.address_book.is_empty();
-        let context = Context {
+        let mut context = Context {
             now,
             local: LocalChain::new(stored.tip, stored.epochs, stored.inventory, config.sync_heights.clone()),
             slice,
             peering: Peering::new(now, config.peering.clone(), slice, &stored.address_book, rng.random()),
             peers: Peers::default(),
             requests: Requests::new(now.monotonic),
+            repair_lists: RepairLists::default(),
             actions: Actions::default(),
             rng,
             verified_bytes: 0,
@@ -92,6 +97,7 @@ impl Protocol {
         let mut announcer = Announcer::default();
         announcer.refresh(&context);
         Self {
+            coverage: Coverage::new(&mut context),
             context,
             announcer,
             bodies: BodyFetcher::default(),
@@ -151,6 +157,9 @@ impl Protocol {
             self.last_tick_at = self.context.get_time();
             self.check_deadlines();
         }
+        if let Some(epoch) = self.saver.get_archived_epoch() {
+            return self.run_challenge_pass(epoch);
+        }
         let is_review_due = std::mem::take(&mut self.are_needs_outdated) || is_tick;
         let context = &mut self.context;
         self.serving.poll(context.now, &mut context.actions);
@@ -164,6 +173,10 @@ impl Protocol {
             self.streams.mark_slow_consumers(context);
             let deferred_epochs = self.manifests.join.get_deferred_epochs();
             self.needs.update(context, &self.streams, &self.rebuild, deferred_epochs);
+            self.coverage.review_needs(context, &self.rebuild, &mut self.needs);
+            let epochs =
+                self.needs.coded_epochs.iter().copied().filter(|&epoch| self.rebuild.has_fetch(epoch));
+            request_repair_lists(context, &Vec::from_iter(epochs.chain(self.coverage.get_audited_epoch())));
         }
         self.bodies.poll(context, &self.needs.raw_epochs, is_review_due);
         let is_rebuilding = !self.needs.coded_epochs.is_empty();
@@ -175,6 +188,7 @@ impl Protocol {
         self.slices.poll(context, &self.rebuild, &self.streams);
         self.rebuild.poll(context, &self.needs.coded_epochs, is_tick);
         self.saver.poll(context);
+        self.coverage.poll(context, &self.rebuild, is_tick);
         self.announcer.poll(context);
         if is_review_due {
             self.watch_unavailable_blocks();
@@ -221,8 +235,10 @@ impl Protocol {
         let context = &self.context;
         if let Some(&epoch) = self.needs.coded_epochs.first().or(self.needs.raw_epochs.first()) {
             PeerNeed::Rebuilding { epoch, is_stalled: self.rebuild.has_stalled_epoch() }
-        } else if let Some(epoch) = self.saver.find_unsaved_epoch(context) {
-            PeerNeed::Saving { epoch }
+        } else if let Some(epoch) =
+            self.coverage.get_audited_epoch().or(self.saver.find_unsaved_epoch(context))
+        {
+            PeerNeed::Checking { epoch }
         } else if !self.manifests.join.get_deferred_epochs().is_empty() {
             // The join finds its own holders, and a search for a newer tip would replace them.
             PeerNeed::Following

@@ -69,6 +69,7 @@ impl Protocol {
             remaining_bytes: self.count_remaining_bytes(),
             verified_bytes: self.context.verified_bytes,
             local_error: self.context.get_local_error(now.monotonic).map(ToString::to_string),
+            coverage: self.coverage.get_status(&self.context),
             peering: self.context.peering.get_status(),
         }
     }

@@ -13,10 +13,10 @@ use rustc_hash::FxHashSet;
 use super::ripple::Ripple;
 use super::stall::Stall;
 use crate::context::Context;
+use crate::holders::Holder;
 use crate::ids::{ConnectionId, RequestId};
 use crate::job::Job;
 use crate::message::Request;
-use crate::saving::Holder;
 use crate::transfer::Requester;
 
 /// One droplet from one peer.
@@ -42,6 +42,8 @@ pub(super) struct EpochFetch {
     pub(super) ripple: Ripple,
     /// The slice that each connected holder offers.
     pub(super) holders: BTreeMap<ConnectionId, SliceId>,
+    /// The repair droplets that connected holders offer, for those that have any.
+    pub(super) repair_offers: BTreeMap<ConnectionId, Vec<DropletId>>,
     /// Droplets that their holder refused as unavailable, or that the decoder already has.
     pub(super) excluded: FxHashSet<Source>,
     pub(super) attempts: BTreeMap<Source, Attempt>,
@@ -67,6 +69,7 @@ impl EpochFetch {
             is_open: false,
             ripple: Ripple::new(graph, symbol_count, context.rng.random()),
             holders: BTreeMap::new(),
+            repair_offers: BTreeMap::new(),
             excluded: FxHashSet::default(),
             attempts: BTreeMap::new(),
             claim_counts: vec![0; symbol_count.into()],
@@ -104,6 +107,7 @@ impl EpochFetch {
 
     /// Applies a peer's announcement or departure.
     pub(super) fn update_holder(&mut self, context: &Context, connection: ConnectionId) {
+        self.update_repair_offers(context, connection);
         let slice = (context.peers.get(connection))
             .filter(|peer| peer.has_slice(self.epoch))
             .map(|peer| peer.announcement.slice);
@@ -129,6 +133,23 @@ impl EpochFetch {
     pub(super) fn note_free_holder(&mut self, connection: ConnectionId) {
         if let Some(&slice) = self.holders.get(&connection) {
             (0..SPARSE_SLOT_COUNT).for_each(|slot| self.ripple.note_free_droplet(DropletId { slice, slot }));
+        }
+        let repair_droplets = self.repair_offers.get(&connection).into_iter().flatten();
+        repair_droplets.for_each(|&droplet| self.ripple.note_free_droplet(droplet));
+    }
+
+    fn update_repair_offers(&mut self, context: &Context, connection: ConnectionId) {
+        let droplets = context.repair_lists.get_droplets(self.epoch, connection);
+        if self.repair_offers.get(&connection).map_or(&[][..], Vec::as_slice) == droplets {
+            return;
+        }
+        for droplet in self.repair_offers.remove(&connection).unwrap_or_default() {
+            self.ripple.remove_offer(droplet, connection);
+        }
+        if !droplets.is_empty() {
+            droplets.iter().for_each(|&droplet| self.ripple.add_offer(droplet, connection));
+            self.repair_offers.insert(connection, droplets.to_vec());
+            self.stall.note_new_holder(context.get_time());
         }
     }
 

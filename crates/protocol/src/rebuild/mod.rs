@@ -14,10 +14,10 @@ use cistern_code::{Buffer, DecodeEvent, DropletId, SolveResult};
 
 use self::fetch::{EpochFetch, Source};
 use crate::context::Context;
+use crate::holders::has_enough_holders;
 use crate::ids::ConnectionId;
 use crate::job::{Job, LocalError};
 use crate::message::Request;
-use crate::saving::has_enough_holders;
 use crate::transfer::PendingRequest;
 
 /// The most decoders that are open at once, which bounds the time of a scheduling pass.
@@ -180,7 +180,7 @@ impl Rebuild {
             fetch.cancel_requests(context, None);
             if !context.local.is_saved(epoch) && has_enough_holders(context, fetch.verified_holders.values())
             {
-                context.actions.run_job(Job::MarkSaved(epoch));
+                context.actions.run_job(Job::MarkSaved(epoch..epoch + 1));
             }
         }
         self.duplicate_bytes += duplicate_bytes;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cistern_code::{DropletId, Offer, SLICE_DROPLET_COUNT, SourceId};
+use cistern_code::{DropletId, Offer, SourceId};
 
 use super::fetch::{EpochFetch, Source};
 use crate::context::Context;
@@ -126,7 +126,8 @@ impl EpochFetch {
         for (&connection, &slice) in &self.holders {
             let Some(peer) = context.peers.get(connection) else { continue };
             let suspicion = 2 * peer.get_suspicion() + u32::from(peer.is_on_probation());
-            for droplet in (0..SLICE_DROPLET_COUNT).map(|slot| DropletId { slice, slot }) {
+            let repair_droplets = self.repair_offers.get(&connection).into_iter().flatten().copied();
+            for droplet in DropletId::list_slice(slice).chain(repair_droplets) {
                 let source = (connection, droplet);
                 if self.retained.contains(&source) || self.is_requestable(&source) {
                     offers.push(Offer { droplet, source: connection.0, suspicion });

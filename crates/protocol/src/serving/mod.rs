@@ -265,6 +265,7 @@ impl ServeQueue {
             Request::Droplet { .. } => (Class::Bulk, droplet_bytes),
             Request::Manifest { .. } => (Class::Priority, ESTIMATED_MANIFEST_BYTES),
             Request::DropletHashes { .. } => (Class::Priority, MIN_REQUEST_BYTES),
+            Request::RepairList { .. } => (Class::Priority, MIN_REQUEST_BYTES),
             Request::DropletRange { range, .. } => {
                 (Class::Priority, count_items(range, u64::MAX)?.min(droplet_bytes))
             }

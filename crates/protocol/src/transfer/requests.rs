@@ -41,6 +41,8 @@ pub(crate) enum Requester {
     Rebuild,
     Saving,
     Manifests,
+    Audit,
+    RepairLists,
 }
 
 /// How late a request is. Only `Overdue` is final.

@@ -121,11 +121,18 @@ impl Executor {
                     result: result.map(|()| samples.into_iter().map(check_sample).collect()),
                 }
             }
-            Job::MarkSaved(epoch) => {
+            Job::MarkSaved(epochs) => {
                 disk.ok()?;
-                context.observer.unchecked_saved_epochs.push(epoch);
-                context.store.inventory.saved_epochs.insert(epoch..epoch + 1);
+                context.observer.unchecked_saved_epochs.extend(epochs.clone());
+                context.store.inventory.saved_epochs.insert(epochs);
                 return None;
+            }
+            Job::StoreRepairDroplets { epoch, droplets } => {
+                let heights = chain.summaries[epoch as usize].get_heights();
+                let result =
+                    disk.and_then(|()| self.find_bodies(context, &heights, BlockOrigin::Decoder(epoch)));
+                let result = result.map(|()| context.store.add_repair_droplets(chain, epoch, droplets));
+                Outcome::RepairDropletsStored { epoch, result }
             }
             Job::Prune(epoch) => Outcome::Pruned {
                 epoch,
@@ -229,6 +236,8 @@ pub fn store_slice(context: &mut JobContext, epoch: u64, slice: SliceId) {
     }
     store.slice = Some(slice);
     store.inventory.slice_epochs.insert(epoch..epoch + 1);
+    store.inventory.repair_epochs.remove(epoch..epoch + 1);
+    store.repair_droplets.remove(&epoch);
 }
 
 fn prune_epoch(context: &mut JobContext, epoch: u64, is_rebuilt: bool) -> Result<(), LocalError> {

@@ -123,7 +123,9 @@ fn estimate_cost(chain: &Chain, job: &Job) -> (Worker, u64) {
         Job::OpenDecoder { .. } | Job::CloseDecoder(_) | Job::Read(_) => (Worker::Decode, 0),
         Job::Decode { payload, .. } => (Worker::Decode, payload.len() as u64 / DECODE_BYTES_PER_NS),
         Job::Solve { .. } => (Worker::Decode, 10 * MILLISECOND_NS),
-        Job::StoreSlice { origin: BlockOrigin::Decoder(_), .. } => (Worker::Decode, SYNC_NS),
+        Job::StoreSlice { origin: BlockOrigin::Decoder(_), .. } | Job::StoreRepairDroplets { .. } => {
+            (Worker::Decode, SYNC_NS)
+        }
         Job::StoreSlice { epoch, .. } | Job::CheckSamples { epoch, .. } => {
             (Worker::Slice, get_epoch_bytes(epoch) / DECODE_BYTES_PER_NS + SYNC_NS)
         }

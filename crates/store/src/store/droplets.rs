@@ -32,6 +32,9 @@ impl Store {
     ) -> Result<()> {
         self.directory.check_writable()?;
         self.headers.sync_through(self.headers.get_epoch(epoch)?.last_height)?;
+        if self.node_state.inspect_state(|state| state.repair_epochs.contains(&epoch)) {
+            self.node_state.update_state(|state| state.repair_epochs.remove(epoch..epoch + 1))?;
+        }
         let _guard = self.slice_id_lock.read();
         self.slices.write_slice(&self.build_slice_target(epoch)?, droplets, attachment)
     }
@@ -45,7 +48,17 @@ impl Store {
         attachment: Option<&[u8]>,
     ) -> Result<()> {
         self.directory.check_writable()?;
-        self.slices.extend_slice(&self.build_slice_target(epoch)?, droplets, attachment)
+        self.slices.extend_slice(&self.build_slice_target(epoch)?, droplets, attachment)?;
+        if droplets.is_empty() {
+            return Ok(());
+        }
+        self.node_state.update_state(|state| state.repair_epochs.insert(epoch..epoch + 1))
+    }
+
+    /// Returns the epochs to which [`extend_slice`](Self::extend_slice) has added droplets. A crash may leave
+    /// out the latest one.
+    pub fn get_repair_epochs(&self) -> RangeSet<u64> {
+        self.node_state.inspect_state(|state| state.repair_epochs.clone())
     }
 
     /// Returns the epochs whose slice is held and durable.

@@ -26,7 +26,9 @@ pub(super) fn get_request_class(request: Option<&Request>) -> RequestClass {
         None => RequestClass::Peers,
         Some(Request::Headers { .. } | Request::Manifest { .. }) => RequestClass::Headers,
         Some(Request::Bodies { .. }) => RequestClass::Blocks,
-        Some(Request::Droplet { .. } | Request::DropletHashes { .. }) => RequestClass::Droplets,
+        Some(Request::Droplet { .. } | Request::DropletHashes { .. } | Request::RepairList { .. }) => {
+            RequestClass::Droplets
+        }
         Some(Request::DropletRange { .. }) => RequestClass::Audits,
     }
 }

@@ -9,10 +9,12 @@ const RATE_SAMPLE_COUNT = 10;
 const STORAGE_CAP_FRACTION = 0.015;
 const STORAGE_CAP_EXTRA_BYTES = 2 ** 20;
 
-const RENDERERS = [renderReadiness, renderProgress, renderThroughput, renderStorage, renderPeers];
+const RENDERERS = [renderReadiness, renderProgress, renderThroughput, renderStorage, renderCoverage, renderPeers];
 
 // The byte counters of recent statuses, oldest first.
 const samples = [];
+// The response of /v1/coverage, and the status values for which it was fetched.
+const coverage = { report: null, version: null };
 
 function formatBytes(byteCount) {
   const units = ["B", "kB", "MB", "GB", "TB", "PB"];
@@ -72,6 +74,7 @@ function listWarnings(status) {
     status.local_error && `Fault of this host: ${status.local_error}`,
     status.unavailable_height !== null &&
       `The block at height ${formatCount(status.unavailable_height)} is unavailable. The node keeps trying.`,
+    status.coverage_alarm && `Low coverage: ${status.coverage_alarm}.`,
     status.connected_peer_count === 0 && `No peer is connected. ${status.last_seed_error ?? "See --peer."}`,
     status.tail_alarm && `Growing tail: ${status.tail_alarm}.`,
     status.is_dialable === false &&
@@ -152,6 +155,51 @@ function renderStorage(status) {
   });
 }
 
+function getCoverageLevel(row, report) {
+  if (row.is_raw) return "raw";
+  if (row.live_slice_count === null) return "unknown";
+  if (row.margin < 0) return "bad";
+  return row.live_slice_count < report.alarm_slice_count ? "warning" : "good";
+}
+
+function describeCoverageRow(row) {
+  if (row.live_slice_count === null) return `Epoch ${row.epoch}: not audited yet`;
+  const basis = row.is_sampled ? "sampled" : "estimated";
+  return `Epoch ${row.epoch} (${basis}): ${row.live_slice_count} slices, margin ${row.margin}, ${row.rarest_symbol_holder_count} holders of the rarest symbol`;
+}
+
+function describeAudit({ audit, repair_epoch_count }) {
+  if (audit === null) return "The node audits a random epoch every few hours; `cistern coverage --audit` does so now.";
+  const age = formatDuration(Math.max(0, Date.now() - audit.finished_unix_ms) / 1000);
+  return `Epoch ${formatCount(audit.epoch)} was sampled ${age} ago: ${audit.failed_holder_count} of ${audit.claimed_holder_count} holders failed. Other epochs are estimated from the holders that passed. Epochs repaired here: ${formatCount(repair_epoch_count)}.`;
+}
+
+function renderCoverage(status) {
+  const { report } = coverage;
+  const margin = `${status.coverage_margin > 0 ? "+" : ""}${status.coverage_margin}`;
+  const prefix = report.audit?.has_reached_target ? "At least " : "";
+  let headline = `${prefix}${status.live_slice_count} live slices, margin ${margin}`;
+  if (status.live_slice_count === null) headline = report.audit ? "All audited epochs are held raw" : "No audit yet";
+  setText("coverage-headline", headline);
+  setText("coverage-summary", describeAudit(report));
+  getElement("coverage-figure").hidden = report.rows.length === 0;
+  const maxCount = Math.max(report.alarm_slice_count, ...report.rows.map((row) => row.live_slice_count));
+  const formatHeight = (count) => `${(100 * count) / maxCount}%`;
+  const createBar = (row) => {
+    const bar = Object.assign(createElement("div"), { title: describeCoverageRow(row) });
+    bar.dataset.level = getCoverageLevel(row, report);
+    bar.style.height = formatHeight(row.live_slice_count ?? maxCount);
+    return bar;
+  };
+  getElement("coverage-map").style.setProperty("--guarantee", formatHeight(report.min_saved_slices));
+  setChildren("coverage-map", report.rows.map(createBar));
+  const axisEpochs = [0, report.rows.at(-1)?.last_epoch ?? 0];
+  setChildren(
+    "coverage-axis",
+    axisEpochs.map((epoch) => createElement("span", `epoch ${formatCount(epoch)}`)),
+  );
+}
+
 function createPeerRow(peer, result) {
   const row = createElement("tr");
   row.append(
@@ -184,8 +232,8 @@ function renderPeers(status) {
   setChildren("dropped-peer-rows", rows);
 }
 
-async function fetchStatus() {
-  const response = await fetch("v1/status", {
+async function fetchJson(path) {
+  const response = await fetch(path, {
     cache: "no-store",
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
   });
@@ -194,10 +242,17 @@ async function fetchStatus() {
   return body;
 }
 
+// The report is costly for the node, so it is fetched only when it may have changed.
+async function refreshCoverage({ audit_count, sealed_epoch_count, unsaved_epoch_count, repair_epoch_count }) {
+  const version = [audit_count, sealed_epoch_count, unsaved_epoch_count, repair_epoch_count].join();
+  if (version !== coverage.version) Object.assign(coverage, { report: await fetchJson("v1/coverage"), version });
+}
+
 async function pollStatus() {
   try {
-    const status = await fetchStatus();
+    const status = await fetchJson("v1/status");
     recordSample(status);
+    await refreshCoverage(status);
     for (const render of RENDERERS) render(status);
   } catch (error) {
     showState(

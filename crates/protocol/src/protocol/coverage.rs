@@ -1,0 +1,44 @@
+//! The calls of [`Protocol`] that measure how well the network holds history.
+
+use std::ops::Range;
+
+use super::Protocol;
+use crate::coverage::CoverageSnapshot;
+use crate::demand::PeerNeed;
+use crate::saving::ChallengeProgress;
+
+impl Protocol {
+    /// Starts an audit of the sealed `epoch`, or of a random one, as soon as the node fetches no history.
+    pub fn request_audit(&mut self, epoch: Option<u64>) {
+        self.coverage.request_audit(epoch);
+        self.are_needs_outdated = true;
+        self.is_pass_due = true;
+    }
+
+    /// What the latest audit shows of the sealed ones among `epochs`.
+    pub fn take_coverage_snapshot(&self, epochs: Range<u64>) -> CoverageSnapshot {
+        self.coverage.take_snapshot(&self.context, epochs)
+    }
+
+    /// Challenges the holders of `epoch`, whose raw bodies the driver has outside any store.
+    ///
+    /// From then on the state machine fetches no headers or blocks. Success gives a
+    /// [`Job::MarkSaved`](crate::Job::MarkSaved). The challenge repeats until the next call.
+    pub fn challenge_archived_epoch(&mut self, epoch: u64) {
+        self.saver.set_archived_epoch(epoch);
+        self.is_pass_due = true;
+    }
+
+    /// How far the challenge of an archived epoch has come.
+    pub fn get_challenge_progress(&self) -> ChallengeProgress {
+        self.saver.get_progress(&self.context)
+    }
+
+    pub(super) fn run_challenge_pass(&mut self, epoch: u64) {
+        self.serving.poll(self.context.now, &mut self.context.actions);
+        self.saver.poll(&mut self.context);
+        self.demand.poll(&mut self.context, PeerNeed::Checking { epoch });
+        self.context.peering.poll(self.context.now, &mut self.context.actions);
+        self.apply_peer_changes();
+    }
+}
