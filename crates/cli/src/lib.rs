@@ -56,7 +56,7 @@ enum Command {
     Status(status::StatusOptions),
     /// Show how many distinct slices of each epoch a running node has verified among its peers
     Coverage(coverage::CoverageOptions),
-    /// Check a stopped node's data; exit 1 if any is damaged or missing
+    /// Check a stopped node's data, or that the network has saved an archive
     Verify(verify::VerifyOptions),
     /// Compute and sign the manifests of sealed epochs as a validator, and hand them to a node
     SignManifests(sign::SignOptions),
@@ -118,7 +118,7 @@ fn run_command(matches: &ArgMatches, hooks: NodeHooks) -> Result<()> {
         }
         Command::Status(options) => status::show_status(&options),
         Command::Coverage(options) => coverage::show_coverage(&options),
-        Command::Verify(options) => verify::verify_data(options),
+        Command::Verify(options) => verify::verify_data(options, &progress_bars),
         Command::SignManifests(options) => sign::sign_manifests(&options),
         Command::InitNetwork(options) => init::init_network(&options),
         Command::Completions { shell } => {

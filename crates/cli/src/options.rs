@@ -191,6 +191,13 @@ impl NodeOptions {
         })
     }
 
+    /// Returns the settings of a client that uses `directory` and a free port, whatever a node's file says.
+    pub(crate) fn create_client_config(self, directory: &Path) -> Result<NodeConfig> {
+        let data_dir = Some(directory.to_owned());
+        let listen = self.listen.map(|address| SocketAddr::new(address.ip(), 0));
+        Self { data_dir, listen, output: None, from_height: None, ..self }.create_node_config()
+    }
+
     pub(crate) fn create_api_config(&self) -> ApiConfig {
         ApiConfig {
             allowed_host_names: self.api_hosts.clone(),

@@ -7,6 +7,7 @@ use std::path::PathBuf;
 
 use cistern_code::{SliceId, validate_coding};
 use cistern_ledger::Genesis;
+use cistern_protocol::Config;
 use cistern_protocol::coverage::CoverageConfig;
 use cistern_protocol::peering::{PeeringConfig, Scope};
 
@@ -135,7 +136,29 @@ impl NodeConfig {
         (self.memory_limit_bytes / (32 << 20)).max(4) as usize
     }
 
-    pub(crate) fn create_peering_config(
+    pub(crate) fn create_protocol_config(
+        &self,
+        secret_key: [u8; 32],
+        listen_address: SocketAddr,
+        limits: SocketLimits,
+    ) -> Config {
+        Config {
+            chain_id: self.genesis.ledger.get_chain_id(),
+            block_interval_ms: self.genesis.ledger.get_block_interval_ms(),
+            coding: self.genesis.coding,
+            peering: self.create_peering_config(secret_key, listen_address, limits),
+            decode_budget_bytes: self.get_decode_budget_bytes(),
+            read_budget_bytes: self.get_read_budget_bytes(),
+            max_holders_per_subnet: self.max_holders_per_subnet,
+            sync_heights: self.get_sync_heights(),
+            coverage: self.coverage,
+            has_seeds: !self.seeds.is_empty(),
+            is_full_rebuild: self.is_full_rebuild || self.output.is_some(),
+            random_seed: rand::random(),
+        }
+    }
+
+    fn create_peering_config(
         &self,
         secret_key: [u8; 32],
         listen_address: SocketAddr,

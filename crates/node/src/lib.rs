@@ -1,6 +1,7 @@
 //! A Cistern node as a library: driver, transport and HTTP API.
 
 pub mod api;
+pub mod archive_check;
 mod block_stream;
 mod clock;
 mod config;

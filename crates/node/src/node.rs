@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use cistern_code::{BufferPool, CodingError};
-use cistern_protocol::{Config, Event, Protocol, StreamId};
+use cistern_protocol::{Event, Protocol, StreamId};
 use cistern_store::{Store, StoreError};
 use tokio::sync::mpsc;
 use tokio::task::{JoinError, JoinHandle, coop, spawn_blocking};
@@ -122,21 +122,7 @@ fn create_components(config: NodeConfig, hooks: NodeHooks) -> Result<Components,
     let send_report = move |report| _ = report_sender.send(report);
     let executor = Executor::start(config.genesis.clone(), store.clone(), pool.clone(), options, send_report);
 
-    let peering = config.create_peering_config(secret_key, listen_address, socket_limits);
-    let protocol_config = Config {
-        chain_id: config.genesis.ledger.get_chain_id(),
-        block_interval_ms: config.genesis.ledger.get_block_interval_ms(),
-        coding: config.genesis.coding,
-        peering,
-        decode_budget_bytes,
-        read_budget_bytes: config.get_read_budget_bytes(),
-        max_holders_per_subnet: config.max_holders_per_subnet,
-        sync_heights: config.get_sync_heights(),
-        coverage: config.coverage,
-        has_seeds: !config.seeds.is_empty(),
-        is_full_rebuild: config.is_full_rebuild || config.output.is_some(),
-        random_seed: rand::random(),
-    };
+    let protocol_config = config.create_protocol_config(secret_key, listen_address, socket_limits);
     let now = read_clocks(hooks.clock_offset_ms);
     let mut protocol = Protocol::new(now, protocol_config, stored);
     if let Some((sink, first_height)) = output {

@@ -27,10 +27,6 @@ pub(crate) struct ImportOptions {
 pub(crate) fn run_import(options: ImportOptions, progress_bars: &MultiProgress) -> Result<()> {
     let settings = options.store.load_options()?;
     let (genesis, data_directory) = settings.load_genesis_and_directory()?;
-    let create_input = |path: PathBuf| match is_standard_stream(&path) {
-        true => ImportInput::StandardInput,
-        false => ImportInput::Path(path),
-    };
     let config = ImportConfig {
         genesis,
         data_directory: data_directory.to_owned(),
@@ -41,6 +37,13 @@ pub(crate) fn run_import(options: ImportOptions, progress_bars: &MultiProgress) 
     let summary = import_blocks(config, move |progress| reporter.update(|| describe_progress(progress)))?;
     log_summary(&summary);
     Ok(())
+}
+
+pub(super) fn create_input(path: PathBuf) -> ImportInput {
+    match is_standard_stream(&path) {
+        true => ImportInput::StandardInput,
+        false => ImportInput::Path(path),
+    }
 }
 
 fn describe_progress(progress: &ImportProgress) -> Progress {

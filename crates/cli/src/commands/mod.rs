@@ -8,6 +8,7 @@ pub(crate) mod rebuild;
 pub(crate) mod sign;
 pub(crate) mod status;
 pub(crate) mod verify;
+mod verify_archive;
 
 use std::io::{self, Write};
 

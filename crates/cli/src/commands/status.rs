@@ -44,7 +44,7 @@ pub(crate) fn explain_not_ready(status: &Status) -> String {
 }
 
 /// Keeps text that quotes a peer from starting a line or a terminal escape sequence.
-fn escape_control_characters(text: &str) -> String {
+pub(super) fn escape_control_characters(text: &str) -> String {
     text.chars()
         .map(|character| match character.is_control() {
             true => character.escape_default().to_string(),

@@ -5,7 +5,9 @@ use std::io::ErrorKind;
 use anyhow::{Result, bail, ensure};
 use cistern_store::file_system::{FileSystem, OsFileSystem};
 use cistern_store::{IntegrityReport, Store};
+use indicatif::MultiProgress;
 
+use super::verify_archive::{ArchiveOptions, verify_archive};
 use super::write_output;
 use crate::options::StoreSelection;
 
@@ -17,10 +19,16 @@ pub(crate) struct VerifyOptions {
     /// Also remove what fails its checksum, so that the node fetches it again at its next start
     #[arg(long)]
     drop_damaged: bool,
+
+    #[command(flatten)]
+    archive: ArchiveOptions,
 }
 
-pub(crate) fn verify_data(options: VerifyOptions) -> Result<()> {
+pub(crate) fn verify_data(options: VerifyOptions, progress_bars: &MultiProgress) -> Result<()> {
     let settings = options.store.load_options()?;
+    if !options.archive.inputs.is_empty() {
+        return verify_archive(options.archive, settings, progress_bars);
+    }
     let (genesis, directory) = settings.load_genesis_and_directory()?;
     let (report, epoch_count) = {
         // A running node changes its files during the check, which would look like damage. Opening the store
