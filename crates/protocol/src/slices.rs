@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use cistern_code::SliceId;
-use rand::{RngExt, SeedableRng};
+use cistern_ledger::CodingParameters;
+use rand::{Rng, RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use crate::context::Context;
@@ -16,6 +17,11 @@ use crate::streams::Streams;
 const MAX_REDRAW_COUNT: u32 = 6;
 /// How many ids one redraw tries, looking for one that no known peer claims.
 const DRAWS_PER_REDRAW: usize = 16;
+
+/// Draws a slice id. It is uniform, so nothing that peers claim can make some slices rarer than others.
+pub fn draw_slice_id(coding: &CodingParameters, rng: &mut impl Rng) -> SliceId {
+    rng.random_range(0..coding.slice_count)
+}
 
 #[derive(Debug)]
 pub(crate) struct SliceKeeper {
@@ -43,7 +49,7 @@ impl SliceKeeper {
         }
         self.remaining_redraw_count -= 1;
         for _ in 0..DRAWS_PER_REDRAW {
-            context.slice = context.rng.random_range(0..context.config.coding.slice_count);
+            context.slice = draw_slice_id(&context.config.coding, &mut context.rng);
             if !context.peering.is_slice_claimed(context.slice) {
                 break;
             }
@@ -55,7 +61,7 @@ impl SliceKeeper {
     pub(crate) fn redraw_uniformly(&self, context: &mut Context) {
         let mut rng = Xoshiro256PlusPlus::from_seed(context.config.random_seed);
         rng.long_jump();
-        context.slice = rng.random_range(0..context.config.coding.slice_count);
+        context.slice = draw_slice_id(&context.config.coding, &mut rng);
         context.peering.set_slice(context.slice);
     }
 

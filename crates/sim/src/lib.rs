@@ -5,6 +5,7 @@
 
 mod chain;
 mod checks;
+pub mod churn_model;
 mod counters;
 mod executor;
 pub mod fuzz;

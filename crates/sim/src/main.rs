@@ -3,10 +3,11 @@
 use std::cell::Cell;
 use std::fs;
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
+use cistern_sim::churn_model::{ModelCosts, run_churn_model};
 use cistern_sim::fuzz::FuzzCase;
 use cistern_sim::{Options, run_simulation};
 use cistern_testnet::scenario::Scenario;
@@ -34,6 +35,13 @@ struct Arguments {
 enum Command {
     /// Run and check a scenario; exit with 1 on a violation or a joiner that is never ready
     Run(RunArguments),
+    /// Run the [churn] of a scenario over months, in a model with no packets; exit with 1 if a peel stalls
+    Model {
+        /// The scenario file
+        scenario: PathBuf,
+        #[command(flatten)]
+        costs: ModelCosts,
+    },
     /// Run and check small random scenarios; exit with 1 if any fails
     Fuzz {
         /// The seeds, without the end
@@ -82,6 +90,11 @@ fn run_command(arguments: Arguments) -> Result<bool> {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(arguments.threads.unwrap_or(0)).build()?;
     pool.install(|| match arguments.command {
         Command::Run(arguments) => run_scenario_file(arguments),
+        Command::Model { scenario, costs } => {
+            let report = run_churn_model(&read_scenario(&scenario)?, costs)?;
+            println!("{report}");
+            Ok(report.has_passed())
+        }
         Command::Fuzz { seeds } => Ok(run_fuzz_seeds(seeds)),
         Command::Generate { seed } => {
             let FuzzCase { scenario_text, options } = FuzzCase::generate(seed);
@@ -97,10 +110,13 @@ fn run_command(arguments: Arguments) -> Result<bool> {
     })
 }
 
+fn read_scenario(path: &Path) -> Result<Scenario> {
+    let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    Scenario::parse(&text).with_context(|| format!("invalid scenario {}", path.display()))
+}
+
 fn run_scenario_file(arguments: RunArguments) -> Result<bool> {
-    let path = arguments.scenario.display();
-    let text = fs::read_to_string(&arguments.scenario).with_context(|| format!("cannot read {path}"))?;
-    let mut scenario = Scenario::parse(&text).with_context(|| format!("invalid scenario {path}"))?;
+    let mut scenario = read_scenario(&arguments.scenario)?;
     scenario.seed = arguments.seed.unwrap_or(scenario.seed);
     let report = run_simulation(&scenario, &arguments.options)?;
     println!("{report}");

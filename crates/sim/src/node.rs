@@ -10,6 +10,7 @@ use cistern_node::NodeConfig;
 use cistern_protocol::peering::PeeringConfig;
 use cistern_protocol::{Action, Config, Event, Now, Outcome, PeerKey, Protocol, Status, StreamId};
 use cistern_testnet::checker::ViolationKind;
+use cistern_testnet::minting::hide_slice;
 use cistern_testnet::random::{SeededRng, derive_rng};
 use cistern_testnet::runner::Candidate;
 use rand::{RngExt, SeedableRng};
@@ -234,6 +235,9 @@ impl Node {
                     }
                     Action::Dial(address) => transport.dial(&mut context, address),
                     Action::Disconnect(connection) => transport.disconnect(&mut context, connection),
+                    Action::Send { connection, message } if !world.plans[self.index].profile.is_minting => {
+                        transport.send_message(&mut context, connection, hide_slice(message))
+                    }
                     Action::Send { connection, message } => {
                         transport.send_message(&mut context, connection, message)
                     }
@@ -305,7 +309,7 @@ impl Node {
             read_budget_bytes: defaults.get_read_budget_bytes(),
             decode_budget_bytes: defaults.get_decode_budget_bytes(),
             max_holders_per_subnet: defaults.max_holders_per_subnet,
-            coverage: defaults.coverage,
+            coverage: plan.coverage.unwrap_or(defaults.coverage),
             random_seed: self.rng.random(),
         }
     }

@@ -3,13 +3,15 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use cistern_protocol::coverage::CoverageStatus;
 use cistern_protocol::{Status, StreamId};
-use cistern_testnet::checker::{Finding, StatusSample, ViolationKind, check_readiness};
+use cistern_testnet::checker::{CoverageSample, Finding, StatusSample, ViolationKind, check_readiness};
+use cistern_testnet::report::CoverageObservation;
 use enum_map::{Enum, EnumMap};
 use serde::Serialize;
 
 use crate::counters::{Counter, Counters};
-use crate::time::NEVER_NS;
+use crate::time::{NEVER_NS, convert_to_s};
 use crate::world::World;
 
 /// The fractions of the lacked bytes between which the steady rate is measured.
@@ -51,6 +53,7 @@ pub struct Observer {
     pub unchecked_saved_epochs: Vec<u64>,
     /// When the block of each read was delivered.
     pub read_deliveries_ns: BTreeMap<StreamId, u64>,
+    pub coverage: CoverageObservation,
     /// The first finding of each kind.
     pub findings: Vec<Finding>,
 }
@@ -127,6 +130,11 @@ impl Observer {
             self.ready_state = Some((*counters, sample.get_delivered_count()));
             self.record_milestone(now_ns, Milestone::Ready);
         }
+
+        let CoverageStatus { audit_count, repair_epoch_count, coverage_alarm, .. } = status.coverage.clone();
+        let run_s = convert_to_s(now_ns.saturating_sub(world.start_ns));
+        self.coverage
+            .record_status(&CoverageSample { audit_count, repair_epoch_count, coverage_alarm }, run_s);
 
         let mut honest_count = 0;
         for ban in &status.peering.banned_peers {

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use cistern_testnet::scenario::Scenario;
 use cistern_testnet::shared::{CodingState, RunProgress};
 use rayon::prelude::*;
@@ -47,7 +47,6 @@ struct Simulation<'a> {
 /// # Panics
 /// If the protocol panics, spins, or gives the executor a job that breaks its contract.
 pub fn run_simulation(scenario: &Scenario, options: &Options) -> Result<SimulationReport> {
-    ensure!(scenario.churn.is_none(), "the simulator does not support [churn]");
     let mut simulation = Simulation::new(scenario, World::new(scenario, options)?);
     let mut timeline = Timeline::new(scenario, &simulation.world);
     simulation.connect_stored_nodes();

@@ -20,8 +20,8 @@ use crate::payload::Payload;
 
 /// The most slices and the most bodies that one `damage` event destroys.
 const MAX_DAMAGED_COUNT: usize = 4;
-/// The share of an epoch that its droplets may take: the storage cap, less headers and file overhead.
-const DROPLET_SHARE: f64 = 0.0149;
+/// The droplets without proofs that fit under the cap at the default sizes, beside headers and file overhead.
+const DROPLET_CAPACITY: f64 = 15.3;
 
 pub struct Store {
     pub secret_key: [u8; 32],
@@ -98,8 +98,11 @@ impl Store {
     /// Adds the first of `droplets` that fit under the storage cap, and returns their number.
     pub fn add_repair_droplets(&mut self, chain: &Chain, epoch: u64, mut droplets: Vec<DropletId>) -> usize {
         let symbols = chain.get_epoch(epoch);
-        let capacity =
-            symbols.summary.body_bytes as f64 * DROPLET_SHARE / symbols.get_real_symbol_bytes() as f64;
+        // A scenario with fewer symbols exceeds the cap with its slices alone, so the cap is scaled with them.
+        let symbol_count = f64::from(symbols.get_graph().get_symbol_count());
+        let capacity = DROPLET_CAPACITY * symbols.summary.body_bytes as f64
+            / symbol_count
+            / symbols.get_real_symbol_bytes() as f64;
         let held = self.repair_droplets.entry(epoch).or_default();
         droplets.truncate((capacity as usize).saturating_sub(SLICE_DROPLET_COUNT as usize + held.len()));
         held.extend(&droplets);

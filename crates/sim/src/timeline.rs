@@ -88,7 +88,7 @@ impl<'a> Timeline<'a> {
     ) {
         // A link fault can also be in place before a node's first start.
         let is_candidate = |node: &&Node| {
-            world.plans[node.index].group.name == spec.group
+            world.plans[node.index].group.is_selected_by(&spec.group)
                 && (node.is_responsive()
                     || (spec.action.is_link_fault() && node.observer.first_start_ns.is_none()))
         };

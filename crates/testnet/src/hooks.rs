@@ -10,6 +10,7 @@ use cistern_node::{ConnectionHook, NodeHooks, RemoteEndpoint, WrappedConnection}
 use tokio::net::TcpStream;
 
 use crate::liar::Liar;
+use crate::minting::SliceHider;
 use crate::profile::NodeProfile;
 use crate::shaping::Shaper;
 
@@ -36,9 +37,13 @@ fn create_hooks(profile: &NodeProfile, liar: Option<Arc<Liar>>) -> NodeHooks {
         hooks.on_start = Some(Arc::new(move |handle| liar.identity.set_node(handle)));
     }
     let shaper = profile.is_shaped().then(|| Shaper::new(profile));
-    if shaper.is_some() || liar.is_some() {
-        hooks.connection_hook =
-            Some(Arc::new(Environment { accepts_inbound: profile.inbound, shaper, liar }));
+    if shaper.is_some() || liar.is_some() || !profile.is_minting {
+        hooks.connection_hook = Some(Arc::new(Environment {
+            accepts_inbound: profile.inbound,
+            is_minting: profile.is_minting,
+            shaper,
+            liar,
+        }));
     }
     hooks
 }
@@ -46,6 +51,7 @@ fn create_hooks(profile: &NodeProfile, liar: Option<Arc<Liar>>) -> NodeHooks {
 /// What lies between a node and its sockets.
 struct Environment {
     accepts_inbound: bool,
+    is_minting: bool,
     shaper: Option<Arc<Shaper>>,
     liar: Option<Arc<Liar>>,
 }
@@ -63,9 +69,13 @@ impl ConnectionHook for Environment {
             Some(shaper) => shaper.shape_socket(socket, remote_ip)?,
             None => Box::new(socket),
         };
-        Ok(match &self.liar {
+        let mut connection = match &self.liar {
             Some(liar) => liar.wrap_stream(stream, remote_ip),
             None => WrappedConnection { stream, message_hook: None },
-        })
+        };
+        if !self.is_minting {
+            connection.message_hook = Some(Box::new(SliceHider(connection.message_hook.take())));
+        }
+        Ok(connection)
     }
 }

@@ -4,6 +4,7 @@ pub mod chain;
 pub mod checker;
 pub mod hooks;
 pub mod liar;
+pub mod minting;
 pub mod node_process;
 pub mod profile;
 pub mod random;

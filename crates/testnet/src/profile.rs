@@ -30,6 +30,8 @@ pub struct NodeProfile {
     pub has_link_faults: bool,
     /// The error of the node's wall clock; negative is slow.
     pub clock_offset_s: f64,
+    /// `false` if the node offers no slice; see [`minting`](crate::minting).
+    pub is_minting: bool,
     /// Empty for an honest node.
     pub behaviors: Vec<Behavior>,
     /// The state that the runner publishes to all nodes.
@@ -50,6 +52,7 @@ impl NodeProfile {
             inbound: true,
             has_link_faults: false,
             clock_offset_s: 0.0,
+            is_minting: true,
             behaviors: Vec::new(),
             shared_directory,
         }
@@ -66,6 +69,6 @@ impl NodeProfile {
 
     /// Returns whether the node differs in any way from a plain `cistern node`.
     pub fn needs_hooks(&self) -> bool {
-        self.is_shaped() || self.clock_offset_s != 0.0 || !self.behaviors.is_empty()
+        self.is_shaped() || self.clock_offset_s != 0.0 || !self.is_minting || !self.behaviors.is_empty()
     }
 }

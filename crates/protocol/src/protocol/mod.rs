@@ -28,7 +28,7 @@ use crate::rebuild::Rebuild;
 use crate::repair_lists::{RepairLists, request_repair_lists};
 use crate::saving::Saver;
 use crate::serving::ServeQueue;
-use crate::slices::SliceKeeper;
+use crate::slices::{SliceKeeper, draw_slice_id};
 use crate::streams::{Streams, UnavailableWatch};
 use crate::transfer::{Peers, Requests};
 
@@ -73,7 +73,7 @@ impl Protocol {
     /// Creates the state machine of a node whose store holds `stored`.
     pub fn new(now: Now, config: Config, stored: StoredState) -> Self {
         let mut rng = Xoshiro256PlusPlus::from_seed(config.random_seed);
-        let slice = stored.slice.unwrap_or_else(|| rng.random_range(0..config.coding.slice_count));
+        let slice = stored.slice.unwrap_or_else(|| draw_slice_id(&config.coding, &mut rng));
         let mut readiness = Readiness::new(config.block_interval_ms);
         if let Some(tip) = stored.tip {
             readiness.observe_certified_timestamp(now, tip.timestamp_ms);

@@ -8,7 +8,7 @@ use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
 use cistern_testnet::checker::{Violation, ViolationKind};
-use cistern_testnet::report::{Percentiles, Report, measure_groups};
+use cistern_testnet::report::{ChurnReport, Percentiles, Report, measure_groups};
 use cistern_testnet::runner::{FinishedNode, ReadyObservation, Totals};
 use cistern_testnet::scenario::Scenario;
 use enum_map::EnumMap;
@@ -100,7 +100,7 @@ pub(crate) fn build_report(
         .map(|node| finish_node(world, node, now_ns, scenario.timeout_s))
         .collect();
     let never_ready = (finished.iter())
-        .filter(|node| node.plan.group.is_joiner() && node.plan.group.expect_ready && node.ready.is_none())
+        .filter(|node| node.has_missed_readiness())
         .map(|node| (node.plan.name.clone(), node.not_ready_reason.clone().unwrap_or("not running".into())));
     let unexpected =
         finished.iter().filter(|node| !node.plan.group.expect_ready && node.ready.is_some()).map(|node| {
@@ -126,6 +126,7 @@ pub(crate) fn build_report(
         run_s: convert_to_s(now_ns - world.start_ns),
         check_s: 0.0,
         reads: None,
+        churn: ChurnReport::compute(scenario, &finished, convert_to_s(now_ns - world.start_ns)),
         groups,
     };
     let profiles = (scenario.groups.iter().zip(series.into_groups())).map(|(group, (members, series))| {
@@ -164,6 +165,7 @@ fn finish_node<'a>(world: &'a World, node: &Node, now_ns: u64, timeout_s: f64) -
         is_left_down: !node.is_running(),
         coded_directory_bytes: 0,
         checked_droplet_count: 0,
+        coverage: observer.coverage,
         honest_banned_count: observer.honest_banned_count,
         liar_banned_count: observer.liar_banned_count,
     }

@@ -16,8 +16,8 @@ use bytesize::ByteSize;
 use cistern_code::{EpochSealer, EpochSummary};
 use cistern_ledger::reference::ChainBuilder;
 use cistern_ledger::{
-    CHECKPOINT_INTERVAL, Certificate, ChainCursor, ChainParameters, ChainVerifier, CodingParameters, Genesis,
-    Header, ValidatorKey, VerifiedBody, VerifiedHeaders,
+    CHECKPOINT_INTERVAL, Certificate, ChainCursor, ChainParameters, ChainVerifier, Genesis, Header,
+    ValidatorKey, VerifiedBody, VerifiedHeaders,
 };
 use parking_lot::RwLock;
 use rayon::prelude::*;
@@ -277,19 +277,13 @@ pub fn get_unix_ms() -> u64 {
 }
 
 fn build_parameters(seed: u64, spec: &LedgerSpec) -> Result<ChainParameters> {
-    let defaults = CodingParameters::default();
     let max_block_bytes = spec.get_max_block_bytes();
     Ok(ChainParameters {
         seed,
         block_interval_ms: spec.block_interval_ms,
         max_block_bytes: u32::try_from(max_block_bytes.as_u64().max(1))
             .with_context(|| format!("a block of {max_block_bytes} is 4 GiB or more"))?,
-        coding: CodingParameters {
-            epoch_bytes: spec.epoch_bytes.map_or(defaults.epoch_bytes, |size| size.as_u64()),
-            symbol_count: spec.symbol_count.unwrap_or(defaults.symbol_count),
-            slice_count: spec.slice_count.unwrap_or(defaults.slice_count),
-            min_saved_slices: spec.min_saved_slices.unwrap_or(defaults.min_saved_slices),
-        },
+        coding: spec.get_coding_parameters(),
         ..ChainParameters::default()
     })
 }

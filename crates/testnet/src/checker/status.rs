@@ -23,6 +23,18 @@ pub struct StatusSample {
     pub connected_peer_count: u64,
     pub banned_peer_count: u64,
     pub banned_peers: Vec<BannedPeer>,
+    #[serde(flatten)]
+    pub coverage: CoverageSample,
+}
+
+/// The fields on audit and repair, which an earlier version lacks.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default)]
+#[expect(missing_docs, reason = "the fields are those of the HTTP API")]
+pub struct CoverageSample {
+    pub audit_count: u64,
+    pub repair_epoch_count: u64,
+    pub coverage_alarm: Option<String>,
 }
 
 /// An entry of `banned_peers`.

@@ -1,5 +1,6 @@
 //! The result of a run, as JSON and as text.
 
+mod churn;
 mod limit;
 mod measurement;
 mod reads;
@@ -9,6 +10,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+pub use churn::{AlarmReport, ChurnReport, CoverageObservation};
 pub use limit::compute_supply_time_s;
 pub use measurement::measure_groups;
 pub use reads::{ReadSample, ReadsReport};
@@ -48,6 +50,8 @@ pub struct Report {
     pub check_s: f64,
     /// The result of the scenario's `[reads]`.
     pub reads: Option<ReadsReport>,
+    /// The result of `[churn]`, if the scenario has it.
+    pub churn: Option<ChurnReport>,
     /// The honest groups by name.
     pub groups: BTreeMap<String, GroupReport>,
 }

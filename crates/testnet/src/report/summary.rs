@@ -58,6 +58,9 @@ impl Report {
 
     /// Writes the warnings, the first violations and the first joiners that were never ready.
     pub fn write_failures(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        if let Some(churn) = &self.churn {
+            write!(formatter, "\n{churn}")?;
+        }
         if let Some(reads) = &self.reads {
             write!(formatter, "\n{reads}")?;
         }

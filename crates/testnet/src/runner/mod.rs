@@ -25,7 +25,7 @@ mod timeline;
 mod validators;
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 use std::{fs, path};
 
@@ -48,7 +48,7 @@ use self::node::Node;
 use self::session::{Session, SessionSummary};
 use crate::chain::TrueChain;
 use crate::checker::ViolationLog;
-use crate::report::{Report, measure_groups};
+use crate::report::{ChurnReport, Report, measure_groups};
 use crate::scenario::Scenario;
 use crate::shared::{LinkFaults, RunProgress, SharedDirectory};
 
@@ -80,7 +80,6 @@ pub struct RunOptions {
 ///
 /// If a group sets `cores`, the calling thread stays restricted to the other cores.
 pub fn run_scenario(scenario: &Scenario, options: &RunOptions) -> Result<Report> {
-    ensure!(scenario.churn.is_none(), "the runner does not support [churn]");
     match &options.work_directory {
         Some(directory) => {
             fs::create_dir_all(directory)
@@ -128,6 +127,7 @@ fn run_in_directory(scenario: &Scenario, options: &RunOptions, directory: &Path)
         nodes: plans.into_iter().map(Node::new).collect(),
         remote_plans: Vec::new(),
         violations: Arc::default(),
+        start_time: OnceLock::new(),
         genesis_path,
         testnet_binary: options.testnet_binary.clone(),
         node_binary: options.node_binary.clone(),
@@ -150,12 +150,9 @@ fn build_report(
     summary: SessionSummary,
     check_s: f64,
 ) -> Report {
-    let never_ready = nodes
-        .iter()
-        .filter(|node| node.plan.group.is_joiner() && node.plan.group.expect_ready && node.ready.is_none())
-        .map(|node| {
-            (node.plan.name.clone(), node.not_ready_reason.clone().unwrap_or("no reason sampled".into()))
-        });
+    let never_ready = nodes.iter().filter(|node| node.has_missed_readiness()).map(|node| {
+        (node.plan.name.clone(), node.not_ready_reason.clone().unwrap_or("no reason sampled".into()))
+    });
     Report {
         violations: violations.get_violations(),
         never_ready: never_ready.collect(),
@@ -172,6 +169,7 @@ fn build_report(
         run_s: summary.run_s,
         check_s,
         reads: summary.reads,
+        churn: ChurnReport::compute(scenario, nodes, summary.run_s),
         groups: measure_groups(scenario, chain, nodes),
     }
 }

@@ -5,7 +5,7 @@ use std::io::Read;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::ChildStdout;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
 use std::{fs, io};
@@ -41,6 +41,8 @@ pub struct Network {
     pub remote_plans: Vec<NodePlan>,
     /// What the checker has found so far.
     pub violations: Arc<ViolationLog>,
+    /// When the run's clock started.
+    pub start_time: OnceLock<Instant>,
     /// The value of `--genesis`.
     pub genesis_path: PathBuf,
     /// The `cistern-testnet` executable.
@@ -60,9 +62,9 @@ impl Network {
         self.nodes.iter().map(|node| &node.plan).chain(&self.remote_plans)
     }
 
-    /// Returns the nodes of the group called `name`.
+    /// Returns the nodes of the group called `name`, and those that `[churn]` adds to it.
     pub fn list_group(&self, name: &str) -> impl Iterator<Item = &Node> {
-        self.nodes.iter().filter(move |node| node.plan.group.name == name)
+        self.nodes.iter().filter(move |node| node.plan.group.is_selected_by(name))
     }
 
     /// Starts a process for `node`, unless it has one.
@@ -201,6 +203,10 @@ impl Network {
         }
         if let Some(slice_id) = plan.slice_id {
             add_option("--slice-id", slice_id.to_string().into());
+        }
+        if let Some(coverage) = plan.coverage {
+            add_option("--audit-interval-s", coverage.audit_interval.as_secs().to_string().into());
+            add_option("--repair", coverage.is_repair_enabled.to_string().into());
         }
         if let Some(memory_limit) = plan.group.memory_limit {
             add_option("--memory-limit", memory_limit.as_u64().to_string().into());

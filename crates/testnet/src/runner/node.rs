@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::plan::NodePlan;
 use super::process::{NodeProcess, ResourceUse};
 use crate::checker::{OutputProgress, StatusSample};
+use crate::report::CoverageObservation;
 
 /// A node across all of its restarts.
 pub struct Node {
@@ -46,6 +47,8 @@ pub struct NodeState {
     pub first_ready: Option<ReadyObservation>,
     /// The newest sample of any process.
     pub last_status: Option<StatusSample>,
+    /// Audits, repairs and alarms.
+    pub coverage: CoverageObservation,
     /// Every public key that the node has reported.
     pub keys: BTreeSet<String>,
     /// The reason of every ban that the node has reported, by the peer's key.

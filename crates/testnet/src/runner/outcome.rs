@@ -11,6 +11,7 @@ use super::network::Network;
 use super::node::{Node, ReadyObservation, Totals};
 use super::plan::NodePlan;
 use crate::checker::{DropletDigests, StorageResult, StoredNode, ViolationKind, check_storage};
+use crate::report::CoverageObservation;
 
 /// The observations of an honest node after the run.
 pub struct FinishedNode<'a> {
@@ -36,6 +37,18 @@ pub struct FinishedNode<'a> {
     pub honest_banned_count: usize,
     /// The number of other keys that the node banned.
     pub liar_banned_count: usize,
+    /// Audits, repairs and alarms.
+    pub coverage: CoverageObservation,
+}
+
+impl FinishedNode<'_> {
+    /// Returns whether the node is a joiner that should have become ready, and did not.
+    pub fn has_missed_readiness(&self) -> bool {
+        let NodePlan { group, profile, .. } = self.plan;
+        // Churn may remove a new node before it is ready, and without minting it may find history lost.
+        let is_excused = group.replacement.is_some() && (self.is_left_down || !profile.is_minting);
+        group.is_joiner() && group.expect_ready && self.ready.is_none() && !is_excused
+    }
 }
 
 /// Kills all nodes, checks the honest ones, and returns their observations.
@@ -110,6 +123,7 @@ pub fn finish_network<'a>(
             is_left_down,
             coded_directory_bytes: storage.coded_bytes,
             checked_droplet_count: storage.droplet_count,
+            coverage: state.coverage,
             honest_banned_count: honest_bans.len(),
             liar_banned_count: state.bans.len() - honest_bans.len(),
         }

@@ -3,9 +3,11 @@
 use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use cistern_code::SliceId;
+use cistern_protocol::coverage::CoverageConfig;
 use rand::seq::SliceRandom;
 use rand::{Rng, RngExt};
 
@@ -42,6 +44,8 @@ pub struct NodePlan {
     pub start_s: Option<f64>,
     /// `None` for a node that is not pinned.
     pub cores: Option<Vec<usize>>,
+    /// The settings of `[churn]`; `None` for the defaults.
+    pub coverage: Option<CoverageConfig>,
 }
 
 impl NodePlan {
@@ -106,16 +110,23 @@ pub fn sample_plans(
     work_directory: &Path,
     shared_directory: &SharedDirectory,
 ) -> Vec<NodePlan> {
+    let coverage = scenario.churn.as_ref().map(|churn| CoverageConfig {
+        audit_interval: Duration::from_secs(churn.get_audit_interval_s().into()),
+        is_repair_enabled: churn.is_repair_enabled(),
+    });
     let mut plans: Vec<NodePlan> = Vec::new();
     for (group_index, group) in (0..).zip(&scenario.groups) {
         let group_seed = derive_rng(scenario.seed, "group", group_index).next_u64();
         let held_block_count = get_held_block_count(chain, group.state);
-        let has_link_faults =
-            scenario.events.iter().any(|event| event.group == group.name && event.action.is_link_fault());
+        let has_link_faults = scenario
+            .events
+            .iter()
+            .any(|event| group.is_selected_by(&event.group) && event.action.is_link_fault());
         for member_index in 0..group.count {
             let mut rng = derive_rng(group_seed, "node", member_index as u64);
             let mut sample = |value: &Option<Distribution<f64>>| value.as_ref().map(|v| v.sample(&mut rng));
-            let start_s = sample(&group.start_s).or(group.is_joiner().then_some(0.0));
+            let join_s = group.replacement.as_ref().map(|joined| joined.start_times_s[member_index]);
+            let start_s = join_s.or(sample(&group.start_s)).or(group.is_joiner().then_some(0.0));
             let profile = NodeProfile {
                 group: group.name.clone(),
                 group_seed,
@@ -126,6 +137,7 @@ pub fn sample_plans(
                 inbound: group.inbound,
                 has_link_faults,
                 clock_offset_s: group.clock_offset_s,
+                is_minting: join_s.is_none() || scenario.churn.as_ref().is_some_and(|churn| churn.minting),
                 seed: rng.random(),
                 behaviors: group.behaviors.iter().map(|behavior| behavior.sample(&mut rng)).collect(),
                 shared_directory: shared_directory.clone(),
@@ -142,6 +154,7 @@ pub fn sample_plans(
                 held_block_count,
                 start_s,
                 cores: None,
+                coverage,
             });
         }
     }

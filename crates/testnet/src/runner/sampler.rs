@@ -91,6 +91,8 @@ fn check_recovery(node: &Node, status: &StatusSample) -> Result<(), Finding> {
 
 fn record_status(network: &Network, node: &Node, start_count: u32, status: StatusSample) {
     let state = &mut *node.state.lock();
+    let run_s = network.start_time.get().map_or(0.0, |start_time| start_time.elapsed().as_secs_f64());
+    state.coverage.record_status(&status.coverage, run_s);
     state.keys.insert(status.node_key.clone());
     state.bans.extend(status.banned_peers.iter().map(|peer| (peer.key.clone(), peer.reason.clone())));
     let Some(running) = state.running.as_mut().filter(|_| state.start_count == start_count) else { return };

@@ -178,7 +178,8 @@ impl<'a> Session<'a> {
         }
         let mut timeline = Timeline::new(self.scenario, self.network, self.shared_directory);
         let mut display = (self.options.mode == RunMode::ToEnd).then(|| ProgressDisplay::new("running"));
-        let (start_time, start_unix_ms, start_ticks) = (Instant::now(), get_unix_ms(), read_host_ticks()?);
+        let (start_time, start_unix_ms, start_ticks) =
+            (*self.network.start_time.get_or_init(Instant::now), get_unix_ms(), read_host_ticks()?);
         let (mut published, mut progress, mut next_scan_time) = (RunProgress::default(), 0.0, start_time);
         let mut published_block_count = 0;
         loop {

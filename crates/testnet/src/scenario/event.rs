@@ -2,8 +2,6 @@
 
 use serde::Deserialize;
 
-use super::JoinMode;
-
 /// One `[[event]]` table. Exactly one of `at_s` and `at_progress` is set.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -71,24 +69,6 @@ pub enum Selection {
     RarestSymbol,
     /// Searched attack on one epoch: the nodes without which peeling resolves the fewest symbols.
     StoppingSet,
-}
-
-/// The `[churn]` table.
-#[derive(Clone, Debug, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct ChurnSpec {
-    /// The length of one simulated day.
-    pub day_s: f64,
-    /// The fraction of nodes that leave each day.
-    pub leave_fraction: f64,
-    /// The fraction of nodes that join each day.
-    pub join_fraction: f64,
-    /// How leaving nodes are selected.
-    #[serde(default)]
-    pub select: Selection,
-    /// How new nodes join.
-    #[serde(default)]
-    pub join: JoinMode,
 }
 
 /// The `[reads]` table.

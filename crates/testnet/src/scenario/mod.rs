@@ -1,14 +1,17 @@
 //! The scenario file format. An unknown key is an error.
 
 mod behavior;
+mod churn;
 mod distribution;
 mod event;
 mod validation;
 
 use bytesize::ByteSize;
+use cistern_ledger::CodingParameters;
 use serde::Deserialize;
 
 pub use behavior::*;
+pub use churn::{ChurnSpec, ChurnStep, Replacement};
 pub use distribution::{Distribution, Quantity};
 pub use event::*;
 
@@ -49,10 +52,11 @@ pub struct Scenario {
 }
 
 impl Scenario {
-    /// Parses and validates a scenario file.
+    /// Parses and validates a scenario file, and adds the groups and events of its `[churn]`.
     pub fn parse(text: &str) -> Result<Self, ScenarioError> {
-        let scenario: Self = toml::from_str(text)?;
+        let mut scenario: Self = toml::from_str(text)?;
         validation::validate_scenario(&scenario).map_err(ScenarioError::Invalid)?;
+        scenario.expand_churn().map_err(ScenarioError::Invalid)?;
         Ok(scenario)
     }
 
@@ -99,6 +103,17 @@ pub struct LedgerSpec {
 }
 
 impl LedgerSpec {
+    /// Returns the coding parameters of the genesis.
+    pub fn get_coding_parameters(&self) -> CodingParameters {
+        let defaults = CodingParameters::default();
+        CodingParameters {
+            epoch_bytes: self.epoch_bytes.map_or(defaults.epoch_bytes, |size| size.as_u64()),
+            symbol_count: self.symbol_count.unwrap_or(defaults.symbol_count),
+            slice_count: self.slice_count.unwrap_or(defaults.slice_count),
+            min_saved_slices: self.min_saved_slices.unwrap_or(defaults.min_saved_slices),
+        }
+    }
+
     /// Returns the body size distribution of the history or tail block at `height`.
     pub fn get_block_bytes(&self, height: u64) -> &Distribution<ByteSize> {
         let phase = self.block_bytes_from_height.iter().rfind(|(first_height, _)| *first_height <= height);
@@ -175,6 +190,9 @@ pub struct GroupSpec {
     pub expect_ready: bool,
     /// These nodes must be ready whenever they have run unimpaired for this long.
     pub recovery_timeout_s: Option<f64>,
+    /// Set for the groups that `[churn]` adds.
+    #[serde(skip)]
+    pub replacement: Option<Replacement>,
 }
 
 impl GroupSpec {

@@ -28,6 +28,7 @@ pub(super) fn validate_scenario(scenario: &Scenario) -> Result<(), String> {
     }
     if let Some(churn) = &scenario.churn {
         validate_positive("churn.day_s", Some(churn.day_s))?;
+        validate_time("churn.until_s", churn.until_s)?;
         validate_fraction("churn.leave_fraction", Some(churn.leave_fraction))?;
         validate_fraction("churn.join_fraction", Some(churn.join_fraction))?;
     }

@@ -97,7 +97,7 @@ fn check_value(location: &str, value: &Value, schema: &Value) {
     let is_allowed =
         types == type_name || types.as_array().is_some_and(|types| types.contains(&type_name.into()));
     assert!(is_allowed, "{location} is {value}, but openapi.json gives the type {types}");
-    for name in schema["required"].as_array().into_iter().flatten() {
+    for name in schema["required"].as_array().filter(|_| value.is_object()).into_iter().flatten() {
         assert!(value.get(name.as_str().unwrap()).is_some(), "{location} lacks {name}");
     }
     for item in value.as_array().into_iter().flatten() {

@@ -99,6 +99,7 @@ impl NodeRecord {
         liar_banned_count: usize,
     ) -> FinishedNode<'_> {
         FinishedNode {
+            coverage: Default::default(),
             plan,
             lacked_heights: self.lacked_heights,
             ready: self.ready,
