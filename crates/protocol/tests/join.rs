@@ -32,6 +32,7 @@ struct Trace {
 
 fn create_joiner(has_manifest: bool) -> Protocol {
     let config = Config {
+        coverage: Default::default(),
         chain_id: ChainId([0; 32]),
         block_interval_ms: 60_000,
         coding: CodingParameters::default(),
@@ -96,7 +97,7 @@ fn run_joiner(has_manifest: bool, lies: Lies) -> Trace {
         trace.slices.insert(slice);
         events.push(receive_control(Control::Announce(Box::new(Announcement {
             slice: if lies.claims_slice { slice } else { slice ^ 1 },
-            slice_epochs: [0..1].into(),
+            slice_epochs: std::iter::once(0..1).collect(),
             manifest_epochs: lies.claims_manifest.then_some(0..1).into_iter().collect(),
             ..Announcement::default()
         }))));

@@ -2,6 +2,7 @@
 
 mod api;
 mod config;
+mod coverage;
 mod failures;
 mod init;
 mod network;

@@ -1,0 +1,83 @@
+//! `cistern coverage` and `cistern verify --archive`, against nodes that have imported one epoch.
+
+use crate::support::{RunningNode, Workspace, run_expecting, wait_until};
+
+/// Starts nodes with the slices `0..node_count`, which all have the first one as their seed.
+fn start_holders(workspace: &Workspace, node_count: u32, flags: &str) -> Vec<RunningNode> {
+    workspace.write_file("archive", workspace.chain.encode_records(0..140));
+    let mut nodes: Vec<RunningNode> = Vec::new();
+    for slice in 0..node_count {
+        let import =
+            format!("import --genesis genesis.toml --data-dir data{slice} --slice-id {slice} archive");
+        run_expecting(&mut workspace.create_command(&import), 0, "");
+        let seed = nodes.first().map(|seed| format!("--peer {}", seed.listen_address)).unwrap_or_default();
+        nodes.push(RunningNode::start(
+            workspace.create_node_command(&format!("node --data-dir data{slice} {seed} {flags}")),
+        ));
+    }
+    nodes
+}
+
+fn run_command(workspace: &Workspace, arguments: &str, exit_code: i32, cause: &str) -> String {
+    String::from_utf8(run_expecting(&mut workspace.create_command(arguments), exit_code, cause)).unwrap()
+}
+
+#[test]
+fn archive_is_saved_only_with_enough_correct_holders_in_enough_subnets() {
+    let workspace = Workspace::new(140);
+    let nodes = start_holders(&workspace, 10, "");
+    let verify =
+        format!("verify --genesis genesis.toml --peer {} --archive archive", nodes[0].listen_address);
+    let cause = "epoch 0 (heights 0 to 127) needs 200 distinct slices";
+    run_command(&workspace, &format!("{verify} --max-holders-per-subnet 10 --timeout-s 2"), 3, cause);
+
+    workspace.write_file("config.toml", "min_saved_slices = 10\nlisten = '127.0.0.1:0'");
+    let verify = format!("{verify} --config config.toml");
+    run_command(
+        &workspace,
+        &format!("{verify} --max-holders-per-subnet 1 --timeout-s 2"),
+        3,
+        "Keep the archive",
+    );
+    assert_eq!(
+        run_command(&workspace, &format!("{verify} --max-holders-per-subnet 10"), 0, ""),
+        "saved: heights 0 to 127 (1 sealed epochs) have at least 10 distinct slices\n\
+         keep: heights 128 to 139 are in no sealed epoch of the archive, and were not checked\n"
+    );
+
+    let mut damaged = workspace.read_file("archive");
+    damaged[1_000_000] ^= 1;
+    workspace.write_file("archive", damaged);
+    run_command(&workspace, &format!("{verify} --max-holders-per-subnet 10"), 1, "(height 15) is invalid");
+    run_command(&workspace, "verify --genesis genesis.toml --archive archive", 2, "needs --peer");
+}
+
+#[test]
+fn audit_finds_imported_history_saved_and_reports_its_coverage() {
+    let workspace = Workspace::new(140);
+    let nodes = start_holders(&workspace, 40, "--min-saved-slices 2 --max-holders-per-subnet 40");
+    let (node, coverage) = (&nodes[0], format!("coverage --api {}", nodes[0].api_address));
+    assert!(run_command(&workspace, &coverage, 0, "").starts_with("no audit has a result yet"));
+    assert!(node.get_status()["saved_height"].is_null());
+
+    let table = run_command(&workspace, &format!("{coverage} --audit 0"), 0, "");
+    assert!(table.contains("alarm     none") && table.ends_with("+1  sampled\n"), "{table}");
+    wait_until(|| (node.get_status()["saved_height"] == 127).then_some(()));
+    let (_, report) = node.get_json("/v1/coverage");
+    assert_eq!((&report["rows"][0]["live_slice_count"], &report["coverage_margin"]), (&3.into(), &1.into()));
+    assert!(String::from_utf8(node.get_bytes("/metrics")).unwrap().contains("cistern_live_slices 3\n"));
+
+    run_command(&workspace, &format!("{coverage} --audit 1"), 1, "epoch 1 is not sealed");
+    assert_eq!(node.get_json("/v1/coverage?from=2&until=1").0, 400);
+}
+
+#[test]
+fn audit_of_a_small_network_raises_the_alarm() {
+    let workspace = Workspace::new(140);
+    let nodes = start_holders(&workspace, 2, "");
+    let table = run_command(&workspace, &format!("coverage --audit --api {}", nodes[0].api_address), 0, "");
+    assert!(table.contains("fewer than the 200 that the 60% guarantee needs"), "{table}");
+    let status = nodes[0].get_status();
+    assert!(status["coverage_alarm"].is_string() && status["saved_height"].is_null(), "{status}");
+    assert!(nodes[0].read_log().contains("coverage alarm: epoch 0"));
+}
