@@ -92,3 +92,30 @@ This is evidence, not a proof: decoding a linear code with chosen errors is hard
 tailor its errors to the solver's next combination, and the search's order is predictable from public data (only the
 fingerprint keys are not). A better adversary can cause delay and an "unavailable" report, never a wrong symbol or a
 wrong ban. Retained droplets are not bounded by the decoder: they reached about 600 in the failing searches.
+
+## On running processes
+
+With 100 honest nodes and 50 that withhold and collude (538 MB, 600 Mbit/s, a limit of 7.2 s), a newcomer was correct but
+took 55 s, 76 s and over 80 s on three seeds, and 8 s of CPU in the first. The table above had counted only the solver's own
+fetches. It hid that after each combination the ripple holds a few droplets, and that a node fetched each generation of
+them only once it was verifiable, one round trip after another. Three waits added to that: up to 3 s at a stall while a
+known withholder still offered a singleton, up to 3 s for each fetch that named a peer in backoff, and a later epoch
+that could not solve until twice its size was free. These causes come from reading the code, and were fixed together.
+
+Now the solver runs its own method on the graph to the end of the epoch, as if every combination verified, and asks for all
+of it at once (`solve/lookahead.rs`). It keeps only droplets that raise the rank. The same three seeds took 9.8, 13.3 and
+13.7 s, and the download ratio fell from 1.05 to 1.007, because withholders are no longer asked for what cannot be verified.
+The host was saturated by other work in all runs.
+
+| Scenario, seeds 1 to 3 (limit 7.2 s) | Seconds to ready | Download ratio |
+| --- | --- | --- |
+| `stopping-set.toml`: 120 + 80 | 10.0, 10.5, 12.0 | 1.007 |
+| `stopping-set-hidden.toml`: 120 + 65 + 15 | 10.0, 10.9, 13.8 | 1.026 to 1.049 |
+
+In the experiment, an epoch without lies now takes one fetch and a download of 1.00. With hidden liars it takes a median of 4
+to 11 fetches, which are now all of its round trips after the stall.
+
+**What failed.** Preferring retained droplets until a batch had been tested lost 7 of 576 epochs under the rarest symbols: once
+all their combinations had failed, no batch was ever tested again. The preference now ends after the first batch is generated.
+
+**Not done.** The plan ignores peer speed and is not hedged, so the slowest honest holder of up to 12 planned droplets sets its time.
