@@ -13,10 +13,11 @@ use crate::job::{BlockOrigin, Job, LocalError};
 use crate::rebuild::Rebuild;
 use crate::streams::Streams;
 
-/// How often a node changes its slice id because a peer has the same one. Liars cannot force more.
-const MAX_REDRAW_COUNT: u32 = 6;
-/// How many ids one redraw tries, looking for one that no known peer claims.
-const DRAWS_PER_REDRAW: usize = 16;
+/// How many random ids the final draw considers.
+const CANDIDATE_COUNT: usize = 64;
+/// If peers claim more of the candidates, the draw ignores their claims. A network that large tolerates
+/// duplicate ids, and false claims could otherwise leave only ids that suit an adversary.
+const MAX_CLAIMED_CANDIDATES: usize = 20;
 
 /// Draws a slice id. It is uniform, so nothing that peers claim can make some slices rarer than others.
 pub fn draw_slice_id(coding: &CodingParameters, rng: &mut impl Rng) -> SliceId {
@@ -25,8 +26,8 @@ pub fn draw_slice_id(coding: &CodingParameters, rng: &mut impl Rng) -> SliceId {
 
 #[derive(Debug)]
 pub(crate) struct SliceKeeper {
-    /// Zero once the operator or a stored slice has fixed the id.
-    remaining_redraw_count: u32,
+    /// Whether the operator or a stored slice has fixed the id.
+    is_id_fixed: bool,
     storing_epochs: BTreeSet<u64>,
     pruning_epoch: Option<u64>,
     retry_at: Duration,
@@ -34,27 +35,7 @@ pub(crate) struct SliceKeeper {
 
 impl SliceKeeper {
     pub(crate) fn new(is_id_fixed: bool) -> Self {
-        Self {
-            remaining_redraw_count: if is_id_fixed { 0 } else { MAX_REDRAW_COUNT },
-            storing_epochs: BTreeSet::new(),
-            pruning_epoch: None,
-            retry_at: Duration::ZERO,
-        }
-    }
-
-    /// Draws another id if a peer has this node's, which keeps the slices of a small network distinct.
-    pub(crate) fn avoid_slice(&mut self, context: &mut Context, peer_slice: SliceId) {
-        if self.remaining_redraw_count == 0 || peer_slice != context.slice {
-            return;
-        }
-        self.remaining_redraw_count -= 1;
-        for _ in 0..DRAWS_PER_REDRAW {
-            context.slice = draw_slice_id(&context.config.coding, &mut context.rng);
-            if !context.peering.is_slice_claimed(context.slice) {
-                break;
-            }
-        }
-        context.peering.set_slice(context.slice);
+        Self { is_id_fixed, storing_epochs: BTreeSet::new(), pruning_epoch: None, retry_at: Duration::ZERO }
     }
 
     /// Takes the node's second id. It comes from a random stream of its own, so no peer can affect it.
@@ -66,12 +47,12 @@ impl SliceKeeper {
     }
 
     pub(crate) fn is_slice_fixed(&self) -> bool {
-        self.remaining_redraw_count == 0
+        self.is_id_fixed
     }
 
     /// Keeps the id from now on, because a slice is about to be stored.
     pub(crate) fn fix_slice(&mut self) {
-        self.remaining_redraw_count = 0;
+        self.is_id_fixed = true;
     }
 
     pub(crate) fn handle_stored(
@@ -95,9 +76,28 @@ impl SliceKeeper {
         }
     }
 
-    pub(crate) fn poll(&mut self, context: &mut Context, rebuild: &Rebuild, streams: &Streams) {
+    /// `is_joining` keeps the current id, whose slice the node is copying from other holders.
+    pub(crate) fn poll(
+        &mut self,
+        context: &mut Context,
+        rebuild: &Rebuild,
+        streams: &Streams,
+        is_joining: bool,
+    ) {
         if context.get_time() < self.retry_at {
             return;
+        }
+        // The announced id is provisional, and this draw is final. If peers could see an id and reject it by
+        // claiming it, they could steer most nodes to slices that all miss one symbol of an old epoch.
+        if !self.is_id_fixed
+            && !is_joining
+            && (rebuild.iter_complete_epochs().next().is_some()
+                || find_unencoded_raw_epoch(context).is_some())
+        {
+            let Context { rng, peering, config, .. } = context;
+            context.slice = draw_final_id(&config.coding, rng, |slice| peering.is_slice_claimed(slice));
+            context.peering.set_slice(context.slice);
+            self.fix_slice();
         }
         for epoch in rebuild.iter_complete_epochs() {
             self.store_slice(context, epoch, BlockOrigin::Decoder(epoch));
@@ -123,6 +123,17 @@ impl SliceKeeper {
     }
 }
 
+/// Draws an id that no peer claims while few are claimed, which keeps the slices of a small network distinct.
+fn draw_final_id(
+    coding: &CodingParameters,
+    rng: &mut impl Rng,
+    is_claimed: impl Fn(SliceId) -> bool,
+) -> SliceId {
+    let candidates: [SliceId; CANDIDATE_COUNT] = std::array::from_fn(|_| draw_slice_id(coding, rng));
+    let unclaimed: Vec<SliceId> = candidates.into_iter().filter(|&slice| !is_claimed(slice)).collect();
+    if CANDIDATE_COUNT - unclaimed.len() <= MAX_CLAIMED_CANDIDATES { unclaimed[0] } else { candidates[0] }
+}
+
 fn find_unencoded_raw_epoch(context: &Context) -> Option<u64> {
     let slice_epochs = &context.local.get_inventory().slice_epochs;
     context
@@ -142,4 +153,30 @@ fn find_prunable_epoch(context: &Context, rebuild: &Rebuild, streams: &Streams) 
         .filter(|epoch| !streams.is_epoch_awaited(local, *epoch));
     let rebuilt_epochs = local.iter_partial_raw_epochs().filter(|&epoch| rebuild.is_complete(epoch));
     saved_epochs.chain(rebuilt_epochs).find(|&epoch| local.has_slice(epoch))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns how many of 1,000 draws take an unclaimed id when peers claim the ids below `claimed_count`.
+    fn count_unclaimed_draws(claimed_count: u32) -> usize {
+        let mut rng = Xoshiro256PlusPlus::seed_from_u64(0);
+        (0..1000)
+            .filter(|_| {
+                draw_final_id(&CodingParameters::default(), &mut rng, |slice| slice < claimed_count)
+                    >= claimed_count
+            })
+            .count()
+    }
+
+    #[test]
+    fn draw_avoids_the_ids_of_a_small_network() {
+        assert!(count_unclaimed_draws(200) >= 990);
+    }
+
+    #[test]
+    fn false_claims_cannot_steer_the_draw_to_a_quarter_of_the_ids() {
+        assert!((200..300).contains(&count_unclaimed_draws(768)));
+    }
 }

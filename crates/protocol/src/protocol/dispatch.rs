@@ -122,8 +122,7 @@ impl Protocol {
     fn handle_announcement(&mut self, connection: ConnectionId, mut announcement: Announcement) {
         let context = &mut self.context;
         let Some(peer) = context.peers.get_mut(connection) else { return };
-        let (slice, own_slice) = (announcement.slice, context.slice);
-        if slice >= context.config.coding.slice_count {
+        if announcement.slice >= context.config.coding.slice_count {
             announcement.slice_epochs.clear();
         }
         self.readiness.observe_peer_clock(context.now, &peer.info, announcement.clock_unix_ms);
@@ -134,12 +133,6 @@ impl Protocol {
         self.reads.handle_announcement();
         self.rebuild.update_holder(context, connection);
         self.manifests.handle_announcement(context, connection);
-        if !self.manifests.join.owns_slice_id(context) {
-            self.slices.avoid_slice(context, slice);
-        }
-        if context.slice != own_slice {
-            self.announcer.refresh(context);
-        }
     }
 
     fn handle_data(&mut self, connection: ConnectionId, id: RequestId, payload: Buffer) {

@@ -166,9 +166,6 @@ impl Protocol {
         self.headers.poll(context, is_tick);
         let slice = context.slice;
         self.manifests.poll(context, &mut self.slices, is_review_due);
-        if context.slice != slice {
-            self.announcer.refresh(context);
-        }
         if is_review_due {
             self.streams.mark_slow_consumers(context);
             let deferred_epochs = self.manifests.join.get_deferred_epochs();
@@ -185,7 +182,11 @@ impl Protocol {
             self.are_needs_outdated = true;
         }
         self.streams.deliver_blocks(context, &self.rebuild, &self.reads);
-        self.slices.poll(context, &self.rebuild, &self.streams);
+        let is_joining = self.manifests.join.owns_slice_id(context);
+        self.slices.poll(context, &self.rebuild, &self.streams, is_joining);
+        if context.slice != slice {
+            self.announcer.refresh(context);
+        }
         self.rebuild.poll(context, &self.needs.coded_epochs, is_tick);
         self.saver.poll(context);
         self.coverage.poll(context, &self.rebuild, is_tick);
