@@ -7,6 +7,7 @@ mod encoder;
 mod fixture;
 mod graph;
 mod layout;
+mod loss;
 mod manifest;
 mod planner;
 mod selection;

@@ -148,21 +148,4 @@ mod tests {
         let selected: Vec<SliceId> = (0..50).filter(|&holder| ranks[holder as usize] == 0).collect();
         assert_eq!(selected, expected);
     }
-
-    #[test]
-    fn searched_loss_stalls_peeling_where_an_arbitrary_one_does_not() {
-        let graph = DropletGraph::new(ChainId([1; 32]), BlockId([2; 32]), 256);
-        let slices: Vec<SliceId> = (0..64).collect();
-        let count_unknown = |is_lost: Vec<bool>| {
-            let stopping_set = LossSearch::new(&graph, &slices).find_stopping_set(&is_lost);
-            stopping_set.into_iter().filter(|&is_unknown| is_unknown).count()
-        };
-        let slice_ids: Vec<_> = slices.iter().copied().map(Some).collect();
-        let ranks =
-            rank_by_stopping_set(&graph, &slice_ids, 25, &mut crate::random::derive_rng(0, "test", 0));
-
-        assert_eq!(ranks.iter().filter(|&&rank| rank == 0).count(), 25);
-        assert!(count_unknown(ranks.iter().map(|&rank| rank == 0).collect()) > 128);
-        assert!(count_unknown((0..64).map(|holder| holder < 25).collect()) < 16);
-    }
 }
