@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use cistern_code::{Buffer, DecodeEvent, DropletId, EpochSummary, Offer, SliceId, SolveResult};
+use cistern_code::{Buffer, DecodeEvent, DropletId, EpochSummary, Offer, SliceId, SolveResult, SymbolIndex};
 use rangemap::RangeSet;
 
 use crate::ids::{ConnectionId, RequestId, StreamId};
@@ -37,7 +37,7 @@ pub enum Job {
         /// The response.
         payload: Buffer,
     },
-    /// Compute an epoch's layout and create its decoder. Gives [`Outcome::DecoderOpened`].
+    /// Create an epoch's decoder, with the symbols that the stored raw bodies fill. Gives [`Outcome::DecoderOpened`].
     OpenDecoder {
         /// The epoch's index.
         epoch: u64,
@@ -158,8 +158,8 @@ pub enum Outcome {
     BodyLengthsLoaded { first_height: u64, result: Result<Vec<u64>, LocalError> },
     /// Answers [`Job::StoreBodies`].
     BodiesStored { source: ConnectionId, heights: Range<u64>, result: Result<(), JobError> },
-    /// Answers [`Job::OpenDecoder`] with the symbol size in bytes.
-    DecoderOpened { epoch: u64, result: Result<u64, LocalError> },
+    /// Answers [`Job::OpenDecoder`].
+    DecoderOpened { epoch: u64, result: Result<OpenedDecoder, LocalError> },
     /// Answers [`Job::Decode`]. A `SourceId` is the number in a [`ConnectionId`].
     Decoded { epoch: u64, droplet: DropletId, source: ConnectionId, events: Vec<DecodeEvent> },
     /// Answers [`Job::Solve`].
@@ -182,6 +182,15 @@ pub enum Outcome {
     Manifest(ManifestOutcome),
     /// Answers [`Job::Serve`].
     Served { connection: ConnectionId, id: RequestId, result: Result<Buffer, Refusal> },
+}
+
+/// The state in which a decoder starts.
+#[derive(Clone, Debug)]
+pub struct OpenedDecoder {
+    /// The size of each symbol and droplet.
+    pub symbol_bytes: u64,
+    /// The symbols that came from raw bodies, such as the tail that a returning node held when it stopped.
+    pub known_symbols: Vec<SymbolIndex>,
 }
 
 /// What the store holds besides headers.

@@ -33,7 +33,7 @@ pub mod wire;
 pub use config::{Config, StoredState};
 pub use event::{Action, Event};
 pub use ids::{ConnectionId, Now, PeerKey, RequestId, StreamId};
-pub use job::{BlockOrigin, Inventory, Job, JobError, LocalError, Outcome, Sample};
+pub use job::{BlockOrigin, Inventory, Job, JobError, LocalError, OpenedDecoder, Outcome, Sample};
 pub use manifests::{CopyId, ManifestJob, ManifestOutcome, ManifestSignature};
 pub use message::*;
 pub use protocol::Protocol;

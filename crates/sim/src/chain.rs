@@ -1,14 +1,18 @@
 //! The true chain, with real headers and layouts and symbolic bodies.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use anyhow::Result;
-use cistern_code::{DropletGraph, DropletId, EpochLayout, EpochSummary, SymbolIndex, SymbolVerifier};
+use cistern_code::{
+    DropletGraph, DropletId, EpochLayout, EpochSummary, SymbolIndex, SymbolVerifier, VerifiedSymbol,
+};
 use cistern_ledger::{CHECKPOINT_INTERVAL, Header};
 use cistern_protocol::Tip;
 use cistern_testnet::chain::TrueChain;
 use cistern_testnet::scenario::Scenario;
+use rangemap::RangeSet;
 
 use crate::payload::{CONTENT_BYTES, Payload, derive_content};
 
@@ -40,6 +44,20 @@ impl SymbolicEpoch {
 
     pub fn encode_sample(&self, droplet: DropletId, range: &Range<u64>) -> Payload {
         Payload::new(range.end - range.start, derive_content(("sample", self.summary.index, droplet, range)))
+    }
+
+    /// Returns the symbols that hold only bodies of `raw_heights`, and at least one.
+    pub fn list_raw_symbols(&self, raw_heights: &RangeSet<u64>) -> Vec<SymbolIndex> {
+        let collect_symbols = |is_raw: bool| -> BTreeSet<SymbolIndex> {
+            let heights = self.summary.get_heights().filter(|height| raw_heights.contains(height) == is_raw);
+            heights.flat_map(|height| self.layout.get_symbol_range(height)).collect()
+        };
+        collect_symbols(true).difference(&collect_symbols(false)).copied().collect()
+    }
+
+    pub fn create_verified_symbol(&self, index: SymbolIndex) -> VerifiedSymbol {
+        let payload = self.get_symbol(index).to_le_bytes().to_vec().into();
+        VerifiedSymbol::verify(self, index, payload).expect("the symbol is the true one")
     }
 
     fn get_symbol(&self, index: SymbolIndex) -> u128 {

@@ -52,7 +52,7 @@ impl Store {
 
     /// Adds what a node holds after it has followed the chain up to `block_count`.
     pub fn add_history(&mut self, chain: &Chain, block_count: u64, is_saved: bool) {
-        let history_block_count = block_count.min(chain.blocks.get_history_block_count());
+        let history_block_count = chain.blocks.get_coded_block_count(block_count);
         let create_set =
             |range: Range<u64>| RangeSet::from_iter([range].into_iter().filter(|range| !range.is_empty()));
         let epochs = create_set(0..chain.count_epochs(history_block_count));

@@ -7,8 +7,9 @@ use std::thread::available_parallelism;
 
 use cistern_code::{
     Buffer, BufferPool, DecodeEvent, Decoder, DropletId, EpochLayout, Offer, SliceEncoder, SliceId,
-    SolveResult, SourceId, SymbolIndex, VerifiedDroplet, VerifiedSymbol,
+    SolveResult, SourceId, SymbolBuilder, SymbolIndex, VerifiedDroplet, VerifiedSymbol,
 };
+use cistern_protocol::OpenedDecoder;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
@@ -60,7 +61,7 @@ pub(super) struct EpochDecoder {
 impl EpochDecoder {
     pub(super) fn open(context: &Context, epoch: u64, slice: Option<SliceId>) -> Result<Self, HostError> {
         let layout = context.load_layout(epoch)?;
-        let scratch = ScratchSpace::new(context, &layout)?;
+        let mut scratch = ScratchSpace::new(context, &layout)?;
         let mut decoder = Decoder::new(layout.get_graph().clone(), layout.clone(), &context.pool);
         if let Some(slice) = slice {
             decoder.set_encoder(SliceEncoder::new(
@@ -69,11 +70,24 @@ impl EpochDecoder {
                 &context.pool,
             ));
         }
+        let mut builder = SymbolBuilder::new(layout.clone(), scratch.select_symbol_pool(&context.pool));
+        let heights = layout.get_heights();
+        let raw_heights = context.store.get_raw_heights();
+        for height in raw_heights
+            .overlapping(&heights)
+            .flat_map(|raw| raw.start.max(heights.start)..raw.end.min(heights.end))
+        {
+            builder.add_body(height, &context.read_body(height)?, |symbol| _ = decoder.add_symbol(symbol))?;
+        }
         Ok(Self { layout, decoder, slice, scratch })
     }
 
-    pub(super) fn get_symbol_bytes(&self) -> u64 {
-        self.layout.get_symbol_bytes() as u64
+    pub(super) fn describe_state(&self) -> OpenedDecoder {
+        let symbols = 0..self.layout.get_symbol_count();
+        OpenedDecoder {
+            symbol_bytes: self.layout.get_symbol_bytes() as u64,
+            known_symbols: symbols.filter(|&index| self.decoder.get_symbol(index).is_some()).collect(),
+        }
     }
 
     /// Returns whether every body is verified and no slice write will record that.

@@ -116,7 +116,7 @@ impl Executor {
         self.open_epochs.lock().insert(epoch);
         self.spawn_decoder_job(epoch, move |context, decoders| {
             let result = EpochDecoder::open(context, epoch, slice)
-                .map(|decoder| decoders.entry(epoch).insert_entry(decoder).get().get_symbol_bytes());
+                .map(|decoder| decoders.entry(epoch).insert_entry(decoder).get().describe_state());
             Outcome::DecoderOpened { epoch, result: context.finish_job(result) }
         });
     }

@@ -41,6 +41,28 @@ fn decoded_epoch_is_delivered_and_encoded_in_memory_and_in_a_scratch_file() {
 }
 
 #[test]
+fn decoder_starts_with_the_symbols_of_raw_bodies() {
+    let chain = Chain::new();
+    let mut harness = Harness::with_headers(&chain);
+    let heights = chain.epochs[1].get_heights();
+    let raw_heights = heights.start..heights.start.midpoint(heights.end);
+    harness.store_bodies(raw_heights.clone(), chain.concatenate_bodies(raw_heights)).unwrap();
+
+    let outcome = harness.run_job(Job::OpenDecoder { epoch: 1, slice: None });
+    let Outcome::DecoderOpened { result: Ok(decoder), .. } = outcome else {
+        panic!("unexpected {outcome:?}")
+    };
+    let known_count = decoder.known_symbols.len() as u16;
+    assert!((300..700).contains(&known_count), "{known_count} symbols from half of the blocks");
+    assert_eq!(decoder.known_symbols, Vec::from_iter(0..known_count));
+
+    harness.executor.run_job(Job::CloseDecoder(1));
+    harness.decode_epoch(&chain, 1, Some(9));
+    harness.store_slice(1, 9, BlockOrigin::Decoder(1)).unwrap();
+    chain.assert_slice(&harness.store, 1, 9);
+}
+
+#[test]
 fn slice_is_encoded_again_after_a_full_disk_and_after_a_redraw() {
     let chain = Chain::new();
     let mut harness = Harness::with_headers(&chain);

@@ -16,7 +16,7 @@ use self::fetch::{EpochFetch, Source};
 use crate::context::Context;
 use crate::holders::has_enough_holders;
 use crate::ids::ConnectionId;
-use crate::job::{Job, LocalError};
+use crate::job::{Job, LocalError, OpenedDecoder};
 use crate::message::Request;
 use crate::transfer::PendingRequest;
 
@@ -120,10 +120,13 @@ impl Rebuild {
         &mut self,
         context: &mut Context,
         epoch: u64,
-        result: Result<u64, LocalError>,
+        result: Result<OpenedDecoder, LocalError>,
     ) {
         match (result, self.fetches.get_mut(&epoch)) {
-            (Ok(symbol_bytes), Some(fetch)) => (fetch.symbol_bytes, fetch.is_open) = (symbol_bytes, true),
+            (Ok(decoder), Some(fetch)) => {
+                (fetch.symbol_bytes, fetch.is_open) = (decoder.symbol_bytes, true);
+                decoder.known_symbols.into_iter().for_each(|symbol| fetch.ripple.mark_known(symbol));
+            }
             (Ok(_), None) => {}
             (Err(error), _) => {
                 self.fetches.remove(&epoch);

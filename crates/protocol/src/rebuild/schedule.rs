@@ -50,7 +50,13 @@ impl Rebuild {
         for (position, &epoch) in epochs.iter().enumerate() {
             let free_bytes = context.config.decode_budget_bytes.saturating_sub(committed_bytes);
             let Some(fetch) = self.fetches.get(&epoch) else {
-                if position == 0 && self.retry_at <= context.get_time() || may_open && free_bytes > 0 {
+                // Raw bodies become symbols as soon as the decoder opens.
+                let has_bodies = context.local.get_raw_epochs().contains(&epoch);
+                let initial_bytes =
+                    context.local.get_epoch(epoch).filter(|_| has_bodies).map_or(0, |epoch| epoch.body_bytes);
+                if position == 0 && self.retry_at <= context.get_time()
+                    || may_open && free_bytes > initial_bytes
+                {
                     self.open_fetch(context, epoch);
                 }
                 may_open = false;

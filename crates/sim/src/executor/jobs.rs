@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use cistern_code::{BufferPool, DecodeEvent, Decoder, SliceId};
-use cistern_protocol::{BlockOrigin, Job, JobError, LocalError, Outcome, Refusal, Sample};
+use cistern_protocol::{BlockOrigin, Job, JobError, LocalError, OpenedDecoder, Outcome, Refusal, Sample};
 use cistern_testnet::checker::ViolationKind;
 use rand::RngExt;
 
@@ -53,10 +53,14 @@ impl Executor {
             Job::OpenDecoder { epoch, .. } => {
                 let symbols = chain.get_epoch(epoch);
                 let result = disk.map(|()| {
-                    let decoder =
+                    let mut decoder =
                         Decoder::new(symbols.get_graph().clone(), symbols.clone(), &BufferPool::new());
+                    let known_symbols = symbols.list_raw_symbols(&context.store.inventory.raw_heights);
+                    known_symbols
+                        .iter()
+                        .for_each(|&index| _ = decoder.add_symbol(symbols.create_verified_symbol(index)));
                     self.decoders.insert(epoch, decoder);
-                    symbols.get_real_symbol_bytes()
+                    OpenedDecoder { symbol_bytes: symbols.get_real_symbol_bytes(), known_symbols }
                 });
                 Outcome::DecoderOpened { epoch, result }
             }

@@ -66,6 +66,8 @@ pub struct TrueChain {
     state: RwLock<ChainState>,
 }
 
+const CERTIFICATES_PER_EPOCH: u64 = 32;
+
 struct ChainState {
     builder: ChainBuilder,
     sealer: EpochSealer,
@@ -73,6 +75,7 @@ struct ChainState {
     /// `body_offsets[height]` is the total length of the bodies below `height`.
     body_offsets: Vec<u64>,
     epochs: Vec<TrueEpoch>,
+    certificate_interval_bytes: u64,
 }
 
 impl TrueChain {
@@ -132,8 +135,14 @@ impl TrueChain {
             None => compute_hashes(),
         };
         let sealer = EpochSealer::new(&genesis.coding, None);
-        let mut state =
-            ChainState { builder, sealer, blocks: Vec::new(), body_offsets: vec![0], epochs: Vec::new() };
+        let mut state = ChainState {
+            builder,
+            sealer,
+            blocks: Vec::new(),
+            body_offsets: vec![0],
+            certificate_interval_bytes: genesis.coding.epoch_bytes.div_ceil(CERTIFICATES_PER_EPOCH),
+            epochs: Vec::new(),
+        };
         for (height, (&body_length, body_hash)) in (0..).zip(body_lengths.iter().zip(body_hashes)) {
             let timestamp_ms = FIRST_TIMESTAMP_MS + height * spec.block_interval_ms;
             state.append_block(timestamp_ms, body_length, body_hash, height + 1 == initial_block_count);
@@ -245,6 +254,13 @@ impl TrueChain {
         Ok(verifier.take_verified())
     }
 
+    /// Returns how many of its `held_block_count` blocks a node starts with as droplets. It has the rest raw.
+    pub fn get_coded_block_count(&self, held_block_count: u64) -> u64 {
+        let end_height = held_block_count.min(self.get_history_block_count());
+        let epoch_ends = self.get_epochs().into_iter().map(|epoch| epoch.summary.last_height + 1);
+        epoch_ends.take_while(|&end| end <= end_height).last().unwrap_or(0)
+    }
+
     /// Regenerates and verifies the body of the produced block at `height`.
     pub fn verify_body(&self, height: u64) -> Result<VerifiedBody> {
         let header = self.get_block(height).expect("the block was produced").header;
@@ -254,14 +270,19 @@ impl TrueChain {
 }
 
 impl ChainState {
-    /// The last block of an epoch is always certified, so that a `behind` node's headers can end there.
+    /// Certifies at least `CERTIFICATES_PER_EPOCH` blocks of an epoch, at which a `behind` node's headers can end.
     fn append_block(&mut self, timestamp_ms: u64, body_length: u64, body_hash: blake3::Hash, is_tip: bool) {
         let header = self.builder.append_header(timestamp_ms, body_length as u32, body_hash.as_bytes());
-        self.body_offsets.push(self.body_offsets[header.height as usize] + body_length);
+        let body_offset = self.body_offsets[header.height as usize];
+        self.body_offsets.push(body_offset + body_length);
+        let is_interval_end =
+            body_offset % self.certificate_interval_bytes + body_length >= self.certificate_interval_bytes;
         let sealed_epoch = self.sealer.push_header(&header);
         self.epochs.extend(sealed_epoch.map(|summary| TrueEpoch { summary, sealed_at: Instant::now() }));
-        let is_certified =
-            is_tip || sealed_epoch.is_some() || header.height.is_multiple_of(CHECKPOINT_INTERVAL);
+        let is_certified = is_tip
+            || is_interval_end
+            || sealed_epoch.is_some()
+            || header.height.is_multiple_of(CHECKPOINT_INTERVAL);
         let certificate = is_certified.then(|| self.builder.certify_header(&header));
         self.blocks.push(TrueBlock { header, certificate });
     }

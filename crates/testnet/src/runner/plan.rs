@@ -200,9 +200,8 @@ fn get_held_block_count(chain: &TrueChain, state: InitialState) -> u64 {
     match state {
         InitialState::Stored => initial_block_count,
         InitialState::Empty => 0,
-        InitialState::Behind(size) => (chain.get_epochs().iter())
-            .map(|epoch| epoch.summary.last_height + 1)
-            .filter(|&end| end <= chain.get_history_block_count())
+        InitialState::Behind(size) => (1..=initial_block_count)
+            .filter(|&end| chain.get_block(end - 1).is_some_and(|block| block.certificate.is_some()))
             .rfind(|&end| chain.get_body_bytes(end..initial_block_count) >= size.as_u64())
             .unwrap_or(0),
     }

@@ -115,15 +115,18 @@ fn store_slices(
 }
 
 fn store_tail(chain: &TrueChain, holders: &[&NodePlan], interrupt: &StopFlag) -> Result<()> {
-    let tail_heights = Vec::from_iter(chain.get_history_block_count()..chain.get_initial_block_count());
-    for heights in tail_heights.chunks(TAIL_BATCH_BLOCK_COUNT) {
-        interrupt.ensure_unset()?;
-        let bodies: Vec<_> =
-            heights.par_iter().map(|&height| chain.verify_body(height)).collect::<Result<_>>()?;
-        holders.par_iter().filter(|plan| plan.held_block_count > heights[0]).try_for_each(|plan| {
-            let store = open_store(chain, plan)?;
-            bodies.iter().try_for_each(|body| anyhow::Ok(store.write_body(body)?))
-        })?;
+    for group in holders.chunk_by(|first, second| first.held_block_count == second.held_block_count) {
+        let held_block_count = group[0].held_block_count;
+        let tail_heights = Vec::from_iter(chain.get_coded_block_count(held_block_count)..held_block_count);
+        for heights in tail_heights.chunks(TAIL_BATCH_BLOCK_COUNT) {
+            interrupt.ensure_unset()?;
+            let bodies: Vec<_> =
+                heights.par_iter().map(|&height| chain.verify_body(height)).collect::<Result<_>>()?;
+            group.par_iter().try_for_each(|plan| {
+                let store = open_store(chain, plan)?;
+                bodies.iter().try_for_each(|body| anyhow::Ok(store.write_body(body)?))
+            })?;
+        }
     }
     Ok(())
 }
