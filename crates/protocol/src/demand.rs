@@ -16,6 +16,7 @@ const REPLACEMENT_INTERVAL: Duration = Duration::from_secs(1);
 const CONNECTIONS_PER_REPLACEMENT: usize = 24;
 /// A peer is replaced as slow if it takes this many typical latencies.
 const SLOW_PEER_FACTOR: f64 = 4.0;
+const SLOW_REASON: &str = "is slow";
 
 /// What the node needs peers for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,8 +51,14 @@ impl PeerDemand {
         }
         self.replace_at = context.get_time() + REPLACEMENT_INTERVAL;
         // A peer is dropped only to make room, so one that may still help is never lost for nothing.
+        // While the current peers suffice, one that was tried before is no better than they are.
+        let has_substitute = if is_short {
+            context.peering.has_undialed_addresses(context.now)
+        } else {
+            context.peering.has_untried_address()
+        };
         let connected_count = context.peering.get_outbound_count();
-        if connected_count < outbound_count * 9 / 10 || !context.peering.has_undialed_addresses(context.now) {
+        if connected_count < outbound_count * 9 / 10 || !has_substitute {
             return;
         }
         let mut replaced: Vec<(ConnectionId, &str)> = (context.peers.iter())
@@ -60,7 +67,8 @@ impl PeerDemand {
                 Some((connection, find_replacement_reason(context, peer, need)?))
             })
             .collect();
-        replaced.sort_unstable();
+        // A peer that is only slow still adds to the rate, so it goes after those that supply nothing.
+        replaced.sort_unstable_by_key(|&(connection, reason)| (reason == SLOW_REASON, connection));
         replaced.truncate(connected_count.div_ceil(CONNECTIONS_PER_REPLACEMENT));
         for (connection, reason) in replaced {
             context.peering.drop_peer(context.now, connection, reason, &mut context.actions);
@@ -80,7 +88,7 @@ fn find_replacement_reason(context: &Context, peer: &Peer, need: PeerNeed) -> Op
         _ if peer.is_suspect() => Some("failed to send data that it announced"),
         PeerNeed::Rebuilding { is_stalled: true, .. } => Some("has no droplet that continues the rebuild"),
         PeerNeed::Rebuilding { .. } => {
-            peer.get_service_time_s(request_bytes).filter(|time_s| *time_s > slow_time_s).map(|_| "is slow")
+            peer.get_service_time_s(request_bytes).filter(|time_s| *time_s > slow_time_s).map(|_| SLOW_REASON)
         }
         PeerNeed::Checking { .. } => None,
     }

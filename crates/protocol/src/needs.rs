@@ -98,8 +98,13 @@ fn iter_store_epochs(
         .chain(copied_epochs)
         .take(MAX_OPEN_EPOCHS);
     // Part of a raw epoch can neither check holders nor be deleted, until the epoch is whole in either form.
-    let partial_epochs =
-        local.iter_partial_raw_epochs().filter(|&epoch| local.has_slice(epoch) && !local.is_saved(epoch));
+    let partial_epochs = local.iter_partial_raw_epochs().filter(|&epoch| {
+        let can_complete = || {
+            has_enough_droplets(context, epoch)
+                || (!rebuild.is_complete(epoch) && is_raw_preferred(context, epoch))
+        };
+        local.has_slice(epoch) && !local.is_saved(epoch) && can_complete()
+    });
     missing_slices.chain(partial_epochs.take(MAX_OPEN_EPOCHS)).filter(|&epoch| !local.has_all_bodies(epoch))
 }
 
@@ -119,7 +124,7 @@ fn count_missing_bodies(context: &Context, epoch: u64) -> u64 {
     context.local.get_inventory().raw_heights.gaps(&heights).map(|gap| gap.end - gap.start).sum()
 }
 
-fn has_enough_droplets(context: &Context, epoch: u64) -> bool {
+pub(crate) fn has_enough_droplets(context: &Context, epoch: u64) -> bool {
     let holders = context.peers.iter().filter(|(_, peer)| peer.has_slice(epoch));
     let slices: FxHashSet<_> = holders.map(|(_, peer)| peer.announcement.slice).collect();
     let droplet_count = slices.len() as u64 * u64::from(SLICE_DROPLET_COUNT);

@@ -10,6 +10,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 
 use crate::context::Context;
 use crate::job::{BlockOrigin, Job, LocalError};
+use crate::needs::has_enough_droplets;
 use crate::rebuild::Rebuild;
 use crate::streams::Streams;
 
@@ -146,12 +147,15 @@ fn find_unencoded_raw_epoch(context: &Context) -> Option<u64> {
 }
 
 /// An epoch whose slice is durable and whose raw bodies the network does not depend on: it is saved, or the
-/// node never had all of them and has just rebuilt it from droplets.
+/// node never had all of them and has just rebuilt it from droplets. If its raw bodies took part in that,
+/// the rebuild does not show that the droplets suffice, so enough of them must be on offer too.
 fn find_prunable_epoch(context: &Context, rebuild: &Rebuild, streams: &Streams) -> Option<u64> {
     let local = &context.local;
     let saved_epochs = (local.get_raw_epochs().intersection(&local.get_inventory().saved_epochs).flatten())
         .filter(|epoch| !streams.is_epoch_awaited(local, *epoch));
-    let rebuilt_epochs = local.iter_partial_raw_epochs().filter(|&epoch| rebuild.is_complete(epoch));
+    let rebuilt_epochs = local.iter_partial_raw_epochs().filter(|&epoch| {
+        rebuild.is_complete(epoch) && (!rebuild.has_raw_symbols(epoch) || has_enough_droplets(context, epoch))
+    });
     saved_epochs.chain(rebuilt_epochs).find(|&epoch| local.has_slice(epoch))
 }
 

@@ -254,8 +254,11 @@ impl Peering {
 
     /// Whether more peers can be expected: an address was never tried, or a dial is in progress.
     pub(crate) fn has_undialed_addresses(&self, now: Now) -> bool {
-        self.is_dialing(now.monotonic)
-            || self.book.iter().any(|(address, entry)| !entry.is_attempted && self.book.is_allowed(address))
+        self.is_dialing(now.monotonic) || self.has_untried_address()
+    }
+
+    pub(crate) fn has_untried_address(&self) -> bool {
+        self.book.iter().any(|(address, entry)| !entry.is_attempted && self.book.is_allowed(address))
     }
 
     /// Does the work that is due. If there is none, this is a few comparisons.

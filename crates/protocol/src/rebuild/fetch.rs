@@ -39,6 +39,7 @@ pub(super) struct EpochFetch {
     symbol_count: u16,
     /// Whether the executor has created the decoder.
     pub(super) is_open: bool,
+    pub(super) has_raw_symbols: bool,
     pub(super) ripple: Ripple,
     /// The slice that each connected holder offers.
     pub(super) holders: BTreeMap<ConnectionId, SliceId>,
@@ -67,6 +68,7 @@ impl EpochFetch {
             symbol_bytes: summary.body_bytes.div_ceil(symbol_count.into()),
             symbol_count,
             is_open: false,
+            has_raw_symbols: false,
             ripple: Ripple::new(graph, symbol_count, context.rng.random()),
             holders: BTreeMap::new(),
             repair_offers: BTreeMap::new(),

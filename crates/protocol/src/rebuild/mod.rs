@@ -51,6 +51,11 @@ impl Rebuild {
         self.fetches.get(&epoch).is_some_and(EpochFetch::is_complete)
     }
 
+    /// Whether the epoch's decoder started with symbols from the node's raw bodies.
+    pub(crate) fn has_raw_symbols(&self, epoch: u64) -> bool {
+        self.fetches.get(&epoch).is_some_and(|fetch| fetch.has_raw_symbols)
+    }
+
     pub(crate) fn iter_complete_epochs(&self) -> impl Iterator<Item = u64> {
         self.fetches.values().filter(|fetch| fetch.is_complete()).map(|fetch| fetch.epoch)
     }
@@ -125,6 +130,7 @@ impl Rebuild {
         match (result, self.fetches.get_mut(&epoch)) {
             (Ok(decoder), Some(fetch)) => {
                 (fetch.symbol_bytes, fetch.is_open) = (decoder.symbol_bytes, true);
+                fetch.has_raw_symbols = !decoder.known_symbols.is_empty();
                 decoder.known_symbols.into_iter().for_each(|symbol| fetch.ripple.mark_known(symbol));
             }
             (Ok(_), None) => {}

@@ -57,6 +57,9 @@ const ESTIMATED_MANIFEST_BYTES: u64 = 16 << 10;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
 
+/// The droplet rate of a node that rebuilds: 1 Mbit/s, which leaves most of a home uplink free.
+const REBUILDING_BYTES_PER_S: f64 = 125e3;
+
 /// Classes in the order in which they are served.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Class {
@@ -100,6 +103,8 @@ pub(crate) struct ServeQueue {
     typical_bytes: [u64; 2],
     uplink: UplinkMeter,
     concurrency: ConcurrencyProbe,
+    /// While the node rebuilds, the earliest time at which it accepts another droplet request.
+    next_paced_at: Option<Duration>,
 }
 
 impl ServeQueue {
@@ -112,7 +117,14 @@ impl ServeQueue {
             typical_bytes: [32 << 10; 2],
             uplink: UplinkMeter::new(),
             concurrency: ConcurrencyProbe::new(),
+            next_paced_at: None,
         }
+    }
+
+    /// Paces droplets while the node rebuilds. Its own requests share the uplink with them, and socket buffers
+    /// hide that queue from [`UplinkMeter`].
+    pub(crate) fn set_rebuilding(&mut self, is_rebuilding: bool) {
+        self.next_paced_at = is_rebuilding.then(|| self.next_paced_at.unwrap_or_default());
     }
 
     pub(crate) fn handle_request(
@@ -128,6 +140,14 @@ impl ServeQueue {
             tracing::debug!(key = %peer.key, address = %peer.address, ?request, "refused a request past the limits");
             return send_refusal(actions, connection, id, Refusal::Unavailable);
         };
+        if let (Class::Bulk, Some(next_paced_at)) = (class, &mut self.next_paced_at) {
+            if now.monotonic < *next_paced_at {
+                let retry_after_ms = MAX_RETRY_DELAY.as_millis() as u32;
+                return send_refusal(actions, connection, id, Refusal::Busy { retry_after_ms });
+            }
+            *next_paced_at =
+                now.monotonic + Duration::from_secs_f64(estimated_bytes as f64 / REBUILDING_BYTES_PER_S);
+        }
         let flow = FlowId::new(connection, peer);
         let client = self.clients.entry(connection).or_insert(Client { flow, window: 1, stalled_count: 0 });
         if client.stalled_count > 0

@@ -1,6 +1,7 @@
 //! Compares the content of stopped nodes' data directories with the true ledger.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ops::Range;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -67,6 +68,8 @@ pub struct StoredNode {
     pub directory: PathBuf,
     /// The number of blocks that the node must still hold, raw or as its slice.
     pub required_block_count: u64,
+    /// The part of history that a returning node started with raw, and has the usual time to prune.
+    pub old_tail_heights: Range<u64>,
     /// Whether an event changed the directory, so that detected damage is no violation.
     pub may_be_damaged: bool,
     /// Whether other nodes can dial the node.
@@ -123,11 +126,13 @@ pub fn check_storage(
         let saved_block_count =
             if has_had_time(node.up_since) { saved_block_count } else { history_block_count };
         let used_bytes = measure_directory(&node.directory);
+        let excused_heights = if has_had_time(node.up_since) { 0..0 } else { node.old_tail_heights.clone() };
+        let excused_bytes = chain.get_record_bytes(excused_heights.clone());
         let results = [
             check_droplets(&inventory, &true_digests),
             check_retention(&inventory, &epochs, node.required_block_count),
-            check_pruning(&inventory, saved_block_count),
-            check_disk_use(chain, used_bytes, saved_block_count),
+            check_pruning(&inventory, saved_block_count, &excused_heights),
+            check_disk_use(chain, used_bytes.saturating_sub(excused_bytes), saved_block_count),
         ];
         StorageResult {
             coded_bytes: used_bytes.saturating_sub(inventory.raw_bytes),
@@ -166,8 +171,17 @@ fn check_retention(
     Err(ViolationKind::LostData.describe(format!("blocks {heights:?} are held neither raw nor as a slice")))
 }
 
-fn check_pruning(inventory: &Inventory, saved_block_count: u64) -> Result<(), Finding> {
-    let Some(heights) = inventory.raw_heights.first().filter(|heights| heights.start < saved_block_count)
+fn check_pruning(
+    inventory: &Inventory,
+    saved_block_count: u64,
+    excused_heights: &Range<u64>,
+) -> Result<(), Finding> {
+    let is_excused =
+        |heights: &Range<u64>| excused_heights.start <= heights.start && heights.end <= excused_heights.end;
+    let Some(heights) = inventory
+        .raw_heights
+        .iter()
+        .find(|heights| heights.start < saved_block_count && !is_excused(heights))
     else {
         return Ok(());
     };

@@ -33,8 +33,11 @@ pub fn sample_nodes(network: &Network, nodes: &[&Node], stop: &StopFlag) {
             sample_status(network, &client, node);
             *status_time = Instant::now();
             if disk_time.elapsed() >= DISK_PERIOD {
-                // No node ever gets history raw. Later epochs are checked exactly once the nodes have stopped.
-                let used_bytes = measure_directory(&node.plan.get_data_directory());
+                // No node ever fetches history raw. Old tails and later epochs are checked exactly at the end.
+                let old_tail_bytes =
+                    network.chain.get_record_bytes(node.plan.get_old_tail_heights(&network.chain));
+                let used_bytes =
+                    measure_directory(&node.plan.get_data_directory()).saturating_sub(old_tail_bytes);
                 let result =
                     check_disk_use(&network.chain, used_bytes, network.chain.get_history_block_count());
                 network.violations.record_result(&node.plan.name, result);
