@@ -16,6 +16,8 @@ use crate::streams::Streams;
 
 /// Droplets are preferred to raw bodies once peers offer this many percent of the symbol count.
 const PREFERRED_DROPLET_PERCENT: u64 = 150;
+/// A peel that has stalled for this long also takes the bodies of peers that have only part of the epoch.
+const CODED_STALL_TIME: Duration = Duration::from_secs(2);
 /// A raw fetch has stalled if it gains no body in this time plus this many typical latencies.
 const RAW_STALL_TIME: Duration = Duration::from_secs(5);
 const RAW_STALL_LATENCY_COUNT: f64 = 8.0;
@@ -52,7 +54,10 @@ impl Needs {
             if !is_raw_preferred {
                 self.coded_epochs.push(epoch);
             }
-            if is_raw_preferred || rebuild.get_stall_time(context.get_time(), epoch).is_some() {
+            let stall_time = rebuild.get_stall_time(context.get_time(), epoch);
+            if is_raw_preferred
+                || stall_time.is_some_and(|time| time >= CODED_STALL_TIME || is_offered_raw(context, epoch))
+            {
                 self.raw_epochs.push(epoch);
             }
         }
@@ -108,15 +113,19 @@ fn iter_store_epochs(
     missing_slices.chain(partial_epochs.take(MAX_OPEN_EPOCHS)).filter(|&epoch| !local.has_all_bodies(epoch))
 }
 
-/// Whether a peer offers the epoch's next raw body, and either few droplets exist or most bodies are here.
+/// Whether the epoch is offered raw, and either few droplets exist or most bodies are here.
 fn is_raw_preferred(context: &Context, epoch: u64) -> bool {
     let heights = context.local.get_heights(epoch);
-    let is_offered = context.local.get_inventory().raw_heights.gaps(&heights).next().is_some_and(|gap| {
-        let first_missing = gap.start..gap.start + 1;
-        context.peers.iter().any(|(_, peer)| !peer.is_suspect() && find_offer(peer, &first_missing).is_some())
-    });
-    let missing_count = count_missing_bodies(context, epoch);
-    is_offered && (2 * missing_count <= heights.end - heights.start || !has_enough_droplets(context, epoch))
+    let has_most_bodies = 2 * count_missing_bodies(context, epoch) <= heights.end - heights.start;
+    is_offered_raw(context, epoch) && (has_most_bodies || !has_enough_droplets(context, epoch))
+}
+
+/// Whether one peer offers all missing bodies of the epoch.
+fn is_offered_raw(context: &Context, epoch: u64) -> bool {
+    let heights = context.local.get_heights(epoch);
+    let gaps: Vec<_> = context.local.get_inventory().raw_heights.gaps(&heights).collect();
+    let offers_gaps = |peer| gaps.iter().all(|gap| find_offer(peer, gap).as_ref() == Some(gap));
+    context.peers.iter().any(|(_, peer)| !peer.is_suspect() && offers_gaps(peer))
 }
 
 fn count_missing_bodies(context: &Context, epoch: u64) -> u64 {

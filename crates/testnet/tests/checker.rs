@@ -141,7 +141,7 @@ impl StoredFixture {
         let node = StoredNode {
             directory: self.directory.path().to_owned(),
             required_block_count: self.chain.get_history_block_count(),
-            old_tail_heights: 0..0,
+            old_tails: Default::default(),
             may_be_damaged,
             is_dialable: true,
             up_since: Some(self.start_time),

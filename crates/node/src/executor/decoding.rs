@@ -70,7 +70,8 @@ impl EpochDecoder {
                 &context.pool,
             ));
         }
-        let mut builder = SymbolBuilder::new(layout.clone(), scratch.select_symbol_pool(&context.pool));
+        let epoch_pool = context.pool.select_partition(epoch);
+        let mut builder = SymbolBuilder::new(layout.clone(), scratch.select_symbol_pool(&epoch_pool));
         let heights = layout.get_heights();
         let raw_heights = context.store.get_raw_heights();
         for height in raw_heights

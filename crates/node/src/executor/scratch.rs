@@ -41,11 +41,11 @@ impl ScratchSpace {
     }
 
     /// Returns the pool in which to build symbols: `resident_pool`, unless the epoch exceeds the budget.
-pub(super) fn select_symbol_pool<'a>(&'a mut self, resident_pool: &'a BufferPool) -> &'a BufferPool {
-if self.max_resident_count == 0 { self.get_pool() } else { resident_pool }
-}
+    pub(super) fn select_symbol_pool<'a>(&'a mut self, resident_pool: &'a BufferPool) -> &'a BufferPool {
+        if self.max_resident_count == 0 { self.get_pool() } else { resident_pool }
+    }
 
-/// Moves `payload` to the file if a decoder that holds `held_count` symbols and droplets has no room for it.
+    /// Moves `payload` to the file if a decoder that holds `held_count` symbols and droplets has no room for it.
     pub(super) fn place_payload(&mut self, payload: Buffer, held_count: usize) -> Buffer {
         if held_count < self.max_resident_count { payload } else { self.get_pool().take_copy(&payload) }
     }

@@ -1,13 +1,14 @@
 //! Compares the content of stopped nodes' data directories with the true ledger.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::ops::Range;
+
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use cistern_code::{BufferPool, DropletId, MAX_STREAMED_DROPLETS, VerifiedDroplet};
 use parking_lot::Mutex;
+use rangemap::RangeSet;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -68,8 +69,8 @@ pub struct StoredNode {
     pub directory: PathBuf,
     /// The number of blocks that the node must still hold, raw or as its slice.
     pub required_block_count: u64,
-    /// The part of history that a returning node started with raw, and has the usual time to prune.
-    pub old_tail_heights: Range<u64>,
+    /// The part of history that returning nodes started with raw. A node has the usual time to prune it.
+    pub old_tails: RangeSet<u64>,
     /// Whether an event changed the directory, so that detected damage is no violation.
     pub may_be_damaged: bool,
     /// Whether other nodes can dial the node.
@@ -126,13 +127,13 @@ pub fn check_storage(
         let saved_block_count =
             if has_had_time(node.up_since) { saved_block_count } else { history_block_count };
         let used_bytes = measure_directory(&node.directory);
-        let excused_heights = if has_had_time(node.up_since) { 0..0 } else { node.old_tail_heights.clone() };
-        let excused_bytes = chain.get_record_bytes(excused_heights.clone());
+        let excused_heights =
+            if has_had_time(node.up_since) { RangeSet::new() } else { node.old_tails.clone() };
         let results = [
             check_droplets(&inventory, &true_digests),
             check_retention(&inventory, &epochs, node.required_block_count),
             check_pruning(&inventory, saved_block_count, &excused_heights),
-            check_disk_use(chain, used_bytes.saturating_sub(excused_bytes), saved_block_count),
+            check_disk_use(chain, used_bytes, saved_block_count, &excused_heights),
         ];
         StorageResult {
             coded_bytes: used_bytes.saturating_sub(inventory.raw_bytes),
@@ -174,15 +175,10 @@ fn check_retention(
 fn check_pruning(
     inventory: &Inventory,
     saved_block_count: u64,
-    excused_heights: &Range<u64>,
+    excused_heights: &RangeSet<u64>,
 ) -> Result<(), Finding> {
-    let is_excused =
-        |heights: &Range<u64>| excused_heights.start <= heights.start && heights.end <= excused_heights.end;
-    let Some(heights) = inventory
-        .raw_heights
-        .iter()
-        .find(|heights| heights.start < saved_block_count && !is_excused(heights))
-    else {
+    let mut raw_heights = inventory.raw_heights.iter().flat_map(|heights| excused_heights.gaps(heights));
+    let Some(heights) = raw_heights.next().filter(|heights| heights.start < saved_block_count) else {
         return Ok(());
     };
     let message =

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::net::SocketAddr;
-use std::ops::Range;
+
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -50,12 +50,6 @@ pub struct NodePlan {
 }
 
 impl NodePlan {
-    /// Returns the blocks of history that the node starts with raw, since it stopped before they were sealed.
-    pub fn get_old_tail_heights(&self, chain: &TrueChain) -> Range<u64> {
-        chain.get_coded_block_count(self.held_block_count)
-            ..self.held_block_count.min(chain.get_history_block_count())
-    }
-
     /// Returns the value of `--data-dir`.
     pub fn get_data_directory(&self) -> PathBuf {
         self.directory.join("data")

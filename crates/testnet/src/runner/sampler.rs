@@ -24,6 +24,7 @@ const IDLE_INTERVAL: Duration = Duration::from_millis(5);
 pub fn sample_nodes(network: &Network, nodes: &[&Node], stop: &StopFlag) {
     let client = ApiClient::new();
     let min_period = PERIOD_PER_NODE * nodes.len() as u32;
+    let old_tails = network.list_old_tails();
     let mut sample_times = vec![(Instant::now(), Instant::now()); nodes.len()];
     while !stop.is_set() {
         for (node, (status_time, disk_time)) in nodes.iter().zip(&mut sample_times) {
@@ -33,13 +34,15 @@ pub fn sample_nodes(network: &Network, nodes: &[&Node], stop: &StopFlag) {
             sample_status(network, &client, node);
             *status_time = Instant::now();
             if disk_time.elapsed() >= DISK_PERIOD {
-                // No node ever fetches history raw. Old tails and later epochs are checked exactly at the end.
-                let old_tail_bytes =
-                    network.chain.get_record_bytes(node.plan.get_old_tail_heights(&network.chain));
-                let used_bytes =
-                    measure_directory(&node.plan.get_data_directory()).saturating_sub(old_tail_bytes);
-                let result =
-                    check_disk_use(&network.chain, used_bytes, network.chain.get_history_block_count());
+                // Old tails and later epochs are checked exactly at the end.
+
+                let used_bytes = measure_directory(&node.plan.get_data_directory());
+                let result = check_disk_use(
+                    &network.chain,
+                    used_bytes,
+                    network.chain.get_history_block_count(),
+                    &old_tails,
+                );
                 network.violations.record_result(&node.plan.name, result);
                 *disk_time = Instant::now();
             }
