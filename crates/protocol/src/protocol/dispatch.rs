@@ -229,7 +229,7 @@ impl Protocol {
                 self.bodies.handle_stored(context, source, heights, result)
             }
             Outcome::DecoderOpened { epoch, result } if self.coverage.expects_opened(epoch) => {
-                self.coverage.handle_opened(context, result)
+                self.coverage.handle_opened(context, result.map(|decoder| decoder.symbol_bytes))
             }
             Outcome::Decoded { epoch, source, events, .. } if self.coverage.expects_decoded(epoch) => {
                 self.coverage.handle_decoded(context, source, &events)
