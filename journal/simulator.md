@@ -1,0 +1,67 @@
+# The simulator's design
+
+## Problem
+
+A testnet run needs a process for each node, and its times depend on the host's load: with all cores busy,
+`home-link.toml` took 68.7 s, against a limit of 34.5 s. A failure cannot be replayed. Tuning and fault finding need
+the real `Protocol` in virtual time, up to 42,000 nodes.
+
+## Decisions
+
+The alternatives in this table were rejected by reasoning, not built.
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| Bandwidth sharing | Segments through two round-robin links, with a window | Max-min fair flows: each change of one flow updates rates across the network, so nodes could not run in parallel, and `DataSent` would need its own model. |
+| Parallelism | Windows as long as the least latency; packets ordered by time, sender and sequence | One global queue, which is serial. |
+| Payload length | A pooled buffer of the real length, of which 16 bytes are written | A length field in `Buffer` or `Message`, which would exist in the product only for the simulator. |
+| Liars | The testnet's `Session`, behind a `LiarEnvironment` trait | A second implementation, which would drift from the first. |
+| Symbols | A pseudo-random value for each epoch and index | All zeros. That is equivalent by linearity, but a droplet decoded under the wrong id would verify. |
+
+## Simulated and real times
+
+Slowest newcomer's time to ready, and the median download ratio. Both sides were built from commit 6da7d1d. Other work
+kept the host's 32 cores 100% busy during every real run, so the real times are upper bounds.
+
+| Scenario | Seed | Limit | Simulated | Real | Ratio, simulated | Ratio, real |
+| --- | --- | --- | --- | --- | --- | --- |
+| `slow-links.toml`, 222 nodes | 1 | 21.6 s | 24.8 s | 26.0 s | 1.062 | 1.068 |
+| | 2 | 21.5 s | 24.0 s | 25.0 s | 1.063 | 1.066 |
+| | 3 | 21.6 s | 23.7 s | 25.6 s | 1.063 | 1.071 |
+| `slow-uplinks.toml`, 226 nodes | 1 | 31.7 s | 45.6 s | 52.6 s | 1.071 | 1.084 |
+| | 2 | 30.1 s | 41.8 s | 42.6 s | 1.072 | 1.084 |
+| | 3 | 32.4 s | 42.8 s | 47.1 s | 1.074 | 1.088 |
+| `home-link.toml`, 453 nodes | 1 | 34.5 s | 36.9 s | 68.7 s | 1.037 | 1.047 |
+
+Where links are the limit, real runs were 2 to 15% slower than simulated ones. The `home-link.toml` row measures the
+busy host, not the model; it needs repeating on an idle one.
+
+## What a run costs
+
+CPU time of a release build on the same busy host.
+
+| Run | Cost | Where it goes |
+| --- | --- | --- |
+| `home-link.toml` | 10 s | The largest item, 12%, is the Bloom filter of each peer query. |
+| `poison.toml` | 58 s | Signature checks lead; each ban restarts a `reidentify` liar, which dials again. |
+| `stampede.toml`, tick 0.5 ms | stopped after 160 s, unfinished | 55% in `Rebuild::poll`: while peers and not the downlink are the limit, each pass scans the whole ripple of every open epoch and finds no free peer. |
+| 4,200 nodes, full address books | 8.7 GB | Every node collects 4,096 addresses. |
+| 4,200 nodes, `--max-address-count 256` | 2.1 GB | |
+| 200 fuzz seeds, dev profile | 250 s | |
+
+The stampede's cost is the protocol's, not the model's. A real driver hides it by taking larger batches when it is
+busy, and `--tick-ms` does the same here. Threads did not help that scenario: its liars and joiners have no `rtt_ms`, so
+a window is one tick long, and on a busy host each window waits for a descheduled thread.
+
+## Bugs found
+
+| Finding | Cause | Fix |
+| --- | --- | --- |
+| A node with two missing bodies of a sealed epoch never recovered (1 of the first 200 seeds). | A liar announced every raw body and answered `Busy`, which is not suspicious. Its offer kept the epoch on the raw path, although honest droplets were plentiful. | A raw fetch that gains no body for 5 s plus 8 typical latencies makes droplets the first choice for 30 s. Test: `raw_bodies_that_are_offered_and_never_sent_do_not_block_a_rebuild`. |
+
+Two findings were the simulator's own mistakes:
+
+- It flagged every prune of an epoch that was not saved, which failed 34 of the first 180 seeds or so. Pruning the
+  partial raw copy of an epoch that came from droplets is intended.
+- A joiner that started while every honest node was down got only a liar as its seed, and banned it. The testnet gives
+  it the addresses of nodes that are down, and now the simulator does too.
