@@ -228,3 +228,10 @@ fn slow_local_link_causes_no_ban_and_few_wasted_bytes() {
     let newcomer = &run_scenario_file("slow-link").groups["newcomer"];
     assert!(newcomer.download_ratio.unwrap().max <= 1.05, "{newcomer:?}");
 }
+
+#[test]
+fn slice_joiners_among_only_liars_store_nothing() {
+    let report = run_scenario_file("slice-join-eclipse");
+    assert_eq!(report.checked_droplet_count, 0);
+    assert!(report.groups["newcomer"].liar_banned_count > 0);
+}

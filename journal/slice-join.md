@@ -1,0 +1,51 @@
+# The slice join
+
+**Problem.** A join should move one slice and little else: 3.3 MB in `scenarios/slice-join.toml`. A rebuild's habits
+would exceed that budget of 25% alone: 400 handshakes, and address lists of 512 records from each seed.
+
+## Traffic
+
+The joiner keeps its 10 ordinary connections, requests 32 addresses at a time, and asks for holders 8 at a time. These
+limits were built together and not measured separately.
+
+| Run, real processes | Ready | `download_ratio` p50, max | `ready_s` p50, max |
+| --- | --- | --- | --- |
+| `slice-join.toml`, 2,420 processes, host saturated | 20 of 20 | 1.050, 1.100 | 7.8, 11.4 |
+| 290 processes, `slice_count` 200, 2 epochs | 10 of 10 | 1.040, 1.043 | 2.2, 2.9 |
+
+Each is one run. The manifests are 2% of the first ratio. Time to ready on such small slices is round trips and host
+load, and says nothing about 164 GB.
+
+In `slice-join-eclipse.toml` every peer corrupts half of its droplets. The 8 joiners made 1,317 bans and stored nothing.
+
+`slice-join-live.toml` first had 1 MB blocks every 500 ms, and no joiner became ready. The host's load average was in
+the hundreds. In a second run the 200 stored nodes also fell behind the tip with no joiner present, although all got the
+three manifests. The scenario now has half that data rate, and in one run 5 of 5 joiners were ready within 1 s.
+
+## When to redraw the id
+
+Redrawing avoids a rebuild, which costs 85 joins. But a joiner that always redraws never mints, so a small network
+loses distinct slices with each departure. A birth-death model of 300 nodes and 1,024 ids (calculated, not run) gives:
+
+| Redraws before minting | Distinct slices | Share of joins that rebuild, if a fraction q of ids has no holder |
+| --- | --- | --- |
+| 0 | 260 | q |
+| **1** | about 240 | q² |
+| 2 | about 220 | q³ |
+
+One redraw keeps a margin above the 200 that durability needs, and where ids have 40 holders q² is negligible.
+
+Two ways to steer joiners had to be closed:
+
+- A full rebuild redraws when a peer claims its id. A liar could thus keep every joiner from an id, so a slice join
+  ignores claims.
+- Made-up holders of an id could crowd out the true ones until the search gave up. A search that ends at its time limit
+  therefore keeps the id; only one that ran out of claimants redraws.
+
+A test then showed that the second id still depended on a liar's messages, through the position in a shared random
+stream. That was not predictable, but the draw now has its own stream.
+
+## A mistake
+
+The first version closed a copy when its last holder left. After each ban that would discard verified droplets, and the
+jobs still in flight would fail as local faults. A copy now stays open unless another epoch needs its memory.
