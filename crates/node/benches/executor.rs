@@ -200,7 +200,7 @@ fn run_rebuild(
         }
     };
     for (epoch, droplets) in (0..).zip(epochs) {
-        executor.run_job(Job::OpenDecoder { epoch, slice: Some(0) });
+        executor.run_job(Job::OpenDecoder { epoch, slice: Some(0), uses_raw_bodies: true });
         pending_counts[0] += 1;
         for droplet in droplets {
             executor.run_job(Job::Decode {

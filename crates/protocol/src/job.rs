@@ -37,12 +37,14 @@ pub enum Job {
         /// The response.
         payload: Buffer,
     },
-    /// Create an epoch's decoder, with the symbols that the stored raw bodies fill. Gives [`Outcome::DecoderOpened`].
+    /// Compute an epoch's layout and create its decoder. Gives [`Outcome::DecoderOpened`].
     OpenDecoder {
         /// The epoch's index.
         epoch: u64,
         /// The slice to encode from the symbols as they are verified, if the node lacks it.
         slice: Option<SliceId>,
+        /// Whether the decoder starts with the symbols that the stored raw bodies fill.
+        uses_raw_bodies: bool,
     },
     /// Give a droplet to an open decoder. Gives [`Outcome::Decoded`].
     Decode {

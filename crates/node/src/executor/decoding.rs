@@ -61,7 +61,7 @@ pub(super) struct EpochDecoder {
 impl EpochDecoder {
     pub(super) fn open(context: &Context, epoch: u64, slice: Option<SliceId>) -> Result<Self, HostError> {
         let layout = context.load_layout(epoch)?;
-        let mut scratch = ScratchSpace::new(context, &layout)?;
+        let scratch = ScratchSpace::new(context, &layout)?;
         let mut decoder = Decoder::new(layout.get_graph().clone(), layout.clone(), &context.pool);
         if let Some(slice) = slice {
             decoder.set_encoder(SliceEncoder::new(
@@ -70,17 +70,21 @@ impl EpochDecoder {
                 &context.pool,
             ));
         }
-        let epoch_pool = context.pool.select_partition(epoch);
-        let mut builder = SymbolBuilder::new(layout.clone(), scratch.select_symbol_pool(&epoch_pool));
-        let heights = layout.get_heights();
-        let raw_heights = context.store.get_raw_heights();
-        for height in raw_heights
-            .overlapping(&heights)
-            .flat_map(|raw| raw.start.max(heights.start)..raw.end.min(heights.end))
-        {
-            builder.add_body(height, &context.read_body(height)?, |symbol| _ = decoder.add_symbol(symbol))?;
-        }
         Ok(Self { layout, decoder, slice, scratch })
+    }
+
+    /// Adds the symbols that the stored raw bodies fill.
+    pub(super) fn add_raw_symbols(&mut self, context: &Context, epoch: u64) -> Result<(), HostError> {
+        let epoch_pool = context.pool.select_partition(epoch);
+        let mut builder =
+            SymbolBuilder::new(self.layout.clone(), self.scratch.select_symbol_pool(&epoch_pool));
+        let raw_heights = context.store.get_raw_heights();
+        for height in self.layout.get_heights().filter(|height| raw_heights.contains(height)) {
+            builder.add_body(height, &context.read_body(height)?, |symbol| {
+                _ = self.decoder.add_symbol(symbol)
+            })?;
+        }
+        Ok(())
     }
 
     pub(super) fn describe_state(&self) -> OpenedDecoder {

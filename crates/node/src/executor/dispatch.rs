@@ -36,7 +36,9 @@ impl Executor {
                     Outcome::BodiesStored { source, heights, result }
                 })
             }
-            Job::OpenDecoder { epoch, slice } => self.open_decoder(epoch, slice),
+            Job::OpenDecoder { epoch, slice, uses_raw_bodies } => {
+                self.open_decoder(epoch, slice, uses_raw_bodies)
+            }
             Job::Decode { epoch, droplet, source, payload } => {
                 self.spawn_decoder_job(epoch, move |_, decoders| {
                     let events = decoders
@@ -112,11 +114,15 @@ impl Executor {
         });
     }
 
-    fn open_decoder(&self, epoch: u64, slice: Option<SliceId>) {
+    fn open_decoder(&self, epoch: u64, slice: Option<SliceId>, uses_raw_bodies: bool) {
         self.open_epochs.lock().insert(epoch);
         self.spawn_decoder_job(epoch, move |context, decoders| {
-            let result = EpochDecoder::open(context, epoch, slice)
-                .map(|decoder| decoders.entry(epoch).insert_entry(decoder).get().describe_state());
+            let result = EpochDecoder::open(context, epoch, slice).and_then(|mut decoder| {
+                if uses_raw_bodies {
+                    decoder.add_raw_symbols(context, epoch)?;
+                }
+                Ok(decoders.entry(epoch).insert_entry(decoder).get().describe_state())
+            });
             Outcome::DecoderOpened { epoch, result: context.finish_job(result) }
         });
     }

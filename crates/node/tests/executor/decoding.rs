@@ -48,7 +48,7 @@ fn decoder_starts_with_the_symbols_of_raw_bodies() {
     let raw_heights = heights.start..heights.start.midpoint(heights.end);
     harness.store_bodies(raw_heights.clone(), chain.concatenate_bodies(raw_heights)).unwrap();
 
-    let outcome = harness.run_job(Job::OpenDecoder { epoch: 1, slice: None });
+    let outcome = harness.run_job(Job::OpenDecoder { epoch: 1, slice: None, uses_raw_bodies: true });
     let Outcome::DecoderOpened { result: Ok(decoder), .. } = outcome else {
         panic!("unexpected {outcome:?}")
     };
@@ -92,7 +92,7 @@ fn epoch_that_is_decoded_without_a_slice_is_recorded_as_verified() {
 fn jobs_that_cannot_run_still_get_their_outcome() {
     let chain = Chain::new();
     let mut harness = Harness::with_headers(&chain);
-    let outcome = harness.run_job(Job::OpenDecoder { epoch: 99, slice: None });
+    let outcome = harness.run_job(Job::OpenDecoder { epoch: 99, slice: None, uses_raw_bodies: true });
     assert!(matches!(outcome, Outcome::DecoderOpened { epoch: 99, result: Err(_) }));
     let droplet = DropletId { slice: 0, slot: 0 };
     let create_job = |epoch| Job::Decode { epoch, droplet, source: SOURCE, payload: vec![1; 10].into() };
@@ -101,7 +101,7 @@ fn jobs_that_cannot_run_still_get_their_outcome() {
     assert!(matches!(harness.run_job(Job::Prune(0)), Outcome::Pruned { result: Err(_), .. }));
     assert!(matches!(harness.deliver_blocks(0..5, BlockOrigin::Raw), (0, Err(_))));
 
-    harness.run_job(Job::OpenDecoder { epoch: 0, slice: Some(1) });
+    harness.run_job(Job::OpenDecoder { epoch: 0, slice: Some(1), uses_raw_bodies: true });
     let expected_events = [DecodeEvent::Rejected { droplet, source: SOURCE.0 }];
     assert!(
         matches!(harness.run_job(create_job(0)), Outcome::Decoded { events, .. } if events == expected_events)

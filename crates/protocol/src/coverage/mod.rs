@@ -186,7 +186,7 @@ impl Coverage {
         }
         self.requested_audit = None;
         let Some(graph) = create_graph(context, epoch) else { return };
-        context.actions.run_job(Job::OpenDecoder { epoch, slice: None });
+        context.actions.run_job(Job::OpenDecoder { epoch, slice: None, uses_raw_bodies: false });
         self.pending_outcomes = PendingOutcomes { epoch, is_opening: true, decode_count: 0 };
         self.audit = Some(Audit::new(context, epoch, graph));
     }

@@ -76,7 +76,7 @@ impl Rebuild {
         let Some(&summary) = context.local.get_epoch(epoch) else { return };
         self.fetches.insert(epoch, EpochFetch::new(context, summary));
         let slice = (!context.local.has_slice(epoch)).then_some(context.slice);
-        context.actions.run_job(Job::OpenDecoder { epoch, slice });
+        context.actions.run_job(Job::OpenDecoder { epoch, slice, uses_raw_bodies: true });
     }
 
     /// Fills the link's window from clean peers and, at a tick, the rest of it from suspects.

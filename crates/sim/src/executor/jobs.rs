@@ -50,12 +50,14 @@ impl Executor {
                     result.and_then(|()| store_bodies(context, &heights, Payload::from_buffer(&payload)));
                 Outcome::BodiesStored { source, heights, result }
             }
-            Job::OpenDecoder { epoch, .. } => {
+            Job::OpenDecoder { epoch, uses_raw_bodies, .. } => {
                 let symbols = chain.get_epoch(epoch);
                 let result = disk.map(|()| {
                     let mut decoder =
                         Decoder::new(symbols.get_graph().clone(), symbols.clone(), &BufferPool::new());
-                    let known_symbols = symbols.list_raw_symbols(&context.store.inventory.raw_heights);
+                    let raw_heights = &context.store.inventory.raw_heights;
+                    let known_symbols =
+                        if uses_raw_bodies { symbols.list_raw_symbols(raw_heights) } else { Vec::new() };
                     known_symbols
                         .iter()
                         .for_each(|&index| _ = decoder.add_symbol(symbols.create_verified_symbol(index)));
