@@ -146,8 +146,10 @@ impl Saver {
         match result {
             Ok(value) => Some((self.challenge.as_mut()?, value)),
             Err(error) => {
-                self.challenge = None;
-                self.poll_at = context.record_local_error(error);
+                // An epoch that was found saved meanwhile may have been pruned under the job.
+                if self.challenge.take().is_some_and(|challenge| !context.local.is_saved(challenge.epoch)) {
+                    self.poll_at = context.record_local_error(error);
+                }
                 None
             }
         }
@@ -159,7 +161,9 @@ impl Saver {
             return;
         }
         self.poll_at = now + POLL_INTERVAL;
-        self.challenge.take_if(|challenge| now > challenge.started_at + CHALLENGE_TIMEOUT);
+        self.challenge.take_if(|challenge| {
+            now > challenge.started_at + CHALLENGE_TIMEOUT || context.local.is_saved(challenge.epoch)
+        });
         let Some(challenge) = &mut self.challenge else { return self.start_challenge(context) };
         challenge.request_samples(context);
         let is_batch_due =

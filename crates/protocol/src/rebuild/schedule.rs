@@ -112,14 +112,21 @@ impl Rebuild {
         };
         let requestable_bytes: u64 = allowances.iter().map(count_requestable_bytes).sum();
         let slack_s = SLACK_FRACTION * context.requests.link.get_transfer_time_s(requestable_bytes);
+        let is_link_idle = slack_s < context.requests.get_unloaded_latency_s(0)
+            && context.requests.link.is_underused(context.get_time());
         let earned_bytes = context.verified_bytes / VERIFIED_BYTES_PER_DUPLICATE_BYTE;
         let mut spent_bytes = self.duplicate_bytes;
         for (position, &(epoch, allowance_bytes)) in allowances.iter().enumerate() {
             let fetch = self.fetches.get_mut(&epoch).expect("allowances name open fetches");
             if position == 0 || fetch.get_used_bytes() < allowance_bytes {
                 let budget_bytes = earned_bytes + INITIAL_DUPLICATE_DROPLETS * fetch.symbol_bytes;
-                spent_bytes +=
-                    fetch.hedge_slow_requests(context, slack_s, budget_bytes.saturating_sub(spent_bytes));
+                // With nothing else to request, one hedge in each tick displaces no other droplet.
+                let min_bytes = if is_link_idle { fetch.symbol_bytes } else { 0 };
+                spent_bytes += fetch.hedge_slow_requests(
+                    context,
+                    slack_s,
+                    budget_bytes.saturating_sub(spent_bytes).max(min_bytes),
+                );
             }
         }
     }
