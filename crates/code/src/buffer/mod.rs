@@ -58,7 +58,10 @@ impl BufferPool {
     /// `file` must be writable, unlinked so that nothing else modifies it, and preallocated: a write to a
     /// sparse file on a full disk raises SIGBUS. Size it with [`get_capacity`](Self::get_capacity).
     pub fn from_scratch_file(file: File) -> io::Result<Self> {
-        let slab = Arc::new(Slab::from_file_mapping(MmapRaw::map_raw(&file)?));
+        let mapping = MmapRaw::map_raw(&file)?;
+        // Readahead would create folios of 2 MiB, each of which one small access makes resident.
+        mapping.advise(memmap2::Advice::Random)?;
+        let slab = Arc::new(Slab::from_file_mapping(mapping));
         Ok(Self { slabs: Arc::new(Mutex::new(vec![slab])), ..Self::default() })
     }
 

@@ -1,0 +1,159 @@
+//! The rotating ledger through the CLI: imports, then a rebuild from lying peers of an epoch that is larger than
+//! the memory limit.
+
+use std::fs::{self, File};
+use std::io::{BufWriter, Write};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::Path;
+use std::process::{Child, Command};
+use std::thread;
+use std::time::Duration;
+
+use cistern_ledger::rotating::ChainBuilder;
+use cistern_ledger::{ChainParameters, CodingParameters, write_record};
+use cistern_testnet::node_process::{NodeLaunch, SUBCOMMAND_NAME};
+use cistern_testnet::profile::NodeProfile;
+use cistern_testnet::random::derive_rng;
+use cistern_testnet::scenario::BehaviorSpec;
+use cistern_testnet::shared::{AddressList, CodingState, RunProgress, SharedDirectory};
+use rand::{Rng, RngExt};
+use rayon::prelude::*;
+use tempfile::TempDir;
+
+/// Every third node lies, which leaves 130 honest slices.
+const NODE_COUNT: u8 = 195;
+const HANDOVER_INTERVAL: u64 = 100;
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Kills the process when dropped.
+struct NodeProcess(Child);
+
+impl Drop for NodeProcess {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+/// Writes `genesis.toml` and `chain.blocks` with one sealed epoch and a tail, and returns the last height. Only
+/// the certificates that a node keeps are written, so a correct output equals the file.
+fn write_chain(directory: &Path, epoch_bytes: u64) -> u64 {
+    // With a flat hash, the storage cap admits no block larger than about this.
+    let max_block_bytes = (epoch_bytes / 3700) as u32;
+    let coding = CodingParameters { epoch_bytes, ..Default::default() };
+    let parameters = ChainParameters { max_block_bytes, coding, ..Default::default() };
+    let mut builder = ChainBuilder::new(&parameters, HANDOVER_INTERVAL.try_into().unwrap()).unwrap();
+    fs::write(directory.join("genesis.toml"), builder.get_genesis_text()).unwrap();
+    let ledger = builder.get_genesis().ledger.clone();
+    let mut output = BufWriter::new(File::create(directory.join("chain.blocks")).unwrap());
+    let (mut rng, mut total_bytes) = (derive_rng(1, "bodies", 0), 0);
+    for height in 0.. {
+        let mut body = vec![0; rng.random_range(max_block_bytes * 3 / 4..=max_block_bytes) as usize];
+        rng.fill_bytes(&mut body);
+        total_bytes += body.len() as u64;
+        let is_last = total_bytes > epoch_bytes + 10 * u64::from(max_block_bytes);
+        let record = builder.append_block(height * parameters.block_interval_ms, body.into(), is_last);
+        let mut encoding = Vec::new();
+        write_record(&*ledger, &record, &mut encoding);
+        output.write_all(&encoding).unwrap();
+        if is_last {
+            output.flush().unwrap();
+            return height;
+        }
+    }
+    unreachable!("the bodies reach any size")
+}
+
+/// Runs `cistern` with `arguments` as node `index`, whose log is `INDEX.log`.
+fn spawn_command(directory: &Path, index: u8, arguments: &str, is_liar: bool) -> NodeProcess {
+    let address = SocketAddr::from((Ipv4Addr::new(127, 0, index, 1), 0));
+    let mut profile = NodeProfile::new(address, SharedDirectory(directory.to_owned()));
+    if is_liar {
+        let behavior: BehaviorSpec = toml::from_str("kind = \"corrupt\"\nrequests = [\"droplets\"]").unwrap();
+        profile.seed = index.into();
+        profile.behaviors.push(behavior.sample(&mut derive_rng(1, "liars", index.into())));
+    }
+    let mut arguments = format!("{arguments} --genesis genesis.toml --data-dir {index}");
+    if !arguments.starts_with("import") {
+        arguments += &format!(" --listen {address} --api {address}");
+    }
+    let arguments = arguments.split_whitespace().map(Into::into).collect();
+    let launch =
+        NodeLaunch { runner_pid: std::process::id(), cores: None, node_binary: None, arguments, profile };
+    let launch_path = directory.join(format!("{index}.json"));
+    fs::write(&launch_path, serde_json::to_vec(&launch).unwrap()).unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_cistern-testnet"));
+    command.current_dir(directory).env_remove("RUST_LOG").arg(SUBCOMMAND_NAME).arg(launch_path);
+    NodeProcess(
+        command.stderr(File::create(directory.join(format!("{index}.log"))).unwrap()).spawn().unwrap(),
+    )
+}
+
+fn read_log(directory: &Path, index: u8) -> String {
+    fs::read_to_string(directory.join(format!("{index}.log"))).unwrap()
+}
+
+fn wait_for_listen_address(directory: &Path, index: u8, process: &mut NodeProcess) -> String {
+    loop {
+        let log = read_log(directory, index);
+        if let Some((address, _)) = log.split_once("listen=").and_then(|(_, rest)| rest.split_once(' ')) {
+            return address.to_owned();
+        }
+        assert!(process.0.try_wait().unwrap().is_none(), "{log}");
+        thread::sleep(POLL_INTERVAL);
+    }
+}
+
+fn hash_file(path: &Path) -> blake3::Hash {
+    blake3::Hasher::new().update_reader(File::open(path).unwrap()).unwrap().finalize()
+}
+
+fn check_rebuild(epoch_bytes: u64, memory_limit_bytes: u64) {
+    let workspace = TempDir::new().unwrap();
+    let directory = workspace.path();
+    let shared_directory = SharedDirectory(directory.to_owned());
+    shared_directory.write(&AddressList::default()).unwrap();
+    shared_directory.write(&CodingState::default()).unwrap();
+    shared_directory.write(&RunProgress::default()).unwrap();
+    let last_height = write_chain(directory, epoch_bytes);
+    (1..=NODE_COUNT).into_par_iter().for_each(|index| {
+        let mut process =
+            spawn_command(directory, index, &format!("import chain.blocks --slice-id {index}"), false);
+        assert!(process.0.wait().unwrap().success(), "{}", read_log(directory, index));
+    });
+    let mut seed = spawn_command(directory, 1, "node", false);
+    let peer_option = format!("--peer {}", wait_for_listen_address(directory, 1, &mut seed));
+    let _nodes: Vec<NodeProcess> = (2..=NODE_COUNT)
+        .map(|index| spawn_command(directory, index, &format!("node {peer_option}"), index.is_multiple_of(3)))
+        .collect();
+
+    let limits = format!("--until-height {last_height} --memory-limit {memory_limit_bytes} --timeout-s 300");
+    let mut rebuild =
+        spawn_command(directory, 0, &format!("rebuild --output out {peer_option} {limits}"), false);
+    let statistics = procfs::process::Process::new(rebuild.0.id() as i32).unwrap();
+    let mut peak_bytes = 0;
+    let exit_status = loop {
+        peak_bytes =
+            statistics.status().ok().and_then(|status| status.vmhwm).map_or(peak_bytes, |kib| kib << 10);
+        match rebuild.0.try_wait().unwrap() {
+            Some(exit_status) => break exit_status,
+            None => thread::sleep(POLL_INTERVAL),
+        }
+    };
+    let log = read_log(directory, 0);
+    println!("peak resident bytes: {peak_bytes}; {}", log.lines().last().unwrap());
+    assert!(exit_status.success() && log.contains("sent a false droplet"), "{log}");
+    assert_eq!(hash_file(&directory.join("out")), hash_file(&directory.join("chain.blocks")));
+    assert!((1..=memory_limit_bytes).contains(&peak_bytes), "the peak resident set is {peak_bytes} bytes");
+}
+
+#[test]
+fn epoch_over_a_limit_of_64_mib_is_rebuilt_from_liars() {
+    check_rebuild(72 << 20, 64 << 20);
+}
+
+#[test]
+#[ignore = "hashes 260 GB, and needs 7 GB of disk"]
+fn epoch_over_a_limit_of_1_gib_is_rebuilt_from_liars() {
+    check_rebuild(1280 << 20, 1 << 30);
+}
