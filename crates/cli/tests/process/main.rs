@@ -5,6 +5,7 @@ mod config;
 mod coverage;
 mod failures;
 mod init;
+mod manuals;
 mod network;
 mod rebuild;
 mod reference;

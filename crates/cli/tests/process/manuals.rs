@@ -1,0 +1,57 @@
+//! The commands in `docs/operating.md` and `docs/integrating.md`.
+
+use std::path::Path;
+use std::process::Command;
+use std::{env, fs};
+
+use crate::support::{Workspace, create_command, run_expecting};
+
+const BLOCK_COUNT: u64 = 100;
+
+fn read_manual(name: &str) -> String {
+    fs::read_to_string(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs").join(name)).unwrap()
+}
+
+/// Returns the `sh` code blocks of `text`, with continued lines joined.
+fn list_scripts(text: &str) -> impl Iterator<Item = String> {
+    text.split("```sh\n").skip(1).map(|rest| rest.split("```").next().unwrap().replace("\\\n", " "))
+}
+
+#[test]
+fn every_documented_command_has_valid_arguments() {
+    let text = read_manual("operating.md") + &read_manual("integrating.md");
+    let scripts: String = list_scripts(&text).collect();
+    let commands: Vec<_> = scripts.lines().filter_map(|line| line.trim().strip_prefix("cistern ")).collect();
+    assert!(commands.len() > 10, "{commands:?}");
+    for command in commands {
+        let arguments = command.split(['|', '>', '&', '#']).next().unwrap();
+        // The arguments before `--help` are parsed, and nothing runs.
+        run_expecting(&mut create_command(&format!("{arguments} --help")), 0, "");
+    }
+}
+
+#[test]
+fn walkthrough_reaches_a_ready_node_and_reads_blocks() {
+    let workspace = Workspace::new(BLOCK_COUNT);
+    workspace.write_file("chain.blocks", workspace.chain.encode_records(0..BLOCK_COUNT));
+    let manual = read_manual("integrating.md");
+    let section = manual.split("\n## ").find(|section| section.starts_with("Two nodes")).unwrap();
+    // The first script generates the chain. The others get an address that no other process uses.
+    let [_, _, high, low] = std::process::id().to_be_bytes();
+    let script = list_scripts(section)
+        .skip(1)
+        .collect::<String>()
+        .replace("127.0.0.1", &format!("127.250.{high}.{low}"));
+    let binary_directory = Path::new(env!("CARGO_BIN_EXE_cistern")).parent().unwrap();
+    let mut command = Command::new("timeout");
+    command.args([
+        "60",
+        "bash",
+        "-ec",
+        &format!("trap 'kill $(jobs -p) 2>/dev/null || true; wait' EXIT\n{script}"),
+    ]);
+    command.env("PATH", format!("{}:{}", binary_directory.display(), env::var("PATH").unwrap()));
+    run_expecting(command.env("no_proxy", "*").current_dir(workspace.get_path("")), 0, "");
+    workspace.chain.assert_stream(&workspace.read_file("block.record"), 42..43);
+    workspace.chain.assert_stream(&workspace.read_file("part.blocks"), 10..20);
+}

@@ -1,0 +1,76 @@
+# Historic reads, and how consumers share memory
+
+## Problem
+
+A stream of one block rebuilt its whole epoch: 256 MiB for 2 MB. The target, with 1,000 nodes on home links and a third
+of them lying, is a median of 2.5 times the block's bytes for a first read, and a p99 of 3 s.
+
+## Design
+
+- **Plan over the address book, not the connections.** A following node has about 10 peers, whose 120 droplets reach
+  almost no symbol. A record names its owner's slice, so the plan can use peers that are not connected yet.
+- **Request the whole plan at once.** A droplet that arrives early waits unverified until its other neighbors are
+  verified, so blame stays exact. Requesting only singletons, as a rebuild does, would add a round for each dependency.
+- **Cache symbols, not decoders.** A decoder cannot forget a symbol, so popular blocks would leave with their epoch. In
+  the planner a cached symbol is a free droplet of degree one, which keeps the graph valid across evictions.
+
+## Tuning
+
+`cistern-sim run scenarios/reads.toml`, seed 6: 317 first reads on 8 readers that start cold. Each row changes one thing
+from the first. The p99 is the fourth slowest read, so differences of 0.3 s mean little.
+
+| Variant | p50 | p99 | Median ratio | Mean ratio |
+| --- | --- | --- | --- | --- |
+| Plan again after a lie or a late response | 1.18 s | 3.30 s | 2.41 | 2.60 |
+| The first plan weighs delay 3 times as much | 1.19 s | 3.29 s | 2.39 | 2.61 |
+| Later plans weigh delay 3 times as much | 1.19 s | 2.85 s | 2.41 | 2.69 |
+| Late at 1.0 typical latencies remaining, not 1.5 | 1.20 s | 3.09 s | 2.41 | 2.75 |
+| After any failure, also request a second plan | 1.03 s | 2.20 s | 3.02 | 3.31 |
+| The same, only once the read is 1.2 s old | 1.19 s | 2.54 s | 2.39 | 2.68 |
+| **Dial the second plan's holders, and request nothing** | 1.04 s | 2.21 s | 2.40 | 2.67 |
+
+The tail was rounds of dial, request and failure, of which the dial is about half. Dialing ahead gains as much as
+duplicate requests, for almost no bytes. Adding either the delayed duplicates or the larger weight to it gave 2.44 s, so
+neither was kept. Seeds 7 and 8 give the chosen design a p99 of 2.20 s and 2.49 s, and median ratios of 2.28 and 2.14.
+The mean ratio also counts blocks that are read again after their eviction.
+
+## Real processes
+
+The same scenario with 1,000 processes, on a shared host of 32 cores. No run had the host to itself, so the latency
+target is met only in the simulator.
+
+| Version | Host | p50 | p99 | Median ratio | Failed at 30 s |
+| --- | --- | --- | --- | --- | --- |
+| Without dialing ahead | 89% busy | 1.62 s | 4.53 s | 2.13 | 0 of 429 |
+| With it | 100% busy, load average about 500 | 18.8 s | 35.1 s | 2.04 | 234 of 433 |
+| With it | 100% busy, and its disk filled up at about that time | 31.5 s | 35.8 s | 2.02 | 396 of 433 |
+
+No answer was wrong. In the first run the readers used 60 s of CPU for 315 first reads, link shaping included. At 190 ms
+a read and 0.6 reads a second, a reader needs more than the fair share of a core that it had in the other two runs. That
+cost was not profiled. Each plan lists the whole address book and searches the whole graph twice, which is where to look.
+
+## Sharing memory
+
+Memory went to epochs in order of priority, but an open epoch was never closed for a later claim, so the lookahead of a
+stuck stream held the whole budget. Now the list of epochs ends where the budget does, deliveries are 4 MiB so that a
+stuck consumer pins little, and a stream that gets no epoch continues by partial reads.
+
+The first version always ranked the store's next missing slice above lookahead. Behind a consumer slower than the
+network, the store would have run ahead, and each epoch would have been fetched twice. The store now waits for a stream
+that is about to need the same epoch.
+
+`GET /v1/blocks?from=0` against `rebuild --output -`, alternately, for 1.62 GB from 170 honest nodes and 85 liars on
+loopback. Both times include the start of the process. The load average was 400 to 540, so only the sums mean much:
+93.1 s and 98.7 s, which puts the stream at 94% of the speed of the rebuild.
+
+| Pair | 1 | 2 | 3 | 4 | 5 |
+| --- | --- | --- | --- | --- | --- |
+| `rebuild` | 45.1 s | 17.1 s | 15.2 s | 8.1 s | 7.6 s |
+| stream | 42.4 s | 23.2 s | 12.7 s | 13.6 s | 6.8 s |
+
+## A scratch file that stayed resident
+
+The rotating ledger's test rebuilds an epoch of 72 MiB within 64 MiB. Its peak was 87 MB, although the scratch file is
+unmapped after every 8 MiB of access and anonymous memory stayed at 17 MB. The likely cause is readahead into large
+folios, which one access to a 74 KB symbol maps whole. With `MADV_RANDOM` on the mapping the peak is 46 MB. Its cost in
+speed was not measured.
