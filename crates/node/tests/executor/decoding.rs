@@ -190,3 +190,26 @@ fn scrub_finds_damage_that_nobody_reads() {
     harness.damage_file("raw");
     harness.wait_until(|harness| harness.inventory.raw_heights.gaps(&(0..20)).next().is_some());
 }
+
+#[test]
+fn requests_with_extreme_numbers_are_refused() {
+    let mut harness = Harness::with_blocks(&Chain::new());
+    harness.store_slice(0, 6, BlockOrigin::Raw).unwrap();
+    let droplet = DropletId { slice: 6, slot: 0 };
+    for number in [1 << 32, 1 << 63, u64::MAX - 1, u64::MAX] {
+        let mut requests = vec![
+            Request::Droplet { epoch: number, droplet },
+            Request::Droplet { epoch: 0, droplet: DropletId { slice: u32::MAX, slot: u32::MAX } },
+            Request::Manifest { epoch: number },
+            Request::DropletHashes { epoch: number, slice: 6 },
+        ];
+        for (start, end) in [(0, number), (number - 1, number), (number - 2, number), (number, 0)] {
+            requests.push(Request::Headers { heights: start..end });
+            requests.push(Request::Bodies { heights: start..end });
+            requests.push(Request::DropletRange { epoch: 0, droplet, range: start..end });
+        }
+        for request in requests {
+            assert_eq!(harness.serve_request(request.clone()), Err(Refusal::Unavailable), "{request:?}");
+        }
+    }
+}
