@@ -29,6 +29,7 @@ fn create_protocol(now: Now) -> Protocol {
         read_budget_bytes: 1 << 20,
         decode_budget_bytes: 1 << 30,
         max_holders_per_subnet: 1,
+        coverage: Default::default(),
         random_seed: [2; 32],
     };
     let (id, body_bytes) = (BlockId([3; 32]), genesis.coding.epoch_bytes);
