@@ -25,6 +25,17 @@ const SLOW_DIAL_DELAY: Duration = Duration::from_secs(1);
 /// Bounds those additional dials, which would otherwise multiply on an overloaded host.
 const MAX_DIALS_PER_MISSING_PEER: usize = 3;
 
+/// Once this many dials are slow, the dials in progress are limited to this many, plus a credit for each connection
+/// opened in `DIAL_CREDIT_TIME`. That is about 2 s of what the host completes. Without the limit, hundreds of
+/// handshakes share too little CPU, all time out and are all repeated (journal/scale-runs.md).
+const MIN_DIAL_WINDOW: usize = 48;
+const DIAL_CREDIT_TIME: Duration = Duration::from_millis(250);
+const DIALS_PER_CREDIT: usize = 8;
+/// For how long after that the limit applies.
+const DIAL_WINDOW_TIME: Duration = Duration::from_secs(60);
+/// An older dial leaves the window, so that silent addresses cannot fill it.
+const MAX_WINDOW_DIAL_AGE: Duration = Duration::from_secs(5);
+
 /// The range of the time for which the first response may not fill the share of slower seeds.
 const MIN_SEED_WAIT: Duration = Duration::from_millis(100);
 const MAX_SEED_WAIT: Duration = Duration::from_secs(1);
@@ -43,6 +54,7 @@ pub(super) struct Dialer {
     pub next_round_at: Duration,
     pub next_rotation_at: Duration,
     seed_wait_until: Option<Duration>,
+    window_until: Duration,
 }
 
 impl Dialer {
@@ -55,6 +67,7 @@ impl Dialer {
             next_round_at: now,
             next_rotation_at: now + IDLE_ROTATION_INTERVAL / 2,
             seed_wait_until: None,
+            window_until: now,
         }
     }
 
@@ -161,6 +174,9 @@ impl Peering {
         let slow_dial_delay = self.get_slow_dial_delay();
         let prompt_count =
             self.iter_attempt_times().filter(|started_at| now < *started_at + slow_dial_delay).count();
+        if self.iter_attempt_times().count() >= prompt_count + MIN_DIAL_WINDOW {
+            self.dialer.window_until = now + DIAL_WINDOW_TIME;
+        }
         let mut dial_count = missing_count
             .saturating_sub(prompt_count)
             .min(
@@ -168,6 +184,7 @@ impl Peering {
                     .saturating_sub(self.iter_attempt_times().count()),
             )
             .min(self.count_free_descriptors())
+            .min(self.count_free_window(now))
             .min(self.dialer.budget.refill(now, (target_count / 4).max(4)));
         let mut next_round_at = now + LIMITED_ROUND_INTERVAL;
         if dial_count > 0 {
@@ -231,6 +248,20 @@ impl Peering {
             .filter(|(_, connection)| connection.info.is_outbound && !connection.is_joined);
         let dials = self.dialer.pending.values().map(|(started_at, _)| *started_at);
         dials.chain(handshakes.map(|(_, connection)| connection.opened_at))
+    }
+
+    fn count_free_window(&self, now: Duration) -> usize {
+        if now >= self.dialer.window_until {
+            return usize::MAX;
+        }
+        let credit_count = (self.connections.iter_joined())
+            .filter(|(_, connection)| {
+                connection.info.is_outbound && now < connection.opened_at + DIAL_CREDIT_TIME
+            })
+            .count();
+        let used_count =
+            self.iter_attempt_times().filter(|started_at| now < *started_at + MAX_WINDOW_DIAL_AGE).count();
+        (MIN_DIAL_WINDOW + DIALS_PER_CREDIT * credit_count).saturating_sub(used_count)
     }
 
     pub(super) fn get_slow_dial_delay(&self) -> Duration {

@@ -85,6 +85,24 @@ fn nodes_on_one_loopback_address_find_each_other() {
 }
 
 #[test]
+fn dials_are_limited_after_many_were_slow() {
+    let mut network = create_settled_network(250);
+    let newcomer = add_newcomer(&mut network, &[10], 0);
+    network.run_for_s(5);
+    // The actions are dropped, so no dial completes.
+    network.call_node(newcomer, |peering, now, _| {
+        peering.set_demand(Demand { outbound_count: 110, is_short: false });
+        let mut count_dials = |elapsed_s| {
+            peering.run_dial_round(now.monotonic + Duration::from_secs(elapsed_s), &mut Default::default());
+            peering.dialer.pending.len()
+        };
+        let initial_count = count_dials(0);
+        assert!(initial_count > 90, "{initial_count}");
+        assert_eq!([count_dials(2), count_dials(6)], [initial_count, initial_count + 48]);
+    });
+}
+
+#[test]
 fn newcomer_connects_in_a_few_round_trips_and_then_idles() {
     let mut network = create_settled_network(450);
     let newcomer = add_newcomer(&mut network, &[10, 20, 30], 400);
