@@ -12,6 +12,7 @@ use crate::bodies::find_offer;
 use crate::context::Context;
 use crate::message::MAX_BODY_BATCH_BYTES;
 use crate::rebuild::{MAX_OPEN_EPOCHS, Rebuild};
+use crate::slices::SliceKeeper;
 use crate::streams::Streams;
 
 /// Droplets are preferred to raw bodies once peers offer this many percent of the symbol count.
@@ -42,10 +43,12 @@ impl Needs {
         context: &Context,
         streams: &Streams,
         rebuild: &Rebuild,
+        slices: &SliceKeeper,
         deferred_epochs: &RangeSet<u64>,
     ) {
-        let Admission { whole_epochs, read_ranges } =
-            admit_epochs(context, streams, rebuild, iter_store_epochs(context, rebuild, deferred_epochs));
+        let store_epochs =
+            iter_store_epochs(context, rebuild, deferred_epochs).filter(|&epoch| !slices.is_detached(epoch));
+        let Admission { whole_epochs, read_ranges } = admit_epochs(context, streams, rebuild, store_epochs);
         (self.coded_epochs, self.raw_epochs, self.read_ranges) = (Vec::new(), Vec::new(), read_ranges);
         let is_raw_trusted = context.get_time() >= self.raw_distrusted_until;
         for epoch in whole_epochs {

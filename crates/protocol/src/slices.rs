@@ -19,6 +19,8 @@ const CANDIDATE_COUNT: usize = 64;
 /// If peers claim more of the candidates, the draw ignores their claims. A network that large tolerates
 /// duplicate ids, and false claims could otherwise leave only ids that suit an adversary.
 const MAX_CLAIMED_CANDIDATES: usize = 20;
+/// How many slices may wait for the disk after their decoders are closed. Each holds 1.2% of an epoch.
+const MAX_DETACHED_COUNT: usize = 4;
 
 /// Draws a slice id. It is uniform, so nothing that peers claim can make some slices rarer than others.
 pub fn draw_slice_id(coding: &CodingParameters, rng: &mut impl Rng) -> SliceId {
@@ -30,13 +32,24 @@ pub(crate) struct SliceKeeper {
     /// Whether the operator or a stored slice has fixed the id.
     is_id_fixed: bool,
     storing_epochs: BTreeSet<u64>,
+    /// The `storing_epochs` whose decoder need not wait for the write, so that a slow `fsync` holds no epoch.
+    detached_epochs: BTreeSet<u64>,
+    /// Whether the last write failed. Decoders then stay open, or each retry would fetch the epoch again.
+    has_write_failed: bool,
     pruning_epoch: Option<u64>,
     retry_at: Duration,
 }
 
 impl SliceKeeper {
     pub(crate) fn new(is_id_fixed: bool) -> Self {
-        Self { is_id_fixed, storing_epochs: BTreeSet::new(), pruning_epoch: None, retry_at: Duration::ZERO }
+        Self {
+            is_id_fixed,
+            storing_epochs: BTreeSet::new(),
+            detached_epochs: BTreeSet::new(),
+            has_write_failed: false,
+            pruning_epoch: None,
+            retry_at: Duration::ZERO,
+        }
     }
 
     /// Takes the node's second id. It comes from a random stream of its own, so no peer can affect it.
@@ -56,6 +69,11 @@ impl SliceKeeper {
         self.is_id_fixed = true;
     }
 
+    /// Whether the epoch's slice is being written, and no longer needs the decoder.
+    pub(crate) fn is_detached(&self, epoch: u64) -> bool {
+        self.detached_epochs.contains(&epoch)
+    }
+
     pub(crate) fn handle_stored(
         &mut self,
         context: &mut Context,
@@ -63,6 +81,8 @@ impl SliceKeeper {
         result: Result<(), LocalError>,
     ) {
         self.storing_epochs.remove(&epoch);
+        self.detached_epochs.remove(&epoch);
+        self.has_write_failed = result.is_err();
         self.handle_result(context, result);
     }
 
@@ -119,6 +139,13 @@ impl SliceKeeper {
     fn store_slice(&mut self, context: &mut Context, epoch: u64, origin: BlockOrigin) {
         if !context.local.has_slice(epoch) && self.storing_epochs.insert(epoch) {
             self.fix_slice();
+            // Raw bodies of a rebuilt epoch are pruned only while its decoder is open.
+            if !self.has_write_failed
+                && self.detached_epochs.len() < MAX_DETACHED_COUNT
+                && !context.local.get_raw_epochs().contains(&epoch)
+            {
+                self.detached_epochs.insert(epoch);
+            }
             context.actions.run_job(Job::StoreSlice { epoch, slice: context.slice, origin });
         }
     }

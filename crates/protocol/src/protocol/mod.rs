@@ -170,7 +170,7 @@ impl Protocol {
         if is_review_due {
             self.streams.mark_slow_consumers(context);
             let deferred_epochs = self.manifests.join.get_deferred_epochs();
-            self.needs.update(context, &self.streams, &self.rebuild, deferred_epochs);
+            self.needs.update(context, &self.streams, &self.rebuild, &self.slices, deferred_epochs);
             self.coverage.review_needs(context, &self.rebuild, &mut self.needs);
             let epochs =
                 self.needs.coded_epochs.iter().copied().filter(|&epoch| self.rebuild.has_fetch(epoch));
@@ -205,7 +205,7 @@ impl Protocol {
     }
 
     fn watch_unavailable_blocks(&mut self) {
-        let (rebuild, bodies, needs) = (&self.rebuild, &self.bodies, &self.needs);
+        let (rebuild, bodies, needs, slices) = (&self.rebuild, &self.bodies, &self.needs, &self.slices);
         let deferred_epochs = self.manifests.join.get_deferred_epochs();
         // For how long a certified block has had no source, as far as is known.
         let get_blocked_time = |context: &Context, height: u64| {
@@ -216,7 +216,8 @@ impl Protocol {
                 return None;
             }
             let epoch = local.find_epoch(height);
-            if bodies.is_fetching(&(height..height + 1))
+            if slices.is_detached(epoch)
+                || bodies.is_fetching(&(height..height + 1))
                 || needs.read_ranges.iter().any(|heights| heights.start == height)
             {
                 None
