@@ -1,6 +1,6 @@
 """Measures a libtorrent download on 2 cores from 4 full seeders over loopback.
 
-Usage: pip install libtorrent && python3 measure.py [DIRECTORY]
+Usage: pip install libtorrent && python3 experiments/measure_libtorrent.py [DIRECTORY]
 
 DHT, LSD, UPnP, NAT-PMP, uTP and encryption are off, and the torrent has no tracker.
 """
