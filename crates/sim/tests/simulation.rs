@@ -153,3 +153,20 @@ fn random_scenarios_keep_the_invariants_and_recover() {
         }
     });
 }
+
+#[test]
+fn stallers_that_connect_first_do_not_hold_the_request_window() {
+    let stall_modes = ["silence", "truncate", "busy", "drip", "delay"].map(|mode| ("stall", mode));
+    stall_modes.into_par_iter().chain([("tip_lie", "inflated")]).for_each(|(kind, mode)| {
+        let behaviors = format!("rtt_ms = 2\nbehaviors = [{{ kind = {kind:?}, mode = {mode:?} }}]");
+        let tables = [
+            write_group("honest", 80, "stored", "rtt_ms = 80\nuplink_mbit = 20"),
+            write_group("liar", 40, "stored", &behaviors),
+            write_group("newcomer", 1, "empty", "downlink_mbit = 50\nseed_peers = { honest = 1, liars = 2 }"),
+        ];
+        let report = run_tables(&tables, &Options::default());
+        let group = &report.summary.groups["newcomer"];
+        assert!(report.has_passed(), "{mode}: {report}");
+        assert!(group.ready_s.max < 3.0 * group.limit_s.unwrap(), "{mode}: {report}");
+    });
+}
