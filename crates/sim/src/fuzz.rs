@@ -101,7 +101,14 @@ impl Generator {
             self.groups.pop();
             self.write_behaviors(duration_s)?;
         }
-        (0..self.rng.random_range(0..=8)).try_for_each(|_| self.write_event(duration_s))
+        (0..self.rng.random_range(0..=8)).try_for_each(|_| self.write_event(duration_s))?;
+        if self.rng.random_bool(0.3) {
+            writeln!(
+                self.text,
+                "\n[reads]\ngroup = \"honest\"\nrate_per_s = 2\nzipf_exponent = 1\ndeadline_s = 20"
+            )?;
+        }
+        Ok(())
     }
 
     /// Returns a number of honest nodes that holds the history.
