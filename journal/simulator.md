@@ -58,6 +58,7 @@ a window is one tick long, and on a busy host each window waits for a deschedule
 | Finding | Cause | Fix |
 | --- | --- | --- |
 | A node with two missing bodies of a sealed epoch never recovered (1 of the first 200 seeds). | A liar announced every raw body and answered `Busy`, which is not suspicious. Its offer kept the epoch on the raw path, although honest droplets were plentiful. | A raw fetch that gains no body for 5 s plus 8 typical latencies makes droplets the first choice for 30 s. Test: `raw_bodies_that_are_offered_and_never_sent_do_not_block_a_rebuild`. |
+| A node kept part of a raw epoch on disk for ever (seeds 292 and 378). | It had its slice, and waited for enough holders to be connected before it replaced the bodies by droplets. Nothing raised its demand for peers above the idle count. | Such an epoch raises the demand as a whole unsaved epoch does. Both seeds are tests. |
 
 Two findings were the simulator's own mistakes:
 

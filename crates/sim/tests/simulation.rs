@@ -20,6 +20,9 @@ symbol_count = 64
 min_saved_slices = 12
 "#;
 
+/// Fuzz seeds in which a node kept part of a raw epoch for ever, because it sought no further holders.
+const REGRESSION_SEEDS: [u64; 2] = [292, 378];
+
 fn write_group(name: &str, count: usize, state: &str, keys: &str) -> String {
     format!("[[group]]\nname = {name:?}\ncount = {count}\nstate = {state:?}\n{keys}\n")
 }
@@ -147,7 +150,7 @@ fn raw_bodies_that_are_offered_and_never_sent_do_not_block_a_rebuild() {
 
 #[test]
 fn random_scenarios_keep_the_invariants_and_recover() {
-    (0..12).into_par_iter().for_each(|seed| {
+    (0..8).into_par_iter().chain(REGRESSION_SEEDS).for_each(|seed| {
         if let Err(error) = FuzzCase::generate(seed).run_checks() {
             panic!("seed {seed}: {error:#}");
         }

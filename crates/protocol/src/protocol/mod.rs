@@ -236,10 +236,18 @@ impl Protocol {
 
     fn get_peer_need(&self) -> PeerNeed {
         let context = &self.context;
+        // Part of a raw epoch stays on disk until enough holders are connected to replace it by droplets.
+        let find_partial_epoch = || {
+            let local = &context.local;
+            local.iter_partial_raw_epochs().find(|&epoch| local.has_slice(epoch) && !local.is_saved(epoch))
+        };
         if let Some(&epoch) = self.needs.coded_epochs.first().or(self.needs.raw_epochs.first()) {
             PeerNeed::Rebuilding { epoch, is_stalled: self.rebuild.has_stalled_epoch() }
-        } else if let Some(epoch) =
-            self.coverage.get_audited_epoch().or(self.saver.find_unsaved_epoch(context))
+        } else if let Some(epoch) = self
+            .coverage
+            .get_audited_epoch()
+            .or(self.saver.find_unsaved_epoch(context))
+            .or_else(find_partial_epoch)
         {
             PeerNeed::Checking { epoch }
         } else if !self.manifests.join.get_deferred_epochs().is_empty() {
