@@ -47,7 +47,8 @@ target is met only in the simulator.
 
 No answer was wrong. In the first run the readers used 60 s of CPU for 315 first reads, link shaping included. At 190 ms
 a read and 0.6 reads a second, a reader needs more than the fair share of a core that it had in the other two runs. That
-cost was not profiled. Each plan lists the whole address book and searches the whole graph twice, which is where to look.
+may explain the collapse, and so may slow dials that cause further dials; neither was confirmed. A profile of one reader
+among 251 nodes was flat. It read with a median of 2.2 s and a ratio of 3.7, since fewer slices give longer plans.
 
 ## Sharing memory
 
@@ -73,4 +74,4 @@ loopback. Both times include the start of the process. The load average was 400 
 The rotating ledger's test rebuilds an epoch of 72 MiB within 64 MiB. Its peak was 87 MB, although the scratch file is
 unmapped after every 8 MiB of access and anonymous memory stayed at 17 MB. The likely cause is readahead into large
 folios, which one access to a 74 KB symbol maps whole. With `MADV_RANDOM` on the mapping the peak is 46 MB. Its cost in
-speed was not measured.
+speed was not measured. An epoch of 1,280 MiB within the default limit of 1 GiB peaks at 246 MB.
