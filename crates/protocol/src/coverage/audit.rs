@@ -60,6 +60,8 @@ pub(super) struct Audit {
     pub(super) symbol_bytes: Option<u64>,
     graph: SampleGraph,
     candidates: Vec<Candidate>,
+    /// The holders that counted when the last one passed. Candidates that would add nothing are skipped.
+    tally: HolderTally,
     keys: BTreeSet<PeerKey>,
     subnet_counts: BTreeMap<Subnet, u32>,
     requests: BTreeMap<RequestId, HolderIndex>,
@@ -80,6 +82,7 @@ impl Audit {
             symbol_bytes: None,
             graph: SampleGraph::new(graph),
             candidates: Vec::new(),
+            tally: HolderTally::new(context),
             keys: BTreeSet::new(),
             subnet_counts: BTreeMap::new(),
             requests: BTreeMap::new(),
@@ -152,7 +155,9 @@ impl Audit {
         } else if droplet.get_class() == DegreeClass::Soliton {
             candidate.verdict = Verdict::Passed;
             let target_count = get_audit_target_count(&context.config.coding);
-            let counts = SliceCounts::new(self.count_holders(context).1.into_iter(), self.epoch_count);
+            let (tally, holders) = self.count_holders(context);
+            let counts = SliceCounts::new(holders.into_iter(), self.epoch_count);
+            self.tally = tally;
             self.has_reached_target =
                 counts.find_lowest(Some(0..self.epoch_count)).is_some_and(|(_, count)| count >= target_count);
         }
@@ -220,7 +225,6 @@ impl Audit {
 
     /// Prefers a sample of a slice, then one of repair droplets, then a droplet that makes a sample verifiable.
     fn select_droplet(&self, context: &mut Context, active_count: usize) -> Option<(HolderIndex, DropletId)> {
-        let (tally, _) = self.count_holders(context);
         let (now, peers, rng) = (context.get_time(), &context.peers, &mut context.rng);
         let is_available = |index: HolderIndex| {
             let Candidate { connection, verdict, busy_count, is_in_use, .. } = self.candidates[index];
@@ -234,7 +238,7 @@ impl Audit {
             candidates.filter(move |(index, candidate)| candidate.verdict == verdict && is_available(*index))
         };
         let pending: Vec<HolderIndex> = iter_available(Verdict::Pending)
-            .filter(|(_, candidate)| tally.would_count(&candidate.holder))
+            .filter(|(_, candidate)| self.tally.would_count(&candidate.holder))
             .map(|(index, _)| index)
             .collect();
         let sample = pending.iter().find_map(|&index| Some((index, self.graph.draw_sample(index, rng)?)));
@@ -300,5 +304,7 @@ impl Audit {
 }
 
 fn get_size_limit(context: &Context) -> usize {
-    LIMIT_PER_TARGET_SLICE * get_audit_target_count(&context.config.coding) as usize
+    let coding = &context.config.coding;
+    // With a low `min_saved_slices`, the peel needs more holders than the target does.
+    (LIMIT_PER_TARGET_SLICE * get_audit_target_count(coding) as usize).max(coding.symbol_count.into())
 }
