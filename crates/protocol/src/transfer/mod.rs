@@ -6,3 +6,6 @@ mod requests;
 
 pub(crate) use peer::{Peer, Peers};
 pub(crate) use requests::{Lateness, PendingRequest, Requester, Requests};
+
+#[cfg(test)]
+mod tests;

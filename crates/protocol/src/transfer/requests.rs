@@ -18,6 +18,9 @@ const LAG_MARGIN_S: f64 = 0.02;
 /// A lagging request is overdue once its remaining time exceeds this many typical latencies.
 const OVERDUE_FACTOR: f64 = 8.0;
 const OVERDUE_MARGIN_S: f64 = 1.0;
+/// The most that a peer's own record extends a deadline by. A peer that answers each request just in time
+/// would otherwise gain a longer deadline with each one, and hold back a new block for that long.
+const MAX_USUAL_TIME_S: f64 = 10.0;
 /// An overdue request costs its peer the connection at this many typical latencies.
 const TIMEOUT_FACTOR: f64 = 30.0;
 const TIMEOUT_MARGIN_S: f64 = 20.0;
@@ -203,7 +206,7 @@ impl Requests {
             received_bytes: 0,
             sent_at: now,
             progress_at: now,
-            usual_time_s: peer.get_service_time_s(byte_count).unwrap_or(0.0),
+            usual_time_s: peer.get_service_time_s(byte_count).unwrap_or(0.0).min(MAX_USUAL_TIME_S),
             is_cancelled: false,
         };
         self.pending.insert(id, pending);
