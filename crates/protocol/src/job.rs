@@ -1,8 +1,11 @@
 //! Work that touches payloads or the disk, which an executor runs for the state machine.
 //!
-//! The jobs that name one epoch's decoder run in the order given, and their outcomes keep that order. A job
-//! that changes the store reports [`Outcome::ChainChanged`] or [`Outcome::InventoryChanged`] before its own
-//! outcome. Those two also arrive unasked, when the ledger submits blocks or a read finds damage.
+//! The jobs that name one epoch's decoder access it in the order given. [`Outcome::DecoderOpened`],
+//! [`Outcome::Decoded`] and [`Outcome::Solved`] keep that order. A delivery or a write of droplets continues on
+//! another thread with the symbols that it took, so its outcome may follow those of later jobs.
+//!
+//! A job that changes the store reports [`Outcome::ChainChanged`] or [`Outcome::InventoryChanged`] before its
+//! own outcome. Those two also arrive unasked, when the ledger submits blocks or a read finds damage.
 
 use std::ops::Range;
 
