@@ -100,7 +100,9 @@ fn iter_store_epochs(
     // A full rebuild also verifies the epochs whose slice an earlier run copied.
     let copied_epochs = (inventory.slice_epochs.iter().filter(|_| context.config.is_full_rebuild))
         .flat_map(|epochs| inventory.verified_epochs.gaps(epochs))
-        .flatten();
+        .flatten()
+        // These are marked only when they are pruned, and must not keep later ones from being listed.
+        .filter(|&epoch| !local.has_all_bodies(epoch));
     let missing_slices = started_epochs
         .chain(undeferred_ranges.into_iter().flatten())
         .chain(copied_epochs)

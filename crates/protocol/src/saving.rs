@@ -4,14 +4,15 @@
 //! of a random droplet with the raw epoch.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
-use cistern_code::{Buffer, DropletId, SLICE_DROPLET_COUNT};
+use cistern_code::{Buffer, DropletId, SLICE_DROPLET_COUNT, SliceId};
 use rand::RngExt;
 
 use crate::context::Context;
 use crate::holders::{Holder, count_distinct_slices, has_enough_holders};
-use crate::ids::ConnectionId;
+use crate::ids::{ConnectionId, RequestId};
 use crate::job::{Job, LocalError, Sample};
 use crate::message::Request;
 use crate::transfer::{PendingRequest, Requester};
@@ -37,8 +38,11 @@ struct Challenge {
     epoch: u64,
     started_at: Duration,
     symbol_bytes: Option<u64>,
-    /// The holders that were asked. One that refuses as busy is removed, and so asked again.
-    challenged: BTreeMap<ConnectionId, Holder>,
+    /// The holders that were asked. One that refuses is removed, and so asked again.
+    challenged: BTreeMap<ConnectionId, (RequestId, Holder)>,
+    /// The droplet and byte range that each slice is asked for. If each request drew its own, a peer with a
+    /// small part of a slice could refuse or reconnect until it is asked for that part.
+    sample_locations: BTreeMap<SliceId, (DropletId, Range<u64>)>,
     outstanding_count: usize,
     samples: Vec<Sample>,
     checked_at: Duration,
@@ -95,12 +99,15 @@ impl Saver {
 
     /// Ends a request, with its data or with none.
     pub(crate) fn handle_response(&mut self, pending: &PendingRequest, payload: Option<Buffer>) {
-        let Request::DropletRange { epoch, droplet, ref range } = pending.request else { return };
+        let Request::DropletRange { droplet, ref range, .. } = pending.request else { return };
         let source = pending.connection;
-        let Some(challenge) = (self.challenge.as_mut()).filter(|challenge| challenge.epoch == epoch) else {
+        // A response to an earlier challenge may be for another slice than the one that it would confirm.
+        let Some(challenge) = (self.challenge.as_mut())
+            .filter(|challenge| challenge.challenged.get(&source).is_some_and(|(id, _)| *id == pending.id))
+        else {
             return;
         };
-        challenge.outstanding_count = challenge.outstanding_count.saturating_sub(1);
+        challenge.outstanding_count -= 1;
         match payload {
             Some(payload) => {
                 challenge.samples.push(Sample { source, droplet, range: range.clone(), payload })
@@ -123,7 +130,7 @@ impl Saver {
         let Some((challenge, verdicts)) = self.end_job(context, result) else { return };
         for (source, is_correct) in verdicts {
             if is_correct {
-                challenge.confirmed.extend(challenge.challenged.get(&source));
+                challenge.confirmed.extend(challenge.challenged.get(&source).map(|(_, holder)| holder));
             } else {
                 context
                     .ban_sender(source, format!("sent a false droplet sample (epoch {})", challenge.epoch));
@@ -190,6 +197,7 @@ impl Saver {
             started_at: context.get_time(),
             symbol_bytes: None,
             challenged: BTreeMap::new(),
+            sample_locations: BTreeMap::new(),
             outstanding_count: 0,
             samples: Vec::new(),
             checked_at: context.get_time(),
@@ -221,13 +229,16 @@ impl Challenge {
                 context.peering.request_dial(context.now, key);
                 continue;
             };
-            let droplet = DropletId { slice, slot: context.rng.random_range(0..SLICE_DROPLET_COUNT) };
             let sample_bytes = SAMPLE_BYTES.min(symbol_bytes);
-            let start = context.rng.random_range(0..=symbol_bytes - sample_bytes);
+            let (droplet, range) = self.sample_locations.entry(slice).or_insert_with(|| {
+                let droplet = DropletId { slice, slot: context.rng.random_range(0..SLICE_DROPLET_COUNT) };
+                let start = context.rng.random_range(0..=symbol_bytes - sample_bytes);
+                (droplet, start..start + sample_bytes)
+            });
             let request =
-                Request::DropletRange { epoch: self.epoch, droplet, range: start..start + sample_bytes };
-            context.send_request(connection, Requester::Saving, request, sample_bytes);
-            self.challenged.insert(connection, holder);
+                Request::DropletRange { epoch: self.epoch, droplet: *droplet, range: range.clone() };
+            let id = context.send_request(connection, Requester::Saving, request, sample_bytes);
+            self.challenged.insert(connection, (id, holder));
             self.outstanding_count += 1;
         }
     }

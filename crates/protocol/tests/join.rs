@@ -1,17 +1,15 @@
 //! What one lying peer can and cannot make a slice joiner do.
 
+mod common;
+
 use std::collections::BTreeSet;
-use std::net::SocketAddr;
 use std::time::Duration;
 
-use cistern_code::{EpochSummary, SliceId};
-use cistern_ledger::{BlockId, ChainId, CodingParameters};
-use cistern_protocol::peering::{Hello, PROTOCOL_VERSIONS, PeerRecord, PeeringConfig, PeeringMessage};
+use cistern_code::SliceId;
+use cistern_protocol::peering::{PeerRecord, PeeringMessage};
 use cistern_protocol::*;
+use common::*;
 use ed25519_dalek::SigningKey;
-
-const LIAR: ConnectionId = ConnectionId(1);
-const STEP: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Default)]
 struct Lies {
@@ -31,66 +29,13 @@ struct Trace {
 }
 
 fn create_joiner(has_manifest: bool) -> Protocol {
-    let config = Config {
-        coverage: Default::default(),
-        chain_id: ChainId([0; 32]),
-        block_interval_ms: 60_000,
-        coding: CodingParameters::default(),
-        peering: PeeringConfig::new([1; 32], Vec::new(), Some(get_address(0))),
-        sync_heights: 0..u64::MAX,
-        has_seeds: true,
-        is_full_rebuild: false,
-        decode_budget_bytes: u64::MAX,
-        read_budget_bytes: 0,
-        max_holders_per_subnet: 1,
-        random_seed: [2; 32],
-    };
-    let id = BlockId([3; 32]);
-    let stored = StoredState {
-        tip: Some(Tip { height: 0, id, timestamp_ms: 0 }),
-        epochs: vec![EpochSummary {
-            index: 0,
-            first_height: 0,
-            last_height: 0,
-            body_bytes: 256 << 20,
-            last_block_id: id,
-        }],
-        inventory: Inventory {
-            manifest_epochs: has_manifest.then_some(0..1).into_iter().collect(),
-            ..Inventory::default()
-        },
-        ..StoredState::default()
-    };
-    Protocol::new(get_clocks(Duration::ZERO), config, stored)
-}
-
-fn get_address(index: u16) -> SocketAddr {
-    ([127, 0, 0, 1], 1000 + index).into()
-}
-
-fn get_clocks(elapsed: Duration) -> Now {
-    Now { monotonic: elapsed, unix_ms: elapsed.as_millis() as u64 }
-}
-
-fn receive_control(control: Control) -> Event {
-    Event::Received { connection: LIAR, message: Message::Control(control) }
+    let manifest_epochs = has_manifest.then_some(0..1).into_iter().collect();
+    create_protocol(create_config(), 1, Inventory { manifest_epochs, ..Inventory::default() })
 }
 
 fn run_joiner(has_manifest: bool, lies: Lies) -> Trace {
     let (mut joiner, mut trace, mut made_up_count) = (create_joiner(has_manifest), Trace::default(), 0);
-    let address = get_address(1);
-    let hello = Hello {
-        versions: PROTOCOL_VERSIONS,
-        genesis_values: Vec::new(),
-        slice: 0,
-        record: None,
-        observed_ip: address.ip(),
-        query: None,
-    };
-    let mut events = vec![
-        Event::Connected { connection: LIAR, key: PeerKey([9; 32]), address, is_outbound: false },
-        receive_control(Control::Peering(PeeringMessage::Hello(Box::new(hello)))),
-    ];
+    let mut events = list_handshake_events(false);
     loop {
         let now = get_clocks(trace.elapsed);
         let slice = joiner.get_status(now).slice_id;

@@ -19,6 +19,9 @@ use crate::job::Job;
 use crate::message::Request;
 use crate::transfer::Requester;
 
+/// The most unverified droplets of former peers that a decoder keeps, as a multiple of the symbol count.
+const MAX_DEPARTED_RETAINED_FACTOR: usize = 2;
+
 /// One droplet from one peer.
 pub(super) type Source = (ConnectionId, DropletId);
 
@@ -52,7 +55,7 @@ pub(super) struct EpochFetch {
     pub(super) claim_counts: Vec<u8>,
     /// Droplets that the decoder keeps until they can be verified.
     pub(super) retained: FxHashSet<Source>,
-    /// The dialable peers from which a droplet of this epoch was verified.
+    /// The dialable peers from which a droplet of their slice of this epoch was verified.
     pub(super) verified_holders: BTreeMap<ConnectionId, Holder>,
     pub(super) stall: Stall,
     /// When a symbol was last verified.
@@ -101,6 +104,15 @@ impl EpochFetch {
     pub(super) fn get_used_bytes(&self) -> u64 {
         let droplet_bytes = self.symbol_bytes * (self.attempts.len() + self.retained.len()) as u64;
         self.get_total_bytes() - self.get_unknown_bytes() + droplet_bytes
+    }
+
+    /// Whether the decoder must start again. It frees a droplet only by verifying it, so a succession of liars
+    /// would grow that of a stalled epoch without limit.
+    pub(super) fn has_excess_retained(&self, context: &Context) -> bool {
+        let max_count = MAX_DEPARTED_RETAINED_FACTOR * usize::from(self.symbol_count);
+        let departed =
+            self.retained.iter().filter(|(connection, _)| context.peers.get(*connection).is_none());
+        self.retained.len() > max_count && departed.count() > max_count
     }
 
     pub(super) fn has_active_attempt(&self) -> bool {
@@ -237,7 +249,9 @@ impl EpochFetch {
         let (connection, droplet) = source;
         self.retained.remove(&source);
         context.credit_peer(connection, byte_count);
-        if !self.verified_holders.contains_key(&connection)
+        // A peer chooses its repair droplets, so one copied symbol would pass for any slice.
+        if droplet.slot < SLICE_DROPLET_COUNT
+            && !self.verified_holders.contains_key(&connection)
             && let Some(holder) = Holder::from_dialable_peer(context, connection, droplet.slice)
         {
             self.verified_holders.insert(connection, holder);

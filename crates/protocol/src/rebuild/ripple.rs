@@ -6,7 +6,7 @@
 
 use std::cmp::Reverse;
 
-use cistern_code::{DropletGraph, DropletId, DropletIndex, PeelGraph, SymbolIndex};
+use cistern_code::{DropletGraph, DropletId, DropletIndex, PeelGraph, SLICE_DROPLET_COUNT, SymbolIndex};
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use rustc_hash::FxHashMap;
@@ -16,6 +16,9 @@ use crate::ids::ConnectionId;
 
 /// Droplets of this degree or more share the last bucket.
 const BUCKET_COUNT: usize = 16;
+/// Repair ids are unbounded and the graph removes no droplet, so new connections could grow it without limit.
+/// Only the solver uses the repair droplets beyond this many.
+const MAX_REPAIR_COUNT: usize = 4096;
 
 #[derive(Debug)]
 pub(super) struct OfferedDroplet {
@@ -44,6 +47,7 @@ pub(super) struct Ripple {
     peel: PeelGraph,
     droplets: Vec<OfferedDroplet>,
     indices: FxHashMap<DropletId, DropletIndex>,
+    repair_count: usize,
     /// The droplets that have had exactly one unknown neighbor, by degree. Scans remove those that have none.
     buckets: [Vec<DropletIndex>; BUCKET_COUNT],
     /// The droplets that may have become requestable since the last scan; `None` if any may have. While peers
@@ -60,6 +64,7 @@ impl Ripple {
             peel: PeelGraph::new(symbol_count),
             droplets: Vec::new(),
             indices: FxHashMap::default(),
+            repair_count: 0,
             buckets: Default::default(),
             changed: None,
             rng: Xoshiro256PlusPlus::seed_from_u64(seed),
@@ -69,6 +74,7 @@ impl Ripple {
     pub(super) fn add_offer(&mut self, id: DropletId, holder: ConnectionId) {
         let index = match self.indices.get(&id) {
             Some(&index) => index,
+            None if id.slot >= SLICE_DROPLET_COUNT && self.repair_count == MAX_REPAIR_COUNT => return,
             None => self.add_droplet(id),
         };
         let holders = &mut self.droplets[index as usize].holders;
@@ -82,6 +88,7 @@ impl Ripple {
         let index = self.peel.add_droplet(&self.graph.get_neighbors(id));
         self.droplets.push(OfferedDroplet { id, holders: SmallVec::new() });
         self.indices.insert(id, index);
+        self.repair_count += usize::from(id.slot >= SLICE_DROPLET_COUNT);
         if self.peel.get_singleton(index).is_some() {
             self.add_to_bucket(index);
         }
@@ -175,5 +182,23 @@ impl Ripple {
 
     pub(super) fn get_droplet(&self, index: DropletIndex) -> &OfferedDroplet {
         &self.droplets[index as usize]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cistern_ledger::{BlockId, ChainId};
+
+    use super::*;
+
+    #[test]
+    fn repair_offers_are_bounded_and_displace_no_slice() {
+        let mut ripple = Ripple::new(DropletGraph::new(ChainId([1; 32]), BlockId([2; 32]), 64), 64, 0);
+        for slot in (SLICE_DROPLET_COUNT..).take(2 * MAX_REPAIR_COUNT) {
+            ripple.add_offer(DropletId { slice: 0, slot }, ConnectionId(slot.into()));
+        }
+        assert_eq!(ripple.droplets.len(), MAX_REPAIR_COUNT);
+        ripple.add_offer(DropletId { slice: 0, slot: 0 }, ConnectionId(0));
+        assert_eq!(ripple.droplets.len(), MAX_REPAIR_COUNT + 1);
     }
 }

@@ -24,7 +24,7 @@ impl Rebuild {
     /// Works on `epochs`, which are in order of priority, and closes all other decoders.
     pub(crate) fn poll(&mut self, context: &mut Context, epochs: &[u64], is_tick: bool) {
         self.fetches.retain(|epoch, fetch| {
-            let is_kept = epochs.contains(epoch) || !fetch.is_open;
+            let is_kept = (epochs.contains(epoch) && !fetch.has_excess_retained(context)) || !fetch.is_open;
             if !is_kept {
                 fetch.cancel_requests(context, None);
                 context.actions.run_job(Job::CloseDecoder(*epoch));

@@ -1,0 +1,76 @@
+//! A state machine with a chain of sealed epochs, and the events of a scripted peer.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use cistern_code::EpochSummary;
+use cistern_ledger::{BlockId, ChainId, CodingParameters};
+use cistern_protocol::peering::{Hello, PROTOCOL_VERSIONS, PeeringConfig, PeeringMessage};
+use cistern_protocol::*;
+
+pub const LIAR: ConnectionId = ConnectionId(1);
+pub const STEP: Duration = Duration::from_millis(50);
+pub const BLOCK_ID: BlockId = BlockId([3; 32]);
+
+pub fn create_config() -> Config {
+    Config {
+        coverage: Default::default(),
+        chain_id: ChainId([0; 32]),
+        block_interval_ms: 60_000,
+        coding: CodingParameters::default(),
+        peering: PeeringConfig::new([1; 32], Vec::new(), Some(get_address(0))),
+        sync_heights: 0..u64::MAX,
+        has_seeds: true,
+        is_full_rebuild: false,
+        decode_budget_bytes: u64::MAX,
+        read_budget_bytes: 0,
+        max_holders_per_subnet: 1,
+        random_seed: [2; 32],
+    }
+}
+
+/// Each epoch is one block, whose height is the epoch's index.
+pub fn create_protocol(config: Config, epoch_count: u64, inventory: Inventory) -> Protocol {
+    let create_epoch = |index| EpochSummary {
+        index,
+        first_height: index,
+        last_height: index,
+        body_bytes: 256 << 20,
+        last_block_id: BLOCK_ID,
+    };
+    let stored = StoredState {
+        tip: Some(Tip { height: epoch_count - 1, id: BLOCK_ID, timestamp_ms: 0 }),
+        epochs: (0..epoch_count).map(create_epoch).collect(),
+        inventory,
+        ..StoredState::default()
+    };
+    Protocol::new(get_clocks(Duration::ZERO), config, stored)
+}
+
+pub fn get_address(index: u16) -> SocketAddr {
+    ([127, 0, 0, 1], 1000 + index).into()
+}
+
+pub fn get_clocks(elapsed: Duration) -> Now {
+    Now { monotonic: elapsed, unix_ms: elapsed.as_millis() as u64 }
+}
+
+pub fn receive_control(control: Control) -> Event {
+    Event::Received { connection: LIAR, message: Message::Control(control) }
+}
+
+pub fn list_handshake_events(is_outbound: bool) -> Vec<Event> {
+    let address = get_address(1);
+    let hello = Hello {
+        versions: PROTOCOL_VERSIONS,
+        genesis_values: Vec::new(),
+        slice: 0,
+        record: None,
+        observed_ip: address.ip(),
+        query: None,
+    };
+    vec![
+        Event::Connected { connection: LIAR, key: PeerKey([9; 32]), address, is_outbound },
+        receive_control(Control::Peering(PeeringMessage::Hello(Box::new(hello)))),
+    ]
+}

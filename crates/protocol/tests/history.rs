@@ -1,0 +1,168 @@
+//! What counts toward a saved epoch, and what cannot stop a node from fetching history.
+
+mod common;
+
+use std::ops::Range;
+use std::time::Duration;
+
+use cistern_code::{DecodeEvent, DegreeClass, DropletGraph, DropletId, SolveResult};
+use cistern_protocol::*;
+use common::*;
+use rangemap::RangeSet;
+
+fn create_set(range: Range<u64>) -> RangeSet<u64> {
+    RangeSet::from_iter([range])
+}
+
+/// A node for which one holder saves an epoch.
+fn create_node(epoch_count: u64, inventory: Inventory) -> Protocol {
+    let mut config = Config { is_full_rebuild: true, ..create_config() };
+    config.coding.min_saved_slices = 1;
+    create_protocol(config, epoch_count, inventory)
+}
+
+/// Runs `node` with one dialed peer. `respond` returns the reply to each action.
+fn run_node(
+    mut node: Protocol,
+    announcement: Announcement,
+    duration: Duration,
+    mut respond: impl FnMut(Action) -> Option<Event>,
+) {
+    let mut events = list_handshake_events(true);
+    events.push(receive_control(Control::Announce(Box::new(announcement))));
+    for elapsed in (0..).map(|step| STEP * step).take_while(|elapsed| *elapsed < duration) {
+        let now = get_clocks(elapsed);
+        events.drain(..).for_each(|event| node.handle_event(now, event));
+        while let Some(action) = node.poll_action(now) {
+            events.extend(respond(action));
+        }
+    }
+}
+
+fn refuse_request(id: RequestId, refusal: Refusal) -> Option<Event> {
+    Some(receive_control(Control::Refuse { id, refusal }))
+}
+
+fn answer_request(id: RequestId, payload: Vec<u8>) -> Option<Event> {
+    Some(Event::Received { connection: LIAR, message: Message::Data { id, payload: payload.into() } })
+}
+
+#[test]
+fn a_holder_that_refuses_a_sample_is_asked_for_the_same_one_again() {
+    let held = create_set(0..1);
+    let inventory =
+        Inventory { slice_epochs: held.clone(), raw_heights: held.clone(), ..Inventory::default() };
+    let announcement = Announcement { slice_epochs: held, ..Announcement::default() };
+    let mut requests = Vec::new();
+    run_node(create_node(1, inventory), announcement, Duration::from_secs(5), |action| match action {
+        Action::Run(Job::LoadSymbolSize(epoch)) => {
+            Some(Event::Outcome(Outcome::SymbolSizeLoaded { epoch, result: Ok(256 << 10) }))
+        }
+        Action::Request { id, request, .. } => {
+            requests.push(request);
+            refuse_request(id, Refusal::Unavailable)
+        }
+        _ => None,
+    });
+    assert!(requests.len() > 2 && requests.iter().all(|request| *request == requests[0]), "{requests:?}");
+}
+
+/// Returns whether an epoch is marked as saved after its last symbol came from the one droplet that a peer serves.
+fn is_saved_after_rebuild(is_repair_droplet: bool) -> bool {
+    let (config, plain_copy) = (create_config(), DropletId { slice: 0, slot: 0 });
+    let symbol_count = config.coding.symbol_count;
+    let symbol = DropletGraph::new(config.chain_id, BLOCK_ID, symbol_count).get_neighbors(plain_copy)[0];
+    let repair_droplet = DropletId::new_repair(0, symbol, DegreeClass::One, 0);
+    let served_droplet = if is_repair_droplet { repair_droplet } else { plain_copy };
+    let held = create_set(0..1);
+    let announcement =
+        Announcement { slice_epochs: held.clone(), repair_epochs: held, ..Announcement::default() };
+    let (mut is_complete, mut is_saved) = (false, false);
+    let respond = |action| match action {
+        Action::Run(Job::OpenDecoder { epoch, .. }) => {
+            let known_symbols = (0..symbol_count).filter(|&other| other != symbol).collect();
+            let result = Ok(OpenedDecoder { symbol_bytes: 1, known_symbols });
+            Some(Event::Outcome(Outcome::DecoderOpened { epoch, result }))
+        }
+        Action::Request { id, request: Request::RepairList { .. }, .. } => {
+            answer_request(id, encode_repair_list([repair_droplet]))
+        }
+        Action::Request { id, request: Request::Droplet { droplet, .. }, .. }
+            if droplet == served_droplet =>
+        {
+            answer_request(id, vec![0])
+        }
+        Action::Request { id, .. } => refuse_request(id, Refusal::Unavailable),
+        Action::Run(Job::Decode { epoch, droplet, source, .. }) => {
+            let events = vec![DecodeEvent::Resolved { symbol, origin: Some((droplet, source.0)) }];
+            Some(Event::Outcome(Outcome::Decoded { epoch, droplet, source, events }))
+        }
+        Action::Run(job) => {
+            is_complete |= matches!(job, Job::StoreSlice { .. });
+            is_saved |= matches!(job, Job::MarkSaved(_));
+            None
+        }
+        _ => None,
+    };
+    run_node(create_node(1, Inventory::default()), announcement, Duration::from_secs(10), respond);
+    assert!(is_complete);
+    is_saved
+}
+
+#[test]
+fn a_repair_droplet_does_not_make_its_sender_a_holder_of_a_slice() {
+    assert!(is_saved_after_rebuild(false));
+    assert!(!is_saved_after_rebuild(true));
+}
+
+#[test]
+fn a_full_rebuild_continues_past_copied_epochs_that_it_holds_raw() {
+    let inventory = Inventory {
+        slice_epochs: create_set(0..101),
+        raw_heights: create_set(0..100),
+        ..Inventory::default()
+    };
+    let mut opened_epochs = Vec::new();
+    run_node(create_node(101, inventory), Announcement::default(), Duration::from_secs(1), |action| {
+        if let Action::Run(Job::OpenDecoder { epoch, .. }) = action {
+            opened_epochs.push(epoch);
+        }
+        None
+    });
+    assert_eq!(opened_epochs, [100]);
+}
+
+/// Returns how often a stalled epoch is opened if its decoder retains `retained_count` droplets of former peers.
+fn count_decoder_starts(retained_count: u64) -> usize {
+    let announcement = Announcement { slice_epochs: create_set(0..1), ..Announcement::default() };
+    let (mut start_count, mut departed_sources) = (0, 100..100 + retained_count);
+    run_node(create_node(1, Inventory::default()), announcement, Duration::from_secs(10), |action| {
+        match action {
+            Action::Run(Job::OpenDecoder { epoch, .. }) => {
+                start_count += 1;
+                let result = Ok(OpenedDecoder { symbol_bytes: 1, known_symbols: Vec::new() });
+                Some(Event::Outcome(Outcome::DecoderOpened { epoch, result }))
+            }
+            Action::Request { id, .. } => refuse_request(id, Refusal::Unavailable),
+            Action::Run(Job::Solve { epoch, .. }) => {
+                let droplet = DropletId { slice: 1, slot: 10 };
+                let events = departed_sources
+                    .by_ref()
+                    .map(|source| DecodeEvent::Retained { droplet, source })
+                    .collect();
+                Some(Event::Outcome(Outcome::Solved {
+                    epoch,
+                    result: SolveResult { events, needed: Vec::new() },
+                }))
+            }
+            _ => None,
+        }
+    });
+    start_count
+}
+
+#[test]
+fn a_decoder_starts_again_when_it_retains_too_many_droplets_of_former_peers() {
+    assert_eq!(count_decoder_starts(2048), 1);
+    assert_eq!(count_decoder_starts(2049), 2);
+}
