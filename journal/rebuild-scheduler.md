@@ -75,6 +75,7 @@ scans everything. The gain was not timed apart from the host's load.
 | Hedging as in the third row | 34.1 s | 45.5 s | 1.33 | 40.4 / 46.7 s |
 | Raw tail as known symbols, paced serving, less redialing (not measured apart) | 32.7 s | 41.4 s | 1.27 | 29.8 / 39.3 s |
 | The same with 640 outbound connections instead of 400 (not adopted) | 32.7 s | 40.9 s | 1.25 | 27.1 / 33.5 s |
+| 400 connections again, and one hedge in each tick on an idle link (chosen) | 32.7 s | 40.5 s | 1.24 | 20.4 / 26.7 s |
 
 - Returning nodes got 1 MB/s while newcomers got 6. They served droplets on a 5 Mbit/s uplink, and their own requests
   waited behind those. A 33 KB droplet fits in a socket buffer, so the serve queue never saw that backlog. A node that
