@@ -137,15 +137,22 @@ impl StoredFixture {
     }
 
     fn list_violations(&self, may_be_damaged: bool, end_time: Instant) -> Vec<ViolationKind> {
-        self.store.sync().unwrap();
-        let node = StoredNode {
+        self.check_node(self.describe_node(may_be_damaged), end_time)
+    }
+
+    fn describe_node(&self, may_be_damaged: bool) -> StoredNode {
+        StoredNode {
             directory: self.directory.path().to_owned(),
             required_block_count: self.chain.get_history_block_count(),
             old_tails: Default::default(),
             may_be_damaged,
             is_dialable: true,
             up_since: Some(self.start_time),
-        };
+        }
+    }
+
+    fn check_node(&self, node: StoredNode, end_time: Instant) -> Vec<ViolationKind> {
+        self.store.sync().unwrap();
         let results = check_storage(&self.chain, &DropletDigests::default(), &[node], end_time).unwrap();
         results[0].findings.iter().map(|finding| finding.kind).collect()
     }
@@ -206,4 +213,25 @@ fn raw_blocks_of_a_saved_epoch_fail_after_the_grace_period() {
     );
     fixture.store.prune_epoch(2).unwrap();
     assert_eq!(fixture.list_violations(false, late_time), []);
+}
+
+#[test]
+fn old_tail_fails_once_its_epoch_has_a_slice() {
+    let (chain, directory) = (generate_chain(1), TempDir::new().unwrap());
+    let store = Store::open(directory.path(), chain.get_genesis()).unwrap();
+    store.set_slice_id(SLICE_ID).unwrap();
+    store.append_headers(&chain.verify_headers(chain.get_block_count()).unwrap()).unwrap();
+    let fixture = StoredFixture { chain, store, directory, start_time: Instant::now() };
+    fixture.write_bodies(0..2);
+    let list_violations = || {
+        let node = StoredNode {
+            required_block_count: 2,
+            old_tails: std::iter::once(0..2).collect(),
+            ..fixture.describe_node(false)
+        };
+        fixture.check_node(node, fixture.start_time + PRUNE_GRACE_PERIOD)
+    };
+    assert_eq!(list_violations(), []);
+    fixture.write_slice(&fixture.chain, 0);
+    assert!(list_violations().contains(&ViolationKind::UnprunedEpoch));
 }

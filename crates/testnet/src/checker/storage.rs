@@ -69,7 +69,8 @@ pub struct StoredNode {
     pub directory: PathBuf,
     /// The number of blocks that the node must still hold, raw or as its slice.
     pub required_block_count: u64,
-    /// The part of history that returning nodes started with raw. A node has the usual time to prune it.
+    /// The part of history that returning nodes started with raw. A node has the usual time to prune it, once it
+    /// has the epoch's slice.
     pub old_tails: RangeSet<u64>,
     /// Whether an event changed the directory, so that detected damage is no violation.
     pub may_be_damaged: bool,
@@ -127,8 +128,13 @@ pub fn check_storage(
         let saved_block_count =
             if has_had_time(node.up_since) { saved_block_count } else { history_block_count };
         let used_bytes = measure_directory(&node.directory);
-        let excused_heights =
-            if has_had_time(node.up_since) { RangeSet::new() } else { node.old_tails.clone() };
+        // A node must keep the raw blocks of an epoch until it has its slice, however long its rebuild takes.
+        let mut excused_heights = node.old_tails.clone();
+        if has_had_time(node.up_since) {
+            let coded_epochs =
+                epochs.iter().filter(|epoch| inventory.slice_epochs.contains(&epoch.summary.index));
+            coded_epochs.for_each(|epoch| excused_heights.remove(epoch.summary.get_heights()));
+        }
         let results = [
             check_droplets(&inventory, &true_digests),
             check_retention(&inventory, &epochs, node.required_block_count),
