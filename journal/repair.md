@@ -38,3 +38,9 @@ fast loss of nodes at 14 TB.
 3 ids for each of 55,000 epochs do not fit in an announcement. It has the repaired epochs as at most 256 ranges, and
 a peer asks for the ids of an epoch when it opens that epoch. A healthy network announces none and sends no such
 request.
+
+## Churn on a saturated host
+
+The first `replace.toml` replaced all 300 processes in 80 s. At a load average of 700, 1 of about 120 honest new
+nodes was ready after 49 s, so the run was stopped. The scenario now takes 200 s and has two epochs, not three. Minting
+protects history only while a join takes much less time than the network takes to turn over.

@@ -29,7 +29,7 @@ const SAMPLED_AUDITS_PER_STEP: usize = 32;
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct ModelCosts {
     /// Bytes that a slice join downloads, over the bytes of the slice
-    #[arg(long, value_name = "RATIO", default_value_t = 1.25)]
+    #[arg(long, value_name = "RATIO", default_value_t = 1.1)]
     pub slice_join_ratio: f64,
 
     /// Bytes that a rebuild or a repair downloads, over the bytes of its epochs
