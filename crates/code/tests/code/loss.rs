@@ -13,10 +13,10 @@ fn a_searched_loss_of_80_in_200_slices_stalls_peeling_before_half_of_the_symbols
     assert_eq!(count_unknown(&[false; 200]), 0);
 
     let mut is_lost: Vec<bool> = (0..200).map(|holder| holder < 80).collect();
-    let arbitrary_count = count_unknown(&is_lost);
+    assert!(count_unknown(&is_lost) < 64, "an arbitrary loss must leave peeling almost complete");
     let mut rng = Xoshiro256PlusPlus::seed_from_u64(0);
     let swaps = (0..5000).map(|_| (rng.random_range(0..200), rng.random_range(0..200)));
     search.minimize_peeling(&mut is_lost, swaps);
     assert_eq!(is_lost.iter().filter(|&&is_lost| is_lost).count(), 80);
-    assert!(count_unknown(&is_lost) > arbitrary_count.max(512));
+    assert!(count_unknown(&is_lost) > 512);
 }

@@ -148,4 +148,18 @@ mod tests {
         let selected: Vec<SliceId> = (0..50).filter(|&holder| ranks[holder as usize] == 0).collect();
         assert_eq!(selected, expected);
     }
+
+    #[test]
+    fn first_rank_is_a_loss_that_stalls_peeling() {
+        let graph = DropletGraph::new(ChainId([1; 32]), BlockId([2; 32]), 1024);
+        let slices: Vec<SliceId> = (0..200).collect();
+        let slice_ids: Vec<_> = slices.iter().copied().map(Some).collect();
+        let ranks =
+            rank_by_stopping_set(&graph, &slice_ids, 80, &mut crate::random::derive_rng(0, "test", 0));
+
+        let is_lost: Vec<bool> = ranks.iter().map(|&rank| rank == 0).collect();
+        assert_eq!(is_lost.iter().filter(|&&is_lost| is_lost).count(), 80);
+        let stopping_set = LossSearch::new(&graph, &slices).find_stopping_set(&is_lost);
+        assert!(stopping_set.into_iter().filter(|&is_unknown| is_unknown).count() > 512);
+    }
 }
