@@ -18,9 +18,10 @@ load, and says nothing about 164 GB.
 
 In `slice-join-eclipse.toml` every peer corrupts half of its droplets. The 8 joiners made 1,317 bans and stored nothing.
 
-`slice-join-live.toml` first had 1 MB blocks every 500 ms, and no joiner became ready. The host's load average was in
+`slice-join-live.toml` has 1 MB blocks every 500 ms, and on real processes no joiner became ready. The host's load average was in
 the hundreds. In a second run the 200 stored nodes also fell behind the tip with no joiner present, although all got the
-three manifests. The scenario now has half that data rate, and in one run 5 of 5 joiners were ready within 1 s.
+three manifests. That failure is unexplained until the scenario has run on an idle host; it passes in the simulator. In
+one run of `slice-join-live-half-rate.toml`, 5 of 5 joiners were ready within 1 s.
 
 ## When to redraw the id
 

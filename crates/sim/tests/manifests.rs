@@ -76,6 +76,6 @@ fn joiners_among_only_liars_ban_them_and_store_nothing() {
 #[test]
 fn live_epochs_get_manifests_through_gossip() {
     let report = run_scenario(include_str!("../../../scenarios/slice-join-live.toml"), &[]);
-    // Two epochs of 18 MB are sealed when the joiners start. The tail is less than one.
-    assert!(report.profiles["newcomer"].counters[Counter::DownloadedBytes] < 18e6, "{report}");
+    // Three epochs of 17 MB are sealed when the joiners start. The tail is less than one.
+    assert!(report.profiles["newcomer"].counters[Counter::DownloadedBytes] < 17e6, "{report}");
 }
