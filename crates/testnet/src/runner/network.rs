@@ -1,6 +1,5 @@
 //! Starts and stops the node processes of a run.
 
-use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::io::Read;
 use std::net::SocketAddr;
@@ -13,7 +12,6 @@ use std::{fs, io};
 
 use anyhow::{Context, Result};
 use rand::seq::SliceRandom;
-use rangemap::RangeSet;
 use rustix::process::Signal;
 
 use super::node::{Node, RunningProcess, Totals};
@@ -54,17 +52,6 @@ pub struct Network {
 }
 
 impl Network {
-    /// Returns the blocks of history that returning nodes start with raw, having stopped before those were sealed.
-    /// Other joiners may fetch them.
-    pub fn list_old_tails(&self) -> RangeSet<u64> {
-        let plans = self.nodes.iter().map(|node| &node.plan).chain(&self.remote_plans);
-        let held_counts = BTreeSet::from_iter(
-            plans.map(|plan| plan.held_block_count.min(self.chain.get_history_block_count())),
-        );
-        let tails = held_counts.into_iter().map(|count| self.chain.get_coded_block_count(count)..count);
-        tails.filter(|heights| !heights.is_empty()).collect()
-    }
-
     /// Returns the nodes that do not lie, which are the ones that are checked.
     pub fn list_honest_nodes(&self) -> impl Iterator<Item = &Node> {
         self.nodes.iter().filter(|node| node.plan.group.is_honest())

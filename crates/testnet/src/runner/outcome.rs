@@ -6,12 +6,11 @@ use std::time::Instant;
 
 use anyhow::Result;
 use cistern_node::DEFAULT_MEMORY_LIMIT_BYTES;
-use rangemap::RangeSet;
 
 use super::network::Network;
 use super::node::{Node, ReadyObservation, Totals};
 use super::plan::NodePlan;
-
+use crate::chain::TrueChain;
 use crate::checker::{DropletDigests, StorageResult, StoredNode, ViolationKind, check_storage};
 use crate::report::CoverageObservation;
 
@@ -60,9 +59,8 @@ pub fn finish_network<'a>(
     timeout_s: f64,
 ) -> Result<Vec<FinishedNode<'a>>> {
     let nodes: Vec<&Node> = network.list_honest_nodes().collect();
-    let old_tails = network.list_old_tails();
     let stored_nodes: Vec<StoredNode> =
-        nodes.iter().map(|node| describe_storage(node, old_tails.clone())).collect();
+        nodes.iter().map(|node| describe_storage(node, &network.chain)).collect();
     let down_flags: Vec<bool> = nodes.iter().map(|node| node.state.lock().running.is_none()).collect();
     let end_time = Instant::now();
     network.kill_nodes(&network.nodes)?;
@@ -135,13 +133,13 @@ pub fn finish_network<'a>(
     Ok(nodes.iter().zip(storage_results).zip(down_flags).map(finish_node).collect())
 }
 
-fn describe_storage(node: &Node, old_tails: RangeSet<u64>) -> StoredNode {
+fn describe_storage(node: &Node, chain: &TrueChain) -> StoredNode {
     let is_up = node.is_up();
     let state = node.state.lock();
     StoredNode {
         directory: node.plan.get_data_directory(),
         required_block_count: if state.is_directory_modified { 0 } else { node.plan.held_block_count },
-        old_tails,
+        old_tails: node.plan.get_old_tail(chain),
         may_be_damaged: state.is_directory_modified,
         is_dialable: node.plan.group.inbound,
         up_since: state.last_recovery.filter(|_| is_up),

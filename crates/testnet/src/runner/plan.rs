@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::net::SocketAddr;
-
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -11,6 +10,7 @@ use cistern_code::SliceId;
 use cistern_protocol::coverage::CoverageConfig;
 use rand::seq::SliceRandom;
 use rand::{Rng, RngExt};
+use rangemap::RangeSet;
 
 use super::address::{AddressRange, MAX_ADDRESS_COUNT, get_api_address};
 use super::cores::CoreAllocator;
@@ -50,6 +50,15 @@ pub struct NodePlan {
 }
 
 impl NodePlan {
+    /// Returns the blocks of history that the node starts with raw, since it stopped before they were sealed.
+    pub fn get_old_tail(&self, chain: &TrueChain) -> RangeSet<u64> {
+        let held_count = self.held_block_count.min(chain.get_history_block_count());
+        Some(chain.get_coded_block_count(held_count)..held_count)
+            .into_iter()
+            .filter(|tail| !tail.is_empty())
+            .collect()
+    }
+
     /// Returns the value of `--data-dir`.
     pub fn get_data_directory(&self) -> PathBuf {
         self.directory.join("data")

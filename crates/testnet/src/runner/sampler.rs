@@ -24,7 +24,6 @@ const IDLE_INTERVAL: Duration = Duration::from_millis(5);
 pub fn sample_nodes(network: &Network, nodes: &[&Node], stop: &StopFlag) {
     let client = ApiClient::new();
     let min_period = PERIOD_PER_NODE * nodes.len() as u32;
-    let old_tails = network.list_old_tails();
     let mut sample_times = vec![(Instant::now(), Instant::now()); nodes.len()];
     while !stop.is_set() {
         for (node, (status_time, disk_time)) in nodes.iter().zip(&mut sample_times) {
@@ -34,14 +33,13 @@ pub fn sample_nodes(network: &Network, nodes: &[&Node], stop: &StopFlag) {
             sample_status(network, &client, node);
             *status_time = Instant::now();
             if disk_time.elapsed() >= DISK_PERIOD {
-                // Old tails and later epochs are checked exactly at the end.
-
+                // No node may fetch history raw. Its own old tail and later epochs are checked exactly at the end.
                 let used_bytes = measure_directory(&node.plan.get_data_directory());
                 let result = check_disk_use(
                     &network.chain,
                     used_bytes,
                     network.chain.get_history_block_count(),
-                    &old_tails,
+                    &node.plan.get_old_tail(&network.chain),
                 );
                 network.violations.record_result(&node.plan.name, result);
                 *disk_time = Instant::now();
