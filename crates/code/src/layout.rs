@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 /// Headers or bodies do not fit an epoch.
 #[derive(Debug, thiserror::Error)]
-#[allow(missing_docs, reason = "the messages document the variants")]
+#[expect(missing_docs, reason = "the messages document the variants")]
 pub enum LayoutError {
     #[error(
         "{header_count} headers with {body_bytes} body bytes are not one sealed epoch of {epoch_bytes} bytes"

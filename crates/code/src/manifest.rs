@@ -35,7 +35,7 @@ const DIGEST_CONTEXT: &str = "cistern manifest digest v1";
 
 /// Why a manifest, a list of droplet hashes or a droplet is false.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[allow(missing_docs, reason = "the messages document the variants")]
+#[expect(missing_docs, reason = "the messages document the variants")]
 pub enum ManifestError {
     #[error("the manifest is malformed")]
     Malformed,

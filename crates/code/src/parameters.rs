@@ -10,7 +10,7 @@ const MAX_SYMBOL_BYTES: u64 = 256 << 20;
 
 /// The coding parameters of a genesis cannot keep Cistern's guarantees.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[allow(missing_docs, reason = "the messages document the variants")]
+#[expect(missing_docs, reason = "the messages document the variants")]
 pub enum CodingError {
     #[error(
         "coding.symbol_count is {symbol_count}, so a slice of {SLICE_DROPLET_COUNT} droplets exceeds 1.5% of an \

@@ -8,7 +8,7 @@ use crate::BlockId;
 
 /// Bytes are not a well-formed header or record.
 #[derive(Clone, Debug, Error, PartialEq, Eq)]
-#[allow(missing_docs, reason = "the messages document the variants")]
+#[expect(missing_docs, reason = "the messages document the variants")]
 pub enum FormatError {
     #[error("height {height}: the compact header is truncated")]
     TruncatedHeader { height: u64 },
@@ -34,7 +34,7 @@ impl FormatError {
 
 /// Signatures do not prove the agreement of the validators.
 #[derive(Clone, Debug, Error, PartialEq, Eq)]
-#[allow(missing_docs, reason = "the messages document the variants")]
+#[expect(missing_docs, reason = "the messages document the variants")]
 pub enum QuorumError {
     #[error("{byte_count} bytes are not a well-formed certificate")]
     MalformedCertificate { byte_count: usize },
@@ -53,7 +53,7 @@ pub enum QuorumError {
 /// Every variant except `Gap` and `Conflict` proves that the input is invalid; see
 /// [`is_proven_lie`](Self::is_proven_lie).
 #[derive(Clone, Debug, Error, PartialEq, Eq)]
-#[allow(missing_docs, reason = "the messages document the variants")]
+#[expect(missing_docs, reason = "the messages document the variants")]
 pub enum ChainError {
     /// The input may be valid, but the headers that precede it are not held.
     #[error("the input starts at height {first_height}, but the next height is {next_height}")]
@@ -95,7 +95,7 @@ impl ChainError {
 
 /// Bytes are not the body, or a range of the body, that a header commits to.
 #[derive(Clone, Debug, Error, PartialEq, Eq)]
-#[allow(missing_docs, reason = "the messages document the variants")]
+#[expect(missing_docs, reason = "the messages document the variants")]
 pub enum BodyError {
     #[error("height {height}: expected {expected_length} bytes of body or proof, found {length}")]
     LengthMismatch { height: u64, length: u64, expected_length: u64 },

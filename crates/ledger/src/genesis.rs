@@ -33,7 +33,7 @@ impl Default for CodingParameters {
 
 /// A genesis file is not valid.
 #[derive(Debug, Error)]
-#[allow(missing_docs, reason = "the messages document the variants")]
+#[expect(missing_docs, reason = "the messages document the variants")]
 pub enum GenesisError {
     #[error("{0}")]
     Syntax(toml::de::Error),

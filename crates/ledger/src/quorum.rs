@@ -75,7 +75,7 @@ impl ValidatorKey {
 
 /// Why a list of public keys is not a validator set.
 #[derive(Clone, Debug, thiserror::Error, PartialEq, Eq)]
-#[allow(missing_docs, reason = "the messages document the variants")]
+#[expect(missing_docs, reason = "the messages document the variants")]
 pub enum ValidatorSetError {
     #[error("validators has {key_count} keys; expected 1 to {limit}")]
     InvalidCount { key_count: usize, limit: usize },

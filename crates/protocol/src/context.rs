@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cistern_code::SliceId;
+use cistern_code::{DropletGraph, DropletId, EpochSummary, SliceId};
 use rand::RngExt;
 use rand_xoshiro::Xoshiro256PlusPlus;
 
@@ -42,6 +42,10 @@ impl Context {
     /// The monotonic time.
     pub(crate) fn get_time(&self) -> Duration {
         self.now.monotonic
+    }
+
+    pub(crate) fn create_graph(&self, summary: &EpochSummary) -> DropletGraph {
+        DropletGraph::new(self.config.chain_id, summary.last_block_id, self.config.coding.symbol_count)
     }
 
     /// Whether the link's window admits another request of `request_bytes`.
@@ -97,6 +101,14 @@ impl Context {
         if let Some(info) = self.peers.find_sender(connection) {
             self.peering.ban_peer(self.now, info, reason, &mut self.actions);
         }
+    }
+
+    pub(crate) fn ban_droplet_sender(&mut self, connection: ConnectionId, epoch: u64, droplet: DropletId) {
+        let DropletId { slice, slot } = droplet;
+        self.ban_sender(
+            connection,
+            format!("sent a false droplet (epoch {epoch}, slice {slice}, slot {slot})"),
+        );
     }
 
     /// Records a fault of this host, and returns when to try again.

@@ -42,7 +42,7 @@ pub enum LostData {
 
 /// Why a store call failed. The store stays usable after every error.
 #[derive(Debug, thiserror::Error)]
-#[allow(missing_docs, reason = "each message describes its variant and fields")]
+#[expect(missing_docs, reason = "each message describes its variant and fields")]
 pub enum StoreError {
     /// A local fault such as `ENOSPC`, `EIO` or `EMFILE`. No data was dropped; the call can be retried.
     #[error("cannot {operation} {}: {error}", path.display())]

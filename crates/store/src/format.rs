@@ -36,7 +36,7 @@ const MAGIC: &[u8; 7] = b"CISTERN";
 
 /// Why stored bytes are invalid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[allow(missing_docs, reason = "each message describes its variant")]
+#[expect(missing_docs, reason = "each message describes its variant")]
 pub enum FormatError {
     #[error("the file is missing")]
     MissingFile,

@@ -1,5 +1,5 @@
 //! Pooled payload buffers, carved from large memory mappings. See `journal/fast-path.md`.
-#![allow(unsafe_code)]
+#![expect(unsafe_code, reason = "buffers are disjoint ranges of shared mappings")]
 
 mod slab;
 

@@ -145,8 +145,7 @@ impl Audit {
             Some(&DecodeEvent::Redundant { droplet, .. }) => droplet,
             Some(DecodeEvent::Rejected { droplet, .. }) => {
                 candidate.verdict = Verdict::Failed;
-                return context
-                    .ban_sender(source, format!("sent a false droplet (epoch {}, {droplet})", self.epoch));
+                return context.ban_droplet_sender(source, self.epoch, *droplet);
             }
             _ => return,
         };

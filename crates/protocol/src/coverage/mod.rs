@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cistern_code::{Buffer, DecodeEvent, DropletGraph};
+use cistern_code::{Buffer, DecodeEvent};
 use rand::RngExt;
 
 pub use policy::*;
@@ -185,7 +185,9 @@ impl Coverage {
             return;
         }
         self.requested_audit = None;
-        let Some(graph) = create_graph(context, epoch) else { return };
+        let Some(graph) = context.local.get_epoch(epoch).map(|summary| context.create_graph(summary)) else {
+            return;
+        };
         context.actions.run_job(Job::OpenDecoder { epoch, slice: None, uses_raw_bodies: false });
         self.pending_outcomes = PendingOutcomes { epoch, is_opening: true, decode_count: 0 };
         self.audit = Some(Audit::new(context, epoch, graph));
@@ -265,11 +267,6 @@ impl Coverage {
 
 fn draw_audit_time(context: &mut Context, factors: Range<f64>) -> Duration {
     context.get_time() + context.config.coverage.audit_interval.mul_f64(context.rng.random_range(factors))
-}
-
-fn create_graph(context: &Context, epoch: u64) -> Option<DropletGraph> {
-    let (config, summary) = (&context.config, context.local.get_epoch(epoch)?);
-    Some(DropletGraph::new(config.chain_id, summary.last_block_id, config.coding.symbol_count))
 }
 
 /// An estimate must delete nothing, so epochs with raw bodies are left to the challenge in `saving.rs`.

@@ -7,9 +7,10 @@ use cistern_code::DropletId;
 use rand::RngExt;
 use rangemap::RangeSet;
 
-use super::policy::{MAX_REPAIRS_PER_AUDIT, compute_repair_probability, select_repair_droplets};
+use super::policy::{
+    MAX_REPAIRS_PER_AUDIT, compute_repair_probability, get_alarm_slice_count, select_repair_droplets,
+};
 use super::report::AuditResult;
-use super::{create_graph, policy};
 use crate::context::Context;
 use crate::job::{Job, LocalError};
 use crate::rebuild::Rebuild;
@@ -53,7 +54,7 @@ impl Repairer {
         if !context.config.coverage.is_repair_enabled || !context.rng.random_bool(probability) {
             return;
         }
-        let (local, alarm_count) = (&context.local, policy::get_alarm_slice_count(coding));
+        let (local, alarm_count) = (&context.local, get_alarm_slice_count(coding));
         let low_epochs = result.slice_counts.select_epochs(|count| count < alarm_count);
         let mut epochs: RangeSet<u64> = &low_epochs & &local.get_inventory().slice_epochs;
         let excluded = local.get_inventory().repair_epochs.union(local.get_raw_epochs());
@@ -92,8 +93,9 @@ impl Repairer {
             tracing::warn!(epoch, "cannot rebuild an epoch for repair");
             *self = Self::default();
         } else if rebuild.is_complete(epoch)
-            && let Some(graph) = create_graph(context, epoch)
+            && let Some(summary) = context.local.get_epoch(epoch)
         {
+            let graph = context.create_graph(summary);
             let holders = result.holders.iter().filter(|holder| holder.epochs.contains(&epoch));
             let slices = holders.map(|holder| holder.slice).chain([context.slice]);
             let live_droplets =

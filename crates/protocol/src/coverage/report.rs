@@ -6,7 +6,6 @@ use std::sync::Arc;
 use cistern_code::{DropletGraph, DropletId};
 use serde::{Deserialize, Serialize};
 
-use super::create_graph;
 use super::estimate::{LiveHolder, SliceCounts};
 use super::policy::{count_rarest_symbol_holders, get_alarm_slice_count};
 use crate::context::Context;
@@ -136,7 +135,7 @@ impl CoverageSnapshot {
                 rarest_symbol_holder_count: None,
                 margin: lowest.map(|(_, count)| i64::from(count) - i64::from(coding.min_saved_slices)),
             };
-            (row, lowest.and_then(|_| create_graph(context, epoch)))
+            (row, lowest.and(context.local.get_epoch(epoch)).map(|summary| context.create_graph(summary)))
         };
         let (rows, graphs) =
             (epochs.start..end_epoch).step_by(epochs_per_row as usize).map(create_row).unzip();

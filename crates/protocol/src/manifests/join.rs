@@ -26,7 +26,7 @@ const TARGET_HOLDER_COUNT: usize = 6;
 /// The time between searches while there are fewer.
 const SEARCH_INTERVAL: Duration = Duration::from_secs(30);
 /// After a copy the address book fills only this much later, when the tail has had the link.
-const FRUGAL_TIME: Duration = Duration::from_secs(10);
+const LIMITED_DISCOVERY_TIME: Duration = Duration::from_secs(10);
 
 /// The copying of one slice id, for as long as a missing slice has a manifest.
 #[derive(Debug)]
@@ -45,7 +45,7 @@ pub(crate) struct SliceJoin {
     manifest_wait_since: Option<Duration>,
     attempt: Option<Attempt>,
     has_redrawn: bool,
-    frugal_until: Duration,
+    discovery_limited_until: Duration,
     deferred_epochs: RangeSet<u64>,
     /// The epochs that have a manifest and lack their slice.
     certified_epochs: RangeSet<u64>,
@@ -59,11 +59,11 @@ impl SliceJoin {
     }
 
     /// Whether the node copies slices, may be about to, or just has. It then needs few addresses.
-    pub(crate) fn is_frugal(&self, context: &Context) -> bool {
+    pub(crate) fn is_discovery_limited(&self, context: &Context) -> bool {
         let is_new = !context.config.is_full_rebuild
             && context.local.get_tip().is_none()
             && self.is_discovering(context);
-        is_new || !self.deferred_epochs.is_empty() || context.get_time() < self.frugal_until
+        is_new || !self.deferred_epochs.is_empty() || context.get_time() < self.discovery_limited_until
     }
 
     /// Whether peers' claims must not change the node's slice id. A liar could else keep joiners from an id.
@@ -131,7 +131,7 @@ impl SliceJoin {
             return RangeSet::new();
         }
         let now = context.get_time();
-        self.frugal_until = now + FRUGAL_TIME;
+        self.discovery_limited_until = now + LIMITED_DISCOVERY_TIME;
         let attempt =
             self.attempt.get_or_insert(Attempt { started_at: now, search: None, last_search: None });
         let is_stalled =

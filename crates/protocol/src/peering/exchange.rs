@@ -166,7 +166,7 @@ impl Peering {
 
     /// The budget bounds the traffic that liars can cause with made-up records.
     fn is_collecting(&mut self, now: Duration) -> bool {
-        !self.is_frugal
+        !self.is_discovery_limited
             && self.book.len() < self.config.max_address_count
             && self.exchange.budget.refill(now, RECORDS_PER_S) >= MAX_RECORDS_PER_MESSAGE
     }

@@ -95,7 +95,7 @@ pub(crate) struct Peering {
     demand: Demand,
     has_demand_grown: bool,
     /// Whether to request few records, because the node needs few peers and its link for other data.
-    is_frugal: bool,
+    is_discovery_limited: bool,
     book: AddressBook,
     bans: BanList,
     connections: ConnectionTable,
@@ -127,7 +127,7 @@ impl Peering {
             random: Random::from_seed(seed),
             demand: Demand::default(),
             has_demand_grown: false,
-            is_frugal: false,
+            is_discovery_limited: false,
             book: AddressBook::load(address_book, &config),
             bans: BanList::default(),
             connections: ConnectionTable::default(),
@@ -192,8 +192,8 @@ impl Peering {
             self.get_target_count() > previous_target_count || (demand.is_short && !was_short);
     }
 
-    pub(crate) fn set_frugal(&mut self, now: Now, is_frugal: bool) {
-        if std::mem::replace(&mut self.is_frugal, is_frugal) && !is_frugal {
+    pub(crate) fn set_discovery_limited(&mut self, now: Now, is_discovery_limited: bool) {
+        if std::mem::replace(&mut self.is_discovery_limited, is_discovery_limited) && !is_discovery_limited {
             self.exchange.restart(now.monotonic);
         }
     }

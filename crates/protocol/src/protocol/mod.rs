@@ -195,8 +195,9 @@ impl Protocol {
         if is_review_due {
             self.watch_unavailable_blocks();
             let need = self.get_peer_need();
-            let is_frugal = need == PeerNeed::Following && self.manifests.join.is_frugal(&self.context);
-            self.context.peering.set_frugal(self.context.now, is_frugal);
+            let is_discovery_limited =
+                need == PeerNeed::Following && self.manifests.join.is_discovery_limited(&self.context);
+            self.context.peering.set_discovery_limited(self.context.now, is_discovery_limited);
             self.demand.poll(&mut self.context, need);
         }
         self.context.peering.poll(self.context.now, &mut self.context.actions);

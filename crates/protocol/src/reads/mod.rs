@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use cistern_code::{Buffer, DropletGraph, SymbolIndex};
+use cistern_code::{Buffer, SymbolIndex};
 
 use self::cache::{SymbolCache, SymbolKey};
 use self::fetch::SymbolFetch;
@@ -90,11 +90,7 @@ impl Reads {
                     self.history.record_success(info.address);
                 }
             }
-            (Ok(false), Some(source)) => {
-                let (slice, slot) = (droplet.slice, droplet.slot);
-                let reason = format!("sent a false droplet (epoch {epoch}, slice {slice}, slot {slot})");
-                context.ban_sender(source, reason);
-            }
+            (Ok(false), Some(source)) => context.ban_droplet_sender(source, epoch, droplet),
             (Ok(false), None) => {
                 let error = LocalError(format!("the stored droplet ({droplet}) of epoch {epoch} is false"));
                 self.retry_at = context.record_local_error(error);
@@ -165,9 +161,7 @@ impl Reads {
                 continue;
             };
             let mut fetch = previous.remove(&epoch).unwrap_or_else(|| {
-                let config = &context.config;
-                let graph =
-                    DropletGraph::new(config.chain_id, summary.last_block_id, config.coding.symbol_count);
+                let graph = context.create_graph(summary);
                 SymbolFetch::new(context.get_time(), epoch, self.cache.get_symbol_bytes(epoch), graph)
             });
             fetch.set_targets(missing);

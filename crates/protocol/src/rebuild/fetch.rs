@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cistern_code::{
-    Buffer, DecodeEvent, DropletGraph, DropletId, EpochSummary, SLICE_DROPLET_COUNT, SPARSE_SLOT_COUNT,
-    SliceId, SymbolIndex,
+    Buffer, DecodeEvent, DropletId, EpochSummary, SLICE_DROPLET_COUNT, SPARSE_SLOT_COUNT, SliceId,
+    SymbolIndex,
 };
 use rand::RngExt;
 use rustc_hash::FxHashSet;
@@ -65,7 +65,7 @@ pub(super) struct EpochFetch {
 impl EpochFetch {
     pub(super) fn new(context: &mut Context, summary: EpochSummary) -> Self {
         let symbol_count = context.config.coding.symbol_count;
-        let graph = DropletGraph::new(context.config.chain_id, summary.last_block_id, symbol_count);
+        let graph = context.create_graph(&summary);
         let mut fetch = Self {
             epoch: summary.index,
             symbol_bytes: summary.body_bytes.div_ceil(symbol_count.into()),

@@ -174,12 +174,11 @@ impl Rebuild {
 
     fn apply_events(&mut self, context: &mut Context, epoch: u64, events: &[DecodeEvent]) {
         for event in events {
-            if let DecodeEvent::Rejected { droplet: DropletId { slice, slot }, source } = *event {
-                let reason = format!("sent a false droplet (epoch {epoch}, slice {slice}, slot {slot})");
+            if let DecodeEvent::Rejected { droplet, source } = *event {
                 if context.peers.get(ConnectionId(source)).is_some_and(|peer| peer.count_address_lies() > 0) {
                     self.repeated_lie_bytes += self.fetches.get(&epoch).map_or(0, |fetch| fetch.symbol_bytes);
                 }
-                context.ban_sender(ConnectionId(source), reason);
+                context.ban_droplet_sender(ConnectionId(source), epoch, droplet);
             }
         }
         let Some(fetch) = self.get_open_fetch(epoch).filter(|fetch| !fetch.is_complete()) else { return };
