@@ -191,11 +191,7 @@ impl Driver {
                 Action::Disconnect(connection) => transport.disconnect(connection),
                 Action::Send { connection, message } => transport.send_message(connection, message),
                 Action::Request { connection, id, request, max_payload_bytes } => {
-                    let pool = self.node.executor.select_response_pool(&request);
                     transport.send_request(connection, id, request, max_payload_bytes);
-                    if let Some(pool) = pool {
-                        transport.set_response_pool(connection, id, pool);
-                    }
                 }
                 Action::Run(job) => self.node.executor.run_job(job),
                 Action::ReportUnavailable { stream, height } => {

@@ -121,8 +121,8 @@ pub struct PayloadWindow<'a> {
 /// at most one incomplete control frame.
 pub struct FrameDecoder {
     pool: BufferPool,
-    /// For each request that has no response yet, its payload limit and any pool of its own. It is never iterated.
-    outstanding: FxHashMap<RequestId, (u64, Option<BufferPool>)>,
+    /// The payload limit of each request that has no response yet. It is never iterated.
+    outstanding: FxHashMap<RequestId, u64>,
     /// The start of a frame that the input ended in. It never holds payload bytes.
     partial_frame: Vec<u8>,
     payload: Option<PartialPayload>,
@@ -136,12 +136,7 @@ impl FrameDecoder {
 
     /// Accepts one response to `id`: a refusal, or a payload of at most `max_payload_bytes`.
     pub fn expect_response(&mut self, id: RequestId, max_payload_bytes: u64) {
-        self.outstanding.insert(id, (max_payload_bytes, None));
-    }
-
-    /// Takes the payload of the expected response to `id` from `pool`.
-    pub fn set_response_pool(&mut self, id: RequestId, pool: BufferPool) {
-        self.outstanding.entry(id).and_modify(|(_, response_pool)| *response_pool = Some(pool));
+        self.outstanding.insert(id, max_payload_bytes);
     }
 
     /// Returns whether a response to `id` is expected and has not started.
@@ -238,11 +233,11 @@ impl FrameDecoder {
         }
         let id = RequestId(u64::from_le_bytes(read_array(body)));
         let payload_bytes = u64::from_le_bytes(read_array(&body[8..]));
-        let (max_payload_bytes, pool) = self.outstanding.remove(&id).ok_or(WireError::Unsolicited(id))?;
+        let max_payload_bytes = self.outstanding.remove(&id).ok_or(WireError::Unsolicited(id))?;
         if payload_bytes > max_payload_bytes {
             return Err(WireError::PayloadTooLong { id, payload_bytes, max_payload_bytes });
         }
-        let buffer = pool.as_ref().unwrap_or(&self.pool).take(payload_bytes as usize);
+        let buffer = self.pool.take(payload_bytes as usize);
         self.payload = Some(PartialPayload { id, buffer, received_bytes: 0, part_remaining_bytes: 0 });
         // An empty payload has no parts, so it is already complete.
         Ok(self.advance_payload(0))

@@ -61,7 +61,7 @@ pub(super) struct EpochDecoder {
 impl EpochDecoder {
     pub(super) fn open(context: &Context, epoch: u64, slice: Option<SliceId>) -> Result<Self, HostError> {
         let layout = context.load_layout(epoch)?;
-        let scratch = ScratchSpace::new(context, &layout)?;
+        let scratch = ScratchSpace::new(context, epoch, &layout)?;
         let mut decoder = Decoder::new(layout.get_graph().clone(), layout.clone(), &context.pool);
         if let Some(slice) = slice {
             decoder.set_encoder(SliceEncoder::new(

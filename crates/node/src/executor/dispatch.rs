@@ -115,7 +115,6 @@ impl Executor {
     }
 
     fn open_decoder(&self, epoch: u64, slice: Option<SliceId>, uses_raw_bodies: bool) {
-        self.open_epochs.lock().insert(epoch);
         self.spawn_decoder_job(epoch, move |context, decoders| {
             let result = EpochDecoder::open(context, epoch, slice).and_then(|mut decoder| {
                 if uses_raw_bodies {
@@ -128,7 +127,6 @@ impl Executor {
     }
 
     fn close_decoder(&self, epoch: u64) {
-        self.open_epochs.lock().remove(&epoch);
         self.decode_workers.spawn_task(&self.context, epoch, move |_, decoders| _ = decoders.remove(&epoch));
     }
 

@@ -35,10 +35,10 @@ use std::sync::{Arc, mpsc};
 use bytes::Bytes;
 use cistern_code::BufferPool;
 use cistern_ledger::Genesis;
-use cistern_protocol::{Outcome, Request, StreamId};
+use cistern_protocol::{Outcome, StreamId};
 use cistern_store::Store;
 use parking_lot::Mutex;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use self::context::Context;
 pub use self::context::load_stored_state;
@@ -79,8 +79,6 @@ pub struct Executor {
     context: Arc<Context>,
     chain_worker: Worker,
     decode_workers: DecodeWorkers,
-    /// The epochs between their `OpenDecoder` and `CloseDecoder` jobs.
-    open_epochs: Mutex<FxHashSet<u64>>,
     read_worker: Worker,
     symbol_cache: Arc<Mutex<SymbolCache>>,
     copies: Arc<CopyTable>,
@@ -114,7 +112,6 @@ impl Executor {
             context,
             chain_worker: Worker::new("chain", 1),
             decode_workers: DecodeWorkers::new(),
-            open_epochs: Mutex::default(),
             read_worker: Worker::new("read", 1),
             symbol_cache: Arc::default(),
             copies: Arc::default(),
@@ -134,13 +131,6 @@ impl Executor {
         reply: impl FnOnce(Result<u64, SubmitError>) + Send + 'static,
     ) {
         self.context.spawn_task(&self.chain_worker, |context| reply(submit::submit_blocks(context, records)));
-    }
-
-    /// Returns the pool for the response to `request`, if it is a droplet of an open decoder. An epoch then
-    /// fills whole slabs, which an output pipe can take by reference.
-    pub fn select_response_pool(&self, request: &Request) -> Option<BufferPool> {
-        let Request::Droplet { epoch, .. } = request else { return None };
-        self.open_epochs.lock().contains(epoch).then(|| self.context.pool.select_partition(*epoch))
     }
 
     /// Names `sink` for later `Job::Deliver` jobs.

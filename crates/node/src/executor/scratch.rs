@@ -1,4 +1,4 @@
-//! Moves the payloads that exceed a decoder's share of the memory budget to a file.
+//! Moves a decoder's payloads to slabs of their epoch, or to a file if they exceed its share of the memory.
 
 use std::io;
 use std::path::PathBuf;
@@ -13,6 +13,8 @@ const EXTRA_RESIDENT_COUNT: usize = 8;
 
 /// Keeps the memory of one decoder within the size of its epoch, which is what the protocol reserves.
 pub(super) struct ScratchSpace {
+    /// Holds only this epoch, so that an output pipe can take whole slabs by reference.
+    partition: BufferPool,
     /// A payload goes to the scratch file if the decoder already holds this many.
     max_resident_count: usize,
     pool: Option<BufferPool>,
@@ -22,10 +24,11 @@ pub(super) struct ScratchSpace {
 
 impl ScratchSpace {
     /// Fails if the epoch exceeds the decode budget and its scratch file cannot be created.
-    pub(super) fn new(context: &Context, layout: &EpochLayout) -> Result<Self, HostError> {
+    pub(super) fn new(context: &Context, epoch: u64, layout: &EpochLayout) -> Result<Self, HostError> {
         let symbol_count = usize::from(layout.get_symbol_count());
         let epoch_bytes = (symbol_count * layout.get_symbol_bytes()) as u64;
         let mut scratch = Self {
+            partition: context.pool.select_partition(epoch),
             max_resident_count: symbol_count + EXTRA_RESIDENT_COUNT,
             pool: None,
             directory: context.options.scratch_directory.clone(),
@@ -45,9 +48,13 @@ impl ScratchSpace {
         if self.max_resident_count == 0 { self.get_pool() } else { resident_pool }
     }
 
-    /// Moves `payload` to the file if a decoder that holds `held_count` symbols and droplets has no room for it.
+    /// Copies `payload` to where it stays, for a decoder that holds `held_count` symbols and droplets.
+    ///
+    /// Receiving straight into the partition would save the copy, but would put the page faults on the I/O
+    /// thread, which is the bottleneck (`journal/fast-path.md`).
     pub(super) fn place_payload(&mut self, payload: Buffer, held_count: usize) -> Buffer {
-        if held_count < self.max_resident_count { payload } else { self.get_pool().take_copy(&payload) }
+        let pool = if held_count < self.max_resident_count { &self.partition } else { self.get_pool() };
+        pool.take_copy(&payload)
     }
 
     /// Returns the pool for buffers that the memory budget does not cover. On a full disk that is anonymous

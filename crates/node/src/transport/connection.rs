@@ -57,10 +57,6 @@ impl Connection {
         self.reader.decoder.expect_response(id, max_payload_bytes);
     }
 
-    pub(super) fn set_response_pool(&mut self, id: RequestId, pool: BufferPool) {
-        self.reader.decoder.set_response_pool(id, pool);
-    }
-
     pub(super) fn queue_message(&mut self, message: Message) -> Result<(), ConnectionError> {
         if let Some(interceptor) = &mut self.interceptor {
             interceptor.intercept_outbound(message);

@@ -169,13 +169,6 @@ impl Transport {
         }
     }
 
-    /// Receives the response to a request that was just sent into a buffer of `pool`.
-    pub fn set_response_pool(&mut self, id: ConnectionId, request_id: RequestId, pool: BufferPool) {
-        if let Some(connection) = self.connections.get_mut(&id) {
-            connection.set_response_pool(request_id, pool);
-        }
-    }
-
     /// Sends the queued control messages and closes. [`Event::Disconnected`] follows at once.
     pub fn disconnect(&mut self, id: ConnectionId) {
         let Some(connection) = self.connections.remove(&id) else { return };

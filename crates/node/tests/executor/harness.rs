@@ -221,9 +221,7 @@ impl Harness {
         let droplets =
             chain.encode_droplets(epoch, (0..200).flat_map(|slice| DropletId::list_slice(slice).take(10)));
         for (droplet, payload) in &droplets {
-            let pool =
-                self.executor.select_response_pool(&Request::Droplet { epoch, droplet: *droplet }).unwrap();
-            let payload = pool.take_copy(payload);
+            let payload = payload.clone().into();
             self.executor.run_job(Job::Decode { epoch, droplet: *droplet, source: SOURCE, payload });
         }
         for (expected, _) in droplets {
