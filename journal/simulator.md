@@ -53,6 +53,21 @@ The stampede's cost is the protocol's, not the model's. A real driver hides it b
 busy, and `--tick-ms` does the same here. Threads did not help that scenario: its liars and joiners have no `rtt_ms`, so
 a window is one tick long, and on a busy host each window waits for a descheduled thread.
 
+## 42,000 nodes
+
+`scenarios/simulated/40000-nodes.toml` with `--tick-ms 5 --max-address-count 256`, one seed, built shortly before commit
+cd33077. It passed with no violation and no honest ban. It took 23.4 GB and 5,620 CPU seconds for 54 virtual seconds,
+which was 33 minutes with the 2.9 cores that the busy host left to it. The history is only two epochs.
+
+| Group | Ready | p50 | p99 | Limit | p99 / limit | Download ratio, p50 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Empty | 500 of 500 | 25.9 s | 37.8 s | 21.9 s | 1.73 | 1.073 |
+| One epoch behind | 1,500 of 1,500 | 15.0 s | 30.6 s | 11.1 s | 2.75 | 1.099 |
+
+The honest uplinks were never more than 35% used, yet 29% of an empty joiner's requests got `Busy`, and 36% of a
+returning one's. The load is thus uneven. The cause was not isolated; the small address books of the stored nodes may
+contribute.
+
 ## Bugs found
 
 | Finding | Cause | Fix |
