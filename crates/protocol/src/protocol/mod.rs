@@ -162,7 +162,7 @@ impl Protocol {
         }
         let is_review_due = std::mem::take(&mut self.are_needs_outdated) || is_tick;
         let context = &mut self.context;
-        self.serving.set_rebuilding(self.rebuild.is_active());
+        self.serving.set_rebuilding(self.rebuild.is_progressing(context.get_time()));
         self.serving.poll(context.now, &mut context.actions);
         self.headers.poll(context, is_tick);
         let slice = context.slice;

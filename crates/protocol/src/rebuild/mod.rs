@@ -22,6 +22,8 @@ use crate::transfer::PendingRequest;
 
 /// The most decoders that are open at once, which bounds the time of a scheduling pass.
 pub(crate) const MAX_OPEN_EPOCHS: usize = 16;
+/// An epoch that gains no symbol for this long is unavailable, and no longer needs the link.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(crate) struct Rebuild {
@@ -36,6 +38,11 @@ pub(crate) struct Rebuild {
 impl Rebuild {
     pub(crate) fn is_active(&self) -> bool {
         self.fetches.values().any(|fetch| !fetch.is_complete())
+    }
+
+    /// Whether an incomplete epoch was opened, or has gained a symbol, recently.
+    pub(crate) fn is_progressing(&self, now: Duration) -> bool {
+        self.fetches.values().any(|fetch| !fetch.is_complete() && now < fetch.progress_at + PROGRESS_TIMEOUT)
     }
 
     pub(crate) fn has_fetch(&self, epoch: u64) -> bool {
