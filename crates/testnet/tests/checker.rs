@@ -144,7 +144,7 @@ impl StoredFixture {
         StoredNode {
             directory: self.directory.path().to_owned(),
             required_block_count: self.chain.get_history_block_count(),
-            old_tails: Default::default(),
+            old_tail: Default::default(),
             may_be_damaged,
             is_dialable: true,
             up_since: Some(self.start_time),
@@ -226,7 +226,7 @@ fn old_tail_fails_once_its_epoch_has_a_slice() {
     let list_violations = || {
         let node = StoredNode {
             required_block_count: 2,
-            old_tails: std::iter::once(0..2).collect(),
+            old_tail: std::iter::once(0..2).collect(),
             ..fixture.describe_node(false)
         };
         fixture.check_node(node, fixture.start_time + PRUNE_GRACE_PERIOD)

@@ -33,16 +33,16 @@ pub fn measure_directory(directory: &Path) -> u64 {
 }
 
 /// Checks a directory of `used_bytes`, whose node may hold the blocks from `saved_block_count` on, and
-/// `old_tails`, raw.
+/// `old_tail`, raw.
 pub fn check_disk_use(
     chain: &TrueChain,
     used_bytes: u64,
     saved_block_count: u64,
-    old_tails: &RangeSet<u64>,
+    old_tail: &RangeSet<u64>,
 ) -> Result<(), Finding> {
     let sealed_bytes = chain.get_body_bytes(0..chain.get_sealed_block_count());
     let mut tail_bytes = chain.get_record_bytes(saved_block_count..chain.get_block_count());
-    tail_bytes += old_tails.iter().map(|heights| chain.get_record_bytes(heights.clone())).sum::<u64>();
+    tail_bytes += old_tail.iter().map(|heights| chain.get_record_bytes(heights.clone())).sum::<u64>();
     let saved_bytes = chain.get_body_bytes(0..saved_block_count);
     if saved_bytes < saved_block_count * MIN_MEAN_BLOCK_BYTES {
         tail_bytes += chain.get_record_bytes(0..saved_block_count) - saved_bytes;

@@ -69,9 +69,9 @@ pub struct StoredNode {
     pub directory: PathBuf,
     /// The number of blocks that the node must still hold, raw or as its slice.
     pub required_block_count: u64,
-    /// The part of history that returning nodes started with raw. A node has the usual time to prune it, once it
-    /// has the epoch's slice.
-    pub old_tails: RangeSet<u64>,
+    /// The part of history that this node started with raw. It has the usual time to prune it, once it has the
+    /// epoch's slice.
+    pub old_tail: RangeSet<u64>,
     /// Whether an event changed the directory, so that detected damage is no violation.
     pub may_be_damaged: bool,
     /// Whether other nodes can dial the node.
@@ -129,7 +129,7 @@ pub fn check_storage(
             if has_had_time(node.up_since) { saved_block_count } else { history_block_count };
         let used_bytes = measure_directory(&node.directory);
         // A node must keep the raw blocks of an epoch until it has its slice, however long its rebuild takes.
-        let mut excused_heights = node.old_tails.clone();
+        let mut excused_heights = node.old_tail.clone();
         if has_had_time(node.up_since) {
             let coded_epochs =
                 epochs.iter().filter(|epoch| inventory.slice_epochs.contains(&epoch.summary.index));

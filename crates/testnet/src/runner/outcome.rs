@@ -139,7 +139,7 @@ fn describe_storage(node: &Node, chain: &TrueChain) -> StoredNode {
     StoredNode {
         directory: node.plan.get_data_directory(),
         required_block_count: if state.is_directory_modified { 0 } else { node.plan.held_block_count },
-        old_tails: node.plan.get_old_tail(chain),
+        old_tail: node.plan.get_old_tail(chain),
         may_be_damaged: state.is_directory_modified,
         is_dialable: node.plan.group.inbound,
         up_since: state.last_recovery.filter(|_| is_up),
