@@ -1,0 +1,174 @@
+"""The event log of a run: one JSON object a line, with times in Unix seconds."""
+
+import threading
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import BinaryIO, Literal
+
+import msgspec
+
+FaultAction = Literal["start", "kill", "terminate", "pause", "resume", "wipe", "damage", "truncate_output"]
+ResponseEnd = Literal["clean", "aborted", "closed_by_client"]
+
+
+class Block(msgspec.Struct, array_like=True):
+    """A received record. `digest` covers its header and body."""
+
+    height: int
+    digest: str
+    certificate: Literal["absent", "valid", "invalid"]
+
+
+class Status(msgspec.Struct):
+    ready: bool
+    not_ready_reason: str | None
+    header_height: int | None
+    delivered_height: int | None
+    saved_height: int | None
+    banned_peer_count: int
+    banned_peers: list[dict[str, object]]
+
+
+class BaseEvent(msgspec.Struct, tag=True, kw_only=True):
+    end_s: float = msgspec.field(default_factory=time.time)
+
+
+class Setup(BaseEvent):
+    """Height h becomes the true tip at `origin_s + h * block_interval_s`, whether or not it is submitted."""
+
+    origin_s: float
+    block_interval_s: float
+    min_saved_slices: int
+    epoch_last_heights: list[int]
+    imported_block_count: int
+
+
+class Produced(BaseEvent):
+    height: int
+    digest: str
+    body_bytes: int
+    record_bytes: int
+
+
+class Fault(BaseEvent):
+    """Logged before the action, except for `kill` and `terminate`, which are logged once the process has ended."""
+
+    node: str
+    action: FaultAction
+    detail: str = ""
+
+
+class UnexpectedExit(BaseEvent):
+    node: str
+    exit_code: int
+
+
+class Exchange(BaseEvent):
+    """An HTTP request. `code` is None if no response arrived."""
+
+    node: str
+    start_s: float
+    code: int | None
+
+
+class Submission(Exchange):
+    first_height: int
+    last_height: int
+    forgery: str | None
+    next_height: int | None
+
+
+class Read(Exchange):
+    """`GET /v1/blocks/{from_height}` or, with `is_stream`, `GET /v1/blocks?from=`."""
+
+    is_stream: bool
+    from_height: int
+    until_height: int | None
+    follow: bool
+    end: ResponseEnd
+    blocks: list[Block]
+    trailing_bytes: int
+    # Set where the scenario has arranged that the read must succeed.
+    requirement: Literal["acknowledged", "unpruned", "recovered"] | None
+
+    def is_complete(self) -> bool:
+        return self.code == 200 and self.end == "clean" and self.from_height + len(self.blocks) - 1 == self.until_height
+
+
+class ReadyProbe(Exchange):
+    pass
+
+
+class StatusProbe(Exchange):
+    status: Status | None
+
+
+class OutputFile(BaseEvent):
+    """The `--output` file of a process that has ended."""
+
+    node: str
+    blocks: list[Block]
+    trailing_bytes: int
+
+
+class Rebuild(BaseEvent):
+    start_s: float
+    is_rebuildable: bool
+    exit_code: int
+    last_log_line: str
+    output: OutputFile
+
+
+class DirectorySize(BaseEvent):
+    """Measured after the wait for pruning."""
+
+    node: str
+    size_bytes: int
+
+
+class Verification(BaseEvent):
+    node: str
+    exit_code: int
+
+
+class Recovery(BaseEvent):
+    """The outcome of waiting for `condition`, which `pending` had not met at the timeout."""
+
+    condition: str
+    pending: list[str]
+
+
+Event = (
+    Setup
+    | Produced
+    | Fault
+    | UnexpectedExit
+    | Submission
+    | Read
+    | ReadyProbe
+    | StatusProbe
+    | OutputFile
+    | Rebuild
+    | DirectorySize
+    | Verification
+    | Recovery
+)
+
+
+class EventWriter:
+    def __init__(self, file: BinaryIO) -> None:
+        self._file = file
+        self._lock = threading.Lock()
+
+    def write_event(self, event: Event) -> None:
+        line = msgspec.json.encode(event) + b"\n"
+        with self._lock:
+            self._file.write(line)
+            self._file.flush()
+
+
+def read_events(path: Path) -> Iterator[Event]:
+    decoder = msgspec.json.Decoder(Event)
+    with path.open("rb") as file:
+        yield from map(decoder.decode, file)

@@ -1,0 +1,132 @@
+"""Generates the true chain from a seed, and records that must be refused."""
+
+import random
+import threading
+import time
+from dataclasses import dataclass
+
+from blake3 import blake3
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from .events import EventWriter, Produced
+from .formats import CHECKPOINT_INTERVAL, HEADER, Genesis, compute_digest, encode_certificate
+
+MAX_BLOCK_BYTES = 500_000
+# Every node stores the blocks after the last epoch raw, so their size decides the disk use of a run.
+MAX_TAIL_BLOCK_BYTES = 6000
+# The last epoch is sealed by the block that is produced this many intervals after the start.
+SEAL_DELAY_BLOCKS = 20
+VALIDATOR_COUNT = 4
+FORGERIES = [
+    "changed_body",
+    "changed_certificate",
+    "reused_certificate",
+    "minority",
+    "repeated_signer",
+    "foreign_keys",
+    "uncertified",
+    "cut",
+]
+
+
+@dataclass(frozen=True)
+class TrueBlock:
+    header: bytes
+    certificate: bytes
+    body: bytes
+
+
+def draw_body_length(generator: random.Random) -> int:
+    lengths = [0, generator.randint(1, 2048), generator.randint(2048, 120_000), MAX_BLOCK_BYTES]
+    return generator.choices(lengths, weights=[10, 20, 67, 3])[0]
+
+
+class Ledger:
+    def __init__(self, seed: int, block_interval_ms: int, epoch_bytes: int, epoch_count: int, log: EventWriter) -> None:
+        self._generator = random.Random(seed)
+        self._log = log
+        self._lock = threading.Lock()
+        self._blocks: list[TrueBlock] = []
+        self._keys = self._draw_keys(self._generator)
+        public_keys = [key.public_key().public_bytes_raw() for key in self._keys]
+        self.genesis = Genesis(f"blackbox-{seed}", block_interval_ms, MAX_BLOCK_BYTES, public_keys, epoch_bytes)
+
+        self._body_lengths: list[int] = []
+        self.epoch_last_heights: list[int] = []
+        for _ in range(epoch_count):
+            first_height = len(self._body_lengths)
+            while sum(self._body_lengths[first_height:]) < epoch_bytes:
+                self._body_lengths.append(draw_body_length(self._generator))
+            self.epoch_last_heights.append(len(self._body_lengths) - 1)
+        current_height = self.epoch_last_heights[-1] - SEAL_DELAY_BLOCKS
+        self.origin_ms = int(time.time() * 1000) - current_height * block_interval_ms
+
+    def get_tip_height(self) -> int:
+        return (int(time.time() * 1000) - self.origin_ms) // self.genesis.block_interval_ms
+
+    def encode_stream(self, first_height: int, last_height: int, generator: random.Random) -> bytes:
+        """Encodes the inclusive range, and omits about half of the optional certificates."""
+        parts = []
+        for height in range(first_height, last_height + 1):
+            block = self._get_block(height)
+            is_certified = height == last_height or height % CHECKPOINT_INTERVAL == 0 or generator.random() < 0.5
+            parts += [block.header, block.certificate if is_certified else encode_certificate([]), block.body]
+        return b"".join(parts)
+
+    def forge_record(self, height: int, forgery: str, generator: random.Random) -> bytes:
+        """No forgery is a fork with a valid certificate, which would halt the node as documented."""
+        block = self._get_block(height)
+        false_body = bytes([block.body[0] ^ 1]) + block.body[1:] if block.body else b"\0"
+        false_header = self._encode_header(height, false_body)
+        match forgery:
+            case "changed_body" if block.body:
+                body = bytearray(block.body)
+                body[generator.randrange(len(body))] ^= 1
+                return block.header + block.certificate + body
+            case "changed_certificate":
+                return block.header + self._sign_header(b"", self._keys, [0, 1, 2]) + block.body
+            case "cut":
+                return (block.header + block.certificate + block.body)[:-1]
+            case "minority":
+                certificate = self._sign_header(false_header, self._keys, [0, 1])
+            case "repeated_signer":
+                certificate = self._sign_header(false_header, self._keys, [0, 1, 1])
+            case "foreign_keys":
+                certificate = self._sign_header(false_header, self._draw_keys(generator), [0, 1, 2])
+            case "uncertified":
+                certificate = encode_certificate([])
+            case _:
+                certificate = block.certificate
+        return false_header + certificate + false_body
+
+    def _get_block(self, height: int) -> TrueBlock:
+        with self._lock:
+            while len(self._blocks) <= height:
+                self._produce_block()
+            return self._blocks[height]
+
+    def _produce_block(self) -> None:
+        height = len(self._blocks)
+        is_tail = height >= len(self._body_lengths)
+        body_bytes = self._generator.randint(0, MAX_TAIL_BLOCK_BYTES) if is_tail else self._body_lengths[height]
+        body = self._generator.randbytes(body_bytes)
+        header = self._encode_header(height, body)
+        signers = sorted(self._generator.sample(range(VALIDATOR_COUNT), self._generator.randint(3, VALIDATOR_COUNT)))
+        certificate = self._sign_header(header, self._keys, signers)
+        self._blocks.append(TrueBlock(header, certificate, body))
+        self._log.write_event(
+            Produced(height, compute_digest(header, body), body_bytes, len(header) + len(certificate) + body_bytes)
+        )
+
+    def _encode_header(self, height: int, body: bytes) -> bytes:
+        parent_id = blake3(self._blocks[height - 1].header).digest() if height else self.genesis.compute_chain_id()
+        timestamp_ms = self.origin_ms + height * self.genesis.block_interval_ms
+        return HEADER.pack(height, timestamp_ms, len(body), parent_id, blake3(body).digest())
+
+    def _sign_header(self, header: bytes, keys: list[Ed25519PrivateKey], signers: list[int]) -> bytes:
+        message = self.genesis.encode_signed_message(header)
+        return encode_certificate([(index, keys[index].sign(message)) for index in signers])
+
+    @staticmethod
+    def _draw_keys(generator: random.Random) -> list[Ed25519PrivateKey]:
+        return [Ed25519PrivateKey.from_private_bytes(generator.randbytes(32)) for _ in range(VALIDATOR_COUNT)]

@@ -1,0 +1,82 @@
+"""Shows that each check can fail: it must find one falsified event in a log that has no breach."""
+
+from collections.abc import Callable, Iterator
+from typing import TypeVar
+
+from msgspec.structs import replace
+
+from . import promises
+from .events import Block, DirectorySize, Event, OutputFile, Read, ReadyProbe, Rebuild, Submission, UnexpectedExit
+from .history import History
+
+Item = TypeVar("Item")
+
+
+def find_last(items: list[Item], is_match: Callable[[Item], object]) -> Item:
+    for item in reversed(items):
+        if is_match(item):
+            return item
+    raise ValueError("the log lacks an event to falsify, so the run has not exercised every promise")
+
+
+def generate_mutations(history: History) -> Iterator[tuple[str, promises.Check, Event]]:
+    reads = history.select_events(Read)
+    stream = find_last(reads, lambda read: read.requirement == "recovered" and history.get_min_known_tip(read) > 0)
+    first, *others = stream.blocks
+    for name, block in [
+        ("changed body", Block(first.height, "0" * len(first.digest), first.certificate)),
+        ("invalid certificate", Block(first.height, first.digest, "invalid")),
+        ("checkpoint without a certificate", Block(first.height, first.digest, "absent")),
+    ]:
+        yield name, promises.check_true_blocks, replace(stream, blocks=[block, *others])
+    yield "skipped block", promises.check_order, replace(stream, blocks=[first, *others[1:]])
+    yield "early clean end", promises.check_clean_ends, replace(stream, blocks=[first])
+    yield "partial last record", promises.check_clean_ends, replace(stream, trailing_bytes=1)
+    yield "404 below the tip", promises.check_status_codes, replace(stream, code=404, blocks=[])
+    yield "pruned too early", promises.check_saving, replace(stream, requirement="unpruned", end="aborted")
+    yield "failed read", promises.check_recovery, replace(stream, end="aborted")
+
+    submissions = history.select_events(Submission)
+    forged = find_last(submissions, lambda submission: submission.forgery == "changed_body")
+    yield "accepted forgery", promises.check_status_codes, replace(forged, code=200)
+    later = find_last(submissions, history.get_acknowledgments)
+    yield "forgotten acknowledgment", promises.check_acknowledgments, replace(later, code=409, next_height=0)
+    acknowledged = history.get_acknowledgments(later)[-1]
+    lost = replace(stream, node=later.node, start_s=later.start_s, end_s=later.end_s, requirement="acknowledged")
+    lost = replace(lost, from_height=acknowledged.first_height, until_height=acknowledged.last_height, code=503)
+    if history.get_earliest_saved_s(lost.from_height) > lost.end_s:
+        yield "lost acknowledged block", promises.check_acknowledgments, lost
+
+    probe, status = find_last(list(history.select_statuses()), lambda pair: pair[1].ready)
+    stale_height = history.get_true_tip(probe.start_s) - promises.MAX_READY_LAG_BLOCKS - 1
+    for name, check, false_status in [
+        ("ready 21 blocks behind", promises.check_readiness, replace(status, delivered_height=stale_height)),
+        ("inflated tip", promises.check_reported_heights, replace(status, header_height=1 << 40)),
+        ("unsealed height saved", promises.check_saving, replace(status, saved_height=status.header_height)),
+        ("ban", promises.check_bans, replace(status, banned_peer_count=1)),
+    ]:
+        yield name, check, replace(probe, status=false_status)
+    outage_probe = find_last(
+        history.select_events(ReadyProbe),
+        lambda p: history.get_first_sent_s(history.get_true_tip(p.start_s) - promises.MAX_READY_LAG_BLOCKS) > p.end_s,
+    )
+    yield "ready during the feed's outage", promises.check_readiness, replace(outage_probe, code=200)
+
+    output = find_last(
+        history.select_events(OutputFile),
+        lambda o: any(status.delivered_height for _, status in history.get_process_statuses(o.node, o.end_s)),
+    )
+    yield "short output", promises.check_reported_heights, replace(output, blocks=[])
+    size = find_last(history.select_events(DirectorySize), lambda _: True)
+    yield "oversized directory", promises.check_disk_use, replace(size, size_bytes=2 * size.size_bytes + (2 << 20))
+    rebuild = find_last(history.select_events(Rebuild), lambda rebuild: rebuild.is_rebuildable)
+    yield "short rebuild", promises.check_rebuilds, replace(rebuild, output=replace(rebuild.output, blocks=[first]))
+    yield "crash", promises.check_recovery, UnexpectedExit(size.node, 101)
+
+
+def apply_mutations(events: list[Event]) -> dict[str, bool]:
+    """Returns for each mutation whether its check has reported the falsified event."""
+    return {
+        name: any(event is false_event for event, _ in check(History([*events, false_event])))
+        for name, check, false_event in generate_mutations(History(events))
+    }
