@@ -1,6 +1,7 @@
 """One function for each promise in README.md. Each yields the events that breach it, with the reason."""
 
 import functools
+import re
 from collections.abc import Callable, Iterator
 
 from .events import (
@@ -165,7 +166,7 @@ def check_rebuilds(history: History) -> Breaches:
             yield rebuild, "the output ends with a partial record"
         elif rebuild.is_rebuildable and block_count <= history.get_true_tip(rebuild.start_s) - MAX_READY_LAG_BLOCKS:
             yield rebuild, f"exit code 0 after only {block_count} blocks"
-        elif not rebuild.is_rebuildable and f"height {block_count} " not in rebuild.last_log_line:
+        elif not rebuild.is_rebuildable and not re.search(rf"height (is )?{block_count}\b", rebuild.last_log_line):
             yield rebuild, f"standard error does not name the first missing height, {block_count}"
 
 
