@@ -71,6 +71,23 @@ accesses and unmaps its pages every 8 MiB.
 - **Lazily backed memory explains the idle machine's figure.** Touching 48 GiB before the runs left it at 1.44.
 - **Waking halted virtual CPUs explains it.** An idle-priority busy loop on every core made it worse: 2.41, 2.02, 2.01.
 
+## A profile of the final code
+
+One run with the host at a load average of 77 gave 1.46 s/GB and 1.49 GB/s. `perf record -p` of the newcomer for 3.5 s:
+
+| Work | Share of samples |
+| --- | --- |
+| Clearing fresh pages (`init_pages_in_batches`), 29 points of it on the decode threads | 34% |
+| BLAKE3 | 11% |
+| XOR | 8% |
+| AES-GCM | 7% |
+| Socket copy | 6% |
+| Waking peers (`_raw_spin_unlock_irqrestore`) | 5% |
+| Copy into the epoch's slab | 3% |
+
+Without the page clearing the cost would be about 0.96 s/GB. So splicing trades the pipe's copy for fresh pages that
+cost as much in this virtual machine. Reusing pages that the reader has consumed is the next thing to try.
+
 ## Not tried
 
 - A second I/O thread, or decryption on the decode threads. At 1.5 s/GB two cores give at most 1.3 GB/s, so the cost must

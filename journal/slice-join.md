@@ -20,8 +20,7 @@ In `slice-join-eclipse.toml` every peer corrupts half of its droplets. The 8 joi
 
 `slice-join-live.toml` has 1 MB blocks every 500 ms, and on real processes no joiner became ready. The host's load average was in
 the hundreds. In a second run the 200 stored nodes also fell behind the tip with no joiner present, although all got the
-three manifests. That failure is unexplained until the scenario has run on an idle host; it passes in the simulator. In
-one run of `slice-join-live-half-rate.toml`, 5 of 5 joiners were ready within 1 s.
+three manifests. With the host 31% busy, the unchanged scenario had 5 of 5 joiners ready within 0.3 s (one run).
 
 ## When to redraw the id
 
