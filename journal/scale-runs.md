@@ -85,6 +85,9 @@ confirmed. Candidates:
   then extends their own deadlines.
 - Service times and failure counts from the overload are only corrected by new responses, so no peer qualifies for a hedge.
 
+The simulator did not reproduce it with a slow link in place of a slow CPU: four newcomers throttled to 2 or 0.5 Mbit/s for
+140 s were all ready within 17 s afterwards.
+
 ### CPU
 
 During rehearsal 1 the median machine was at 98%. One moved about 5,500 packets a second each way, with 32% steal, and the
