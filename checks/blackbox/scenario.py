@@ -22,6 +22,7 @@ REQUEST_TIMEOUT_S = 4
 RECOVERY_TIMEOUT_S = 240
 REQUIRED_READ_TIMEOUT_S = 120
 SAMPLED_NODE_COUNT = 12
+DIRECTORY_SAMPLE_COUNT = 10
 # 40 slices have 480 droplets for 1,024 symbols.
 INSUFFICIENT_NODE_COUNT = 40
 
@@ -136,7 +137,7 @@ class Scenario:
             lambda status: status.ready and (status.delivered_height or 0) >= tip_height,
         )
         if self._can_save:
-            self._wait_until("sealed epochs are pruned", self._list_sealed_raw_files)
+            self._wait_for_pruning()
         client = replace(self._client, timeout_s=REQUIRED_READ_TIMEOUT_S, requirement="recovered")
         for node in self._network.nodes[:SAMPLED_NODE_COUNT]:
             if node.is_damaged:
@@ -144,13 +145,11 @@ class Scenario:
                 continue
             client.read_block(node, self._generator.randint(0, tip_height))
             client.read_stream(node, 0, tip_height)
-        for node in self._network.nodes:
-            self._log.write_event(DirectorySize(node.name, sum(node.list_files().values())))
+        for _ in range(DIRECTORY_SAMPLE_COUNT):
+            time.sleep(self._block_interval_s)
+            for node in self._network.nodes:
+                self._log.write_event(DirectorySize(node.name, sum(node.list_files().values())))
         return tip_height
-
-    def _list_sealed_raw_files(self) -> list[str]:
-        paths = [path for node in self._network.nodes for path in node.data_directory.glob("raw/*.log")]
-        return [str(path) for path in paths if int(path.stem) < len(self._ledger.epoch_last_heights)]
 
     def _rebuild_after_loss(self) -> None:
         report_phase("rebuilding after the loss of 40% of the nodes")
@@ -188,6 +187,18 @@ class Scenario:
         self._wait_until(
             f"height {height} is acknowledged", lambda: ["feed"] if self._workload.next_height <= height else []
         )
+
+    def _wait_for_pruning(self) -> None:
+        """A read can briefly bring raw blocks of a sealed epoch back, so each node must be seen without any once."""
+        nodes = self._network.nodes
+        epoch_count = len(self._ledger.epoch_last_heights)
+
+        def get_pending() -> list[str]:
+            nonlocal nodes
+            nodes = [n for n in nodes if any(int(p.stem) < epoch_count for p in n.data_directory.glob("raw/*.log"))]
+            return [node.name for node in nodes]
+
+        self._wait_until("sealed epochs are pruned", get_pending)
 
     def _wait_for_repair(self, node: Node, height: int) -> None:
         """The read that first finds damage may fail while the node fetches the data again."""
