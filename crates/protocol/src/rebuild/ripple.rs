@@ -180,6 +180,11 @@ impl Ripple {
         indices.filter(move |&index| self.peel.get_singleton(index) == Some(symbol))
     }
 
+    /// Whether peeling would reach every symbol with the droplets that `is_usable` accepts.
+    pub(super) fn can_peel(&self, is_usable: impl Fn(&OfferedDroplet) -> bool) -> bool {
+        self.peel.plan_peel(None, |index| is_usable(self.get_droplet(index)).then_some(1)).is_complete
+    }
+
     pub(super) fn get_droplet(&self, index: DropletIndex) -> &OfferedDroplet {
         &self.droplets[index as usize]
     }

@@ -134,6 +134,7 @@ impl Rebuild {
     fn handle_stalls(&mut self, context: &mut Context, allowances: &[(u64, u64)]) {
         for &(epoch, allowance_bytes) in allowances {
             let fetch = self.fetches.get_mut(&epoch).expect("allowances name open fetches");
+            fetch.drop_outdated_plan(context);
             fetch.stall.is_stalled =
                 !fetch.has_active_attempt() && fetch.has_capacity(context, allowance_bytes);
             // The solver's plan yields few symbols until all of it has arrived, so it must fit in memory.

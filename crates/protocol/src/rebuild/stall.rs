@@ -1,5 +1,6 @@
 //! An epoch whose peel has stalled: wait for more peers, then fetch what the decoder's solver asks for.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use cistern_code::{DropletId, Offer, SourceId};
@@ -13,6 +14,15 @@ use crate::job::Job;
 const DISCOVERY_QUIET_TIME: Duration = Duration::from_millis(500);
 /// The solver starts after this long with no progress, although holders still appear or are only busy.
 const MAX_SOLVER_DELAY: Duration = Duration::from_secs(3);
+/// The same delay if the droplets of peers that have withheld none would peel. Those peers are then most likely
+/// overloaded, and a fixed plan would wait for the slowest of them.
+const PEELABLE_SOLVER_DELAY: Duration = Duration::from_secs(15);
+/// The time between two checks of whether the offers would peel.
+const PEEL_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// Giving up a plan can make its droplets redundant. That is done only if the holders have grown by one part in
+/// this many since it started, or if it has long waited for at most this many droplets.
+const HOLDERS_PER_NEW_HOLDER: usize = 4;
+const MAX_BLOCKING_DROPLETS: usize = 64;
 /// How long the solver waits for peers that have failed before. A liar can make it wait this long each time.
 const SUSPECT_TIMEOUT: Duration = Duration::from_millis(250);
 /// An exhausted solver runs again after this long, and refused droplets are requested again.
@@ -33,6 +43,9 @@ pub(super) struct Stall {
     needed: Vec<Source>,
     /// Since when only unresponsive peers have kept `needed` from being requested.
     needed_at: Duration,
+    /// The number of holders when the solver started its plan.
+    planned_holder_count: usize,
+    peel_check_at: Duration,
 }
 
 impl Stall {
@@ -90,6 +103,43 @@ impl EpochFetch {
         self.stall.needed = needed;
     }
 
+    /// Returns to peeling, if that can finish, from a plan that predates most holders or waits for a few peers.
+    pub(super) fn drop_outdated_plan(&mut self, context: &Context) {
+        let planned_count = self.stall.planned_holder_count;
+        let has_grown = self.holders.len() > planned_count + planned_count / HOLDERS_PER_NEW_HOLDER;
+        let is_blocked = self.attempts.len() + self.stall.needed.len() <= MAX_BLOCKING_DROPLETS
+            && context.get_time() >= self.progress_at + MAX_SOLVER_DELAY;
+        if self.stall.has_plan
+            && !self.stall.is_solving
+            && (has_grown || is_blocked)
+            && self.check_peelable(context) == Some(true)
+        {
+            self.stall.has_plan = false;
+            self.stall.needed.clear();
+            self.ripple.require_full_scan();
+        }
+    }
+
+    /// Whether the droplets of peers that have withheld none would peel; `None` if the last check is too recent.
+    fn check_peelable(&mut self, context: &Context) -> Option<bool> {
+        if context.get_time() < self.stall.peel_check_at {
+            return None;
+        }
+        let withholders: BTreeSet<ConnectionId> =
+            self.excluded.iter().map(|(connection, _)| *connection).collect();
+        // In an overloaded network honest peers miss deadlines too, so one that has sent data still counts.
+        let is_credible = |connection: &ConnectionId| {
+            !withholders.contains(connection)
+                && context
+                    .peers
+                    .get(*connection)
+                    .is_some_and(|peer| !peer.is_suspect() || !peer.is_on_probation())
+        };
+        let is_peelable = self.ripple.can_peel(|droplet| droplet.holders.iter().any(is_credible));
+        self.stall.peel_check_at = context.get_time() + PEEL_CHECK_INTERVAL;
+        Some(is_peelable)
+    }
+
     /// Runs the solver of a stalled epoch when that is due.
     pub(super) fn start_solver(&mut self, context: &mut Context) {
         let now = context.get_time();
@@ -111,6 +161,12 @@ impl EpochFetch {
             || (is_quiet && !self.has_offered_singleton(context));
         if !is_due {
             return;
+        }
+        if !self.stall.has_plan {
+            if now < self.progress_at + PEELABLE_SOLVER_DELAY && self.check_peelable(context) != Some(false) {
+                return;
+            }
+            self.stall.planned_holder_count = self.holders.len();
         }
         let offers = self.collect_offers(context);
         if offers.is_empty() {
