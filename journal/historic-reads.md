@@ -75,3 +75,6 @@ The rotating ledger's test rebuilds an epoch of 72 MiB within 64 MiB. Its peak w
 unmapped after every 8 MiB of access and anonymous memory stayed at 17 MB. The likely cause is readahead into large
 folios, which one access to a 74 KB symbol maps whole. With `MADV_RANDOM` on the mapping the peak is 46 MB. Its cost in
 speed was not measured. An epoch of 1,280 MiB within the default limit of 1 GiB peaks at 246 MB.
+
+With the host 45% busy, one run of `reads.toml` on processes had a p50 of 1.08 s, a p99 of 2.62 s, a median ratio of 2.13
+and no failed read. The collapse on a saturated host remains undiagnosed.

@@ -89,4 +89,18 @@ scans everything. The gain was not timed apart from the host's load.
 On processes the scenario is limited by the host: 950 shaped processes keep 32 cores 93% busy. The shaper wakes each
 sender every 8 ms. Rounds of 25 ms failed its accuracy tests and were reverted.
 
+### The solver under overload
+
+On processes, with the host 90% busy, 10 of 150 newcomers were not ready after 120 s, and the last ones barely moved on an
+idle network. The suspect, not confirmed by a trace, was the solver: three seconds without progress started it, and its
+fixed plan then waited for stallers and slow peers. One run each, with varying load from other work:
+
+| Version | Newcomers ready | p50 / p99 | Worst download ratio |
+| --- | --- | --- | --- |
+| The solver starts after 3 s | 140 | 88 s / never | 1.219 |
+| It waits 15 s if the clean peers' droplets would peel; a plan is dropped when holders have grown | 150 | 56 / 76 s | 1.253 |
+| Late peers that have sent data count too; a plan that waits for a few droplets is dropped (chosen) | 150 | 59 / 69 s | 1.198 |
+
+Open: once only dripping peers send, their own rate passes for the link's and extends their deadlines.
+
 **Not built:** admitting a few clients at a time instead of fair queueing, and joiners serving verified symbols.
