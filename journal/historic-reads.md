@@ -36,8 +36,7 @@ The mean ratio also counts blocks that are read again after their eviction.
 
 ## Real processes
 
-The same scenario with 1,000 processes, on a shared host of 32 cores. No run had the host to itself, so the latency
-target is met only in the simulator.
+The same scenario with 1,000 processes, on a shared host of 32 cores. No run had the host to itself.
 
 | Version | Host | p50 | p99 | Median ratio | Failed at 30 s |
 | --- | --- | --- | --- | --- | --- |

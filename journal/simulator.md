@@ -34,7 +34,7 @@ kept the host's 32 cores 100% busy during every real run, so the real times are 
 | `home-link.toml`, 453 nodes | 1 | 34.5 s | 36.9 s | 68.7 s | 1.037 | 1.047 |
 
 Where links are the limit, real runs were 2 to 15% slower than simulated ones. The `home-link.toml` row measures the
-busy host, not the model; it needs repeating on an idle one.
+busy host, not the model: on an idle one, later code took 37.3 to 37.6 s, and 36.7 s simulated.
 
 ## What a run costs
 
