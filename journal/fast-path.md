@@ -58,6 +58,12 @@ Peaks on the loaded machine with a 2 GiB limit, each line with those above it:
 
 The cause of `baseline`'s 2.2 GiB peak was not isolated. The checker now fails any run that exceeds its limit.
 
+## The fixed margin
+
+With 48 MiB outside the decode budget, a node with a 96 MiB limit and four HTTP streams peaked at 93.7 to 97.8 MiB, and
+exceeded the limit in 4 of 14 runs on starved cores. The margin is now 56 MiB, with which the same test peaked at 80.0 to
+81.8 MiB in 14 runs; its budget then holds one whole epoch instead of two.
+
 ## Stalled peels
 
 A decoder holds at most 8 payloads more than its epoch has symbols. Further ones, and the solver's sums, go to a mapped

@@ -23,8 +23,8 @@ pub const DEFAULT_MEMORY_LIMIT_BYTES: u64 = 1 << 30;
 pub const MIN_MEMORY_LIMIT_BYTES: u64 = 64 << 20;
 
 /// The memory for what the decode budget does not count: the program, connections, the address book,
-/// headers, and the payloads of served and cancelled requests.
-const FIXED_MEMORY_MARGIN_BYTES: u64 = 48 << 20;
+/// headers, partly used slabs, and the payloads of served and cancelled requests (journal/fast-path.md).
+const FIXED_MEMORY_MARGIN_BYTES: u64 = 56 << 20;
 
 /// The default of [`NodeConfig::max_holders_per_subnet`].
 pub const DEFAULT_MAX_HOLDERS_PER_SUBNET: u32 = 1;

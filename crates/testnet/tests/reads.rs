@@ -18,7 +18,7 @@ const EPOCH_BYTES: u64 = 16 << 20;
 const EPOCH_BLOCK_COUNT: u64 = 128;
 const HISTORY_BLOCK_COUNT: u64 = 4 * EPOCH_BLOCK_COUNT;
 
-/// The memory of a reader admits two epochs, so one stream with its lookahead could hold all of it.
+/// The memory of a reader admits under two epochs, so one stream could hold all of it.
 const NETWORK: &str = r#"
 timeout_s = 120
 duration_s = 4
@@ -106,8 +106,9 @@ impl Network {
 impl Drop for Network {
     fn drop(&mut self) {
         kill_process(Pid::from_child(&self.runner), Signal::INT).unwrap();
+        let summary = std::io::read_to_string(self.runner.stdout.take().unwrap()).unwrap();
         let is_passed = self.runner.wait().unwrap().success();
-        assert!(is_passed || std::thread::panicking(), "the runner found a violation");
+        assert!(is_passed || std::thread::panicking(), "the runner found a violation:\n{summary}");
     }
 }
 

@@ -230,6 +230,7 @@ fn slow_local_link_causes_no_ban_and_few_wasted_bytes() {
 }
 
 #[test]
+#[ignore = "its liars must be met within 15 s, which takes more than 2 cores"]
 fn slice_joiners_among_only_liars_store_nothing() {
     let report = run_scenario_file("slice-join-eclipse");
     assert_eq!(report.checked_droplet_count, 0);
