@@ -64,6 +64,9 @@ With 48 MiB outside the decode budget, a node with a 96 MiB limit and four HTTP 
 exceeded the limit in 4 of 14 runs on starved cores. The margin is now 56 MiB, with which the same test peaked at 80.0 to
 81.8 MiB in 14 runs; its budget then holds one whole epoch instead of two.
 
+Open: `low-memory.toml` peaked at 429 MiB against its limit of 384 in one run of a dev build on a busy host. Three runs
+of a release build peaked at 358 to 364 MiB. The cause is not known.
+
 ## Stalled peels
 
 A decoder holds at most 8 payloads more than its epoch has symbols. Further ones, and the solver's sums, go to a mapped
