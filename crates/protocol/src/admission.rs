@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use crate::context::Context;
 use crate::rebuild::Rebuild;
+use crate::slices::SliceKeeper;
 use crate::streams::{StreamWindow, Streams};
 
 /// What a slow consumer keeps allocated: its delivery, and the pieces queued from the previous one.
@@ -15,6 +16,8 @@ const SLOW_CONSUMER_BYTES: u64 = 8 << 20;
 /// A claim on memory for one epoch. Earlier variants rank higher, and then smaller distances.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Claim {
+    /// The executor holds its symbols until its slice is written, so closing it would free nothing.
+    Pinned,
     NextOfOutput,
     /// Of a stream that has no other way to get its next block.
     NextAfterFailedRead,
@@ -40,6 +43,7 @@ pub(crate) fn admit_epochs(
     context: &Context,
     streams: &Streams,
     rebuild: &Rebuild,
+    slices: &SliceKeeper,
     store_epochs: impl Iterator<Item = u64>,
 ) -> Admission {
     let local = &context.local;
@@ -54,8 +58,11 @@ pub(crate) fn admit_epochs(
         let is_next = index == 0 && !is_streamed_soon(epoch);
         (if is_next { Claim::NextOfStore } else { Claim::StoreLookahead }, epoch)
     });
-    let mut claims: Vec<(Claim, u64)> =
-        windows.iter().flat_map(|window| list_claims(window, rebuild)).chain(store_claims).collect();
+    let pinned_epochs = slices.iter_pinned_epochs(context).filter(|&epoch| rebuild.is_complete(epoch));
+    let mut claims: Vec<(Claim, u64)> = (pinned_epochs.map(|epoch| (Claim::Pinned, epoch)))
+        .chain(windows.iter().flat_map(|window| list_claims(window, rebuild)))
+        .chain(store_claims)
+        .collect();
     claims.sort_by_key(|(claim, _)| *claim);
 
     let slow_count = windows.iter().filter(|window| window.is_slow && !window.is_output).count() as u64;
@@ -66,10 +73,14 @@ pub(crate) fn admit_epochs(
             continue;
         }
         let epoch_bytes = local.get_epoch(epoch).map_or(0, |summary| summary.body_bytes);
-        // Lookahead may start in part of the memory that it needs. A consumer would wait there forever.
-        let is_awaited =
-            matches!(claim, Claim::NextAfterFailedRead | Claim::NextOfStream | Claim::OfSlowConsumer(0));
-        let required_bytes = if is_awaited { epoch_bytes } else { 1 };
+        let required_bytes = match claim {
+            Claim::Pinned | Claim::NextOfOutput => 0,
+            // A consumer would wait forever in part of the memory that its epoch needs.
+            Claim::NextAfterFailedRead | Claim::NextOfStream | Claim::OfSlowConsumer(0) => epoch_bytes,
+            // Its write has failed. It stays for the retry only if the consumers leave room for all of it.
+            Claim::NextOfStore | Claim::StoreLookahead if rebuild.is_complete(epoch) => epoch_bytes,
+            _ => 1,
+        };
         if whole_epochs.is_empty() || free_bytes >= required_bytes {
             free_bytes = free_bytes.saturating_sub(epoch_bytes);
             whole_epochs.push(epoch);

@@ -14,6 +14,7 @@ use crate::local::LocalChain;
 use crate::message::Request;
 use crate::peering::Peering;
 use crate::repair_lists::RepairLists;
+use crate::slice_backlog::SliceBacklog;
 use crate::transfer::{Peer, Peers, Requester, Requests};
 
 /// How long a job that failed locally waits before it runs again.
@@ -30,6 +31,7 @@ pub(crate) struct Context {
     pub(crate) peers: Peers,
     pub(crate) requests: Requests,
     pub(crate) repair_lists: RepairLists,
+    pub(crate) slice_backlog: SliceBacklog,
     pub(crate) actions: Actions,
     pub(crate) rng: Xoshiro256PlusPlus,
     pub(crate) verified_bytes: u64,

@@ -24,6 +24,7 @@ mod rebuild;
 mod repair_lists;
 mod saving;
 mod serving;
+mod slice_backlog;
 mod slices;
 mod status;
 mod streams;

@@ -46,14 +46,20 @@ impl Needs {
         slices: &SliceKeeper,
         deferred_epochs: &RangeSet<u64>,
     ) {
-        let store_epochs =
-            iter_store_epochs(context, rebuild, deferred_epochs).filter(|&epoch| !slices.is_detached(epoch));
-        let Admission { whole_epochs, read_ranges } = admit_epochs(context, streams, rebuild, store_epochs);
+        let store_epochs = iter_store_epochs(context, rebuild, deferred_epochs);
+        let Admission { whole_epochs, read_ranges } =
+            admit_epochs(context, streams, rebuild, slices, store_epochs);
         (self.coded_epochs, self.raw_epochs, self.read_ranges) = (Vec::new(), Vec::new(), read_ranges);
         let is_raw_trusted = context.get_time() >= self.raw_distrusted_until;
         for epoch in whole_epochs {
-            let is_raw_preferred =
-                is_raw_trusted && !rebuild.has_fetch(epoch) && is_raw_preferred(context, epoch);
+            // Such bodies would be pruned on arrival, and fetched again.
+            let local = &context.local;
+            let is_prunable =
+                local.has_slice(epoch) && local.is_saved(epoch) && !streams.is_epoch_awaited(local, epoch);
+            let is_raw_preferred = is_raw_trusted
+                && !rebuild.has_fetch(epoch)
+                && !is_prunable
+                && is_raw_preferred(context, epoch);
             if !is_raw_preferred {
                 self.coded_epochs.push(epoch);
             }
@@ -106,6 +112,7 @@ fn iter_store_epochs(
     let missing_slices = started_epochs
         .chain(undeferred_ranges.into_iter().flatten())
         .chain(copied_epochs)
+        .filter(|&epoch| !context.slice_backlog.contains(epoch))
         .take(MAX_OPEN_EPOCHS);
     // Part of a raw epoch can neither check holders nor be deleted, until the epoch is whole in either form.
     let partial_epochs = local.iter_partial_raw_epochs().filter(|&epoch| {

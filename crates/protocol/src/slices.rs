@@ -19,8 +19,6 @@ const CANDIDATE_COUNT: usize = 64;
 /// If peers claim more of the candidates, the draw ignores their claims. A network that large tolerates
 /// duplicate ids, and false claims could otherwise leave only ids that suit an adversary.
 const MAX_CLAIMED_CANDIDATES: usize = 20;
-/// How many slices may wait for the disk after their decoders are closed. Each holds 1.2% of an epoch.
-const MAX_DETACHED_COUNT: usize = 4;
 
 /// Draws a slice id. It is uniform, so nothing that peers claim can make some slices rarer than others.
 pub fn draw_slice_id(coding: &CodingParameters, rng: &mut impl Rng) -> SliceId {
@@ -32,8 +30,6 @@ pub(crate) struct SliceKeeper {
     /// Whether the operator or a stored slice has fixed the id.
     is_id_fixed: bool,
     storing_epochs: BTreeSet<u64>,
-    /// The `storing_epochs` whose decoder need not wait for the write, so that a slow `fsync` holds no epoch.
-    detached_epochs: BTreeSet<u64>,
     /// Whether the last write failed. Decoders then stay open, or each retry would fetch the epoch again.
     has_write_failed: bool,
     pruning_epoch: Option<u64>,
@@ -45,7 +41,6 @@ impl SliceKeeper {
         Self {
             is_id_fixed,
             storing_epochs: BTreeSet::new(),
-            detached_epochs: BTreeSet::new(),
             has_write_failed: false,
             pruning_epoch: None,
             retry_at: Duration::ZERO,
@@ -69,9 +64,9 @@ impl SliceKeeper {
         self.is_id_fixed = true;
     }
 
-    /// Whether the epoch's slice is being written, and no longer needs the decoder.
-    pub(crate) fn is_detached(&self, epoch: u64) -> bool {
-        self.detached_epochs.contains(&epoch)
+    /// The epochs whose slice is being encoded or written, and whose symbols stay in memory until then.
+    pub(crate) fn iter_pinned_epochs(&self, context: &Context) -> impl Iterator<Item = u64> {
+        self.storing_epochs.iter().copied().filter(|&epoch| !context.slice_backlog.contains(epoch))
     }
 
     pub(crate) fn handle_stored(
@@ -81,7 +76,7 @@ impl SliceKeeper {
         result: Result<(), LocalError>,
     ) {
         self.storing_epochs.remove(&epoch);
-        self.detached_epochs.remove(&epoch);
+        context.slice_backlog.remove(epoch);
         self.has_write_failed = result.is_err();
         self.handle_result(context, result);
     }
@@ -121,7 +116,16 @@ impl SliceKeeper {
             self.fix_slice();
         }
         for epoch in rebuild.iter_complete_epochs() {
-            self.store_slice(context, epoch, BlockOrigin::Decoder(epoch));
+            // A decoder can close before the write if it has encoded the slice already. Raw bodies of a
+            // rebuilt epoch are pruned only while its decoder is open.
+            if self.store_slice(context, epoch, BlockOrigin::Decoder(epoch))
+                && !self.has_write_failed
+                && rebuild.get_encoded_slice(epoch) == Some(context.slice)
+                && !context.local.get_raw_epochs().contains(&epoch)
+                && let Some(summary) = context.local.get_epoch(epoch)
+            {
+                context.slice_backlog.insert(&context.config, summary);
+            }
         }
         if self.storing_epochs.is_empty()
             && let Some(epoch) = find_unencoded_raw_epoch(context)
@@ -136,18 +140,14 @@ impl SliceKeeper {
         }
     }
 
-    fn store_slice(&mut self, context: &mut Context, epoch: u64, origin: BlockOrigin) {
-        if !context.local.has_slice(epoch) && self.storing_epochs.insert(epoch) {
+    /// Returns false if the slice is stored or is being stored already.
+    fn store_slice(&mut self, context: &mut Context, epoch: u64, origin: BlockOrigin) -> bool {
+        let is_new = !context.local.has_slice(epoch) && self.storing_epochs.insert(epoch);
+        if is_new {
             self.fix_slice();
-            // Raw bodies of a rebuilt epoch are pruned only while its decoder is open.
-            if !self.has_write_failed
-                && self.detached_epochs.len() < MAX_DETACHED_COUNT
-                && !context.local.get_raw_epochs().contains(&epoch)
-            {
-                self.detached_epochs.insert(epoch);
-            }
             context.actions.run_job(Job::StoreSlice { epoch, slice: context.slice, origin });
         }
+        is_new
     }
 }
 

@@ -28,6 +28,7 @@ use crate::rebuild::Rebuild;
 use crate::repair_lists::{RepairLists, request_repair_lists};
 use crate::saving::Saver;
 use crate::serving::ServeQueue;
+use crate::slice_backlog::SliceBacklog;
 use crate::slices::{SliceKeeper, draw_slice_id};
 use crate::streams::{Streams, UnavailableWatch};
 use crate::transfer::{Peers, Requests};
@@ -87,6 +88,7 @@ impl Protocol {
             peers: Peers::default(),
             requests: Requests::new(now.monotonic),
             repair_lists: RepairLists::default(),
+            slice_backlog: SliceBacklog::default(),
             actions: Actions::default(),
             rng,
             verified_bytes: 0,
@@ -206,7 +208,7 @@ impl Protocol {
     }
 
     fn watch_unavailable_blocks(&mut self) {
-        let (rebuild, bodies, needs, slices) = (&self.rebuild, &self.bodies, &self.needs, &self.slices);
+        let (rebuild, bodies, needs) = (&self.rebuild, &self.bodies, &self.needs);
         let deferred_epochs = self.manifests.join.get_deferred_epochs();
         // For how long a certified block has had no source, as far as is known.
         let get_blocked_time = |context: &Context, height: u64| {
@@ -217,7 +219,7 @@ impl Protocol {
                 return None;
             }
             let epoch = local.find_epoch(height);
-            if slices.is_detached(epoch)
+            if context.slice_backlog.contains(epoch)
                 || bodies.is_fetching(&(height..height + 1))
                 || needs.read_ranges.iter().any(|heights| heights.start == height)
             {

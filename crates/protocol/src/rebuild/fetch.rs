@@ -43,6 +43,8 @@ pub(super) struct EpochFetch {
     /// Whether the executor has created the decoder.
     pub(super) is_open: bool,
     pub(super) has_raw_symbols: bool,
+    /// The slice that the decoder encodes as the symbols pass.
+    pub(super) encoded_slice: Option<SliceId>,
     pub(super) ripple: Ripple,
     /// The slice that each connected holder offers.
     pub(super) holders: BTreeMap<ConnectionId, SliceId>,
@@ -72,6 +74,7 @@ impl EpochFetch {
             symbol_count,
             is_open: false,
             has_raw_symbols: false,
+            encoded_slice: (!context.local.has_slice(summary.index)).then_some(context.slice),
             ripple: Ripple::new(graph, symbol_count, context.rng.random()),
             holders: BTreeMap::new(),
             repair_offers: BTreeMap::new(),

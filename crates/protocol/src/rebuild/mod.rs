@@ -10,7 +10,7 @@ mod stall;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cistern_code::{Buffer, DecodeEvent, DropletId, SolveResult};
+use cistern_code::{Buffer, DecodeEvent, DropletId, SliceId, SolveResult};
 
 use self::fetch::{EpochFetch, Source};
 use crate::context::Context;
@@ -61,6 +61,11 @@ impl Rebuild {
     /// Whether the epoch's decoder started with symbols from the node's raw bodies.
     pub(crate) fn has_raw_symbols(&self, epoch: u64) -> bool {
         self.fetches.get(&epoch).is_some_and(|fetch| fetch.has_raw_symbols)
+    }
+
+    /// The slice that the epoch's decoder encodes as the symbols pass.
+    pub(crate) fn get_encoded_slice(&self, epoch: u64) -> Option<SliceId> {
+        self.fetches.get(&epoch)?.encoded_slice
     }
 
     pub(crate) fn iter_complete_epochs(&self) -> impl Iterator<Item = u64> {

@@ -44,8 +44,11 @@ impl Rebuild {
     /// Each epoch reserves its whole size before a later one gets any, so the first can always finish.
     fn divide_memory(&mut self, context: &mut Context, epochs: &[u64]) -> Vec<(u64, u64)> {
         let mut committed_bytes: u64 = self.fetches.values().map(EpochFetch::get_used_bytes).sum();
+        committed_bytes += context.slice_backlog.count_bytes();
         let mut allowances = Vec::new();
-        let mut may_open = self.retry_at <= context.get_time() && self.fetches.len() < MAX_OPEN_EPOCHS;
+        let is_store_ready =
+            self.retry_at <= context.get_time() && !context.slice_backlog.is_full(&context.config);
+        let mut may_open = is_store_ready && self.fetches.len() < MAX_OPEN_EPOCHS;
         may_open &= self.iter_complete_epochs().count() < MAX_WAITING_EPOCHS;
         for (position, &epoch) in epochs.iter().enumerate() {
             let free_bytes = context.config.decode_budget_bytes.saturating_sub(committed_bytes);
@@ -54,9 +57,7 @@ impl Rebuild {
                 let has_bodies = context.local.get_raw_epochs().contains(&epoch);
                 let initial_bytes =
                     context.local.get_epoch(epoch).filter(|_| has_bodies).map_or(0, |epoch| epoch.body_bytes);
-                if position == 0 && self.retry_at <= context.get_time()
-                    || may_open && free_bytes > initial_bytes
-                {
+                if position == 0 && is_store_ready || may_open && free_bytes > initial_bytes {
                     self.open_fetch(context, epoch);
                 }
                 may_open = false;
@@ -74,9 +75,13 @@ impl Rebuild {
 
     fn open_fetch(&mut self, context: &mut Context, epoch: u64) {
         let Some(&summary) = context.local.get_epoch(epoch) else { return };
-        self.fetches.insert(epoch, EpochFetch::new(context, summary));
-        let slice = (!context.local.has_slice(epoch)).then_some(context.slice);
-        context.actions.run_job(Job::OpenDecoder { epoch, slice, uses_raw_bodies: true });
+        let fetch = EpochFetch::new(context, summary);
+        context.actions.run_job(Job::OpenDecoder {
+            epoch,
+            slice: fetch.encoded_slice,
+            uses_raw_bodies: true,
+        });
+        self.fetches.insert(epoch, fetch);
     }
 
     /// Fills the link's window from clean peers and, at a tick, the rest of it from suspects.

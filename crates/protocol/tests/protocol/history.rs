@@ -1,13 +1,11 @@
 //! What counts toward a saved epoch, and what cannot stop a node from fetching history.
 
-mod common;
-
 use std::ops::Range;
 use std::time::Duration;
 
+use crate::common::*;
 use cistern_code::{DecodeEvent, DegreeClass, DropletGraph, DropletId, SolveResult};
 use cistern_protocol::*;
-use common::*;
 use rangemap::RangeSet;
 
 fn create_set(range: Range<u64>) -> RangeSet<u64> {

@@ -29,8 +29,12 @@ pub fn create_config() -> Config {
     }
 }
 
-/// Each epoch is one block, whose height is the epoch's index.
 pub fn create_protocol(config: Config, epoch_count: u64, inventory: Inventory) -> Protocol {
+    Protocol::new(get_clocks(Duration::ZERO), config, create_stored_state(epoch_count, inventory))
+}
+
+/// Each epoch is one block, whose height is the epoch's index.
+pub fn create_stored_state(epoch_count: u64, inventory: Inventory) -> StoredState {
     let create_epoch = |index| EpochSummary {
         index,
         first_height: index,
@@ -38,13 +42,12 @@ pub fn create_protocol(config: Config, epoch_count: u64, inventory: Inventory) -
         body_bytes: 256 << 20,
         last_block_id: BLOCK_ID,
     };
-    let stored = StoredState {
+    StoredState {
         tip: Some(Tip { height: epoch_count - 1, id: BLOCK_ID, timestamp_ms: 0 }),
         epochs: (0..epoch_count).map(create_epoch).collect(),
         inventory,
         ..StoredState::default()
-    };
-    Protocol::new(get_clocks(Duration::ZERO), config, stored)
+    }
 }
 
 pub fn get_address(index: u16) -> SocketAddr {

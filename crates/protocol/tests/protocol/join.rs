@@ -1,14 +1,12 @@
 //! What one lying peer can and cannot make a slice joiner do.
 
-mod common;
-
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use crate::common::*;
 use cistern_code::SliceId;
 use cistern_protocol::peering::{PeerRecord, PeeringMessage};
 use cistern_protocol::*;
-use common::*;
 use ed25519_dalek::SigningKey;
 
 #[derive(Clone, Copy, Default)]

@@ -1,0 +1,6 @@
+//! The state machine against scripted peers and executors, in virtual time.
+
+mod common;
+mod history;
+mod join;
+mod slice_writes;

@@ -1,0 +1,73 @@
+//! What a rebuild does while the writes of its slices wait for the disk.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use crate::common::*;
+use cistern_protocol::*;
+
+const EPOCH_COUNT: u64 = 40;
+const EPOCH_BYTES: u64 = 256 << 20;
+
+/// Returns the decoder jobs of a node with an output, whose decoders are complete as soon as they open. Only
+/// the writes of `written_epochs` finish.
+fn list_decoder_jobs(
+    budget_bytes: u64,
+    slice: Option<u32>,
+    written_epochs: Range<u64>,
+) -> (Vec<u64>, Vec<u64>) {
+    let config = Config { is_full_rebuild: true, decode_budget_bytes: budget_bytes, ..create_config() };
+    let symbol_count = config.coding.symbol_count;
+    let stored = StoredState { slice, ..create_stored_state(EPOCH_COUNT, Inventory::default()) };
+    let mut node = Protocol::new(get_clocks(Duration::ZERO), config, stored);
+    let mut events = vec![Event::StreamOpened { stream: StreamId::OUTPUT, heights: 0..EPOCH_COUNT }];
+    let (mut inventory, mut opened_epochs, mut closed_epochs) =
+        (Inventory::default(), Vec::new(), Vec::new());
+    for now in (0..400).map(|step| get_clocks(STEP * step)) {
+        events.drain(..).for_each(|event| node.handle_event(now, event));
+        while let Some(action) = node.poll_action(now) {
+            let mut report = |outcome| events.push(Event::Outcome(outcome));
+            match action {
+                Action::Run(Job::OpenDecoder { epoch, .. }) => {
+                    opened_epochs.push(epoch);
+                    let symbol_bytes = EPOCH_BYTES / u64::from(symbol_count);
+                    let decoder = OpenedDecoder { symbol_bytes, known_symbols: (0..symbol_count).collect() };
+                    report(Outcome::DecoderOpened { epoch, result: Ok(decoder) });
+                }
+                Action::Run(Job::CloseDecoder(epoch)) => closed_epochs.push(epoch),
+                Action::Run(Job::Deliver { stream, heights, .. }) => {
+                    report(Outcome::Delivered { stream, next_height: heights.end, result: Ok(()) });
+                }
+                Action::Run(Job::StoreSlice { epoch, .. }) if written_epochs.contains(&epoch) => {
+                    inventory.slice_epochs.insert(epoch..epoch + 1);
+                    inventory.verified_epochs.insert(epoch..epoch + 1);
+                    report(Outcome::InventoryChanged(inventory.clone()));
+                    report(Outcome::SliceStored { epoch, result: Ok(()) });
+                }
+                Action::ReportUnavailable { height, .. } => panic!("height {height} is reported unavailable"),
+                _ => {}
+            }
+        }
+    }
+    (opened_epochs, closed_epochs)
+}
+
+#[test]
+fn each_epoch_is_opened_once_while_one_write_is_pending() {
+    let (opened_epochs, _) = list_decoder_jobs(3 * EPOCH_BYTES, Some(0), 1..EPOCH_COUNT);
+    assert_eq!(opened_epochs, Vec::from_iter(0..EPOCH_COUNT));
+}
+
+#[test]
+fn a_full_backlog_pauses_the_rebuild_and_no_epoch_is_opened_again() {
+    // A sixteenth of the budget holds 10 slices, and the 11th fills the backlog.
+    let (opened_epochs, closed_epochs) = list_decoder_jobs(2 * EPOCH_BYTES, Some(0), 0..0);
+    assert!((11..=12).contains(&opened_epochs.len()), "{opened_epochs:?}");
+    assert_eq!(opened_epochs, Vec::from_iter(0..opened_epochs.len() as u64));
+    assert_eq!(closed_epochs, opened_epochs);
+}
+
+#[test]
+fn symbols_that_are_encoded_after_a_redraw_count_toward_the_budget() {
+    assert_eq!(list_decoder_jobs(EPOCH_BYTES, None, 0..0), (vec![0], Vec::new()));
+}
