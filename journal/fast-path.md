@@ -67,12 +67,6 @@ exceeded the limit in 4 of 14 runs on starved cores. The margin is now 56 MiB, w
 Open: `low-memory.toml` peaked at 429 MiB against its limit of 384 in one run of a dev build on a busy host. Three runs
 of a release build peaked at 358 to 364 MiB. The cause is not known.
 
-## Download ratio when slices wait for the disk
-
-Six runs of `fat-pipe.toml` on a shared machine had download ratios of 1.073, 1.010, 1.011, 1.010, 1.010 and 1.038. In the
-last, only 37% of the slices were on disk when the newcomer was ready. The suspect, not confirmed, is that complete epochs
-which wait for `fsync` fill the memory budget, so that partly fetched later ones are closed and fetched again.
-
 ## Stalled peels
 
 A decoder holds at most 8 payloads more than its epoch has symbols. Further ones, and the solver's sums, go to a mapped
