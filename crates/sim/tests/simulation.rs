@@ -92,6 +92,29 @@ fn the_bytes_of_a_liar_are_counted_and_it_is_banned() {
 }
 
 #[test]
+fn liars_crashes_and_slow_jobs_cause_no_verified_symbol_to_be_fetched_again() {
+    let count_resolving_bytes = |faults: &[String], options: &Options| {
+        let network = [
+            write_group("honest", 30, "stored", "rtt_ms = { uniform = [10, 80] }"),
+            write_group("newcomer", 1, "empty", "downlink_mbit = 50"),
+        ];
+        let report = run_tables(&[&network, faults].concat(), options);
+        assert!(report.has_passed(), "{report}");
+        report.profiles["newcomer"].counters[Counter::ResolvingBytes]
+    };
+    let faults = [
+        write_group("poisoner", 5, "stored", "behaviors = [{ kind = 'corrupt', rate = 0.1 }]"),
+        write_group("colluder", 5, "stored", "behaviors = [{ kind = 'collude', after_progress = 0.4 }]"),
+        write_group("withholder", 5, "stored", "behaviors = [{ kind = 'withhold', rate = 0.5 }]"),
+        "[[event]]\nat_s = 1\naction = 'kill'\ngroup = 'honest'\ncount = 5\nduration_s = 2".to_owned(),
+    ];
+    assert_eq!(
+        count_resolving_bytes(&faults, &Options { max_job_delay_ms: 20, ..Options::default() }),
+        count_resolving_bytes(&[], &Options::default())
+    );
+}
+
+#[test]
 fn an_isolated_joiner_is_ready_only_after_healing() {
     let tables = [
         write_group("honest", 20, "stored", ""),
