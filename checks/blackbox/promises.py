@@ -70,14 +70,7 @@ def check_status_codes(history: History) -> Breaches:
         if read.code == 404 and read.from_height <= (tip_height := history.get_min_known_tip(read)):
             yield read, f"404, although the node knew height {tip_height}"
     for submission in history.select_events(Submission):
-        allowed_codes = [400] if submission.forgery else [200]
-        if (
-            submission.forgery == "changed_certificate"
-            and history.get_first_sent_s(submission.last_height) < submission.end_s
-        ):
-            # A repeat of a held block may be ignored. `check_true_blocks` finds its certificate if it is ever served.
-            allowed_codes.append(200)
-        if submission.code not in (None, 408, 409, 503, *allowed_codes):
+        if submission.code not in (None, 408, 409, 503, 400 if submission.forgery else 200):
             yield submission, f"status code {submission.code} for forgery={submission.forgery}"
         if submission.code == 409 and (submission.next_height or 0) >= max(submission.first_height, 1):
             yield submission, "409 without a gap"

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use cistern_ledger::{
-    ChainError, FormatError, HeaderBatch, Ledger, Parsed, Record, VerifiedBody, parse_record,
+    ChainError, ChainVerifier, FormatError, HeaderBatch, Ledger, Parsed, Record, VerifiedBody, parse_record,
 };
 use cistern_protocol::{JobError, LocalError};
 use cistern_store::Store;
@@ -71,11 +71,24 @@ fn store_records(context: &Context, bytes: Bytes) -> Result<Vec<VerifiedBody>, B
     let ledger = &*context.genesis.ledger;
     let records = parse_records(ledger, bytes)?;
     let headers = verify_headers(context, &HeaderBatch::from_records(&records)?)?;
+    let held_count = records.partition_point(|record| record.header.height < headers.get_heights().start);
+    verify_repeats(context, &records[..held_count])?;
     let verify_body = |record: Record| VerifiedBody::verify(ledger, &record.header, record.body);
     let bodies: Vec<VerifiedBody> = records.into_iter().map(verify_body).collect::<Result<_, _>>()?;
     context.store.append_headers(&headers)?;
     list_missing_bodies(&context.store, &bodies).try_for_each(|body| context.store.write_body(body))?;
     Ok(bodies)
+}
+
+/// Checks the certificates of `records`, whose headers are stored. They are not kept, but a 200 must not tell the
+/// ledger that a false one is valid.
+fn verify_repeats(context: &Context, records: &[Record]) -> Result<(), BlockError> {
+    let Some(first) = records.first() else { return Ok(()) };
+    let mut verifier = ChainVerifier::new(context.store.read_cursor(first.header.height)?);
+    for Record { header, certificate, .. } in records {
+        verifier.push_header(&*context.genesis.ledger, header.clone(), certificate.clone())?;
+    }
+    Ok(())
 }
 
 fn parse_records(ledger: &dyn Ledger, mut bytes: Bytes) -> Result<Vec<Record>, BlockError> {

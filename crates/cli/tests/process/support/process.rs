@@ -106,6 +106,10 @@ impl RunningNode {
     /// Sends `signal` and returns the exit code.
     pub fn stop(&mut self, signal: Signal) -> Option<i32> {
         kill_process(Pid::from_child(&self.process.child), signal).unwrap();
+        self.wait_for_exit()
+    }
+
+    pub fn wait_for_exit(&mut self) -> Option<i32> {
         wait_until(|| self.process.child.try_wait().unwrap()).code()
     }
 }
