@@ -17,7 +17,7 @@ use crate::{Unavailable, UsageError};
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 const STALL_TIMEOUT: Duration = Duration::from_secs(600);
 /// How long a ready node waits for its output to reach the newest header, which always has a certificate.
-const TIP_WAIT_TIMEOUT: Duration = Duration::from_secs(2);
+const TIP_WAIT_TIMEOUT: Duration = Duration::from_secs(10);
 /// A node that is at most this many blocks behind its newest header only follows the tip.
 const MAX_FOLLOWING_LAG: u64 = 20;
 
@@ -51,7 +51,8 @@ pub(crate) fn run_rebuild(
         api_config: node.create_api_config(),
     };
     let start_time = Instant::now();
-    let monitor = Monitor::new(until_height, timeout_s.map(Duration::from_secs));
+    let seeds = runner.config.seeds.clone();
+    let monitor = Monitor { seeds, ..Monitor::new(until_height, timeout_s.map(Duration::from_secs)) };
     let status = runner
         .run_until(async |node| wait_until_done(node, monitor, start_time, progress_bars).await)?
         .context("the rebuild was stopped before it was done; the same command resumes it")?;
@@ -105,6 +106,7 @@ fn describe_progress(status: &Status) -> Progress {
 struct Monitor {
     until_height: Option<u64>,
     timeout: Option<Duration>,
+    seeds: Vec<String>,
     previous_status: Status,
     last_progress_time: Duration,
     first_ready_time: Option<Duration>,
@@ -116,6 +118,7 @@ impl Monitor {
         Self {
             until_height,
             timeout,
+            seeds: Vec::new(),
             previous_status,
             last_progress_time: Duration::ZERO,
             first_ready_time: None,
@@ -173,6 +176,11 @@ impl Monitor {
         }
         if !status.ready {
             causes.push(format!("not ready: {}", explain_not_ready(status)));
+        }
+        // A dial to a host that drops packets has not failed yet at a short timeout.
+        let peering = &status.peering;
+        if peering.connected_peer_count == 0 && peering.last_seed_error.is_none() && !self.seeds.is_empty() {
+            causes.push(format!("no answer from {}", self.seeds.join(", ")));
         }
         causes.join("; ")
     }

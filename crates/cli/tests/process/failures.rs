@@ -125,10 +125,17 @@ fn foreign_output_file_is_refused_and_unchanged() {
 fn unreachable_seed_is_named() {
     let workspace = Workspace::new(0);
     let (_socket, address) = reserve_closed_port();
-    let arguments = format!("rebuild --data-dir data --peer {address} --output - --timeout-s 2");
-    assert!(
-        run_expecting(&mut workspace.create_node_command(&arguments), 3, &address.to_string()).is_empty()
-    );
+    for timeout_s in [0, 2] {
+        let arguments =
+            format!("rebuild --data-dir data --peer {address} --output - --timeout-s {timeout_s}");
+        let output = run_expecting(&mut workspace.create_node_command(&arguments), 3, &address.to_string());
+        assert!(output.is_empty());
+    }
+    let node =
+        RunningNode::start(workspace.create_node_command(&format!("node --data-dir data --peer {address}")));
+    let status = node.wait_for_status(|status| status["last_seed_error"].is_string());
+    let error = status["last_seed_error"].as_str().unwrap();
+    assert!(error.contains(&address.to_string()) && error.contains("refused"), "{error}");
 }
 
 #[test]
