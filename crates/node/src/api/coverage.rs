@@ -8,7 +8,7 @@ use cistern_protocol::coverage::CoverageReport;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::error::ApiError;
+use super::error::{ApiError, check_range_order};
 use crate::handle::NodeHandle;
 
 #[derive(Deserialize)]
@@ -30,12 +30,7 @@ pub(super) async fn get_coverage(
     query: Result<Query<CoverageQuery>, QueryRejection>,
 ) -> Result<Json<CoverageReport>, ApiError> {
     let Query(CoverageQuery { from, until }) = query?;
-    if let Some(until) = until.filter(|&until| until < from) {
-        return Err(ApiError::new(
-            StatusCode::BAD_REQUEST,
-            format!("until ({until}) is below from ({from})"),
-        ));
-    }
+    check_range_order(from, until)?;
     Ok(Json(node.get_coverage(from..until.map_or(u64::MAX, |epoch| epoch.saturating_add(1))).await?))
 }
 

@@ -1,7 +1,7 @@
 //! The JSON body of every response that is not a success.
 
 use axum::Json;
-use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use serde::Serialize;
@@ -29,6 +29,16 @@ impl ApiError {
     }
 }
 
+/// Checks the query parameters of an inclusive range.
+pub(super) fn check_range_order(from: u64, until: Option<u64>) -> Result<(), ApiError> {
+    match until.filter(|&until| until < from) {
+        Some(until) => {
+            Err(ApiError::new(StatusCode::BAD_REQUEST, format!("until={until} is below from={from}")))
+        }
+        None => Ok(()),
+    }
+}
+
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         (self.status_code, Json(self)).into_response()
@@ -38,6 +48,12 @@ impl IntoResponse for ApiError {
 impl From<NodeStopped> for ApiError {
     fn from(error: NodeStopped) -> Self {
         Self::new(StatusCode::SERVICE_UNAVAILABLE, error)
+    }
+}
+
+impl From<JsonRejection> for ApiError {
+    fn from(rejection: JsonRejection) -> Self {
+        Self::new(rejection.status(), rejection.body_text())
     }
 }
 

@@ -40,7 +40,6 @@ pub(super) async fn submit_manifest(
     State(node): State<NodeHandle>,
     body: Result<Json<ManifestSubmission>, JsonRejection>,
 ) -> Result<Json<Value>, ApiError> {
-    let Json(submission) =
-        body.map_err(|rejection| ApiError::new(rejection.status(), rejection.body_text()))?;
+    let Json(submission) = body?;
     Ok(Json(json!({ "certified": node.submit_manifest(submission).await? })))
 }

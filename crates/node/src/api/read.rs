@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
 
-use super::error::ApiError;
+use super::error::{ApiError, check_range_order};
 use crate::block_stream::StreamError;
 use crate::handle::NodeHandle;
 
@@ -55,9 +55,7 @@ pub(super) async fn stream_blocks(
     query: Result<Query<StreamQuery>, QueryRejection>,
 ) -> Result<impl IntoResponse, ApiError> {
     let Query(StreamQuery { from, until, follow }) = query?;
-    if let Some(until) = until.filter(|&until| until < from) {
-        return Err(ApiError::new(StatusCode::BAD_REQUEST, format!("until={until} is below from={from}")));
-    }
+    check_range_order(from, until)?;
     if version < Version::HTTP_11 {
         let cause = "a block stream needs HTTP/1.1, since an aborted HTTP/1.0 response looks complete";
         return Err(ApiError::new(StatusCode::HTTP_VERSION_NOT_SUPPORTED, cause));

@@ -30,10 +30,9 @@ impl From<BlockError> for JobError {
         match error {
             BlockError::Chain(ChainError::Conflict { .. })
             | BlockError::Store(StoreError::HeaderConflict { .. }) => Self::Conflict(message),
-            BlockError::Chain(ChainError::Gap { .. }) | BlockError::Store(_) => {
-                Self::Local(LocalError(message))
-            }
-            BlockError::Malformed(_) | BlockError::Chain(_) | BlockError::Body(_) => Self::Lie(message),
+            BlockError::Chain(error) if error.is_proven_lie() => Self::Lie(message),
+            BlockError::Malformed(_) | BlockError::Body(_) => Self::Lie(message),
+            BlockError::Chain(_) | BlockError::Store(_) => Self::Local(LocalError(message)),
         }
     }
 }

@@ -19,12 +19,6 @@ impl Store {
         self.headers.append_headers(headers)
     }
 
-    /// Makes the appended headers durable, but not the bodies.
-    pub fn sync_headers(&self) -> Result<()> {
-        self.directory.check_writable()?;
-        self.headers.sync()
-    }
-
     /// Returns the cursor after the tip, which has the tip's id and timestamp.
     pub fn get_cursor(&self) -> ChainCursor {
         self.headers.get_cursor()

@@ -128,7 +128,7 @@ fn sync_confirms_the_bodies_of_a_killed_process() {
     let chain = Chain::new(4, 4);
     let file_system = MemoryFileSystem::default();
     let store = chain.open_with_headers(&file_system);
-    store.sync_headers().unwrap();
+    store.sync().unwrap();
     chain.write_bodies(&store, 0..2);
     let file_system = file_system.copy_after_kill();
     chain.open_store(&file_system).sync().unwrap();
