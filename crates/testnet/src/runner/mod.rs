@@ -138,7 +138,17 @@ fn run_in_directory(scenario: &Scenario, options: &RunOptions, directory: &Path)
     let check_start_time = Instant::now();
     let nodes = outcome::finish_network(&network, &digests, scenario.timeout_s)?;
     let check_s = check_start_time.elapsed().as_secs_f64();
-    Ok(build_report(scenario, &network.chain, &network.violations, &nodes, setup_s, summary, check_s))
+    let mut report =
+        build_report(scenario, &network.chain, &network.violations, &nodes, setup_s, summary, check_s);
+    if options.mode == RunMode::UntilInterrupted {
+        // A joiner has not failed if the interrupt precedes its timeout.
+        for plan in network.list_plans() {
+            if plan.start_s.is_some_and(|start_s| report.run_s < start_s + scenario.timeout_s) {
+                report.never_ready.remove(&plan.name);
+            }
+        }
+    }
+    Ok(report)
 }
 
 fn build_report(
