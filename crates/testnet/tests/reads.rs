@@ -5,7 +5,10 @@ use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::ops::Range;
 use std::process::{Child, Command, Stdio};
+use std::thread;
+use std::time::{Duration, Instant};
 
+use cistern_node::{MIN_MEMORY_LIMIT_BYTES, NodeConfig};
 use cistern_testnet::chain::TrueChain;
 use cistern_testnet::checker::{OutputProgress, check_output};
 use cistern_testnet::report::Report;
@@ -18,8 +21,10 @@ const EPOCH_BYTES: u64 = 16 << 20;
 const EPOCH_BLOCK_COUNT: u64 = 128;
 const HISTORY_BLOCK_COUNT: u64 = 4 * EPOCH_BLOCK_COUNT;
 
-/// The memory of a reader admits under two epochs, so one stream could hold all of it.
-const NETWORK: &str = r#"
+/// Only a failing test waits this long.
+const TEST_TIMEOUT: Duration = Duration::from_secs(120);
+
+const LEDGER: &str = r#"
 timeout_s = 120
 duration_s = 4
 [ledger]
@@ -28,11 +33,9 @@ epoch_bytes = "16 MiB"
 block_bytes = "128 KiB"
 live_block_bytes = "1 KB"
 block_interval_ms = 5000
-[[group]]
-name = "reader"
-count = 2
-state = "stored"
-memory_limit = "96 MiB"
+"#;
+
+const HOLDERS: &str = r#"
 [[group]]
 name = "honest"
 count = 180
@@ -44,6 +47,24 @@ state = "stored"
 behaviors = [{ kind = "corrupt", requests = ["droplets"] }]
 "#;
 
+/// Returns a scenario whose first two readers have memory for two epochs, and the next two for one. One stream,
+/// with or without its lookahead, could thus hold all of it.
+fn write_scenario() -> String {
+    let scenario = Scenario::parse(&format!("{LEDGER}{HOLDERS}")).unwrap();
+    let chain = TrueChain::generate(scenario.seed, &scenario.ledger).unwrap();
+    let defaults = NodeConfig::new(chain.get_genesis().clone(), "");
+    let write_reader = |(name, epoch_count): (&str, u64)| {
+        let is_enough = |&memory_limit_bytes: &u64| {
+            let budget_bytes =
+                NodeConfig { memory_limit_bytes, ..defaults.clone() }.get_decode_budget_bytes();
+            budget_bytes >= epoch_count * EPOCH_BYTES + EPOCH_BYTES * 3 / 8
+        };
+        let limit_bytes = (MIN_MEMORY_LIMIT_BYTES..).step_by(1 << 20).find(is_enough).unwrap();
+        format!("[[group]]\nname = '{name}'\ncount = 2\nstate = 'stored'\nmemory_limit = {limit_bytes}\n")
+    };
+    format!("{LEDGER}{}{HOLDERS}", [("reader", 2), ("small-reader", 1)].map(write_reader).concat())
+}
+
 fn create_command(directory: &TempDir, subcommand: &str, scenario: &str) -> Command {
     fs::write(directory.path().join("scenario.toml"), scenario).unwrap();
     let mut command = Command::new(env!("CARGO_BIN_EXE_cistern-testnet"));
@@ -51,7 +72,7 @@ fn create_command(directory: &TempDir, subcommand: &str, scenario: &str) -> Comm
     command
 }
 
-/// A running `cistern-testnet up`, with the addresses of its readers.
+/// A running `cistern-testnet up`, with the addresses of one reader of each size.
 struct Network {
     runner: Child,
     genesis_path: String,
@@ -63,18 +84,18 @@ struct Network {
 
 impl Network {
     fn start() -> Self {
-        let directory = TempDir::new().unwrap();
-        let mut runner = create_command(&directory, "up", NETWORK).stdout(Stdio::piped()).spawn().unwrap();
+        let (directory, scenario) = (TempDir::new().unwrap(), write_scenario());
+        let mut runner = create_command(&directory, "up", &scenario).stdout(Stdio::piped()).spawn().unwrap();
         let mut lines = BufReader::new(runner.stdout.as_mut().unwrap()).lines();
         let mut read_words =
             || lines.next().unwrap().unwrap().split(' ').map(str::to_owned).collect::<Vec<_>>();
-        let (genesis, first, second) = (read_words(), read_words(), read_words());
-        let scenario = Scenario::parse(NETWORK).unwrap();
+        let [genesis, reader, _, small_reader] = std::array::from_fn(|_| read_words());
+        let scenario = Scenario::parse(&scenario).unwrap();
         Self {
             runner,
             genesis_path: genesis[1].clone(),
-            seed_address: first[1].clone(),
-            api_addresses: [first[3].clone(), second[3].clone()],
+            seed_address: reader[1].clone(),
+            api_addresses: [reader[3].clone(), small_reader[3].clone()],
             chain: TrueChain::generate(scenario.seed, &scenario.ledger).unwrap(),
             directory,
         }
@@ -90,9 +111,16 @@ impl Network {
         self.request(node_index, &format!("/v1/blocks?from={}&until={}", heights.start, heights.end - 1))
     }
 
-    fn get_verified_bytes(&self, node_index: usize) -> u64 {
+    fn get_counter(&self, node_index: usize, name: &str) -> u64 {
         let status: Value = serde_json::from_reader(self.request(node_index, "/v1/status")).unwrap();
-        status["verified_bytes"].as_u64().unwrap()
+        status[name].as_u64().unwrap()
+    }
+
+    /// Reads and checks one block on the first reader, and returns the bytes that it verified meanwhile.
+    fn measure_read(&self, height: u64) -> u64 {
+        let before_bytes = self.get_counter(0, "verified_bytes");
+        assert_eq!(self.check_records(self.request(0, &format!("/v1/blocks/{height}")), height), height + 1);
+        self.get_counter(0, "verified_bytes") - before_bytes
     }
 
     /// Checks `records`, which start at `first_height`, and returns the height after the last whole one.
@@ -108,22 +136,23 @@ impl Drop for Network {
         kill_process(Pid::from_child(&self.runner), Signal::INT).unwrap();
         let summary = std::io::read_to_string(self.runner.stdout.take().unwrap()).unwrap();
         let is_passed = self.runner.wait().unwrap().success();
-        assert!(is_passed || std::thread::panicking(), "the runner found a violation:\n{summary}");
+        assert!(is_passed || thread::panicking(), "the runner found a violation:\n{summary}");
     }
 }
 
+/// Any one read may fall back to a rebuild, and its late droplets count toward the next read. This therefore shows
+/// only that cheap and cached reads occur. The simulator's tests bound their cost.
 fn check_cached_read(network: &Network) {
-    let before_bytes = network.get_verified_bytes(0);
-    assert_eq!(network.check_records(network.request(0, "/v1/blocks/300"), 300), 301);
-    let first_bytes = network.get_verified_bytes(0);
-    assert!(
-        first_bytes - before_bytes < EPOCH_BYTES / 2,
-        "one block took {} bytes",
-        first_bytes - before_bytes
-    );
-    assert_eq!(network.check_records(network.request(0, "/v1/blocks/300"), 300), 301);
-    // New blocks arrive meanwhile.
-    assert!(network.get_verified_bytes(0) - first_bytes < EPOCH_BYTES / 1024);
+    let deadline = Instant::now() + TEST_TIMEOUT;
+    while network.get_counter(0, "known_address_count") < 200 {
+        assert!(Instant::now() < deadline, "the reader knows too few holders");
+        thread::sleep(Duration::from_millis(50));
+    }
+    let is_partial_and_cached = |height| {
+        // The second bound is one symbol. New blocks arrive meanwhile.
+        network.measure_read(height) < EPOCH_BYTES / 2 && network.measure_read(height) < EPOCH_BYTES / 1024
+    };
+    assert!((0..HISTORY_BLOCK_COUNT).step_by(37).any(is_partial_and_cached));
 }
 
 fn check_resumed_stream(network: &Network) {
@@ -134,8 +163,8 @@ fn check_resumed_stream(network: &Network) {
     assert_eq!(network.check_records(rest, next_height), HISTORY_BLOCK_COUNT);
 }
 
-fn check_stuck_consumers(network: &Network) {
-    let address = &network.api_addresses[1];
+fn check_stuck_consumers(network: &Network, node_index: usize) {
+    let address = &network.api_addresses[node_index];
     let open_stuck_stream = |from_height: u64| {
         let mut socket = TcpStream::connect(address).unwrap();
         write!(socket, "GET /v1/blocks?from={from_height} HTTP/1.1\r\nHost: {address}\r\n\r\n").unwrap();
@@ -143,13 +172,13 @@ fn check_stuck_consumers(network: &Network) {
         socket
     };
     let _sockets = [0, EPOCH_BLOCK_COUNT].map(open_stuck_stream);
-    let mut paused = network.open_stream(1, &(0..HISTORY_BLOCK_COUNT));
+    let mut paused = network.open_stream(node_index, &(0..HISTORY_BLOCK_COUNT));
     let mut first_bytes = vec![0; 4096];
     paused.read_exact(&mut first_bytes).unwrap();
 
     let heights = 2 * EPOCH_BLOCK_COUNT..HISTORY_BLOCK_COUNT;
-    assert_eq!(network.check_records(network.open_stream(1, &heights), heights.start), heights.end);
-    assert_eq!(network.check_records(network.request(1, "/v1/blocks/200"), 200), 201);
+    assert_eq!(network.check_records(network.open_stream(node_index, &heights), heights.start), heights.end);
+    assert_eq!(network.check_records(network.request(node_index, "/v1/blocks/200"), 200), 201);
     assert_eq!(network.check_records(first_bytes.chain(paused), 0), HISTORY_BLOCK_COUNT);
 }
 
@@ -178,7 +207,7 @@ fn lean_nodes_serve_reads_and_streams() {
     let network = Network::start();
     check_cached_read(&network);
     check_resumed_stream(&network);
-    check_stuck_consumers(&network);
+    (0..2).for_each(|node_index| check_stuck_consumers(&network, node_index));
     check_range_rebuild(&network);
 }
 
@@ -186,7 +215,7 @@ fn lean_nodes_serve_reads_and_streams() {
 fn runner_checks_concurrent_reads() {
     let directory = TempDir::new().unwrap();
     let reads = "[reads]\ngroup = \"reader\"\nrate_per_s = 20\nzipf_exponent = 1.0\ndeadline_s = 100\n";
-    let output = create_command(&directory, "run", &format!("{NETWORK}{reads}")).output().unwrap();
+    let output = create_command(&directory, "run", &(write_scenario() + reads)).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&[output.stderr, output.stdout].concat()));
     let report: Report =
         serde_json::from_slice(&fs::read(directory.path().join("report.json")).unwrap()).unwrap();

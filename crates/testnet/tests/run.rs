@@ -11,8 +11,12 @@ use std::time::{Duration, Instant};
 
 use cistern_testnet::checker::ViolationKind;
 use cistern_testnet::report::Report;
+use cistern_testnet::scenario::Scenario;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
+
+/// Only a failing test waits this long.
+const TEST_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// Three nodes that hold a raw tail.
 const TAIL_NETWORK: &str = r#"
@@ -77,8 +81,27 @@ fn count_processes(directory: &Path) -> usize {
         .count()
 }
 
+fn wait_until(description: &str, condition: impl Fn() -> bool) {
+    let deadline = Instant::now() + TEST_TIMEOUT;
+    while !condition() {
+        assert!(Instant::now() < deadline, "expected within {TEST_TIMEOUT:?}: {description}");
+        thread::sleep(Duration::from_millis(50));
+    }
+}
+
+/// Ends `cistern-testnet up` as Ctrl-C does, checks that it passes, and returns its report.
+fn interrupt_runner(runner: Child, directory: &Path) -> Report {
+    kill_process(Pid::from_child(&runner), Signal::INT).unwrap();
+    let output = runner.wait_with_output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
+    serde_json::from_slice(&fs::read(directory.join("report.json")).unwrap()).unwrap()
+}
+
+/// Starts three nodes, and a joiner that is due only after the test.
 fn start_network(directory: &Path) -> Child {
-    let mut runner = create_command("up", TAIL_NETWORK, directory).stdout(Stdio::piped()).spawn().unwrap();
+    let scenario =
+        format!("{TAIL_NETWORK}{NEWCOMER}start_s = 3600").replace("timeout_s = 60", "timeout_s = 7200");
+    let mut runner = create_command("up", &scenario, directory).stdout(Stdio::piped()).spawn().unwrap();
     let mut lines = BufReader::new(runner.stdout.as_mut().unwrap()).lines().map(Result::unwrap);
     assert!(Path::new(lines.next().unwrap().strip_prefix("genesis ").unwrap()).is_file());
     assert!(lines.next().unwrap().starts_with("seed 127."));
@@ -163,9 +186,7 @@ fn node_that_bans_an_honest_key_and_calls_an_epoch_saved_fails_the_run() {
     command.arg("--node-binary").arg(write_script(directory.path(), script));
     let address_path = directory.path().join("api");
     thread::spawn(move || {
-        while !address_path.exists() {
-            thread::sleep(Duration::from_millis(10));
-        }
+        wait_until("the script has run", || address_path.exists());
         let listener = TcpListener::bind(fs::read_to_string(address_path).unwrap().trim()).unwrap();
         let status = r#"{ "node_key": "aa", "ready": true, "delivered_height": 29, "saved_height": 0,
             "slice_id": 0, "downloaded_bytes": 0, "uploaded_bytes": 0, "connected_peer_count": 3,
@@ -197,9 +218,8 @@ fn node_that_stays_not_ready_fails_its_recovery_timeout() {
 #[test]
 fn interrupt_stops_the_nodes_and_removes_their_data() {
     let directory = TempDir::new().unwrap();
-    let runner = start_network(directory.path());
-    kill_process(Pid::from_child(&runner), Signal::INT).unwrap();
-    assert!(runner.wait_with_output().unwrap().status.success());
+    let report = interrupt_runner(start_network(directory.path()), directory.path());
+    assert_eq!((report.groups["newcomer"].ready_count, report.never_ready.len()), (0, 0));
     assert_eq!(count_processes(directory.path()), 0);
     assert_eq!(directory.path().join("tmp").read_dir().unwrap().count(), 0);
 }
@@ -210,29 +230,32 @@ fn no_node_outlives_a_killed_runner() {
     let mut runner = start_network(directory.path());
     runner.kill().unwrap();
     runner.wait().unwrap();
-    let deadline = Instant::now() + Duration::from_secs(60);
-    while count_processes(directory.path()) > 0 {
-        assert!(Instant::now() < deadline, "nodes are still running");
-        thread::sleep(Duration::from_millis(10));
-    }
-}
-
-fn run_scenario_file(name: &str) -> Report {
-    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/{name}.toml"));
-    run_scenario(&fs::read_to_string(path).unwrap(), 0)
+    wait_until("no node is running", || count_processes(directory.path()) == 0);
 }
 
 #[test]
 #[ignore = "takes a minute"]
 fn slow_local_link_causes_no_ban_and_few_wasted_bytes() {
-    let newcomer = &run_scenario_file("slow-link").groups["newcomer"];
+    let newcomer = &run_scenario(include_str!("../../../scenarios/slow-link.toml"), 0).groups["newcomer"];
     assert!(newcomer.download_ratio.unwrap().max <= 1.05, "{newcomer:?}");
 }
 
 #[test]
-#[ignore = "its liars must be met within 15 s, which takes more than 2 cores"]
 fn slice_joiners_among_only_liars_store_nothing() {
-    let report = run_scenario_file("slice-join-eclipse");
+    let (directory, text) =
+        (TempDir::new().unwrap(), include_str!("../../../scenarios/slice-join-eclipse.toml"));
+    let mut command = create_command("up", text, directory.path());
+    let mut runner = command.args(["--work-dir", "work"]).stdout(Stdio::piped()).spawn().unwrap();
+    BufReader::new(runner.stdout.as_mut().unwrap()).read_line(&mut String::new()).unwrap();
+    // The joiners get the scenario's time, and on a slow machine as much more as each needs to meet a liar.
+    thread::sleep(Duration::from_secs_f64(Scenario::parse(text).unwrap().timeout_s));
+    for index in 0..8 {
+        let log_path = directory.path().join(format!("work/nodes/newcomer.{index}/node.log"));
+        wait_until("each joiner bans a liar", || {
+            fs::read_to_string(&log_path).is_ok_and(|log| log.contains("banned a peer"))
+        });
+    }
+    let report = interrupt_runner(runner, directory.path());
     assert_eq!(report.checked_droplet_count, 0);
     assert!(report.groups["newcomer"].liar_banned_count > 0);
 }

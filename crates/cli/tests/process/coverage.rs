@@ -2,7 +2,7 @@
 
 use crate::support::{RunningNode, Workspace, run_expecting, wait_until};
 
-/// Starts nodes with the slices `0..node_count`, which all have the first one as their seed.
+/// Starts nodes with the slices `0..node_count`, and waits until all have connected to the first.
 fn start_holders(workspace: &Workspace, node_count: u32, flags: &str) -> Vec<RunningNode> {
     workspace.write_file("archive", workspace.chain.encode_records(0..140));
     let mut nodes: Vec<RunningNode> = Vec::new();
@@ -15,6 +15,7 @@ fn start_holders(workspace: &Workspace, node_count: u32, flags: &str) -> Vec<Run
             workspace.create_node_command(&format!("node --data-dir data{slice} {seed} {flags}")),
         ));
     }
+    nodes[0].wait_for_status(|status| status["connected_peer_count"] == node_count - 1);
     nodes
 }
 
@@ -40,7 +41,7 @@ fn archive_is_saved_only_with_enough_correct_holders_in_enough_subnets() {
         "Keep the archive",
     );
     assert_eq!(
-        run_command(&workspace, &format!("{verify} --max-holders-per-subnet 10"), 0, ""),
+        run_command(&workspace, &format!("{verify} --max-holders-per-subnet 10 --timeout-s 60"), 0, ""),
         "saved: heights 0 to 127 (1 sealed epochs) have at least 10 distinct slices\n\
          keep: heights 128 to 139 are in no sealed epoch of the archive, and were not checked\n"
     );

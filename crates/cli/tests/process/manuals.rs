@@ -37,11 +37,8 @@ fn walkthrough_reaches_a_ready_node_and_reads_blocks() {
     let manual = read_manual("integrating.md");
     let section = manual.split("\n## ").find(|section| section.starts_with("Two nodes")).unwrap();
     // The first script generates the chain. The others get an address that no other process uses.
-    let [_, _, high, low] = std::process::id().to_be_bytes();
-    let script = list_scripts(section)
-        .skip(1)
-        .collect::<String>()
-        .replace("127.0.0.1", &format!("127.250.{high}.{low}"));
+    let script =
+        list_scripts(section).skip(1).collect::<String>().replace("127.0.0.1", &workspace.ip.to_string());
     let binary_directory = Path::new(env!("CARGO_BIN_EXE_cistern")).parent().unwrap();
     let mut command = Command::new("timeout");
     command.args([

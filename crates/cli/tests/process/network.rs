@@ -1,5 +1,6 @@
 //! Networks of `cistern node` processes whose slices come from `cistern import`.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::Read;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -7,6 +8,7 @@ use std::ops::Range;
 use std::thread;
 use std::time::Duration;
 
+use cistern_node::{MIN_MEMORY_LIMIT_BYTES, NodeConfig};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rustix::process::Signal;
@@ -16,8 +18,15 @@ use crate::support::{RunningNode, TestChain, Workspace, run_expecting};
 /// Enough slices for a rebuild, which needs about 90.
 const HOLDER_COUNT: u32 = 130;
 const EPOCH_BYTES: u64 = 8 << 20;
-/// The least `--memory-limit`. Its decode budget holds one epoch and a part of the next.
-const MIN_MEMORY_LIMIT_BYTES: u64 = 64 << 20;
+
+/// Returns the least `--memory-limit` whose decode budget holds one epoch and a part of the next.
+fn find_one_epoch_memory_limit(workspace: &Workspace) -> u64 {
+    let defaults = NodeConfig::new(workspace.chain.get_genesis().clone(), "");
+    let is_enough = |&memory_limit_bytes: &u64| {
+        NodeConfig { memory_limit_bytes, ..defaults.clone() }.get_decode_budget_bytes() >= EPOCH_BYTES * 5 / 4
+    };
+    (MIN_MEMORY_LIMIT_BYTES..).step_by(1 << 20).find(is_enough).unwrap()
+}
 
 /// Returns a workspace with `epoch_count` sealed epochs, imported for each of `slice_count` slices, and the
 /// number of blocks.
@@ -68,12 +77,14 @@ fn imported_chain_is_rebuilt_and_is_unavailable_while_too_few_holders_are_up() {
              --timeout-s {timeout_s}"
         ))
     };
-    run_expecting(&mut create_rebuild("resumed", 20), 3, "height 0 is unavailable");
+    // The height is called missing or unavailable, depending on how far the node gets before the timeout.
+    run_expecting(&mut create_rebuild("resumed", 20), 3, " height is 0;");
     assert!(workspace.read_file("resumed.blocks").is_empty());
 
     let arguments = format!("node --data-dir waiting --output waiting.blocks --peer {seed}");
     let waiting = RunningNode::start(workspace.create_node_command(&arguments));
-    assert_eq!(waiting.wait_for_status(|status| status["unavailable_height"] == 0)["ready"], false);
+    let status = waiting.wait_for_status(|status| status["unavailable_height"] == 0);
+    assert!(status["not_ready_reason"].as_str().unwrap().contains("height 0 is unavailable"), "{status}");
 
     let _other_holders = start_holders(&workspace, 40..220, Some(seed));
     let status = waiting.wait_for_status(|status| status["delivered_height"] == last_height);
@@ -94,8 +105,9 @@ fn newcomer_that_is_killed_100_times_outputs_the_exact_chain() {
     let (workspace, block_count) = import_chain(EPOCH_COUNT, HOLDER_COUNT);
     let holders = start_holders(&workspace, 0..HOLDER_COUNT, None);
     let options = format!(
-        "--data-dir data --output out --peer {} --memory-limit {MIN_MEMORY_LIMIT_BYTES} --download-limit 40MB/s",
-        holders[0].listen_address
+        "--data-dir data --output out --peer {} --memory-limit {} --download-limit 40MB/s",
+        holders[0].listen_address,
+        find_one_epoch_memory_limit(&workspace)
     );
     let get_output_bytes = || fs::metadata(workspace.get_path("out")).map_or(0, |metadata| metadata.len());
     let mut random = StdRng::seed_from_u64(1);
@@ -142,10 +154,15 @@ fn newcomer_that_is_killed_100_times_outputs_the_exact_chain() {
 fn slow_consumer_of_a_long_history_keeps_memory_within_the_limit() {
     let (workspace, block_count) = import_chain(24, HOLDER_COUNT);
     let holders = start_holders(&workspace, 0..HOLDER_COUNT, None);
+    for limit_bytes in BTreeSet::from([MIN_MEMORY_LIMIT_BYTES, find_one_epoch_memory_limit(&workspace)]) {
+        check_slow_consumer(&workspace, block_count, holders[0].listen_address, limit_bytes);
+    }
+}
+
+fn check_slow_consumer(workspace: &Workspace, block_count: u64, seed: SocketAddr, limit_bytes: u64) {
     let (mut reader, writer) = std::io::pipe().unwrap();
     let mut command = workspace.create_node_command(&format!(
-        "node --data-dir data --output - --peer {} --memory-limit {MIN_MEMORY_LIMIT_BYTES}",
-        holders[0].listen_address
+        "node --data-dir data-{limit_bytes} --output - --peer {seed} --memory-limit {limit_bytes}"
     ));
     command.stdout(writer);
     let mut node = RunningNode::start(command);
@@ -156,7 +173,7 @@ fn slow_consumer_of_a_long_history_keeps_memory_within_the_limit() {
     let consumer = thread::spawn(move || reader.read_to_end(&mut output).map(|_| output).unwrap());
     node.wait_for_status(|status| status["delivered_height"] == block_count - 1);
     let peak_bytes = node.read_peak_memory_bytes();
-    assert!(peak_bytes <= MIN_MEMORY_LIMIT_BYTES, "the peak resident memory is {peak_bytes} bytes");
+    assert!(peak_bytes <= limit_bytes, "the peak resident memory is {peak_bytes} of {limit_bytes} bytes");
     node.stop(Signal::TERM);
     workspace.chain.assert_stream(&consumer.join().unwrap(), 0..block_count);
 }

@@ -2,6 +2,7 @@
 
 use std::net::Ipv4Addr;
 use std::ops::Range;
+use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
@@ -31,6 +32,8 @@ pub struct Network {
     pub directory: TempDir,
     pub keys: Vec<ValidatorKey>,
     pub records: Vec<Record>,
+    /// The second octet of its addresses, so that no node of another test takes the port of a stopped one.
+    network_octet: u8,
 }
 
 impl Network {
@@ -51,6 +54,7 @@ impl Network {
     }
 
     fn generate(coding: CodingParameters, max_block_bytes: u32) -> Self {
+        static NETWORK_COUNT: AtomicU8 = AtomicU8::new(0);
         let parameters = ChainParameters {
             block_interval_ms: BLOCK_INTERVAL_MS,
             max_block_bytes,
@@ -71,13 +75,14 @@ impl Network {
             keys: builder.get_keys().to_vec(),
             directory: TempDir::new().unwrap(),
             records,
+            network_octet: NETWORK_COUNT.fetch_add(1, Ordering::Relaxed),
         }
     }
 
     /// Returns the settings of the node with this `index`, which has its own subnet and data directory.
     pub fn create_config(&self, index: u8, seeds: &[&Node]) -> NodeConfig {
         NodeConfig {
-            listen: (Ipv4Addr::new(127, 0, index, 1), 0).into(),
+            listen: (Ipv4Addr::new(127, self.network_octet, index, 1), 0).into(),
             seeds: seeds.iter().map(|seed| seed.get_handle().get_listen_address().to_string()).collect(),
             ..NodeConfig::new(self.genesis.clone(), self.directory.path().join(index.to_string()))
         }

@@ -195,6 +195,7 @@ async fn a_slice_with_no_holder_is_minted_and_can_then_be_copied() {
     assert!(wait_until_joined(&minter, 2).await.protocol.history_verified);
 
     // This joiner learns of the minter only from the origin.
+    wait_until(&origin.get_handle(), |status| status.protocol.peering.known_address_count == 1).await;
     let joiner = signed.start_joiner(3, &[&origin], false).await;
     assert_eq!(wait_until_joined(&joiner, 2).await.protocol.copied_epoch_count, 2);
 }

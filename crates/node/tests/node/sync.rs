@@ -19,6 +19,10 @@ async fn two_joiners_sync_history_and_follow_the_tip() {
     let output = Some(OutputConfig { target: OutputTarget::Path(output_path.clone()), from_height: None });
     let config = NodeConfig { output, ..network.create_config(3, &[&first_joiner]) };
     let second_joiner = Node::start(config, NodeHooks::default()).await.unwrap();
+    // A node that has every block still waits for its first peers to announce their tips.
+    for joiner in [&first_joiner, &second_joiner] {
+        wait_until(&joiner.get_handle(), |status| status.protocol.ready).await;
+    }
     for block_count in history_count..=BLOCK_COUNT {
         network.submit_records(&origin, block_count - 1..block_count).await;
         for joiner in [&first_joiner, &second_joiner] {

@@ -1,11 +1,15 @@
 use std::fs;
+use std::net::Ipv4Addr;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::process::Command;
+use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use cistern_ledger::reference::ChainBuilder;
-use cistern_ledger::{ChainParameters, CodingParameters, Parsed, Record, parse_record, write_record};
+use cistern_ledger::{
+    ChainParameters, CodingParameters, Genesis, Parsed, Record, parse_record, write_record,
+};
 use tempfile::TempDir;
 
 use super::create_command;
@@ -15,6 +19,8 @@ const BODY_BYTES: usize = 64 << 10;
 const CERTIFICATE_INTERVAL: u64 = 10;
 
 /// A chain whose last block is current. Blocks 9, 19, 29 and so on have certificates.
+///
+/// Sealed blocks have fixed timestamps, so that the droplet graphs are the same in every run.
 pub struct TestChain {
     builder: ChainBuilder,
     records: Vec<Record>,
@@ -38,13 +44,21 @@ impl TestChain {
         })
         .unwrap();
         let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
+        let sealed_count = block_count - block_count % (coding.epoch_bytes / BODY_BYTES as u64);
         let append_block = |height: u64| {
-            let timestamp_ms = now_ms - (block_count - height) * BLOCK_INTERVAL_MS;
+            let timestamp_ms = match height < sealed_count {
+                true => height * BLOCK_INTERVAL_MS,
+                false => now_ms - (block_count - height) * BLOCK_INTERVAL_MS,
+            };
             let body = (height + 1).to_le_bytes().repeat(BODY_BYTES / 8);
             builder.append_block(timestamp_ms, body.into(), (height + 1).is_multiple_of(CERTIFICATE_INTERVAL))
         };
         let records = (0..block_count).map(append_block).collect();
         Self { builder, records }
+    }
+
+    pub fn get_genesis(&self) -> &Genesis {
+        self.builder.get_genesis()
     }
 
     /// Returns the text of each validator's key file.
@@ -55,7 +69,7 @@ impl TestChain {
     pub fn encode_records(&self, heights: Range<u64>) -> Vec<u8> {
         let mut stream = Vec::new();
         for height in heights {
-            write_record(&*self.builder.get_genesis().ledger, &self.records[height as usize], &mut stream);
+            write_record(&*self.get_genesis().ledger, &self.records[height as usize], &mut stream);
         }
         stream
     }
@@ -65,7 +79,7 @@ impl TestChain {
     pub fn assert_stream(&self, mut stream: &[u8], heights: Range<u64>) {
         let mut found_heights = Vec::new();
         while !stream.is_empty() {
-            let parsed = parse_record(&*self.builder.get_genesis().ledger, &mut stream).unwrap();
+            let parsed = parse_record(&*self.get_genesis().ledger, &mut stream).unwrap();
             let Parsed::Complete(record) = parsed else { panic!("the stream ends in a record") };
             let expected = &self.records[record.header.height as usize];
             assert!(record.header == expected.header && record.body == expected.body);
@@ -78,6 +92,9 @@ impl TestChain {
 /// A temporary working directory with the `genesis.toml` of `chain`.
 pub struct Workspace {
     pub chain: TestChain,
+    /// Where its nodes listen. On an address of another workspace, a node could take over the port of a stopped
+    /// one, and would then be dialed by nodes whose chain has the same genesis and conflicts with its own.
+    pub ip: Ipv4Addr,
     directory: TempDir,
 }
 
@@ -87,7 +104,10 @@ impl Workspace {
     }
 
     pub fn from_chain(chain: TestChain) -> Self {
-        let workspace = Self { chain, directory: TempDir::new().unwrap() };
+        static WORKSPACE_COUNT: AtomicU8 = AtomicU8::new(0);
+        let [low, high, ..] = std::process::id().to_le_bytes();
+        let ip = Ipv4Addr::new(127, high | 0x80, low, 1 + WORKSPACE_COUNT.fetch_add(1, Ordering::Relaxed));
+        let workspace = Self { chain, ip, directory: TempDir::new().unwrap() };
         workspace.write_genesis("genesis.toml", &workspace.chain);
         workspace
     }
@@ -120,8 +140,8 @@ impl Workspace {
     /// Like `create_command`, and adds the genesis file and free loopback ports unless `arguments` has them.
     pub fn create_node_command(&self, arguments: &str) -> Command {
         let mut command = self.create_command(arguments);
-        for (flag, value) in
-            [("--genesis", "genesis.toml"), ("--listen", "127.0.0.1:0"), ("--api", "127.0.0.1:0")]
+        let listen = format!("{}:0", self.ip);
+        for (flag, value) in [("--genesis", "genesis.toml"), ("--listen", &listen), ("--api", "127.0.0.1:0")]
         {
             if !arguments.split(' ').any(|argument| argument == flag) {
                 command.args([flag, value]);
