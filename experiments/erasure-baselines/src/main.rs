@@ -2,15 +2,21 @@
 //!
 //! The libraries decode from repair symbols only, as they would from randomly chosen peers. They get every
 //! advantage otherwise: any stripe size, and one stripe that stays in the CPU cache.
+//!
+//! With the argument `workloads` it times only Cistern, on several epoch and block sizes.
 
 #[expect(dead_code, reason = "shared with the tests of cistern-code")]
 #[path = "../../../crates/code/tests/code/fixture.rs"]
 mod fixture;
 
+use std::hint::black_box;
 use std::time::{Duration, Instant};
 
 use cistern_code::{BufferPool, Decoder, DropletId, PeelGraph, SliceEncoder};
 use fixture::{TestEpoch, generate_body};
+use rand::SeedableRng;
+use rand_distr::{Distribution, LogNormal};
+use rand_xoshiro::Xoshiro256PlusPlus;
 use raptorq::{ObjectTransmissionInformation, SourceBlockDecoder, SourceBlockEncoder};
 use reed_solomon_simd::ReedSolomonDecoder;
 
@@ -31,7 +37,21 @@ fn measure_rate(byte_count: usize, mut decode: impl FnMut() -> Duration) -> f64 
     byte_count as f64 / 1e9 / times[times.len() / 2].as_secs_f64()
 }
 
-fn measure_cistern(body_lengths: &[usize]) -> f64 {
+/// Returns the body lengths of one epoch. Skewed lengths are log-normal with a median of `max_block_bytes / 16`.
+fn list_body_lengths(epoch_bytes: usize, max_block_bytes: usize, is_skewed: bool) -> Vec<usize> {
+    let mut rng = Xoshiro256PlusPlus::seed_from_u64(0);
+    let distribution = LogNormal::new((max_block_bytes as f64 / 16.0).ln(), 1.2).expect("sigma is finite");
+    let (mut lengths, mut total_bytes) = (Vec::new(), 0);
+    while total_bytes < epoch_bytes {
+        let length = if is_skewed { distribution.sample(&mut rng) as usize } else { max_block_bytes };
+        lengths.push(length.min(max_block_bytes));
+        total_bytes += length.min(max_block_bytes);
+    }
+    lengths
+}
+
+/// `encodes_slice` adds what a rebuilding node also does: it encodes its own slice from the new symbols.
+fn measure_cistern(body_lengths: &[usize], encodes_slice: bool) -> f64 {
     let epoch = TestEpoch::from_lengths(1024, body_lengths);
     let (graph, pool) = (epoch.layout.get_graph(), BufferPool::new());
     let offers: Vec<DropletId> = (0..PEER_COUNT).flat_map(DropletId::list_slice).collect();
@@ -47,7 +67,11 @@ fn measure_cistern(body_lengths: &[usize]) -> f64 {
             droplets.iter().map(|droplet| (droplet.get_id(), pool.take_copy(droplet))).collect();
         let started_at = Instant::now();
         let mut decoder = Decoder::new(graph.clone(), epoch.layout.clone(), &pool);
+        if encodes_slice {
+            decoder.set_encoder(SliceEncoder::new(graph, DropletId::list_slice(PEER_COUNT), &pool));
+        }
         payloads.into_iter().for_each(|(id, payload)| _ = decoder.add_droplet(id, 0, payload));
+        black_box(decoder.take_encoder().map(|encoder| encoder.finish().expect("every symbol was added")));
         let elapsed = started_at.elapsed();
         assert!(decoder.is_complete(), "the planned droplets did not decode");
         elapsed
@@ -95,10 +119,27 @@ fn report_best_rate(name: &str, measure: fn(usize, usize) -> f64) -> f64 {
     rate
 }
 
+fn report_workloads() {
+    for epoch_mib in [256, 32] {
+        for (max_block_bytes, is_skewed) in [(2_000_000, false), (2_000_000, true), (20_000, true)] {
+            let lengths = list_body_lengths(epoch_mib << 20, max_block_bytes, is_skewed);
+            println!(
+                "{epoch_mib:3} MiB epoch, {:6} blocks: {:5.2} GB/s, {:5.2} with a slice",
+                lengths.len(),
+                measure_cistern(&lengths, false),
+                measure_cistern(&lengths, true)
+            );
+        }
+    }
+}
+
 fn main() {
+    if std::env::args().nth(1).is_some_and(|argument| argument == "workloads") {
+        return report_workloads();
+    }
     let library_rate = report_best_rate("raptorq", measure_raptorq)
         .max(report_best_rate("reed-solomon-simd", measure_reed_solomon));
-    let rate = measure_cistern(&[2_000_000; 135]);
+    let rate = measure_cistern(&list_body_lengths(256 << 20, 2_000_000, false), false);
     println!(
         "{:<18} {rate:5.2} GB/s verified, {:.2} times the faster library",
         "cistern",
@@ -109,7 +150,7 @@ fn main() {
 #[test]
 fn every_decoder_restores_its_input() {
     // Each measurement asserts on the decoded bytes.
-    measure_cistern(&[2_000_000; 4]);
+    measure_cistern(&list_body_lengths(8 << 20, 2_000_000, true), true);
     measure_raptorq(SYMBOL_COUNTS[0], SYMBOL_SIZES[0]);
     measure_reed_solomon(SYMBOL_COUNTS[0], SYMBOL_SIZES[0]);
 }
