@@ -195,6 +195,7 @@ fn run_rebuild(
                 Outcome::Delivered { result: Ok(()), .. } | Outcome::SliceStored { result: Ok(()), .. } => {
                     pending_counts[1] -= 1
                 }
+                Outcome::DecoderClosed(_) => {}
                 outcome => panic!("unexpected {outcome:?}"),
             }
         }

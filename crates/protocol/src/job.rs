@@ -67,7 +67,7 @@ pub enum Job {
         /// Every droplet that a connected peer offers and has not refused.
         offers: Vec<Offer>,
     },
-    /// Free a decoder and its symbols. It has no outcome.
+    /// Free a decoder and its symbols. Gives [`Outcome::DecoderClosed`].
     CloseDecoder(u64),
     /// Encode and durably store the node's slice of an epoch. Gives [`Outcome::SliceStored`].
     StoreSlice {
@@ -167,8 +167,10 @@ pub enum Outcome {
     DecoderOpened { epoch: u64, result: Result<OpenedDecoder, LocalError> },
     /// Answers [`Job::Decode`]. A `SourceId` is the number in a [`ConnectionId`].
     Decoded { epoch: u64, droplet: DropletId, source: ConnectionId, events: Vec<DecodeEvent> },
-    /// Answers [`Job::Solve`].
-    Solved { epoch: u64, result: SolveResult },
+    /// Answers [`Job::Solve`]. It fails if the droplets that the solver needs would not fit in memory or on disk.
+    Solved { epoch: u64, result: Result<SolveResult, LocalError> },
+    /// Answers [`Job::CloseDecoder`], once its memory is free.
+    DecoderClosed(u64),
     /// Answers [`Job::StoreSlice`].
     SliceStored { epoch: u64, result: Result<(), LocalError> },
     /// Answers [`Job::Deliver`]. All blocks below `next_height` were written, also if `result` is an error.

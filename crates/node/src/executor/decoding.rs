@@ -111,9 +111,12 @@ impl EpochDecoder {
         self.decoder.add_droplet(droplet, source, payload)
     }
 
-    pub(super) fn solve(&mut self, offers: &[Offer]) -> SolveResult {
-        self.decoder.set_pool(self.scratch.get_pool());
-        self.decoder.solve(offers)
+    /// Fails unless the scratch file has room for every droplet that the solver may ask for.
+    pub(super) fn solve(&mut self, offers: &[Offer]) -> Result<SolveResult, HostError> {
+        self.decoder.set_pool(self.scratch.open_pool()?);
+        let result = self.decoder.solve(offers);
+        self.scratch.check_capacity(self.decoder.get_retained_count() + result.needed.len())?;
+        Ok(result)
     }
 
     /// Takes the droplets that were accumulated during decoding. After a redraw of the slice id or a

@@ -47,13 +47,15 @@ impl Executor {
                     Outcome::Decoded { epoch, droplet, source, events: events.unwrap_or_default() }
                 })
             }
-            Job::Solve { epoch, offers } => self.spawn_decoder_job(epoch, move |_, decoders| {
-                let result = decoders
-                    .get_mut(&epoch)
-                    .map_or_else(SolveResult::default, |decoder| decoder.solve(&offers));
-                Outcome::Solved { epoch, result }
+            Job::Solve { epoch, offers } => self.spawn_decoder_job(epoch, move |context, decoders| {
+                let result = decoders.get_mut(&epoch).map(|decoder| decoder.solve(&offers));
+                let result = result.unwrap_or_else(|| Ok(SolveResult::default()));
+                Outcome::Solved { epoch, result: context.finish_job(result) }
             }),
-            Job::CloseDecoder(epoch) => self.close_decoder(epoch),
+            Job::CloseDecoder(epoch) => self.spawn_decoder_job(epoch, move |_, decoders| {
+                decoders.remove(&epoch);
+                Outcome::DecoderClosed(epoch)
+            }),
             Job::StoreSlice { epoch, slice, origin } => self.store_slice(epoch, slice, origin),
             Job::StoreRepairDroplets { epoch, droplets } => self.store_repair_droplets(epoch, droplets),
             Job::Deliver { stream, heights, origin } => self.deliver_blocks(stream, heights, origin),
@@ -124,10 +126,6 @@ impl Executor {
             });
             Outcome::DecoderOpened { epoch, result: context.finish_job(result) }
         });
-    }
-
-    fn close_decoder(&self, epoch: u64) {
-        self.decode_workers.spawn_task(&self.context, epoch, move |_, decoders| _ = decoders.remove(&epoch));
     }
 
     fn store_slice(&self, epoch: u64, slice: SliceId, origin: BlockOrigin) {

@@ -17,6 +17,8 @@ pub(super) struct ScratchSpace {
     partition: BufferPool,
     /// A payload goes to the scratch file if the decoder already holds this many.
     max_resident_count: usize,
+    /// The unverified droplets that fit beside all symbols.
+    max_retained_count: usize,
     pool: Option<BufferPool>,
     directory: PathBuf,
     file_bytes: u64,
@@ -27,46 +29,49 @@ impl ScratchSpace {
     pub(super) fn new(context: &Context, epoch: u64, layout: &EpochLayout) -> Result<Self, HostError> {
         let symbol_count = usize::from(layout.get_symbol_count());
         let epoch_bytes = (symbol_count * layout.get_symbol_bytes()) as u64;
+        let is_oversized = epoch_bytes > context.options.decode_budget_bytes;
+        // A plan has up to one droplet for each symbol, and a failing search adds a few hundred.
+        let max_retained_count = symbol_count * 3 / 2;
+        let file_buffer_count = max_retained_count + if is_oversized { symbol_count + 1 } else { 0 };
         let mut scratch = Self {
             partition: context.pool.select_partition(epoch),
-            max_resident_count: symbol_count + EXTRA_RESIDENT_COUNT,
+            max_resident_count: if is_oversized { 0 } else { symbol_count + EXTRA_RESIDENT_COUNT },
+            max_retained_count,
             pool: None,
             directory: context.options.scratch_directory.clone(),
-            // The solver may retain about one more droplet for each symbol.
-            file_bytes: (symbol_count * BufferPool::get_capacity(layout.get_symbol_bytes())) as u64 * 5 / 4,
+            file_bytes: (file_buffer_count * BufferPool::get_capacity(layout.get_symbol_bytes())) as u64,
         };
-        if epoch_bytes > context.options.decode_budget_bytes {
-            scratch.max_resident_count = 0;
-            scratch.file_bytes *= 2;
-            scratch.pool = Some(scratch.create_pool()?);
+        if is_oversized {
+            scratch.open_pool()?;
         }
         Ok(scratch)
     }
 
     /// Returns the pool in which to build symbols: `resident_pool`, unless the epoch exceeds the budget.
-    pub(super) fn select_symbol_pool<'a>(&'a mut self, resident_pool: &'a BufferPool) -> &'a BufferPool {
-        if self.max_resident_count == 0 { self.get_pool() } else { resident_pool }
+    pub(super) fn select_symbol_pool<'a>(&'a self, resident_pool: &'a BufferPool) -> &'a BufferPool {
+        self.pool.as_ref().filter(|_| self.max_resident_count == 0).unwrap_or(resident_pool)
     }
 
-    /// Copies `payload` to where it stays, for a decoder that holds `held_count` symbols and droplets.
+    /// Copies `payload` to where it stays, for a decoder that holds `held_count` symbols and droplets. Only the
+    /// solver asks for more droplets than there are unknown symbols, and it runs only with an open scratch file.
     ///
     /// Receiving straight into the partition would save the copy, but would put the page faults on the I/O
     /// thread, which is the bottleneck (`journal/fast-path.md`).
-    pub(super) fn place_payload(&mut self, payload: Buffer, held_count: usize) -> Buffer {
-        let pool = if held_count < self.max_resident_count { &self.partition } else { self.get_pool() };
-        pool.take_copy(&payload)
+    pub(super) fn place_payload(&self, payload: Buffer, held_count: usize) -> Buffer {
+        let scratch_pool = self.pool.as_ref().filter(|_| held_count >= self.max_resident_count);
+        scratch_pool.unwrap_or(&self.partition).take_copy(&payload)
     }
 
-    /// Returns the pool for buffers that the memory budget does not cover. On a full disk that is anonymous
-    /// memory, since decoding must continue.
-    pub(super) fn get_pool(&mut self) -> &BufferPool {
-        let pool = self.pool.take().unwrap_or_else(|| {
-            self.create_pool().unwrap_or_else(|error| {
-                tracing::warn!("the node may exceed its memory limit: {error}");
-                BufferPool::new()
-            })
-        });
-        self.pool.insert(pool)
+    /// Returns the pool for buffers that the memory budget does not cover, and first creates its file.
+    pub(super) fn open_pool(&mut self) -> Result<&BufferPool, HostError> {
+        let pool = self.pool.take().map_or_else(|| self.create_pool(), Ok)?;
+        Ok(self.pool.insert(pool))
+    }
+
+    /// Checks that `droplet_count` unverified droplets fit.
+    pub(super) fn check_capacity(&self, droplet_count: usize) -> Result<(), HostError> {
+        let limit = self.max_retained_count;
+        if droplet_count <= limit { Ok(()) } else { Err(HostError::ScratchFull { droplet_count, limit }) }
     }
 
     /// The file has no name, so no crash leaves it behind.

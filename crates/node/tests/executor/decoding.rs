@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering;
 use std::thread;
 
-use cistern_code::{DecodeEvent, DropletId};
+use cistern_code::{DecodeEvent, DropletId, Offer};
 use cistern_node::executor::create_channel_sink;
 use cistern_protocol::{BlockOrigin, ConnectionId, Job, Outcome, Refusal, Request, Sample, StreamId};
 
@@ -56,7 +56,7 @@ fn decoder_starts_with_the_symbols_of_raw_bodies() {
     assert!((300..700).contains(&known_count), "{known_count} symbols from half of the blocks");
     assert_eq!(decoder.known_symbols, Vec::from_iter(0..known_count));
 
-    harness.executor.run_job(Job::CloseDecoder(1));
+    assert!(matches!(harness.run_job(Job::CloseDecoder(1)), Outcome::DecoderClosed(1)));
     harness.decode_epoch(&chain, 1, Some(9));
     harness.store_slice(1, 9, BlockOrigin::Decoder(1)).unwrap();
     chain.assert_slice(&harness.store, 1, 9);
@@ -77,6 +77,34 @@ fn slice_is_encoded_again_after_a_full_disk_and_after_a_redraw() {
         harness.store_slice(epoch, 4, BlockOrigin::Decoder(epoch)).unwrap();
         chain.assert_slice(&harness.store, epoch, 4);
     }
+}
+
+#[test]
+fn solver_requests_nothing_until_its_scratch_file_exists_and_has_room() {
+    let mut harness = Harness::with_headers(&Chain::new());
+    harness.run_job(Job::OpenDecoder { epoch: 0, slice: None, uses_raw_bodies: false });
+    let create_offer = |droplet: DropletId| Offer { droplet, source: droplet.slice.into(), suspicion: 0 };
+    let offers: Vec<Offer> = (0..100).flat_map(DropletId::list_slice).map(create_offer).collect();
+    let solve = |harness: &mut Harness| match harness.run_job(Job::Solve { epoch: 0, offers: offers.clone() })
+    {
+        Outcome::Solved { result, .. } => result,
+        outcome => panic!("unexpected {outcome:?}"),
+    };
+    std::fs::remove_dir(harness.scratch_directory.path()).unwrap();
+    assert!(solve(&mut harness).unwrap_err().0.starts_with("cannot create the scratch file of"));
+    std::fs::create_dir(harness.scratch_directory.path()).unwrap();
+    assert!(!solve(&mut harness).unwrap().needed.is_empty());
+
+    let Outcome::SymbolSizeLoaded { result: Ok(symbol_bytes), .. } = harness.run_job(Job::LoadSymbolSize(0))
+    else {
+        panic!("epoch 0 is sealed")
+    };
+    // The same dense droplet adds no rank, so the solver still needs a whole plan.
+    for source in (1000..1600).map(ConnectionId) {
+        let (droplet, payload) = (DropletId { slice: 0, slot: 11 }, vec![0; symbol_bytes as usize].into());
+        harness.run_job(Job::Decode { epoch: 0, droplet, source, payload });
+    }
+    assert!(solve(&mut harness).unwrap_err().0.contains("unverified droplets, and its scratch file holds"));
 }
 
 #[test]

@@ -78,6 +78,7 @@ pub struct Harness {
     pub inventory: Inventory,
     pub fatal_errors: Vec<String>,
     pub directory: TempDir,
+    pub scratch_directory: TempDir,
 }
 
 impl Harness {
@@ -89,7 +90,9 @@ impl Harness {
         let (directory, file_system) = (TempDir::new().unwrap(), Arc::new(FaultyFileSystem::default()));
         let store_options = StoreOptions { file_system: file_system.clone(), ..Default::default() };
         let store = Arc::new(Store::open_with(&directory, genesis, store_options).unwrap());
-        let options = ExecutorOptions { decode_budget_bytes, scratch_directory: directory.path().into() };
+        let scratch_directory = TempDir::new().unwrap();
+        let options =
+            ExecutorOptions { decode_budget_bytes, scratch_directory: scratch_directory.path().into() };
         let (sender, reports) = mpsc::channel();
         let send_report = move |report| _ = sender.send(report);
         let executor =
@@ -105,6 +108,7 @@ impl Harness {
             inventory,
             fatal_errors,
             directory,
+            scratch_directory,
         }
     }
 

@@ -63,7 +63,7 @@ fn unread_pipe_keeps_its_bytes_while_later_epochs_are_decoded() {
         harness.decode_epoch(&chain, 0, None);
         assert_eq!(harness.deliver_blocks(heights.clone(), BlockOrigin::Decoder(0)), (heights.end, Ok(())));
         for epoch in [0, 2] {
-            harness.executor.run_job(Job::CloseDecoder(epoch));
+            harness.run_job(Job::CloseDecoder(epoch));
         }
         harness.decode_epoch(&chain, 2, None);
         read_end

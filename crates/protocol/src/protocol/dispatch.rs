@@ -242,6 +242,7 @@ impl Protocol {
                 self.rebuild.handle_decoded(context, epoch, (source, droplet), &events);
             }
             Outcome::Solved { epoch, result } => self.rebuild.handle_solved(context, epoch, result),
+            Outcome::DecoderClosed(epoch) => self.rebuild.handle_closed(epoch),
             Outcome::Read(outcome) => self.reads.handle_outcome(context, outcome),
             Outcome::SliceStored { epoch, result } => self.slices.handle_stored(context, epoch, result),
             Outcome::Pruned { result, .. } => self.slices.handle_pruned(context, result),

@@ -1,5 +1,6 @@
 //! Rebuilding sealed epochs from droplets, several at once within one memory budget.
 
+mod closing;
 mod fetch;
 mod hedge;
 mod ripple;
@@ -28,6 +29,8 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
 #[derive(Default)]
 pub(crate) struct Rebuild {
     fetches: BTreeMap<u64, EpochFetch>,
+    /// The epochs whose decoders the executor has yet to close, with the memory of each.
+    closing: Vec<(u64, u64)>,
     /// The bytes of droplets that arrived after their symbol was known.
     duplicate_bytes: u64,
     /// The bytes of false droplets from addresses that had lied before.
@@ -171,7 +174,20 @@ impl Rebuild {
         self.apply_events(context, epoch, events);
     }
 
-    pub(crate) fn handle_solved(&mut self, context: &mut Context, epoch: u64, result: SolveResult) {
+    pub(crate) fn handle_solved(
+        &mut self,
+        context: &mut Context,
+        epoch: u64,
+        result: Result<SolveResult, LocalError>,
+    ) {
+        let result = result.unwrap_or_else(|error| {
+            context.record_local_error(error);
+            // Only a restart frees retained droplets. Without any, the solver is retried as if it were exhausted.
+            if self.get_open_fetch(epoch).is_some_and(|fetch| !fetch.retained.is_empty()) {
+                self.close_fetch(context, epoch);
+            }
+            SolveResult::default()
+        });
         self.apply_events(context, epoch, &result.events);
         if let Some(fetch) = self.get_open_fetch(epoch) {
             fetch.stall.handle_solved(context.get_time(), !result.events.is_empty(), result.needed);

@@ -23,14 +23,7 @@ const SLACK_FRACTION: f64 = 0.5;
 impl Rebuild {
     /// Works on `epochs`, which are in order of priority, and closes all other decoders.
     pub(crate) fn poll(&mut self, context: &mut Context, epochs: &[u64], is_tick: bool) {
-        self.fetches.retain(|epoch, fetch| {
-            let is_kept = (epochs.contains(epoch) && !fetch.has_excess_retained(context)) || !fetch.is_open;
-            if !is_kept {
-                fetch.cancel_requests(context, None);
-                context.actions.run_job(Job::CloseDecoder(*epoch));
-            }
-            is_kept
-        });
+        self.close_unneeded_fetches(context, epochs);
         let allowances = self.divide_memory(context, epochs);
         self.request_droplets(context, &allowances, is_tick);
         if is_tick {
@@ -41,10 +34,12 @@ impl Rebuild {
 
     /// Returns the memory that each incomplete epoch may use, and opens the next one if memory is left.
     ///
-    /// Each epoch reserves its whole size before a later one gets any, so the first can always finish.
+    /// Each epoch reserves its whole size before a later one gets any, so the first can always finish once
+    /// the closed decoders are freed.
     fn divide_memory(&mut self, context: &mut Context, epochs: &[u64]) -> Vec<(u64, u64)> {
         let mut committed_bytes: u64 = self.fetches.values().map(EpochFetch::get_used_bytes).sum();
         committed_bytes += context.slice_backlog.count_bytes();
+        committed_bytes += self.closing.iter().map(|(_, byte_count)| byte_count).sum::<u64>();
         let mut allowances = Vec::new();
         let is_store_ready =
             self.retry_at <= context.get_time() && !context.slice_backlog.is_full(&context.config);
@@ -52,12 +47,13 @@ impl Rebuild {
         may_open &= self.iter_complete_epochs().count() < MAX_WAITING_EPOCHS;
         for (position, &epoch) in epochs.iter().enumerate() {
             let free_bytes = context.config.decode_budget_bytes.saturating_sub(committed_bytes);
+            let is_unlimited = position == 0 && self.closing.is_empty();
             let Some(fetch) = self.fetches.get(&epoch) else {
                 // Raw bodies become symbols as soon as the decoder opens.
                 let has_bodies = context.local.get_raw_epochs().contains(&epoch);
                 let initial_bytes =
                     context.local.get_epoch(epoch).filter(|_| has_bodies).map_or(0, |epoch| epoch.body_bytes);
-                if position == 0 && is_store_ready || may_open && free_bytes > initial_bytes {
+                if is_unlimited && is_store_ready || may_open && free_bytes > initial_bytes {
                     self.open_fetch(context, epoch);
                 }
                 may_open = false;
@@ -67,7 +63,7 @@ impl Rebuild {
             committed_bytes += fetch.get_total_bytes().saturating_sub(used_bytes);
             may_open &= used_bytes > 0 || fetch.stall.is_stalled;
             if fetch.is_open && !fetch.is_complete() {
-                allowances.push((epoch, if position == 0 { u64::MAX } else { used_bytes + free_bytes }));
+                allowances.push((epoch, if is_unlimited { u64::MAX } else { used_bytes + free_bytes }));
             }
         }
         allowances

@@ -150,9 +150,10 @@ fn count_decoder_starts(retained_count: u64) -> usize {
                     .collect();
                 Some(Event::Outcome(Outcome::Solved {
                     epoch,
-                    result: SolveResult { events, needed: Vec::new() },
+                    result: Ok(SolveResult { events, needed: Vec::new() }),
                 }))
             }
+            Action::Run(Job::CloseDecoder(epoch)) => Some(Event::Outcome(Outcome::DecoderClosed(epoch))),
             _ => None,
         }
     });

@@ -3,4 +3,5 @@
 mod common;
 mod history;
 mod join;
+mod memory;
 mod slice_writes;

@@ -34,7 +34,10 @@ fn list_decoder_jobs(
                     let decoder = OpenedDecoder { symbol_bytes, known_symbols: (0..symbol_count).collect() };
                     report(Outcome::DecoderOpened { epoch, result: Ok(decoder) });
                 }
-                Action::Run(Job::CloseDecoder(epoch)) => closed_epochs.push(epoch),
+                Action::Run(Job::CloseDecoder(epoch)) => {
+                    closed_epochs.push(epoch);
+                    report(Outcome::DecoderClosed(epoch));
+                }
                 Action::Run(Job::Deliver { stream, heights, .. }) => {
                     report(Outcome::Delivered { stream, next_height: heights.end, result: Ok(()) });
                 }

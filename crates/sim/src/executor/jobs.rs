@@ -83,11 +83,11 @@ impl Executor {
                 let result =
                     self.decoders.get_mut(&epoch).map(|decoder| decoder.solve(&offers)).unwrap_or_default();
                 self.record_decode_events(context, epoch, &result.events);
-                Outcome::Solved { epoch, result }
+                Outcome::Solved { epoch, result: Ok(result) }
             }
             Job::CloseDecoder(epoch) => {
                 self.decoders.remove(&epoch);
-                return None;
+                Outcome::DecoderClosed(epoch)
             }
             Job::StoreSlice { epoch, slice, origin } => {
                 let heights = chain.summaries[epoch as usize].get_heights();
