@@ -21,6 +21,25 @@ fn coding_table_is_optional() {
     assert_eq!(Genesis::parse(TEXT.split("[coding]").next().unwrap()).unwrap().coding, expected);
 }
 
+/// Peers compare these strings in their handshake, so a change splits a network.
+#[test]
+fn description_is_pinned() {
+    let lines =
+        Vec::from_iter(describe_text(TEXT).into_iter().map(|(key, value)| format!("{key} = {value}")));
+    let expected = [
+        "ledger = reference",
+        "network = test-7",
+        "block_interval_ms = 5000",
+        "max_block_bytes = 16384",
+        "validators = 4 keys with digest b8051950b77bb300425b28c31c9b4f11b0defdf7166f5893344ca098d13a6dac",
+        "coding.epoch_bytes = 268435456",
+        "coding.symbol_count = 1024",
+        "coding.slice_count = 1024",
+        "chain_id = 2ee7942294204580c22078543f93cf4024fd4cfe63b771df5542c2f72fbabd29",
+    ];
+    assert_eq!(lines, expected);
+}
+
 #[test]
 fn equivalent_files_describe_the_same_network() {
     for text in [
