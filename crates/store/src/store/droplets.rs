@@ -127,8 +127,8 @@ impl Store {
             self.directory.get_total_bytes(&HEADER_FILE_KINDS).div_ceil(self.get_next_height());
         let header_bytes = bytes_per_header * (summary.last_height + 1 - summary.first_height);
         let cap_bytes = summary.body_bytes / 1000 * STORAGE_CAP_PER_MILLE;
-        let manifest_bytes =
-            if self.manifests.is_empty() { 0 } else { check_manifest_size(&self.genesis).unwrap_or(0) };
+        // Validators may sign an epoch long after it was repaired. A manifest that cannot fit is never stored.
+        let manifest_bytes = check_manifest_size(&self.genesis).unwrap_or(0);
         let budget_bytes = cap_bytes.saturating_sub(header_bytes + manifest_bytes + FILE_OVERHEAD_BYTES);
         Ok(SliceTarget { epoch, slice_id: self.get_slice_id(), budget_bytes })
     }

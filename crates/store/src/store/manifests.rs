@@ -30,10 +30,6 @@ impl ManifestFiles {
         Self { kind, held_epochs: RwLock::new(epochs), write_lock: Mutex::default() }
     }
 
-    pub(super) fn is_empty(&self) -> bool {
-        self.held_epochs.read().is_empty()
-    }
-
     fn write_file(&self, directory: &Directory, epoch: u64, manifest: &Manifest) -> Result<()> {
         let _guard = self.write_lock.lock();
         directory.write_record(&FileId::new(self.kind, epoch), manifest)?;

@@ -106,7 +106,7 @@ fn repair_droplets_fill_the_storage_cap_and_never_exceed_it() {
         let droplets = chain.encode_droplets(epoch, ids.clone());
         store.write_slice_with_attachment(epoch, &droplets[..12], b"proof").unwrap();
         let count = 12 + store.read_repair_capacity(epoch).unwrap() as usize;
-        assert_eq!(count, 14);
+        assert_eq!(count, 13);
         assert!(matches!(
             store.extend_slice(epoch, &droplets[..=count], None),
             Err(StoreError::TooLarge { .. })
@@ -117,7 +117,9 @@ fn repair_droplets_fill_the_storage_cap_and_never_exceed_it() {
         assert_eq!(store.read_repair_capacity(epoch).unwrap(), 0);
         assert_droplets_match(&store, epoch, &droplets[..count]);
     }
-    let cap_bytes = chain.epochs.iter().map(|epoch| epoch.body_bytes).sum::<u64>() * 15 / 1000;
+    let manifest_bytes = 3 * cistern_code::check_manifest_size(&chain.genesis).unwrap();
+    let cap_bytes =
+        chain.epochs.iter().map(|epoch| epoch.body_bytes).sum::<u64>() * 15 / 1000 - manifest_bytes;
     let (file_bytes, block_bytes) = measure_directory(directory.path());
     assert_eq!(file_bytes, store.get_stored_bytes());
     assert!(file_bytes <= cap_bytes && block_bytes - empty_block_bytes <= cap_bytes);
