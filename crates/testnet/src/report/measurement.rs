@@ -7,7 +7,7 @@ use cistern_code::SLICE_DROPLET_COUNT;
 
 use super::{GroupReport, Percentiles, compute_supply_time_s};
 use crate::chain::TrueChain;
-use crate::runner::{FinishedNode, NodePlan};
+use crate::runner::FinishedNode;
 use crate::scenario::{JoinMode, Scenario};
 
 const GB: f64 = 1e9;
@@ -24,11 +24,18 @@ struct Demand {
 }
 
 impl Demand {
-    fn compute(chain: &TrueChain, plan: &NodePlan, heights: Range<u64>) -> Self {
-        let history_end = chain.get_history_block_count().min(heights.end);
-        let history_bytes = chain.get_body_bytes(heights.start..history_end) as f64;
+    fn compute(chain: &TrueChain, node: &FinishedNode, heights: Range<u64>) -> Self {
+        let coded_end = match node.plan.group.join {
+            JoinMode::Rebuild => chain.get_history_block_count(),
+            // The epochs that were sealed at the joiner's first start. Later blocks are its tail.
+            JoinMode::Slice => {
+                let epoch_ends = chain.get_epochs().into_iter().map(|epoch| epoch.summary.last_height + 1);
+                epoch_ends.take_while(|&end| end <= node.lacked_heights.end).last().unwrap_or(0)
+            }
+        };
+        let history_bytes = chain.get_body_bytes(heights.start..coded_end.min(heights.end)) as f64;
         let whole_bytes = chain.get_record_bytes(heights) as f64 - history_bytes;
-        match plan.group.join {
+        match node.plan.group.join {
             JoinMode::Rebuild => Self { coded_bytes: history_bytes, whole_bytes },
             JoinMode::Slice => Self {
                 coded_bytes: 0.0,
@@ -40,7 +47,7 @@ impl Demand {
     /// The demand at the joiner's first start. The limit excludes later blocks, so that it does not depend on
     /// how long the joiner takes.
     fn compute_initial(chain: &TrueChain, node: &FinishedNode) -> Self {
-        Self::compute(chain, node.plan, node.lacked_heights.clone())
+        Self::compute(chain, node, node.lacked_heights.clone())
     }
 
     fn get_total_bytes(self) -> f64 {
@@ -92,7 +99,7 @@ fn measure_group(
         .filter_map(|node| {
             let ready = node.ready?;
             let heights = node.lacked_heights.start..ready.delivered_count;
-            Some((Demand::compute(chain, node.plan, heights).get_total_bytes(), ready.totals))
+            Some((Demand::compute(chain, node, heights).get_total_bytes(), ready.totals))
         })
         .collect();
     let download_ratios =
