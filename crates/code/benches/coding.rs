@@ -6,8 +6,8 @@
 mod fixture;
 
 use cistern_code::{
-    BufferPool, Decoder, DropletId, EpochLayout, Offer, PeelGraph, SLICE_DROPLET_COUNT, SliceEncoder,
-    SymbolBuilder, VerifiedDroplet,
+    BufferPool, Decoder, DropletId, EpochLayout, EpochSummary, Offer, PeelGraph, SLICE_DROPLET_COUNT,
+    SliceEncoder, SymbolBuilder, VerifiedDroplet, compute_slice_hashes,
 };
 use criterion::{BatchSize, Criterion, SamplingMode, Throughput, criterion_group, criterion_main};
 use fixture::TestEpoch;
@@ -113,6 +113,16 @@ fn measure_coding(criterion: &mut Criterion) {
             builder.finish(|symbol| encoder.add_symbol(&symbol)).unwrap();
             encoder.finish().unwrap()
         })
+    });
+    let summary = EpochSummary {
+        index: 0,
+        first_height: 0,
+        last_height: BLOCK_COUNT as u64 - 1,
+        body_bytes: (BLOCK_BYTES * BLOCK_COUNT) as u64,
+        last_block_id: layout.get_headers()[BLOCK_COUNT - 1].id,
+    };
+    group.bench_function("manifest", |bencher| {
+        bencher.iter(|| compute_slice_hashes(&epoch.genesis, &summary, &epoch.symbols, &pool).unwrap())
     });
     for slice_count in [1, 4, 5, 270, 1024] {
         group.bench_function(format!("encode {slice_count} slices"), |bencher| {

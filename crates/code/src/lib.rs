@@ -37,8 +37,8 @@ pub use graph::DropletGraph;
 pub use layout::{EpochLayout, LayoutError, Piece};
 pub use loss::LossSearch;
 pub use manifest::{
-    Commitment, DROPLET_HASHES_BYTES, MAX_MANIFEST_BYTES, Manifest, ManifestError, SLICE_HASH_BYTES,
-    SliceVerifier, VerifiedManifest, compute_slice_hashes, hash_droplets,
+    Commitment, DROPLET_HASHES_BYTES, IncompleteEpochError, MAX_MANIFEST_BYTES, Manifest, ManifestError,
+    SLICE_HASH_BYTES, SliceVerifier, VerifiedManifest, compute_slice_hashes, hash_droplets,
 };
 pub use packing::get_max_symbol_bytes;
 pub use parameters::{CodingError, ManifestSizeError, check_manifest_size, validate_coding};

@@ -9,13 +9,12 @@
 //! A copied droplet becomes a [`VerifiedDroplet`] only along [`VerifiedManifest`] → [`SliceVerifier`].
 
 use cistern_ledger::{Genesis, QuorumError, ValidatorSignature, ValidatorState};
-#[cfg(feature = "parallel")]
-use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
+use crate::bulk::hash_striped;
 use crate::{
-    Buffer, BufferPool, DropletGraph, DropletId, EpochSummary, MissingSymbolsError, SLICE_DROPLET_COUNT,
-    SliceEncoder, SliceId, VerifiedDroplet, VerifiedSymbol,
+    Buffer, BufferPool, DropletGraph, DropletId, EpochSummary, SLICE_DROPLET_COUNT, SliceId, VerifiedDroplet,
+    VerifiedSymbol,
 };
 
 /// The length of a slice hash. Its key commits to the epoch's contents, so not even a block's author can
@@ -28,8 +27,8 @@ pub const DROPLET_HASHES_BYTES: usize = SLICE_DROPLET_COUNT as usize * blake3::O
 /// The limit on an encoded [`Manifest`].
 pub const MAX_MANIFEST_BYTES: u64 = 256 << 10;
 
-/// The droplet bytes that [`compute_slice_hashes`] holds at once.
-const MAX_BATCH_BYTES: usize = 384 << 20;
+/// The slices that [`compute_slice_hashes`] encodes at once. Their dense droplets take 40 MiB on each thread.
+const BATCH_SLICE_COUNT: usize = 1024;
 
 const DIGEST_CONTEXT: &str = "cistern manifest digest v1";
 
@@ -51,6 +50,14 @@ pub enum ManifestError {
     FalseHashes { slice: SliceId },
     #[error("the droplet ({droplet}) does not match the manifest")]
     FalseDroplet { droplet: DropletId },
+}
+
+/// [`compute_slice_hashes`] was not given every symbol.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a manifest needs every symbol of its epoch, and {missing_count} are missing")]
+pub struct IncompleteEpochError {
+    /// The number of missing symbols.
+    pub missing_count: usize,
 }
 
 /// What a validator asserts about an epoch.
@@ -213,27 +220,22 @@ pub fn compute_slice_hashes(
     epoch: &EpochSummary,
     symbols: &[VerifiedSymbol],
     pool: &BufferPool,
-) -> Result<Vec<u8>, MissingSymbolsError> {
+) -> Result<Vec<u8>, IncompleteEpochError> {
     let graph =
         DropletGraph::new(genesis.ledger.get_chain_id(), epoch.last_block_id, genesis.coding.symbol_count);
-    let slice_length = SLICE_DROPLET_COUNT as usize;
-    let slice_bytes = slice_length * symbols.first().map_or(1, |symbol| symbol.len());
-    let slices = Vec::from_iter(0..genesis.coding.slice_count);
+    let mut sources = vec![None; graph.get_symbol_count().into()];
+    symbols.iter().for_each(|symbol| sources[usize::from(symbol.get_index())] = Some(&symbol[..]));
+    let missing_count = sources.iter().filter(|source| source.is_none()).count();
+    let sources: Vec<&[u8]> =
+        sources.into_iter().collect::<Option<_>>().ok_or(IncompleteEpochError { missing_count })?;
     let mut slice_hashes = Vec::new();
-    for batch in slices.chunks(MAX_BATCH_BYTES.div_ceil(slice_bytes)) {
-        let mut encoder =
-            SliceEncoder::new(&graph, batch.iter().copied().flat_map(DropletId::list_slice), pool);
-        symbols.iter().for_each(|symbol| encoder.add_symbol(symbol));
-        let droplets = encoder.finish()?;
-        #[cfg(feature = "parallel")]
-        let encoded_slices = droplets.par_chunks(slice_length);
-        #[cfg(not(feature = "parallel"))]
-        let encoded_slices = droplets.chunks(slice_length);
-        let hashes: Vec<_> = encoded_slices
-            .zip(batch)
-            .map(|(droplets, &slice)| hash_slice(epoch, slice, &hash_droplets(droplets)))
-            .collect();
-        slice_hashes.extend(hashes.as_flattened());
+    for batch in Vec::from_iter(0..genesis.coding.slice_count).chunks(BATCH_SLICE_COUNT) {
+        let droplets = batch.iter().copied().flat_map(DropletId::list_slice);
+        let rows: Vec<_> = droplets.map(|droplet| graph.get_neighbors(droplet)).collect();
+        let hashes = hash_striped(&sources, &Vec::from_iter(rows.iter().map(Vec::as_slice)), pool);
+        for (droplet_hashes, &slice) in hashes.as_flattened().chunks(DROPLET_HASHES_BYTES).zip(batch) {
+            slice_hashes.extend(hash_slice(epoch, slice, droplet_hashes));
+        }
     }
     Ok(slice_hashes)
 }
