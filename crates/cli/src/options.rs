@@ -95,10 +95,13 @@ pub(crate) struct NodeOptions {
     #[arg(long, value_name = "SECONDS", help_heading = "Coverage")]
     audit_interval_s: Option<NonZeroU32>,
 
-    /// Whether to rebuild up to 8 epochs after an audit that finds low coverage, and keep more droplets of them
-    /// [default: true]
+    /// Whether to mint more droplets of the epochs in which an audit finds low coverage [default: true]
     #[arg(long, value_name = "BOOL", help_heading = "Coverage")]
     repair: Option<bool>,
+
+    /// The mean download rate of repair, which peers must upload [default: 4Mbit/s]
+    #[arg(long, value_name = "RATE", help_heading = "Coverage")]
+    repair_limit: Option<Rate>,
 
     /// The bound on resident memory, such as `512MiB` [default: 1GiB]
     #[arg(long, value_name = "SIZE", help_heading = "Limits")]
@@ -185,6 +188,9 @@ impl NodeOptions {
                     Duration::from_secs(seconds.get().into())
                 }),
                 is_repair_enabled: self.repair.unwrap_or(defaults.coverage.is_repair_enabled),
+                repair_bytes_per_s: self
+                    .repair_limit
+                    .map_or(defaults.coverage.repair_bytes_per_s, |rate| rate.bytes_per_s),
             },
             output,
             ..defaults

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use crate::context::Context;
+use crate::coverage::get_checked_holder_count;
 use crate::ids::ConnectionId;
 use crate::peering::Demand;
 use crate::transfer::Peer;
@@ -41,8 +42,7 @@ impl PeerDemand {
         let (outbound_count, is_short) = match need {
             PeerNeed::Following => (0, false),
             PeerNeed::Searching => (SEARCH_OUTBOUND_COUNT, true),
-            // Twice the minimum leaves room for a third of liars and for duplicate slices.
-            PeerNeed::Checking { .. } => (2 * context.config.coding.min_saved_slices as usize, true),
+            PeerNeed::Checking { .. } => (get_checked_holder_count(&context.config.coding), true),
             PeerNeed::Rebuilding { is_stalled, .. } => (REBUILD_OUTBOUND_COUNT, is_stalled),
         };
         context.peering.set_demand(Demand { outbound_count, is_short });

@@ -100,7 +100,7 @@ pub enum Job {
     },
     /// Durably record that epochs are saved. It changes the inventory and has no outcome of its own.
     MarkSaved(Range<u64>),
-    /// Encode droplets from a complete decoder, and durably add those that fit under the storage cap to the
+    /// Encode droplets from a decoder that has their symbols, and durably add those that fit under the storage cap to the
     /// stored slice. Gives [`Outcome::RepairDropletsStored`].
     StoreRepairDroplets {
         /// The epoch's index.

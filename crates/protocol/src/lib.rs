@@ -35,7 +35,7 @@ pub use config::{Config, StoredState};
 pub use event::{Action, Event};
 pub use ids::{ConnectionId, Now, PeerKey, RequestId, StreamId};
 pub use job::{BlockOrigin, Inventory, Job, JobError, LocalError, OpenedDecoder, Outcome, Sample};
-pub use manifests::{CopyId, ManifestJob, ManifestOutcome, ManifestSignature};
+pub use manifests::{CopyId, MAX_SLICE_REDRAW_COUNT, ManifestJob, ManifestOutcome, ManifestSignature};
 pub use message::*;
 pub use protocol::Protocol;
 pub use reads::{ReadJob, ReadOutcome, ReadStep, SymbolMap};

@@ -30,10 +30,6 @@ impl RepairLists {
         self.0.get(&epoch).and_then(|lists| lists.get(&connection)).map_or(&[], Vec::as_slice)
     }
 
-    pub(crate) fn iter_droplets(&self, epoch: u64) -> impl Iterator<Item = DropletId> {
-        self.0.get(&epoch).into_iter().flat_map(BTreeMap::values).flatten().copied()
-    }
-
     pub(crate) fn remove_peer(&mut self, connection: ConnectionId) {
         self.0.values_mut().for_each(|lists| _ = lists.remove(&connection));
     }

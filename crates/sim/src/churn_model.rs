@@ -1,8 +1,9 @@
 //! A model of `[churn]` over months, which has no packets and takes four steps a day.
 //!
-//! It runs the product's slice draw, droplet graph, planner, alarm threshold and repair probability. The cost of
-//! one join, audit or repair is an input, measured with the packet simulator. A liar holds nothing and serves
-//! nothing, but downloads like any other node. Repair droplets are paid for and never counted.
+//! It does not run `Protocol`. It calls the product's slice draw, redraw limit, droplet graph, planner, audit sizes,
+//! alarm threshold, repair probability and repair rate. The cost of one join or audit is an input, measured with the
+//! packet simulator. A liar holds nothing and serves nothing, but downloads like any other node. Repair is paid for
+//! at its rate limit, and its droplets are never counted.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::fmt::{self, Display, Formatter};
@@ -11,9 +12,10 @@ use anyhow::{Context, Result, ensure};
 use cistern_code::{DropletGraph, DropletId, PeelGraph, SLICE_DROPLET_COUNT, SPARSE_SLOT_COUNT, SliceId};
 use cistern_ledger::{BlockId, ChainId, CodingParameters};
 use cistern_protocol::coverage::{
-    MAX_REPAIRS_PER_AUDIT, compute_repair_probability, get_alarm_slice_count, get_audit_target_count,
+    CoverageConfig, compute_repair_probability, get_alarm_slice_count, get_audit_target_count,
+    get_checked_holder_count,
 };
-use cistern_protocol::draw_slice_id;
+use cistern_protocol::{MAX_SLICE_REDRAW_COUNT, draw_slice_id};
 use cistern_testnet::random::{SeededRng, derive_rng};
 use cistern_testnet::scenario::{ChurnSpec, ChurnStep, JoinMode, Scenario, Selection};
 use rand::RngExt;
@@ -32,7 +34,7 @@ pub struct ModelCosts {
     #[arg(long, value_name = "RATIO", default_value_t = 1.1)]
     pub slice_join_ratio: f64,
 
-    /// Bytes that a rebuild or a repair downloads, over the bytes of its epochs
+    /// Bytes that a rebuild downloads, over the bytes of its epochs
     #[arg(long, value_name = "RATIO", default_value_t = 1.05)]
     pub rebuild_ratio: f64,
 
@@ -50,6 +52,8 @@ pub struct ModelReport {
     pub slice_join_count: u64,
     /// The nodes that rebuilt all history.
     pub rebuild_count: u64,
+    /// The audits of all nodes, liars included.
+    pub audit_count: u64,
     /// The fewest distinct slices that honest nodes ever held.
     pub min_live_slice_count: usize,
     /// The fewest honest holders that any slice id ever had.
@@ -102,16 +106,17 @@ pub fn run_churn_model(scenario: &Scenario, costs: ModelCosts) -> Result<ModelRe
     let can_copy = churn.join == JoinMode::Slice && scenario.ledger.manifests;
     let mut model = Model { churn, coding, can_copy, groups, rng, report };
 
-    let (mut previous_s, mut honest_node_s, mut audit_count, mut repair_count) = (0.0, 0.0, 0.0, 0.0);
+    let (mut previous_s, mut honest_node_s, mut audit_count, mut repair_node_s) = (0.0, 0.0, 0.0, 0.0);
     for step in churn.iter_steps(scenario) {
         let step_s = step.at_s - std::mem::replace(&mut previous_s, step.at_s);
         model.report.day_count = step.at_s / churn.day_s;
         let live_slices = model.run_step(&step);
         honest_node_s += live_slices.len() as f64 * step_s;
         let node_count: usize = step.node_counts.iter().sum();
-        let step_audit_count = node_count as f64 * step_s / f64::from(churn.get_audit_interval_s());
-        audit_count += step_audit_count;
-        repair_count += step_audit_count * model.sample_audits(&live_slices) * MAX_REPAIRS_PER_AUDIT as f64;
+        // A new node audits once early, to confirm that its history is saved.
+        audit_count += step.join_counts.iter().sum::<usize>() as f64;
+        audit_count += node_count as f64 * step_s / f64::from(churn.get_audit_interval_s());
+        repair_node_s += node_count as f64 * step_s * model.sample_audits(&live_slices);
     }
     ensure!(honest_node_s > 0.0, "no honest node is left after the first step of [churn]");
 
@@ -124,8 +129,10 @@ pub fn run_churn_model(scenario: &Scenario, costs: ModelCosts) -> Result<ModelRe
         report.slice_join_count as f64 * slice_bytes * costs.slice_join_ratio
             + report.rebuild_count as f64 * history_bytes * costs.rebuild_ratio,
     );
+    report.audit_count = audit_count as u64;
     report.audit_mbit = convert_to_mbit(audit_count * epoch_bytes * costs.audit_ratio);
-    report.repair_mbit = convert_to_mbit(repair_count * epoch_bytes * costs.rebuild_ratio);
+    report.repair_mbit =
+        convert_to_mbit(repair_node_s * CoverageConfig::default().repair_bytes_per_s.get() as f64);
     Ok(report)
 }
 
@@ -148,10 +155,11 @@ impl Model<'_> {
         let has_holder = |slice: SliceId| holder_counts[slice as usize] > 0;
         for (group, &join_count) in self.groups.iter_mut().zip(&step.join_counts) {
             for _ in 0..join_count {
-                // A slice join draws once more if no holder serves its id, and then rebuilds.
                 let mut slice = draw_slice_id(&self.coding, &mut self.rng);
-                if self.can_copy && !has_holder(slice) {
-                    slice = draw_slice_id(&self.coding, &mut self.rng);
+                for _ in 0..MAX_SLICE_REDRAW_COUNT {
+                    if self.can_copy && !has_holder(slice) {
+                        slice = draw_slice_id(&self.coding, &mut self.rng);
+                    }
                 }
                 let is_copied = self.can_copy && has_holder(slice);
                 self.report.slice_join_count += u64::from(is_copied);
@@ -182,11 +190,11 @@ impl Model<'_> {
         }
     }
 
-    /// Returns the mean probability of a repair after an audit. One reaches twice `min_saved_slices` holders.
+    /// Returns the mean probability of a repair after an audit. An audit replaces the liars that it meets.
     fn sample_audits(&mut self, live_slices: &[SliceId]) -> f64 {
         let mut probability_sum = 0.0;
         for _ in 0..SAMPLED_AUDITS_PER_STEP {
-            let holders = live_slices.sample(&mut self.rng, 2 * self.coding.min_saved_slices as usize);
+            let holders = live_slices.sample(&mut self.rng, get_checked_holder_count(&self.coding));
             let distinct_count = holders.collect::<BTreeSet<_>>().len() as u32;
             let slice_count = distinct_count.min(get_audit_target_count(&self.coding));
             if slice_count < get_alarm_slice_count(&self.coding) {
@@ -216,11 +224,12 @@ impl Display for ModelReport {
         let alarm = self.first_alarm_day.map_or("none".to_owned(), |day| format!("on day {day:.0}"));
         write!(
             formatter,
-            "model of {day_count:.0} days, with no packets: {slice_join_count} slice joins, {rebuild_count} rebuilds\n\
+            "model of {day_count:.0} days, with no packets: {slice_join_count} slice joins, {rebuild_count} rebuilds, {} audits\n\
              live slices     at least {min_live_slice_count}; each id had at least {min_holder_count} honest holders\n\
              stalled peels   {stalled_epoch_count} of {checked_epoch_count} sampled epochs\n\
              first alarm     {alarm}\n\
              upload          {:.2} Mbit/s per honest node: joins {join_mbit:.2}, audits {audit_mbit:.2}, repair {repair_mbit:.2}",
+            self.audit_count,
             join_mbit + audit_mbit + repair_mbit
         )
     }

@@ -1,4 +1,4 @@
-//! Small random scenarios with every kind of fault and liar.
+//! Small random scenarios with every kind of fault and liar, and with audits, repair, churn and slice joins.
 
 use std::fmt::Write;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -84,6 +84,7 @@ impl Generator {
         let duration_s = self.choose(&[10, 10, 25, 25, 50, 150]);
         writeln!(self.text, "seed = {seed}\ntimeout_s = {duration_s}\nduration_s = {duration_s}")?;
         let honest_count = self.write_ledger()?;
+        let has_shared_slices = self.write_manifest_keys(honest_count)?;
         self.write_group("honest", honest_count, "\"stored\"")?;
         if self.rng.random_bool(0.4) {
             let count = self.rng.random_range(1..=honest_count / 2);
@@ -101,12 +102,20 @@ impl Generator {
             self.groups.pop();
             self.write_behaviors(duration_s)?;
         }
+        if has_shared_slices {
+            let count = self.rng.random_range(1..=3);
+            self.write_group("copier", count, "\"empty\"")?;
+            writeln!(self.text, "start_s = {{ uniform = [0, {duration_s}] }}\njoin = \"slice\"")?;
+        }
         (0..self.rng.random_range(0..=8)).try_for_each(|_| self.write_event(duration_s))?;
         if self.rng.random_bool(0.3) {
             writeln!(
                 self.text,
                 "\n[reads]\ngroup = \"honest\"\nrate_per_s = 2\nzipf_exponent = 1\ndeadline_s = 20"
             )?;
+        }
+        if self.rng.random_bool(0.4) {
+            self.write_churn(duration_s)?;
         }
         Ok(())
     }
@@ -134,8 +143,30 @@ impl Generator {
              block_bytes = {block_bytes}\nlive_block_bytes = {live_block_bytes}\nblock_interval_ms = {block_interval_ms}\n\
              symbol_count = {symbol_count}\nmin_saved_slices = {min_saved_slices}"
         )?;
-        writeln!(self.text, "manifests = {}", self.rng.random_bool(0.3))?;
         Ok(honest_count)
+    }
+
+    /// Returns whether most slice ids have a holder, so that a slice join copies and does not rebuild.
+    fn write_manifest_keys(&mut self, honest_count: usize) -> Result<bool, std::fmt::Error> {
+        let has_manifests = self.rng.random_bool(0.4);
+        let has_shared_slices = has_manifests && self.rng.random_bool(0.7);
+        writeln!(self.text, "manifests = {has_manifests}")?;
+        if has_shared_slices {
+            writeln!(self.text, "slice_count = {}", honest_count + self.rng.random_range(0..=3))?;
+        }
+        Ok(has_shared_slices)
+    }
+
+    /// Most networks here are below the alarm threshold, so their audits cause repairs.
+    fn write_churn(&mut self, duration_s: u32) -> std::fmt::Result {
+        let (leave_fraction, join_fraction) = self.choose(&[(0.0, 0.0), (0.0, 0.0), (0.1, 0.0), (0.1, 0.1)]);
+        let (join, audit_interval_s) = (self.choose(&["rebuild", "slice"]), self.choose(&[5, 30]));
+        writeln!(
+            self.text,
+            "\n[churn]\nday_s = {}\nleave_fraction = {leave_fraction:.1}\njoin_fraction = {join_fraction:.1}\n\
+             join = \"{join}\"\naudit_interval_s = {audit_interval_s}",
+            duration_s / 3
+        )
     }
 
     fn write_group(&mut self, name: &'static str, count: usize, state: &str) -> std::fmt::Result {

@@ -31,6 +31,8 @@ pub enum Milestone {
     History,
     /// It has reported that it is ready.
     Ready,
+    /// It has reported a `saved_height`.
+    Saved,
 }
 
 #[derive(Default)]
@@ -129,6 +131,9 @@ impl Observer {
         if status.ready && self.ready_state.is_none() {
             self.ready_state = Some((*counters, sample.get_delivered_count()));
             self.record_milestone(now_ns, Milestone::Ready);
+        }
+        if status.saved_height.is_some() {
+            self.record_milestone(now_ns, Milestone::Saved);
         }
 
         let CoverageStatus { audit_count, repair_epoch_count, coverage_alarm, .. } = status.coverage.clone();

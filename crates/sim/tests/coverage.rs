@@ -68,6 +68,27 @@ fn a_small_deficit_is_repaired_by_a_part_of_the_nodes() {
 }
 
 #[test]
+fn a_repair_among_liars_downloads_a_small_part_of_its_epoch() {
+    let liars = write_liars(25, "{ kind = 'corrupt', rate = 0.3 }, { kind = 'withhold', rate = 0.3 }");
+    let measure_run = |keys: &str| {
+        let (report, churn) = run_churn(30, &format!("{AUDITS_ONLY}\n{keys}"), 45, &liars);
+        (45.0 * report.profiles["honest"].counters[Counter::DropletBytes], churn.repair_count as f64)
+    };
+    let ((total_bytes, repair_count), (audit_bytes, _)) = (measure_run(""), measure_run("repair = false"));
+    let repair_bytes = (total_bytes - audit_bytes) / repair_count;
+    assert!(
+        repair_count >= 20.0 && repair_bytes < EPOCH_BYTES / 4.0,
+        "{repair_count} repairs of {repair_bytes} bytes"
+    );
+}
+
+#[test]
+fn a_network_that_cannot_peel_repairs_from_whole_epochs() {
+    let (report, churn) = run_churn(120, AUDITS_ONLY, 25, "");
+    assert!(churn.repair_count > 0, "{report}");
+}
+
+#[test]
 fn repair_keeps_history_in_a_network_that_has_too_few_slices() {
     let churn =
         "day_s = 4\nleave_fraction = 0.05\njoin_fraction = 0\nmin_node_count = 20\naudit_interval_s = 16";

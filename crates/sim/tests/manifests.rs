@@ -1,6 +1,6 @@
 //! Slice joins and manifest gossip in simulated networks.
 
-use cistern_sim::report::SimulationReport;
+use cistern_sim::report::{Milestone, SimulationReport};
 use cistern_sim::{Counter, Options, run_simulation};
 use cistern_testnet::scenario::Scenario;
 use clap::{Args, Command, FromArgMatches};
@@ -60,6 +60,15 @@ fn joiners_copy_their_slices_among_liars_of_each_kind() {
 }
 
 #[test]
+fn joiners_confirm_that_their_copied_epochs_are_saved_within_a_minute() {
+    let network = NETWORK.replace("slice_count = 200", "slice_count = 200\nmin_saved_slices = 150");
+    let report =
+        run_scenario(&format!(r#"duration_s = 60{network}behaviors = [{{ kind = "withhold" }}]"#), &[]);
+    assert!(report.profiles["newcomer"].milestones_s[Milestone::Saved].is_some(), "{report}");
+    assert!(report.summary.groups["newcomer"].download_ratio.unwrap().p50 <= 1.25, "{report}");
+}
+
+#[test]
 fn joiners_copy_their_slices_despite_disk_errors_and_reordered_jobs() {
     let scenario = format!(r#"{NETWORK}behaviors = [{{ kind = "corrupt" }}]"#);
     let report = run_scenario(&scenario, &["--disk-error-rate=0.05", "--max-job-delay-ms=50"]);
@@ -78,4 +87,6 @@ fn live_epochs_get_manifests_through_gossip() {
     let report = run_scenario(include_str!("../../../scenarios/slice-join-live.toml"), &[]);
     // Three epochs of 17 MB are sealed when the joiners start. The tail is less than one.
     assert!(report.profiles["newcomer"].counters[Counter::DownloadedBytes] < 17e6, "{report}");
+    let ratio = report.summary.groups["newcomer"].download_ratio.unwrap();
+    assert!((1.0..1.25).contains(&ratio.p50), "{report}");
 }

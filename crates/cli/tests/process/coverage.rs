@@ -57,12 +57,11 @@ fn archive_is_saved_only_with_enough_correct_holders_in_enough_subnets() {
 fn audit_finds_imported_history_saved_and_reports_its_coverage() {
     let workspace = Workspace::new(140);
     let nodes = start_holders(&workspace, 40, "--min-saved-slices 2 --max-holders-per-subnet 40");
-    let (node, coverage) = (&nodes[0], format!("coverage --api {}", nodes[0].api_address));
-    assert!(run_command(&workspace, &coverage, 0, "").starts_with("no audit has a result yet"));
-    assert!(node.get_status()["saved_height"].is_null());
+    // Only the last node finds all others running at its first audit.
+    let (node, coverage) = (&nodes[39], format!("coverage --api {}", nodes[39].api_address));
+    wait_until(|| (node.get_status()["saved_height"] == 127).then_some(()));
 
     let table = run_command(&workspace, &format!("{coverage} --audit 0"), 0, "");
-    wait_until(|| (node.get_status()["saved_height"] == 127).then_some(()));
     let (_, report) = node.get_json("/v1/coverage");
     // The audit stops at 3 slices, but also counts the samples that are verified in the same batch of events.
     let live_slice_count = report["rows"][0]["live_slice_count"].as_u64().unwrap();
@@ -82,7 +81,9 @@ fn audit_finds_imported_history_saved_and_reports_its_coverage() {
 fn audit_of_a_small_network_raises_the_alarm() {
     let workspace = Workspace::new(140);
     let nodes = start_holders(&workspace, 2, "");
-    let table = run_command(&workspace, &format!("coverage --audit --api {}", nodes[0].api_address), 0, "");
+    let coverage = format!("coverage --api {}", nodes[0].api_address);
+    assert!(run_command(&workspace, &coverage, 0, "").starts_with("no audit has a result yet"));
+    let table = run_command(&workspace, &format!("{coverage} --audit"), 0, "");
     assert!(table.contains("fewer than the 200 that the 60% guarantee needs"), "{table}");
     let status = nodes[0].get_status();
     assert!(status["coverage_alarm"].is_string() && status["saved_height"].is_null(), "{status}");

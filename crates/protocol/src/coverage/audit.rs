@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use cistern_code::{Buffer, DecodeEvent, DegreeClass, DropletGraph, DropletId, SLICE_DROPLET_COUNT};
+use cistern_code::{DecodeEvent, DegreeClass, DropletGraph, DropletId, SLICE_DROPLET_COUNT};
 use rand::seq::IteratorRandom;
 
 use super::estimate::{LiveHolder, SliceCounts};
@@ -13,10 +13,9 @@ use super::sampling::{HolderIndex, SampleGraph};
 use crate::context::Context;
 use crate::holders::{Holder, HolderTally};
 use crate::ids::{ConnectionId, PeerKey, RequestId};
-use crate::job::Job;
 use crate::message::Request;
 use crate::peering::Subnet;
-use crate::transfer::{Lateness, PendingRequest, Requester};
+use crate::transfer::{Lateness, Requester};
 
 /// The requests that may be on time at once. It keeps the queue in front of new blocks short.
 const MAX_ACTIVE_REQUEST_COUNT: usize = 8;
@@ -27,15 +26,13 @@ const AUDIT_TIMEOUT: Duration = Duration::from_mins(15);
 const LIMIT_PER_TARGET_SLICE: usize = 4;
 /// Bounds the requests in a network that is too small for the peel to reach every holder.
 const MAX_REQUESTS_PER_CANDIDATE: usize = 3;
-/// A subnet gets this many candidates for each holder that it may count, so it cannot use up the limits.
-const CANDIDATES_PER_SUBNET_HOLDER: u32 = 2;
 /// A holder is no longer asked after this many `Busy` refusals.
 const MAX_BUSY_COUNT: u8 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Verdict {
     Pending,
-    /// A soliton droplet verified, and no other request failed.
+    /// Its sample verified, and no other request failed.
     Passed,
     /// It lied, refused as unavailable, or did not answer in time.
     Failed,
@@ -48,6 +45,9 @@ struct Candidate {
     /// How it counts if it passes.
     live: LiveHolder,
     verdict: Verdict,
+    /// The soliton droplet that decides the verdict. It is drawn once, or a holder with a part of its slice could
+    /// refuse as busy until it is asked for that part.
+    sample: Option<DropletId>,
     busy_count: u8,
     /// Whether a droplet is requested or being verified.
     is_in_use: bool,
@@ -56,13 +56,12 @@ struct Candidate {
 pub(super) struct Audit {
     pub(super) epoch: u64,
     epoch_count: u64,
-    /// `None` until the decoder is open.
-    pub(super) symbol_bytes: Option<u64>,
     graph: SampleGraph,
     candidates: Vec<Candidate>,
     /// The holders that counted when the last one passed. Candidates that would add nothing are skipped.
     tally: HolderTally,
     keys: BTreeSet<PeerKey>,
+    /// A subnet has no more candidates than it may count, or a holder that fails could try again under a new key.
     subnet_counts: BTreeMap<Subnet, u32>,
     requests: BTreeMap<RequestId, HolderIndex>,
     /// The requests that were not refused as busy.
@@ -79,7 +78,6 @@ impl Audit {
         Self {
             epoch,
             epoch_count: context.local.get_epoch_count(),
-            symbol_bytes: None,
             graph: SampleGraph::new(graph),
             candidates: Vec::new(),
             tally: HolderTally::new(context),
@@ -94,22 +92,9 @@ impl Audit {
         }
     }
 
-    /// Passes a response to the decoder, and returns whether it was still expected.
-    pub(super) fn handle_response(
-        &mut self,
-        context: &mut Context,
-        pending: &PendingRequest,
-        payload: Buffer,
-    ) -> bool {
-        let (Some(_), Request::Droplet { epoch, droplet }) =
-            (self.requests.remove(&pending.id), &pending.request)
-        else {
-            return false;
-        };
-        self.received_bytes += payload.len() as u64;
-        let job = Job::Decode { epoch: *epoch, droplet: *droplet, source: pending.connection, payload };
-        context.actions.run_job(job);
-        true
+    /// Returns whether the response was still expected, and so must go to the decoder.
+    pub(super) fn accept_response(&mut self, id: RequestId, byte_count: u64) -> bool {
+        self.requests.remove(&id).inspect(|_| self.received_bytes += byte_count).is_some()
     }
 
     /// Ends a request with no data. Unless `is_failure`, the holder was busy or has left.
@@ -151,7 +136,7 @@ impl Audit {
         };
         if droplet.slot >= SLICE_DROPLET_COUNT {
             candidate.live.repair_droplets = context.repair_lists.get_droplets(self.epoch, source).to_vec();
-        } else if droplet.get_class() == DegreeClass::Soliton {
+        } else if candidate.sample == Some(droplet) {
             candidate.verdict = Verdict::Passed;
             let target_count = get_audit_target_count(&context.config.coding);
             let (tally, holders) = self.count_holders(context);
@@ -168,8 +153,7 @@ impl Audit {
             .filter(|(_, peer)| peer.has_slice(self.epoch) && !self.keys.contains(&peer.info.key))
             .map(|(connection, peer)| (connection, peer.info.key, peer.announcement.clone()))
             .collect();
-        let max_subnet_count =
-            context.config.max_holders_per_subnet.saturating_mul(CANDIDATES_PER_SUBNET_HOLDER);
+        let max_subnet_count = context.config.max_holders_per_subnet;
         for (connection, key, announcement) in claimants {
             let Some(holder) = Holder::from_dialable_peer(context, connection, announcement.slice) else {
                 context.peering.request_dial(context.now, key);
@@ -193,6 +177,7 @@ impl Audit {
                 holder,
                 live,
                 verdict,
+                sample: None,
                 busy_count: 0,
                 is_in_use: false,
             });
@@ -200,8 +185,7 @@ impl Audit {
         }
     }
 
-    pub(super) fn request_droplets(&mut self, context: &mut Context) {
-        let Some(symbol_bytes) = self.symbol_bytes else { return };
+    pub(super) fn request_droplets(&mut self, context: &mut Context, symbol_bytes: u64) {
         let is_on_time = |id: &&RequestId| {
             context.requests.get(**id).is_some_and(|pending| pending.lateness == Lateness::OnTime)
         };
@@ -214,8 +198,10 @@ impl Audit {
             }
             let Some((index, droplet)) = self.select_droplet(context, active_count) else { return };
             let candidate = &mut self.candidates[index];
+            candidate.sample =
+                candidate.sample.or(Some(droplet).filter(|id| id.get_class() == DegreeClass::Soliton));
             let request = Request::Droplet { epoch: self.epoch, droplet };
-            let id = context.send_request(candidate.connection, Requester::Audit, request, symbol_bytes);
+            let id = context.send_request(candidate.connection, Requester::Coverage, request, symbol_bytes);
             candidate.is_in_use = true;
             self.requests.insert(id, index);
             self.request_count += 1;
@@ -240,7 +226,9 @@ impl Audit {
             .filter(|(_, candidate)| self.tally.would_count(&candidate.holder))
             .map(|(index, _)| index)
             .collect();
-        let sample = pending.iter().find_map(|&index| Some((index, self.graph.draw_sample(index, rng)?)));
+        let sample = pending.iter().find_map(|&index| {
+            Some((index, self.candidates[index].sample.or_else(|| self.graph.draw_sample(index, rng))?))
+        });
         let draw_repair_sample = || {
             let mut unchecked = iter_available(Verdict::Passed)
                 .filter(|(_, candidate)| candidate.live.repair_droplets.is_empty());

@@ -1,18 +1,21 @@
 //! Auditing how many distinct slices are live, raising the alarm, and repairing. See `docs/coverage.md`.
 
 mod audit;
+mod decoder;
 mod estimate;
+mod fetch;
 mod policy;
 mod repair;
 mod report;
 mod sampling;
+mod schedule;
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use cistern_code::{Buffer, DecodeEvent};
 use rand::RngExt;
+use rangemap::RangeSet;
 
 pub use policy::*;
 pub use report::{
@@ -20,33 +23,23 @@ pub use report::{
 };
 
 use self::audit::Audit;
+use self::decoder::PartialDecoder;
 use self::estimate::SliceCounts;
 use self::repair::Repairer;
 use self::report::AuditResult;
+use self::schedule::{AuditSchedule, iter_unconfirmed_epochs};
 use crate::context::Context;
-use crate::ids::{ConnectionId, RequestId};
+use crate::ids::ConnectionId;
 use crate::job::{Job, LocalError};
 use crate::needs::Needs;
 use crate::rebuild::Rebuild;
 use crate::transfer::PendingRequest;
 
-/// The delay of the first audit in audit intervals. Nodes that start together audit at different times, and
-/// not while they still catch up.
-const FIRST_DELAY_FACTORS: Range<f64> = 0.05..0.5;
-const DELAY_FACTORS: Range<f64> = 0.5..1.5;
-
-/// The outcomes that the audit's decoder still owes. They precede those of a later decoder of the same epoch.
-#[derive(Clone, Copy, Debug, Default)]
-struct PendingOutcomes {
-    epoch: u64,
-    is_opening: bool,
-    decode_count: u32,
-}
-
+/// At most one audit or repair runs at a time, and it has `decoder` and the requests of `Requester::Coverage`.
 pub(crate) struct Coverage {
     audit: Option<Audit>,
-    pending_outcomes: PendingOutcomes,
-    next_audit_at: Duration,
+    decoder: PartialDecoder,
+    schedule: AuditSchedule,
     /// An audit that the operator asked for, with its epoch if one was named.
     requested_audit: Option<Option<u64>>,
     audit_count: u64,
@@ -58,8 +51,8 @@ impl Coverage {
     pub(crate) fn new(context: &mut Context) -> Self {
         Self {
             audit: None,
-            pending_outcomes: PendingOutcomes::default(),
-            next_audit_at: draw_audit_time(context, FIRST_DELAY_FACTORS),
+            decoder: PartialDecoder::default(),
+            schedule: AuditSchedule::new(context),
             requested_audit: None,
             audit_count: 0,
             result: None,
@@ -71,30 +64,32 @@ impl Coverage {
         self.requested_audit = Some(epoch);
     }
 
-    /// The epoch whose holders an audit needs.
-    pub(crate) fn get_audited_epoch(&self) -> Option<u64> {
-        self.audit.as_ref().map(|audit| audit.epoch)
+    /// The epoch whose holders an audit or a repair needs.
+    pub(crate) fn get_epoch(&self) -> Option<u64> {
+        self.audit.as_ref().map(|audit| audit.epoch).or_else(|| self.repairer.get_epoch())
     }
 
-    /// Whether the next [`Outcome::DecoderOpened`](crate::Outcome::DecoderOpened) of `epoch` is the audit's.
+    /// Whether the only epoch that the node rebuilds is one that it repairs.
+    pub(crate) fn is_rebuilding(&self) -> bool {
+        self.repairer.get_rebuilt_epoch().is_some()
+    }
+
+    /// Whether the next [`Outcome::DecoderOpened`](crate::Outcome::DecoderOpened) of `epoch` belongs here.
     pub(crate) fn expects_opened(&self, epoch: u64) -> bool {
-        self.pending_outcomes.is_opening && self.pending_outcomes.epoch == epoch
+        self.decoder.expects_opened(epoch)
     }
 
-    /// Whether the next [`Outcome::Decoded`](crate::Outcome::Decoded) of `epoch` is the audit's.
+    /// Whether the next [`Outcome::Decoded`](crate::Outcome::Decoded) of `epoch` belongs here.
     pub(crate) fn expects_decoded(&self, epoch: u64) -> bool {
-        self.pending_outcomes.decode_count > 0 && self.pending_outcomes.epoch == epoch
+        self.decoder.expects_decoded(epoch)
     }
 
     pub(crate) fn handle_opened(&mut self, context: &mut Context, result: Result<u64, LocalError>) {
-        self.pending_outcomes.is_opening = false;
-        match (result, &mut self.audit) {
-            (Ok(symbol_bytes), Some(audit)) => audit.symbol_bytes = Some(symbol_bytes),
-            (Ok(_), None) => {}
-            (Err(error), _) => {
-                context.record_local_error(error);
-                self.end_audit(context);
-            }
+        self.decoder.handle_opened(result.as_ref().ok().copied());
+        if let Err(error) = result {
+            context.record_local_error(error);
+            self.end_audit(context);
+            self.repairer.cancel_repairs(context, &mut self.decoder);
         }
     }
 
@@ -104,15 +99,21 @@ impl Coverage {
         pending: &PendingRequest,
         payload: Buffer,
     ) {
-        let is_decoding =
-            self.audit.as_mut().is_some_and(|audit| audit.handle_response(context, pending, payload));
-        self.pending_outcomes.decode_count += u32::from(is_decoding);
+        let is_expected = match &mut self.audit {
+            Some(audit) => audit.accept_response(pending.id, payload.len() as u64),
+            None => self.repairer.get_fetch_mut().is_some_and(|fetch| fetch.accept_response(pending)),
+        };
+        if is_expected {
+            self.decoder.decode_response(context, pending, payload);
+        }
     }
 
     /// Ends a request with no data. Unless `is_failure`, the holder was busy or has left.
-    pub(crate) fn handle_failure(&mut self, id: RequestId, is_failure: bool) {
+    pub(crate) fn handle_failure(&mut self, pending: &PendingRequest, is_failure: bool) {
         if let Some(audit) = &mut self.audit {
-            audit.handle_failure(id, is_failure);
+            audit.handle_failure(pending.id, is_failure);
+        } else if let Some(fetch) = self.repairer.get_fetch_mut() {
+            fetch.handle_failure(pending);
         }
     }
 
@@ -122,9 +123,11 @@ impl Coverage {
         source: ConnectionId,
         events: &[DecodeEvent],
     ) {
-        self.pending_outcomes.decode_count -= 1;
+        self.decoder.handle_decoded();
         if let Some(audit) = &mut self.audit {
             audit.handle_decoded(context, source, events);
+        } else if let Some(fetch) = self.repairer.get_fetch_mut() {
+            fetch.handle_decoded(context, source, events);
         }
     }
 
@@ -141,30 +144,29 @@ impl Coverage {
     pub(crate) fn review_needs(&mut self, context: &mut Context, rebuild: &Rebuild, needs: &mut Needs) {
         if !needs.coded_epochs.is_empty() {
             self.end_audit(context);
-            self.repairer.interrupt();
+            self.repairer.end_repair(context, &mut self.decoder);
         } else if needs.raw_epochs.is_empty()
-            && self.audit.is_none()
+            && self.decoder.is_idle()
+            && !self.repairer.is_repairing()
             && context.local.get_missing_slices().is_empty()
         {
-            self.repairer.start_repair(context);
-            if self.repairer.get_epoch().is_none() {
+            if self.schedule.poll_due(context) || self.requested_audit.is_some() {
                 self.start_audit(context, rebuild);
+            } else {
+                self.repairer.start_repair(context, rebuild, &mut self.decoder);
             }
         }
-        let repair_epoch = self.repairer.get_epoch().filter(|epoch| !needs.coded_epochs.contains(epoch));
-        needs.coded_epochs.extend(repair_epoch);
+        needs.coded_epochs.extend(self.repairer.get_rebuilt_epoch());
     }
 
     pub(crate) fn poll(&mut self, context: &mut Context, rebuild: &Rebuild, is_tick: bool) {
-        if let Some(result) = &self.result {
-            self.repairer.poll(context, rebuild, result);
-        }
+        self.repairer.poll(context, rebuild, &mut self.decoder);
         let Some(audit) = &mut self.audit else { return };
         if is_tick {
             audit.add_candidates(context);
         }
-        if !audit.has_reached_target {
-            audit.request_droplets(context);
+        if let Some(symbol_bytes) = self.decoder.get_symbol_bytes().filter(|_| !audit.has_reached_target) {
+            audit.request_droplets(context, symbol_bytes);
         }
         if audit.is_finished(context.get_time()) {
             let (summary, holders) = audit.summarize(context);
@@ -175,9 +177,7 @@ impl Coverage {
     }
 
     fn start_audit(&mut self, context: &mut Context, rebuild: &Rebuild) {
-        let is_due = self.requested_audit.is_some() || context.get_time() >= self.next_audit_at;
-        let has_pending_outcomes = self.pending_outcomes.is_opening || self.pending_outcomes.decode_count > 0;
-        if !is_due || has_pending_outcomes || context.local.get_epoch_count() == 0 {
+        if context.local.get_epoch_count() == 0 {
             return;
         }
         let epoch = self.requested_audit.flatten().unwrap_or_else(|| self.draw_epoch(context));
@@ -188,8 +188,7 @@ impl Coverage {
         let Some(graph) = context.local.get_epoch(epoch).map(|summary| context.create_graph(summary)) else {
             return;
         };
-        context.actions.run_job(Job::OpenDecoder { epoch, slice: None, uses_raw_bodies: false });
-        self.pending_outcomes = PendingOutcomes { epoch, is_opening: true, decode_count: 0 };
+        self.decoder.open(context, epoch);
         self.audit = Some(Audit::new(context, epoch, graph));
     }
 
@@ -206,9 +205,9 @@ impl Coverage {
     fn end_audit(&mut self, context: &mut Context) {
         let Some(audit) = self.audit.take() else { return };
         audit.cancel_requests(context);
-        context.actions.run_job(Job::CloseDecoder(audit.epoch));
+        self.decoder.close(context);
         self.audit_count += 1;
-        self.next_audit_at = draw_audit_time(context, DELAY_FACTORS);
+        self.schedule.record_end(context);
     }
 
     fn apply_result(&mut self, context: &mut Context, result: AuditResult) {
@@ -265,15 +264,9 @@ impl Coverage {
     }
 }
 
-fn draw_audit_time(context: &mut Context, factors: Range<f64>) -> Duration {
-    context.get_time() + context.config.coverage.audit_interval.mul_f64(context.rng.random_range(factors))
-}
-
-/// An estimate must delete nothing, so epochs with raw bodies are left to the challenge in `saving.rs`.
 fn mark_saved_epochs(context: &mut Context, slice_counts: &SliceCounts) {
-    let (local, min_count) = (&context.local, context.config.coding.min_saved_slices);
-    let inventory = local.get_inventory();
-    let mut epochs = &slice_counts.select_epochs(|count| count >= min_count) & &inventory.slice_epochs;
-    inventory.saved_epochs.union(local.get_raw_epochs()).for_each(|range| epochs.remove(range));
+    let min_count = context.config.coding.min_saved_slices;
+    let unconfirmed_epochs: RangeSet<u64> = iter_unconfirmed_epochs(context).collect();
+    let epochs = &slice_counts.select_epochs(|count| count >= min_count) & &unconfirmed_epochs;
     epochs.into_iter().for_each(|epochs| context.actions.run_job(Job::MarkSaved(epochs)));
 }

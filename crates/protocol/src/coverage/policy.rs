@@ -1,5 +1,7 @@
 //! When coverage is low, how many nodes repair, and which droplets they mint. All functions are pure.
 
+use std::num::NonZeroU64;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use cistern_code::{DegreeClass, DropletGraph, DropletId, SLICE_DROPLET_COUNT, SliceId, SymbolIndex};
@@ -9,8 +11,9 @@ use rand::seq::SliceRandom;
 
 /// The repair droplets that one node mints for an epoch. With its slice they fill the storage cap.
 pub const MAX_REPAIR_DROPLET_COUNT: usize = 3;
-/// The most epochs that a node repairs after one audit, which bounds repair traffic whatever peers do.
-pub const MAX_REPAIRS_PER_AUDIT: usize = 8;
+/// The degrees of repair droplets. Each neighbor must be fetched, and a lower degree adds less rank
+/// (`journal/repair.md`).
+pub const REPAIR_DEGREES: RangeInclusive<usize> = 2..=3;
 
 const ALARM_PERCENT: u32 = 120;
 const AUDIT_TARGET_PERCENT: u32 = 130;
@@ -24,11 +27,14 @@ pub struct CoverageConfig {
     pub audit_interval: Duration,
     /// Whether the node mints repair droplets when an audit finds low coverage. Default: true.
     pub is_repair_enabled: bool,
+    /// The mean download rate of repairs, whatever peers do. Default: 4 Mbit/s.
+    pub repair_bytes_per_s: NonZeroU64,
 }
 
 impl Default for CoverageConfig {
     fn default() -> Self {
-        Self { audit_interval: Duration::from_hours(6), is_repair_enabled: true }
+        let repair_bytes_per_s = NonZeroU64::new(500_000).expect("the rate is positive");
+        Self { audit_interval: Duration::from_hours(6), is_repair_enabled: true, repair_bytes_per_s }
     }
 }
 
@@ -40,6 +46,12 @@ pub fn get_alarm_slice_count(coding: &CodingParameters) -> u32 {
 /// The number of live distinct slices at which an audit stops, since more would change no decision.
 pub fn get_audit_target_count(coding: &CodingParameters) -> u32 {
     scale_min_saved_slices(coding, AUDIT_TARGET_PERCENT)
+}
+
+/// The holders that a node connects to for an audit or a challenge. Twice the minimum leaves room for a third of
+/// liars and for duplicate slices.
+pub fn get_checked_holder_count(coding: &CodingParameters) -> usize {
+    2 * coding.min_saved_slices as usize
 }
 
 fn scale_min_saved_slices(coding: &CodingParameters, percent: u32) -> u32 {
@@ -64,9 +76,10 @@ pub fn compute_repair_probability(
     (missing_count / (f64::from(live_slice_count) * MAX_REPAIR_DROPLET_COUNT as f64)).clamp(0.0, 1.0)
 }
 
-/// Chooses the repair droplets of `slice`: soliton droplets that contain symbols which `live_droplets` cover least.
+/// Chooses the repair droplets of `slice`: soliton droplets of [`REPAIR_DEGREES`] that contain symbols which
+/// `live_droplets` cover least.
 ///
-/// Dense droplets cover all symbols alike, so they are not counted. `journal/repair.md` compares the classes.
+/// Dense droplets cover all symbols alike, so they are not counted.
 pub fn select_repair_droplets(
     graph: &DropletGraph,
     slice: SliceId,
@@ -81,9 +94,21 @@ pub fn select_repair_droplets(
     symbols.sort_by_key(|&symbol| counts[usize::from(symbol)]);
     symbols.truncate(ANCHOR_CANDIDATE_COUNT);
     symbols.shuffle(rng);
-    (symbols.into_iter().take(MAX_REPAIR_DROPLET_COUNT))
-        .map(|anchor| DropletId::new_repair(slice, anchor, DegreeClass::Soliton, 0))
-        .collect()
+    let droplets =
+        symbols.into_iter().filter_map(|anchor| find_repair_droplet(graph, slice, anchor, &REPAIR_DEGREES));
+    droplets.take(MAX_REPAIR_DROPLET_COUNT).collect()
+}
+
+/// Finds the first soliton repair droplet of `slice` that contains `anchor` and has one of `degrees`.
+pub fn find_repair_droplet(
+    graph: &DropletGraph,
+    slice: SliceId,
+    anchor: SymbolIndex,
+    degrees: &RangeInclusive<usize>,
+) -> Option<DropletId> {
+    (0..=u8::MAX)
+        .map(|variant| DropletId::new_repair(slice, anchor, DegreeClass::Soliton, variant))
+        .find(|&droplet| degrees.contains(&graph.get_neighbors(droplet).len()))
 }
 
 /// The fewest holders that have any droplet of one symbol. Their loss makes the epoch unrecoverable.

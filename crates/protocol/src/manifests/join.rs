@@ -13,6 +13,10 @@ use crate::context::Context;
 use crate::peering::{HolderSearch, SearchState};
 use crate::slices::SliceKeeper;
 
+/// How often a slice join draws another id before it rebuilds. One redraw makes a rebuild rare where most ids have
+/// holders. More would keep a small network from gaining distinct slices (`journal/slice-join.md`).
+pub const MAX_SLICE_REDRAW_COUNT: u32 = 1;
+
 /// How long after the first announcement a node waits for a peer that claims manifests.
 const DISCOVERY_TIME: Duration = Duration::from_secs(1);
 /// How long claimed manifests are awaited while none arrives.
@@ -44,7 +48,7 @@ pub(crate) struct SliceJoin {
     /// Since when a needed manifest has been on offer and none has arrived.
     manifest_wait_since: Option<Duration>,
     attempt: Option<Attempt>,
-    has_redrawn: bool,
+    redraw_count: u32,
     discovery_limited_until: Duration,
     deferred_epochs: RangeSet<u64>,
     /// The epochs that have a manifest and lack their slice.
@@ -140,13 +144,14 @@ impl SliceJoin {
         attempt.poll_search(context, expected != self.certified_epochs);
         match attempt.last_search {
             None => self.certified_epochs.clone(),
-            // One redraw makes a rebuild rare where most ids have holders. More would keep a small network
-            // from gaining distinct slices (`journal/slice-join.md`). An id whose claimants were too many to
-            // try is kept, or liars could keep joiners from it by claiming it.
+            // An id whose claimants were too many to try is kept, or liars could keep joiners from it by
+            // claiming it.
             Some((_, SearchState::Exhausted))
-                if expected.is_empty() && !self.has_redrawn && !slices.is_slice_fixed() =>
+                if expected.is_empty()
+                    && self.redraw_count < MAX_SLICE_REDRAW_COUNT
+                    && !slices.is_slice_fixed() =>
             {
-                (self.has_redrawn, self.attempt) = (true, None);
+                (self.redraw_count, self.attempt) = (self.redraw_count + 1, None);
                 slices.redraw_uniformly(context);
                 self.certified_epochs.clone()
             }

@@ -12,6 +12,7 @@ use cistern_code::Buffer;
 
 use self::gossip::SignatureGossip;
 pub use self::job::{CopyId, ManifestJob, ManifestOutcome, ManifestSignature};
+pub use self::join::MAX_SLICE_REDRAW_COUNT;
 pub(crate) use self::join::SliceJoin;
 use self::sync::ManifestSync;
 use crate::context::Context;

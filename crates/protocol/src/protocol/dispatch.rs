@@ -157,7 +157,7 @@ impl Protocol {
                 store_repair_list(context, connection, epoch, &payload);
                 self.rebuild.update_holder(context, connection);
             }
-            (Requester::Audit, _) => self.coverage.handle_response(context, &pending, payload),
+            (Requester::Coverage, _) => self.coverage.handle_response(context, &pending, payload),
             (Requester::Saving, _) => self.saver.handle_response(&pending, Some(payload)),
             _ => self.rebuild.handle_response(context, &pending, payload),
         }
@@ -170,7 +170,7 @@ impl Protocol {
             Requester::Reads => self.reads.handle_response(pending, None),
             Requester::Rebuild => self.rebuild.handle_failure(pending, is_unavailable),
             Requester::Manifests => self.manifests.release_claim(pending),
-            Requester::Audit => self.coverage.handle_failure(pending.id, is_unavailable),
+            Requester::Coverage => self.coverage.handle_failure(pending, is_unavailable),
             Requester::RepairLists => self.context.repair_lists.handle_failure(pending, is_unavailable),
             Requester::Saving => self.saver.handle_response(pending, None),
         }
@@ -187,7 +187,7 @@ impl Protocol {
                 (Requester::Bodies, Lateness::Overdue) => self.bodies.release_claim(pending.id),
                 (Requester::Manifests, Lateness::Overdue) => self.manifests.release_claim(pending),
                 (Requester::Rebuild, Lateness::Overdue) => self.rebuild.handle_overdue(pending),
-                (Requester::Audit, Lateness::Overdue) => self.coverage.handle_failure(pending.id, true),
+                (Requester::Coverage, Lateness::Overdue) => self.coverage.handle_failure(pending, true),
                 _ => {}
             }
         }

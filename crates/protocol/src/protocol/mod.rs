@@ -164,7 +164,10 @@ impl Protocol {
         }
         let is_review_due = std::mem::take(&mut self.are_needs_outdated) || is_tick;
         let context = &mut self.context;
-        self.serving.set_rebuilding(self.rebuild.is_progressing(context.get_time()));
+        // A repair yields to the peers that this node serves.
+        self.serving.set_rebuilding(
+            self.rebuild.is_progressing(context.get_time()) && !self.coverage.is_rebuilding(),
+        );
         self.serving.poll(context.now, &mut context.actions);
         self.headers.poll(context, is_tick);
         let slice = context.slice;
@@ -176,7 +179,7 @@ impl Protocol {
             self.coverage.review_needs(context, &self.rebuild, &mut self.needs);
             let epochs =
                 self.needs.coded_epochs.iter().copied().filter(|&epoch| self.rebuild.has_fetch(epoch));
-            request_repair_lists(context, &Vec::from_iter(epochs.chain(self.coverage.get_audited_epoch())));
+            request_repair_lists(context, &Vec::from_iter(epochs.chain(self.coverage.get_epoch())));
         }
         self.bodies.poll(context, &self.needs.raw_epochs, is_review_due);
         let is_rebuilding = !self.needs.coded_epochs.is_empty();
@@ -246,11 +249,8 @@ impl Protocol {
         };
         if let Some(&epoch) = self.needs.coded_epochs.first().or(self.needs.raw_epochs.first()) {
             PeerNeed::Rebuilding { epoch, is_stalled: self.rebuild.has_stalled_epoch() }
-        } else if let Some(epoch) = self
-            .coverage
-            .get_audited_epoch()
-            .or(self.saver.find_unsaved_epoch(context))
-            .or_else(find_partial_epoch)
+        } else if let Some(epoch) =
+            self.coverage.get_epoch().or(self.saver.find_unsaved_epoch(context)).or_else(find_partial_epoch)
         {
             PeerNeed::Checking { epoch }
         } else if !self.manifests.join.get_deferred_epochs().is_empty() {

@@ -252,8 +252,8 @@ impl EpochFetch {
         let (connection, droplet) = source;
         self.retained.remove(&source);
         context.credit_peer(connection, byte_count);
-        // A peer chooses its repair droplets, so one copied symbol would pass for any slice.
-        if droplet.slot < SLICE_DROPLET_COUNT
+        // One stored symbol would pass as the plain copy, or as a repair droplet, which its holder chooses.
+        if (1..SLICE_DROPLET_COUNT).contains(&droplet.slot)
             && !self.verified_holders.contains_key(&connection)
             && let Some(holder) = Holder::from_dialable_peer(context, connection, droplet.slice)
         {

@@ -44,7 +44,7 @@ pub(crate) enum Requester {
     Rebuild,
     Saving,
     Manifests,
-    Audit,
+    Coverage,
     RepairLists,
 }
 

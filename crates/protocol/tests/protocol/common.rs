@@ -63,17 +63,25 @@ pub fn receive_control(control: Control) -> Event {
 }
 
 pub fn list_handshake_events(is_outbound: bool) -> Vec<Event> {
-    let address = get_address(1);
+    list_peer_handshake_events(1, is_outbound)
+}
+
+/// The peer has the connection id `index` and the slice `index - 1`.
+pub fn list_peer_handshake_events(index: u8, is_outbound: bool) -> Vec<Event> {
+    let (address, connection) = (get_address(index.into()), ConnectionId(index.into()));
     let hello = Hello {
         versions: PROTOCOL_VERSIONS,
         genesis_values: Vec::new(),
-        slice: 0,
+        slice: u32::from(index) - 1,
         record: None,
         observed_ip: address.ip(),
         query: None,
     };
     vec![
-        Event::Connected { connection: LIAR, key: PeerKey([9; 32]), address, is_outbound },
-        receive_control(Control::Peering(PeeringMessage::Hello(Box::new(hello)))),
+        Event::Connected { connection, key: PeerKey([index + 8; 32]), address, is_outbound },
+        Event::Received {
+            connection,
+            message: Message::Control(Control::Peering(PeeringMessage::Hello(Box::new(hello)))),
+        },
     ]
 }

@@ -66,12 +66,10 @@ fn a_holder_that_refuses_a_sample_is_asked_for_the_same_one_again() {
 }
 
 /// Returns whether an epoch is marked as saved after its last symbol came from the one droplet that a peer serves.
-fn is_saved_after_rebuild(is_repair_droplet: bool) -> bool {
-    let (config, plain_copy) = (create_config(), DropletId { slice: 0, slot: 0 });
+fn is_saved_after_rebuild(served_droplet: DropletId) -> bool {
+    let config = create_config();
     let symbol_count = config.coding.symbol_count;
-    let symbol = DropletGraph::new(config.chain_id, BLOCK_ID, symbol_count).get_neighbors(plain_copy)[0];
-    let repair_droplet = DropletId::new_repair(0, symbol, DegreeClass::One, 0);
-    let served_droplet = if is_repair_droplet { repair_droplet } else { plain_copy };
+    let symbol = DropletGraph::new(config.chain_id, BLOCK_ID, symbol_count).get_neighbors(served_droplet)[0];
     let held = create_set(0..1);
     let announcement =
         Announcement { slice_epochs: held.clone(), repair_epochs: held, ..Announcement::default() };
@@ -83,7 +81,7 @@ fn is_saved_after_rebuild(is_repair_droplet: bool) -> bool {
             Some(Event::Outcome(Outcome::DecoderOpened { epoch, result }))
         }
         Action::Request { id, request: Request::RepairList { .. }, .. } => {
-            answer_request(id, encode_repair_list([repair_droplet]))
+            answer_request(id, encode_repair_list([served_droplet]))
         }
         Action::Request { id, request: Request::Droplet { droplet, .. }, .. }
             if droplet == served_droplet =>
@@ -108,9 +106,10 @@ fn is_saved_after_rebuild(is_repair_droplet: bool) -> bool {
 }
 
 #[test]
-fn a_repair_droplet_does_not_make_its_sender_a_holder_of_a_slice() {
-    assert!(is_saved_after_rebuild(false));
-    assert!(!is_saved_after_rebuild(true));
+fn a_plain_copy_or_a_repair_droplet_does_not_make_its_sender_a_holder_of_a_slice() {
+    assert!(is_saved_after_rebuild(DropletId { slice: 0, slot: 1 }));
+    assert!(!is_saved_after_rebuild(DropletId { slice: 0, slot: 0 }));
+    assert!(!is_saved_after_rebuild(DropletId::new_repair(0, 7, DegreeClass::One, 0)));
 }
 
 #[test]

@@ -134,9 +134,16 @@ impl Executor {
                 return None;
             }
             Job::StoreRepairDroplets { epoch, droplets } => {
-                let heights = chain.summaries[epoch as usize].get_heights();
+                let graph = chain.get_epoch(epoch).get_graph();
+                let mut symbols = droplets.iter().flat_map(|&droplet| graph.get_neighbors(droplet));
+                let decoder = self.decoders.get(&epoch);
                 let result =
-                    disk.and_then(|()| self.find_bodies(context, &heights, BlockOrigin::Decoder(epoch)));
+                    match symbols.find(|&symbol| decoder.and_then(|it| it.get_symbol(symbol)).is_none()) {
+                        Some(symbol) => panic!(
+                            "a repair droplet needs symbol {symbol} of epoch {epoch}, which is unknown"
+                        ),
+                        None => disk,
+                    };
                 let result = result.map(|()| context.store.add_repair_droplets(chain, epoch, droplets));
                 Outcome::RepairDropletsStored { epoch, result }
             }

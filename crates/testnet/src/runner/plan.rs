@@ -123,6 +123,7 @@ pub fn sample_plans(
     let coverage = scenario.churn.as_ref().map(|churn| CoverageConfig {
         audit_interval: Duration::from_secs(churn.get_audit_interval_s().into()),
         is_repair_enabled: churn.is_repair_enabled(),
+        ..CoverageConfig::default()
     });
     let mut plans: Vec<NodePlan> = Vec::new();
     for (group_index, group) in (0..).zip(&scenario.groups) {

@@ -1,0 +1,86 @@
+//! When the next audit starts.
+//!
+//! Besides the periodic audits, a node audits early while it has *unconfirmed* epochs: it holds their slice, got
+//! it without their raw bodies, and does not know yet that the network has saved them.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::Duration;
+
+use rand::RngExt;
+use rangemap::RangeSet;
+
+use crate::context::Context;
+
+/// The delay of the first periodic audit in audit intervals. Nodes that start together audit at different times.
+const FIRST_DELAY_FACTORS: Range<f64> = 0.05..0.5;
+const DELAY_FACTORS: Range<f64> = 0.5..1.5;
+
+/// The least delay of an early audit, in which a new node becomes ready and learns addresses.
+const MIN_EARLY_DELAY: Duration = Duration::from_secs(5);
+/// Early audits are spread over the time that an epoch takes at this rate: 134 s by default. Each downloads 0.4
+/// epochs, so if every node starts at once, each uploads 6.4 Mbit/s for that time.
+const EARLY_SPREAD_BYTES_PER_S: f64 = 2e6;
+/// The spread grows by this factor with each audit that leaves an epoch unconfirmed, which bounds the audits that
+/// false claims can cause.
+const EARLY_BACKOFF_FACTOR: f64 = 4.0;
+
+#[derive(Debug)]
+pub(super) struct AuditSchedule {
+    periodic_at: Duration,
+    early_at: Option<Duration>,
+    /// The audits that have ended since the node last had no unconfirmed epoch.
+    attempt_count: u8,
+}
+
+impl AuditSchedule {
+    pub(super) fn new(context: &mut Context) -> Self {
+        let periodic_at = draw_periodic_time(context, FIRST_DELAY_FACTORS);
+        Self { periodic_at, early_at: None, attempt_count: 0 }
+    }
+
+    /// Returns whether an audit is due. The node must have all its slices and fetch no history.
+    pub(super) fn poll_due(&mut self, context: &mut Context) -> bool {
+        let now = context.get_time();
+        if iter_unconfirmed_epochs(context).next().is_none() {
+            (self.early_at, self.attempt_count) = (None, 0);
+        } else if self.early_at.is_none_or(|early_at| now >= early_at && !can_confirm_epochs(context)) {
+            self.early_at = Some(draw_early_time(context, self.attempt_count));
+        }
+        now >= self.periodic_at || self.early_at.is_some_and(|early_at| now >= early_at)
+    }
+
+    pub(super) fn record_end(&mut self, context: &mut Context) {
+        self.periodic_at = draw_periodic_time(context, DELAY_FACTORS);
+        (self.early_at, self.attempt_count) = (None, self.attempt_count.saturating_add(1));
+    }
+}
+
+/// An estimate must delete nothing, so epochs with raw bodies are left to the challenge in `saving.rs`.
+pub(super) fn iter_unconfirmed_epochs(context: &Context) -> impl Iterator<Item = Range<u64>> {
+    let (local, inventory) = (&context.local, context.local.get_inventory());
+    let unsaved: RangeSet<u64> =
+        inventory.slice_epochs.iter().flat_map(|epochs| inventory.saved_epochs.gaps(epochs)).collect();
+    unsaved.into_iter().flat_map(|epochs| local.get_raw_epochs().gaps(&epochs).collect::<Vec<_>>())
+}
+
+/// Whether known peers claim enough distinct slices. In a smaller network an early audit would confirm nothing.
+fn can_confirm_epochs(context: &Context) -> bool {
+    let slices: BTreeSet<_> =
+        context.peering.iter_known_holders(context.now).map(|known| known.slice).collect();
+    slices.len() >= context.config.coding.min_saved_slices as usize
+}
+
+fn draw_periodic_time(context: &mut Context, factors: Range<f64>) -> Duration {
+    context.get_time() + context.config.coverage.audit_interval.mul_f64(context.rng.random_range(factors))
+}
+
+fn draw_early_time(context: &mut Context, attempt_count: u8) -> Duration {
+    let spread_s = context.config.coding.epoch_bytes as f64 / EARLY_SPREAD_BYTES_PER_S
+        * EARLY_BACKOFF_FACTOR.powi(attempt_count.into());
+    // The upper half of a spread that has grown, so that the backoff holds for every draw.
+    let min_factor = if attempt_count == 0 { 0.0 } else { 0.5 };
+    let max_spread_s = 2.0 * context.config.coverage.audit_interval.as_secs_f64();
+    let delay_s = spread_s.min(max_spread_s) * context.rng.random_range(min_factor..1.0);
+    context.get_time() + MIN_EARLY_DELAY + Duration::from_secs_f64(delay_s)
+}
