@@ -3,8 +3,10 @@
 use crate::bulk::encode_striped;
 use crate::xor::xor_into;
 use crate::{
-    Buffer, BufferPool, DropletGraph, DropletId, DropletIndex, PeelGraph, VerifiedDroplet, VerifiedSymbol,
+    Buffer, BufferPool, DropletGraph, DropletId, DropletIndex, PeelGraph, SymbolIndex, VerifiedDroplet,
+    VerifiedSymbol,
 };
+use smallvec::SmallVec;
 
 /// Up to this many droplets (4 slices) are accumulated as the symbols pass. With more, the accumulators
 /// no longer stay in cache, and one striped pass over the whole epoch is faster.
@@ -60,21 +62,34 @@ impl SliceEncoder {
 
     /// Adds a symbol of the epoch. A repeated symbol is ignored.
     pub fn add_symbol(&mut self, symbol: &VerifiedSymbol) {
-        let index = symbol.get_index();
-        if self.graph.is_known(index) {
-            return;
+        for accumulator in self.list_accumulators(symbol.get_index(), symbol.len()) {
+            xor_into(accumulator, &[symbol]);
         }
-        self.graph.mark_known(index, |_| {});
-        match &mut self.strategy {
-            Strategy::Streamed(accumulators) => {
-                for &droplet in self.graph.get_droplets_with(index) {
-                    match &mut accumulators[droplet as usize] {
-                        Some(accumulator) => xor_into(accumulator, &[symbol]),
-                        empty => *empty = Some(self.pool.take_copy(symbol)),
-                    }
-                }
-            }
-            Strategy::Bulk(symbols) => symbols[usize::from(index)] = Some(symbol.clone()),
+        self.record_symbol(symbol);
+    }
+
+    /// Returns the buffers into which the symbol `index` must be XORed before [`record_symbol`](Self::record_symbol).
+    pub(crate) fn list_accumulators(
+        &mut self,
+        index: SymbolIndex,
+        symbol_bytes: usize,
+    ) -> SmallVec<[&mut [u8]; 4]> {
+        let Strategy::Streamed(accumulators) = &mut self.strategy else { return SmallVec::new() };
+        let droplets = if self.graph.is_known(index) { &[] } else { self.graph.get_droplets_with(index) };
+        let take_zeroed = || {
+            let mut buffer = self.pool.take(symbol_bytes);
+            buffer.fill(0);
+            buffer
+        };
+        ((0..).zip(accumulators).filter(|(droplet, _)| droplets.contains(droplet)))
+            .map(|(_, accumulator)| &mut accumulator.get_or_insert_with(take_zeroed)[..])
+            .collect()
+    }
+
+    pub(crate) fn record_symbol(&mut self, symbol: &VerifiedSymbol) {
+        self.graph.mark_known(symbol.get_index(), |_| {});
+        if let Strategy::Bulk(symbols) = &mut self.strategy {
+            symbols[usize::from(symbol.get_index())] = Some(symbol.clone());
         }
     }
 

@@ -8,7 +8,7 @@
 use crate::packing::BodyOffsets;
 use crate::xor::is_zero;
 use crate::{DropletGraph, SymbolIndex, SymbolVerifier, VerifiedSymbol};
-use cistern_ledger::{BodyError, Genesis, Header, Ledger};
+use cistern_ledger::{BodyError, Genesis, Header, LazyBytes, Ledger, LocatedRange};
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
@@ -55,6 +55,8 @@ pub struct EpochLayout {
     body_offsets: BodyOffsets,
     /// Symbol `i` holds the bytes `boundaries[i]..boundaries[i + 1]` of the concatenated bodies.
     boundaries: Vec<u64>,
+    /// The block in which each symbol starts.
+    first_blocks: Vec<usize>,
     symbol_bytes: usize,
     graph: DropletGraph,
 }
@@ -85,6 +87,7 @@ impl EpochLayout {
         Ok(Self {
             ledger: genesis.ledger.clone(),
             headers,
+            first_blocks: boundaries.iter().map(|&offset| body_offsets.find_block(offset)).collect(),
             body_offsets,
             boundaries,
             symbol_bytes: symbol_bytes as usize,
@@ -182,7 +185,7 @@ impl EpochLayout {
             |block| self.body_offsets.get_proof_length(&*self.ledger, block, &extent) as usize;
         let mut proof_start = (extent.end - extent.start) as usize;
         if body_start > extent.start {
-            proof_start += get_proof_length(self.body_offsets.find_block(extent.start));
+            proof_start += get_proof_length(self.first_blocks[usize::from(symbol)]);
         }
         Piece {
             symbol,
@@ -198,24 +201,22 @@ impl SymbolVerifier for EpochLayout {
         self.symbol_bytes
     }
 
-    fn verify_symbol(&self, index: SymbolIndex, bytes: &[u8]) -> bool {
-        if index >= self.get_symbol_count() || bytes.len() != self.symbol_bytes {
+    fn verify_symbol(&self, index: SymbolIndex, mut bytes: &[u8]) -> bool {
+        bytes.len() == self.symbol_bytes && self.verify_lazy_symbol(index, &mut bytes)
+    }
+
+    fn verify_lazy_symbol(&self, index: SymbolIndex, bytes: &mut dyn LazyBytes) -> bool {
+        if index >= self.get_symbol_count() {
             return false;
         }
-        let Range { mut start, end } = self.get_extent(index);
-        while start < end {
-            let block = self.body_offsets.find_block(start);
+        let extent = self.get_extent(index);
+        let locate_range = |block: usize| {
             let Piece { body_range, data_range, proof_range, .. } = self.get_piece(block, index);
-            start += data_range.len() as u64;
-            if self
-                .ledger
-                .verify_range(&self.headers[block], body_range, &bytes[data_range], &bytes[proof_range])
-                .is_err()
-            {
-                return false;
-            }
-        }
-        is_zero(&bytes[self.get_padding_start(index)..])
+            LocatedRange { header: &self.headers[block], body_range, data_range, proof_range }
+        };
+        let ranges: Vec<_> = self.body_offsets.list_blocks(extent).map(locate_range).collect();
+        let padding_start = ranges.last().map_or(0, |range| range.proof_range.end);
+        self.ledger.verify_ranges(&ranges, bytes).is_ok() && is_zero(&bytes.get_all()[padding_start..])
     }
 }
 

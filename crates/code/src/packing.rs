@@ -42,6 +42,13 @@ impl BodyOffsets {
         self.offsets.partition_point(|&start| start <= offset) - 1
     }
 
+    /// Returns the blocks that have at least one byte in `extent`.
+    pub(crate) fn list_blocks(&self, extent: Range<u64>) -> impl Iterator<Item = usize> {
+        let end_block = self.offsets.partition_point(|&start| start < extent.end);
+        (self.find_block(extent.start)..end_block)
+            .filter(move |&block| !self.clip_block(block, &extent).is_empty())
+    }
+
     /// Returns the part of `block` that lies in `extent`, relative to the start of its body.
     pub(crate) fn clip_block(&self, block: usize, extent: &Range<u64>) -> Range<u64> {
         let Range { start, end } = self.get_extent(block);

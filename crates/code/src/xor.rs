@@ -1,12 +1,12 @@
 //! XOR of many sources in one pass over the target, compiled for each SIMD level and selected at run time.
 
-use multiversion::multiversion;
+use fearless_simd::{Level, dispatch};
 use std::ops::Deref;
 
 /// Bytes held in registers while the sources are folded in: 4 AVX-512 or 8 AVX2 registers.
-const BLOCK_BYTES: usize = 256;
+pub(crate) const BLOCK_BYTES: usize = 256;
 /// Sources per pass. More concurrent streams than this defeat the hardware prefetcher.
-const GROUP_SIZE: usize = 8;
+pub(crate) const GROUP_SIZE: usize = 8;
 
 /// XORs every source into `target`.
 ///
@@ -44,8 +44,12 @@ pub(crate) fn xor_block<const N: usize>(target: &mut [u8; N], source: &[u8; N]) 
     }
 }
 
-#[multiversion(targets("x86_64+avx512f+avx512bw", "x86_64+avx2"))]
 fn xor_group(target: &mut [u8], sources: &[&[u8]], includes_target: bool) {
+    dispatch!(Level::new(), _ => xor_group_inline(target, sources, includes_target));
+}
+
+#[inline(always)]
+fn xor_group_inline(target: &mut [u8], sources: &[&[u8]], includes_target: bool) {
     let (blocks, remainder) = target.as_chunks_mut::<BLOCK_BYTES>();
     for (index, block) in blocks.iter_mut().enumerate() {
         let mut sum = if includes_target { *block } else { [0; BLOCK_BYTES] };

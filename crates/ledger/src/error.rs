@@ -107,8 +107,8 @@ pub enum BodyError {
 }
 
 impl BodyError {
-    pub(crate) fn check_length(height: u64, bytes: &[u8], expected_length: u64) -> Result<(), Self> {
-        let length = bytes.len() as u64;
+    pub(crate) fn check_length(height: u64, length: usize, expected_length: u64) -> Result<(), Self> {
+        let length = length as u64;
         if length == expected_length {
             Ok(())
         } else {

@@ -1,13 +1,16 @@
 //! The verified peeling decoder of one epoch.
 
+mod reduction;
 mod stall;
 
 use crate::solve::Search;
-use crate::xor::{is_zero, xor_buffers_into};
+use crate::xor::{GROUP_SIZE, is_zero, xor_buffers_into};
 use crate::{
     Buffer, BufferPool, DecodeEvent, DropletGraph, DropletId, DropletIndex, PeelGraph, SliceEncoder,
     SourceId, SymbolIndex, SymbolVerifier, VerifiedSymbol,
 };
+use cistern_ledger::LazyBytes;
+use reduction::Reduction;
 use smallvec::SmallVec;
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -133,16 +136,44 @@ impl Decoder {
 
     /// Judges a droplet that has at most one unknown neighbor.
     fn check_droplet(&mut self, mut droplet: PendingDroplet) -> DecodeEvent {
-        droplet.reduce_payload(&self.symbols);
-        let PendingDroplet { id, source, payload, neighbors } = droplet;
-        match neighbors.first() {
-            None if is_zero(&payload) => DecodeEvent::Redundant { droplet: id, source },
-            Some(&index) if let Ok(symbol) = VerifiedSymbol::verify(&*self.verifier, index, payload) => {
-                self.insert_symbol(symbol);
-                DecodeEvent::Resolved { symbol: index, origin: Some((id, source)) }
-            }
-            _ => self.reject_droplet(id, source),
+        let (id, source) = (droplet.id, droplet.source);
+        let Some(&index) = droplet.neighbors.iter().find(|&&symbol| !self.peel_graph.is_known(symbol)) else {
+            droplet.reduce_payload(&self.symbols);
+            return match is_zero(&droplet.payload) {
+                true => DecodeEvent::Redundant { droplet: id, source },
+                false => self.reject_droplet(id, source),
+            };
+        };
+        let Some(symbol) = self.resolve_symbol(index, droplet) else {
+            return self.reject_droplet(id, source);
+        };
+        self.insert_symbol(symbol);
+        DecodeEvent::Resolved { symbol: index, origin: Some((id, source)) }
+    }
+
+    /// Reduces `droplet` to the symbol `index`, verifies it and adds it to the encoder, all in one pass.
+    fn resolve_symbol(&mut self, index: SymbolIndex, mut droplet: PendingDroplet) -> Option<VerifiedSymbol> {
+        if droplet.neighbors.len() > GROUP_SIZE {
+            droplet.reduce_payload(&self.symbols);
         }
+        let PendingDroplet { mut payload, neighbors, .. } = droplet;
+        let sources: SmallVec<[&[u8]; GROUP_SIZE]> =
+            neighbors.iter().filter_map(|&neighbor| self.symbols[usize::from(neighbor)].as_deref()).collect();
+        let mut accumulators = (self.encoder.as_mut())
+            .map_or_else(SmallVec::new, |encoder| encoder.list_accumulators(index, payload.len()));
+        let mut reduction = Reduction::new(&mut payload, &sources, &mut accumulators);
+        if !self.verifier.verify_lazy_symbol(index, &mut reduction) {
+            reduction.revert_accumulators();
+            return None;
+        }
+        // A verifier need not read every byte.
+        reduction.get_all();
+        drop(accumulators);
+        let symbol = VerifiedSymbol::new(index, payload);
+        if let Some(encoder) = &mut self.encoder {
+            encoder.record_symbol(&symbol);
+        }
+        Some(symbol)
     }
 
     fn reject_droplet(&mut self, droplet: DropletId, source: SourceId) -> DecodeEvent {

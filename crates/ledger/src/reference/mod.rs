@@ -7,6 +7,7 @@
 //! ```
 
 mod builder;
+mod node_hasher;
 mod range_proof;
 
 use std::ops::Range;
@@ -14,9 +15,10 @@ use std::ops::Range;
 pub use builder::ChainBuilder;
 use bytes::Buf;
 
+use self::{node_hasher::hash_nodes, range_proof::Span};
 use crate::{
     BlockId, BodyError, Certificate, ChainId, CompactHeader, FormatError, GenesisError, GenesisFile, Header,
-    Ledger, Parsed, QuorumError, RecordPrefix, ValidatorSignature, ValidatorState,
+    LazyBytes, Ledger, LocatedRange, Parsed, QuorumError, RecordPrefix, ValidatorSignature, ValidatorState,
     ledger::check_range,
     quorum::{self, ValidatorSet},
 };
@@ -77,12 +79,26 @@ pub fn build_header(
     Header { height, timestamp_ms, body_length: body_length.into(), id, parent_id, compact }
 }
 
-fn check_body_hash(header: &Header, body_hash: blake3::Hash) -> Result<(), BodyError> {
+fn check_body_hash(header: &Header, body_hash: [u8; 32]) -> Result<(), BodyError> {
     if body_hash == header.compact[BODY_HASH_OFFSET..] {
         Ok(())
     } else {
         Err(BodyError::HashMismatch { height: header.height })
     }
+}
+
+/// Returns the chunks of `range`, if it is provable and the lengths of its data and its proof match.
+fn check_range_lengths(
+    header: &Header,
+    range: &Range<u64>,
+    data_length: usize,
+    proof_length: usize,
+) -> Result<Span, BodyError> {
+    check_range(header, range, Some(range_proof::CHUNK_BYTES))?;
+    BodyError::check_length(header.height, data_length, range.end - range.start)?;
+    let expected_proof_length = range_proof::get_proof_length(header.body_length, range);
+    BodyError::check_length(header.height, proof_length, expected_proof_length)?;
+    Ok(Span::new(header.body_length, range))
 }
 
 impl Ledger for ReferenceLedger {
@@ -141,8 +157,8 @@ impl Ledger for ReferenceLedger {
     }
 
     fn verify_body(&self, header: &Header, body: &[u8]) -> Result<(), BodyError> {
-        BodyError::check_length(header.height, body, header.body_length)?;
-        check_body_hash(header, blake3::hash(body))
+        BodyError::check_length(header.height, body.len(), header.body_length)?;
+        check_body_hash(header, blake3::hash(body).into())
     }
 
     fn get_split_alignment(&self) -> Option<u64> {
@@ -160,7 +176,7 @@ impl Ledger for ReferenceLedger {
         ranges: &[Range<u64>],
     ) -> Result<Vec<Vec<u8>>, BodyError> {
         ranges.iter().try_for_each(|range| check_range(header, range, self.get_split_alignment()))?;
-        BodyError::check_length(header.height, body, header.body_length)?;
+        BodyError::check_length(header.height, body.len(), header.body_length)?;
         let (body_hash, proofs) = range_proof::prove_ranges(body, ranges);
         check_body_hash(header, body_hash)?;
         Ok(proofs)
@@ -170,17 +186,27 @@ impl Ledger for ReferenceLedger {
         &self,
         header: &Header,
         range: Range<u64>,
-        data: &[u8],
+        mut data: &[u8],
         proof: &[u8],
     ) -> Result<(), BodyError> {
-        check_range(header, &range, self.get_split_alignment())?;
-        BodyError::check_length(header.height, data, range.end - range.start)?;
-        BodyError::check_length(
-            header.height,
-            proof,
-            range_proof::get_proof_length(header.body_length, &range),
-        )?;
-        check_body_hash(header, range_proof::compute_root(header.body_length, &range, data, proof))
+        let span = check_range_lengths(header, &range, data.len(), proof.len())?;
+        let chunks: Vec<_> = span.list_chunks(0..data.len()).collect();
+        let roots = range_proof::compute_roots([(span, proof)].into_iter(), hash_nodes(&chunks, &mut data));
+        check_body_hash(header, roots[0])
+    }
+
+    fn verify_ranges(&self, ranges: &[LocatedRange], bytes: &mut dyn LazyBytes) -> Result<(), BodyError> {
+        let (mut spans, mut chunks) = (Vec::with_capacity(ranges.len()), Vec::new());
+        for LocatedRange { header, body_range, data_range, proof_range } in ranges {
+            let span = check_range_lengths(header, body_range, data_range.len(), proof_range.len())?;
+            chunks.extend(span.list_chunks(data_range.clone()));
+            spans.push(span);
+        }
+        let values = hash_nodes(&chunks, bytes);
+        let bytes = bytes.get_all();
+        let proofs = ranges.iter().map(|range| &bytes[range.proof_range.clone()]);
+        let roots = range_proof::compute_roots(spans.into_iter().zip(proofs), values);
+        ranges.iter().zip(roots).try_for_each(|(range, root)| check_body_hash(range.header, root))
     }
 
     fn find_validator(&self, _validators: &ValidatorState, public_key: &[u8]) -> Option<u16> {

@@ -2,38 +2,60 @@
 //!
 //! A proof is the chaining values of the maximal subtrees outside the range, from left to right. The
 //! body length, which the header states, fixes the shape of the tree, so a proof needs no structure.
-//! A subtree is identified by the byte range that it covers.
+//!
+//! The tree is computed level by level, which keeps the SIMD lanes full: nodes `2i` and `2i + 1` have the
+//! parent `i`, and a last node without a sibling moves up unchanged.
 //!
 //! All functions require provable ranges, and data and proofs of the matching lengths.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::VecDeque, ops::Range};
 
-use blake3::{
-    Hash, Hasher,
-    hazmat::{self, ChainingValue, HasherExt, Mode},
-};
+use blake3::{CHUNK_LEN, OUT_LEN, hazmat::ChainingValue};
 
-pub(super) const CHUNK_BYTES: u64 = blake3::CHUNK_LEN as u64;
+use super::node_hasher::{Node, hash_nodes};
 
-/// Returns the children of a `subtree` of more than one chunk.
-fn split_subtree(subtree: &Range<u64>) -> [Range<u64>; 2] {
-    let middle = subtree.start + hazmat::left_subtree_len(subtree.end - subtree.start);
-    [subtree.start..middle, middle..subtree.end]
+pub(super) const CHUNK_BYTES: u64 = CHUNK_LEN as u64;
+
+/// The nodes on one level of a body's tree that contain part of a range.
+#[derive(Clone, Copy)]
+pub(super) struct Span {
+    start: usize,
+    end: usize,
+    /// The number of nodes on the level.
+    level_width: usize,
 }
 
-fn is_disjoint(subtree: &Range<u64>, range: &Range<u64>) -> bool {
-    subtree.end <= range.start || range.end <= subtree.start
-}
+impl Span {
+    /// Returns the chunks of `range`. An empty body has one chunk.
+    pub(super) fn new(body_length: u64, range: &Range<u64>) -> Self {
+        let count_chunks = |byte_count: u64| byte_count.div_ceil(CHUNK_BYTES).max(1) as usize;
+        let start = (range.start / CHUNK_BYTES) as usize;
+        Self { start, end: count_chunks(range.end), level_width: count_chunks(body_length) }
+    }
 
-fn is_inside(subtree: &Range<u64>, range: &Range<u64>) -> bool {
-    range.start <= subtree.start && subtree.end <= range.end
-}
+    /// Returns the span's chunks, given the position of the range's bytes in a buffer.
+    pub(super) fn list_chunks(self, data_range: Range<usize>) -> impl Iterator<Item = Node> {
+        (self.start..self.end).map(move |index| {
+            let offset = data_range.start + (index - self.start) * CHUNK_LEN;
+            Node::new_chunk(offset, CHUNK_LEN.min(data_range.end - offset), index as u32, self.is_root())
+        })
+    }
 
-/// Hashes a whole subtree in one call, which lets BLAKE3 use its full SIMD width. `data` starts at the
-/// body offset `data_offset`.
-fn hash_subtree(subtree: &Range<u64>, data: &[u8], data_offset: u64) -> ChainingValue {
-    let bytes = &data[(subtree.start - data_offset) as usize..(subtree.end - data_offset) as usize];
-    Hasher::new().set_input_offset(subtree.start).update(bytes).finalize_non_root()
+    fn is_root(self) -> bool {
+        self.level_width == 1
+    }
+
+    fn has_left_sibling(self) -> bool {
+        self.start % 2 == 1
+    }
+
+    fn has_right_sibling(self) -> bool {
+        self.end % 2 == 1 && self.end < self.level_width
+    }
+
+    fn get_parents(self) -> Self {
+        Self { start: self.start / 2, end: self.end.div_ceil(2), level_width: self.level_width.div_ceil(2) }
+    }
 }
 
 /// Counts the siblings on the paths from the root to the first and the last chunk of `range`.
@@ -46,90 +68,91 @@ pub(super) fn get_proof_length(body_length: u64, range: &Range<u64>) -> u64 {
     let differing_bits = last_chunk ^ (body_length.saturating_sub(1) / CHUNK_BYTES);
     let right_count =
         differing_bits.checked_ilog2().map_or(0, |level| 1 + (!last_chunk & ((1 << level) - 1)).count_ones());
-    u64::from(left_count + right_count) * blake3::OUT_LEN as u64
+    u64::from(left_count + right_count) * OUT_LEN as u64
 }
 
-/// Returns the body hash that `data` at `range` and `proof` imply.
-pub(super) fn compute_root(body_length: u64, range: &Range<u64>, data: &[u8], proof: &[u8]) -> Hash {
-    if *range == (0..body_length) {
-        return blake3::hash(data);
-    }
-    let mut siblings = proof.as_chunks().0.iter();
-    let [left, right] =
-        split_subtree(&(0..body_length)).map(|child| fold_subtree(&child, range, data, &mut siblings));
-    hazmat::merge_subtrees_root(&left, &right, Mode::Hash)
+/// A range whose chunks are being merged into its body's hash.
+struct Fold<'a> {
+    range_index: usize,
+    span: Span,
+    /// The proof's unused siblings on each side.
+    left_siblings: &'a [ChainingValue],
+    right_siblings: &'a [ChainingValue],
+    /// The span's last node, if it moved up unchanged.
+    unpaired: Option<ChainingValue>,
 }
 
-fn fold_subtree(
-    subtree: &Range<u64>,
-    range: &Range<u64>,
-    data: &[u8],
-    siblings: &mut std::slice::Iter<'_, ChainingValue>,
-) -> ChainingValue {
-    if is_disjoint(subtree, range) {
-        *siblings.next().expect("the proof has the length that get_proof_length returns")
-    } else if is_inside(subtree, range) {
-        hash_subtree(subtree, data, range.start)
-    } else {
-        let [left, right] = split_subtree(subtree).map(|child| fold_subtree(&child, range, data, siblings));
-        hazmat::merge_subtrees_non_root(&left, &right, Mode::Hash)
+/// Returns the body hash that each of `ranges`, a span of chunks with its proof, implies. `values` holds the
+/// chaining values of all those chunks, in order.
+pub(super) fn compute_roots<'a>(
+    ranges: impl Iterator<Item = (Span, &'a [u8])>,
+    mut values: Vec<ChainingValue>,
+) -> Vec<ChainingValue> {
+    let start_fold = |(range_index, (span, proof)): (usize, (Span, &'a [u8]))| {
+        let (left_siblings, right_siblings) = proof.as_chunks().0.split_at(span.start.count_ones() as usize);
+        Fold { range_index, span, left_siblings, right_siblings, unpaired: None }
+    };
+    let mut folds: Vec<Fold> = ranges.enumerate().map(start_fold).collect();
+    let mut roots = vec![[0; OUT_LEN]; folds.len()];
+    let (mut children, mut parents) =
+        (Vec::with_capacity(values.len() + 2), Vec::with_capacity(values.len()));
+    while !folds.is_empty() {
+        let mut unread_values = &values[..];
+        folds.retain_mut(|fold| {
+            let span = fold.span;
+            let value_count = span.end - span.start - usize::from(fold.unpaired.is_some());
+            let span_values = unread_values.split_off(..value_count).expect("each node has a value");
+            if span.is_root() {
+                roots[fold.range_index] = span_values[0];
+                return false;
+            }
+            let first_child = children.len();
+            if span.has_left_sibling() {
+                children.extend(fold.left_siblings.split_off_last());
+            }
+            children.extend_from_slice(span_values);
+            children.extend(fold.unpaired);
+            if span.has_right_sibling() {
+                children.extend(fold.right_siblings.split_off_first());
+            }
+            fold.unpaired = if children.len() % 2 == 1 { children.pop() } else { None };
+            fold.span = span.get_parents();
+            parents.extend(list_parents(first_child..children.len(), fold.span.is_root()));
+            true
+        });
+        values = hash_nodes(&parents, &mut children.as_flattened());
+        children.clear();
+        parents.clear();
     }
+    roots
+}
+
+/// Returns the parent of each whole pair of `children`, which are indices in an array of chaining values.
+fn list_parents(children: Range<usize>, is_root: bool) -> impl Iterator<Item = Node> {
+    (0..children.len() / 2).map(move |pair| Node::new_parent((children.start + 2 * pair) * OUT_LEN, is_root))
 }
 
 /// Returns the hash of `body` and the proof of each of `ranges`. Each byte is hashed once.
-pub(super) fn prove_ranges(body: &[u8], ranges: &[Range<u64>]) -> (Hash, Vec<Vec<u8>>) {
-    let root = 0..body.len() as u64;
-    let mut boundaries: Vec<u64> = ranges.iter().flat_map(|range| [range.start, range.end]).collect();
-    boundaries.sort_unstable();
-    let mut tree = PartialTree { body, boundaries, values: BTreeMap::new() };
-    let body_hash = if tree.has_boundary_inside(&root) {
-        let [left, right] = split_subtree(&root).map(|child| tree.compute_value(&child));
-        hazmat::merge_subtrees_root(&left, &right, Mode::Hash)
-    } else {
-        blake3::hash(body)
-    };
-    let build_proof = |range| {
-        let mut proof = Vec::with_capacity(get_proof_length(root.end, range) as usize);
-        tree.append_siblings(&root, range, &mut proof);
-        proof
-    };
-    (body_hash, ranges.iter().map(build_proof).collect())
-}
-
-/// The children of every subtree that a range boundary cuts. They include every sibling of every proof.
-struct PartialTree<'a> {
-    body: &'a [u8],
-    /// The starts and ends of all ranges, in ascending order.
-    boundaries: Vec<u64>,
-    /// Chaining values by the (start, end) of their subtree.
-    values: BTreeMap<(u64, u64), ChainingValue>,
-}
-
-impl PartialTree<'_> {
-    fn has_boundary_inside(&self, subtree: &Range<u64>) -> bool {
-        let index = self.boundaries.partition_point(|&offset| offset <= subtree.start);
-        self.boundaries.get(index).is_some_and(|&offset| offset < subtree.end)
-    }
-
-    fn compute_value(&mut self, subtree: &Range<u64>) -> ChainingValue {
-        let value = if self.has_boundary_inside(subtree) {
-            let [left, right] = split_subtree(subtree).map(|child| self.compute_value(&child));
-            hazmat::merge_subtrees_non_root(&left, &right, Mode::Hash)
-        } else {
-            hash_subtree(subtree, self.body, 0)
-        };
-        self.values.insert((subtree.start, subtree.end), value);
-        value
-    }
-
-    fn append_siblings(&self, subtree: &Range<u64>, range: &Range<u64>, proof: &mut Vec<u8>) {
-        if is_inside(subtree, range) {
-            return;
+pub(super) fn prove_ranges(mut body: &[u8], ranges: &[Range<u64>]) -> (ChainingValue, Vec<Vec<u8>>) {
+    let body_length = body.len() as u64;
+    let chunks: Vec<Node> = Span::new(body_length, &(0..body_length)).list_chunks(0..body.len()).collect();
+    let mut level = hash_nodes(&chunks, &mut body);
+    let mut spans: Vec<Span> = ranges.iter().map(|range| Span::new(body_length, range)).collect();
+    let mut proofs = vec![VecDeque::new(); ranges.len()];
+    while level.len() > 1 {
+        for (span, proof) in spans.iter_mut().zip(&mut proofs) {
+            if span.has_left_sibling() {
+                proof.push_front(level[span.start - 1]);
+            }
+            if span.has_right_sibling() {
+                proof.push_back(level[span.end]);
+            }
+            *span = span.get_parents();
         }
-        if is_disjoint(subtree, range) {
-            proof.extend_from_slice(&self.values[&(subtree.start, subtree.end)]);
-        } else {
-            split_subtree(subtree).iter().for_each(|child| self.append_siblings(child, range, proof));
-        }
+        let parents: Vec<Node> = list_parents(0..level.len(), level.len() == 2).collect();
+        let mut next_level = hash_nodes(&parents, &mut level.as_flattened());
+        next_level.extend_from_slice(level.as_chunks::<2>().1);
+        level = next_level;
     }
+    (level[0], proofs.into_iter().map(|proof| Vec::from(proof).into_flattened()).collect())
 }

@@ -166,7 +166,7 @@ impl Ledger for RotatingLedger {
     }
 
     fn verify_body(&self, header: &Header, body: &[u8]) -> Result<(), BodyError> {
-        BodyError::check_length(header.height, body, header.body_length)?;
+        BodyError::check_length(header.height, body.len(), header.body_length)?;
         if Sha256::digest(body)[..] == header.compact[..HASH_BYTES] {
             Ok(())
         } else {
