@@ -7,8 +7,8 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, ensure};
 use cistern_testnet::runner::StopFlag;
 use cistern_testnet::runner::hosts::{
-    HostList, HostOptions, HostReport, TransferOptions, measure_transfer, merge_reports, prepare_host,
-    select_lost_hosts,
+    HostList, HostOptions, HostReport, MeasuredRates, TransferOptions, measure_transfer, merge_reports,
+    prepare_host, select_lost_hosts,
 };
 use cistern_testnet::scenario::Scenario;
 use clap::{Args, Subcommand};
@@ -44,6 +44,9 @@ pub enum HostCommand {
         /// Bound each joiner's downlink in limit_s by this result of `transfer`
         #[arg(long, value_name = "RATE")]
         downlink_mbit: Option<f64>,
+        /// Bound the sum of the honest stored nodes' uplinks in limit_s by this sum of results of `transfer`
+        #[arg(long, value_name = "RATE")]
+        supply_mbit: Option<f64>,
     },
     /// Print the indices of the machines that hold an epoch's rarest symbols
     SelectLoss {
@@ -70,9 +73,12 @@ pub enum HostCommand {
         /// The indices of the first and the last machine that downloads
         #[arg(long, required = true, num_args = 2, value_names = ["FIRST", "LAST"])]
         receivers: Vec<usize>,
-        /// The number of machines that each receiver downloads from
+        /// The indices of the first and the last machine that uploads
+        #[arg(long, required = true, num_args = 2, value_names = ["FIRST", "LAST"])]
+        senders: Vec<usize>,
+        /// The number of senders that each receiver downloads from
         #[arg(long, value_name = "N")]
-        senders: usize,
+        connections: usize,
         /// The length of the measurement, after 3 s of warm-up
         #[arg(long, value_name = "N", default_value_t = 10)]
         duration_s: u64,
@@ -136,11 +142,13 @@ pub fn run_host_command(command: HostCommand) -> Result<ExitCode> {
             let host = HostOptions { hosts, host_index, hash_cache_path: hash_cache };
             prepare_host(&scenario, &host, &work_dir, &StopFlag::register_signals()?)?;
         }
-        HostCommand::Merge { network, host_reports, report, downlink_mbit } => {
+        HostCommand::Merge { network, host_reports, report, downlink_mbit, supply_mbit } => {
             ensure!(downlink_mbit.is_none_or(|rate| rate > 0.0), "--downlink-mbit is not a positive number");
+            ensure!(supply_mbit.is_none_or(|rate| rate > 0.0), "--supply-mbit is not a positive number");
             let (scenario, hosts) = network.read_files()?;
             let reports: Vec<_> = host_reports.iter().map(|path| read_report(path)).collect::<Result<_>>()?;
-            let merged = merge_reports(&scenario, &hosts, &reports, downlink_mbit)?;
+            let merged =
+                merge_reports(&scenario, &hosts, &reports, MeasuredRates { downlink_mbit, supply_mbit })?;
             return publish_report(&merged, merged.report.has_passed(), report);
         }
         HostCommand::SelectLoss { network, count, hash_cache } => {
@@ -149,12 +157,21 @@ pub fn run_host_command(command: HostCommand) -> Result<ExitCode> {
                 .iter()
                 .for_each(|index| println!("{index}"));
         }
-        HostCommand::Transfer { hosts, host_index, start_time, receivers, senders, duration_s } => {
+        HostCommand::Transfer {
+            hosts,
+            host_index,
+            start_time,
+            receivers,
+            senders,
+            connections,
+            duration_s,
+        } => {
             let options = TransferOptions {
                 hosts: HostList::read_file(&hosts)?,
                 host_index,
                 receivers: receivers[0]..=receivers[1],
-                sender_count: senders,
+                senders: senders[0]..=senders[1],
+                connection_count: connections,
                 start_unix_s: start_time,
                 duration_s,
             };

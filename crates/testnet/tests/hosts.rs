@@ -179,8 +179,10 @@ fn loss_spares_liars_and_joiners() {
 #[test]
 fn transfer_reports_a_rate_on_receivers_only() {
     let hosts = Hosts::create(3, SCENARIO);
-    let options =
-        format!("--receivers 0 0 --senders 1 --duration-s 1 --start-time {}", hosts.start_unix_s + 4);
+    let options = format!(
+        "--receivers 0 0 --senders 1 1 --connections 1 --duration-s 1 --start-time {}",
+        hosts.start_unix_s + 4
+    );
     let children = [0, 1].map(|index| {
         hosts
             .create_command(&format!("transfer --host-index {index} {options}"))

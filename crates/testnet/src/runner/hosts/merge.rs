@@ -32,8 +32,33 @@ pub struct MergedReport {
     pub host_cpu_fractions: Percentiles,
     /// The most connections that each joiner had until it was ready, by group.
     pub peak_peer_counts: BTreeMap<String, Percentiles>,
-    /// The measured transfer rate that bounds each joiner's downlink in `limit_s`.
-    pub measured_downlink_mbit: Option<f64>,
+    /// The bounds on the links in `limit_s`.
+    #[serde(flatten)]
+    pub measured_rates: MeasuredRates,
+}
+
+/// What plain transfers reached between the machines.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct MeasuredRates {
+    /// The rate into one joiner's machine.
+    #[serde(rename = "measured_downlink_mbit")]
+    pub downlink_mbit: Option<f64>,
+    /// The rate out of all machines with honest stored nodes together, of which each node gets an equal part.
+    #[serde(rename = "measured_supply_mbit")]
+    pub supply_mbit: Option<f64>,
+}
+
+impl MeasuredRates {
+    fn limit_links(self, plans: &mut [(usize, NodePlan)]) {
+        let is_supplier = |plan: &NodePlan| plan.group.is_honest() && !plan.group.is_joiner();
+        let supplier_count = plans.iter().filter(|(_, plan)| is_supplier(plan)).count();
+        let uplink_mbit = self.supply_mbit.map(|rate_mbit| rate_mbit / supplier_count as f64);
+        for (_, NodePlan { profile, .. }) in plans {
+            profile.uplink_mbit = profile.uplink_mbit.into_iter().chain(uplink_mbit).reduce(f64::min);
+            profile.downlink_mbit =
+                profile.downlink_mbit.into_iter().chain(self.downlink_mbit).reduce(f64::min);
+        }
+    }
 }
 
 impl Display for MergedReport {
@@ -53,7 +78,7 @@ pub fn merge_reports(
     scenario: &Scenario,
     hosts: &HostList,
     reports: &[HostReport],
-    measured_downlink_mbit: Option<f64>,
+    measured_rates: MeasuredRates,
 ) -> Result<MergedReport> {
     let host_cpu_fractions = Percentiles::compute(reports.iter().map(|report| report.host_cpu_fraction))
         .context("there is no report to merge")?;
@@ -67,10 +92,7 @@ pub fn merge_reports(
     (0..block_count.saturating_sub(chain.get_block_count()))
         .for_each(|index| chain.append_live_block(start_unix_ms + index * scenario.ledger.block_interval_ms));
     let mut plans = Placement::compute(scenario, &chain, hosts, Path::new(""))?.nodes;
-    for (_, plan) in &mut plans {
-        let rates_mbit = plan.profile.downlink_mbit.into_iter().chain(measured_downlink_mbit);
-        plan.profile.downlink_mbit = rates_mbit.reduce(f64::min);
-    }
+    measured_rates.limit_links(&mut plans);
 
     let violations = ViolationLog::default();
     for violation in reports.iter().flat_map(|report| &report.checkpoint.violations) {
@@ -96,7 +118,7 @@ pub fn merge_reports(
         resumed_hosts: resumed_reports.map(|report| report.host_index).collect(),
         host_cpu_fractions,
         peak_peer_counts: summarize_peer_counts(&plans, &reports_by_host),
-        measured_downlink_mbit,
+        measured_rates,
     })
 }
 

@@ -19,7 +19,7 @@ use anyhow::{Context, Result};
 
 pub use host_report::HostReport;
 pub use loss::select_lost_hosts;
-pub use merge::{MergedReport, merge_reports};
+pub use merge::{MeasuredRates, MergedReport, merge_reports};
 pub use placement::HostList;
 pub use transfer::{TransferOptions, measure_transfer};
 

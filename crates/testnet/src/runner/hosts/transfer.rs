@@ -28,10 +28,12 @@ pub struct TransferOptions {
     pub hosts: HostList,
     /// This machine's index in `hosts`.
     pub host_index: usize,
-    /// The indices of the machines that download. All machines upload.
+    /// The indices of the machines that download.
     pub receivers: RangeInclusive<usize>,
-    /// The number of machines, evenly spaced in `hosts`, that each receiver downloads from.
-    pub sender_count: usize,
+    /// The indices of the machines that upload.
+    pub senders: RangeInclusive<usize>,
+    /// The number of senders, evenly spaced, that each receiver downloads from.
+    pub connection_count: usize,
     /// When the receivers connect.
     pub start_unix_s: u64,
     /// The length of the measurement, at most 60.
@@ -40,17 +42,13 @@ pub struct TransferOptions {
 
 /// Serves the receivers until the end of the measurement. On a receiver, returns its download rate in Mbit/s.
 pub fn measure_transfer(options: &TransferOptions) -> Result<Option<f64>> {
-    let TransferOptions { hosts, host_index, sender_count, duration_s, .. } = options;
+    let TransferOptions { hosts, host_index, duration_s, .. } = options;
     let (ips, own_ip) = (hosts.get_addresses(), hosts.get_address(*host_index)?);
     ensure!(
         (1..=MAX_DURATION_S).contains(duration_s),
         "--duration-s is {duration_s}, expected 1 to {MAX_DURATION_S}"
     );
-    ensure!(
-        (1..ips.len()).contains(sender_count),
-        "--senders is {sender_count}, expected 1 to {}",
-        ips.len() - 1
-    );
+    let sender_ips = select_senders(options)?;
     let start_unix_ms = options.start_unix_s.saturating_mul(1000);
     ensure!(get_unix_ms() < start_unix_ms, "--start-time {} is in the past", options.start_unix_s);
     let end_unix_ms = start_unix_ms.saturating_add(WARM_UP_MS + duration_s * 1000);
@@ -58,10 +56,8 @@ pub fn measure_transfer(options: &TransferOptions) -> Result<Option<f64>> {
     listener.set_nonblocking(true)?;
 
     thread::scope(|scope| {
-        let receiver_count = if options.receivers.contains(host_index) { *sender_count } else { 0 };
-        let downloads: Vec<_> = (0..receiver_count)
-            .map(|index| ips[(host_index + 1 + index * (ips.len() - 1) / sender_count) % ips.len()])
-            .map(|sender_ip| {
+        let downloads: Vec<_> = (sender_ips.iter())
+            .map(|&sender_ip| {
                 scope.spawn(move || receive_bytes(own_ip, sender_ip, start_unix_ms, end_unix_ms))
             })
             .collect();
@@ -76,8 +72,26 @@ pub fn measure_transfer(options: &TransferOptions) -> Result<Option<f64>> {
         let byte_counts =
             downloads.into_iter().map(|thread| thread.join().expect("a download does not panic"));
         let byte_count = byte_counts.sum::<Result<u64>>()?;
-        Ok((receiver_count > 0).then(|| byte_count as f64 * 8e-6 / *duration_s as f64))
+        Ok((!sender_ips.is_empty()).then(|| byte_count as f64 * 8e-6 / *duration_s as f64))
     })
+}
+
+/// Returns the machines that this one downloads from. Consecutive receivers start at consecutive senders, so
+/// the senders get equal loads.
+fn select_senders(options: &TransferOptions) -> Result<Vec<IpAddr>> {
+    let TransferOptions { hosts, host_index, receivers, senders, connection_count, .. } = options;
+    if !receivers.contains(host_index) {
+        return Ok(Vec::new());
+    }
+    let indices = senders.clone().filter(|index| index != host_index);
+    let ips: Vec<_> = indices.map(|index| hosts.get_address(index)).collect::<Result<_>>()?;
+    ensure!(
+        (1..=ips.len()).contains(connection_count),
+        "--connections is {connection_count}, expected 1 to {}",
+        ips.len()
+    );
+    let get_ip = |index| ips[(host_index + index * ips.len() / connection_count) % ips.len()];
+    Ok((0..*connection_count).map(get_ip).collect())
 }
 
 /// An error only ends this transfer, and is visible in the receiver's rate.
