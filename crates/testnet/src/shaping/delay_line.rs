@@ -6,10 +6,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::time::{Instant, sleep_until};
 
+use super::TIMER_GRANULARITY;
+
 /// The window of a connection that has delivered nothing recently.
 const MIN_WINDOW_BYTES: f64 = (256 << 10) as f64;
-/// The granularity of tokio's timers, by which every delay can be longer.
-const TIMER_GRANULARITY: Duration = Duration::from_millis(1);
 
 /// Holds each chunk for a fixed time.
 ///

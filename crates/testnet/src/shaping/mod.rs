@@ -22,13 +22,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cistern_node::ByteStream;
+use parking_lot::Mutex;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio_util::sync::PollSender;
 
-use self::link::Link;
+use self::link::{Link, MAX_QUANTUM_BYTES};
 use self::relay::Relay;
 use self::stream::ShapedStream;
 use crate::profile::NodeProfile;
@@ -36,6 +37,8 @@ use crate::shared::LinkFaults;
 use crate::shared_cache::{MAX_STATE_AGE, SharedCache};
 
 const BYTES_PER_S_PER_MBIT: f64 = 125_000.0;
+/// The granularity of tokio's timers, by which every delay can be longer.
+const TIMER_GRANULARITY: Duration = Duration::from_millis(1);
 
 /// Setting a size stops the kernel from growing the buffer to megabytes, which would hide a slow downlink
 /// from the senders. The kernel doubles the value, which makes room for two loopback segments.
@@ -54,6 +57,8 @@ pub struct Shaper {
     round_trip_time: Duration,
     uplink: Link,
     downlink: Link,
+    /// Shared by the connections, so that an idle one holds no memory and a read allocates only its size.
+    read_buffer: Mutex<Vec<u8>>,
     /// `None` for a node that no event lists.
     faults: Option<SharedCache<LinkFaults>>,
 }
@@ -68,6 +73,7 @@ impl Shaper {
             round_trip_time: Duration::from_secs_f64(profile.rtt_ms / 1000.0),
             uplink: Link::default(),
             downlink: Link::default(),
+            read_buffer: Mutex::new(Vec::with_capacity(MAX_QUANTUM_BYTES)),
             faults: profile.has_link_faults.then(|| SharedCache::new(profile.shared_directory.clone())),
         })
     }

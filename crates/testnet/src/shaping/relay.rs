@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::task::{Poll, ready};
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{BufMut, Bytes};
 use futures_util::{StreamExt, stream};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
@@ -61,11 +61,14 @@ impl Relay {
     ) -> io::Result<()> {
         let uplink = &self.shaper.uplink;
         while let Some(mut chunk) = outbound.recv().await {
+            let chunk_bytes = chunk.len();
             while !chunk.is_empty() {
                 self.shaper.wait_until_reachable(self.remote_ip).await;
                 let rate = self.shaper.get_rate(self.shaper.uplink_mbit);
                 let quantum = chunk.split_to(chunk.len().min(uplink.get_quantum_bytes(rate)));
-                uplink.transmit(quantum.len(), rate).await;
+                if quantum.len() < chunk_bytes || !uplink.pass_packet(chunk_bytes, rate) {
+                    uplink.transmit(quantum.len(), rate).await;
+                }
                 writer.write_all(&quantum).await?;
             }
         }
@@ -106,16 +109,19 @@ impl Relay {
     async fn read_chunk(&self, reader: &mut (impl AsyncRead + Unpin)) -> Bytes {
         let (shaper, downlink) = (&self.shaper, &self.shaper.downlink);
         let chunk = poll_fn(|context| {
-            // The buffer is allocated in each poll, so that an idle connection holds none.
-            let mut buffer =
-                Vec::with_capacity(downlink.get_quantum_bytes(shaper.get_rate(shaper.downlink_mbit)));
-            let _ = ready!(poll_read_buf(Pin::new(&mut *reader), context, &mut buffer));
-            buffer.shrink_to_fit();
-            Poll::Ready(Bytes::from(buffer))
+            let mut buffer = shaper.read_buffer.lock();
+            buffer.clear();
+            let mut quantum =
+                (&mut *buffer).limit(downlink.get_quantum_bytes(shaper.get_rate(shaper.downlink_mbit)));
+            let _ = ready!(poll_read_buf(Pin::new(&mut *reader), context, &mut quantum));
+            Poll::Ready(Bytes::copy_from_slice(&buffer))
         })
         .await;
         shaper.wait_until_reachable(self.remote_ip).await;
-        downlink.transmit(chunk.len(), shaper.get_rate(shaper.downlink_mbit)).await;
+        let rate = shaper.get_rate(shaper.downlink_mbit);
+        if !downlink.pass_packet(chunk.len(), rate) {
+            downlink.transmit(chunk.len(), rate).await;
+        }
         chunk
     }
 }

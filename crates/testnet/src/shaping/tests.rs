@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::net::TcpListener;
@@ -15,6 +14,8 @@ const LOCAL_IP: IpAddr = IpAddr::V4(std::net::Ipv4Addr::new(127, 1, 0, 1));
 const REMOTE_IP: IpAddr = IpAddr::V4(std::net::Ipv4Addr::new(127, 2, 0, 1));
 const SOCKET_BUFFER_BYTES: usize = 64 << 10;
 const SECOND: Duration = Duration::from_secs(1);
+/// The whole rate, with room for the rounding of a division.
+const MAX_FRACTION: f64 = 1.0 + 1e-9;
 
 /// The time and size of each read.
 type ReadLog = Arc<Mutex<Vec<(Instant, usize)>>>;
@@ -52,15 +53,17 @@ fn start_transfer(mut writer: impl ByteStream, mut reader: impl ByteStream) -> R
     log
 }
 
-fn count_bytes(logs: &[ReadLog], start: Instant, duration: Duration) -> f64 {
-    let count_log = |log: &ReadLog| -> usize {
-        log.lock()
-            .iter()
-            .filter(|(time, _)| (start..start + duration).contains(time))
-            .map(|(_, size)| size)
-            .sum()
-    };
-    logs.iter().map(count_log).sum::<usize>() as f64
+/// Returns the bytes per second from the first read after `start` to the first one at least `duration` later.
+/// Bytes arrive a turn at a time, so an interval that ends between reads would count a turn too few or too many.
+fn measure_rate(logs: &[ReadLog], start: Instant, duration: Duration) -> f64 {
+    let reads: Vec<(Instant, usize)> = logs.iter().flat_map(|log| log.lock().clone()).collect();
+    let find_read =
+        |from: Instant| reads.iter().map(|read| read.0).filter(|time| *time >= from).min().unwrap();
+    let first = find_read(start);
+    let last = find_read(first + duration);
+    let byte_count: usize =
+        reads.iter().filter(|read| first < read.0 && read.0 <= last).map(|read| read.1).sum();
+    byte_count as f64 / (last - first).as_secs_f64()
 }
 
 /// Returns how many bytes `writer` accepts before it blocks for a second.
@@ -88,18 +91,18 @@ async fn saturated_link_carries_its_rate_in_equal_shares() {
                 },
             )
             .collect();
-        sleep(4 * SECOND).await;
+        sleep(5 * SECOND).await;
 
         let rate = mbit * BYTES_PER_S_PER_MBIT;
         for offset_ms in (0..3000).step_by(37) {
-            let byte_count = count_bytes(&logs, start + Duration::from_millis(offset_ms), SECOND);
-            assert!(byte_count <= rate, "{mbit} Mbit/s carried {byte_count} bytes from {offset_ms} ms");
+            let fraction = measure_rate(&logs, start + Duration::from_millis(offset_ms), SECOND) / rate;
+            assert!(
+                (0.99..=MAX_FRACTION).contains(&fraction),
+                "{fraction} of {mbit} Mbit/s from {offset_ms} ms"
+            );
         }
-        let total_bytes = count_bytes(&logs, start, 4 * SECOND);
-        assert!(total_bytes >= 0.99 * 4.0 * rate, "{mbit} Mbit/s carried {total_bytes} bytes in 4 s");
         for log in logs.chunks(1) {
-            let share =
-                count_bytes(log, start + SECOND, 3 * SECOND) * f64::from(connection_count) / (3.0 * rate);
+            let share = measure_rate(log, start + SECOND, 3 * SECOND) * f64::from(connection_count) / rate;
             assert!((0.97..1.03).contains(&share), "a connection got {share} of its share of {mbit} Mbit/s");
         }
     }
@@ -116,6 +119,31 @@ async fn idle_link_allows_no_burst() {
         peer.read_exact(&mut [0; 50_000]).await.unwrap();
         assert!((50..=51).contains(&start.elapsed().as_millis()), "{:?}", start.elapsed());
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_message_passes_between_turns() {
+    let shaper = Shaper::new(&NodeProfile { uplink_mbit: Some(8.0), ..create_profile() });
+    let (busy_node, busy_peer) = open_connection(&shaper, REMOTE_IP);
+    start_transfer(busy_node, busy_peer);
+    let (mut node, mut peer) = open_connection(&shaper, REMOTE_IP);
+    sleep(Duration::from_millis(10)).await;
+    let start = Instant::now();
+    node.write_all(&[0; 100]).await.unwrap();
+    peer.read_exact(&mut [0; 100]).await.unwrap();
+    assert_eq!(start.elapsed(), Duration::ZERO);
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_messages_do_not_exceed_the_rate() {
+    let shaper = Shaper::new(&NodeProfile { uplink_mbit: Some(8.0), ..create_profile() });
+    let (mut node, mut peer) = open_connection(&shaper, REMOTE_IP);
+    let start = Instant::now();
+    for _ in 0..5000 {
+        node.write_all(&[0; 100]).await.unwrap();
+        peer.read_exact(&mut [0; 100]).await.unwrap();
+    }
+    assert!((499..=501).contains(&start.elapsed().as_millis()), "{:?}", start.elapsed());
 }
 
 #[tokio::test(start_paused = true)]
@@ -136,8 +164,8 @@ async fn rtt_does_not_limit_throughput() {
     let shaper = Shaper::new(&NodeProfile { rtt_ms: 200.0, downlink_mbit: Some(400.0), ..create_profile() });
     let (node, peer) = open_connection(&shaper, REMOTE_IP);
     let (start, log) = (Instant::now(), start_transfer(peer, node));
-    sleep(4 * SECOND).await;
-    let fraction = count_bytes(&[log], start + 2 * SECOND, 2 * SECOND) / (2.0 * 400.0 * BYTES_PER_S_PER_MBIT);
+    sleep(5 * SECOND).await;
+    let fraction = measure_rate(&[log], start + 2 * SECOND, 2 * SECOND) / (400.0 * BYTES_PER_S_PER_MBIT);
     assert!(fraction >= 0.99, "{fraction}");
 }
 
@@ -150,8 +178,8 @@ async fn blocked_connection_buffers_little_and_leaves_link_to_others() {
 
     let (node, peer) = open_connection(&shaper, REMOTE_IP);
     let (start, log) = (Instant::now(), start_transfer(node, peer));
-    sleep(2 * SECOND).await;
-    assert!(count_bytes(&[log], start, 2 * SECOND) >= 1.98e6);
+    sleep(3 * SECOND).await;
+    assert!(measure_rate(&[log], start, 2 * SECOND) >= 0.99e6);
 }
 
 #[tokio::test(start_paused = true)]
@@ -166,8 +194,8 @@ async fn throttle_applies_to_both_directions_until_undone() {
         let start = Instant::now() + 2 * SECOND;
         sleep(4 * SECOND).await;
         for log in logs.chunks(1) {
-            let fraction = count_bytes(log, start, 2 * SECOND) / (2.0 * mbit * BYTES_PER_S_PER_MBIT);
-            assert!((0.99..=1.0).contains(&fraction), "{fraction} of {mbit} Mbit/s");
+            let fraction = measure_rate(log, start, SECOND) / (mbit * BYTES_PER_S_PER_MBIT);
+            assert!((0.99..=MAX_FRACTION).contains(&fraction), "{fraction} of {mbit} Mbit/s");
         }
     }
 }
