@@ -15,6 +15,12 @@ const SEARCH_OUTBOUND_COUNT: usize = 24;
 const REPLACEMENT_INTERVAL: Duration = Duration::from_secs(1);
 /// At most one connection in this many is replaced in each interval.
 const CONNECTIONS_PER_REPLACEMENT: usize = 24;
+/// While the current peers suffice, each replacement beyond one in an interval needs this many verified droplets.
+/// A connection costs about as many packets as four droplets, and in a mass join, where every peer is slow, the
+/// substitute is no better (journal/scale-runs.md).
+const DROPLETS_PER_REPLACEMENT: u64 = 32;
+/// The replacements that a node may make before it has verified any droplet.
+const INITIAL_REPLACEMENT_COUNT: u64 = 100;
 /// A peer is replaced as slow if it takes this many typical latencies.
 const SLOW_PEER_FACTOR: f64 = 4.0;
 const SLOW_REASON: &str = "is slow";
@@ -35,6 +41,8 @@ pub(crate) enum PeerNeed {
 #[derive(Debug, Default)]
 pub(crate) struct PeerDemand {
     replace_at: Duration,
+    /// The replacements that verified droplets have paid for.
+    paid_count: u64,
 }
 
 impl PeerDemand {
@@ -70,14 +78,25 @@ impl PeerDemand {
         // A peer that is only slow still adds to the rate, so it goes after those that supply nothing.
         replaced.sort_unstable_by_key(|&(connection, reason)| (reason == SLOW_REASON, connection));
         replaced.truncate(connected_count.div_ceil(CONNECTIONS_PER_REPLACEMENT));
+        if !is_short {
+            let earned_count =
+                context.verified_bytes / (DROPLETS_PER_REPLACEMENT * get_droplet_bytes(context));
+            let credit_count = INITIAL_REPLACEMENT_COUNT + earned_count - self.paid_count;
+            replaced.truncate(1 + credit_count as usize);
+            self.paid_count += replaced.len().saturating_sub(1) as u64;
+        }
         for (connection, reason) in replaced {
             context.peering.drop_peer(context.now, connection, reason, &mut context.actions);
         }
     }
 }
 
+fn get_droplet_bytes(context: &Context) -> u64 {
+    context.config.coding.epoch_bytes.div_ceil(u64::from(context.config.coding.symbol_count))
+}
+
 fn find_replacement_reason(context: &Context, peer: &Peer, need: PeerNeed) -> Option<&'static str> {
-    let request_bytes = context.config.coding.epoch_bytes / u64::from(context.config.coding.symbol_count);
+    let request_bytes = get_droplet_bytes(context);
     let slow_time_s = SLOW_PEER_FACTOR * context.requests.get_typical_latency_s(request_bytes);
     match need {
         PeerNeed::Following => None,
