@@ -107,14 +107,6 @@ struct PartialPayload {
     part_remaining_bytes: usize,
 }
 
-/// Where the next bytes of the stream belong, for a caller that can write them there without a copy.
-pub struct PayloadWindow<'a> {
-    /// The rest of the payload. The caller may overwrite all of it.
-    pub bytes: &'a mut [u8],
-    /// How many of the next bytes of the stream belong at the start of `bytes`.
-    pub part_remaining_bytes: usize,
-}
-
 /// Turns the bytes received on one connection into messages.
 ///
 /// It allocates a payload only for an outstanding request and within that request's limit. Otherwise it holds
@@ -154,16 +146,17 @@ impl FrameDecoder {
         self.payload.as_ref().map_or(0, |payload| payload.buffer.len() - payload.received_bytes)
     }
 
+    /// Returns how many of the next bytes of the stream belong to a data part.
+    pub fn get_missing_part_bytes(&self) -> usize {
+        self.payload.as_ref().map_or(0, |payload| payload.part_remaining_bytes)
+    }
+
     /// Consumes `input` up to the end of the next message. It returns `None` when `input` is used up.
     pub fn decode_next(&mut self, input: &mut &[u8]) -> Result<Option<Message>, WireError> {
         while !input.is_empty() {
-            let message = match self.get_payload_window() {
-                Some(window) => {
-                    let bytes = take_prefix(input, window.part_remaining_bytes);
-                    window.bytes[..bytes.len()].copy_from_slice(bytes);
-                    self.advance_payload(bytes.len())
-                }
-                None => self.decode_frame(input)?,
+            let message = match self.get_missing_part_bytes() {
+                0 => self.decode_frame(input)?,
+                part_bytes => self.extend_payload(take_prefix(input, part_bytes)),
             };
             if message.is_some() {
                 return Ok(message);
@@ -172,20 +165,12 @@ impl FrameDecoder {
         Ok(None)
     }
 
-    /// Returns the destination of the next bytes of the stream, if they belong to a data part.
-    pub fn get_payload_window(&mut self) -> Option<PayloadWindow<'_>> {
-        let payload = self.payload.as_mut().filter(|payload| payload.part_remaining_bytes > 0)?;
-        let bytes = &mut payload.buffer[payload.received_bytes..];
-        Some(PayloadWindow { bytes, part_remaining_bytes: payload.part_remaining_bytes })
-    }
-
-    /// Counts `byte_count` bytes as written to the [`PayloadWindow`], at most its `part_remaining_bytes`.
-    /// Returns the message if that completes the payload.
-    pub fn advance_payload(&mut self, byte_count: usize) -> Option<Message> {
+    /// Appends `bytes` of a data part, and returns the message if that completes the payload.
+    fn extend_payload(&mut self, bytes: &[u8]) -> Option<Message> {
         let payload = self.payload.as_mut()?;
-        assert!(byte_count <= payload.part_remaining_bytes, "byte_count exceeds the data part");
-        payload.part_remaining_bytes -= byte_count;
-        payload.received_bytes += byte_count;
+        payload.buffer[payload.received_bytes..][..bytes.len()].copy_from_slice(bytes);
+        payload.part_remaining_bytes -= bytes.len();
+        payload.received_bytes += bytes.len();
         let complete = self.payload.take_if(|payload| payload.received_bytes == payload.buffer.len())?;
         Some(Message::Data { id: complete.id, payload: complete.buffer })
     }
@@ -240,7 +225,7 @@ impl FrameDecoder {
         let buffer = self.pool.take(payload_bytes as usize);
         self.payload = Some(PartialPayload { id, buffer, received_bytes: 0, part_remaining_bytes: 0 });
         // An empty payload has no parts, so it is already complete.
-        Ok(self.advance_payload(0))
+        Ok(self.extend_payload(&[]))
     }
 
     fn start_part(&mut self, length: usize) -> Result<(), WireError> {

@@ -4,6 +4,7 @@
 //! a socket and the protocol, so a peer can only send as fast as it is read, and all connections share one
 //! buffer that stays in the CPU cache. An idle connection holds no buffer.
 
+mod cipher;
 mod connection;
 mod connector;
 mod counters;
@@ -27,6 +28,7 @@ use std::task::{Context, Poll};
 use cistern_code::BufferPool;
 use cistern_protocol::wire::WireError;
 use cistern_protocol::{ConnectionId, Control, Event, Message, Request, RequestId};
+use memmap2::MmapMut;
 use rustc_hash::FxHashMap;
 use tokio::task::JoinSet;
 
@@ -82,12 +84,11 @@ enum ConnectionError {
     Wire(#[from] WireError),
 }
 
-/// What the connections use in turn. The buffers hold nothing from one turn to the next.
+/// What the connections use in turn. The buffer holds nothing from one turn to the next.
 struct SharedIo {
-    /// The records of one read or one write.
-    ciphertext: Vec<u8>,
-    /// One decrypted record that is not all payload.
-    plaintext: Vec<u8>,
+    /// The records of one read or one write. It must start at a page: the kernel copies with `rep movsb`, which
+    /// on AMD Zen 3 is three times slower at the page offset 16 of a large `Vec` (journal/fast-path.md).
+    ciphertext: MmapMut,
     upload_limit: RateLimit,
     download_limit: RateLimit,
     counters: Arc<TrafficCounters>,
@@ -120,8 +121,7 @@ impl Transport {
             unflushed: Vec::new(),
             events: Vec::new(),
             shared: SharedIo {
-                ciphertext: vec![0; writer::MAX_WRITE_BYTES],
-                plaintext: vec![0; record::MAX_RECORD_BYTES],
+                ciphertext: MmapMut::map_anon(writer::MAX_WRITE_BYTES)?,
                 upload_limit: RateLimit::new(config.upload_limit),
                 download_limit: RateLimit::new(config.download_limit),
                 counters,
@@ -181,8 +181,8 @@ impl Transport {
 
     /// Does one batch of I/O and returns its events.
     ///
-    /// The batch is empty if bytes moved but completed nothing. The caller should yield to the runtime between
-    /// batches, since that is when the runtime learns which sockets are ready.
+    /// The batch is empty if bytes moved but completed nothing. The caller should yield to the runtime often,
+    /// since that is when the runtime learns which sockets are ready.
     pub fn poll_events(&mut self, context: &mut Context<'_>) -> Poll<Vec<Event>> {
         self.flush_queues();
         self.run_turns();

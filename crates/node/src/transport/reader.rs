@@ -76,10 +76,10 @@ impl Reader {
         shared.download_limit.charge(read_bytes, &mut self.pause);
 
         partial_record.copy_from_slice(&self.partial_record);
-        let mut input = &shared.ciphertext[..self.partial_record.len() + read_bytes];
+        let mut input = &mut shared.ciphertext[..self.partial_record.len() + read_bytes];
         let mut control_bytes = 0;
         while let Some(record) = Record::split_off(&mut input)? {
-            control_bytes += self.decode_record(&record, &mut shared.plaintext, &mut handle_message)?;
+            control_bytes += self.decode_record(record, &mut handle_message)?;
         }
         self.partial_record = input.to_vec();
         self.control_limit.charge(control_bytes, &mut self.pause);
@@ -95,25 +95,12 @@ impl Reader {
     /// Decrypts and decodes one record, and returns the bytes to charge to `control_limit`.
     fn decode_record(
         &mut self,
-        record: &Record<'_>,
-        plaintext: &mut [u8],
+        record: Record<'_>,
         handle_message: &mut impl FnMut(Message),
     ) -> Result<usize, ConnectionError> {
-        // A record that lies within a data part is decrypted straight into the payload. Its content type
-        // lands on the payload's next byte, which the next record overwrites.
-        let plaintext_bytes = record.get_plaintext_bytes();
-        if let Some(window) = self.decoder.get_payload_window()
-            && plaintext_bytes <= window.bytes.len().min(window.part_remaining_bytes + 1)
-        {
-            let content_bytes = self.key.open(record, window.bytes)?;
-            self.decoder.advance_payload(content_bytes).into_iter().for_each(handle_message);
-            return Ok(plaintext_bytes - content_bytes);
-        }
-
-        let payload_bytes = self.decoder.get_payload_window().map_or(0, |window| window.part_remaining_bytes);
-        let mut control_bytes = plaintext_bytes.saturating_sub(payload_bytes);
-        let content_bytes = self.key.open(record, plaintext)?;
-        let mut content = &plaintext[..content_bytes];
+        let mut control_bytes =
+            record.get_plaintext_bytes().saturating_sub(self.decoder.get_missing_part_bytes());
+        let mut content = self.key.open(record)?;
         while let Some(message) = self.decoder.decode_next(&mut content)? {
             if matches!(message, Message::Control(_)) {
                 control_bytes += CONTROL_FRAME_COST_BYTES;

@@ -1,14 +1,14 @@
 //! TLS 1.3 record protection (RFC 8446, section 5.2) with AES-128-GCM.
 //!
-//! rustls's own record layer copies through buffers that each connection keeps. This one encrypts out of a
-//! payload and decrypts into one (journal/transport.md).
+//! rustls's own record layer copies through buffers that each connection keeps. With this one, all
+//! connections share one buffer (journal/transport.md).
 
-use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use rustls::ConnectionTrafficSecrets;
+
+use super::cipher::{Cipher, NONCE_BYTES, TAG_BYTES};
 
 pub(super) const RECORD_HEADER_BYTES: usize = 5;
 pub(super) const MAX_CONTENT_BYTES: usize = 1 << 14;
-const TAG_BYTES: usize = 16;
 
 /// What a record adds to its content: the header, the content type and the tag.
 pub(super) const RECORD_OVERHEAD_BYTES: usize = RECORD_HEADER_BYTES + 1 + TAG_BYTES;
@@ -48,19 +48,19 @@ pub(super) const fn get_sealed_bytes(content_bytes: usize) -> usize {
 }
 
 /// One whole encrypted record.
-pub(super) struct Record<'a>(&'a [u8]);
+pub(super) struct Record<'a>(&'a mut [u8]);
 
 impl<'a> Record<'a> {
     /// Takes the first record from `input`, if all of it is there.
-    pub(super) fn split_off(input: &mut &'a [u8]) -> Result<Option<Self>, RecordError> {
+    pub(super) fn split_off(input: &mut &'a mut [u8]) -> Result<Option<Self>, RecordError> {
         let Some(record_bytes) = input.first_chunk().map(get_record_bytes) else { return Ok(None) };
         if !(RECORD_OVERHEAD_BYTES..=MAX_RECORD_BYTES).contains(&record_bytes) {
             return Err(RecordError::InvalidLength(record_bytes));
         }
-        Ok(input.split_off(..record_bytes).map(Self))
+        Ok(input.split_off_mut(..record_bytes).map(Self))
     }
 
-    /// Returns the output size that [`RecordKey::open`] needs. It exceeds the content by at least one byte.
+    /// Returns the size of the content with its type and padding.
     pub(super) fn get_plaintext_bytes(&self) -> usize {
         self.0.len() - RECORD_HEADER_BYTES - TAG_BYTES
     }
@@ -68,8 +68,8 @@ impl<'a> Record<'a> {
 
 /// The key and sequence number of one direction of a connection.
 pub(super) struct RecordKey {
-    key: LessSafeKey,
-    iv: [u8; NONCE_LEN],
+    cipher: Cipher,
+    iv: [u8; NONCE_BYTES],
     sequence_number: u64,
 }
 
@@ -78,10 +78,10 @@ impl RecordKey {
         (sequence_number, secrets): (u64, ConnectionTrafficSecrets),
     ) -> Result<Self, rustls::Error> {
         if let ConnectionTrafficSecrets::Aes128Gcm { key, iv } = secrets
-            && let Ok(key) = UnboundKey::new(&AES_128_GCM, key.as_ref())
+            && let Some(cipher) = Cipher::new(key.as_ref())
             && let Ok(iv) = iv.as_ref().try_into()
         {
-            return Ok(Self { key: LessSafeKey::new(key), iv, sequence_number });
+            return Ok(Self { cipher, iv, sequence_number });
         }
         Err(rustls::PeerIncompatible::NoCipherSuitesInCommon.into())
     }
@@ -99,50 +99,35 @@ impl RecordKey {
             let (header, body) = record.split_at_mut(RECORD_HEADER_BYTES);
             let [length_high, length_low] = (body.len() as u16).to_be_bytes();
             header.copy_from_slice(&[APPLICATION_DATA_TYPE, 3, 3, length_high, length_low]);
-            let (ciphertext, trailer) = body.split_at_mut(chunk.len());
             let nonce = self.take_nonce()?;
-            self.key
-                .seal_out_of_place_scatter(
-                    nonce,
-                    Aad::from(header),
-                    chunk,
-                    ciphertext,
-                    &[content_type],
-                    trailer,
-                )
-                .expect("the buffers have the lengths that AES-GCM requires");
+            self.cipher.encrypt(nonce, header, (chunk, content_type), body);
         }
         Ok(get_sealed_bytes(content.len()))
     }
 
-    /// Decrypts application data into the start of `output`, and returns the content's size. After an error,
-    /// `output` holds unauthenticated bytes.
-    pub(super) fn open(&mut self, record: &Record<'_>, output: &mut [u8]) -> Result<usize, RecordError> {
-        let plaintext = &mut output[..record.get_plaintext_bytes()];
-        let (header, body) = record.0.split_at(RECORD_HEADER_BYTES);
-        let (ciphertext, tag) = body.split_at(plaintext.len());
+    /// Decrypts application data in place, and returns the content.
+    pub(super) fn open<'a>(&mut self, record: Record<'a>) -> Result<&'a [u8], RecordError> {
+        let (header, body) = record.0.split_at_mut(RECORD_HEADER_BYTES);
         let nonce = self.take_nonce()?;
-        self.key
-            .open_separate_gather(nonce, Aad::from(header), ciphertext, tag, plaintext)
-            .map_err(|_| RecordError::Forged)?;
+        let plaintext = self.cipher.decrypt(nonce, header, body).map_err(|_| RecordError::Forged)?;
         // The content type is the last byte that is not zero padding.
         let content_bytes = plaintext.iter().rposition(|&byte| byte != 0).unwrap_or(0);
         match plaintext[..=content_bytes] {
-            [.., APPLICATION_DATA_TYPE] => Ok(content_bytes),
+            [.., APPLICATION_DATA_TYPE] => Ok(&plaintext[..content_bytes]),
             [_level, description, ALERT_TYPE] => Err(RecordError::Alert(description)),
             _ => Err(RecordError::UnexpectedType(plaintext[content_bytes])),
         }
     }
 
-    fn take_nonce(&mut self) -> Result<Nonce, RecordError> {
+    fn take_nonce(&mut self) -> Result<[u8; NONCE_BYTES], RecordError> {
         if self.sequence_number >= MAX_RECORD_COUNT {
             return Err(RecordError::KeyExhausted);
         }
         let mut nonce = self.iv;
-        for (byte, mask) in nonce[NONCE_LEN - 8..].iter_mut().zip(self.sequence_number.to_be_bytes()) {
+        for (byte, mask) in nonce[NONCE_BYTES - 8..].iter_mut().zip(self.sequence_number.to_be_bytes()) {
             *byte ^= mask;
         }
         self.sequence_number += 1;
-        Ok(Nonce::assume_unique_for_key(nonce))
+        Ok(nonce)
     }
 }

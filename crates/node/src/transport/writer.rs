@@ -158,7 +158,7 @@ impl Writer {
             queued.sealed_bytes += part.len();
             is_last_part = part.len() == rest.len();
         }
-        // The part starts a record of its own, so that the peer can decrypt it straight into its buffer.
+        // The part starts a record of its own, so that it need not be copied next to the frames.
         let mut sealed_bytes = self.key.seal(APPLICATION_DATA_TYPE, &frames, &mut shared.ciphertext)?;
         sealed_bytes += self.key.seal(APPLICATION_DATA_TYPE, part, &mut shared.ciphertext[sealed_bytes..])?;
         shared.upload_limit.charge(sealed_bytes, &mut self.pause);
