@@ -105,6 +105,29 @@ impl Decoder {
         events
     }
 
+    /// Like [`add_droplet`](Self::add_droplet) for a copy of `payload` from `pool`. If the droplet resolves a
+    /// symbol, the copy is made in the same pass as the XOR and the hash.
+    pub fn add_droplet_copy(
+        &mut self,
+        id: DropletId,
+        source: SourceId,
+        payload: &[u8],
+        pool: &BufferPool,
+    ) -> Vec<DecodeEvent> {
+        let neighbors = self.graph.get_neighbors(id);
+        let mut unknown = neighbors.iter().filter(|&&symbol| !self.peel_graph.is_known(symbol));
+        let is_single_pass =
+            neighbors.len() <= GROUP_SIZE && payload.len() == self.verifier.get_symbol_bytes();
+        let (true, Some(&index), None) = (is_single_pass, unknown.next(), unknown.next()) else {
+            return self.add_droplet(id, source, pool.take_copy(payload));
+        };
+        self.search.record_delivery(source);
+        let droplet = PendingDroplet { id, source, payload: pool.take(payload.len()), neighbors };
+        let mut events = vec![self.check_singleton(index, droplet, Some(payload))];
+        self.peel_ripple(&mut events);
+        events
+    }
+
     /// Adds a symbol obtained elsewhere, such as from raw bodies or a cache. The events cover the retained
     /// droplets that it made verifiable, not `symbol` itself.
     pub fn add_symbol(&mut self, symbol: VerifiedSymbol) -> Vec<DecodeEvent> {
@@ -144,7 +167,21 @@ impl Decoder {
                 false => self.reject_droplet(id, source),
             };
         };
-        let Some(symbol) = self.resolve_symbol(index, droplet) else {
+        if droplet.neighbors.len() > GROUP_SIZE {
+            droplet.reduce_payload(&self.symbols);
+        }
+        self.check_singleton(index, droplet, None)
+    }
+
+    /// Judges a droplet whose only unknown neighbor is `index`. Its bytes are `original`, if that is given.
+    fn check_singleton(
+        &mut self,
+        index: SymbolIndex,
+        droplet: PendingDroplet,
+        original: Option<&[u8]>,
+    ) -> DecodeEvent {
+        let (id, source) = (droplet.id, droplet.source);
+        let Some(symbol) = self.resolve_symbol(index, droplet, original) else {
             return self.reject_droplet(id, source);
         };
         self.insert_symbol(symbol);
@@ -152,16 +189,18 @@ impl Decoder {
     }
 
     /// Reduces `droplet` to the symbol `index`, verifies it and adds it to the encoder, all in one pass.
-    fn resolve_symbol(&mut self, index: SymbolIndex, mut droplet: PendingDroplet) -> Option<VerifiedSymbol> {
-        if droplet.neighbors.len() > GROUP_SIZE {
-            droplet.reduce_payload(&self.symbols);
-        }
+    fn resolve_symbol(
+        &mut self,
+        index: SymbolIndex,
+        droplet: PendingDroplet,
+        original: Option<&[u8]>,
+    ) -> Option<VerifiedSymbol> {
         let PendingDroplet { mut payload, neighbors, .. } = droplet;
         let sources: SmallVec<[&[u8]; GROUP_SIZE]> =
             neighbors.iter().filter_map(|&neighbor| self.symbols[usize::from(neighbor)].as_deref()).collect();
         let mut accumulators = (self.encoder.as_mut())
             .map_or_else(SmallVec::new, |encoder| encoder.list_accumulators(index, payload.len()));
-        let mut reduction = Reduction::new(&mut payload, &sources, &mut accumulators);
+        let mut reduction = Reduction::new(&mut payload, original, &sources, &mut accumulators);
         if !self.verifier.verify_lazy_symbol(index, &mut reduction) {
             reduction.revert_accumulators();
             return None;

@@ -8,19 +8,22 @@ use std::ops::Range;
 /// A payload whose `sources` are XORed out, and which is then XORed into `accumulators`, as far as it is read.
 pub(super) struct Reduction<'a, 'b> {
     payload: &'a mut [u8],
+    /// If present, it holds the droplet, and `payload` is only written.
+    original: Option<&'a [u8]>,
     sources: &'a [&'a [u8]],
     accumulators: &'a mut [&'b mut [u8]],
     reduced_bytes: usize,
 }
 
 impl<'a, 'b> Reduction<'a, 'b> {
-    /// `sources` and `accumulators` must have the length of `payload`.
+    /// `original`, `sources` and `accumulators` must have the length of `payload`.
     pub(super) fn new(
         payload: &'a mut [u8],
+        original: Option<&'a [u8]>,
         sources: &'a [&'a [u8]],
         accumulators: &'a mut [&'b mut [u8]],
     ) -> Self {
-        Self { payload, sources, accumulators, reduced_bytes: 0 }
+        Self { payload, original, sources, accumulators, reduced_bytes: 0 }
     }
 
     /// Restores the accumulators. The payload stays reduced as far as it was read.
@@ -35,12 +38,18 @@ impl<'a, 'b> Reduction<'a, 'b> {
         for index in blocks {
             prefetch_ahead(self.payload, index);
             let block = &mut self.payload.as_chunks_mut::<BLOCK_BYTES>().0[index];
-            let mut sum = *block;
+            let mut sum = match self.original {
+                Some(original) => {
+                    prefetch_ahead(original, index);
+                    original.as_chunks().0[index]
+                }
+                None => *block,
+            };
             for source in self.sources {
                 prefetch_ahead(source, index);
                 xor_block(&mut sum, &source.as_chunks().0[index]);
             }
-            if !self.sources.is_empty() {
+            if self.original.is_some() || !self.sources.is_empty() {
                 *block = sum;
             }
             for accumulator in self.accumulators.iter_mut() {
@@ -53,6 +62,9 @@ impl<'a, 'b> Reduction<'a, 'b> {
     /// Reduces the bytes from `start`, which do not fill a block.
     fn reduce_remainder(&mut self, start: usize) {
         let remainder = &mut self.payload[start..];
+        if let Some(original) = self.original {
+            remainder.copy_from_slice(&original[start..]);
+        }
         self.sources.iter().for_each(|source| xor_into(remainder, &[&source[start..]]));
         self.accumulators
             .iter_mut()

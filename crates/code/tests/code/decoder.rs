@@ -34,7 +34,11 @@ proptest! {
                 (_, 2) => *payload.last_mut().unwrap() ^= 1,
                 _ => payload[position] ^= 1,
             }
-            for event in decoder.add_droplet(droplet, source, payload.into()) {
+            let events = match rng.random() {
+                true => decoder.add_droplet(droplet, source, payload.into()),
+                false => decoder.add_droplet_copy(droplet, source, &payload, &BufferPool::new()),
+            };
+            for event in events {
                 let (origin, verdict) = match event {
                     DecodeEvent::Resolved { origin, .. } => (origin.unwrap(), true),
                     DecodeEvent::Redundant { droplet, source } => ((droplet, source), true),

@@ -107,8 +107,8 @@ impl EpochDecoder {
         payload: Buffer,
     ) -> Vec<DecodeEvent> {
         let known_count = usize::from(self.layout.get_symbol_count()) - self.decoder.get_unknown_count();
-        let payload = self.scratch.place_payload(payload, known_count + self.decoder.get_retained_count());
-        self.decoder.add_droplet(droplet, source, payload)
+        let pool = self.scratch.select_payload_pool(known_count + self.decoder.get_retained_count());
+        self.decoder.add_droplet_copy(droplet, source, &payload, pool)
     }
 
     /// Fails unless the scratch file has room for every droplet that the solver may ask for.

@@ -3,7 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 
-use cistern_code::{Buffer, BufferPool, EpochLayout};
+use cistern_code::{BufferPool, EpochLayout};
 use rustix::fs::{FallocateFlags, fallocate};
 
 use super::context::{Context, HostError};
@@ -52,14 +52,13 @@ impl ScratchSpace {
         self.pool.as_ref().filter(|_| self.max_resident_count == 0).unwrap_or(resident_pool)
     }
 
-    /// Copies `payload` to where it stays, for a decoder that holds `held_count` symbols and droplets. Only the
+    /// Returns the pool for the next payload of a decoder that holds `held_count` symbols and droplets. Only the
     /// solver asks for more droplets than there are unknown symbols, and it runs only with an open scratch file.
     ///
-    /// Receiving straight into the partition would save the copy, but would put the page faults on the I/O
-    /// thread, which is the bottleneck (`journal/fast-path.md`).
-    pub(super) fn place_payload(&self, payload: Buffer, held_count: usize) -> Buffer {
-        let scratch_pool = self.pool.as_ref().filter(|_| held_count >= self.max_resident_count);
-        scratch_pool.unwrap_or(&self.partition).take_copy(&payload)
+    /// Receiving straight into the partition would put its page faults on the I/O thread, which is the
+    /// bottleneck (`journal/fast-path.md`).
+    pub(super) fn select_payload_pool(&self, held_count: usize) -> &BufferPool {
+        self.pool.as_ref().filter(|_| held_count >= self.max_resident_count).unwrap_or(&self.partition)
     }
 
     /// Returns the pool for buffers that the memory budget does not cover, and first creates its file.
