@@ -29,6 +29,10 @@ use crate::transport::Transport;
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_IDLE_TRAFFIC_BYTES: u64 = 8 << 20;
 
+/// After batches that started this far apart, the runtime gets to collect socket readiness and to run the
+/// handshakes and the HTTP API. A yield after each batch would cost five `epoll_wait` calls for each response.
+const MAX_BUSY_TIME: Duration = Duration::from_micros(500);
+
 /// The bound on open streams of one block. Each may have a thread.
 const MAX_READ_COUNT: usize = 128;
 
@@ -94,14 +98,23 @@ impl Driver {
     pub(crate) async fn run(mut self) -> Result<(), NodeError> {
         let mut timer = pin!(sleep(Duration::ZERO));
         let mut batch = Batch::default();
+        // The start of the first batch since the runtime last ran.
+        let mut busy_since = None;
         let result = loop {
             if let ControlFlow::Break(result) = self.handle_batch(batch) {
                 break result;
             }
             self.set_timer(timer.as_mut());
-            // Lets the runtime collect socket readiness and run the handshakes and the HTTP API.
-            yield_now().await;
-            batch = poll_fn(|context| self.poll_batch(context, timer.as_mut())).await;
+            if self.now.monotonic >= *busy_since.get_or_insert(self.now.monotonic) + MAX_BUSY_TIME {
+                busy_since = None;
+                yield_now().await;
+            }
+            batch = poll_fn(|context| {
+                let batch = self.poll_batch(context, timer.as_mut());
+                busy_since = busy_since.filter(|_| batch.is_ready());
+                batch
+            })
+            .await;
         };
         let Components { transport, executor, commands, store, .. } = self.node;
         // Waiting handles and streams learn of the stop now, and not after the disk is synced.

@@ -237,6 +237,10 @@ impl File {
         })
     }
 
+    pub fn read_cached_bytes(&self, offset: u64, buffer: &mut [u8]) -> bool {
+        self.handle.read_cached_bytes(offset, buffer)
+    }
+
     pub fn write_bytes(&self, offset: u64, bytes: &[u8]) -> Result<()> {
         self.handle.write_bytes(offset, bytes).map_err(map_io_error("write", &self.path))
     }

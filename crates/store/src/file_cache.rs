@@ -30,6 +30,14 @@ impl<T> FileCache<T> {
         }
     }
 
+    /// Returns the value of `key` if it is loaded. It neither waits for a load nor evicts a file.
+    pub fn get_loaded(&self, key: u64) -> Option<Arc<T>> {
+        let mut slots = self.slots.try_lock()?;
+        let index = slots.iter().rposition(|entry| entry.0 == key)?;
+        slots[index..].rotate_left(1);
+        slots.last()?.1.try_lock()?.clone()
+    }
+
     /// Makes the next access load the file again, also if a load is in progress.
     pub fn invalidate(&self, key: u64) {
         let slot = self.slots.lock().iter().find(|entry| entry.0 == key).map(|entry| entry.1.clone());

@@ -6,6 +6,8 @@ use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
+use rustix::io::{ReadWriteFlags, preadv2};
+
 /// How [`FileSystem::open_file`] opens a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OpenMode {
@@ -40,6 +42,8 @@ pub trait FileSystem: Send + Sync {
 pub trait FileHandle: Send + Sync {
     /// Fills `buffer` from `offset`, or fails with [`io::ErrorKind::UnexpectedEof`].
     fn read_bytes(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    /// Fills `buffer` from `offset` without waiting for a device, and returns whether that was possible.
+    fn read_cached_bytes(&self, offset: u64, buffer: &mut [u8]) -> bool;
     /// Writes `bytes` at `offset`. A failure may leave any part of them written.
     fn write_bytes(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     /// Returns the file length in bytes.
@@ -103,6 +107,10 @@ impl FileSystem for OsFileSystem {
 impl FileHandle for File {
     fn read_bytes(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.read_exact_at(buffer, offset)
+    }
+
+    fn read_cached_bytes(&self, offset: u64, buffer: &mut [u8]) -> bool {
+        preadv2(self, &mut [io::IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT) == Ok(buffer.len())
     }
 
     fn write_bytes(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -122,11 +122,8 @@ impl SliceFile {
             (first_chunk * CHUNK_BYTES, range.end.next_multiple_of(CHUNK_BYTES).min(droplet_bytes));
         let mut buffer = pool.take(end - start);
         self.file.read_bytes(self.get_droplet_offset(droplet_index) + start as u64, &mut buffer)?;
-        let checksums = &self.index.checksums[droplet_index * self.index.get_chunk_count() + first_chunk..];
-        for (chunk, &checksum) in buffer.chunks(CHUNK_BYTES).zip(checksums) {
-            let result = format::check_checksum(chunk, u32::from_le_bytes(checksum));
-            result.map_err(|cause| self.file.describe_damage(cause))?;
-        }
+        self.check_chunks(droplet_index, first_chunk, &buffer)
+            .map_err(|cause| self.file.describe_damage(cause))?;
         if range.start > start {
             buffer.copy_within(range.start - start..range.end - start, 0);
         }
@@ -134,9 +131,28 @@ impl SliceFile {
         Ok(buffer)
     }
 
+    /// Reads `droplet` if the page cache holds all of it and it is intact.
+    pub fn read_cached_droplet(&self, droplet: DropletId, pool: &BufferPool) -> Option<Buffer> {
+        let droplet_index = self.index.droplet_ids.iter().position(|&id| id == droplet)?;
+        let mut buffer = pool.take(self.index.droplet_bytes);
+        let is_read = self.file.read_cached_bytes(self.get_droplet_offset(droplet_index), &mut buffer);
+        (is_read && self.check_chunks(droplet_index, 0, &buffer).is_ok()).then_some(buffer)
+    }
+
     pub fn read_droplets(&self, pool: &BufferPool) -> impl Iterator<Item = Result<Buffer>> {
         (0..self.index.droplet_ids.len())
             .map(|index| self.read_range(index, 0..self.index.droplet_bytes, pool))
+    }
+
+    fn check_chunks(
+        &self,
+        droplet_index: usize,
+        first_chunk: usize,
+        bytes: &[u8],
+    ) -> Result<(), FormatError> {
+        let checksums = &self.index.checksums[droplet_index * self.index.get_chunk_count() + first_chunk..];
+        (bytes.chunks(CHUNK_BYTES).zip(checksums))
+            .try_for_each(|(chunk, &checksum)| format::check_checksum(chunk, u32::from_le_bytes(checksum)))
     }
 
     fn get_droplet_offset(&self, droplet_index: usize) -> u64 {

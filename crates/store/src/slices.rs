@@ -121,6 +121,11 @@ impl SliceStore {
         })
     }
 
+    /// Returns the file of `epoch` if it is held and already open.
+    pub fn get_open_file(&self, epoch: u64) -> Option<Arc<SliceFile>> {
+        self.cache.get_loaded(epoch).filter(|_| self.held_epochs.read().contains(&epoch))
+    }
+
     /// Checks every droplet, and returns whether the epoch is held.
     pub fn scrub_file(&self, epoch: u64) -> Result<bool> {
         // A cached descriptor would still read a deleted file.

@@ -82,9 +82,18 @@ impl Executor {
                 epoch,
                 result: context.finish_job(slices::prune_epoch(&context.store, epoch)),
             }),
-            Job::Serve { connection, id, request } => self.spawn_job(&self.serve_worker, move |context| {
-                Outcome::Served { connection, id, result: serve::serve_request(context, request) }
-            }),
+            Job::Serve { connection, id, request } => {
+                match serve::read_cached_response(&self.context, &request) {
+                    Some(payload) => {
+                        self.context.report_outcome(Outcome::Served { connection, id, result: Ok(payload) })
+                    }
+                    None => self.spawn_job(&self.serve_worker, move |context| Outcome::Served {
+                        connection,
+                        id,
+                        result: serve::serve_request(context, request),
+                    }),
+                }
+            }
             Job::Manifest(job) => self.run_manifest_job(job),
             Job::SaveAddressBook(bytes) => self.context.spawn_task(&self.state_worker, move |context| {
                 context.finish_background_task(

@@ -7,7 +7,7 @@
 //! | `read` | 1 | the symbol cache of historic reads, in order |
 //! | `slice` | up to 4 | slice writes and copies, prunes and other passes over a raw epoch |
 //! | `state` | 1 | manifests and other small durable records, in order |
-//! | `serve` | up to 4 | reads for peers, which never wait behind an `fsync` or a decode |
+//! | `serve` | up to 4 | reads for peers, except cached droplets; they never wait behind an `fsync` or a decode |
 //! | `output` | 1 per stream | writes that wait for a consumer |
 //! | `maintenance` | 1 | the scrub and the periodic sync |
 //!

@@ -17,6 +17,13 @@ const LOCAL_FAULT_RETRY_MS: u32 = 1000;
 /// `None` if the data is not held or the request exceeds a limit.
 type ReadResult = Result<Option<Buffer>, StoreError>;
 
+/// Returns the response to `request` if it is a droplet in the page cache. Reading it on the I/O thread costs
+/// less than the two wake-ups of a worker (`journal/fast-path.md`).
+pub(super) fn read_cached_response(context: &Context, request: &Request) -> Option<Buffer> {
+    let Request::Droplet { epoch, droplet } = *request else { return None };
+    context.store.read_cached_droplet(epoch, droplet, &context.pool)
+}
+
 pub(super) fn serve_request(context: &Context, request: Request) -> Result<Buffer, Refusal> {
     match read_response(context, request) {
         Ok(payload) => payload.ok_or(Refusal::Unavailable),

@@ -71,6 +71,12 @@ impl Store {
         self.read_droplet_part(epoch, droplet, pool, |file| 0..file.index.droplet_bytes)
     }
 
+    /// Like [`read_droplet`](Self::read_droplet), but never waits for the disk and changes nothing. It also
+    /// returns `None` if the droplet is not in memory or is damaged.
+    pub fn read_cached_droplet(&self, epoch: u64, droplet: DropletId, pool: &BufferPool) -> Option<Buffer> {
+        self.slices.get_open_file(epoch)?.read_cached_droplet(droplet, pool)
+    }
+
     /// Like [`read_droplet`](Self::read_droplet), for a byte range that lies within the droplet.
     pub fn read_droplet_range(
         &self,

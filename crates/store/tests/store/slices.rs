@@ -40,6 +40,25 @@ fn any_byte_range_takes_one_read() {
 }
 
 #[test]
+fn cached_read_opens_no_file_and_leaves_damage_to_an_ordinary_read() {
+    let chain = Chain::new(9, 4);
+    let file_system = MemoryFileSystem::default();
+    let (store, droplets, pool) =
+        (chain.open_with_headers(&file_system), chain.encode_slice(0), BufferPool::new());
+    store.write_slice(0, &droplets).unwrap();
+    let last_droplet = droplets[11].get_id();
+    assert!(store.read_cached_droplet(0, last_droplet, &pool).is_none());
+    assert_droplets_match(&store, 0, &droplets);
+    assert!(store.read_cached_droplet(0, last_droplet, &pool).unwrap()[..] == droplets[11][..]);
+    assert!(store.read_cached_droplet(0, DropletId { slice: 8, slot: 0 }, &pool).is_none());
+
+    file_system.edit_file("slices/0000000000.slice", |data| *data.last_mut().unwrap() ^= 1);
+    assert!(store.read_cached_droplet(0, last_droplet, &pool).is_none());
+    assert!(matches!(store.read_droplet(0, last_droplet, &pool), Err(StoreError::Damaged(_))));
+    assert!(store.read_cached_droplet(0, FIRST_DROPLET, &pool).is_none());
+}
+
+#[test]
 fn invalid_slices_are_refused() {
     let chain = Chain::new(9, 4);
     let store = chain.open_with_headers(&MemoryFileSystem::default());

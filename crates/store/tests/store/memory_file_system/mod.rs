@@ -213,6 +213,10 @@ impl FileHandle for MemoryFile {
         Ok(())
     }
 
+    fn read_cached_bytes(&self, offset: u64, buffer: &mut [u8]) -> bool {
+        self.read_bytes(offset, buffer).is_ok()
+    }
+
     /// A failed write leaves its first half behind.
     fn write_bytes(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let mut state = self.file_system.state.lock();
