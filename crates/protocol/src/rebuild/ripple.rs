@@ -174,6 +174,17 @@ impl Ripple {
         }
     }
 
+    /// Returns an offered droplet and its only unknown neighbor, if its degree is at most `max_degree`.
+    pub(super) fn find_singleton(
+        &self,
+        id: DropletId,
+        max_degree: usize,
+    ) -> Option<(DropletIndex, SymbolIndex)> {
+        let index = *self.indices.get(&id)?;
+        let symbol = self.peel.get_singleton(index)?;
+        (self.peel.get_neighbors(index).len() <= max_degree).then_some((index, symbol))
+    }
+
     /// The droplets whose only unknown neighbor is `symbol`.
     pub(super) fn iter_singletons_of(&self, symbol: SymbolIndex) -> impl Iterator<Item = DropletIndex> {
         let indices = self.peel.get_droplets_with(symbol).iter().copied();

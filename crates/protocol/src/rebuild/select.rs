@@ -1,6 +1,6 @@
 //! Choosing which droplet of an epoch to request next, and from whom.
 
-use cistern_code::DropletIndex;
+use cistern_code::{DropletId, DropletIndex, SPARSE_SLOT_COUNT};
 
 use super::fetch::{EpochFetch, Source};
 use super::ripple::RippleCursor;
@@ -32,6 +32,11 @@ impl Trust {
 /// No droplet is requested while more bytes than this wait for a decoder. A longer queue leaves the CPU
 /// cache, and lets later epochs take the time that the first one needs (journal/fast-path.md).
 const MAX_DECODING_BYTES: u64 = 8 << 20;
+
+/// On a link that carries a droplet in less time than this, the CPU cost of each request limits the rate.
+const MAX_BATCHED_TRANSFER_TIME_S: f64 = 0.001;
+/// A droplet of a higher degree would cost more in XORs than a request of its own does.
+const MAX_BATCHED_DEGREE: usize = 3;
 
 /// Which peers a scan of the ripple may use.
 #[derive(Clone, Copy, Debug)]
@@ -85,9 +90,38 @@ impl EpochFetch {
                 && let Some((_, source)) = self.find_source(context, index, filter, typical_latency_s)
             {
                 self.send_request(context, source, Some(symbol));
+                if context.requests.link.get_transfer_time_s(self.symbol_bytes) < MAX_BATCHED_TRANSFER_TIME_S
+                {
+                    self.extend_batch(context, source, allowance_bytes, filter);
+                }
                 if !self.has_capacity(context, allowance_bytes) {
                     return self.ripple.require_full_scan();
                 }
+            }
+        }
+    }
+
+    /// Requests further droplets of low degree from the peer of `source`, which then share one write and
+    /// one wake-up of that peer. They may exceed the link's window, which has room for one droplet at a time,
+    /// but not the peer's.
+    fn extend_batch(
+        &mut self,
+        context: &mut Context,
+        source: Source,
+        allowance_bytes: u64,
+        filter: PeerFilter,
+    ) {
+        let (connection, DropletId { slice, .. }) = source;
+        let typical_latency_s = context.requests.get_typical_latency_s(self.symbol_bytes);
+        for slot in 0..SPARSE_SLOT_COUNT {
+            if let Some((index, symbol)) =
+                self.ripple.find_singleton(DropletId { slice, slot }, MAX_BATCHED_DEGREE)
+                && self.claim_counts[usize::from(symbol)] == 0
+                && self.get_used_bytes() < allowance_bytes
+                && let Some((_, source)) = self.find_source(context, index, filter, typical_latency_s)
+                && source.0 == connection
+            {
+                self.send_request(context, source, Some(symbol));
             }
         }
     }
