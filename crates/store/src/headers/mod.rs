@@ -14,6 +14,7 @@ mod read;
 pub(crate) mod segment;
 pub(crate) mod tip;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -43,6 +44,8 @@ pub(crate) struct HeaderStore {
     /// Never locked during I/O.
     state: RwLock<ChainState>,
     damaged_heights: Mutex<RangeSet<u64>>,
+    /// The ids of one segment, by height.
+    cached_ids: Mutex<BTreeMap<u64, BlockId>>,
     append_lock: Mutex<()>,
     /// The number of durable epoch pages. Its lock serializes syncs.
     durable_page_count: Mutex<u64>,
@@ -60,6 +63,7 @@ impl HeaderStore {
             directory,
             state: RwLock::new(ChainState::new(genesis)),
             damaged_heights: Mutex::default(),
+            cached_ids: Mutex::default(),
             append_lock: Mutex::default(),
             durable_page_count: Mutex::default(),
             durable_height: AtomicU64::default(),

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use cistern_code::EpochSummary;
-use cistern_ledger::{Certificate, ChainCursor, Header, HeaderBatch};
+use cistern_ledger::{BlockId, Certificate, ChainCursor, Header, HeaderBatch};
 use rangemap::RangeSet;
 
 use super::segment::{HeaderSegment, get_segment_index, split_heights};
@@ -99,6 +99,21 @@ impl HeaderStore {
             cursor.advance(&*self.ledger, header);
         }
         Ok(cursor)
+    }
+
+    /// Returns the id of the stored header at `height`. Bodies are mostly written in order, and computing one id
+    /// hashes its whole segment, so the ids of the last segment are kept. The id at a height never changes.
+    pub fn read_cached_id(&self, height: u64) -> Result<BlockId> {
+        let tip_cursor = self.get_cursor();
+        if height + 1 == tip_cursor.next_height {
+            return Ok(tip_cursor.parent_id);
+        }
+        let mut cached_ids = self.cached_ids.lock();
+        if !cached_ids.contains_key(&height) {
+            let headers = self.expand_segment(&*self.read_segment(get_segment_index(height))?)?;
+            *cached_ids = headers.iter().map(|header| (header.height, header.id)).collect();
+        }
+        Ok(cached_ids[&height])
     }
 
     pub fn read_batch(&self, heights: Range<u64>) -> Result<Option<HeaderBatch>> {

@@ -90,7 +90,7 @@ impl Store {
         let Some(epoch) = self.headers.find_epoch_index(height) else {
             return Err(StoreError::UnknownHeight { height, next_height: self.get_next_height() });
         };
-        let stored = self.read_cursor(height + 1)?.parent_id;
+        let stored = self.headers.read_cached_id(height)?;
         if stored != offered {
             return Err(StoreError::MismatchedBody { height, stored, offered });
         }
