@@ -2,7 +2,7 @@
 
 use crate::SymbolIndex;
 use crate::xor::xor_block;
-use multiversion::multiversion;
+use fearless_simd::{Level, dispatch};
 
 /// Bytes of each table entry.
 const LANE_BYTES: usize = 128;
@@ -41,11 +41,11 @@ impl TableRows {
     }
 
     pub(super) fn multiply(&self, sources: &[&[u8]], outputs: &mut [&mut [u8]]) {
-        multiply_by_tables(self, sources, outputs);
+        dispatch!(Level::new(), _ => multiply_by_tables(self, sources, outputs));
     }
 }
 
-#[multiversion(targets("x86_64+avx512f+avx512bw", "x86_64+avx2"))]
+#[inline(always)]
 fn multiply_by_tables(rows: &TableRows, sources: &[&[u8]], outputs: &mut [&mut [u8]]) {
     let row_count = outputs.len();
     let mut tables = Box::new([[ZERO_LANE; TABLE_SIZE]; TABLE_COUNT]);
