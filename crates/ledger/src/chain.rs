@@ -199,6 +199,11 @@ impl ChainVerifier {
         self.cursor.next_height
     }
 
+    /// Returns the validators that certify the next header.
+    pub fn get_validators(&self) -> &ValidatorState {
+        &self.cursor.validators
+    }
+
     /// Returns the heights of the pushed headers that no certificate covers yet.
     pub fn get_uncertified_heights(&self) -> Range<u64> {
         self.get_certified_cursor().next_height..self.cursor.next_height

@@ -14,6 +14,7 @@ mod quorum;
 mod ranges;
 pub mod reference;
 pub mod rotating;
+mod signature_batch;
 mod stream;
 mod test_chain;
 
@@ -24,6 +25,6 @@ pub use error::{BodyError, ChainError, FormatError, QuorumError};
 pub use genesis::{CodingParameters, Genesis, GenesisError, GenesisFile};
 pub use ledger::{Ledger, ValidatorSignature, ValidatorState};
 pub use quorum::{ValidatorKey, ValidatorSetError};
-pub use ranges::{LazyBytes, LocatedRange};
+pub use ranges::{LazyBytes, LocatedRange, prefetch_bytes};
 pub use stream::{Parsed, RecordParser, RecordPrefix, parse_record, write_record};
 pub use test_chain::ChainParameters;

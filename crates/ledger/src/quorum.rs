@@ -5,10 +5,11 @@
 //! ```
 
 use bytes::Bytes;
-use ed25519_dalek::{Signature, Signer, SigningKey, Verifier, VerifyingKey};
+use ed25519_dalek::{Signature, Signer, SigningKey, Verifier, VerifyingKey, ed25519::SignatureBytes};
 
 use crate::{
-    BlockId, Certificate, ChainId, FormatError, Header, Parsed, QuorumError, RecordPrefix, ValidatorSignature,
+    BlockId, Certificate, ChainId, FormatError, Header, Parsed, QuorumError, RecordPrefix,
+    ValidatorSignature, signature_batch::SignatureBatch,
 };
 
 const BLOCK_DOMAIN: &[u8] = b"cistern/block/v1";
@@ -132,20 +133,41 @@ impl ValidatorSet {
         block_id: BlockId,
         certificate: &Certificate,
     ) -> Result<(), QuorumError> {
+        let message = build_message(BLOCK_DOMAIN, self.chain_id, &block_id.0);
+        self.list_quorum_signatures(certificate)?
+            .try_for_each(|(index, signature)| self.verify_signature(index, &message, signature))
+    }
+
+    pub(crate) fn screen_certificates(&self, certificates: &[(&Header, &Certificate)]) -> bool {
+        let mut batch = SignatureBatch::new(&self.keys);
+        for (header, certificate) in certificates {
+            let Ok(signatures) = self.list_quorum_signatures(certificate) else { return false };
+            let message = build_message(BLOCK_DOMAIN, self.chain_id, &header.id.0);
+            for (index, signature) in signatures {
+                batch.add_signature(index.into(), &message, Signature::from_bytes(signature));
+            }
+        }
+        batch.is_valid()
+    }
+
+    /// Returns each signer's index and unverified signature, if the signers form a quorum.
+    fn list_quorum_signatures<'a>(
+        &self,
+        certificate: &'a Certificate,
+    ) -> Result<impl Iterator<Item = (u16, &'a SignatureBytes)>, QuorumError> {
         let bytes = &certificate.0;
         if read_signature_count(bytes).map(get_certificate_length) != Some(bytes.len()) {
             return Err(QuorumError::MalformedCertificate { byte_count: bytes.len() });
         }
-        let entries = bytes[COUNT_BYTES..].chunks_exact(ENTRY_BYTES);
-        let validator_indices: Vec<u16> =
-            entries.clone().map(|entry| u16::from_le_bytes([entry[0], entry[1]])).collect();
-        if !self.is_quorum(&validator_indices) {
-            return Err(QuorumError::NoQuorum { validator_indices });
+        let entries = bytes[COUNT_BYTES..].as_chunks::<ENTRY_BYTES>().0.iter();
+        let entries =
+            entries.map(|[low, high, signature @ ..]| (u16::from_le_bytes([*low, *high]), signature));
+        let validator_indices: Vec<u16> = entries.clone().map(|(index, _)| index).collect();
+        if self.is_quorum(&validator_indices) {
+            Ok(entries)
+        } else {
+            Err(QuorumError::NoQuorum { validator_indices })
         }
-        let message = build_message(BLOCK_DOMAIN, self.chain_id, &block_id.0);
-        entries
-            .zip(validator_indices)
-            .try_for_each(|(entry, index)| self.verify_signature(index, &message, &entry[2..]))
     }
 
     pub(crate) fn verify_manifest_signature(

@@ -31,8 +31,31 @@ pub trait LazyBytes {
     }
 }
 
+/// The bytes exist, but may have left the cache. A hash reads them with a stride that defeats the hardware prefetcher.
 impl LazyBytes for &[u8] {
-    fn get_prefix(&mut self, _byte_count: usize) -> &[u8] {
+    fn get_prefix(&mut self, byte_count: usize) -> &[u8] {
+        if byte_count <= self.len() {
+            prefetch_bytes::<1024>(self, byte_count);
+        }
         self
+    }
+}
+
+/// Starts to load `BYTE_COUNT` bytes from `offset` into the cache, for an implementation of [`LazyBytes`]. They
+/// need not lie within `bytes`. It has an effect only on x86-64.
+#[inline(always)]
+pub fn prefetch_bytes<const BYTE_COUNT: usize>(bytes: &[u8], offset: usize) {
+    const CACHE_LINE_BYTES: usize = 64;
+    for line_offset in (0..BYTE_COUNT).step_by(CACHE_LINE_BYTES) {
+        let _address = bytes.as_ptr().wrapping_add(offset + line_offset);
+        #[cfg(target_arch = "x86_64")]
+        #[expect(
+            unsafe_code,
+            reason = "stable Rust has no safe prefetch, which makes the decoder 50% faster"
+        )]
+        // SAFETY: every x86-64 processor has SSE, and a prefetch never faults, whatever its address.
+        unsafe {
+            std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(_address.cast())
+        };
     }
 }

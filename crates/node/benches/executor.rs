@@ -13,7 +13,7 @@ use cistern_code::{BufferPool, DropletId, EpochLayout, PeelGraph, VerifiedDrople
 use cistern_ledger::reference::ChainBuilder;
 use cistern_ledger::{CHECKPOINT_INTERVAL, ChainParameters, Genesis, HeaderBatch, write_record};
 use cistern_node::executor::{Executor, ExecutorOptions, OutputConfig, OutputTarget, Report, open_output};
-use cistern_node::import::{ArchiveReader, BlockRun, ImportConfig, ImportInput, import_blocks};
+use cistern_node::import::{ArchiveReader, BlockRun, ImportConfig, ImportInput, Spool, import_blocks};
 use cistern_protocol::{BlockOrigin, ConnectionId, Job, MAX_HEADERS_PER_REQUEST, Outcome, StreamId};
 use cistern_store::Store;
 use rand::Rng;
@@ -94,6 +94,7 @@ fn spawn_copy(source: &Path, target: &Path) -> std::process::Child {
 fn import_path(archive: &Archive, input: &Path, directory: &Path) {
     let inputs = vec![ImportInput::Path(input.into())];
     let config = ImportConfig {
+        memory_limit_bytes: cistern_node::DEFAULT_MEMORY_LIMIT_BYTES,
         genesis: archive.genesis.clone(),
         data_directory: directory.into(),
         slice_id: Some(0),
@@ -151,7 +152,7 @@ fn plan_droplets(archive: &Archive, store: &Store, pool: &BufferPool) -> Vec<Vec
                 .unwrap(),
         )
     };
-    ArchiveReader::new(&archive.genesis, store, inputs, std::env::temp_dir())
+    ArchiveReader::new(&archive.genesis, store, inputs, Spool::new(std::env::temp_dir(), 0))
         .map(Result::unwrap)
         .filter_map(plan_epoch)
         .collect()

@@ -18,7 +18,7 @@ use tokio::time::sleep;
 use crate::clock::read_clocks;
 use crate::config::NodeConfig;
 use crate::executor::slices::compare_samples;
-use crate::import::{ArchiveReader, BlockRun, ImportError, ImportInput};
+use crate::import::{ArchiveReader, BlockRun, ImportError, ImportInput, Spool};
 use crate::node::NodeError;
 use crate::seeds::resolve_seeds;
 use crate::transport::{SocketLimits, Transport, TransportConfig};
@@ -82,7 +82,8 @@ pub fn check_archive(
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
     let runtime = runtime.map_err(ArchiveCheckError::Runtime)?;
     let mut challenger = runtime.block_on(async { Challenger::new(&node) })?;
-    let mut reader = ArchiveReader::new(&node.genesis, &store, inputs, node.data_directory.clone());
+    let mut reader =
+        ArchiveReader::new(&node.genesis, &store, inputs, Spool::new(node.data_directory.clone(), 0));
     let (mut epoch_count, mut next_height) = (0, 0);
     for run in &mut reader {
         let run = run?;

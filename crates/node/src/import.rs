@@ -6,7 +6,10 @@
 //! measurements.
 
 mod archive;
+mod group;
 mod input;
+mod pipe;
+mod spool;
 mod writer;
 
 use std::io;
@@ -22,10 +25,14 @@ use parking_lot::Mutex;
 
 pub use self::archive::{ArchiveReader, BlockRun};
 pub use self::input::ImportInput;
+pub use self::spool::Spool;
 use self::writer::RunWriter;
 
 /// Each thread holds one body and one slice in memory. More than this outrun any disk that holds an archive.
 const MAX_THREAD_COUNT: usize = 8;
+
+/// The memory besides the spool and the threads' bodies and slices: the program, headers and partly used slabs.
+const FIXED_MEMORY_BYTES: u64 = 64 << 20;
 
 /// What to import, and where to.
 #[derive(Clone, Debug)]
@@ -38,6 +45,8 @@ pub struct ImportConfig {
     pub slice_id: Option<SliceId>,
     /// Block streams in chain order. They may overlap each other and what the directory holds.
     pub inputs: Vec<ImportInput>,
+    /// The bodies of a pipe wait in memory as far as this limit allows, and beyond it on disk, which is slower.
+    pub memory_limit_bytes: u64,
 }
 
 /// What an import has done so far.
@@ -115,14 +124,16 @@ pub fn import_blocks(
     config: ImportConfig,
     on_progress: impl FnMut(&ImportProgress) + Send,
 ) -> Result<ImportSummary, ImportError> {
-    let ImportConfig { genesis, data_directory, slice_id, inputs } = config;
+    let ImportConfig { genesis, data_directory, slice_id, inputs, memory_limit_bytes } = config;
     validate_coding(&genesis)?;
     // This also finds a misspelled file name before the directory is created.
     let lengths: Vec<Option<u64>> = inputs.iter().map(ImportInput::read_length).collect::<Result<_, _>>()?;
     let progress = ImportProgress { total_bytes: lengths.into_iter().sum(), ..Default::default() };
     let store = Store::open_with(&data_directory, &genesis, StoreOptions { slice_id, ..Default::default() })?;
 
-    let mut reader = ArchiveReader::new(&genesis, &store, inputs, data_directory);
+    // A quarter of the limit is left for the threads, and for the gaps between bodies of different sizes.
+    let spool = Spool::new(data_directory, (memory_limit_bytes / 4 * 3).saturating_sub(FIXED_MEMORY_BYTES));
+    let mut reader = ArchiveReader::new(&genesis, &store, inputs, spool);
     let writer = RunWriter::new(&genesis, &store, progress, on_progress);
     let result = write_runs(&mut reader, &writer);
     let sync_result = store.sync();

@@ -3,12 +3,13 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
+use cistern_node::DEFAULT_MEMORY_LIMIT_BYTES;
 use cistern_node::import::{ImportConfig, ImportInput, ImportProgress, ImportSummary, import_blocks};
 use indicatif::MultiProgress;
 
 use crate::options::{StoreSelection, is_standard_stream};
 use crate::progress::{Progress, ProgressReporter};
-use crate::units::{format_bytes, format_height};
+use crate::units::{Size, format_bytes, format_height};
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct ImportOptions {
@@ -18,6 +19,10 @@ pub(crate) struct ImportOptions {
     /// The slice to keep [default: the stored one, or else a random one]
     #[arg(long, value_name = "ID")]
     slice_id: Option<u32>,
+
+    /// The bound on the memory in which blocks from a pipe wait; the rest wait on disk [default: 1GiB]
+    #[arg(long, value_name = "SIZE")]
+    memory_limit: Option<Size>,
 
     /// Block streams in chain order, or `-` for standard input. They may overlap, and are never changed
     #[arg(required = true, value_name = "FILE")]
@@ -32,6 +37,10 @@ pub(crate) fn run_import(options: ImportOptions, progress_bars: &MultiProgress) 
         data_directory: data_directory.to_owned(),
         slice_id: options.slice_id.or(settings.slice_id),
         inputs: options.inputs.into_iter().map(create_input).collect(),
+        memory_limit_bytes: options
+            .memory_limit
+            .or(settings.memory_limit)
+            .map_or(DEFAULT_MEMORY_LIMIT_BYTES, |size| size.byte_count),
     };
     let mut reporter = ProgressReporter::new(progress_bars);
     let summary = import_blocks(config, move |progress| reporter.update(|| describe_progress(progress)))?;

@@ -1,9 +1,12 @@
 //! The XORs of one droplet, run in small steps inside its hash. See `journal/decoder.md`.
 
 use crate::xor::{BLOCK_BYTES, xor_block, xor_into};
-use cistern_ledger::LazyBytes;
+use cistern_ledger::{LazyBytes, prefetch_bytes};
 use fearless_simd::{Level, dispatch};
 use std::ops::Range;
+
+/// Three steps of the hash, which outlast a memory access.
+const PREFETCH_DISTANCE_BYTES: usize = 3 << 10;
 
 /// A payload whose `sources` are XORed out, and which is then XORed into `accumulators`, as far as it is read.
 pub(super) struct Reduction<'a, 'b> {
@@ -72,24 +75,10 @@ impl<'a, 'b> Reduction<'a, 'b> {
     }
 }
 
-/// Starts to load the block that lies a few kilobytes after the block `index`.
 #[inline(always)]
-#[cfg(target_arch = "x86_64")]
-#[expect(unsafe_code, reason = "stable Rust has no safe prefetch, which gains 50% here")]
-fn prefetch_ahead(bytes: &[u8], index: usize) {
-    use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-    /// Three hash steps, which outlast a memory access.
-    const PREFETCH_BYTES: usize = 3 << 10;
-    const CACHE_LINE_BYTES: usize = 64;
-    for line_offset in (0..BLOCK_BYTES).step_by(CACHE_LINE_BYTES) {
-        let address = bytes.as_ptr().wrapping_add(index * BLOCK_BYTES + PREFETCH_BYTES + line_offset);
-        // SAFETY: every x86-64 processor has SSE, and a prefetch never faults, whatever its address.
-        unsafe { _mm_prefetch::<_MM_HINT_T0>(address.cast()) };
-    }
+fn prefetch_ahead(bytes: &[u8], block_index: usize) {
+    prefetch_bytes::<BLOCK_BYTES>(bytes, block_index * BLOCK_BYTES + PREFETCH_DISTANCE_BYTES);
 }
-
-#[cfg(not(target_arch = "x86_64"))]
-fn prefetch_ahead(_bytes: &[u8], _index: usize) {}
 
 impl LazyBytes for Reduction<'_, '_> {
     fn get_prefix(&mut self, byte_count: usize) -> &[u8] {

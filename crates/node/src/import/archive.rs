@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -13,8 +12,9 @@ use cistern_ledger::{
 use cistern_store::{Store, StoreError};
 use rangemap::RangeSet;
 
+use super::group::RecordGroup;
 use super::input::{BodyReader, InputScanner, RecordLocation};
-use super::{ImportError, ImportInput, RecordFault};
+use super::{ImportError, ImportInput, RecordFault, Spool};
 use crate::executor::slices::encode_bodies;
 
 /// A block whose header is in the store.
@@ -54,7 +54,7 @@ impl BlockRun {
     ) -> impl Iterator<Item = Result<VerifiedBody, ImportError>> {
         let mut reader = BodyReader::default();
         self.blocks.iter().map(move |LocatedBlock { header, location }| {
-            let body = Bytes::from_owner(reader.read_body(location, pool)?);
+            let body = reader.read_body(location, pool)?;
             VerifiedBody::verify(&*genesis.ledger, header, body)
                 .map_err(|cause| location.describe_fault(header.height, cause))
         })
@@ -72,8 +72,10 @@ impl BlockRun {
         let (heights, mut reader, mut last_block) = (self.get_heights(), BodyReader::default(), None);
         let result = encode_bodies(layout, droplets, pool, |height| {
             last_block = heights.contains(&height).then(|| &self.blocks[(height - heights.start) as usize]);
-            last_block
-                .map_or_else(|| read_other_body(height), |block| reader.read_body(&block.location, pool))
+            last_block.map_or_else(
+                || read_other_body(height).map(Bytes::from_owner),
+                |block| reader.read_body(&block.location, pool),
+            )
         });
         match (result, last_block) {
             (Err(ImportError::Layout(LayoutError::Body(cause))), Some(block)) => {
@@ -91,7 +93,7 @@ impl BlockRun {
 pub struct ArchiveReader<'a> {
     genesis: &'a Genesis,
     store: &'a Store,
-    spool_directory: PathBuf,
+    spool: Spool,
     inputs: std::vec::IntoIter<ImportInput>,
     scanner: Option<InputScanner>,
     /// Expects the header after `uncertified`.
@@ -109,17 +111,12 @@ pub struct ArchiveReader<'a> {
 }
 
 impl<'a> ArchiveReader<'a> {
-    /// Creates a reader. The bodies of an input that is a pipe wait in unnamed files in `spool_directory`.
-    pub fn new(
-        genesis: &'a Genesis,
-        store: &'a Store,
-        inputs: Vec<ImportInput>,
-        spool_directory: PathBuf,
-    ) -> Self {
+    /// Creates a reader. The bodies of an input that is a pipe wait in `spool`.
+    pub fn new(genesis: &'a Genesis, store: &'a Store, inputs: Vec<ImportInput>, spool: Spool) -> Self {
         Self {
             genesis,
             store,
-            spool_directory,
+            spool,
             inputs: inputs.into_iter(),
             scanner: None,
             verifier: ChainVerifier::new(store.get_cursor()),
@@ -136,18 +133,38 @@ impl<'a> ArchiveReader<'a> {
         self.verifier.get_uncertified_heights()
     }
 
-    /// Reads one record, and returns whether there was one.
-    fn read_record(&mut self) -> Result<bool, ImportError> {
-        loop {
-            if let Some(scanner) = &mut self.scanner
-                && let Some((prefix, location)) =
-                    scanner.scan_record(&*self.genesis.ledger, &self.spool_directory)?
-            {
-                return self.add_record(prefix, location).map(|()| true);
+    /// Reads one group of records, and returns whether more may follow.
+    fn read_group(&mut self) -> Result<bool, ImportError> {
+        let Some(scanner) = &mut self.scanner else {
+            self.scanner = self.inputs.next().map(InputScanner::open).transpose()?;
+            return Ok(self.scanner.is_some());
+        };
+        let (ledger, mut group) = (&*self.genesis.ledger, RecordGroup::default());
+        let scan_result = loop {
+            match scanner.scan_record(ledger, &mut self.spool) {
+                Ok(Some((prefix, location))) => group.push_record(ledger, prefix, location),
+                Ok(None) => {
+                    self.scanner = None;
+                    break Ok(());
+                }
+                Err(error) => break Err(error),
             }
-            let Some(input) = self.inputs.next() else { return Ok(false) };
-            self.scanner = Some(InputScanner::open(input)?);
+            if group.is_complete {
+                break Ok(());
+            }
+        };
+        if let Some(verifier) = group.verify_headers(ledger, &self.verifier) {
+            self.verifier = verifier;
+            let blocks = group
+                .records
+                .into_iter()
+                .map(|(prefix, location)| LocatedBlock { header: prefix.header, location });
+            self.uncertified.extend(blocks);
+            self.store_certified_headers()?;
+        } else {
+            group.records.into_iter().try_for_each(|(prefix, location)| self.add_record(prefix, location))?;
         }
+        scan_result.map(|()| true)
     }
 
     fn add_record(&mut self, prefix: RecordPrefix, location: RecordLocation) -> Result<(), ImportError> {
@@ -173,6 +190,11 @@ impl<'a> ArchiveReader<'a> {
         (self.verifier.push_header(ledger, header.clone(), certificate))
             .map_err(|cause| location.describe_fault(height, cause))?;
         self.uncertified.push(LocatedBlock { header, location });
+        self.store_certified_headers()
+    }
+
+    /// Stores the pending headers, if the last of them is certified.
+    fn store_certified_headers(&mut self) -> Result<(), ImportError> {
         let headers = self.verifier.take_verified();
         if !headers.is_empty() {
             self.store.append_headers(&headers)?;
@@ -239,7 +261,7 @@ impl Iterator for ArchiveReader<'_> {
             if let Some(error) = &mut self.end {
                 return error.take().map(Err);
             }
-            match self.read_record() {
+            match self.read_group() {
                 Ok(true) => {}
                 result => self.end = Some(result.err()),
             }

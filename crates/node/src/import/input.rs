@@ -3,18 +3,17 @@
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Read, Seek};
 use std::os::fd::AsFd;
-use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::os::unix::fs::FileTypeExt;
+use std::path::PathBuf;
 use std::sync::Arc;
 
-use cistern_code::{Buffer, BufferPool};
+use bytes::Bytes;
+use cistern_code::BufferPool;
 use cistern_ledger::{ChainError, Ledger, Parsed, RecordPrefix};
 
+use super::pipe::PipeRelay;
+use super::spool::{Spool, SpooledBody, read_file_range};
 use super::{ImportError, RecordFault};
-use crate::executor::enlarge_pipe;
-
-/// A spool file is replaced at this size, so that its space is freed once its blocks are stored.
-const SPOOL_FILE_BYTES: u64 = 128 << 20;
 
 /// A block stream to read.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -63,11 +62,15 @@ pub(super) struct RecordLocation {
     offset: u64,
     pub(super) record_bytes: u64,
     body_length: u64,
-    /// The file and the offset of the body's copy, if the input can be read only once.
-    spooled_body: Option<(Arc<File>, u64)>,
+    /// The body's copy, if the input can be read only once.
+    spooled_body: Option<SpooledBody>,
 }
 
 impl RecordLocation {
+    pub(super) fn is_spooled(&self) -> bool {
+        self.spooled_body.is_some()
+    }
+
     pub(super) fn describe_fault(&self, height: u64, cause: impl Into<RecordFault>) -> ImportError {
         let (input, cause) = (self.input.get_name(), Box::new(cause.into()));
         ImportError::Record { input, offset: self.offset, height: Some(height), cause }
@@ -84,17 +87,18 @@ impl BodyReader {
         &mut self,
         location: &RecordLocation,
         pool: &BufferPool,
-    ) -> Result<Buffer, ImportError> {
-        let (file, offset) = match &location.spooled_body {
-            Some((file, offset)) => (&**file, *offset),
-            None => (
+    ) -> Result<Bytes, ImportError> {
+        let offset = location.offset + location.record_bytes - location.body_length;
+        let body = match &location.spooled_body {
+            Some(body) => body.read_bytes(pool),
+            None => read_file_range(
                 self.open_input(&location.input)?,
-                location.offset + location.record_bytes - location.body_length,
+                offset,
+                location.body_length as usize,
+                pool,
             ),
         };
-        let mut body = pool.take(location.body_length as usize);
-        file.read_exact_at(&mut body, offset).map_err(|cause| location.input.describe_read_error(cause))?;
-        Ok(body)
+        body.map_err(|cause| location.input.describe_read_error(cause))
     }
 
     fn open_input(&mut self, input: &Arc<ImportInput>) -> Result<&File, ImportError> {
@@ -107,43 +111,58 @@ impl BodyReader {
 }
 
 /// Iterates over the records of one input. It skips the bodies of a regular file, and copies those of a pipe
-/// to unnamed spool files, because an epoch's layout is known only after all of its headers.
+/// to a spool, because an epoch's layout is known only after all of its headers.
 pub(super) struct InputScanner {
     input: Arc<ImportInput>,
-    reader: BufReader<File>,
-    /// `None` for a pipe.
-    file_bytes: Option<u64>,
+    source: Source,
     /// Where the next record starts.
     offset: u64,
     /// The height after that of the last record.
     next_height: Option<u64>,
-    /// The current spool file and its length.
-    spool: Option<(Arc<File>, u64)>,
+}
+
+enum Source {
+    File {
+        reader: BufReader<File>,
+        file_bytes: u64,
+    },
+    /// Anything that can be read only once.
+    Stream(BufReader<Box<dyn Read + Send>>),
+}
+
+impl Source {
+    /// Also returns the offset of the first record: a redirected standard input need not be at its start.
+    fn new(mut file: File) -> io::Result<(Self, u64)> {
+        let metadata = file.metadata()?;
+        if metadata.is_file() {
+            let offset = file.stream_position()?;
+            return Ok((Self::File { reader: BufReader::new(file), file_bytes: metadata.len() }, offset));
+        }
+        let stream: Box<dyn Read + Send> =
+            if metadata.file_type().is_fifo() { Box::new(PipeRelay::new(file)?) } else { Box::new(file) };
+        Ok((Self::Stream(BufReader::new(stream)), 0))
+    }
+
+    fn get_reader(&mut self) -> &mut dyn BufRead {
+        match self {
+            Self::File { reader, .. } => reader,
+            Self::Stream(reader) => reader,
+        }
+    }
 }
 
 impl InputScanner {
     pub(super) fn open(input: ImportInput) -> Result<Self, ImportError> {
-        let (file_bytes, mut file) = (input.read_length()?, input.open_file()?);
-        // A redirected standard input need not be at its start.
-        let offset = file_bytes
-            .map_or(Ok(0), |_| file.stream_position())
-            .map_err(|cause| input.describe_read_error(cause))?;
-        enlarge_pipe(&file);
-        Ok(Self {
-            input: Arc::new(input),
-            reader: BufReader::new(file),
-            file_bytes,
-            offset,
-            next_height: None,
-            spool: None,
-        })
+        let (source, offset) =
+            Source::new(input.open_file()?).map_err(|cause| input.describe_read_error(cause))?;
+        Ok(Self { input: Arc::new(input), source, offset, next_height: None })
     }
 
     /// Returns `None` at the end of the input.
     pub(super) fn scan_record(
         &mut self,
         ledger: &dyn Ledger,
-        spool_directory: &Path,
+        spool: &mut Spool,
     ) -> Result<Option<(RecordPrefix, RecordLocation)>, ImportError> {
         let Some(prefix) = self.read_prefix(ledger)? else { return Ok(None) };
         let (height, body_length) = (prefix.header.height, prefix.header.body_length);
@@ -155,17 +174,20 @@ impl InputScanner {
             body_length,
             spooled_body: None,
         };
-        let is_whole = match self.file_bytes {
-            Some(file_bytes) => {
-                self.reader
+        let is_whole = match &mut self.source {
+            Source::File { reader, file_bytes } => {
+                reader
                     .seek_relative(body_length as i64)
                     .map_err(|cause| self.input.describe_read_error(cause))?;
-                self.offset + record_bytes <= file_bytes
+                self.offset + record_bytes <= *file_bytes
             }
-            None => {
-                location.spooled_body = (self.spool_body(body_length, spool_directory))
-                    .map_err(|cause| ImportError::Spool { input: self.input.get_name(), cause })?;
-                location.spooled_body.is_some()
+            Source::Stream(reader) => {
+                location.spooled_body = match spool.add_body(reader, body_length as usize) {
+                    Ok(body) => Some(body),
+                    Err(cause) if cause.kind() == io::ErrorKind::UnexpectedEof => None,
+                    Err(cause) => return Err(ImportError::Spool { input: self.input.get_name(), cause }),
+                };
+                location.is_spooled()
             }
         };
         if let Some(expected_height) = self.next_height.filter(|&expected_height| expected_height != height) {
@@ -180,7 +202,13 @@ impl InputScanner {
     }
 
     fn read_prefix(&mut self, ledger: &dyn Ledger) -> Result<Option<RecordPrefix>, ImportError> {
-        if self.reader.fill_buf().map_err(|cause| self.input.describe_read_error(cause))?.is_empty() {
+        if self
+            .source
+            .get_reader()
+            .fill_buf()
+            .map_err(|cause| self.input.describe_read_error(cause))?
+            .is_empty()
+        {
             return Ok(None);
         }
         let mut bytes = Vec::new();
@@ -192,22 +220,13 @@ impl InputScanner {
             };
             let read_length = bytes.len();
             bytes.resize(min_length, 0);
-            self.reader.read_exact(&mut bytes[read_length..]).map_err(|cause| match cause.kind() {
-                io::ErrorKind::UnexpectedEof => self.describe_fault(RecordFault::Truncated),
-                _ => self.input.describe_read_error(cause),
+            self.source.get_reader().read_exact(&mut bytes[read_length..]).map_err(|cause| {
+                match cause.kind() {
+                    io::ErrorKind::UnexpectedEof => self.describe_fault(RecordFault::Truncated),
+                    _ => self.input.describe_read_error(cause),
+                }
             })?;
         }
-    }
-
-    /// Returns `None` if the input ends within the body.
-    fn spool_body(&mut self, body_length: u64, directory: &Path) -> io::Result<Option<(Arc<File>, u64)>> {
-        let (file, offset) = match self.spool.take() {
-            Some((file, file_bytes)) if file_bytes < SPOOL_FILE_BYTES => (file, file_bytes),
-            _ => (Arc::new(tempfile::tempfile_in(directory)?), 0),
-        };
-        let copied_bytes = io::copy(&mut self.reader.by_ref().take(body_length), &mut &*file)?;
-        self.spool = Some((file.clone(), offset + copied_bytes));
-        Ok((copied_bytes == body_length).then_some((file, offset)))
     }
 
     fn describe_fault(&self, cause: impl Into<RecordFault>) -> ImportError {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cistern_code::{BufferPool, DropletId, EpochLayout, EpochSummary, LayoutError};
+use cistern_code::{BufferPool, DropletId, EpochLayout, EpochSummary, LayoutError, VerifiedDroplet};
 use cistern_ledger::Genesis;
 use cistern_store::Store;
 use parking_lot::Mutex;
@@ -49,21 +49,27 @@ impl<'a, OnProgress: FnMut(&ImportProgress)> RunWriter<'a, OnProgress> {
 
     pub(super) fn write_run(&self, run: BlockRun) -> Result<(), ImportError> {
         let has_slice = run.epoch.is_some_and(|epoch| self.store.get_slice_epochs().contains(&epoch.index));
-        let is_encoded = !has_slice && self.store_blocks(&run)?;
-        if let Some(epoch) = run.epoch.filter(|_| has_slice || is_encoded) {
+        let droplets = if has_slice { None } else { self.encode_or_store_raw(&run)? };
+        let (epoch, heights, record_bytes) = (run.epoch, run.get_heights(), run.count_record_bytes());
+        // Its spooled bodies must not wait for the `fsync` below.
+        drop(run);
+        if let Some(epoch) = epoch.filter(|_| has_slice || droplets.is_some()) {
+            if let Some(droplets) = &droplets {
+                store_slice(self.store, epoch.index, self.store.get_slice_id(), droplets)?;
+            }
             self.prune_archived_bodies(&epoch)?;
         }
         let (progress, on_progress) = &mut *self.progress.lock();
-        progress.processed_bytes += run.count_record_bytes();
-        progress.block_count += run.get_heights().end - run.get_heights().start;
-        progress.encoded_epoch_count += u64::from(is_encoded);
+        progress.processed_bytes += record_bytes;
+        progress.block_count += heights.end - heights.start;
+        progress.encoded_epoch_count += u64::from(droplets.is_some());
         progress.skipped_epoch_count += u64::from(has_slice);
         on_progress(progress);
         Ok(())
     }
 
-    /// Returns whether it stored the slice of the run's epoch.
-    fn store_blocks(&self, run: &BlockRun) -> Result<bool, ImportError> {
+    /// Returns the slice of the run's epoch if that is now whole, and otherwise stores the run raw.
+    fn encode_or_store_raw(&self, run: &BlockRun) -> Result<Option<Vec<VerifiedDroplet>>, ImportError> {
         let is_whole_epoch = run.epoch.is_some_and(|epoch| epoch.get_heights() == run.get_heights());
         let mut raw_guard = (!is_whole_epoch).then(|| self.archived_heights.lock());
         // The node needs the whole raw epoch to check that the network has saved it.
@@ -83,20 +89,23 @@ impl<'a, OnProgress: FnMut(&ImportProgress)> RunWriter<'a, OnProgress> {
             match self.encode_slice(run, &epoch) {
                 // Storing the run raw keeps the bodies before the invalid one, and then meets the same error.
                 Err(ImportError::Record { .. }) => {}
-                result => return result.map(|()| true),
+                result => return result.map(Some),
             }
         }
         self.store_raw_bodies(run, raw_guard.get_or_insert_with(|| self.archived_heights.lock()))?;
-        Ok(false)
+        Ok(None)
     }
 
-    fn encode_slice(&self, run: &BlockRun, epoch: &EpochSummary) -> Result<(), ImportError> {
+    fn encode_slice(
+        &self,
+        run: &BlockRun,
+        epoch: &EpochSummary,
+    ) -> Result<Vec<VerifiedDroplet>, ImportError> {
         let layout = Arc::new(EpochLayout::new(self.genesis, self.store.read_headers(epoch.get_heights())?)?);
         let slice = self.store.get_slice_id();
-        let droplets = run.encode_droplets(layout, DropletId::list_slice(slice), &self.pool, |height| {
+        run.encode_droplets(layout, DropletId::list_slice(slice), &self.pool, |height| {
             Ok(self.store.read_body(height, &self.pool)?.ok_or(LayoutError::MissingBody { height })?)
-        })?;
-        Ok(store_slice(self.store, epoch.index, slice, &droplets)?)
+        })
     }
 
     fn store_raw_bodies(

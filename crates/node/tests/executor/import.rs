@@ -22,6 +22,7 @@ struct Importer {
     chain: Chain,
     input_directory: TempDir,
     data_directory: TempDir,
+    memory_limit_bytes: u64,
 }
 
 impl Importer {
@@ -30,6 +31,7 @@ impl Importer {
             chain: Chain::new(),
             input_directory: TempDir::new().unwrap(),
             data_directory: TempDir::new().unwrap(),
+            memory_limit_bytes: 0,
         }
     }
 
@@ -39,6 +41,7 @@ impl Importer {
             data_directory: self.data_directory.path().into(),
             slice_id: Some(SLICE),
             inputs: paths.into_iter().map(ImportInput::Path).collect(),
+            memory_limit_bytes: self.memory_limit_bytes,
         };
         let mut last_progress = None;
         let summary = import_blocks(config, |progress| last_progress = Some(progress.clone()))?;
@@ -142,17 +145,20 @@ fn raw_bodies_that_no_archive_holds_are_not_pruned() {
 }
 
 #[test]
-fn fifo_is_imported() {
-    let importer = Importer::new();
-    let path = importer.input_directory.path().join("fifo");
-    mkfifoat(CWD, &path, Mode::RUSR | Mode::WUSR).unwrap();
-    let stream = importer.chain.encode_stream(0..BLOCK_COUNT);
-    let result = thread::scope(|scope| {
-        scope.spawn(|| fs::write(&path, &stream[..stream.len() - 1]).unwrap());
-        importer.import_paths(vec![path.clone()])
-    });
-    assert!(matches!(result, Err(ImportError::Record { height: Some(999), .. })), "{result:?}");
-    importer.assert_holds_prefix(990);
+fn fifo_is_imported_from_disk_from_memory_and_from_both() {
+    // 88 MiB leave the spool 2 MiB, which is less than an epoch.
+    for memory_limit_bytes in [0, 88 << 20, u64::MAX] {
+        let importer = Importer { memory_limit_bytes, ..Importer::new() };
+        let path = importer.input_directory.path().join("fifo");
+        mkfifoat(CWD, &path, Mode::RUSR | Mode::WUSR).unwrap();
+        let stream = importer.chain.encode_stream(0..BLOCK_COUNT);
+        let result = thread::scope(|scope| {
+            scope.spawn(|| fs::write(&path, &stream[..stream.len() - 1]).unwrap());
+            importer.import_paths(vec![path.clone()])
+        });
+        assert!(matches!(result, Err(ImportError::Record { height: Some(999), .. })), "{result:?}");
+        importer.assert_holds_prefix(990);
+    }
 }
 
 #[test]

@@ -58,8 +58,11 @@ impl SignedNetwork {
         fs::write(&archive_path, self.network.encode_records(0..BLOCK_COUNT)).unwrap();
         let NodeConfig { genesis, data_directory, .. } = self.network.create_config(index, &[]);
         let inputs = vec![ImportInput::Path(archive_path)];
-        import_blocks(ImportConfig { genesis, data_directory, slice_id: Some(SLICE), inputs }, |_| ())
-            .unwrap();
+        import_blocks(
+            ImportConfig { genesis, data_directory, slice_id: Some(SLICE), inputs, memory_limit_bytes: 0 },
+            |_| (),
+        )
+        .unwrap();
         self.network.start_node(index, &[]).await
     }
 

@@ -45,7 +45,11 @@ async fn stream_fails_at_an_unavailable_block_and_succeeds_once_a_holder_joins()
     fs::write(&archive_path, network.encode_records(0..BLOCK_COUNT)).unwrap();
     let NodeConfig { genesis, data_directory, .. } = network.create_config(1, &[]);
     let inputs = vec![ImportInput::Path(archive_path)];
-    import_blocks(ImportConfig { genesis, data_directory, slice_id: None, inputs }, |_| ()).unwrap();
+    import_blocks(
+        ImportConfig { genesis, data_directory, slice_id: None, inputs, memory_limit_bytes: 0 },
+        |_| (),
+    )
+    .unwrap();
     let slice_holder = network.start_node(1, &[]).await;
     let handle = slice_holder.get_handle();
     let result = read_stream(handle.open_stream(0, None, false).await.unwrap()).await;

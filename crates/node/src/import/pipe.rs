@@ -1,0 +1,43 @@
+//! Reads a pipe without making its writer wait.
+
+use std::fs::File;
+use std::io::{self, PipeReader, PipeWriter, Read};
+
+use rustix::pipe::{SpliceFlags, splice};
+
+use crate::executor::enlarge_pipe;
+
+/// More than a pipe holds, so that each splice takes all that it can.
+const MAX_SPLICE_BYTES: usize = 16 << 20;
+
+/// Moves the pages of a pipe to a private one, and copies them from there.
+///
+/// A read holds the pipe's lock during its copy and its page faults, and the writer spins for that long.
+pub(super) struct PipeRelay {
+    input: File,
+    reader: PipeReader,
+    writer: PipeWriter,
+    /// The bytes in the private pipe.
+    pending_bytes: usize,
+}
+
+impl PipeRelay {
+    pub(super) fn new(input: File) -> io::Result<Self> {
+        let (reader, writer) = io::pipe()?;
+        enlarge_pipe(&input);
+        enlarge_pipe(&reader);
+        Ok(Self { input, reader, writer, pending_bytes: 0 })
+    }
+}
+
+impl Read for PipeRelay {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.pending_bytes == 0 {
+            self.pending_bytes =
+                splice(&self.input, None, &self.writer, None, MAX_SPLICE_BYTES, SpliceFlags::empty())?;
+        }
+        let byte_count = if self.pending_bytes == 0 { 0 } else { self.reader.read(buffer)? };
+        self.pending_bytes -= byte_count;
+        Ok(byte_count)
+    }
+}
