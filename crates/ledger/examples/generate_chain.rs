@@ -54,6 +54,9 @@ struct Arguments {
     /// The number of blocks that each validator set of the rotating ledger certifies.
     #[arg(long, default_value = "100")]
     handover_interval: NonZeroU64,
+    /// Give every block a certificate, not only the last one and those that need one.
+    #[arg(long)]
+    certify_all: bool,
 }
 
 fn generate_body(arguments: &Arguments, height: u64) -> Bytes {
@@ -84,7 +87,8 @@ fn write_chain(
     let mut encoding = Vec::new();
     for height in 0..=last_height {
         let timestamp_ms = first_timestamp_ms + height * arguments.block_interval_ms;
-        let record = append_block(timestamp_ms, generate_body(arguments, height), height == last_height);
+        let is_certified = arguments.certify_all || height == last_height;
+        let record = append_block(timestamp_ms, generate_body(arguments, height), is_certified);
         encoding.clear();
         write_record(&*ledger, &record, &mut encoding);
         output.write_all(&encoding).with_context(describe_failure)?;
