@@ -123,8 +123,11 @@ impl Node {
         }
         let damage_delay_ns =
             if self.is_damaged { self.rng.random_range(0..MAX_DAMAGE_DETECTION_NS) } else { NEVER_NS };
+        let mut protocol =
+            Protocol::new(self.read_clocks(now_ns), config, self.store.load_state(&world.chain));
+        world.options.configure_protocol.inspect(|configure| configure(&mut protocol));
         self.process = Some(Box::new(Process {
-            protocol: Protocol::new(self.read_clocks(now_ns), config, self.store.load_state(&world.chain)),
+            protocol,
             executor: Executor::new(&self.store, SeededRng::from_rng(&mut self.rng)),
             seeds,
             poll_at_ns: now_ns,
@@ -149,7 +152,8 @@ impl Node {
     }
 
     /// Makes the node run at `now_ns`, after a change from outside.
-    pub fn request_batch(&self, world: &World, now_ns: u64) {
+    pub fn request_batch(&mut self, world: &World, now_ns: u64) {
+        self.store.may_have_changed = true;
         world.schedule_node(self.index, now_ns);
     }
 

@@ -34,6 +34,8 @@ pub struct Store {
     pub drafts: BTreeMap<u64, BTreeSet<u16>>,
     pub repair_droplets: BTreeMap<u64, Vec<DropletId>>,
     pub address_book: Vec<u8>,
+    /// Whether the store may have changed since the protocol last heard of it. Comparing inventories is slow.
+    pub may_have_changed: bool,
 }
 
 impl Store {
@@ -47,6 +49,7 @@ impl Store {
             drafts: BTreeMap::new(),
             repair_droplets: BTreeMap::new(),
             address_book: Vec::new(),
+            may_have_changed: false,
         }
     }
 
@@ -149,6 +152,7 @@ impl Store {
 
     /// Drops some slices, bodies and headers, as the store does when their checksums fail.
     pub fn drop_damaged_data(&mut self, rng: &mut impl Rng) {
+        self.may_have_changed = true;
         if self.header_count > 0 && self.damaged_heights.is_empty() && rng.random() {
             let start = rng.random_range(0..self.header_count);
             self.damaged_heights = start..self.header_count.min(start + CHECKPOINT_INTERVAL);

@@ -87,6 +87,7 @@ impl Executor {
     pub fn finish_jobs(&mut self, context: &mut JobContext) -> Vec<Outcome> {
         let mut outcomes = Vec::new();
         while let Some(job) = self.jobs.pop_due(context.now_ns) {
+            context.store.may_have_changed |= !matches!(job, Job::Serve { .. });
             let outcome = self.execute_job(context, job);
             self.publish_changes(context, &mut outcomes);
             outcomes.extend(outcome);
@@ -95,7 +96,10 @@ impl Executor {
         outcomes
     }
 
-    fn publish_changes(&mut self, context: &JobContext, outcomes: &mut Vec<Outcome>) {
+    fn publish_changes(&mut self, context: &mut JobContext, outcomes: &mut Vec<Outcome>) {
+        if !std::mem::take(&mut context.store.may_have_changed) {
+            return;
+        }
         let (chain, store) = (&context.world.chain, &*context.store);
         let header_count = store.get_intact_count();
         if header_count != self.published_header_count {

@@ -22,6 +22,7 @@ pub use crate::observer::Milestone;
 use crate::counters::{Counter, Counters};
 use crate::node::Node;
 use crate::time::convert_to_s;
+use crate::transport::get_bytes_per_s;
 use crate::world::World;
 
 /// The result of a simulation.
@@ -54,6 +55,10 @@ pub struct GroupProfile {
     pub counters: EnumMap<Counter, f64>,
     /// The time since the first start, over the nodes that reached the milestone.
     pub milestones_s: EnumMap<Milestone, Option<Percentiles>>,
+    /// The node that took longest to be ready, for `--trace-node`.
+    pub slowest_node: Option<String>,
+    /// The used fraction of the uplinks over the run, for each quarter of the nodes from the slowest to the fastest.
+    pub uplink_utilization_quartiles: Vec<f64>,
     /// One sample for each second.
     pub series: Vec<Sample>,
 }
@@ -130,7 +135,7 @@ pub(crate) fn build_report(
         groups,
     };
     let profiles = (scenario.groups.iter().zip(series.into_groups())).map(|(group, (members, series))| {
-        (group.name.clone(), build_profile(&nodes[members], group.is_joiner(), series))
+        (group.name.clone(), build_profile(world, &nodes[members], group.is_joiner(), series))
     });
     SimulationReport { summary, trace_hash: String::new(), healing: None, profiles: profiles.collect() }
 }
@@ -171,7 +176,7 @@ fn finish_node<'a>(world: &'a World, node: &Node, now_ns: u64, timeout_s: f64) -
     }
 }
 
-fn build_profile(nodes: &[Node], is_joiner: bool, series: Vec<Sample>) -> GroupProfile {
+fn build_profile(world: &World, nodes: &[Node], is_joiner: bool, series: Vec<Sample>) -> GroupProfile {
     let get_counters =
         |node: &Node| node.observer.ready_state.filter(|_| is_joiner).map_or(node.counters, |state| state.0);
     GroupProfile {
@@ -184,6 +189,21 @@ fn build_profile(nodes: &[Node], is_joiner: bool, series: Vec<Sample>) -> GroupP
                 nodes.iter().filter_map(|node| node.observer.milestones_ns[milestone]).map(convert_to_s),
             )
         }),
+        uplink_utilization_quartiles: measure_uplink_quartiles(world, nodes, series.len()),
+        slowest_node: (nodes.iter())
+            .max_by_key(|node| node.observer.milestones_ns[Milestone::Ready].unwrap_or(u64::MAX))
+            .map(|node| world.plans[node.index].name.clone()),
         series,
     }
+}
+
+fn measure_uplink_quartiles(world: &World, nodes: &[Node], duration_s: usize) -> Vec<f64> {
+    let get_rate = |node: &Node| get_bytes_per_s(world.plans[node.index].profile.uplink_mbit);
+    let mut nodes = Vec::from_iter(nodes);
+    nodes.sort_by(|left, right| get_rate(left).total_cmp(&get_rate(right)));
+    let measure_quartile = |nodes: &[&Node]| {
+        let sent_bytes: u64 = nodes.iter().map(|node| node.counters[Counter::UploadedBytes]).sum();
+        sent_bytes as f64 / nodes.iter().map(|node| get_rate(node)).sum::<f64>() / duration_s.max(1) as f64
+    };
+    nodes.chunks(nodes.len().div_ceil(4).max(1)).map(measure_quartile).collect()
 }

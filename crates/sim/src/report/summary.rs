@@ -30,6 +30,15 @@ impl Display for SimulationReport {
                     format!("{:.0}", 100.0 * get_mean(samples, |sample| sample.uplink_utilization))
                 });
                 writeln!(formatter, "  uplink % by row {}", rows.collect::<Vec<_>>().join(" "))?;
+                let quartiles = profile
+                    .uplink_utilization_quartiles
+                    .iter()
+                    .map(|fraction| format!("{:.0}", 100.0 * fraction));
+                writeln!(
+                    formatter,
+                    "  uplink % by quartile of rate {}",
+                    quartiles.collect::<Vec<_>>().join(" ")
+                )?;
             }
         }
         summary.write_failures(formatter)?;
@@ -92,7 +101,8 @@ fn write_milestones(formatter: &mut Formatter<'_>, profile: &GroupProfile) -> fm
     let reached = profile.milestones_s.iter().filter_map(|(milestone, times_s)| {
         times_s.map(|times_s| format!("{milestone:?} {:.2}/{:.2}", times_s.p50, times_s.max))
     });
-    writeln!(formatter, "  p50/max s       {}", reached.collect::<Vec<_>>().join(", "))
+    writeln!(formatter, "  p50/max s       {}", reached.collect::<Vec<_>>().join(", "))?;
+    profile.slowest_node.iter().try_for_each(|name| writeln!(formatter, "  slowest         {name}"))
 }
 
 fn write_joiner_series(formatter: &mut Formatter<'_>, profile: &GroupProfile) -> fmt::Result {
