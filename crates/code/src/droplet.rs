@@ -47,6 +47,16 @@ impl DropletId {
         Self { slice, slot: SLICE_DROPLET_COUNT + (series << SymbolIndex::BITS | u32::from(anchor)) }
     }
 
+    /// Returns the droplet that is a plain copy of `symbol` and belongs to no slice.
+    pub fn new_symbol(symbol: SymbolIndex) -> Self {
+        Self::new_repair(SliceId::MAX, symbol, DegreeClass::One, 0)
+    }
+
+    /// The inverse of [`new_symbol`](Self::new_symbol); `None` for any other droplet.
+    pub fn get_symbol(self) -> Option<SymbolIndex> {
+        self.slot.checked_sub(SLICE_DROPLET_COUNT)?.try_into().ok().filter(|_| self.slice == SliceId::MAX)
+    }
+
     /// Returns the [`SLICE_DROPLET_COUNT`] droplets of `slice` in slot order.
     pub fn list_slice(slice: SliceId) -> impl Iterator<Item = Self> + Clone {
         (0..SLICE_DROPLET_COUNT).map(move |slot| Self { slice, slot })

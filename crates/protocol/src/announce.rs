@@ -37,6 +37,8 @@ struct SentAnnouncement {
 #[derive(Debug, Default)]
 pub(crate) struct Announcer {
     current: Announcement,
+    /// The number of epochs whose slice the node held when it started.
+    initial_slice_count: u64,
     version: u64,
     /// The last version that did more than add headers and raw bodies.
     slice_version: u64,
@@ -48,6 +50,14 @@ pub(crate) struct Announcer {
 }
 
 impl Announcer {
+    pub(crate) fn new(context: &Context) -> Self {
+        let slice_epochs = context.local.get_inventory().slice_epochs.iter();
+        let initial_slice_count = slice_epochs.map(|epochs| epochs.end - epochs.start).sum();
+        let mut announcer = Self { initial_slice_count, ..Self::default() };
+        announcer.refresh(context);
+        announcer
+    }
+
     /// Takes the local holdings after they may have changed.
     pub(crate) fn refresh(&mut self, context: &Context) {
         let inventory = context.local.get_inventory();
@@ -58,6 +68,7 @@ impl Announcer {
             raw_heights: limit_ranges(&inventory.raw_heights),
             manifest_epochs: limit_ranges(&inventory.manifest_epochs),
             repair_epochs: merge_excess_ranges(&inventory.repair_epochs),
+            is_established: 2 * self.initial_slice_count >= context.local.get_epoch_count().max(1),
             ..Announcement::default()
         };
         if next == self.current {

@@ -41,5 +41,6 @@ pub use protocol::Protocol;
 pub use reads::{ReadJob, ReadOutcome, ReadStep, SymbolMap};
 pub use repair_lists::encode_repair_list;
 pub use saving::ChallengeProgress;
+pub use serving::{Admission, ServingPolicy};
 pub use slices::draw_slice_id;
 pub use status::{HistoryVerification, Status};

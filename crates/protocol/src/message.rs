@@ -68,6 +68,27 @@ pub enum Control {
     },
     /// A validator's signature of a manifest, which the sender has verified.
     Signature(Box<ManifestSignature>),
+    /// Follows a payload, so that the sender can measure the queue in its uplink.
+    Probe {
+        /// Names the probe in its reply.
+        offset: u64,
+    },
+    /// Answers [`Control::Probe`] at once.
+    ProbeReply {
+        /// The probe's value.
+        offset: u64,
+    },
+    /// Replaces the sender's previous offer for the same epoch.
+    Symbols(SymbolOffer),
+}
+
+/// The symbols that a rebuilding node has verified. Each can be requested as [`DropletId::new_symbol`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SymbolOffer {
+    /// The epoch's index.
+    pub epoch: u64,
+    /// One bit for each symbol, least significant first.
+    pub bitmap: Vec<u8>,
 }
 
 /// Data that a peer can ask for.
@@ -156,6 +177,8 @@ pub struct Announcement {
     /// A superset of the epochs for which the sender holds repair droplets.
     #[serde(deserialize_with = "crate::wire::deserialize_range_set")]
     pub repair_epochs: RangeSet<u64>,
+    /// Whether the sender started with its slice of at least half of the epochs, and so asks for a larger share.
+    pub is_established: bool,
 }
 
 /// The newest header of a chain.

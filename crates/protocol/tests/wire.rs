@@ -3,7 +3,9 @@
 use cistern_code::{BufferPool, DropletId};
 use cistern_protocol::peering::{Hello, MAX_PEERING_MESSAGE_BYTES, PeeringMessage};
 use cistern_protocol::wire::{self, FrameDecoder, MAX_CONTROL_BYTES, WireError};
-use cistern_protocol::{Announcement, Control, MAX_ANNOUNCED_RANGES, Message, Refusal, Request, RequestId};
+use cistern_protocol::{
+    Announcement, Control, MAX_ANNOUNCED_RANGES, Message, Refusal, Request, RequestId, SymbolOffer,
+};
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
@@ -60,7 +62,7 @@ fn create_vectors() -> Vec<(Control, &'static str)> {
     vec![
         (Control::Peering(PeeringMessage::Hello(Box::new(hello))), HELLO_BODY),
         (Control::Peering(PeeringMessage::Goodbye("x".into())), "00 01 0178"),
-        (Control::Announce(Box::new(announcement)), "01 01 00 05 02 0002 0409 00 00 00 00"),
+        (Control::Announce(Box::new(announcement)), "01 01 00 05 02 0002 0409 00 00 00 00 00"),
         (create_request(Request::Headers { heights: 0..256 }), "02 07 00 00 8002"),
         (create_request(Request::Bodies { heights: 1..2 }), "02 07 01 01 02"),
         (create_request(Request::Droplet { epoch: 2, droplet }), "02 07 02 02 ac02 0b"),
@@ -71,6 +73,13 @@ fn create_vectors() -> Vec<(Control, &'static str)> {
         (create_request(Request::RepairList { epoch: 2 }), "02 07 06 02"),
         (Control::Cancel { id: ID }, "03 07"),
         (Control::Refuse { id: ID, refusal: Refusal::Busy { retry_after_ms: 100 } }, "04 07 00 64"),
+        (Control::Probe { offset: 300 }, "06 ac02"),
+        (Control::ProbeReply { offset: 300 }, "07 ac02"),
+        (Control::Symbols(SymbolOffer { epoch: 2, bitmap: vec![0x81, 0] }), "08 02 02 8100"),
+        (
+            create_request(Request::Droplet { epoch: 2, droplet: DropletId::new_symbol(3) }),
+            "02 07 02 02 ffffffff0f 0f",
+        ),
     ]
 }
 

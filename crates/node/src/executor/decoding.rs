@@ -95,6 +95,10 @@ impl EpochDecoder {
         }
     }
 
+    pub(super) fn get_symbol(&self, index: SymbolIndex) -> Option<&VerifiedSymbol> {
+        self.decoder.get_symbol(index)
+    }
+
     /// Returns whether every body is verified and no slice write will record that.
     pub(super) fn needs_verified_mark(&self) -> bool {
         self.slice.is_none() && self.decoder.is_complete()

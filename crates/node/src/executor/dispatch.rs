@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use cistern_code::{DropletId, SliceId, SolveResult, VerifiedDroplet};
-use cistern_protocol::{BlockOrigin, Job, JobError, LocalError, Outcome, StreamId};
+use cistern_protocol::{BlockOrigin, Job, JobError, LocalError, Outcome, Request, StreamId};
 
 use super::chain::{self, BlockError};
 use super::context::{ADDRESS_BOOK_BLOB, Context, HostError};
@@ -82,6 +82,15 @@ impl Executor {
                 epoch,
                 result: context.finish_job(slices::prune_epoch(&context.store, epoch)),
             }),
+            Job::Serve { connection, id, request: Request::Droplet { epoch, droplet } }
+                if let Some(symbol) = droplet.get_symbol() =>
+            {
+                self.decode_workers.spawn_task(&self.context, epoch, move |context, decoders| {
+                    let symbol = decoders.get(&epoch).and_then(|decoder| decoder.get_symbol(symbol));
+                    let result = serve::copy_symbol(context, symbol);
+                    context.report_outcome(Outcome::Served { connection, id, result });
+                })
+            }
             Job::Serve { connection, id, request } => {
                 match serve::read_cached_response(&self.context, &request) {
                     Some(payload) => {

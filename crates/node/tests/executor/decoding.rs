@@ -63,6 +63,34 @@ fn decoder_starts_with_the_symbols_of_raw_bodies() {
 }
 
 #[test]
+fn only_the_verified_symbols_of_an_open_decoder_are_served() {
+    let chain = Chain::new();
+    let mut server = Harness::with_headers(&chain);
+    let heights = chain.epochs[1].get_heights();
+    let raw_heights = heights.start..heights.start.midpoint(heights.end);
+    server.store_bodies(raw_heights.clone(), chain.concatenate_bodies(raw_heights)).unwrap();
+    server.run_job(Job::OpenDecoder { epoch: 1, slice: None, uses_raw_bodies: true });
+    let create_request = |symbol| Request::Droplet { epoch: 1, droplet: DropletId::new_symbol(symbol) };
+    let payload = server.serve_request(create_request(5)).unwrap();
+    for unknown_symbol in [1000, u16::MAX] {
+        assert!(matches!(server.serve_request(create_request(unknown_symbol)), Err(Refusal::Busy { .. })));
+    }
+    server.run_job(Job::CloseDecoder(1));
+    assert!(matches!(server.serve_request(create_request(5)), Err(Refusal::Busy { .. })));
+
+    let mut client = Harness::with_headers(&chain);
+    client.run_job(Job::OpenDecoder { epoch: 1, slice: None, uses_raw_bodies: false });
+    let job = Job::Decode {
+        epoch: 1,
+        droplet: DropletId::new_symbol(5),
+        source: ConnectionId(1),
+        payload: payload.to_vec().into(),
+    };
+    let Outcome::Decoded { events, .. } = client.run_job(job) else { panic!("expected Outcome::Decoded") };
+    assert!(matches!(events[..], [DecodeEvent::Resolved { symbol: 5, .. }]), "{events:?}");
+}
+
+#[test]
 fn slice_is_encoded_again_after_a_full_disk_and_after_a_redraw() {
     let chain = Chain::new();
     let mut harness = Harness::with_headers(&chain);

@@ -98,7 +98,7 @@ impl Protocol {
                     self.serving.handle_request(
                         now,
                         connection,
-                        &peer.info,
+                        (&peer.info, peer.announcement.is_established),
                         id,
                         request,
                         &mut context.actions,
@@ -106,6 +106,13 @@ impl Protocol {
                 }
             }
             Control::Signature(signature) => self.manifests.handle_signature(context, connection, *signature),
+            Control::Probe { offset } => {
+                context.actions.send_control(connection, Control::ProbeReply { offset })
+            }
+            Control::ProbeReply { offset } => {
+                self.serving.handle_probe_reply(now, connection, offset, &mut context.actions)
+            }
+            Control::Symbols(offer) => self.rebuild.handle_offer(context, connection, &offer),
             Control::Cancel { id } => self.serving.handle_cancel(connection, id, &mut context.actions),
             Control::Refuse { id, refusal } => {
                 let jitter = context.rng.random_range(1.0..2.0);
@@ -168,7 +175,10 @@ impl Protocol {
             Requester::Headers => self.headers.release_claim(pending.id),
             Requester::Bodies => self.bodies.release_claim(pending.id),
             Requester::Reads => self.reads.handle_response(pending, None),
-            Requester::Rebuild => self.rebuild.handle_failure(pending, is_unavailable),
+            Requester::Rebuild => {
+                self.rebuild.withdraw_offer(pending);
+                self.rebuild.handle_failure(pending, is_unavailable)
+            }
             Requester::Manifests => self.manifests.release_claim(pending),
             Requester::Coverage => self.coverage.handle_failure(pending, is_unavailable),
             Requester::RepairLists => self.context.repair_lists.handle_failure(pending, is_unavailable),

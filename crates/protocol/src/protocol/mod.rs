@@ -27,7 +27,7 @@ use crate::reads::Reads;
 use crate::rebuild::Rebuild;
 use crate::repair_lists::{RepairLists, request_repair_lists};
 use crate::saving::Saver;
-use crate::serving::ServeQueue;
+use crate::serving::{ServeQueue, ServingPolicy};
 use crate::slice_backlog::SliceBacklog;
 use crate::slices::{SliceKeeper, draw_slice_id};
 use crate::streams::{Streams, UnavailableWatch};
@@ -96,12 +96,10 @@ impl Protocol {
             last_local_error: None,
             config,
         };
-        let mut announcer = Announcer::default();
-        announcer.refresh(&context);
         Self {
+            announcer: Announcer::new(&context),
             coverage: Coverage::new(&mut context),
             context,
-            announcer,
             bodies: BodyFetcher::default(),
             demand: PeerDemand::default(),
             headers: HeaderSync::default(),
@@ -120,6 +118,11 @@ impl Protocol {
             is_pass_due: true,
             last_tick_at: now.monotonic,
         }
+    }
+
+    /// Replaces the default policy, for a comparison with it.
+    pub fn set_serving_policy(&mut self, policy: ServingPolicy) {
+        self.serving.policy = policy;
     }
 
     /// Returns the next thing that the driver must do.
@@ -194,6 +197,9 @@ impl Protocol {
             self.announcer.refresh(context);
         }
         self.rebuild.poll(context, &self.needs.coded_epochs, is_tick);
+        if self.serving.may_offer_symbols() {
+            self.rebuild.offer_symbols(context);
+        }
         self.saver.poll(context);
         self.coverage.poll(context, &self.rebuild, is_tick);
         self.announcer.poll(context);

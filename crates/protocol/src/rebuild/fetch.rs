@@ -39,7 +39,7 @@ pub(super) struct EpochFetch {
     pub(super) epoch: u64,
     /// An estimate until `is_open`.
     pub(super) symbol_bytes: u64,
-    symbol_count: u16,
+    pub(super) symbol_count: u16,
     /// Whether the executor has created the decoder.
     pub(super) is_open: bool,
     pub(super) has_raw_symbols: bool,
@@ -50,6 +50,8 @@ pub(super) struct EpochFetch {
     pub(super) holders: BTreeMap<ConnectionId, SliceId>,
     /// The repair droplets that connected holders offer, for those that have any.
     pub(super) repair_offers: BTreeMap<ConnectionId, Vec<DropletId>>,
+    /// Some of the symbols that each other joiner offers.
+    pub(super) symbol_offers: BTreeMap<ConnectionId, Vec<DropletId>>,
     /// Droplets that their holder refused as unavailable, or that the decoder already has.
     pub(super) excluded: FxHashSet<Source>,
     pub(super) attempts: BTreeMap<Source, Attempt>,
@@ -78,6 +80,7 @@ impl EpochFetch {
             ripple: Ripple::new(graph, symbol_count, context.rng.random()),
             holders: BTreeMap::new(),
             repair_offers: BTreeMap::new(),
+            symbol_offers: BTreeMap::new(),
             excluded: FxHashSet::default(),
             attempts: BTreeMap::new(),
             claim_counts: vec![0; symbol_count.into()],
@@ -125,6 +128,9 @@ impl EpochFetch {
     /// Applies a peer's announcement or departure.
     pub(super) fn update_holder(&mut self, context: &Context, connection: ConnectionId) {
         self.update_repair_offers(context, connection);
+        if context.peers.get(connection).is_none() {
+            self.remove_symbol_offer(connection);
+        }
         let slice = (context.peers.get(connection))
             .filter(|peer| peer.has_slice(self.epoch))
             .map(|peer| peer.announcement.slice);
@@ -151,8 +157,8 @@ impl EpochFetch {
         if let Some(&slice) = self.holders.get(&connection) {
             (0..SPARSE_SLOT_COUNT).for_each(|slot| self.ripple.note_free_droplet(DropletId { slice, slot }));
         }
-        let repair_droplets = self.repair_offers.get(&connection).into_iter().flatten();
-        repair_droplets.for_each(|&droplet| self.ripple.note_free_droplet(droplet));
+        let offers = [&self.repair_offers, &self.symbol_offers].map(|offers| offers.get(&connection));
+        offers.into_iter().flatten().flatten().for_each(|&droplet| self.ripple.note_free_droplet(droplet));
     }
 
     fn update_repair_offers(&mut self, context: &Context, connection: ConnectionId) {

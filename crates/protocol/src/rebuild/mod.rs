@@ -6,6 +6,7 @@ mod hedge;
 mod ripple;
 mod schedule;
 mod select;
+mod sharing;
 mod stall;
 
 use std::collections::BTreeMap;
@@ -36,6 +37,7 @@ pub(crate) struct Rebuild {
     /// The bytes of false droplets from addresses that had lied before.
     repeated_lie_bytes: u64,
     retry_at: Duration,
+    next_offer_at: Duration,
 }
 
 impl Rebuild {
@@ -128,8 +130,11 @@ impl Rebuild {
     /// Ends a request with no data. If `is_unavailable`, that peer is not asked for the droplet again soon.
     pub(crate) fn handle_failure(&mut self, pending: &PendingRequest, is_unavailable: bool) {
         if let Some((fetch, source)) = self.find_owner(pending) {
+            // Under overload most responses are refusals, and a full scan for each would take most of the CPU.
+            if let Some(symbol) = fetch.attempts.get(&source).and_then(|attempt| attempt.symbol) {
+                fetch.ripple.note_free_symbol(symbol);
+            }
             fetch.remove_attempt(&source);
-            fetch.ripple.require_full_scan();
             if is_unavailable {
                 fetch.excluded.insert(source);
             }

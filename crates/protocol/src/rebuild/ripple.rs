@@ -115,6 +115,10 @@ impl Ripple {
         singletons.into_iter().for_each(|index| self.add_to_bucket(index));
     }
 
+    pub(super) fn is_known(&self, symbol: SymbolIndex) -> bool {
+        self.peel.is_known(symbol)
+    }
+
     pub(super) fn get_unknown_count(&self) -> usize {
         self.peel.get_unknown_count()
     }
@@ -134,6 +138,12 @@ impl Ripple {
         {
             self.note_changed(index);
         }
+    }
+
+    /// Includes the droplets that resolve `symbol` in the next scan, since its request has failed.
+    pub(super) fn note_free_symbol(&mut self, symbol: SymbolIndex) {
+        let singletons: SmallVec<[DropletIndex; 16]> = self.iter_singletons_of(symbol).collect();
+        singletons.into_iter().for_each(|index| self.note_changed(index));
     }
 
     pub(super) fn require_full_scan(&mut self) {

@@ -11,6 +11,8 @@ pub(super) struct QueuedRequest {
     pub id: RequestId,
     pub request: Request,
     pub estimated_bytes: u64,
+    /// The bytes that count against the share of the flow.
+    pub charged_bytes: u64,
 }
 
 /// The owner of one share of the uplink.
@@ -34,7 +36,7 @@ impl FlowId {
 #[derive(Debug, Default)]
 struct Flow {
     requests: VecDeque<(ConnectionId, QueuedRequest)>,
-    queued_bytes: u64,
+    charged_bytes: u64,
     /// The virtual time, in bytes, at which the flow's next request starts.
     start_tag: u64,
     client_count: usize,
@@ -82,7 +84,7 @@ impl FairQueue {
             self.order.insert((flow.start_tag, flow_id));
         }
         client.request_count += 1;
-        flow.queued_bytes += request.estimated_bytes;
+        flow.charged_bytes += request.charged_bytes;
         self.queued_bytes += request.estimated_bytes;
         self.request_count += 1;
         flow.requests.push_back((connection, request));
@@ -101,7 +103,7 @@ impl FairQueue {
         self.virtual_time = self.virtual_time.max(start_tag);
         let flow = self.flows.get_mut(&flow_id)?;
         // A flow that was not eligible for a while keeps no credit from that time.
-        flow.start_tag = self.virtual_time + request.estimated_bytes;
+        flow.start_tag = self.virtual_time + request.charged_bytes;
         if self.order.remove(&(start_tag, flow_id)) {
             self.order.insert((flow.start_tag, flow_id));
         }
@@ -113,7 +115,7 @@ impl FairQueue {
     pub(super) fn pop_last(&mut self, newest: ConnectionId) -> Option<(ConnectionId, QueuedRequest)> {
         let newest_flow = self.clients.get(&newest).map(|client| client.flow);
         let &(_, flow_id) = self.order.iter().max_by_key(|(start_tag, flow_id)| {
-            (start_tag + self.flows[flow_id].queued_bytes, Some(*flow_id) == newest_flow)
+            (start_tag + self.flows[flow_id].charged_bytes, Some(*flow_id) == newest_flow)
         })?;
         let requests = self.flows[&flow_id].requests.iter().enumerate();
         let (index, _) =
@@ -154,7 +156,7 @@ impl FairQueue {
         let flow = self.flows.get_mut(&flow_id)?;
         let (connection, request) = flow.requests.remove(index)?;
         self.clients.get_mut(&connection)?.request_count -= 1;
-        flow.queued_bytes -= request.estimated_bytes;
+        flow.charged_bytes -= request.charged_bytes;
         self.queued_bytes -= request.estimated_bytes;
         self.request_count -= 1;
         if flow.requests.is_empty() {

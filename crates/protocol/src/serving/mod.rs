@@ -4,8 +4,12 @@
 //! Both stages are bounded in time at the measured uplink rate. An active response that takes far longer than
 //! that rate explains is *stalled*: its client gets nothing more, and it stops counting against other clients.
 
+mod backlog;
+mod class;
 mod concurrency;
+mod contention;
 mod fair_queue;
+mod policy;
 #[cfg(test)]
 mod tests;
 mod uplink;
@@ -15,13 +19,18 @@ use std::time::Duration;
 
 use cistern_code::Buffer;
 
+pub use self::policy::{Admission, ServingPolicy};
+
+use self::backlog::UplinkBacklog;
+use self::class::{Class, MIN_REQUEST_BYTES, classify_request};
 use self::concurrency::ConcurrencyProbe;
+use self::contention::Contention;
 use self::fair_queue::{FairQueue, FlowId, QueuedRequest};
 use self::uplink::UplinkMeter;
 use crate::event::{Action, Actions};
 use crate::ids::{ConnectionId, Now, RequestId};
 use crate::job::Job;
-use crate::message::{Control, MAX_BODIES_PER_REQUEST, MAX_HEADERS_PER_REQUEST, Message, Refusal, Request};
+use crate::message::{Control, Message, Refusal, Request};
 use crate::peering::PeerInfo;
 
 /// The uplink time of the active responses. A header waits behind at most this much.
@@ -50,24 +59,16 @@ const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Past this much memory in stalled responses, the client that stalled first is disconnected.
 const MAX_STALLED_BYTES: u64 = 32 << 20;
 
-/// The least that a request is charged, for its job and its read.
-const MIN_REQUEST_BYTES: u64 = 1 << 10;
-const ESTIMATED_HEADER_BYTES: u64 = 48;
-const ESTIMATED_MANIFEST_BYTES: u64 = 16 << 10;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
 
-/// The droplet rate of a node that rebuilds: 1 Mbit/s, which leaves most of a home uplink free.
-const REBUILDING_BYTES_PER_S: f64 = 125e3;
-
-/// Classes in the order in which they are served.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Class {
-    /// Headers, bodies, manifests and droplet samples.
-    Priority,
-    /// Whole droplets.
-    Bulk,
-}
+/// Larger droplets wait for their socket, so [`UplinkMeter`] sees the uplink's queue without probes.
+const MAX_PROBED_DROPLET_BYTES: u64 = 160 << 10;
+/// The uplink time of the unconfirmed droplets. A rebuilding node's own requests wait behind them.
+const BACKLOG_TIME: Duration = Duration::from_millis(600);
+const REBUILDING_BACKLOG_TIME: Duration = Duration::from_millis(50);
+/// A client can delay its handshake, so its round trip adds at most this much to those times.
+const MAX_ROUND_TRIP_TIME: Duration = Duration::from_millis(400);
 
 #[derive(Debug)]
 struct ActiveResponse {
@@ -80,6 +81,8 @@ struct ActiveResponse {
     started_at: Duration,
     /// `None` while the job runs: a slow disk is no fault of the client.
     stalls_at: Option<Duration>,
+    /// The probe to send after the payload.
+    probe_offset: Option<u64>,
 }
 
 #[derive(Debug)]
@@ -88,6 +91,16 @@ struct Client {
     /// The client is served while its flow has fewer active responses of a class than this.
     window: usize,
     stalled_count: usize,
+    round_trip_time: Duration,
+    /// The retry time of its last refused droplet request among many clients.
+    turn_at: Duration,
+}
+
+impl Client {
+    fn new(flow: FlowId, peer: &PeerInfo) -> Self {
+        let round_trip_time = peer.handshake_rtt.min(MAX_ROUND_TRIP_TIME);
+        Self { flow, window: 1, stalled_count: 0, round_trip_time, turn_at: Duration::ZERO }
+    }
 }
 
 type ResponseKey = (ConnectionId, RequestId);
@@ -95,6 +108,7 @@ type ResponseKey = (ConnectionId, RequestId);
 /// Decides which requests to serve, and when.
 #[derive(Debug)]
 pub(crate) struct ServeQueue {
+    pub(crate) policy: ServingPolicy,
     queues: [FairQueue; 2],
     clients: BTreeMap<ConnectionId, Client>,
     active: BTreeMap<ResponseKey, ActiveResponse>,
@@ -103,13 +117,15 @@ pub(crate) struct ServeQueue {
     typical_bytes: [u64; 2],
     uplink: UplinkMeter,
     concurrency: ConcurrencyProbe,
-    /// While the node rebuilds, the earliest time at which it accepts another droplet request.
-    next_paced_at: Option<Duration>,
+    contention: Contention,
+    backlog: UplinkBacklog,
+    is_rebuilding: bool,
 }
 
 impl ServeQueue {
     pub(crate) fn new() -> Self {
         Self {
+            policy: ServingPolicy::default(),
             queues: Default::default(),
             clients: BTreeMap::new(),
             active: BTreeMap::new(),
@@ -117,47 +133,58 @@ impl ServeQueue {
             typical_bytes: [32 << 10; 2],
             uplink: UplinkMeter::new(),
             concurrency: ConcurrencyProbe::new(),
-            next_paced_at: None,
+            contention: Contention::default(),
+            backlog: UplinkBacklog::new(),
+            is_rebuilding: false,
         }
     }
 
-    /// Paces droplets while the node rebuilds. Its own requests share the uplink with them, and socket buffers
-    /// hide that queue from [`UplinkMeter`].
     pub(crate) fn set_rebuilding(&mut self, is_rebuilding: bool) {
-        self.next_paced_at = is_rebuilding.then(|| self.next_paced_at.unwrap_or_default());
+        self.is_rebuilding = is_rebuilding;
+    }
+
+    /// Whether the policy and the uplink allow the node to attract requests for its symbols.
+    pub(crate) fn may_offer_symbols(&self) -> bool {
+        self.policy.offers_symbols && self.queues[Class::Bulk as usize].get_request_count() == 0
     }
 
     pub(crate) fn handle_request(
         &mut self,
         now: Now,
         connection: ConnectionId,
-        peer: &PeerInfo,
+        (peer, is_established): (&PeerInfo, bool),
         id: RequestId,
         request: Request,
         actions: &mut Actions,
     ) {
-        let Some((class, estimated_bytes)) = self.classify_request(&request) else {
+        let Some((class, estimated_bytes)) = classify_request(&request, self.typical_bytes) else {
             tracing::debug!(key = %peer.key, address = %peer.address, ?request, "refused a request past the limits");
             return send_refusal(actions, connection, id, Refusal::Unavailable);
         };
-        if let (Class::Bulk, Some(next_paced_at)) = (class, &mut self.next_paced_at) {
-            if now.monotonic < *next_paced_at {
-                let retry_after_ms = MAX_RETRY_DELAY.as_millis() as u32;
-                return send_refusal(actions, connection, id, Refusal::Busy { retry_after_ms });
-            }
-            *next_paced_at =
-                now.monotonic + Duration::from_secs_f64(estimated_bytes as f64 / REBUILDING_BYTES_PER_S);
-        }
-        let flow = FlowId::new(connection, peer);
-        let client = self.clients.entry(connection).or_insert(Client { flow, window: 1, stalled_count: 0 });
-        if client.stalled_count > 0
-            || self.queues[class as usize].get_client_request_count(connection) >= MAX_CLIENT_QUEUED_COUNT
+        let (now, flow) = (now.monotonic, FlowId::new(connection, peer));
+        let is_uplink_full = !self.has_backlog_capacity();
+        let client = self.clients.entry(connection).or_insert_with(|| Client::new(flow, peer));
+        let queue = &mut self.queues[class as usize];
+        // A client that ignores its retry time gets only capacity that would be idle.
+        let is_early = class == Class::Bulk && now < client.turn_at && is_uplink_full;
+        if is_early
+            || client.stalled_count > 0
+            || queue.get_client_request_count(connection) >= MAX_CLIENT_QUEUED_COUNT
         {
-            return self.send_busy(class, connection, id, actions);
+            return self.send_busy(now, class, connection, id, actions);
         }
-        self.queues[class as usize].push(connection, flow, QueuedRequest { id, request, estimated_bytes });
-        self.start_responses(now.monotonic, actions);
-        self.shed_excess(class, connection, actions);
+        if let (Class::Bulk, Some(admission)) = (class, &mut self.policy.admission)
+            && let Some(delay) =
+                admission.check_request(now, connection, is_established, queue.get_request_count())
+        {
+            return send_refusal(actions, connection, id, create_busy(delay));
+        }
+        let weight =
+            if is_established && class == Class::Bulk { self.policy.established_weight.get() } else { 1 };
+        let charged_bytes = estimated_bytes / weight;
+        queue.push(connection, flow, QueuedRequest { id, request, estimated_bytes, charged_bytes });
+        self.start_responses(now, actions);
+        self.shed_excess(now, class, connection, actions);
     }
 
     pub(crate) fn handle_cancel(&mut self, connection: ConnectionId, id: RequestId, actions: &mut Actions) {
@@ -184,11 +211,18 @@ impl ServeQueue {
                     let typical_bytes = &mut self.typical_bytes[response.class as usize];
                     *typical_bytes = (*typical_bytes + response.byte_count) / 2;
                 }
-                let timeout = (self.uplink.estimate_time(self.count_active_bytes()) * 3)
+                let (class, byte_count) = (response.class, response.byte_count);
+                let probe_offset = if class == Class::Bulk {
+                    self.add_to_backlog(now.monotonic, connection, byte_count)
+                } else {
+                    None
+                };
+                let timeout = (self.estimate_time(self.count_active_bytes()) * 3)
                     .clamp(MIN_STALL_TIMEOUT, MAX_STALL_TIMEOUT);
-                self.active
-                    .entry((connection, id))
-                    .and_modify(|response| response.stalls_at = Some(now.monotonic + timeout));
+                self.active.entry((connection, id)).and_modify(|response| {
+                    (response.stalls_at, response.probe_offset) =
+                        (Some(now.monotonic + timeout), probe_offset)
+                });
                 actions.push(Action::Send { connection, message: Message::Data { id, payload } });
             }
             Err(refusal) => {
@@ -207,6 +241,10 @@ impl ServeQueue {
         actions: &mut Actions,
     ) {
         let Some(response) = self.finish_response((connection, id)) else { return };
+        // A control frame would overtake a payload that is still in the driver.
+        if let Some(offset) = response.probe_offset {
+            actions.send_control(connection, Control::Probe { offset });
+        }
         // A response that fits in a socket buffer leaves at once, and says nothing about the uplink.
         if response.class == Class::Bulk || response.byte_count >= self.typical_bytes[Class::Bulk as usize] {
             self.uplink.record_response(response.started_at, now.monotonic, response.byte_count);
@@ -221,7 +259,18 @@ impl ServeQueue {
         }
         self.start_responses(now.monotonic, actions);
         // The estimate of the uplink may have fallen.
-        self.shed_excess(response.class, connection, actions);
+        self.shed_excess(now.monotonic, response.class, connection, actions);
+    }
+
+    pub(crate) fn handle_probe_reply(
+        &mut self,
+        now: Now,
+        connection: ConnectionId,
+        offset: u64,
+        actions: &mut Actions,
+    ) {
+        self.backlog.handle_reply(now.monotonic, connection, offset);
+        self.start_responses(now.monotonic, actions);
     }
 
     pub(crate) fn handle_left(&mut self, now: Now, connection: ConnectionId, actions: &mut Actions) {
@@ -235,13 +284,14 @@ impl ServeQueue {
         }
     }
 
-    /// Sets aside the responses that have stalled.
+    /// Sets aside the responses that have stalled, and the probes that have timed out.
     pub(crate) fn poll(&mut self, now: Now, actions: &mut Actions) {
+        let now = now.monotonic;
         let has_stalled = |_: &ResponseKey, response: &mut ActiveResponse| {
-            response.stalls_at.is_some_and(|stalls_at| stalls_at <= now.monotonic)
+            response.stalls_at.is_some_and(|stalls_at| stalls_at <= now)
         };
         let newly_stalled: Vec<_> = self.active.extract_if(.., has_stalled).collect();
-        if newly_stalled.is_empty() {
+        if !self.backlog.expire_probes(now) && newly_stalled.is_empty() {
             return;
         }
         for ((connection, id), response) in newly_stalled {
@@ -249,7 +299,7 @@ impl ServeQueue {
             self.clients.entry(connection).and_modify(|client| client.stalled_count += 1);
             for class in [Class::Priority, Class::Bulk] {
                 for refused in self.queues[class as usize].remove_client(connection) {
-                    self.send_busy(class, connection, refused.id, actions);
+                    self.send_busy(now, class, connection, refused.id, actions);
                 }
             }
         }
@@ -262,35 +312,23 @@ impl ServeQueue {
             self.stalled.retain(|key, _| key.0 != connection);
             actions.push(Action::Disconnect(connection));
         }
-        self.start_responses(now.monotonic, actions);
+        self.start_responses(now, actions);
     }
 
     pub(crate) fn get_next_timeout(&self) -> Option<Duration> {
-        self.active.values().filter_map(|response| response.stalls_at).min()
+        self.active
+            .values()
+            .filter_map(|response| response.stalls_at)
+            .chain(self.backlog.get_next_timeout())
+            .min()
     }
 
-    /// Returns the class and the estimated response size, or `None` for a request past the limits.
-    fn classify_request(&self, request: &Request) -> Option<(Class, u64)> {
-        let [body_bytes, droplet_bytes] = self.typical_bytes;
-        let count_items = |range: &std::ops::Range<u64>, limit| {
-            range.end.checked_sub(range.start).filter(|count| (1..=limit).contains(count))
-        };
-        let (class, byte_count) = match request {
-            Request::Headers { heights } => {
-                (Class::Priority, count_items(heights, MAX_HEADERS_PER_REQUEST)? * ESTIMATED_HEADER_BYTES)
-            }
-            Request::Bodies { heights } => {
-                count_items(heights, MAX_BODIES_PER_REQUEST).map(|_| (Class::Priority, body_bytes))?
-            }
-            Request::Droplet { .. } => (Class::Bulk, droplet_bytes),
-            Request::Manifest { .. } => (Class::Priority, ESTIMATED_MANIFEST_BYTES),
-            Request::DropletHashes { .. } => (Class::Priority, MIN_REQUEST_BYTES),
-            Request::RepairList { .. } => (Class::Priority, MIN_REQUEST_BYTES),
-            Request::DropletRange { range, .. } => {
-                (Class::Priority, count_items(range, u64::MAX)?.min(droplet_bytes))
-            }
-        };
-        Some((class, byte_count.max(MIN_REQUEST_BYTES)))
+    /// Counts a droplet that goes to the driver, and returns the offset of the probe that must follow it, if any.
+    fn add_to_backlog(&mut self, now: Duration, connection: ConnectionId, byte_count: u64) -> Option<u64> {
+        self.contention.record_response(now, connection);
+        let client = self.clients.get(&connection).filter(|_| self.uses_probes())?;
+        let backlog_time = if self.is_rebuilding { REBUILDING_BACKLOG_TIME } else { BACKLOG_TIME };
+        self.backlog.add_response(now, connection, byte_count, client.round_trip_time + backlog_time)
     }
 
     fn start_responses(&mut self, now: Duration, actions: &mut Actions) {
@@ -298,6 +336,7 @@ impl ServeQueue {
             let index = class as usize;
             while self.queues[index].get_request_count() > 0
                 && self.has_active_capacity(class)
+                && (class == Class::Priority || self.has_backlog_capacity())
                 && let Some((connection, queued)) = self.queues[index].pop_next(|connection| {
                     let client = &self.clients[&connection];
                     let is_own =
@@ -305,7 +344,7 @@ impl ServeQueue {
                     self.active.values().filter(is_own).count() < client.window
                 })
             {
-                let QueuedRequest { id, request, estimated_bytes } = queued;
+                let QueuedRequest { id, request, estimated_bytes, .. } = queued;
                 // A reused id would make the outcomes of two jobs indistinguishable.
                 if self.active.contains_key(&(connection, id)) {
                     send_refusal(actions, connection, id, Refusal::Unavailable);
@@ -319,6 +358,7 @@ impl ServeQueue {
                     is_cancelled: false,
                     started_at: now,
                     stalls_at: None,
+                    probe_offset: None,
                 };
                 self.active.insert((connection, id), response);
                 actions.run_job(Job::Serve { connection, id, request });
@@ -331,11 +371,11 @@ impl ServeQueue {
     }
 
     /// Refuses the requests of the clients that are furthest past their share, until the queue fits.
-    fn shed_excess(&mut self, class: Class, newest: ConnectionId, actions: &mut Actions) {
+    fn shed_excess(&mut self, now: Duration, class: Class, newest: ConnectionId, actions: &mut Actions) {
         while self.is_queue_overfull(class)
             && let Some((connection, refused)) = self.queues[class as usize].pop_last(newest)
         {
-            self.send_busy(class, connection, refused.id, actions);
+            self.send_busy(now, class, connection, refused.id, actions);
         }
     }
 
@@ -351,30 +391,83 @@ impl ServeQueue {
         };
         self.active.values().filter(|response| response.class == class).count() < min_count
             || (self.active.len() < MAX_ACTIVE_COUNT
-                && self.count_active_bytes() < self.uplink.estimate_bytes(ACTIVE_TIME).min(MAX_ACTIVE_BYTES))
+                && self.count_active_bytes() < self.estimate_bytes(ACTIVE_TIME).min(MAX_ACTIVE_BYTES))
     }
 
     fn is_queue_overfull(&self, class: Class) -> bool {
         let queue = &self.queues[class as usize];
         queue.get_request_count() > MAX_QUEUED_COUNT
             || (queue.get_request_count() > MIN_QUEUED_COUNT
-                && queue.get_queued_bytes() > self.uplink.estimate_bytes(QUEUE_TIME))
+                && queue.get_queued_bytes() > self.estimate_bytes(QUEUE_TIME))
     }
 
     fn count_active_bytes(&self) -> u64 {
         self.active.values().map(|response| response.byte_count).sum()
     }
 
-    /// The retry time is when half of the queue will have drained, so that the uplink does not idle.
-    fn send_busy(&self, class: Class, connection: ConnectionId, id: RequestId, actions: &mut Actions) {
-        let is_stalled = self.clients.get(&connection).is_some_and(|client| client.stalled_count > 0);
-        let min_delay = if is_stalled { MIN_STALL_TIMEOUT } else { MIN_RETRY_DELAY };
-        let queued_bytes = self.queues[class as usize].get_queued_bytes();
-        let delay =
-            if self.uplink.is_measured() { self.uplink.estimate_time(queued_bytes / 2) } else { min_delay };
-        let retry_after_ms = delay.clamp(min_delay, MAX_RETRY_DELAY).as_millis() as u32;
-        send_refusal(actions, connection, id, Refusal::Busy { retry_after_ms });
+    fn has_backlog_capacity(&self) -> bool {
+        let reading = self
+            .active
+            .values()
+            .filter(|response| response.class == Class::Bulk && response.stalls_at.is_none());
+        !self.uses_probes() || self.backlog.has_capacity(reading.map(|response| response.byte_count).sum())
     }
+
+    fn uses_probes(&self) -> bool {
+        self.is_rebuilding
+            || (self.contention.is_contended()
+                && self.typical_bytes[Class::Bulk as usize] <= MAX_PROBED_DROPLET_BYTES)
+    }
+
+    /// The bytes that the uplink carries in `duration`.
+    fn estimate_bytes(&self, duration: Duration) -> u64 {
+        (self.get_bytes_per_s() * duration.as_secs_f64()) as u64
+    }
+
+    fn estimate_time(&self, byte_count: u64) -> Duration {
+        Duration::from_secs_f64(byte_count as f64 / self.get_bytes_per_s())
+    }
+
+    /// Socket buffers make the meter overestimate the rate, so a lower one from probes replaces it.
+    fn get_bytes_per_s(&self) -> f64 {
+        let probed_bytes_per_s = self.backlog.get_bytes_per_s().filter(|_| self.uses_probes());
+        self.uplink.get_bytes_per_s().min(probed_bytes_per_s.unwrap_or(f64::INFINITY))
+    }
+
+    /// The retry time is when half of the queue will have drained, so that the uplink does not idle. Among many
+    /// clients it is the client's turn after that.
+    fn send_busy(
+        &mut self,
+        now: Duration,
+        class: Class,
+        connection: ConnectionId,
+        id: RequestId,
+        actions: &mut Actions,
+    ) {
+        let queued_bytes = self.queues[class as usize].get_queued_bytes();
+        let mut delay =
+            if self.uplink.is_measured() { self.estimate_time(queued_bytes / 2) } else { Duration::ZERO };
+        let response_time = self.estimate_time(self.typical_bytes[class as usize]);
+        // Slow clients also lower the measured rate, so only a full window shows that the uplink is the limit.
+        let has_turns =
+            class == Class::Bulk && self.contention.is_contended() && !self.has_backlog_capacity();
+        match self.clients.get_mut(&connection) {
+            Some(client) if client.stalled_count > 0 => delay = delay.max(MIN_STALL_TIMEOUT),
+            Some(client) if has_turns => {
+                if client.turn_at <= now {
+                    client.turn_at =
+                        self.contention.reserve_turn(now + delay, now + MAX_RETRY_DELAY, response_time);
+                }
+                delay = client.turn_at - now;
+            }
+            _ => {}
+        }
+        send_refusal(actions, connection, id, create_busy(delay));
+    }
+}
+
+fn create_busy(delay: Duration) -> Refusal {
+    Refusal::Busy { retry_after_ms: delay.clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY).as_millis() as u32 }
 }
 
 fn send_refusal(actions: &mut Actions, connection: ConnectionId, id: RequestId, refusal: Refusal) {

@@ -8,6 +8,7 @@ use cistern_code::DropletId;
 
 use super::*;
 use crate::ids::PeerKey;
+use crate::message::MAX_HEADERS_PER_REQUEST;
 use crate::peering::Subnet;
 
 const DROPLET_BYTES: u64 = 256 << 10;
@@ -83,7 +84,14 @@ fn run_server(uplink_bytes_per_s: f64, clients: &mut [TestClient], step: Duratio
                     let address = SocketAddr::from(([0x2001, 0xdb8, subnet, 0, 0, 0, 0, 1], 1));
                     PeerInfo { address, subnet: Subnet::from_ip(address.ip()), ..PEER }
                 });
-                server.handle_request(now, connection, &peer, RequestId(next_id), DROPLET, &mut actions);
+                server.handle_request(
+                    now,
+                    connection,
+                    (&peer, false),
+                    RequestId(next_id),
+                    DROPLET,
+                    &mut actions,
+                );
             }
         }
         server.poll(now, &mut actions);
@@ -192,13 +200,20 @@ fn memory_in_stalled_responses_is_bounded() {
 fn headers_overtake_waiting_droplets() {
     let (mut server, mut actions, now) = (ServeQueue::new(), Actions::default(), create_now(Duration::ZERO));
     for index in 0..10 {
-        server.handle_request(now, ConnectionId(index), &PEER, RequestId(index), DROPLET, &mut actions);
+        server.handle_request(
+            now,
+            ConnectionId(index),
+            (&PEER, false),
+            RequestId(index),
+            DROPLET,
+            &mut actions,
+        );
     }
     assert!(drain_actions(&mut actions).0.len() < 10);
     server.handle_request(
         now,
         ConnectionId(0),
-        &PEER,
+        (&PEER, false),
         RequestId(99),
         Request::Headers { heights: 0..256 },
         &mut actions,
@@ -210,7 +225,9 @@ fn headers_overtake_waiting_droplets() {
 fn cancelled_request_gets_exactly_one_refusal() {
     let (mut server, mut actions, now) = (ServeQueue::new(), Actions::default(), create_now(Duration::ZERO));
     let connection = ConnectionId(0);
-    (0..2).for_each(|id| server.handle_request(now, connection, &PEER, RequestId(id), DROPLET, &mut actions));
+    (0..2).for_each(|id| {
+        server.handle_request(now, connection, (&PEER, false), RequestId(id), DROPLET, &mut actions)
+    });
     [0, 1, 1, 7].into_iter().for_each(|id| server.handle_cancel(connection, RequestId(id), &mut actions));
     server.handle_served(now, connection, RequestId(0), Ok(vec![0].into()), &mut actions);
     assert_eq!(
@@ -232,7 +249,7 @@ fn requests_past_the_limits_are_refused() {
         server.handle_request(
             create_now(Duration::ZERO),
             ConnectionId(0),
-            &PEER,
+            (&PEER, false),
             RequestId(0),
             request,
             &mut actions,

@@ -61,13 +61,7 @@ impl UplinkMeter {
         !self.samples.is_empty()
     }
 
-    /// The bytes that the uplink carries in `duration`.
-    pub(super) fn estimate_bytes(&self, duration: Duration) -> u64 {
-        (self.bytes_per_s * duration.as_secs_f64()) as u64
-    }
-
-    /// The time that the uplink needs for `byte_count` bytes.
-    pub(super) fn estimate_time(&self, byte_count: u64) -> Duration {
-        Duration::from_secs_f64(byte_count as f64 / self.bytes_per_s)
+    pub(super) fn get_bytes_per_s(&self) -> f64 {
+        self.bytes_per_s
     }
 }

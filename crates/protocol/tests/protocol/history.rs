@@ -164,36 +164,3 @@ fn a_decoder_starts_again_when_it_retains_too_many_droplets_of_former_peers() {
     assert_eq!(count_decoder_starts(2048), 1);
     assert_eq!(count_decoder_starts(2049), 2);
 }
-
-/// Returns how many of a peer's droplet requests are refused as busy by a node whose rebuild gains nothing.
-fn count_busy_refusals(duration: Duration) -> usize {
-    let request = Request::Droplet { epoch: 0, droplet: DropletId { slice: 0, slot: 0 } };
-    let send_request =
-        || Some(receive_control(Control::Request { id: RequestId(0), request: request.clone() }));
-    let mut busy_count = 0;
-    run_node(
-        create_node(1, Inventory::default()),
-        Announcement::default(),
-        duration,
-        |action| match action {
-            Action::Run(Job::OpenDecoder { .. }) => send_request(),
-            Action::Run(Job::Serve { connection, id, .. }) => {
-                Some(Event::Outcome(Outcome::Served { connection, id, result: Err(Refusal::Unavailable) }))
-            }
-            Action::Send { message: Message::Control(Control::Refuse { refusal, .. }), .. } => {
-                busy_count += usize::from(matches!(refusal, Refusal::Busy { .. }));
-                send_request()
-            }
-            _ => None,
-        },
-    );
-    busy_count
-}
-
-#[test]
-fn a_node_stops_pacing_its_droplets_while_an_epoch_is_unavailable() {
-    let [paced_count, early_count, late_count] =
-        [20, 40, 60].map(|seconds| count_busy_refusals(Duration::from_secs(seconds)));
-    assert!(paced_count < early_count);
-    assert_eq!(early_count, late_count);
-}

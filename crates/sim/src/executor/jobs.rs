@@ -3,7 +3,9 @@
 use std::ops::Range;
 
 use cistern_code::{BufferPool, DecodeEvent, Decoder, SliceId};
-use cistern_protocol::{BlockOrigin, Job, JobError, LocalError, OpenedDecoder, Outcome, Refusal, Sample};
+use cistern_protocol::{
+    BlockOrigin, Job, JobError, LocalError, OpenedDecoder, Outcome, Refusal, Request, Sample,
+};
 use cistern_testnet::checker::ViolationKind;
 use rand::RngExt;
 
@@ -153,6 +155,14 @@ impl Executor {
             },
             Job::Serve { connection, id, request } => {
                 let result = match disk {
+                    Ok(())
+                        if let Request::Droplet { epoch, droplet } = request
+                            && let Some(symbol) = droplet.get_symbol() =>
+                    {
+                        let symbol = self.decoders.get(&epoch).and_then(|decoder| decoder.get_symbol(symbol));
+                        (symbol.map(|_| chain.get_epoch(epoch).encode_droplet(droplet)))
+                            .ok_or(Refusal::Busy { retry_after_ms: 0 })
+                    }
                     Ok(()) => context.store.read_response(chain, &request).ok_or(Refusal::Unavailable),
                     Err(_) => Err(Refusal::Busy { retry_after_ms: LOCAL_FAULT_RETRY_MS }),
                 };

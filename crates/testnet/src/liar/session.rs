@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use cistern_code::Buffer;
 use cistern_protocol::peering::{Hello, PeerRecord, PeeringMessage};
-use cistern_protocol::{Announcement, Control, Message, Refusal, Request, RequestId};
+use cistern_protocol::{Announcement, Control, Message, Refusal, Request, RequestId, SymbolOffer};
 use rand::RngExt;
 
 use super::delivery::{Delivery, Timing};
@@ -56,7 +56,7 @@ impl Session {
 
     /// Notes a message from the peer, and returns the messages that the liar sends of its own accord.
     pub fn handle_inbound(&mut self, message: &Message) -> Vec<Delivery> {
-        let mut greedy_timing = Timing::Immediate;
+        let (mut greedy_timing, mut false_offer) = (Timing::Immediate, None);
         match message {
             Message::Data { id, .. } => _ = self.greedy.record_response(*id),
             Message::Control(Control::Refuse { id, .. }) if self.greedy.record_response(*id) => {
@@ -69,6 +69,8 @@ impl Session {
             Message::Control(Control::Announce(announcement)) => {
                 self.greedy.record_announcement(announcement)
             }
+            // An offer shows which epoch the peer is rebuilding.
+            Message::Control(Control::Symbols(offer)) => false_offer = self.claim_all_symbols(offer),
             Message::Control(Control::Peering(message)) => self.observe_peering(message),
             Message::Control(_) => {}
         }
@@ -76,7 +78,7 @@ impl Session {
         let requests = greedy_rate.map(|rate| self.greedy.create_requests(rate, &mut self.rng));
         let requests = requests.filter(|messages| !messages.is_empty());
         let requests = requests.map(|messages| Delivery { messages, timing: greedy_timing });
-        self.renew_announcement().into_iter().chain(requests).collect()
+        self.renew_announcement().into_iter().chain(requests).chain(false_offer).collect()
     }
 
     /// Returns what the peer gets instead of the node's `message`.
@@ -164,6 +166,15 @@ impl Session {
             }
         }
         Delivery::from_message(Message::Control(Control::Announce(Box::new(announcement))))
+    }
+
+    /// A `withhold` liar answers an offer with one of every symbol, unless that one is full: two liars would not stop.
+    fn claim_all_symbols(&self, offer: &SymbolOffer) -> Option<Delivery> {
+        let bitmap = vec![u8::MAX; offer.bitmap.len()];
+        let is_withholding = self.iter_announcement_lies().any(|(lie, _)| matches!(lie, Lie::Withhold(_)));
+        (is_withholding && bitmap != offer.bitmap).then(|| {
+            Delivery::from_message(Message::Control(Control::Symbols(SymbolOffer { bitmap, ..*offer })))
+        })
     }
 
     /// Announces again if a trigger has passed since the node last announced.

@@ -1,0 +1,103 @@
+//! Many joiners that the uplinks of the stored nodes limit.
+
+use std::num::NonZeroU64;
+
+use cistern_protocol::{Protocol, ServingPolicy};
+use cistern_sim::report::SimulationReport;
+use cistern_sim::{Counter, Options, run_simulation};
+use cistern_testnet::scenario::Scenario;
+
+const NETWORK: &str = r#"
+timeout_s = 120
+
+[ledger]
+history_bytes = "13 MB"
+epoch_bytes = "2 MB"
+block_bytes = "100 KB"
+live_block_bytes = "1 KB"
+block_interval_ms = 1000
+symbol_count = 64
+min_saved_slices = 12
+
+[[group]]
+name = "honest"
+count = 24
+state = "stored"
+uplink_mbit = 3
+rtt_ms = 30
+"#;
+
+fn write_joiners(name: &str, count: usize, state: &str, keys: &str) -> String {
+    format!(
+        "[[group]]\nname = {name:?}\ncount = {count}\nstate = {state}\njoin = 'rebuild'\nrtt_ms = 10\n{keys}\n"
+    )
+}
+
+fn run_network(tables: &[String], configure_protocol: Option<fn(&mut Protocol)>) -> SimulationReport {
+    let scenario = Scenario::parse(&(NETWORK.to_owned() + &tables.concat())).unwrap();
+    let options = Options { tick_ms: Some(5.0), configure_protocol, ..Options::default() };
+    let report = run_simulation(&scenario, &options).unwrap();
+    assert!(report.has_passed(), "{report}");
+    report
+}
+
+fn get_slowest_time_s(report: &SimulationReport, group: &str) -> f64 {
+    report.summary.groups[group].ready_s.max
+}
+
+#[test]
+fn joiners_that_share_symbols_finish_sooner() {
+    let tables = [write_joiners("newcomer", 16, "'empty'", "uplink_mbit = 10")];
+    let shared = run_network(&tables, None);
+    let unshared = run_network(
+        &tables,
+        Some(|protocol| {
+            protocol.set_serving_policy(ServingPolicy { offers_symbols: false, ..Default::default() })
+        }),
+    );
+    assert!(
+        get_slowest_time_s(&shared, "newcomer") < 0.8 * get_slowest_time_s(&unshared, "newcomer"),
+        "{shared}\n{unshared}"
+    );
+}
+
+#[test]
+fn false_symbols_and_false_offers_harm_no_honest_node() {
+    let report = run_network(
+        &[
+            write_joiners("newcomer", 8, "'empty'", "uplink_mbit = 10"),
+            write_joiners(
+                "poisoner",
+                4,
+                "'empty'",
+                "behaviors = [{ kind = 'corrupt', requests = ['droplets'] }]",
+            ),
+            write_joiners("withholder", 4, "'empty'", "behaviors = [{ kind = 'withhold' }]"),
+        ],
+        None,
+    );
+    assert!(report.profiles["newcomer"].counters[Counter::LieBytes] > 0.0, "{report}");
+    assert!(report.summary.groups["newcomer"].download_ratio.unwrap().max < 1.2, "{report}");
+}
+
+#[test]
+fn returning_nodes_get_a_larger_share() {
+    let tables = [
+        write_joiners("newcomer", 20, "'empty'", "uplink_mbit = 1"),
+        write_joiners("returning", 3, "{ behind = '6 MB' }", "uplink_mbit = 1"),
+    ];
+    let weighted = run_network(&tables, None);
+    let equal = run_network(
+        &tables,
+        Some(|protocol| {
+            protocol.set_serving_policy(ServingPolicy {
+                established_weight: NonZeroU64::MIN,
+                ..Default::default()
+            })
+        }),
+    );
+    assert!(
+        get_slowest_time_s(&weighted, "returning") < 0.8 * get_slowest_time_s(&equal, "returning"),
+        "{weighted}\n{equal}"
+    );
+}
