@@ -10,6 +10,7 @@ use cistern_code::{
 use rand::RngExt;
 use rustc_hash::FxHashSet;
 
+use super::probe::Prober;
 use super::ripple::Ripple;
 use super::stall::Stall;
 use crate::context::Context;
@@ -62,6 +63,7 @@ pub(super) struct EpochFetch {
     /// The dialable peers from which a droplet of their slice of this epoch was verified.
     pub(super) verified_holders: BTreeMap<ConnectionId, Holder>,
     pub(super) stall: Stall,
+    pub(super) prober: Prober,
     /// When a symbol was last verified.
     pub(super) progress_at: Duration,
 }
@@ -87,6 +89,7 @@ impl EpochFetch {
             retained: FxHashSet::default(),
             verified_holders: BTreeMap::new(),
             stall: Stall::default(),
+            prober: Prober::default(),
             progress_at: context.get_time(),
         };
         context.peers.iter().for_each(|(connection, _)| fetch.update_holder(context, connection));
@@ -237,6 +240,7 @@ impl EpochFetch {
                 self.progress_at = context.get_time();
                 self.cancel_requests(context, Some(symbol));
                 if let Some((droplet, source)) = origin {
+                    self.prober.handle_resolved((ConnectionId(source), droplet));
                     self.credit_source(context, (ConnectionId(source), droplet), self.symbol_bytes);
                 }
             }

@@ -3,6 +3,8 @@
 mod closing;
 mod fetch;
 mod hedge;
+mod probe;
+mod replan;
 mod ripple;
 mod schedule;
 mod select;
@@ -196,6 +198,7 @@ impl Rebuild {
         self.apply_events(context, epoch, &result.events);
         if let Some(fetch) = self.get_open_fetch(epoch) {
             fetch.stall.handle_solved(context.get_time(), !result.events.is_empty(), result.needed);
+            fetch.cancel_replaced_requests(context);
         }
     }
 

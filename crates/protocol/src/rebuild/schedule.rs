@@ -28,8 +28,12 @@ impl Rebuild {
         self.request_droplets(context, &allowances, is_tick);
         if is_tick {
             self.hedge_requests(context, &allowances);
+            if let Some((epoch, _)) = allowances.first() {
+                context.peers.expire_records(context.get_time());
+                self.fetches.get_mut(epoch).expect("allowances name open fetches").send_probe(context);
+            }
         }
-        self.handle_stalls(context, &allowances);
+        self.handle_stalls(context, &allowances, is_tick);
     }
 
     /// Returns the memory that each incomplete epoch may use, and opens the next one if memory is left.
@@ -112,9 +116,11 @@ impl Rebuild {
             fetch.get_total_bytes().min(allowance_bytes).saturating_sub(fetch.get_used_bytes())
         };
         let requestable_bytes: u64 = allowances.iter().map(count_requestable_bytes).sum();
-        let slack_s = SLACK_FRACTION * context.requests.link.get_transfer_time_s(requestable_bytes);
-        let is_link_idle = slack_s < context.requests.get_unloaded_latency_s(0)
-            && context.requests.link.is_underused(context.get_time());
+        // Open requests block whatever an idle link has left to fetch, so they have no slack.
+        let is_link_idle =
+            context.requests.link.is_underused(context.get_time()) && context.has_link_capacity(0);
+        let remaining_bytes = if is_link_idle { 0 } else { requestable_bytes };
+        let slack_s = SLACK_FRACTION * context.requests.link.get_transfer_time_s(remaining_bytes);
         let earned_bytes = context.verified_bytes / VERIFIED_BYTES_PER_DUPLICATE_BYTE;
         let mut spent_bytes = self.duplicate_bytes;
         for (position, &(epoch, allowance_bytes)) in allowances.iter().enumerate() {
@@ -132,15 +138,20 @@ impl Rebuild {
         }
     }
 
-    fn handle_stalls(&mut self, context: &mut Context, allowances: &[(u64, u64)]) {
+    fn handle_stalls(&mut self, context: &mut Context, allowances: &[(u64, u64)], is_tick: bool) {
         for &(epoch, allowance_bytes) in allowances {
             let fetch = self.fetches.get_mut(&epoch).expect("allowances name open fetches");
             fetch.drop_outdated_plan(context);
             fetch.stall.is_stalled =
                 !fetch.has_active_attempt() && fetch.has_capacity(context, allowance_bytes);
             // The solver's plan yields few symbols until all of it has arrived, so it must fit in memory.
-            if fetch.stall.is_stalled && allowance_bytes >= fetch.get_total_bytes() {
+            if allowance_bytes < fetch.get_total_bytes() {
+                continue;
+            }
+            if fetch.stall.is_stalled {
                 fetch.start_solver(context);
+            } else if is_tick && fetch.has_capacity(context, allowance_bytes) {
+                fetch.bypass_late_peers(context);
             }
         }
     }

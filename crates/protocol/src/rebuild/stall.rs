@@ -6,6 +6,7 @@ use std::time::Duration;
 use cistern_code::{DropletId, Offer, SourceId};
 
 use super::fetch::{EpochFetch, Source};
+use super::replan::PlanDelays;
 use crate::context::Context;
 use crate::ids::ConnectionId;
 use crate::job::Job;
@@ -33,14 +34,15 @@ pub(super) struct Stall {
     /// Whether the last scheduling pass left the epoch incomplete with no request in flight.
     pub(super) is_stalled: bool,
     last_new_holder_at: Duration,
-    is_solving: bool,
+    pub(super) is_solving: bool,
     /// Whether the solver chooses the epoch's droplets: until it is exhausted or none that it asked for is left
     /// unverified. It plans the whole rest of the epoch, so any other droplet would be redundant.
     pub(super) has_plan: bool,
     /// When the solver last found nothing to do, unless a holder has appeared since.
     exhausted_at: Option<Duration>,
     /// The droplets that the solver asked for and that are not requested yet.
-    needed: Vec<Source>,
+    pub(super) needed: Vec<Source>,
+    pub(super) delays: PlanDelays,
     /// Since when only unresponsive peers have kept `needed` from being requested.
     needed_at: Duration,
     /// The number of holders when the solver started its plan.
@@ -52,6 +54,11 @@ impl Stall {
     pub(super) fn note_new_holder(&mut self, now: Duration) {
         self.last_new_holder_at = now;
         self.exhausted_at = None;
+    }
+
+    /// Whether the solver has not been exhausted recently.
+    pub(super) fn may_plan(&self, now: Duration) -> bool {
+        self.exhausted_at.is_none_or(|exhausted_at| now >= exhausted_at + RETRY_INTERVAL)
     }
 
     /// Whether the solver runs or has work outstanding.
@@ -70,6 +77,7 @@ impl Stall {
         self.exhausted_at = (!self.has_plan).then_some(now);
         self.needed = needed.into_iter().map(|(droplet, source)| (ConnectionId(source), droplet)).collect();
         self.needed_at = now;
+        self.delays.planned_at = now;
     }
 }
 
@@ -120,8 +128,9 @@ impl EpochFetch {
         }
     }
 
-    /// Whether the droplets of peers that have withheld none would peel; `None` if the last check is too recent.
-    fn check_peelable(&mut self, context: &Context) -> Option<bool> {
+    /// Whether the droplets of peers that have withheld and delayed none would peel; `None` if the last check is
+    /// too recent.
+    pub(super) fn check_peelable(&mut self, context: &Context) -> Option<bool> {
         if context.get_time() < self.stall.peel_check_at {
             return None;
         }
@@ -130,6 +139,7 @@ impl EpochFetch {
         // In an overloaded network honest peers miss deadlines too, so one that has sent data still counts.
         let is_credible = |connection: &ConnectionId| {
             !withholders.contains(connection)
+                && !self.stall.delays.is_late(*connection)
                 && context
                     .peers
                     .get(*connection)
@@ -162,15 +172,21 @@ impl EpochFetch {
         if !is_due {
             return;
         }
+        if self.stall.has_plan
+            || now >= self.progress_at + PEELABLE_SOLVER_DELAY
+            || self.check_peelable(context) == Some(false)
+        {
+            self.run_solver(context);
+        }
+    }
+
+    pub(super) fn run_solver(&mut self, context: &mut Context) {
         if !self.stall.has_plan {
-            if now < self.progress_at + PEELABLE_SOLVER_DELAY && self.check_peelable(context) != Some(false) {
-                return;
-            }
             self.stall.planned_holder_count = self.holders.len();
         }
         let offers = self.collect_offers(context);
         if offers.is_empty() {
-            self.stall.handle_solved(now, false, Vec::new());
+            self.stall.handle_solved(context.get_time(), false, Vec::new());
         } else {
             self.stall.is_solving = true;
             context.actions.run_job(Job::Solve { epoch: self.epoch, offers });
@@ -181,11 +197,14 @@ impl EpochFetch {
         let mut offers = Vec::new();
         for (&connection, &slice) in &self.holders {
             let Some(peer) = context.peers.get(connection) else { continue };
-            let suspicion = 2 * peer.get_suspicion() + u32::from(peer.is_on_probation());
+            let suspicion = 2 * peer.get_suspicion()
+                + u32::from(peer.is_on_probation())
+                + self.get_delay_penalty(context, connection, peer);
             let repair_droplets = self.repair_offers.get(&connection).into_iter().flatten().copied();
             for droplet in DropletId::list_slice(slice).chain(repair_droplets) {
                 let source = (connection, droplet);
-                if self.retained.contains(&source) || self.is_requestable(&source) {
+                let is_awaited = self.attempts.get(&source).is_some_and(|attempt| !attempt.is_overdue);
+                if is_awaited || self.retained.contains(&source) || self.is_requestable(&source) {
                     offers.push(Offer { droplet, source: connection.0, suspicion });
                 }
             }

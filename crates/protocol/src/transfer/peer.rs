@@ -25,6 +25,9 @@ const BUSY_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BUSY_COUNT: u32 = 6;
 /// The verified responses that outweigh one lie from the same IP address.
 const RESPONSES_PER_ADDRESS_LIE: u32 = 4;
+/// A peer with no request for this long loses its service time and half of its failures. Both may stem from an
+/// overload that has ended, and they keep away the requests that would correct them.
+const RECORD_LIFETIME: Duration = Duration::from_secs(5);
 /// How many former peers stay known, so that a lie found after its sender left is still attributed.
 const MAX_DEPARTED_COUNT: usize = 1024;
 
@@ -48,7 +51,10 @@ pub(crate) struct Peer {
     /// `Busy` refusals since the last data.
     busy_count: u32,
     retry_at: Duration,
+    /// The time of the last request, or of the connection's start.
+    pub(crate) last_request_at: Duration,
     last_response_at: Duration,
+    last_expiry_at: Duration,
     /// The time between consecutive responses, per byte.
     seconds_per_byte: Option<f64>,
     min_seconds_per_byte: f64,
@@ -108,6 +114,24 @@ impl Peer {
         let service_time_s = self.get_service_time_s(request_bytes).unwrap_or(typical_latency_s);
         let queue_time_s = service_time_s * f64::from(self.outstanding_count);
         (queue_time_s <= typical_latency_s).then_some(queue_time_s + service_time_s)
+    }
+
+    pub(crate) fn is_idle(&self) -> bool {
+        self.outstanding_count == 0
+    }
+
+    pub(super) fn record_request(&mut self, now: Duration) {
+        self.outstanding_count += 1;
+        self.last_request_at = now;
+    }
+
+    fn expire_record(&mut self, now: Duration) {
+        let updated_at = self.last_request_at.max(self.last_response_at).max(self.last_expiry_at);
+        if self.is_idle() && now >= updated_at + RECORD_LIFETIME {
+            self.seconds_per_byte = None;
+            self.failure_count /= 2;
+            self.last_expiry_at = now;
+        }
     }
 
     /// Records a response, and returns its latency per byte and the lowest one of this peer.
@@ -192,7 +216,9 @@ impl Peers {
             failure_count: 0,
             busy_count: 0,
             retry_at,
+            last_request_at: now,
             last_response_at: Duration::ZERO,
+            last_expiry_at: now,
             seconds_per_byte: None,
             min_seconds_per_byte: f64::INFINITY,
         };
@@ -201,13 +227,18 @@ impl Peers {
 
     pub(crate) fn remove(&mut self, connection: ConnectionId) {
         let Some(peer) = self.connected.remove(&connection) else { return };
-        if peer.seconds_per_byte.is_none() {
+        if peer.min_seconds_per_byte.is_infinite() {
             return;
         }
         if self.departed.len() == MAX_DEPARTED_COUNT {
             self.departed.pop_front();
         }
         self.departed.push_back((connection, peer.info));
+    }
+
+    /// Applies [`RECORD_LIFETIME`].
+    pub(crate) fn expire_records(&mut self, now: Duration) {
+        self.connected.values_mut().for_each(|peer| peer.expire_record(now));
     }
 
     pub(crate) fn get(&self, connection: ConnectionId) -> Option<&Peer> {

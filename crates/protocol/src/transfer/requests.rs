@@ -34,6 +34,11 @@ const MAX_RETRY_AFTER: Duration = Duration::from_secs(10);
 const PROBE_INTERVAL: Duration = Duration::from_millis(40);
 /// How far such requests may exceed the window.
 const MAX_PROBE_BYTES: u64 = 6 << 20;
+/// Beyond that, the interval is the time for the requested bytes at this rate. Slow senders thus cannot close the
+/// window, and a slow link still limits it.
+const PROBE_BYTES_PER_S: f64 = (2 << 20) as f64;
+/// A response is limited by its sender once it is this many times older than a later one was on completion.
+const OVERTAKEN_FACTOR: f64 = 4.0;
 
 /// The component that gets a request's response.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,6 +77,8 @@ pub(crate) struct PendingRequest {
     progress_at: Duration,
     /// How long the peer's earlier responses took, which a slow but steady peer is allowed again.
     usual_time_s: f64,
+    /// The lowest latency of a later request of similar size, which shows what the local link allows.
+    overtaking_latency_s: f64,
     is_cancelled: bool,
 }
 
@@ -92,9 +99,16 @@ impl PendingRequest {
         now.saturating_sub(self.sent_at).as_secs_f64()
     }
 
-    /// Whether the response has started and has not stopped for most of its age.
+    /// Whether the response has started, has not stopped for most of its age, and may be limited by the link.
     fn is_receiving(&self, now: Duration) -> bool {
-        self.received_bytes > 0 && now.saturating_sub(self.progress_at) <= self.progress_at - self.sent_at
+        self.received_bytes > 0
+            && now.saturating_sub(self.progress_at) <= self.progress_at - self.sent_at
+            && !self.is_overtaken(now)
+    }
+
+    /// Whether a later response was so much faster that the local link cannot be what delays this one.
+    pub(crate) fn is_overtaken(&self, now: Duration) -> bool {
+        self.get_age_s(now) > OVERTAKEN_FACTOR * self.overtaking_latency_s
     }
 
     fn classify_lateness(&self, now: Duration, typical_s: f64) -> Lateness {
@@ -116,6 +130,14 @@ impl PendingRequest {
     }
 }
 
+/// A droplet that has arrived.
+#[derive(Clone, Copy, Debug)]
+struct Completion {
+    id: RequestId,
+    byte_count: u64,
+    latency_s: f64,
+}
+
 /// What [`Requests::check_deadlines`] found.
 #[derive(Debug, Default)]
 pub(crate) struct DeadlineReport {
@@ -131,9 +153,11 @@ pub(crate) struct Requests {
     next_id: u64,
     /// The bytes of the requests that are on time.
     active_bytes: u64,
-    /// The bytes of the requests whose responses were arriving at the last deadline check. Silent peers put
-    /// no load on the link, so they cannot extend the deadlines.
+    /// The bytes of the requests whose responses were arriving at the last deadline check. Silent and dripping
+    /// peers put no load on the link, so they cannot extend the deadlines.
     receiving_bytes: u64,
+    /// The droplet with the lowest latency since the last deadline check.
+    fastest_completion: Option<Completion>,
     last_sent_at: Duration,
 }
 
@@ -145,6 +169,7 @@ impl Requests {
             next_id: 0,
             active_bytes: 0,
             receiving_bytes: 0,
+            fastest_completion: None,
             last_sent_at: now,
         }
     }
@@ -159,8 +184,10 @@ impl Requests {
 
     /// Whether the link's window admits another request of `request_bytes`.
     pub(crate) fn has_capacity(&self, now: Duration, request_bytes: u64) -> bool {
-        let probe_bytes = if now >= self.last_sent_at + PROBE_INTERVAL { MAX_PROBE_BYTES } else { 0 };
-        self.active_bytes < self.link.get_window_bytes(request_bytes) + probe_bytes
+        let idle_time = now.saturating_sub(self.last_sent_at);
+        let probe_bytes = if idle_time >= PROBE_INTERVAL { MAX_PROBE_BYTES } else { 0 };
+        let window_bytes = self.link.get_window_bytes(request_bytes) + probe_bytes;
+        self.active_bytes < window_bytes.max((idle_time.as_secs_f64() * PROBE_BYTES_PER_S) as u64)
     }
 
     pub(crate) fn get_typical_latency_s(&self, request_bytes: u64) -> f64 {
@@ -189,7 +216,7 @@ impl Requests {
         self.active_bytes += byte_count;
         self.last_sent_at = now;
         let peer = peers.get_mut(connection).expect("requests go to connected peers");
-        peer.outstanding_count += 1;
+        peer.record_request(now);
         let max_payload_bytes = match request {
             Request::Headers { .. } => MAX_HEADER_PAYLOAD_BYTES,
             Request::Manifest { .. } => MAX_MANIFEST_BYTES,
@@ -207,6 +234,7 @@ impl Requests {
             sent_at: now,
             progress_at: now,
             usual_time_s: peer.get_service_time_s(byte_count).unwrap_or(0.0).min(MAX_USUAL_TIME_S),
+            overtaking_latency_s: f64::INFINITY,
             is_cancelled: false,
         };
         self.pending.insert(id, pending);
@@ -253,6 +281,12 @@ impl Requests {
             peers.get_mut(connection)?.record_response(now, pending.sent_at, payload_bytes);
         if pending.lateness != Lateness::Overdue {
             self.link.add_latency_sample(sample, peer_minimum);
+        }
+        let latency_s = pending.get_age_s(now);
+        if matches!(pending.request, Request::Droplet { .. })
+            && self.fastest_completion.is_none_or(|fastest| latency_s < fastest.latency_s)
+        {
+            self.fastest_completion = Some(Completion { id, byte_count: payload_bytes, latency_s });
         }
         Some(pending)
     }
@@ -314,8 +348,7 @@ impl Requests {
         actions: &mut Actions,
     ) -> DeadlineReport {
         let mut report = DeadlineReport::default();
-        let receiving = self.pending.values().filter(|pending| pending.is_receiving(now));
-        self.receiving_bytes = receiving.map(|pending| pending.byte_count).sum();
+        self.update_receiving_bytes(now);
         self.active_bytes = 0;
         for pending in self.pending.values_mut() {
             let typical_s = self.link.get_typical_latency_s(pending.byte_count, self.receiving_bytes);
@@ -345,6 +378,17 @@ impl Requests {
         }
         report.timed_out_connections.extend(self.list_excess_overdue_connections());
         report
+    }
+
+    fn update_receiving_bytes(&mut self, now: Duration) {
+        if let Some(fastest) = self.fastest_completion.take() {
+            let earlier = self.pending.range_mut(..fastest.id).map(|(_, pending)| pending);
+            for pending in earlier.filter(|pending| pending.byte_count <= 2 * fastest.byte_count) {
+                pending.overtaking_latency_s = pending.overtaking_latency_s.min(fastest.latency_s);
+            }
+        }
+        let receiving = self.pending.values().filter(|pending| pending.is_receiving(now));
+        self.receiving_bytes = receiving.map(|pending| pending.byte_count).sum();
     }
 
     fn list_excess_overdue_connections(&self) -> impl Iterator<Item = ConnectionId> {

@@ -1,0 +1,85 @@
+//! A rebuild that honest peers can supply ends soon, whatever an overload or the other peers did before.
+
+use cistern_sim::{Options, run_simulation};
+use cistern_testnet::scenario::Scenario;
+use rayon::prelude::*;
+
+/// Two epochs of 256 KiB droplets, which 11 slices can supply and about 15 can peel. The link needs 2.7 s.
+const LEDGER_AND_NEWCOMER: &str = r#"
+timeout_s = 400
+
+[ledger]
+history_bytes = "70 MB"
+epoch_bytes = "32 MiB"
+block_bytes = "200 KB"
+live_block_bytes = "1 KB"
+block_interval_ms = 5000
+symbol_count = 128
+min_saved_slices = 24
+
+[[group]]
+name = "newcomer"
+count = 1
+state = "empty"
+downlink_mbit = 200
+memory_limit = "112 MiB"
+"#;
+
+fn write_peers(name: &str, count: usize, uplink_mbit: f64) -> String {
+    format!(
+        "[[group]]\nname = {name:?}\ncount = {count}\nstate = 'stored'\nrtt_ms = 60\nuplink_mbit = {uplink_mbit}\n"
+    )
+}
+
+fn write_stallers(count: usize, keys: &str) -> String {
+    format!(
+        "[[group]]\nname = 'staller'\ncount = {count}\nstate = 'stored'\nbehaviors = [{{ kind = 'stall', {keys} }}]\n"
+    )
+}
+
+fn write_throttle(group: &str, rate_mbit: f64, duration_s: u32) -> String {
+    format!(
+        "[[event]]\nat_s = 0\naction = 'throttle'\ngroup = {group:?}\nrate_mbit = {rate_mbit}\nduration_s = {duration_s}\n"
+    )
+}
+
+fn assert_ready_within(tables: &[String], max_ready_s: f64) {
+    let text = LEDGER_AND_NEWCOMER.to_owned() + &tables.concat();
+    (1..=3).into_par_iter().for_each(|seed| {
+        let scenario = Scenario { seed, ..Scenario::parse(&text).unwrap() };
+        let report = run_simulation(&scenario, &Options::default()).unwrap();
+        assert!(report.has_passed(), "{report}");
+        assert!(report.summary.groups["newcomer"].ready_s.max < max_ready_s, "{report}");
+    });
+}
+
+#[test]
+fn peers_that_were_overloaded_replace_dripping_ones() {
+    let tables = [
+        write_peers("honest", 30, 20.0),
+        write_stallers(15, "mode = 'drip'"),
+        write_throttle("honest", 0.07, 60),
+    ];
+    assert_ready_within(&tables, 60.0 + 15.0);
+}
+
+#[test]
+fn deadlines_from_a_local_overload_do_not_protect_silent_peers() {
+    let tables = [
+        write_peers("honest", 30, 20.0),
+        write_stallers(15, "mode = 'silence', after_s = 40"),
+        write_throttle("newcomer", 1.0, 60),
+    ];
+    assert_ready_within(&tables, 60.0 + 15.0);
+}
+
+#[test]
+fn dripping_peers_that_peeling_needs_are_bypassed() {
+    assert_ready_within(&[write_peers("honest", 12, 20.0), write_stallers(3, "mode = 'drip'")], 20.0);
+}
+
+#[test]
+fn the_solver_does_without_slow_honest_peers() {
+    // One of these needs 50 s for its droplets of an epoch.
+    assert_ready_within(&[write_peers("honest", 12, 20.0), write_peers("slow", 2, 0.5)], 20.0);
+}
