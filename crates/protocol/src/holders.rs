@@ -41,6 +41,10 @@ impl HolderTally {
         Self { slices: BTreeSet::new(), subnet_counts: BTreeMap::new(), max_holders_per_subnet }
     }
 
+    pub(crate) fn get_slice_count(&self) -> u32 {
+        self.slices.len() as u32
+    }
+
     pub(crate) fn would_count(&self, holder: &Holder) -> bool {
         !self.slices.contains(&holder.slice)
             && self.subnet_counts.get(&holder.subnet).copied().unwrap_or(0) < self.max_holders_per_subnet

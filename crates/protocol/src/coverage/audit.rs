@@ -21,6 +21,10 @@ use crate::transfer::{Lateness, Requester};
 const MAX_ACTIVE_REQUEST_COUNT: usize = 8;
 /// The audit ends once no holder has appeared or answered for this long.
 const QUIET_TIME: Duration = Duration::from_secs(5);
+/// It also ends once its candidates have grown by less than `MIN_GROWTH_PERCENT` in this time. Nodes that keep
+/// joining would else prolong it, and holders that have left meanwhile would still count.
+const GROWTH_TIME: Duration = Duration::from_secs(10);
+const MIN_GROWTH_PERCENT: usize = 20;
 const AUDIT_TIMEOUT: Duration = Duration::from_mins(15);
 /// Bounds the requests and the candidates, as a multiple of the number of slices to verify.
 const LIMIT_PER_TARGET_SLICE: usize = 4;
@@ -58,7 +62,7 @@ pub(super) struct Audit {
     epoch_count: u64,
     graph: SampleGraph,
     candidates: Vec<Candidate>,
-    /// The holders that counted when the last one passed. Candidates that would add nothing are skipped.
+    /// The holders that have passed. Candidates that would add nothing are skipped.
     tally: HolderTally,
     keys: BTreeSet<PeerKey>,
     /// A subnet has no more candidates than it may count, or a holder that fails could try again under a new key.
@@ -69,6 +73,10 @@ pub(super) struct Audit {
     received_bytes: u64,
     started_at: Duration,
     progress_at: Duration,
+    /// When the candidates had last grown by `MIN_GROWTH_PERCENT`, and their number then.
+    last_growth: (Duration, usize),
+    /// Whether a droplet may be selectable. A search costs as much as the candidates are many.
+    is_selection_due: bool,
     /// Whether enough slices of every epoch are verified.
     pub(super) has_reached_target: bool,
 }
@@ -88,6 +96,8 @@ impl Audit {
             received_bytes: 0,
             started_at: context.get_time(),
             progress_at: context.get_time(),
+            last_growth: (context.get_time(), 0),
+            is_selection_due: false,
             has_reached_target: false,
         }
     }
@@ -98,12 +108,12 @@ impl Audit {
     }
 
     /// Ends a request with no data. Unless `is_failure`, the holder was busy or has left.
-    pub(super) fn handle_failure(&mut self, id: RequestId, is_failure: bool) {
+    pub(super) fn handle_failure(&mut self, context: &Context, id: RequestId, is_failure: bool) {
         let Some(index) = self.requests.remove(&id) else { return };
         let candidate = &mut self.candidates[index];
-        candidate.is_in_use = false;
+        (candidate.is_in_use, self.is_selection_due) = (false, true);
         if is_failure {
-            candidate.verdict = Verdict::Failed;
+            self.fail_candidate(context, index);
         } else {
             candidate.busy_count += 1;
             self.request_count -= 1;
@@ -116,11 +126,11 @@ impl Audit {
         source: ConnectionId,
         events: &[DecodeEvent],
     ) {
-        let Some(candidate) = self.candidates.iter_mut().find(|candidate| candidate.connection == source)
-        else {
+        let Some(index) = self.candidates.iter().position(|candidate| candidate.connection == source) else {
             return;
         };
-        candidate.is_in_use = false;
+        let candidate = &mut self.candidates[index];
+        (candidate.is_in_use, self.is_selection_due) = (false, true);
         self.progress_at = context.get_time();
         let droplet = match events.first() {
             Some(&DecodeEvent::Resolved { symbol, origin: Some((droplet, _)) }) => {
@@ -129,7 +139,7 @@ impl Audit {
             }
             Some(&DecodeEvent::Redundant { droplet, .. }) => droplet,
             Some(DecodeEvent::Rejected { droplet, .. }) => {
-                candidate.verdict = Verdict::Failed;
+                self.fail_candidate(context, index);
                 return context.ban_droplet_sender(source, self.epoch, *droplet);
             }
             _ => return,
@@ -138,13 +148,24 @@ impl Audit {
             candidate.live.repair_droplets = context.repair_lists.get_droplets(self.epoch, source).to_vec();
         } else if candidate.sample == Some(droplet) {
             candidate.verdict = Verdict::Passed;
-            let target_count = get_audit_target_count(&context.config.coding);
-            let (tally, holders) = self.count_holders(context);
-            let counts = SliceCounts::new(holders.into_iter(), self.epoch_count);
-            self.tally = tally;
-            self.has_reached_target =
-                counts.find_lowest(Some(0..self.epoch_count)).is_some_and(|(_, count)| count >= target_count);
+            self.tally.add_holder(&candidate.holder);
+            self.has_reached_target = self.has_enough_slices(context);
         }
+    }
+
+    fn fail_candidate(&mut self, context: &Context, index: HolderIndex) {
+        if std::mem::replace(&mut self.candidates[index].verdict, Verdict::Failed) == Verdict::Passed {
+            self.tally = self.count_holders(context).0;
+        }
+    }
+
+    fn has_enough_slices(&self, context: &Context) -> bool {
+        let target_count = get_audit_target_count(&context.config.coding);
+        let count_lowest = || {
+            let counts = SliceCounts::new(self.count_holders(context).1.into_iter(), self.epoch_count);
+            counts.find_lowest(Some(0..self.epoch_count)).map_or(0, |(_, count)| count)
+        };
+        self.tally.get_slice_count() >= target_count && count_lowest() >= target_count
     }
 
     /// Adds the peers that have become candidates, and checks whether the other claimants can be dialed.
@@ -183,9 +204,16 @@ impl Audit {
             });
             self.progress_at = context.get_time();
         }
+        if self.candidates.len() * 100 > self.last_growth.1 * (100 + MIN_GROWTH_PERCENT) {
+            self.last_growth = (context.get_time(), self.candidates.len());
+        }
+        self.is_selection_due = true;
     }
 
     pub(super) fn request_droplets(&mut self, context: &mut Context, symbol_bytes: u64) {
+        if !self.is_selection_due {
+            return;
+        }
         let is_on_time = |id: &&RequestId| {
             context.requests.get(**id).is_some_and(|pending| pending.lateness == Lateness::OnTime)
         };
@@ -196,7 +224,9 @@ impl Audit {
             if self.request_count >= max_request_count || !context.has_link_capacity(symbol_bytes) {
                 return;
             }
-            let Some((index, droplet)) = self.select_droplet(context, active_count) else { return };
+            let Some((index, droplet)) = self.select_droplet(context, active_count) else {
+                return self.is_selection_due = false;
+            };
             let candidate = &mut self.candidates[index];
             candidate.sample =
                 candidate.sample.or(Some(droplet).filter(|id| id.get_class() == DegreeClass::Soliton));
@@ -258,7 +288,8 @@ impl Audit {
     }
 
     pub(super) fn is_finished(&self, now: Duration) -> bool {
-        let is_quiet = now >= self.progress_at + QUIET_TIME
+        let is_exhausted = now >= self.last_growth.0 + GROWTH_TIME && !self.is_selection_due;
+        let is_quiet = (is_exhausted || now >= self.progress_at + QUIET_TIME)
             && !self.candidates.iter().any(|candidate| candidate.is_in_use);
         self.has_reached_target || is_quiet || now >= self.started_at + AUDIT_TIMEOUT
     }

@@ -109,9 +109,9 @@ impl Coverage {
     }
 
     /// Ends a request with no data. Unless `is_failure`, the holder was busy or has left.
-    pub(crate) fn handle_failure(&mut self, pending: &PendingRequest, is_failure: bool) {
+    pub(crate) fn handle_failure(&mut self, context: &Context, pending: &PendingRequest, is_failure: bool) {
         if let Some(audit) = &mut self.audit {
-            audit.handle_failure(pending.id, is_failure);
+            audit.handle_failure(context, pending.id, is_failure);
         } else if let Some(fetch) = self.repairer.get_fetch_mut() {
             fetch.handle_failure(pending);
         }

@@ -180,7 +180,7 @@ impl Protocol {
                 self.rebuild.handle_failure(pending, is_unavailable)
             }
             Requester::Manifests => self.manifests.release_claim(pending),
-            Requester::Coverage => self.coverage.handle_failure(pending, is_unavailable),
+            Requester::Coverage => self.coverage.handle_failure(&self.context, pending, is_unavailable),
             Requester::RepairLists => self.context.repair_lists.handle_failure(pending, is_unavailable),
             Requester::Saving => self.saver.handle_response(pending, None),
         }
@@ -197,7 +197,9 @@ impl Protocol {
                 (Requester::Bodies, Lateness::Overdue) => self.bodies.release_claim(pending.id),
                 (Requester::Manifests, Lateness::Overdue) => self.manifests.release_claim(pending),
                 (Requester::Rebuild, Lateness::Overdue) => self.rebuild.handle_overdue(pending),
-                (Requester::Coverage, Lateness::Overdue) => self.coverage.handle_failure(pending, true),
+                (Requester::Coverage, Lateness::Overdue) => {
+                    self.coverage.handle_failure(context, pending, true)
+                }
                 _ => {}
             }
         }
