@@ -13,13 +13,12 @@ reads each of its bodies into a pooled buffer, hashes and proves it in one pass,
 slice. A thread holds one body and one slice, and the threads work on different epochs. Peak resident memory
 was 17 MB for a 232 MB file with 32 MiB epochs.
 
-Not built: buffering an epoch in memory (256 MiB, and up to 510 MB of uncertified 2 MB blocks), and hashing
-each body once to verify it and again to prove its ranges.
+Not built: hashing each body once to verify it and again to prove its ranges.
 
-A pipe cannot seek, so its bodies are copied to unnamed files in the data directory, which are freed as their
-epochs finish.
+A pipe cannot seek, so its bodies wait in a spool: in memory as far as `--memory-limit` allows, and beyond that in
+unnamed files in the data directory.
 
-## Measurements
+## The first version
 
 `taskset -c A,B cargo bench -p cistern-node --bench executor -- import`: 3.2 GB of 2 MB blocks, each with a
 certificate, input cached, `fsync` included. The thread counts ran alternately. The machine was a shared
@@ -34,7 +33,7 @@ certificate, input cached, `fsync` included. The thread counts ran alternately. 
 Three earlier runs with 4 threads gave 3.92, 2.59 and 2.64 GB/s. Repeating a finished import takes 13 to 52 ms,
 because it compares the headers and skips the bodies of epochs whose slice is held.
 
-Two cases miss the target:
+Two cases missed the target:
 
 - A pipe gives about 1 GB/s at 0.8 to 1.2 CPU s/GB, with its producer on the same cores. Holding an epoch in
   memory would save the copy to the spool file, at the memory cost above.
@@ -44,6 +43,46 @@ Two cases miss the target:
 
 Eight imports that were each killed three times at random and then finished had the same slice files, byte for
 byte, as an uninterrupted one.
+
+## Pipes and certificates
+
+`cistern import` on two cores of a shared machine (load average 200 to 400), with `cat` on the same cores for a pipe.
+Every block has a certificate of 3 signatures. The table has the best of three runs, in GB/s; the same binary varied by
+15% between series, so only a pair `old → new` compares.
+
+| Change | 1.4 GB of 2 MB blocks, pipe | 0.9 GB of skewed blocks (mean 227 KB), file | 40,000 blocks of 2.6 KB, file |
+| --- | --- | --- | --- |
+| Before | 0.95 | 1.26 | 0.02 |
+| The hash of `decoder.md` | 1.10 | 1.30 | |
+| Spool in memory; `verify_batch` on all cores | 1.10 → 1.91 | 1.30 → 2.16 | 0.05 |
+| A private pipe; prefetch in the hash | 1.73 → 2.08 | 2.37 → 2.33 | |
+| One term for each key; bodies freed before the `fsync`; ids cached | 1.37 → 1.51 | 1.73 → 1.94 | 0.04 → 0.08 |
+
+In each row the pipe's changes affect only the first column, and the signatures' mostly the others.
+
+**The private pipe.** A read holds the pipe's lock while it copies and takes page faults, and the writer spun on that lock
+for 20 to 28% of all samples. Moving the pages to a second pipe with `splice` removed the writer's spinning from the profile.
+
+**Signatures.** The store keeps only the certificates of checkpoints and of its last 256 headers. Those are verified singly.
+The others prove nothing that the next checkpoint does not, but a damaged one should still be reported. For each signature:
+
+| Method | µs |
+| --- | --- |
+| `ed25519_dalek`, singly | 36.5 |
+| A precomputed table for each key | 27.5 |
+| `ed25519_dalek::verify_batch`, 24 to 384 signatures | 15.6 to 13.4 |
+| **One equation with one term for each key** (its curve operations alone) | 7.1 |
+
+A batch can accept a signature that its own signer built with a point of small order, and that a peer would refuse. So no
+certificate that was only screened is stored, and if a batch fails its records are verified one by one, which also names the
+fault. Decompressing each `R` is now the largest cost, at 30% of the samples for 2.6 KB blocks.
+
+**Header ids.** The store checked each raw body against an id for which it hashed 256 headers, a fifth of the samples for
+2.6 KB blocks. It now keeps the ids of one segment. A rebuild of those blocks from raw bodies went from 8,300 to 39,000
+blocks/s, and `POST /v1/blocks` from 3,900 to 5,500 (`experiments/measure_commands.py`, one run each).
+
+**Not changed.** `POST /v1/blocks` verifies each signature singly on one thread, since its 200 vouches for every certificate.
+With large blocks it gave 0.3 GB/s with a flat profile: copies, the hash, the write and the slice, beside the client.
 
 ## Raw bodies
 
