@@ -3,6 +3,8 @@
 //! The `blake3` crate fills its lanes only within an aligned subtree of one input, so it hashes the ends of a
 //! range, and small bodies, at a fraction of its speed (`journal/decoder.md`). The tests compare with that crate.
 
+use std::hint::black_box;
+
 use blake3::{BLOCK_LEN, CHUNK_LEN, OUT_LEN, hazmat::ChainingValue};
 use fearless_simd::{Level, dispatch, prelude::*};
 
@@ -70,8 +72,9 @@ fn hash_nodes_at_level(level: Level, nodes: &[Node], bytes: &mut dyn LazyBytes) 
 
 #[inline(always)]
 fn hash_batches<S: Simd>(simd: S, nodes: &[Node], bytes: &mut dyn LazyBytes, values: &mut [ChainingValue]) {
+    let shuffles = &ByteRotations::new(simd);
     for (batch, batch_values) in nodes.chunks(S::u32s::LEN).zip(values.chunks_mut(S::u32s::LEN)) {
-        let words = hash_batch(simd, batch, bytes);
+        let words = hash_batch(simd, shuffles, batch, bytes);
         for (lane, value) in batch_values.iter_mut().enumerate() {
             for (word_bytes, word) in value.as_chunks_mut().0.iter_mut().zip(&words) {
                 *word_bytes = word.as_slice()[lane].to_le_bytes();
@@ -82,7 +85,12 @@ fn hash_batches<S: Simd>(simd: S, nodes: &[Node], bytes: &mut dyn LazyBytes, val
 
 /// Hashes at most one node for each lane, and returns the words of their chaining values.
 #[inline(always)]
-fn hash_batch<S: Simd>(simd: S, batch: &[Node], bytes: &mut dyn LazyBytes) -> [S::u32s; 8] {
+fn hash_batch<S: Simd>(
+    simd: S,
+    shuffles: &ByteRotations<S>,
+    batch: &[Node],
+    bytes: &mut dyn LazyBytes,
+) -> [S::u32s; 8] {
     let mut nodes = [Node::default(); MAX_LANE_COUNT];
     nodes[..batch.len()].copy_from_slice(batch);
     let batch_end = batch.last().map_or(0, |node| node.offset + node.byte_count as usize);
@@ -120,8 +128,13 @@ fn hash_batch<S: Simd>(simd: S, batch: &[Node], bytes: &mut dyn LazyBytes) -> [S
         remaining_bytes -= block_length;
         let has_next_block = remaining_bytes.simd_ne(zero);
         flags |= has_next_block.select(zero, last_block_flags);
-        let output =
-            compress_blocks(simd, &words, &load_message(simd, &blocks), [counters, block_length, flags]);
+        let output = compress_blocks(
+            simd,
+            &words,
+            &load_message(simd, &blocks),
+            shuffles,
+            [counters, block_length, flags],
+        );
         for (word, output_word) in words.iter_mut().zip(output) {
             *word = is_active.select(output_word, *word);
         }
@@ -166,6 +179,7 @@ fn compress_blocks<S: Simd>(
     simd: S,
     chaining_value: &[S::u32s; 8],
     message: &[S::u32s; BLOCK_WORD_COUNT],
+    shuffles: &ByteRotations<S>,
     [counter, block_length, flags]: [S::u32s; 3],
 ) -> [S::u32s; 8] {
     let mut state = [S::u32s::splat(simd, 0); 16];
@@ -175,13 +189,13 @@ fn compress_blocks<S: Simd>(
     }
     (state[12], state[14], state[15]) = (counter, block_length, flags);
     // The compiler does not unroll a loop of this size, and would then look up each message index at run time.
-    run_round::<S>(&mut state, message, MESSAGE_SCHEDULE[0]);
-    run_round::<S>(&mut state, message, MESSAGE_SCHEDULE[1]);
-    run_round::<S>(&mut state, message, MESSAGE_SCHEDULE[2]);
-    run_round::<S>(&mut state, message, MESSAGE_SCHEDULE[3]);
-    run_round::<S>(&mut state, message, MESSAGE_SCHEDULE[4]);
-    run_round::<S>(&mut state, message, MESSAGE_SCHEDULE[5]);
-    run_round::<S>(&mut state, message, MESSAGE_SCHEDULE[6]);
+    run_round::<S>(&mut state, message, shuffles, MESSAGE_SCHEDULE[0]);
+    run_round::<S>(&mut state, message, shuffles, MESSAGE_SCHEDULE[1]);
+    run_round::<S>(&mut state, message, shuffles, MESSAGE_SCHEDULE[2]);
+    run_round::<S>(&mut state, message, shuffles, MESSAGE_SCHEDULE[3]);
+    run_round::<S>(&mut state, message, shuffles, MESSAGE_SCHEDULE[4]);
+    run_round::<S>(&mut state, message, shuffles, MESSAGE_SCHEDULE[5]);
+    run_round::<S>(&mut state, message, shuffles, MESSAGE_SCHEDULE[6]);
     let mut output = *chaining_value;
     for index in 0..8 {
         output[index] = state[index] ^ state[index + 8];
@@ -193,29 +207,63 @@ fn compress_blocks<S: Simd>(
 fn run_round<S: Simd>(
     state: &mut [S::u32s; 16],
     message: &[S::u32s; BLOCK_WORD_COUNT],
+    shuffles: &ByteRotations<S>,
     order: [usize; BLOCK_WORD_COUNT],
 ) {
-    mix_words::<S>(state, [0, 4, 8, 12], message[order[0]], message[order[1]]);
-    mix_words::<S>(state, [1, 5, 9, 13], message[order[2]], message[order[3]]);
-    mix_words::<S>(state, [2, 6, 10, 14], message[order[4]], message[order[5]]);
-    mix_words::<S>(state, [3, 7, 11, 15], message[order[6]], message[order[7]]);
-    mix_words::<S>(state, [0, 5, 10, 15], message[order[8]], message[order[9]]);
-    mix_words::<S>(state, [1, 6, 11, 12], message[order[10]], message[order[11]]);
-    mix_words::<S>(state, [2, 7, 8, 13], message[order[12]], message[order[13]]);
-    mix_words::<S>(state, [3, 4, 9, 14], message[order[14]], message[order[15]]);
+    mix_words::<S>(state, shuffles, [0, 4, 8, 12], message[order[0]], message[order[1]]);
+    mix_words::<S>(state, shuffles, [1, 5, 9, 13], message[order[2]], message[order[3]]);
+    mix_words::<S>(state, shuffles, [2, 6, 10, 14], message[order[4]], message[order[5]]);
+    mix_words::<S>(state, shuffles, [3, 7, 11, 15], message[order[6]], message[order[7]]);
+    mix_words::<S>(state, shuffles, [0, 5, 10, 15], message[order[8]], message[order[9]]);
+    mix_words::<S>(state, shuffles, [1, 6, 11, 12], message[order[10]], message[order[11]]);
+    mix_words::<S>(state, shuffles, [2, 7, 8, 13], message[order[12]], message[order[13]]);
+    mix_words::<S>(state, shuffles, [3, 4, 9, 14], message[order[14]], message[order[15]]);
 }
 
 /// The specification's function G.
 #[inline(always)]
-fn mix_words<S: Simd>(state: &mut [S::u32s; 16], [a, b, c, d]: [usize; 4], first: S::u32s, second: S::u32s) {
+fn mix_words<S: Simd>(
+    state: &mut [S::u32s; 16],
+    shuffles: &ByteRotations<S>,
+    [a, b, c, d]: [usize; 4],
+    first: S::u32s,
+    second: S::u32s,
+) {
     state[a] = state[a] + first + state[b];
-    state[d] = rotate_right::<S>(state[d] ^ state[a], 16);
+    state[d] = shuffles.rotate_right(state[d] ^ state[a], 2);
     state[c] += state[d];
     state[b] = rotate_right::<S>(state[b] ^ state[c], 12);
     state[a] = state[a] + second + state[b];
-    state[d] = rotate_right::<S>(state[d] ^ state[a], 8);
+    state[d] = shuffles.rotate_right(state[d] ^ state[a], 1);
     state[c] += state[d];
     state[b] = rotate_right::<S>(state[b] ^ state[c], 7);
+}
+
+/// The shuffles that rotate each word by one and by two bytes, for vectors that have no rotate instruction.
+struct ByteRotations<S: Simd>([S::u8s; 2]);
+
+impl<S: Simd> ByteRotations<S> {
+    /// Without `black_box`, LLVM shuffles both operands of the preceding XOR, and spills to an unaligned stack.
+    #[inline(always)]
+    fn new(simd: S) -> Self {
+        let get_index = |index: usize, shift: usize| {
+            let shift = if cfg!(target_endian = "big") { WORD_BYTES - shift } else { shift };
+            (index % 16 / WORD_BYTES * WORD_BYTES + (index + shift) % WORD_BYTES) as u8
+        };
+        black_box(Self([
+            S::u8s::from_fn(simd, |index| get_index(index, 1)),
+            S::u8s::from_fn(simd, |index| get_index(index, 2)),
+        ]))
+    }
+
+    #[inline(always)]
+    fn rotate_right(&self, words: S::u32s, byte_count: usize) -> S::u32s {
+        if S::u32s::LEN == MAX_LANE_COUNT {
+            rotate_right::<S>(words, 8 * byte_count as u32)
+        } else {
+            words.swizzle_dyn_within_blocks(self.0[byte_count - 1])
+        }
+    }
 }
 
 #[inline(always)]
