@@ -27,7 +27,7 @@ pub const DROPLET_HASHES_BYTES: usize = SLICE_DROPLET_COUNT as usize * blake3::O
 /// The limit on an encoded [`Manifest`].
 pub const MAX_MANIFEST_BYTES: u64 = 256 << 10;
 
-/// The slices that [`compute_slice_hashes`] encodes at once. Their dense droplets take 40 MiB on each thread.
+/// The slices that [`compute_slice_hashes`] encodes at once. Their dense droplets take 50 MiB on each thread.
 const BATCH_SLICE_COUNT: usize = 1024;
 
 const DIGEST_CONTEXT: &str = "cistern manifest digest v1";

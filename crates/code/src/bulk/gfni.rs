@@ -38,7 +38,7 @@ pub(super) struct GfniRows {
 
 impl GfniRows {
     /// A row costs as much as a direct XOR of this share of the symbols.
-    pub(super) const SYMBOLS_PER_XOR: usize = 32;
+    pub(super) const SYMBOLS_PER_XOR: usize = 64;
 
     pub(super) fn new(_: Support, rows: &[&[SymbolIndex]], symbol_count: usize) -> Self {
         let group_count = symbol_count.div_ceil(GROUP_SIZE);
@@ -67,6 +67,8 @@ impl GfniRows {
             for (selectors, outputs) in
                 self.selectors.chunks(planes.len()).zip(outputs.chunks_mut(TILE_ROW_COUNT))
             {
+                // The product hides the cache misses of its own stores.
+                outputs.iter().for_each(|output| prefetch_line(output, offset));
                 let mut sums = [[_mm512_setzero_si512(); TILE_VECTOR_COUNT]; TILE_GROUP_COUNT];
                 for (planes, selectors) in planes.iter().zip(selectors) {
                     for (sums, &selector) in sums.iter_mut().zip(selectors) {
@@ -90,18 +92,22 @@ impl GfniRows {
 fn load_bit_planes(group: &[&[u8]], offset: usize) -> [__m512i; TILE_VECTOR_COUNT] {
     let mut tiles = [[0; TILE_BYTES]; GROUP_SIZE];
     for (tile, source) in tiles.iter_mut().zip(group) {
+        prefetch_line(source, offset + 2 * TILE_BYTES);
         match source[offset..].first_chunk() {
             Some(bytes) => *tile = *bytes,
-            None => tile[..source.len() - offset].copy_from_slice(&source[offset..]),
+            None => copy_last_tile(tile, &source[offset..]),
         }
     }
     array::from_fn(|vector| {
-        let columns = transpose_bytes(convert_to_vector(tiles.map(|tile| tile.as_chunks().0[vector])));
+        let mut pieces = [[0; GROUP_SIZE]; GROUP_SIZE];
+        pieces.iter_mut().zip(&tiles).for_each(|(piece, tile)| *piece = tile.as_chunks().0[vector]);
+        let columns = transpose_bytes(convert_to_vector(pieces));
         _mm512_gf2p8affine_epi64_epi8::<0>(_mm512_set1_epi64(BIT_TRANSPOSITION), columns)
     })
 }
 
 /// Writes a tile's columns of up to 8 rows.
+#[inline]
 #[target_feature(enable = "avx512vbmi")]
 fn store_rows(sums: [__m512i; TILE_VECTOR_COUNT], outputs: &mut [&mut [u8]], offset: usize) {
     let vectors = sums.map(|sum| convert_to_bytes(transpose_bytes(sum)));
@@ -109,11 +115,25 @@ fn store_rows(sums: [__m512i; TILE_VECTOR_COUNT], outputs: &mut [&mut [u8]], off
         let (tile, output) = (vectors.each_ref().map(|vector| vector[row]), &mut output[offset..]);
         match output.first_chunk_mut::<TILE_BYTES>() {
             Some(bytes) => bytes.copy_from_slice(tile.as_flattened()),
-            None => output.copy_from_slice(&tile.as_flattened()[..output.len()]),
+            None => copy_last_tile(output, tile.as_flattened()),
         }
     }
 }
 
+/// If this were inlined, the copy of a whole tile would be merged with it into one call to `memcpy`.
+#[cold]
+#[inline(never)]
+fn copy_last_tile(target: &mut [u8], source: &[u8]) {
+    let width = target.len().min(source.len());
+    target[..width].copy_from_slice(&source[..width]);
+}
+
+#[target_feature(enable = "sse")]
+fn prefetch_line(bytes: &[u8], offset: usize) {
+    _mm_prefetch::<_MM_HINT_T1>(bytes.as_ptr().wrapping_add(offset).cast());
+}
+
+#[inline]
 #[target_feature(enable = "avx512vbmi")]
 fn transpose_bytes(vector: __m512i) -> __m512i {
     let indices = array::from_fn(|row| array::from_fn(|column| (column * GROUP_SIZE + row) as u8));

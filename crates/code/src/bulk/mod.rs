@@ -134,20 +134,21 @@ fn hash_stripe(matrix: &Matrix, sources: &[&[u8]], offset: usize, pool: &BufferP
     let mut outputs: Vec<&mut [u8]> = scratch.chunks_mut(stride).map(|output| &mut output[..width]).collect();
     let sparse_output = outputs.pop().expect("`scratch` has one more row than the dense ones");
     matrix.multiply_dense_rows(&sources, &mut outputs);
-    let mut dense_outputs = outputs.iter();
-    let hash_row = |row: &&[SymbolIndex]| {
-        let bytes: &[u8] = if matrix.is_dense(row) {
-            dense_outputs.next().expect("each dense row has an output")
-        } else {
-            write_sparse_row(sparse_output, &sources, row);
-            sparse_output
-        };
-        match is_root {
-            true => blake3::hash(bytes).into(),
-            false => blake3::Hasher::new().set_input_offset(offset as u64).update(bytes).finalize_non_root(),
-        }
+    let hash_bytes = |bytes: &[u8]| match is_root {
+        true => blake3::hash(bytes).into(),
+        false => blake3::Hasher::new().set_input_offset(offset as u64).update(bytes).finalize_non_root(),
     };
-    matrix.rows.iter().map(hash_row).collect()
+    let mut values = vec![ChainingValue::default(); matrix.rows.len()];
+    let (dense_indices, mut sparse_indices): (Vec<_>, Vec<_>) =
+        (0..values.len()).partition(|&index| matrix.is_dense(matrix.rows[index]));
+    dense_indices.into_iter().zip(outputs).for_each(|(index, output)| values[index] = hash_bytes(output));
+    // Rows that share their first neighbor read it from memory once.
+    sparse_indices.sort_unstable_by_key(|&index| matrix.rows[index].first());
+    for index in sparse_indices {
+        write_sparse_row(sparse_output, &sources, matrix.rows[index]);
+        values[index] = hash_bytes(sparse_output);
+    }
+    values
 }
 
 /// Returns the chaining values of the two subtrees over `stripes`, which are at least two.
