@@ -35,5 +35,4 @@ slices take 1.4 s on one core and 0.32 s on 8. Dispatch did not measurably chang
 
 Streaming costs 15 ms a slice (59 ms for 4) and the striped path 78 ms for 5, so the encoder switches there.
 
-**Not built.** GFNI's affine instruction does as many bit operations as one 8-bit table lookup, without the
-load, but needs transposed data and a second code path.
+A processor with GFNI now uses that instead of the tables ([manifest-format](manifest-format.md#cost-of-signing)).

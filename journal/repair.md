@@ -5,10 +5,37 @@
 The storage cap leaves room for 3 droplets beside a slice of 12. They should keep a shrinking network rebuildable for
 as long as possible. The floor falls from 86 nodes to 69.
 
+## Whole epochs or a partial peel
+
+The first design rebuilt an epoch to mint from it, 8 epochs for each audit. It reached the floor in tests of a few
+epochs. At 14 TB it gains nothing, and no rate that a home link has would change that. But a sparse droplet needs only
+its own neighbors, and a partial peel fetches those for a few droplets each.
+
+`cargo run --release -p cistern-repair-classes` lets 240 honest nodes leave at 5% a day, on 20 graphs. They repair
+with the product's probability, anchors and planner. It has no packets and no liars. Figures are median/maximum.
+
+| Design | Mbit/s | Droplets fetched, 200 nodes | Nodes to peel, 14 TB | To full rank, 14 TB | To full rank, 1 GB |
+| --- | --- | --- | --- | --- | --- |
+| no repair | | | 116/121 | 87/87 | |
+| whole epoch, the old default | 0.8 | 1,024 | 116/121 | 87/87 | |
+| whole epoch | 4 | 1,024 | 113/121 | 85/86 | 69/70 |
+| whole epoch | 15 | 1,024 | 110/116 | 82/83 | |
+| partial, degree 1 | 4 | 5/22 | 102/108 | 76/77 | 78/80 |
+| partial, degree 2 | 4 | 25/139 | 94/97 | 70/71 | 70/72 |
+| partial, degree 2 to 3 | 2 | 34/68 | 100/106 | 76/79 | |
+| **partial, degree 2 to 3** | **4** | 30/137 | 92/96 | 70/70 | 70/71 |
+| partial, degree 2 to 3 | 8 | 22/203 | 91/97 | 70/70 | |
+| partial, degree 3 to 4 | 4 | 44/75 | 94/98 | 73/76 | 69/69 |
+| partial, degree 5 to 8 | 4 | 76/156 | 104/108 | 79/81 | 69/69 |
+| partial, any soliton degree | 4 | 94/298 | 97/102 | 76/78 | 69/70 |
+
+The guess was degree 3 to 4. It is one node better for a short history, and three worse where the rate decides.
+4 Mbit/s is the lowest of the three rates that reaches 70. With a third lying, honest nodes upload 1.5 times that.
+
 ## Degree class
 
 The first version minted plain copies, on the guess that they help peeling most. They do not.
-`experiments/repair-classes` lets 200 nodes repair in turn and then leave at random, on 100 graphs. The figures are
+An earlier version of the experiment let 200 nodes repair in turn and then leave at random, on 100 graphs. The figures are
 the nodes needed, median/maximum.
 
 | Repair droplets | To peel | To full rank |
@@ -20,7 +47,7 @@ the nodes needed, median/maximum.
 | dense | 115/124 | 69/70 |
 | soliton, random anchors | 88/94 | 69/71 |
 | soliton, anchored at the fewest plain copies and then the fewest sparse droplets | 87/92 | 69/71 |
-| **soliton, anchored at the fewest sparse droplets** | 88/93 | 69/70 |
+| soliton, anchored at the fewest sparse droplets | 88/93 | 69/70 |
 
 Under random loss the anchor hardly matters. It is kept for a chosen loss, which aims at the least covered symbols;
 that gain was not measured. The price of soliton droplets is that an audit can verify only some of them, so it
@@ -28,10 +55,8 @@ undercounts them and slightly more nodes repair.
 
 ## Who repairs
 
-Only verified bytes are stored, so a node cannot take droplets that another has minted for it. Every repairing node
-downloads the epoch. A node repairs with the probability that closes the deficit if all others decide alike, and at
-most 8 epochs for each audit. That bounds what liars can cause, and it also means that repair cannot keep up with a
-fast loss of nodes at 14 TB.
+Only verified bytes are stored, so a node cannot take droplets that another has minted for it. A node repairs with the
+probability that closes the deficit if all others decide alike. The rate limit bounds what liars can cause.
 
 ## Advertising
 
