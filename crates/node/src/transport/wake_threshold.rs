@@ -5,6 +5,7 @@
 
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::sync::OnceLock;
 use std::task::Context;
 use std::time::Duration;
 
@@ -35,7 +36,7 @@ impl WakeThreshold {
         let threshold_bytes = byte_count.max(MIN_THRESHOLD_BYTES);
         self.expiry = Pause::default();
         if threshold_bytes > MIN_THRESHOLD_BYTES {
-            self.expiry.extend_until(Instant::now() + MAX_WAKE_DELAY);
+            self.expiry.extend_until(compute_next_expiry(Instant::now()));
         }
         if threshold_bytes != self.threshold_bytes {
             self.threshold_bytes = threshold_bytes;
@@ -48,6 +49,14 @@ impl WakeThreshold {
     pub(super) fn check_expiry(&mut self, context: &mut Context<'_>, socket: impl AsFd) -> io::Result<()> {
         if self.expiry.poll_end(context).is_ready() { self.defer_wake(socket, 0) } else { Ok(()) }
     }
+}
+
+/// Returns the next multiple of `MAX_WAKE_DELAY` after `now`. All thresholds expire together, so that one
+/// wake-up reads from every slow peer.
+fn compute_next_expiry(now: Instant) -> Instant {
+    static ORIGIN: OnceLock<Instant> = OnceLock::new();
+    let elapsed = now.saturating_duration_since(*ORIGIN.get_or_init(|| now));
+    now + MAX_WAKE_DELAY - Duration::from_nanos_u128(elapsed.as_nanos() % MAX_WAKE_DELAY.as_nanos())
 }
 
 #[expect(unsafe_code, reason = "neither socket2 nor rustix exposes SO_RCVLOWAT")]
