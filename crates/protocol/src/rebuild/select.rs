@@ -36,7 +36,10 @@ const MAX_DECODING_BYTES: u64 = 8 << 20;
 /// On a link that carries a droplet in less time than this, the CPU cost of each request limits the rate.
 const MAX_BATCHED_TRANSFER_TIME_S: f64 = 0.001;
 /// A droplet of a higher degree would cost more in XORs than a request of its own does.
-const MAX_BATCHED_DEGREE: usize = 3;
+const MAX_BATCHED_DEGREE: usize = 5;
+/// How many typical latencies of work a batch may queue at its peer. On such a link most of a measured latency
+/// is spent in the local queues, so one latency would rarely admit a second request.
+const BATCH_QUEUE_FACTOR: f64 = 4.0;
 
 /// Which peers a scan of the ripple may use.
 #[derive(Clone, Copy, Debug)]
@@ -112,13 +115,13 @@ impl EpochFetch {
         filter: PeerFilter,
     ) {
         let (connection, DropletId { slice, .. }) = source;
-        let typical_latency_s = context.requests.get_typical_latency_s(self.symbol_bytes);
+        let max_queue_time_s = BATCH_QUEUE_FACTOR * context.requests.get_typical_latency_s(self.symbol_bytes);
         for slot in 0..SPARSE_SLOT_COUNT {
             if let Some((index, symbol)) =
                 self.ripple.find_singleton(DropletId { slice, slot }, MAX_BATCHED_DEGREE)
                 && self.claim_counts[usize::from(symbol)] == 0
                 && self.get_used_bytes() < allowance_bytes
-                && let Some((_, source)) = self.find_source(context, index, filter, typical_latency_s)
+                && let Some((_, source)) = self.find_source(context, index, filter, max_queue_time_s)
                 && source.0 == connection
             {
                 self.send_request(context, source, Some(symbol));
