@@ -31,12 +31,15 @@ def list_group_pids(runner_pid, group):
     return pids
 
 
-def sample_threads(pids, samples):
+def sample_threads(runner_pid, pids, samples):
     """Stores the name, user seconds, kernel seconds and context switches of each live thread in `samples`."""
     for pid in pids:
         try:
             for directory in pathlib.Path(f"/proc/{pid}/task").iterdir():
                 name, fields = (directory / "stat").read_text().split("(", 1)[1].rsplit(")", 1)
+                # Another process may have taken the id of one that has ended.
+                if int(fields.split()[1]) != runner_pid:
+                    break
                 # The ticks are too coarse for a short thread, so they only divide its exact run time.
                 user_ticks, kernel_ticks = (int(ticks) + 0.5 for ticks in fields.split()[11:13])
                 run_ns, _, switch_count = map(int, (directory / "schedstat").read_text().split())
@@ -74,14 +77,14 @@ def main():
             time.sleep(SAMPLE_INTERVAL_S)
         server_pids = list_group_pids(runner.pid, "honest")
         newcomer_samples, server_samples, initial_server_samples = {}, {}, {}
-        sample_threads(server_pids, initial_server_samples)
+        sample_threads(runner.pid, server_pids, initial_server_samples)
         if arguments.perf:
             group, path = arguments.perf
             pids = ",".join(list_group_pids(runner.pid, group)[:MAX_RECORDED_COUNT])
             perf = subprocess.Popen(["perf", "record", "-q", "-g", "-F", "1999", "-o", path, "-p", pids])
         while runner.poll() is None:
-            sample_threads(newcomer_pids, newcomer_samples)
-            sample_threads(server_pids, server_samples)
+            sample_threads(runner.pid, newcomer_pids, newcomer_samples)
+            sample_threads(runner.pid, server_pids, server_samples)
             time.sleep(4 * SAMPLE_INTERVAL_S)
         if arguments.perf:
             perf.wait()
