@@ -27,6 +27,10 @@ first handshake, so `.cargo/config.toml` turns it off. A project that embeds the
 pays the 43 ms once unless it sets the same variable. A clean build of both providers took 30 s, with no CMake.
 AWS-LC's C library also builds with `aarch64-linux-gnu-gcc`; the Rust side was not built for that target.
 
+**Later: two providers.** AWS-LC uses vector AES only together with AVX-512. On AMD Zen 3, which has it with AVX2, its
+decryption was the largest item of a rebuild. `ring` has that code, but on Zen 5 it takes 0.183 s/GB against AWS-LC's
+0.091. The record layer therefore takes `ring` on CPUs with vector AES and no AVX-512 (`journal/fast-path.md` has the gain).
+
 ## Record layer
 
 `cargo bench -p cistern-node --bench transport` and `experiments/buffered-tls` run the same workload: 270 loopback
@@ -55,8 +59,7 @@ task is known against the baseline.
 not show it, and neither did four pairs of profiles taken at the same time: cipher plus libc copies took 3,301, 3,033,
 2,957 and 2,780 samples with it, and 2,892, 2,711, 3,054 and 2,746 without. The cipher slows down by what the copy
 saved, so on a loaded machine the cost is the cache misses and not the copy.
-The path is ten lines and stays. Measure it again on a quiet machine, and
-remove it if the result holds.
+A whole rebuild later gave the same result, and `ring` decrypts only in place, so the path was removed.
 
 The one-record row is worse than tokio-rustls, which also reads little at a time. It is not a pure comparison: each of
 its reads also sets `SO_RCVLOWAT`'s timer and ends the connection's turn.
