@@ -33,11 +33,9 @@ impl Trust {
 /// cache, and lets later epochs take the time that the first one needs (journal/fast-path.md).
 const MAX_DECODING_BYTES: u64 = 8 << 20;
 
-/// On a link that carries a droplet in less time than this, the CPU cost of each request limits the rate.
-const MAX_BATCHED_TRANSFER_TIME_S: f64 = 0.001;
 /// A droplet of a higher degree would cost more in XORs than a request of its own does.
 const MAX_BATCHED_DEGREE: usize = 5;
-/// How many typical latencies of work a batch may queue at its peer. On such a link most of a measured latency
+/// How many typical latencies of work a batch may queue at its peer. On a fast link most of a measured latency
 /// is spent in the local queues, so one latency would rarely admit a second request.
 const BATCH_QUEUE_FACTOR: f64 = 4.0;
 
@@ -93,8 +91,7 @@ impl EpochFetch {
                 && let Some((_, source)) = self.find_source(context, index, filter, typical_latency_s)
             {
                 self.send_request(context, source, Some(symbol));
-                if context.requests.link.get_transfer_time_s(self.symbol_bytes) < MAX_BATCHED_TRANSFER_TIME_S
-                {
+                if context.requests.link.is_cpu_bound() {
                     self.extend_batch(context, source, allowance_bytes, filter);
                 }
                 if !self.has_capacity(context, allowance_bytes) {

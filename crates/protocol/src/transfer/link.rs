@@ -12,6 +12,10 @@ const IDLE_BYTES_PER_S: f64 = 8_000.0;
 const MIN_WINDOW_BYTES: f64 = (2 << 20) as f64;
 /// The window that a fast link gets however short its latency is.
 const FAST_LINK_WINDOW_BYTES: f64 = (16 << 20) as f64;
+/// Its replacement where the CPU limits the rate. Responses wait for the CPU, and more would leave its cache.
+const CPU_BOUND_WINDOW_BYTES: f64 = (4 << 20) as f64;
+/// Above this rate (2 Gbit/s), the CPU cost of a request matters more than the differences among peers.
+const CPU_BOUND_BYTES_PER_S: f64 = 250e6;
 /// The window never holds more than this much transfer time, which bounds the queues at servers.
 const MAX_WINDOW_S: f64 = 1.0;
 /// The window as a multiple of the bandwidth-delay product.
@@ -92,7 +96,13 @@ impl Link {
     pub(crate) fn get_window_bytes(&self, request_bytes: u64) -> u64 {
         let delay_bytes = WINDOW_GAIN * self.peak_bytes_per_s * self.get_unloaded_latency_s(request_bytes);
         let queue_bytes = self.peak_bytes_per_s * MAX_WINDOW_S;
-        (MIN_WINDOW_BYTES + delay_bytes.max(FAST_LINK_WINDOW_BYTES).min(queue_bytes)) as u64
+        let floor_bytes = if self.is_cpu_bound() { CPU_BOUND_WINDOW_BYTES } else { FAST_LINK_WINDOW_BYTES };
+        (MIN_WINDOW_BYTES + delay_bytes.max(floor_bytes).min(queue_bytes)) as u64
+    }
+
+    /// Whether the link is fast enough to schedule requests for their CPU cost (journal/fast-path.md).
+    pub(crate) fn is_cpu_bound(&self) -> bool {
+        self.peak_bytes_per_s > CPU_BOUND_BYTES_PER_S
     }
 
     pub(super) fn get_unloaded_latency_s(&self, request_bytes: u64) -> f64 {
