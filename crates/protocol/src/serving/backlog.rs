@@ -15,8 +15,12 @@ const MIN_WINDOW_BYTES: f64 = (64 << 10) as f64;
 const MAX_WINDOW_BYTES: f64 = (256 << 20) as f64;
 const PROBES_PER_WINDOW: f64 = 4.0;
 
-/// A probe with no reply counts as answered after this long, so silent clients cannot hold the window.
+const MAX_BASE_BACKLOG_BYTES: f64 = 1.5 * MIN_WINDOW_BYTES;
+
+/// A probe with no reply counts as answered after this long, and the window grows. Clients that are silent or
+/// overloaded can thus cost the order of service, and not its rate.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
+const TIMEOUT_GROWTH_FACTOR: f64 = 1.25;
 const MIN_PROBE_DELAY: Duration = Duration::from_micros(100);
 
 #[derive(Debug)]
@@ -38,6 +42,8 @@ pub(super) struct UplinkBacklog {
     /// The unconfirmed probes, oldest first.
     probes: VecDeque<Probe>,
     window_bytes: f64,
+    /// The mean delay of replies behind a minimal backlog, which no smaller window would remove.
+    base_delay: Option<Duration>,
     bytes_per_s: Option<f64>,
 }
 
@@ -48,6 +54,7 @@ impl UplinkBacklog {
             confirmed_bytes: 0,
             probes: VecDeque::new(),
             window_bytes: INITIAL_WINDOW_BYTES,
+            base_delay: None,
             bytes_per_s: None,
         }
     }
@@ -78,6 +85,9 @@ impl UplinkBacklog {
         self.confirmed_bytes = offset;
         let delay = now.saturating_sub(probe.sent_at).max(MIN_PROBE_DELAY);
         let sample_bytes = probe.backlog_bytes as f64 * probe.target_delay.div_duration_f64(delay);
+        if probe.backlog_bytes as f64 <= MAX_BASE_BACKLOG_BYTES {
+            self.base_delay = Some((self.base_delay.unwrap_or(delay) + delay) / 2);
+        }
         // A prompt reply behind a small backlog does not show the uplink's limit.
         if sample_bytes > self.window_bytes || delay > probe.target_delay {
             let mean_bytes = self.window_bytes.midpoint(sample_bytes.min(2.0 * self.window_bytes));
@@ -91,6 +101,8 @@ impl UplinkBacklog {
         let previous_bytes = self.confirmed_bytes;
         while let Some(probe) = self.probes.pop_front_if(|probe| probe.sent_at + PROBE_TIMEOUT <= now) {
             self.confirmed_bytes = probe.offset;
+            self.window_bytes = (self.window_bytes * TIMEOUT_GROWTH_FACTOR).min(MAX_WINDOW_BYTES);
+            self.bytes_per_s = Some(self.window_bytes / probe.target_delay.as_secs_f64());
         }
         self.confirmed_bytes > previous_bytes
     }
@@ -104,6 +116,10 @@ impl UplinkBacklog {
         // With no probe and no job, no event would open a full window.
         (self.probes.is_empty() && reading_bytes == 0)
             || ((self.sent_bytes - self.confirmed_bytes + reading_bytes) as f64) < self.window_bytes
+    }
+
+    pub(super) fn get_base_delay(&self) -> Duration {
+        self.base_delay.unwrap_or_default()
     }
 
     /// The rate of the uplink, once a probe has measured it.
@@ -161,7 +177,7 @@ mod tests {
         let (utilization, _) = run_uplink(3e6, |connection| connection.0 % 3 != 0);
         assert!(utilization > 0.9, "{utilization} with a third of the clients silent");
         let (utilization, _) = run_uplink(3e6, |_| false);
-        assert!(utilization > 0.05, "{utilization} with every client silent");
+        assert!(utilization > 0.7, "{utilization} with every client silent");
     }
 
     #[test]

@@ -8,7 +8,7 @@ use crate::ids::ConnectionId;
 /// With fewer clients the sockets hide little of the uplink's queue, and one client's absence would idle the link.
 const MIN_CLIENT_COUNT: usize = 6;
 /// A client counts for this long after its last response.
-const CLIENT_LIFETIME: Duration = Duration::from_secs(2);
+const CLIENT_LIFETIME: Duration = Duration::from_secs(10);
 /// The responses that a client is expected to take before it is refused again (journal/serve-queue.md).
 const RESPONSES_PER_TURN: u32 = 5;
 

@@ -67,6 +67,8 @@ const MAX_PROBED_DROPLET_BYTES: u64 = 160 << 10;
 /// The uplink time of the unconfirmed droplets. A rebuilding node's own requests wait behind them.
 const BACKLOG_TIME: Duration = Duration::from_millis(600);
 const REBUILDING_BACKLOG_TIME: Duration = Duration::from_millis(50);
+/// The least that `BACKLOG_TIME` adds to the delay of replies behind a minimal backlog.
+const MIN_BACKLOG_TIME: Duration = Duration::from_millis(450);
 /// A client can delay its handshake, so its round trip adds at most this much to those times.
 const MAX_ROUND_TRIP_TIME: Duration = Duration::from_millis(400);
 
@@ -327,8 +329,13 @@ impl ServeQueue {
     fn add_to_backlog(&mut self, now: Duration, connection: ConnectionId, byte_count: u64) -> Option<u64> {
         self.contention.record_response(now, connection);
         let client = self.clients.get(&connection).filter(|_| self.uses_probes())?;
-        let backlog_time = if self.is_rebuilding { REBUILDING_BACKLOG_TIME } else { BACKLOG_TIME };
-        self.backlog.add_response(now, connection, byte_count, client.round_trip_time + backlog_time)
+        let target_delay = if self.is_rebuilding {
+            client.round_trip_time + REBUILDING_BACKLOG_TIME
+        } else {
+            // Distant or overloaded clients reply late behind any backlog.
+            (client.round_trip_time + BACKLOG_TIME).max(self.backlog.get_base_delay() + MIN_BACKLOG_TIME)
+        };
+        self.backlog.add_response(now, connection, byte_count, target_delay)
     }
 
     fn start_responses(&mut self, now: Duration, actions: &mut Actions) {
