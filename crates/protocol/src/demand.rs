@@ -1,5 +1,6 @@
 //! How many peers the node needs, and which of them to replace.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use crate::context::Context;
@@ -8,22 +9,33 @@ use crate::ids::ConnectionId;
 use crate::peering::Demand;
 use crate::transfer::Peer;
 
-/// The outbound connections of a rebuild: enough for low-degree plans with a third of them lying.
-const REBUILD_OUTBOUND_COUNT: usize = 400;
 /// The outbound connections of a node that looks for a newer tip or a missing body.
 const SEARCH_OUTBOUND_COUNT: usize = 24;
 const REPLACEMENT_INTERVAL: Duration = Duration::from_secs(1);
-/// At most one connection in this many is replaced in each interval.
-const CONNECTIONS_PER_REPLACEMENT: usize = 24;
 /// While the current peers suffice, each replacement beyond one in an interval needs this many verified droplets.
 /// A connection costs about as many packets as four droplets, and in a mass join, where every peer is slow, the
 /// substitute is no better (journal/scale-runs.md).
 const DROPLETS_PER_REPLACEMENT: u64 = 32;
 /// The replacements that a node may make before it has verified any droplet.
 const INITIAL_REPLACEMENT_COUNT: u64 = 100;
-/// A peer is replaced as slow if it takes this many typical latencies.
-const SLOW_PEER_FACTOR: f64 = 4.0;
 const SLOW_REASON: &str = "is slow";
+
+/// How many peers a rebuild keeps, and which it replaces.
+#[derive(Clone, Copy, Debug)]
+pub struct PeerPolicy {
+    /// The outbound connections. Default: 400, enough for low degrees with a third of them lying.
+    pub outbound_count: usize,
+    /// At most one connection in this many is replaced each second. Default: 24.
+    pub connections_per_replacement: usize,
+    /// A peer is replaced as slow if it takes this many typical latencies. Default: 4.
+    pub slow_peer_factor: f64,
+}
+
+impl Default for PeerPolicy {
+    fn default() -> Self {
+        Self { outbound_count: 400, connections_per_replacement: 24, slow_peer_factor: 4.0 }
+    }
+}
 
 /// What the node needs peers for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,12 +58,12 @@ pub(crate) struct PeerDemand {
 }
 
 impl PeerDemand {
-    pub(crate) fn poll(&mut self, context: &mut Context, need: PeerNeed) {
+    pub(crate) fn poll(&mut self, context: &mut Context, need: PeerNeed, policy: PeerPolicy) {
         let (outbound_count, is_short) = match need {
             PeerNeed::Following => (0, false),
             PeerNeed::Searching => (SEARCH_OUTBOUND_COUNT, true),
             PeerNeed::Checking { .. } => (get_checked_holder_count(&context.config.coding), true),
-            PeerNeed::Rebuilding { is_stalled, .. } => (REBUILD_OUTBOUND_COUNT, is_stalled),
+            PeerNeed::Rebuilding { is_stalled, .. } => (policy.outbound_count, is_stalled),
         };
         context.peering.set_demand(Demand { outbound_count, is_short });
         if need == PeerNeed::Following || context.get_time() < self.replace_at {
@@ -72,12 +84,17 @@ impl PeerDemand {
         let mut replaced: Vec<(ConnectionId, &str)> = (context.peers.iter())
             .filter(|(_, peer)| peer.info.is_outbound)
             .filter_map(|(connection, peer)| {
-                Some((connection, find_replacement_reason(context, peer, need)?))
+                Some((connection, find_replacement_reason(context, peer, need, policy)?))
             })
             .collect();
         // A peer that is only slow still adds to the rate, so it goes after those that supply nothing.
-        replaced.sort_unstable_by_key(|&(connection, reason)| (reason == SLOW_REASON, connection));
-        replaced.truncate(connected_count.div_ceil(CONNECTIONS_PER_REPLACEMENT));
+        // Among such peers the slowest go first.
+        replaced.sort_by_cached_key(|&(connection, reason)| {
+            let time_s = context.peers.get(connection).and_then(|peer| peer.get_service_time_s(0));
+            let slowness = time_s.filter(|_| reason == SLOW_REASON).map(Duration::from_secs_f64);
+            (slowness.map(Reverse), connection)
+        });
+        replaced.truncate(connected_count.div_ceil(policy.connections_per_replacement));
         if !is_short {
             let earned_count =
                 context.verified_bytes / (DROPLETS_PER_REPLACEMENT * get_droplet_bytes(context));
@@ -95,9 +112,14 @@ fn get_droplet_bytes(context: &Context) -> u64 {
     context.config.coding.epoch_bytes.div_ceil(u64::from(context.config.coding.symbol_count))
 }
 
-fn find_replacement_reason(context: &Context, peer: &Peer, need: PeerNeed) -> Option<&'static str> {
+fn find_replacement_reason(
+    context: &Context,
+    peer: &Peer,
+    need: PeerNeed,
+    policy: PeerPolicy,
+) -> Option<&'static str> {
     let request_bytes = get_droplet_bytes(context);
-    let slow_time_s = SLOW_PEER_FACTOR * context.requests.get_typical_latency_s(request_bytes);
+    let slow_time_s = policy.slow_peer_factor * context.requests.get_typical_latency_s(request_bytes);
     match need {
         PeerNeed::Following => None,
         PeerNeed::Searching => Some("has no block that this node lacks"),

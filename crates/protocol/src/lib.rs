@@ -32,6 +32,7 @@ mod transfer;
 pub mod wire;
 
 pub use config::{Config, StoredState};
+pub use demand::PeerPolicy;
 pub use event::{Action, Event};
 pub use ids::{ConnectionId, Now, PeerKey, RequestId, StreamId};
 pub use job::{BlockOrigin, Inventory, Job, JobError, LocalError, OpenedDecoder, Outcome, Sample};
@@ -39,6 +40,7 @@ pub use manifests::{CopyId, MAX_SLICE_REDRAW_COUNT, ManifestJob, ManifestOutcome
 pub use message::*;
 pub use protocol::Protocol;
 pub use reads::{ReadJob, ReadOutcome, ReadStep, SymbolMap};
+pub use rebuild::{Planner, RatedOffer, RebuildPolicy};
 pub use repair_lists::encode_repair_list;
 pub use saving::ChallengeProgress;
 pub use serving::{Admission, ServingPolicy};

@@ -23,6 +23,8 @@ pub enum Counter {
     DropletBytes,
     /// Droplets that resolved a symbol.
     ResolvingBytes,
+    /// The same droplets, each counted once for every symbol in it: the bytes that decoding reads.
+    CombinedBytes,
     /// Correct droplets and bodies that added nothing.
     DuplicateBytes,
     /// Droplets, bodies and headers that failed verification.

@@ -37,7 +37,7 @@ impl Protocol {
     pub(super) fn run_challenge_pass(&mut self, epoch: u64) {
         self.serving.poll(self.context.now, &mut self.context.actions);
         self.saver.poll(&mut self.context);
-        self.demand.poll(&mut self.context, PeerNeed::Checking { epoch });
+        self.demand.poll(&mut self.context, PeerNeed::Checking { epoch }, self.rebuild.policy.peers);
         self.context.peering.poll(self.context.now, &mut self.context.actions);
         self.apply_peer_changes();
     }

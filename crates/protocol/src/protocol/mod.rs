@@ -24,7 +24,7 @@ use crate::needs::Needs;
 use crate::peering::Peering;
 use crate::readiness::Readiness;
 use crate::reads::Reads;
-use crate::rebuild::Rebuild;
+use crate::rebuild::{Rebuild, RebuildPolicy};
 use crate::repair_lists::{RepairLists, request_repair_lists};
 use crate::saving::Saver;
 use crate::serving::{ServeQueue, ServingPolicy};
@@ -125,6 +125,11 @@ impl Protocol {
         self.serving.policy = policy;
     }
 
+    /// Replaces the default policy, for a comparison with it.
+    pub fn set_rebuild_policy(&mut self, policy: RebuildPolicy) {
+        self.rebuild.policy = policy;
+    }
+
     /// Returns the next thing that the driver must do.
     pub fn poll_action(&mut self, now: Now) -> Option<Action> {
         if self.context.actions.is_empty() && (self.is_pass_due || now.monotonic >= self.get_next_timeout()) {
@@ -209,7 +214,7 @@ impl Protocol {
             let is_discovery_limited =
                 need == PeerNeed::Following && self.manifests.join.is_discovery_limited(&self.context);
             self.context.peering.set_discovery_limited(self.context.now, is_discovery_limited);
-            self.demand.poll(&mut self.context, need);
+            self.demand.poll(&mut self.context, need, self.rebuild.policy.peers);
         }
         self.context.peering.poll(self.context.now, &mut self.context.actions);
         self.apply_peer_changes();

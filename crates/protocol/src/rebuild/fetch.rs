@@ -10,6 +10,7 @@ use cistern_code::{
 use rand::RngExt;
 use rustc_hash::FxHashSet;
 
+use super::policy::Reservations;
 use super::probe::Prober;
 use super::ripple::Ripple;
 use super::stall::Stall;
@@ -64,6 +65,7 @@ pub(super) struct EpochFetch {
     pub(super) verified_holders: BTreeMap<ConnectionId, Holder>,
     pub(super) stall: Stall,
     pub(super) prober: Prober,
+    pub(super) reservations: Reservations,
     /// When a symbol was last verified.
     pub(super) progress_at: Duration,
 }
@@ -90,6 +92,7 @@ impl EpochFetch {
             verified_holders: BTreeMap::new(),
             stall: Stall::default(),
             prober: Prober::default(),
+            reservations: Reservations::default(),
             progress_at: context.get_time(),
         };
         context.peers.iter().for_each(|(connection, _)| fetch.update_holder(context, connection));

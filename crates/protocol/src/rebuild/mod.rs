@@ -3,6 +3,7 @@
 mod closing;
 mod fetch;
 mod hedge;
+mod policy;
 mod probe;
 mod replan;
 mod ripple;
@@ -17,6 +18,7 @@ use std::time::Duration;
 use cistern_code::{Buffer, DecodeEvent, DropletId, SliceId, SolveResult};
 
 use self::fetch::{EpochFetch, Source};
+pub use self::policy::{Planner, RatedOffer, RebuildPolicy};
 use crate::context::Context;
 use crate::holders::has_enough_holders;
 use crate::ids::ConnectionId;
@@ -31,6 +33,7 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(crate) struct Rebuild {
+    pub(crate) policy: RebuildPolicy,
     fetches: BTreeMap<u64, EpochFetch>,
     /// The epochs whose decoders the executor has yet to close, with the memory of each.
     closing: Vec<(u64, u64)>,

@@ -119,6 +119,10 @@ impl Ripple {
         self.peel.is_known(symbol)
     }
 
+    pub(super) fn get_graph(&self) -> &PeelGraph {
+        &self.peel
+    }
+
     pub(super) fn get_unknown_count(&self) -> usize {
         self.peel.get_unknown_count()
     }

@@ -27,13 +27,22 @@ impl Rebuild {
         let allowances = self.divide_memory(context, epochs);
         self.request_droplets(context, &allowances, is_tick);
         if is_tick {
-            self.hedge_requests(context, &allowances);
-            if let Some((epoch, _)) = allowances.first() {
-                context.peers.expire_records(context.get_time());
-                self.fetches.get_mut(epoch).expect("allowances name open fetches").send_probe(context);
-            }
+            self.handle_slow_requests(context, &allowances);
         }
         self.handle_stalls(context, &allowances, is_tick);
+    }
+
+    fn handle_slow_requests(&mut self, context: &mut Context, allowances: &[(u64, u64)]) {
+        let Some((first_epoch, _)) = allowances.first() else { return };
+        context.peers.expire_records(context.get_time());
+        if let Some(get_deadline_s) = self.policy.get_deadline_s {
+            return self
+                .fetches
+                .values_mut()
+                .for_each(|fetch| fetch.cancel_expired_requests(context, get_deadline_s));
+        }
+        self.hedge_requests(context, allowances);
+        self.fetches.get_mut(first_epoch).expect("allowances name open fetches").send_probe(context);
     }
 
     /// Returns the memory that each incomplete epoch may use, and opens the next one if memory is left.
@@ -95,6 +104,9 @@ impl Rebuild {
                 preceding_bytes += fetch.get_unknown_bytes();
                 let filter = PeerFilter::with_horizon(context, fetch.symbol_bytes, preceding_bytes, trust);
                 if is_tick {
+                    if let Some(planner) = self.policy.planner {
+                        fetch.update_reservations(context, planner);
+                    }
                     fetch.ripple.require_full_scan();
                 }
                 fetch.request_singletons(context, allowance_bytes, filter);

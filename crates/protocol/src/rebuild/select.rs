@@ -40,7 +40,7 @@ const MAX_BATCHED_DEGREE: usize = 5;
 const BATCH_QUEUE_FACTOR: f64 = 4.0;
 
 /// Which peers a scan of the ripple may use.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct PeerFilter {
     pub(super) trust: Trust,
     /// The longest expected latency.
@@ -88,6 +88,7 @@ impl EpochFetch {
         let mut cursor = self.ripple.start_scan();
         while let Some((index, symbol)) = self.ripple.find_next_singleton(&mut cursor) {
             if self.claim_counts[usize::from(symbol)] == 0
+                && (filter == PeerFilter::ANY || self.reservations.admits_droplet(index, symbol.into()))
                 && let Some((_, source)) = self.find_source(context, index, filter, typical_latency_s)
             {
                 self.send_request(context, source, Some(symbol));

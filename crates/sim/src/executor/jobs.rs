@@ -209,6 +209,10 @@ impl Executor {
     fn record_decode_events(&mut self, context: &mut JobContext, epoch: u64, events: &[DecodeEvent]) {
         let symbol_bytes = context.world.chain.get_epoch(epoch).get_real_symbol_bytes();
         for event in events {
+            if let DecodeEvent::Resolved { origin: Some((droplet, _)), .. } = *event {
+                let degree = context.world.chain.get_epoch(epoch).get_graph().get_neighbors(droplet).len();
+                context.counters[Counter::CombinedBytes] += symbol_bytes * degree as u64;
+            }
             let counter = match event {
                 DecodeEvent::Resolved { .. } => Counter::ResolvingBytes,
                 DecodeEvent::Redundant { .. } => Counter::DuplicateBytes,
