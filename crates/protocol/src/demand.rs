@@ -12,6 +12,10 @@ use crate::transfer::Peer;
 /// The outbound connections of a node that looks for a newer tip or a missing body.
 const SEARCH_OUTBOUND_COUNT: usize = 24;
 const REPLACEMENT_INTERVAL: Duration = Duration::from_secs(1);
+/// While the link, the decoders or memory limit a rebuild, faster peers gain little, and a third of the
+/// substitutes may lie. These values then replace those of the [`PeerPolicy`].
+const CONNECTIONS_PER_REPLACEMENT: usize = 24;
+const SLOW_PEER_FACTOR: f64 = 4.0;
 /// While the current peers suffice, each replacement beyond one in an interval needs this many verified droplets.
 /// A connection costs about as many packets as four droplets, and in a mass join, where every peer is slow, the
 /// substitute is no better (journal/scale-runs.md).
@@ -20,20 +24,20 @@ const DROPLETS_PER_REPLACEMENT: u64 = 32;
 const INITIAL_REPLACEMENT_COUNT: u64 = 100;
 const SLOW_REASON: &str = "is slow";
 
-/// How many peers a rebuild keeps, and which it replaces.
+/// How many peers a rebuild keeps, and which it replaces while their uplinks are its limit.
 #[derive(Clone, Copy, Debug)]
 pub struct PeerPolicy {
     /// The outbound connections. Default: 400, enough for low degrees with a third of them lying.
     pub outbound_count: usize,
-    /// At most one connection in this many is replaced each second. Default: 24.
+    /// At most one connection in this many is replaced each second. Default: 8.
     pub connections_per_replacement: usize,
-    /// A peer is replaced as slow if it takes this many typical latencies. Default: 4.
+    /// A peer is replaced as slow if it takes this many typical latencies. Default: 1.
     pub slow_peer_factor: f64,
 }
 
 impl Default for PeerPolicy {
     fn default() -> Self {
-        Self { outbound_count: 400, connections_per_replacement: 24, slow_peer_factor: 4.0 }
+        Self { outbound_count: 400, connections_per_replacement: 8, slow_peer_factor: 1.0 }
     }
 }
 
@@ -47,7 +51,7 @@ pub(crate) enum PeerNeed {
     /// Holders of this epoch's slices, to check that it is saved or to audit it.
     Checking { epoch: u64 },
     /// Holders of this epoch's slices and of later ones, to rebuild them.
-    Rebuilding { epoch: u64, is_stalled: bool },
+    Rebuilding { epoch: u64, is_stalled: bool, is_peer_limited: bool },
 }
 
 #[derive(Debug, Default)]
@@ -81,10 +85,16 @@ impl PeerDemand {
         if connected_count < outbound_count * 9 / 10 || !has_substitute {
             return;
         }
+        let (connections_per_replacement, slow_peer_factor) = match need {
+            PeerNeed::Rebuilding { is_stalled: false, is_peer_limited: true, .. } => {
+                (policy.connections_per_replacement, policy.slow_peer_factor)
+            }
+            _ => (CONNECTIONS_PER_REPLACEMENT, SLOW_PEER_FACTOR),
+        };
         let mut replaced: Vec<(ConnectionId, &str)> = (context.peers.iter())
             .filter(|(_, peer)| peer.info.is_outbound)
             .filter_map(|(connection, peer)| {
-                Some((connection, find_replacement_reason(context, peer, need, policy)?))
+                Some((connection, find_replacement_reason(context, peer, need, slow_peer_factor)?))
             })
             .collect();
         // A peer that is only slow still adds to the rate, so it goes after those that supply nothing.
@@ -94,7 +104,7 @@ impl PeerDemand {
             let slowness = time_s.filter(|_| reason == SLOW_REASON).map(Duration::from_secs_f64);
             (slowness.map(Reverse), connection)
         });
-        replaced.truncate(connected_count.div_ceil(policy.connections_per_replacement));
+        replaced.truncate(connected_count.div_ceil(connections_per_replacement));
         if !is_short {
             let earned_count =
                 context.verified_bytes / (DROPLETS_PER_REPLACEMENT * get_droplet_bytes(context));
@@ -116,10 +126,10 @@ fn find_replacement_reason(
     context: &Context,
     peer: &Peer,
     need: PeerNeed,
-    policy: PeerPolicy,
+    slow_peer_factor: f64,
 ) -> Option<&'static str> {
     let request_bytes = get_droplet_bytes(context);
-    let slow_time_s = policy.slow_peer_factor * context.requests.get_typical_latency_s(request_bytes);
+    let slow_time_s = slow_peer_factor * context.requests.get_typical_latency_s(request_bytes);
     match need {
         PeerNeed::Following => None,
         PeerNeed::Searching => Some("has no block that this node lacks"),

@@ -36,14 +36,14 @@ enum Policy {
     Peers480,
     /// Never replace a peer for being slow
     KeepSlow,
-    /// Replace peers that take 4 typical latencies
-    Slow4,
-    /// Replace peers that take 2 typical latencies
-    Slow2,
-    /// Replace peers that take more than the typical latency
-    Slow1,
-    /// The same, and up to one connection in 8 each second
-    Slow1Often,
+    /// Replace only peers that take 4 typical latencies, and one connection in 24 each second
+    VerySlowRarely,
+    /// Replace only peers that take 2 typical latencies
+    TwiceTypical,
+    /// Replace up to one connection in 24 each second
+    Rarely,
+    /// Replace up to one connection in 4 each second
+    Often,
 }
 
 /// A configurator for the default policy with one change.
@@ -69,12 +69,12 @@ impl Policy {
             Self::Peers300 => change_policy!(peers.outbound_count = 300),
             Self::Peers480 => change_policy!(peers.outbound_count = 480),
             Self::KeepSlow => change_policy!(peers.slow_peer_factor = f64::INFINITY),
-            Self::Slow4 => change_policy!(peers.slow_peer_factor = 4.0),
-            Self::Slow2 => change_policy!(peers.slow_peer_factor = 2.0),
-            Self::Slow1 => change_policy!(peers.slow_peer_factor = 1.0),
-            Self::Slow1Often => {
-                change_policy!(peers.slow_peer_factor = 1.0, peers.connections_per_replacement = 8)
+            Self::VerySlowRarely => {
+                change_policy!(peers.slow_peer_factor = 4.0, peers.connections_per_replacement = 24)
             }
+            Self::TwiceTypical => change_policy!(peers.slow_peer_factor = 2.0),
+            Self::Rarely => change_policy!(peers.connections_per_replacement = 24),
+            Self::Often => change_policy!(peers.connections_per_replacement = 4),
         }
     }
 }

@@ -259,7 +259,11 @@ impl Protocol {
             local.iter_partial_raw_epochs().find(|&epoch| local.has_slice(epoch) && !local.is_saved(epoch))
         };
         if let Some(&epoch) = self.needs.coded_epochs.first().or(self.needs.raw_epochs.first()) {
-            PeerNeed::Rebuilding { epoch, is_stalled: self.rebuild.has_stalled_epoch() }
+            PeerNeed::Rebuilding {
+                epoch,
+                is_stalled: self.rebuild.has_stalled_epoch(),
+                is_peer_limited: self.rebuild.is_peer_limited,
+            }
         } else if let Some(epoch) =
             self.coverage.get_epoch().or(self.saver.find_unsaved_epoch(context)).or_else(find_partial_epoch)
         {

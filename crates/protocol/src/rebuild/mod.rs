@@ -34,6 +34,8 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
 #[derive(Default)]
 pub(crate) struct Rebuild {
     pub(crate) policy: RebuildPolicy,
+    /// Whether the last pass left room in the link's window, the decoders' queue and memory.
+    pub(crate) is_peer_limited: bool,
     fetches: BTreeMap<u64, EpochFetch>,
     /// The epochs whose decoders the executor has yet to close, with the memory of each.
     closing: Vec<(u64, u64)>,

@@ -26,6 +26,9 @@ impl Rebuild {
         self.close_unneeded_fetches(context, epochs);
         let allowances = self.divide_memory(context, epochs);
         self.request_droplets(context, &allowances, is_tick);
+        self.is_peer_limited = (allowances.last()).is_some_and(|(epoch, allowance_bytes)| {
+            self.fetches[epoch].has_capacity(context, *allowance_bytes)
+        });
         if is_tick {
             self.handle_slow_requests(context, &allowances);
         }
