@@ -19,7 +19,7 @@ when the peers are, each is used in proportion to its rate, without quotas.
 The cost is that an epoch takes as many round trips as its peel is deep. Several open epochs hide that. It showed only
 near the peeling threshold, where the solver now fetches a whole plan ([stalled-peel](stalled-peel.md)).
 
-**Not built:** a planner with explicit per-peer quotas, and the fixed plan. Neither has been measured against this one.
+[scheduling-trade-offs](scheduling-trade-offs.md) compares this with per-peer quotas.
 
 First runs on processes, one each, on a shared 32-core host:
 
@@ -57,7 +57,7 @@ the epoch to be delivered next. Each cell is the time to ready and the download 
 The second row was a wrong guess. On a full link most requests are slow only because of the link, so hedges spent the
 budget and none was left for the real stallers at the end.
 
-**Not built:** replanning at a deadline with no hedges, as a separate design.
+[scheduling-trade-offs](scheduling-trade-offs.md) compares hedging with replanning at a deadline.
 
 ## Scanning
 
@@ -101,6 +101,6 @@ fixed plan then waited for stallers and slow peers. One run each, with varying l
 | It waits 15 s if the clean peers' droplets would peel; a plan is dropped when holders have grown | 150 | 56 / 76 s | 1.253 |
 | Late peers that have sent data count too; a plan that waits for a few droplets is dropped (chosen) | 150 | 59 / 69 s | 1.198 |
 
-Open: once only dripping peers send, their own rate passes for the link's and extends their deadlines.
+[rebuild-liveness](rebuild-liveness.md) continues this.
 
 **Not built:** admitting a few clients at a time instead of fair queueing, and joiners serving verified symbols.

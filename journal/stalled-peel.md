@@ -118,4 +118,4 @@ to 11 fetches, which are now all of its round trips after the stall.
 **What failed.** Preferring retained droplets until a batch had been tested lost 7 of 576 epochs under the rarest symbols: once
 all their combinations had failed, no batch was ever tested again. The preference now ends after the first batch is generated.
 
-**Not done.** The plan ignores peer speed and is not hedged, so the slowest honest holder of up to 12 planned droplets sets its time.
+The slowest holder of up to 12 planned droplets then set the plan's time. [rebuild-liveness](rebuild-liveness.md) has the fix.
