@@ -1,11 +1,16 @@
 //! Pins the frame format, and checks the decoder's limits.
 
-use cistern_code::{BufferPool, DropletId};
-use cistern_protocol::peering::{Hello, MAX_PEERING_MESSAGE_BYTES, PeeringMessage};
+use cistern_code::{BufferPool, Commitment, DropletId};
+use cistern_ledger::{BlockId, Certificate, HeaderBatch, ValidatorSignature};
+use cistern_protocol::peering::{
+    Hello, MAX_PEERING_MESSAGE_BYTES, PeerRecord, PeeringMessage, Query, RecordFilter,
+};
 use cistern_protocol::wire::{self, FrameDecoder, MAX_CONTROL_BYTES, WireError};
 use cistern_protocol::{
-    Announcement, Control, MAX_ANNOUNCED_RANGES, Message, Refusal, Request, RequestId, SymbolOffer,
+    Announcement, Control, MAX_ANNOUNCED_RANGES, ManifestSignature, Message, Refusal, Request, RequestId,
+    SymbolOffer, Tip,
 };
+use ed25519_dalek::SigningKey;
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
@@ -13,6 +18,10 @@ const ID: RequestId = RequestId(7);
 const MAX_PAYLOAD_BYTES: u64 = 4;
 const DATA_START: &str = "01 10000000 0700000000000000 0400000000000000";
 const HELLO_BODY: &str = "00 00 0103 01 0161 0162 05 00 007f000001 00";
+/// A record's key, address, slice, sequence number and signature.
+const RECORD: &str = "8a88e3dd7409f195fd52db2d3cba5d72ca6709bf1d94121bf3748801b40f6f5c 007f000001f239 05 09 \
+    66e69cdebed24cbfdd2f1ab6c91549215e38bc6c84977617e208fe0375bc8731 \
+    43482ef7dd72c80c36a611bae31ec421fe4ba115dcec3a9edf838a072694900a";
 
 fn parse_hex(text: &str) -> Vec<u8> {
     hex::decode(text.replace(' ', "")).unwrap()
@@ -71,7 +80,11 @@ fn create_vectors() -> Vec<(Control, &'static str)> {
             "02 07 03 02 ac02 0b 01 09",
         ),
         (create_request(Request::RepairList { epoch: 2 }), "02 07 06 02"),
+        (create_request(Request::Manifest { epoch: 2 }), "02 07 04 02"),
+        (create_request(Request::DropletHashes { epoch: 2, slice: 300 }), "02 07 05 02 ac02"),
         (Control::Cancel { id: ID }, "03 07"),
+        (Control::Refuse { id: ID, refusal: Refusal::Unavailable }, "04 07 01"),
+        (Control::Refuse { id: ID, refusal: Refusal::Cancelled }, "04 07 02"),
         (Control::Refuse { id: ID, refusal: Refusal::Busy { retry_after_ms: 100 } }, "04 07 00 64"),
         (Control::Probe { offset: 300 }, "06 ac02"),
         (Control::ProbeReply { offset: 300 }, "07 ac02"),
@@ -83,10 +96,68 @@ fn create_vectors() -> Vec<(Control, &'static str)> {
     ]
 }
 
+fn list_vectors() -> impl Iterator<Item = (Control, String)> {
+    let vectors = create_vectors().into_iter().map(|(control, body)| (control, body.to_owned()));
+    vectors.chain(create_peering_vectors()).chain(create_hash_vectors())
+}
+
+fn create_peering_vectors() -> Vec<(Control, String)> {
+    let record = PeerRecord::sign(&SigningKey::from_bytes(&[1; 32]), ([127, 0, 0, 1], 7410).into(), 5, 9);
+    let query = Query { max_count: 300, slice: Some(5), known: RecordFilter::default() };
+    let vectors = [
+        (PeeringMessage::Query(query), "00 02 ac02 0105 00 00".to_owned()),
+        (PeeringMessage::Records(vec![record.clone()]), format!("00 03 01 {RECORD}")),
+        (PeeringMessage::OwnRecord(Box::new(record)), format!("00 04 {RECORD}")),
+        (PeeringMessage::Ping, "00 05".to_owned()),
+        (PeeringMessage::Pong, "00 06".to_owned()),
+        (PeeringMessage::DialBack(7410), "00 07 f239".to_owned()),
+        (PeeringMessage::DialBackResult(true), "00 08 01".to_owned()),
+    ];
+    vectors.map(|(message, body)| (Control::Peering(message), body)).into()
+}
+
+fn create_hash_vectors() -> Vec<(Control, String)> {
+    let signature = ManifestSignature {
+        epoch: 2,
+        commitment: Commitment { validator_height: 9, root: [0xaa; 32] },
+        signature: ValidatorSignature { validator_index: 3, signature: vec![0xbb].into() },
+    };
+    let announcement = Announcement {
+        tip: Some(Tip { height: 9, id: BlockId([0xaa; 32]), timestamp_ms: 300 }),
+        raw_heights: Some(1..2).into_iter().collect(),
+        is_subscribed: true,
+        manifest_epochs: Some(3..4).into_iter().collect(),
+        repair_epochs: Some(5..6).into_iter().collect(),
+        ..Announcement::default()
+    };
+    let hash = "aa".repeat(32);
+    vec![
+        (Control::Signature(Box::new(signature)), format!("05 02 09 {hash} 03 01bb")),
+        (
+            Control::Announce(Box::new(announcement)),
+            format!("01 00 01 09 {hash} ac02 00 00 010102 01 010304 010506 00"),
+        ),
+    ]
+}
+
+#[test]
+fn header_batch_matches_its_vector() {
+    let batch = HeaderBatch {
+        first_height: 300,
+        parent_id: BlockId([0xaa; 32]),
+        header_count: 1,
+        compact_headers: vec![0xbb, 0xcc].into(),
+        certificates: vec![(300, Certificate(vec![0xdd].into()))],
+    };
+    let payload = parse_hex(&format!("ac02 {} 01 02bbcc 01 ac02 01dd", "aa".repeat(32)));
+    assert_eq!(postcard::to_vec(&batch).unwrap(), payload);
+    assert_eq!(postcard::from_bytes_exact::<HeaderBatch>(&payload).unwrap(), batch);
+}
+
 #[test]
 fn control_frames_match_their_vectors() {
-    for (control, body) in create_vectors() {
-        let frame = create_control_frame(body);
+    for (control, body) in list_vectors() {
+        let frame = create_control_frame(&body);
         assert_eq!(hex::encode(encode_control(&control)), hex::encode(&frame), "{control:?}");
         let [Message::Control(decoded)] = &decode_pieces(&frame, 1).unwrap()[..] else {
             panic!("{control:?}")
@@ -175,7 +246,7 @@ fn encoder_refuses_only_what_a_decoder_would() {
 #[test]
 fn mutated_frames_decode_alike_in_one_piece_and_in_many() {
     let mut random = Xoshiro256PlusPlus::seed_from_u64(1);
-    let mut frames: Vec<_> = create_vectors().iter().map(|(control, _)| encode_control(control)).collect();
+    let mut frames: Vec<_> = list_vectors().map(|(control, _)| encode_control(&control)).collect();
     frames.push(parse_hex(&format!("{DATA_START} 02 04000000 aabbccdd")));
     for frame in frames.iter().cycle().take(20_000) {
         let mut frame = frame.clone();
