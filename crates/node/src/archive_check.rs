@@ -21,7 +21,7 @@ use crate::executor::slices::compare_samples;
 use crate::import::{ArchiveReader, BlockRun, ImportError, ImportInput, Spool};
 use crate::node::NodeError;
 use crate::seeds::resolve_seeds;
-use crate::transport::{SocketLimits, Transport, TransportConfig};
+use crate::transport::{SocketLimits, Transport};
 
 /// What to check.
 #[derive(Clone)]
@@ -119,16 +119,7 @@ struct Challenger<'a> {
 impl<'a> Challenger<'a> {
     fn new(config: &'a NodeConfig) -> Result<Self, NodeError> {
         let (secret_key, socket_limits, pool) = (rand::random(), SocketLimits::acquire(), BufferPool::new());
-        let transport_config = TransportConfig {
-            listen: config.listen,
-            secret_key,
-            socket_limits,
-            upload_limit: config.upload_limit,
-            download_limit: config.download_limit,
-            connection_hook: None,
-        };
-        let transport = Transport::bind(&transport_config, pool.clone())
-            .map_err(|cause| NodeError::Listen { address: config.listen, cause })?;
+        let transport = config.bind_transport(secret_key, socket_limits, None, pool.clone())?;
         let mut protocol_config =
             config.create_protocol_config(secret_key, transport.get_listen_address(), socket_limits);
         (protocol_config.peering.listen, protocol_config.peering.advertise) = (None, None);

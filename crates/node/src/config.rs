@@ -4,17 +4,19 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZeroU64;
 use std::ops::Range;
 use std::path::PathBuf;
+use std::sync::Arc;
 
-use cistern_code::{SliceId, validate_coding};
+use cistern_code::{BufferPool, SliceId, validate_coding};
 use cistern_ledger::Genesis;
 use cistern_protocol::Config;
 use cistern_protocol::coverage::CoverageConfig;
 use cistern_protocol::peering::{PeeringConfig, Scope};
 
 use crate::executor::OutputConfig;
+use crate::hooks::ConnectionHook;
 use crate::node::NodeError;
 use crate::seeds::is_valid_seed;
-use crate::transport::SocketLimits;
+use crate::transport::{SocketLimits, Transport, TransportConfig};
 
 /// The default of [`NodeConfig::memory_limit_bytes`].
 pub const DEFAULT_MEMORY_LIMIT_BYTES: u64 = 1 << 30;
@@ -134,6 +136,25 @@ impl NodeConfig {
     /// Returns the bound on open streams of more than one block. A stuck one keeps about 8 MiB.
     pub(crate) fn get_max_stream_count(&self) -> usize {
         (self.memory_limit_bytes / (32 << 20)).max(4) as usize
+    }
+
+    pub(crate) fn bind_transport(
+        &self,
+        secret_key: [u8; 32],
+        socket_limits: SocketLimits,
+        connection_hook: Option<Arc<dyn ConnectionHook>>,
+        pool: BufferPool,
+    ) -> Result<Transport, NodeError> {
+        let Self { listen, upload_limit, download_limit, .. } = *self;
+        let config = TransportConfig {
+            listen,
+            secret_key,
+            socket_limits,
+            upload_limit,
+            download_limit,
+            connection_hook,
+        };
+        Transport::bind(&config, pool).map_err(|cause| NodeError::Listen { address: listen, cause })
     }
 
     pub(crate) fn create_protocol_config(

@@ -25,6 +25,7 @@ use parking_lot::Mutex;
 
 pub use self::archive::{ArchiveReader, BlockRun};
 pub use self::input::ImportInput;
+pub use self::pipe::PipeRelay;
 pub use self::spool::Spool;
 use self::writer::RunWriter;
 

@@ -16,7 +16,7 @@ use crate::driver::{Components, Driver};
 use crate::executor::{Executor, ExecutorOptions, OutputError, load_stored_state, open_output};
 use crate::handle::NodeHandle;
 use crate::hooks::NodeHooks;
-use crate::transport::{SocketLimits, Transport, TransportConfig};
+use crate::transport::SocketLimits;
 
 /// Why a node did not start, or stopped without being asked to.
 #[derive(Debug, thiserror::Error)]
@@ -101,16 +101,7 @@ fn create_components(config: NodeConfig, hooks: NodeHooks) -> Result<Components,
     stored.slice = config.slice_id.or(stored.slice);
     let secret_key = hooks.secret_key.unwrap_or_else(|| store.get_identity_key());
     let pool = BufferPool::with_epoch_bytes(config.genesis.coding.epoch_bytes);
-    let transport_config = TransportConfig {
-        listen: config.listen,
-        secret_key,
-        socket_limits,
-        upload_limit: config.upload_limit,
-        download_limit: config.download_limit,
-        connection_hook: hooks.connection_hook,
-    };
-    let transport = Transport::bind(&transport_config, pool.clone())
-        .map_err(|cause| NodeError::Listen { address: config.listen, cause })?;
+    let transport = config.bind_transport(secret_key, socket_limits, hooks.connection_hook, pool.clone())?;
     let listen_address = transport.get_listen_address();
     let output =
         config.output.as_ref().map(|output| open_output(output, &config.genesis, &store)).transpose()?;

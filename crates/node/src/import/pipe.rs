@@ -1,7 +1,7 @@
 //! Reads a pipe without making its writer wait.
 
-use std::fs::File;
 use std::io::{self, PipeReader, PipeWriter, Read};
+use std::os::fd::OwnedFd;
 
 use rustix::pipe::{SpliceFlags, splice};
 
@@ -13,8 +13,8 @@ const MAX_SPLICE_BYTES: usize = 16 << 20;
 /// Moves the pages of a pipe to a private one, and copies them from there.
 ///
 /// A read holds the pipe's lock during its copy and its page faults, and the writer spins for that long.
-pub(super) struct PipeRelay {
-    input: File,
+pub struct PipeRelay {
+    input: OwnedFd,
     reader: PipeReader,
     writer: PipeWriter,
     /// The bytes in the private pipe.
@@ -22,7 +22,9 @@ pub(super) struct PipeRelay {
 }
 
 impl PipeRelay {
-    pub(super) fn new(input: File) -> io::Result<Self> {
+    /// `input` must be the read end of a pipe. The relay takes two more descriptors.
+    pub fn new(input: impl Into<OwnedFd>) -> io::Result<Self> {
+        let input = input.into();
         let (reader, writer) = io::pipe()?;
         enlarge_pipe(&input);
         enlarge_pipe(&reader);

@@ -3,7 +3,6 @@
 mod disk;
 mod inventory;
 mod output;
-mod pipe;
 mod status;
 mod storage;
 
@@ -14,7 +13,6 @@ use serde::{Deserialize, Serialize};
 
 pub use disk::{check_disk_use, list_files, measure_directory};
 pub use output::{OutputProgress, check_output};
-pub use pipe::PipeRelay;
 pub use status::{BannedPeer, CoverageSample, MAX_READY_LAG, StatusSample, check_readiness};
 pub use storage::{DropletDigests, PRUNE_GRACE_PERIOD, StorageResult, StoredNode, check_storage};
 

@@ -11,6 +11,7 @@ use std::time::Instant;
 use std::{fs, io};
 
 use anyhow::{Context, Result};
+use cistern_node::import::PipeRelay;
 use rand::seq::SliceRandom;
 use rustix::process::Signal;
 
@@ -18,7 +19,7 @@ use super::node::{Node, RunningProcess, Totals};
 use super::plan::NodePlan;
 use super::process::NodeProcess;
 use crate::chain::TrueChain;
-use crate::checker::{OutputProgress, PipeRelay, ViolationKind, ViolationLog, check_output};
+use crate::checker::{OutputProgress, ViolationKind, ViolationLog, check_output};
 use crate::node_process::NodeLaunch;
 use crate::random::derive_rng;
 use crate::scenario::SeedPeers;
