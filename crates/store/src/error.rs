@@ -35,6 +35,9 @@ pub enum LostData {
     /// The slice of this epoch.
     #[error("slice of epoch {0}")]
     Slice(u64),
+    /// The repair droplets of this epoch.
+    #[error("repair droplets of epoch {0}")]
+    RepairDroplets(u64),
     /// The contents of the file, which the store or the node derives again.
     #[error("its contents")]
     Contents,

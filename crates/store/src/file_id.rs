@@ -11,6 +11,7 @@
 //! raw/<epoch>.log            raw bodies                                      frame log
 //! raw/<epoch>.complete       the log holds the whole epoch durably           empty
 //! slices/<epoch>.slice       droplets                                        slice file
+//! slices/<epoch>.repair      repair droplets                                 slice file
 //! slices/<epoch>.manifest    the certified manifest                          record
 //! slices/<epoch>.draft       a manifest that collects signatures             record
 //! ```
@@ -34,10 +35,11 @@ pub(crate) enum FileKind {
     Slice = 9,
     Manifest = 10,
     ManifestDraft = 11,
+    Repair = 12,
 }
 
 impl FileKind {
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 13] = [
         Self::Format,
         Self::Identity,
         Self::State,
@@ -50,6 +52,7 @@ impl FileKind {
         Self::Slice,
         Self::Manifest,
         Self::ManifestDraft,
+        Self::Repair,
     ];
 
     /// Returns the subdirectory, and the file name or, after a dot, the extension of numbered files.
@@ -67,6 +70,7 @@ impl FileKind {
             Self::Slice => ("slices", ".slice"),
             Self::Manifest => ("slices", ".manifest"),
             Self::ManifestDraft => ("slices", ".draft"),
+            Self::Repair => ("slices", ".repair"),
         }
     }
 

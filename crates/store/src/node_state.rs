@@ -30,7 +30,6 @@ pub(crate) struct NodeState {
     pub slice_id: SliceId,
     pub verified_epochs: RangeSet<u64>,
     pub saved_epochs: RangeSet<u64>,
-    pub repair_epochs: RangeSet<u64>,
 }
 
 pub(crate) struct NodeStateStore {
@@ -53,7 +52,6 @@ impl NodeStateStore {
             slice_id: initial_slice_id,
             verified_epochs: RangeSet::new(),
             saved_epochs: RangeSet::new(),
-            repair_epochs: RangeSet::new(),
         };
         let state = read_or_create(&directory, FileKind::State, damage, initial_state)?;
         Ok(Self { directory, identity_key, state: RwLock::new(state), write_lock: Mutex::default() })

@@ -1,7 +1,7 @@
 //! The file that holds the droplets of one epoch.
 //!
 //! ```text
-//! slices/<epoch>.slice
+//! slices/<epoch>.slice, slices/<epoch>.repair
 //! | record: slice id, droplet length, droplet ids, chunk checksums, attachment | droplet | droplet | ...
 //! ```
 //!
@@ -46,7 +46,7 @@ impl SliceIndex {
         Ok(index)
     }
 
-    /// Checks that `droplets` include all of `slice_id`, are distinct and have one length.
+    /// Checks that `droplets` (at least one) are distinct and have one length.
     pub(crate) fn new(
         epoch: u64,
         slice_id: SliceId,
@@ -54,9 +54,6 @@ impl SliceIndex {
         attachment: Bytes,
     ) -> Result<Self> {
         let droplet_ids: Vec<_> = droplets.iter().map(|droplet| droplet.0).collect();
-        if let Some(droplet) = DropletId::list_slice(slice_id).find(|id| !droplet_ids.contains(id)) {
-            return Err(StoreError::IncompleteSlice { epoch, droplet });
-        }
         let droplet_bytes = droplets[0].1.len();
         for (index, &(droplet, payload)) in droplets.iter().enumerate() {
             if payload.is_empty() || payload.len() != droplet_bytes || droplet_ids[..index].contains(&droplet)

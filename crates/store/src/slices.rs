@@ -1,10 +1,10 @@
-//! The set of slice files: atomic writes, cached reads and removal of damaged files.
+//! The slice files or the repair files: atomic writes, cached reads and removal of damaged files.
 
 use std::array;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cistern_code::{BufferPool, DropletId, SLICE_DROPLET_COUNT, SliceId, VerifiedDroplet};
+use cistern_code::{BufferPool, SliceId, VerifiedDroplet};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use rangemap::RangeSet;
 
@@ -20,16 +20,9 @@ const MAX_OPEN_SLICES: usize = 32;
 const WRITE_LOCK_COUNT: usize = 8;
 const MAX_ATTACHMENT_BYTES: u64 = 64 << 10;
 
-/// What a write needs to know beyond the droplets.
-pub(crate) struct SliceTarget {
-    pub epoch: u64,
-    pub slice_id: SliceId,
-    /// The file length up to which repair droplets are accepted.
-    pub budget_bytes: u64,
-}
-
 pub(crate) struct SliceStore {
     directory: Arc<Directory>,
+    kind: FileKind,
     cache: FileCache<SliceFile>,
     /// The epochs whose file is durable. Never locked during I/O.
     held_epochs: RwLock<RangeSet<u64>>,
@@ -39,10 +32,11 @@ pub(crate) struct SliceStore {
 }
 
 impl SliceStore {
-    pub fn open(directory: Arc<Directory>) -> Self {
-        let epochs = directory.list_indices(FileKind::Slice);
+    pub fn open(directory: Arc<Directory>, kind: FileKind) -> Self {
+        let epochs = directory.list_indices(kind);
         Self {
             directory,
+            kind,
             cache: FileCache::new(MAX_OPEN_SLICES),
             held_epochs: RwLock::new(epochs.into_iter().map(|epoch| epoch..epoch + 1).collect()),
             write_locks: array::from_fn(|_| Mutex::default()),
@@ -52,6 +46,10 @@ impl SliceStore {
 
     pub fn get_held_epochs(&self) -> RangeSet<u64> {
         self.held_epochs.read().clone()
+    }
+
+    pub fn is_held(&self, epoch: u64) -> bool {
+        self.held_epochs.read().contains(&epoch)
     }
 
     /// Returns the slice id of the first undamaged file.
@@ -64,46 +62,10 @@ impl SliceStore {
         Ok(None)
     }
 
-    pub fn write_slice(
-        &self,
-        target: &SliceTarget,
-        droplets: &[VerifiedDroplet],
-        attachment: &[u8],
-    ) -> Result<()> {
-        let _guard = self.lock_epoch(target.epoch);
-        let droplets: Vec<_> = droplets.iter().map(|droplet| (droplet.get_id(), &droplet[..])).collect();
-        self.write_file(target, &droplets, Bytes::copy_from_slice(attachment))
-    }
-
-    pub fn extend_slice(
-        &self,
-        target: &SliceTarget,
-        added_droplets: &[VerifiedDroplet],
-        attachment: Option<&[u8]>,
-    ) -> Result<()> {
-        let _guard = self.lock_epoch(target.epoch);
-        let pool = BufferPool::new();
-        let contents = self.read_file(target.epoch, |file| {
-            Ok((file.index.clone(), file.read_droplets(&pool).collect::<Result<Vec<_>>>()?))
-        })?;
-        let (index, payloads) = contents.ok_or(StoreError::MissingSlice { epoch: target.epoch })?;
-        let stored = index.droplet_ids.iter().zip(&payloads).map(|(&id, payload)| (id, &payload[..]));
-        let added = added_droplets.iter().map(|droplet| (droplet.get_id(), &droplet[..]));
-        let droplets: Vec<_> =
-            stored.chain(added.filter(|added| !index.droplet_ids.contains(&added.0))).collect();
-        self.write_file(
-            target,
-            &droplets,
-            attachment.map_or(index.attachment.clone(), Bytes::copy_from_slice),
-        )
-    }
-
     /// Applies `read` to the file of `epoch`, or returns `None` if it is not held. A damaged file is removed.
     pub fn read_file<T>(&self, epoch: u64, read: impl Fn(&SliceFile) -> Result<T>) -> Result<Option<T>> {
-        let attempt_read = || {
-            let is_held = self.held_epochs.read().contains(&epoch);
-            catch_damage(is_held.then(|| read(&*self.open_file(epoch)?)).transpose())
-        };
+        let attempt_read =
+            || catch_damage(self.is_held(epoch).then(|| read(&*self.open_file(epoch)?)).transpose());
         if let Ok(value) = attempt_read()? {
             return Ok(value);
         }
@@ -115,15 +77,20 @@ impl SliceStore {
             self.cache.invalidate(epoch);
             if self.directory.is_writable() {
                 // If this fails, the next write replaces the file, or a read after a restart removes it.
-                let _ = self.directory.remove_file(&FileId::new(FileKind::Slice, epoch));
+                let _ = self.directory.remove_file(&FileId::new(self.kind, epoch));
             }
-            StoreError::from(damage).attribute_loss(LostData::Slice(epoch))
+            let lost = if self.kind == FileKind::Repair {
+                LostData::RepairDroplets(epoch)
+            } else {
+                LostData::Slice(epoch)
+            };
+            StoreError::from(damage).attribute_loss(lost)
         })
     }
 
     /// Returns the file of `epoch` if it is held and already open.
     pub fn get_open_file(&self, epoch: u64) -> Option<Arc<SliceFile>> {
-        self.cache.get_loaded(epoch).filter(|_| self.held_epochs.read().contains(&epoch))
+        self.cache.get_loaded(epoch).filter(|_| self.is_held(epoch))
     }
 
     /// Checks every droplet, and returns whether the epoch is held.
@@ -143,39 +110,37 @@ impl SliceStore {
     }
 
     fn open_file(&self, epoch: u64) -> Result<Arc<SliceFile>> {
-        self.cache
-            .get_or_load(epoch, || SliceFile::open(&self.directory, &FileId::new(FileKind::Slice, epoch)))
+        self.cache.get_or_load(epoch, || SliceFile::open(&self.directory, &FileId::new(self.kind, epoch)))
     }
 
-    fn write_file(
+    /// `droplets` must not be empty.
+    pub fn write_file(
         &self,
-        target: &SliceTarget,
-        droplets: &[(DropletId, &[u8])],
-        attachment: Bytes,
+        epoch: u64,
+        slice_id: SliceId,
+        droplets: &[VerifiedDroplet],
+        attachment: &[u8],
     ) -> Result<()> {
-        let SliceTarget { epoch, slice_id, budget_bytes } = *target;
         check_size("the attachment", attachment.len() as u64, MAX_ATTACHMENT_BYTES)?;
-        let id = FileId::new(FileKind::Slice, epoch);
-        let index = SliceIndex::new(epoch, slice_id, droplets, attachment)?;
+        let _guard = self.lock_epoch(epoch);
+        let id = FileId::new(self.kind, epoch);
+        let droplets: Vec<_> = droplets.iter().map(|droplet| (droplet.get_id(), &droplet[..])).collect();
+        let index = SliceIndex::new(epoch, slice_id, &droplets, Bytes::copy_from_slice(attachment))?;
         let record = format::encode_record(&self.directory.get_preamble(&id), &format::encode_value(&index));
         let parts: Vec<&[u8]> =
             [&record[..]].into_iter().chain(droplets.iter().map(|droplet| droplet.1)).collect();
-        if droplets.len() > SLICE_DROPLET_COUNT as usize {
-            let byte_count = parts.iter().map(|part| part.len() as u64).sum();
-            check_size("a slice with repair droplets", byte_count, budget_bytes)?;
-        }
         let staged_file = self.directory.stage_file(&id, &parts)?;
         {
             let _guard = self.rename_lock.lock();
             staged_file.commit()?;
             self.cache.invalidate(epoch);
         }
-        self.directory.sync_subdirectory(FileKind::Slice)?;
+        self.directory.sync_subdirectory(self.kind)?;
         self.held_epochs.write().insert(epoch..epoch + 1);
         Ok(())
     }
 }
 
-fn check_size(subject: &'static str, byte_count: u64, max_bytes: u64) -> Result<()> {
+pub(crate) fn check_size(subject: &'static str, byte_count: u64, max_bytes: u64) -> Result<()> {
     if byte_count > max_bytes { Err(StoreError::TooLarge { subject, byte_count, max_bytes }) } else { Ok(()) }
 }

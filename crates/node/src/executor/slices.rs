@@ -85,7 +85,7 @@ pub(super) fn store_repair_droplets(
 ) -> Result<usize, HostError> {
     droplets.truncate(context.store.read_repair_capacity(epoch)? as usize);
     let droplets = symbols.encode_droplets(droplets, &context.pool)?;
-    context.store.extend_slice(epoch, &droplets, None)?;
+    context.store.write_repair_droplets(epoch, &droplets)?;
     Ok(droplets.len())
 }
 

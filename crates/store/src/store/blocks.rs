@@ -124,6 +124,7 @@ impl Store {
     /// manifest, the headers and the raw bodies. It stops at the first damage.
     pub fn scrub_epoch(&self, epoch: u64) -> Result<()> {
         self.slices.scrub_file(epoch)?;
+        self.repairs.scrub_file(epoch)?;
         self.read_manifest(epoch)?;
         let heights = self.headers.get_epoch_heights(epoch);
         let heights = heights.start..heights.end.min(self.get_next_height());

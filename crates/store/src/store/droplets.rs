@@ -3,22 +3,26 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use cistern_code::{Buffer, BufferPool, DropletId, VerifiedDroplet, check_manifest_size};
+use cistern_code::{
+    Buffer, BufferPool, DropletId, SLICE_DROPLET_COUNT, VerifiedDroplet, check_manifest_size,
+};
 use rangemap::RangeSet;
 
 use super::{HEADER_FILE_KINDS, Store, truncate_set};
-use crate::error::Result;
+use crate::error::{Result, StoreError};
 use crate::slice_file::SliceFile;
-use crate::slices::SliceTarget;
+use crate::slices::{SliceStore, check_size};
 
 /// The share of sealed history that a data directory may occupy.
 const STORAGE_CAP_PER_MILLE: u64 = 15;
-/// Reserved per epoch for the rounding of its file to disk blocks, and for its directory entry.
+/// Reserved for each file of droplets, for its rounding to disk blocks and for its directory entry.
 const FILE_OVERHEAD_BYTES: u64 = 4096 + 64;
+/// Bounds the record of a repair file, without the part that grows with its droplets.
+const REPAIR_RECORD_BYTES: u64 = 128;
 
 impl Store {
     /// Stores or replaces the slice of a sealed epoch atomically and durably, together with the headers
-    /// that seal it. `droplets` must include the 12 of the node's slice id; any others are repair droplets.
+    /// that seal it. `droplets` are the 12 of the node's slice id.
     pub fn write_slice(&self, epoch: u64, droplets: &[VerifiedDroplet]) -> Result<()> {
         self.write_slice_with_attachment(epoch, droplets, &[])
     }
@@ -32,33 +36,36 @@ impl Store {
     ) -> Result<()> {
         self.directory.check_writable()?;
         self.headers.sync_through(self.headers.get_epoch(epoch)?.last_height)?;
-        if self.node_state.inspect_state(|state| state.repair_epochs.contains(&epoch)) {
-            self.node_state.update_state(|state| state.repair_epochs.remove(epoch..epoch + 1))?;
-        }
         let _guard = self.slice_id_lock.read();
-        self.slices.write_slice(&self.build_slice_target(epoch)?, droplets, attachment)
-    }
-
-    /// Rewrites a held slice atomically and durably, with those of `droplets` that it lacks and, if given,
-    /// a new attachment. Fails with `TooLarge` beyond [`read_repair_capacity`](Self::read_repair_capacity).
-    pub fn extend_slice(
-        &self,
-        epoch: u64,
-        droplets: &[VerifiedDroplet],
-        attachment: Option<&[u8]>,
-    ) -> Result<()> {
-        self.directory.check_writable()?;
-        self.slices.extend_slice(&self.build_slice_target(epoch)?, droplets, attachment)?;
-        if droplets.is_empty() {
-            return Ok(());
+        let slice_id = self.get_slice_id();
+        let is_missing = |id: &DropletId| droplets.iter().all(|droplet| droplet.get_id() != *id);
+        if let Some(droplet) = DropletId::list_slice(slice_id).find(is_missing) {
+            return Err(StoreError::IncompleteSlice { epoch, droplet });
         }
-        self.node_state.update_state(|state| state.repair_epochs.insert(epoch..epoch + 1))
+        if let Some(extra) = droplets.get(SLICE_DROPLET_COUNT as usize) {
+            return Err(StoreError::MismatchedDroplet { epoch, droplet: extra.get_id() });
+        }
+        self.slices.write_file(epoch, slice_id, droplets, attachment)
     }
 
-    /// Returns the epochs to which [`extend_slice`](Self::extend_slice) has added droplets. A crash may leave
-    /// out the latest one.
+    /// Stores the repair droplets of a held slice atomically and durably. Fails with `TooLarge` beyond
+    /// [`read_repair_capacity`](Self::read_repair_capacity).
+    ///
+    /// They have a file of their own, because a temporary copy of the slice would exceed the storage cap.
+    pub fn write_repair_droplets(&self, epoch: u64, droplets: &[VerifiedDroplet]) -> Result<()> {
+        self.directory.check_writable()?;
+        if !self.slices.is_held(epoch) {
+            return Err(StoreError::MissingSlice { epoch });
+        }
+        let Some(droplet_bytes) = droplets.first().map(|droplet| droplet.len() as u64) else { return Ok(()) };
+        let max_bytes = self.read_repair_capacity(epoch)? * droplet_bytes;
+        check_size("the set of repair droplets", droplets.len() as u64 * droplet_bytes, max_bytes)?;
+        self.repairs.write_file(epoch, self.get_slice_id(), droplets, &[])
+    }
+
+    /// Returns the epochs whose repair droplets are held.
     pub fn get_repair_epochs(&self) -> RangeSet<u64> {
-        self.node_state.inspect_state(|state| state.repair_epochs.clone())
+        truncate_set(self.repairs.get_held_epochs(), self.get_epoch_count())
     }
 
     /// Returns the epochs whose slice is held and durable.
@@ -74,7 +81,7 @@ impl Store {
     /// Like [`read_droplet`](Self::read_droplet), but never waits for the disk and changes nothing. It also
     /// returns `None` if the droplet is not in memory or is damaged.
     pub fn read_cached_droplet(&self, epoch: u64, droplet: DropletId, pool: &BufferPool) -> Option<Buffer> {
-        self.slices.get_open_file(epoch)?.read_cached_droplet(droplet, pool)
+        self.select_files(droplet).get_open_file(epoch)?.read_cached_droplet(droplet, pool)
     }
 
     /// Like [`read_droplet`](Self::read_droplet), for a byte range that lies within the droplet.
@@ -90,7 +97,10 @@ impl Store {
 
     /// Returns the droplets that are held of `epoch`, repair droplets included.
     pub fn read_droplet_ids(&self, epoch: u64) -> Result<Vec<DropletId>> {
-        Ok(self.slices.read_file(epoch, |file| Ok(file.index.droplet_ids.clone()))?.unwrap_or_default())
+        let read_ids = |files: &SliceStore| files.read_file(epoch, |file| Ok(file.index.droplet_ids.clone()));
+        let Some(mut ids) = read_ids(&self.slices)? else { return Ok(Vec::new()) };
+        ids.extend(read_ids(&self.repairs)?.unwrap_or_default());
+        Ok(ids)
     }
 
     /// Returns the attachment of a held slice, which is empty if none was given.
@@ -98,18 +108,22 @@ impl Store {
         self.slices.read_file(epoch, |file| Ok(file.index.attachment.clone()))
     }
 
-    /// Returns how many more droplets the slice of `epoch` can take within the storage cap.
+    /// Returns how many repair droplets fit beside the slice of `epoch` within the storage cap; 0 if it has some.
     pub fn read_repair_capacity(&self, epoch: u64) -> Result<u64> {
-        let budget_bytes = self.build_slice_target(epoch)?.budget_bytes;
+        let budget_bytes = self.compute_budget_bytes(epoch)?;
         let capacity = self.slices.read_file(epoch, |file| {
             Ok(budget_bytes.saturating_sub(file.get_length()) / file.index.get_droplet_cost_bytes())
         });
-        Ok(capacity?.unwrap_or(0))
+        Ok(capacity?.filter(|_| !self.repairs.is_held(epoch)).unwrap_or(0))
     }
 
     /// Checks the checksums of the slice of `epoch`, and returns whether one is held.
     pub fn scrub_slice(&self, epoch: u64) -> Result<bool> {
         self.slices.scrub_file(epoch)
+    }
+
+    fn select_files(&self, droplet: DropletId) -> &SliceStore {
+        if droplet.slot < SLICE_DROPLET_COUNT { &self.slices } else { &self.repairs }
     }
 
     fn read_droplet_part(
@@ -119,7 +133,7 @@ impl Store {
         pool: &BufferPool,
         get_range: impl Fn(&SliceFile) -> Range<usize>,
     ) -> Result<Option<Buffer>> {
-        let payload = self.slices.read_file(epoch, |file| {
+        let payload = self.select_files(droplet).read_file(epoch, |file| {
             let index = file.index.droplet_ids.iter().position(|&id| id == droplet);
             index.map(|index| file.read_range(index, get_range(file), pool)).transpose()
         });
@@ -127,7 +141,7 @@ impl Store {
     }
 
     /// Each epoch has its own budget, so that repairs cannot use the space of slices that are still missing.
-    fn build_slice_target(&self, epoch: u64) -> Result<SliceTarget> {
+    fn compute_budget_bytes(&self, epoch: u64) -> Result<u64> {
         let summary = self.headers.get_epoch(epoch)?;
         let bytes_per_header =
             self.directory.get_total_bytes(&HEADER_FILE_KINDS).div_ceil(self.get_next_height());
@@ -135,7 +149,7 @@ impl Store {
         let cap_bytes = summary.body_bytes / 1000 * STORAGE_CAP_PER_MILLE;
         // Validators may sign an epoch long after it was repaired. A manifest that cannot fit is never stored.
         let manifest_bytes = check_manifest_size(&self.genesis).unwrap_or(0);
-        let budget_bytes = cap_bytes.saturating_sub(header_bytes + manifest_bytes + FILE_OVERHEAD_BYTES);
-        Ok(SliceTarget { epoch, slice_id: self.get_slice_id(), budget_bytes })
+        Ok(cap_bytes
+            .saturating_sub(header_bytes + manifest_bytes + 2 * FILE_OVERHEAD_BYTES + REPAIR_RECORD_BYTES))
     }
 }

@@ -38,6 +38,7 @@ pub struct Store {
     pub(crate) headers: Arc<HeaderStore>,
     pub(crate) raw: RawStore,
     slices: SliceStore,
+    repairs: SliceStore,
     manifests: ManifestFiles,
     drafts: ManifestFiles,
     pub(crate) node_state: NodeStateStore,
@@ -82,7 +83,7 @@ impl Store {
         let mut startup_damage = Vec::from_iter(ownership::claim_directory(&directory, genesis)?);
         directory.scan_files()?;
 
-        let slices = SliceStore::open(directory.clone());
+        let slices = SliceStore::open(directory.clone(), FileKind::Slice);
         let required_slice_id = match (options.slice_id, slices.read_slice_id()?) {
             (Some(requested), Some(stored)) if requested != stored => {
                 return Err(StoreError::SliceIdConflict { requested, stored });
@@ -101,6 +102,7 @@ impl Store {
         }
         Ok(Self {
             genesis: genesis.clone(),
+            repairs: SliceStore::open(directory.clone(), FileKind::Repair),
             manifests: ManifestFiles::open(&directory, FileKind::Manifest),
             drafts: ManifestFiles::open(&directory, FileKind::ManifestDraft),
             directory,
@@ -145,7 +147,7 @@ impl Store {
         check_slice_id(&self.genesis, slice_id)?;
         let _guard = self.slice_id_lock.write();
         let stored = self.get_slice_id();
-        if slice_id != stored && self.directory.get_total_bytes(&[FileKind::Slice]) > 0 {
+        if slice_id != stored && self.directory.get_total_bytes(&[FileKind::Slice, FileKind::Repair]) > 0 {
             return Err(StoreError::SliceIdConflict { requested: slice_id, stored });
         }
         self.node_state.update_state(|state| state.slice_id = slice_id)
@@ -194,7 +196,7 @@ impl Store {
         StorageUsage {
             header_bytes: self.directory.get_total_bytes(&HEADER_FILE_KINDS),
             raw_bytes: self.directory.get_total_bytes(&[FileKind::RawLog]),
-            slice_bytes: self.directory.get_total_bytes(&[FileKind::Slice]),
+            slice_bytes: self.directory.get_total_bytes(&[FileKind::Slice, FileKind::Repair]),
             total_bytes: self.get_stored_bytes(),
         }
     }

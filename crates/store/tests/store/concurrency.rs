@@ -23,7 +23,7 @@ fn reads_proceed_during_a_sync() {
         let calls: [&(dyn Fn() -> Result<(), StoreError> + Sync); 4] = [
             &|| store.sync(),
             &|| store.append_headers(&chain.verify_headers(4..300)).and_then(|_| store.sync()),
-            &|| store.extend_slice(0, &[], Some(b"proof")),
+            &|| store.write_slice_with_attachment(0, &chain.encode_slice(0), b"proof"),
             &|| store.mark_epochs_saved(0..1),
         ];
         let sync_count = file_system.get_sync_count();
@@ -62,7 +62,7 @@ fn concurrent_writes_and_prunes_never_look_like_damage() {
     let write_epoch = |epoch: u64| {
         chain.write_bodies(&store, [2 * epoch + 1, 2 * epoch]);
         store.write_slice(epoch, &chain.encode_slice(epoch)).unwrap();
-        store.extend_slice(epoch, &[], Some(b"proof")).unwrap();
+        store.write_slice_with_attachment(epoch, &chain.encode_slice(epoch), b"proof").unwrap();
         if !epoch.is_multiple_of(10) {
             store.prune_epoch(epoch).unwrap();
         }

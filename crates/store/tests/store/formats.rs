@@ -31,7 +31,7 @@ fn encoding_is_pinned() {
     }
     assert_eq!(
         hasher.finalize().to_string(),
-        "4c75173758e72bafcf13ec9b11797129f34d0cb173549929d1cd470d496a2f37"
+        "18582f683cfdbe5083e981e08a0e45ac397cf665d76fc96f6a0b4a31733d9f36"
     );
 }
 

@@ -74,7 +74,7 @@ fn invalid_slices_are_refused() {
     assert!(matches!(store.write_slice(0, &repeated), Err(StoreError::MismatchedDroplet { .. })));
     let result = store.write_slice_with_attachment(0, &droplets, &[0; 65_537]);
     assert!(matches!(result, Err(StoreError::TooLarge { .. })));
-    assert!(matches!(store.extend_slice(0, &[], None), Err(StoreError::MissingSlice { epoch: 0 })));
+    assert!(matches!(store.write_repair_droplets(0, &[]), Err(StoreError::MissingSlice { epoch: 0 })));
     assert!(store.get_slice_epochs().is_empty());
 }
 
@@ -127,10 +127,13 @@ fn repair_droplets_fill_the_storage_cap_and_never_exceed_it() {
         let count = 12 + store.read_repair_capacity(epoch).unwrap() as usize;
         assert_eq!(count, 13);
         assert!(matches!(
-            store.extend_slice(epoch, &droplets[..=count], None),
+            store.write_repair_droplets(epoch, &droplets[12..=count]),
             Err(StoreError::TooLarge { .. })
         ));
-        store.extend_slice(epoch, &droplets[10..count], None).unwrap();
+        let slice_path = directory.path().join(format!("slices/{epoch:010}.slice"));
+        let slice_inode = fs::metadata(&slice_path).unwrap().ino();
+        store.write_repair_droplets(epoch, &droplets[12..count]).unwrap();
+        assert_eq!(fs::metadata(&slice_path).unwrap().ino(), slice_inode, "a copy would exceed the cap");
         assert_eq!(store.read_droplet_ids(epoch).unwrap(), ids[..count]);
         assert_eq!(store.read_attachment(epoch).unwrap().unwrap(), &b"proof"[..]);
         assert_eq!(store.read_repair_capacity(epoch).unwrap(), 0);
@@ -143,4 +146,12 @@ fn repair_droplets_fill_the_storage_cap_and_never_exceed_it() {
     assert_eq!(file_bytes, store.get_stored_bytes());
     assert!(file_bytes <= cap_bytes && block_bytes - empty_block_bytes <= cap_bytes);
     assert!(empty_block_bytes <= 1 << 20);
+
+    drop(store);
+    fs::write(directory.path().join("slices/0000000001.repair"), b"damaged").unwrap();
+    let store = Store::open(&directory, &chain.genesis).unwrap();
+    let result = store.scrub_epoch(1);
+    assert!(matches!(result, Err(StoreError::Damaged(damage)) if damage.lost == LostData::RepairDroplets(1)));
+    assert_eq!(Vec::from_iter(store.get_repair_epochs()), [0..1, 2..3]);
+    assert_eq!(store.read_droplet_ids(1).unwrap().len(), 12);
 }

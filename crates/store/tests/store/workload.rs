@@ -100,7 +100,9 @@ impl Workload {
                 store.write_slice(epoch, &self.slices[&epoch])?;
                 promises.slice_epochs.insert(epoch);
             }
-            Step::AttachProof(epoch) => store.extend_slice(epoch, &[], Some(b"proof"))?,
+            Step::AttachProof(epoch) => {
+                store.write_slice_with_attachment(epoch, &self.chain.encode_slice(epoch), b"proof")?
+            }
             Step::Prune(epoch) => {
                 promises.pruned_epochs.insert(epoch);
                 store.prune_epoch(epoch)?;
