@@ -5,8 +5,9 @@
 
 use std::hint::black_box;
 
-use blake3::{BLOCK_LEN, CHUNK_LEN, OUT_LEN, hazmat::ChainingValue};
+use blake3::{BLOCK_LEN, CHUNK_LEN, IncrementCounter, OUT_LEN, hazmat::ChainingValue, platform::Platform};
 use fearless_simd::{Level, dispatch, prelude::*};
+use smallvec::SmallVec;
 
 use crate::LazyBytes;
 
@@ -74,6 +75,9 @@ fn hash_nodes_at_level(level: Level, nodes: &[Node], bytes: &mut dyn LazyBytes) 
 fn hash_batches<S: Simd>(simd: S, nodes: &[Node], bytes: &mut dyn LazyBytes, values: &mut [ChainingValue]) {
     let shuffles = &ByteRotations::new(simd);
     for (batch, batch_values) in nodes.chunks(S::u32s::LEN).zip(values.chunks_mut(S::u32s::LEN)) {
+        if S::u32s::LEN < MAX_LANE_COUNT && hash_uniform_batch(batch, bytes, batch_values) {
+            continue;
+        }
         let words = hash_batch(simd, shuffles, batch, bytes);
         for (lane, value) in batch_values.iter_mut().enumerate() {
             for (word_bytes, word) in value.as_chunks_mut().0.iter_mut().zip(&words) {
@@ -81,6 +85,47 @@ fn hash_batches<S: Simd>(simd: S, nodes: &[Node], bytes: &mut dyn LazyBytes, val
             }
         }
     }
+}
+
+/// Hashes parents, or consecutive whole chunks, with the `blake3` crate's assembly, and returns `false` for any other
+/// batch. With only 16 vector registers that code is faster than the compiler's (`journal/decoder.md`).
+fn hash_uniform_batch(batch: &[Node], bytes: &mut dyn LazyBytes, values: &mut [ChainingValue]) -> bool {
+    let (first, last) = (batch[0], batch[batch.len() - 1]);
+    let is_parent = first.last_block_flags & PARENT != 0;
+    let is_uniform = batch.iter().zip(first.counter..).all(|(node, counter)| {
+        node.last_block_flags == first.last_block_flags
+            && (is_parent || node.byte_count as usize == CHUNK_LEN && node.counter == counter)
+    });
+    if is_uniform {
+        let input = bytes.get_prefix(last.offset + last.byte_count as usize);
+        match is_parent {
+            true => hash_equal_inputs::<BLOCK_LEN>(batch, input, IncrementCounter::No, values),
+            false => hash_equal_inputs::<CHUNK_LEN>(batch, input, IncrementCounter::Yes, values),
+        }
+    }
+    is_uniform
+}
+
+fn hash_equal_inputs<const BYTE_COUNT: usize>(
+    batch: &[Node],
+    input: &[u8],
+    increment: IncrementCounter,
+    values: &mut [ChainingValue],
+) {
+    let inputs: SmallVec<[&[u8; BYTE_COUNT]; MAX_LANE_COUNT]> =
+        batch.iter().map(|node| &input[node.offset..].as_chunks().0[0]).collect();
+    let Node { counter, first_block_flags, last_block_flags, .. } = batch[0];
+    let (start_flags, end_flags) = (first_block_flags as u8, last_block_flags as u8);
+    Platform::detect().hash_many(
+        &inputs,
+        &IV,
+        counter.into(),
+        increment,
+        0,
+        start_flags,
+        end_flags,
+        values.as_flattened_mut(),
+    );
 }
 
 /// Hashes at most one node for each lane, and returns the words of their chaining values.
@@ -284,6 +329,40 @@ mod tests {
         #[cfg(not(target_arch = "x86_64"))]
         let narrower = [None; 0];
         [Level::new(), Level::baseline()].into_iter().chain(narrower.into_iter().flatten()).collect()
+    }
+
+    #[test]
+    fn uniform_batches_match_the_blake3_crate() {
+        let mut bytes = vec![0; 37 * CHUNK_LEN];
+        blake3::Hasher::new().finalize_xof().fill(&mut bytes);
+        let (mut nodes, mut expected) = (Vec::new(), Vec::new());
+        for (position, chunk) in bytes.chunks(CHUNK_LEN).enumerate() {
+            // The indices start again within a batch, as they do at a new body.
+            let index = (position as u32 + 3) % 22;
+            nodes.push(Node::new_chunk(position * CHUNK_LEN, CHUNK_LEN, index, false));
+            let offset = u64::from(index) * CHUNK_LEN as u64;
+            expected.push(blake3::Hasher::new().set_input_offset(offset).update(chunk).finalize_non_root());
+        }
+        let pairs = expected.as_chunks::<2>().0.iter().enumerate();
+        let (parents, expected_parents): (Vec<_>, Vec<ChainingValue>) = pairs
+            .map(|(index, [left, right])| match index >= 14 {
+                true => (
+                    Node::new_parent(index * BLOCK_LEN, true),
+                    hazmat::merge_subtrees_root(left, right, Mode::Hash).into(),
+                ),
+                false => (
+                    Node::new_parent(index * BLOCK_LEN, false),
+                    hazmat::merge_subtrees_non_root(left, right, Mode::Hash),
+                ),
+            })
+            .unzip();
+        for level in list_levels() {
+            assert!(hash_nodes_at_level(level, &nodes, &mut &bytes[..]) == expected, "{level:?}");
+            assert!(
+                hash_nodes_at_level(level, &parents, &mut expected.as_flattened()) == expected_parents,
+                "{level:?}"
+            );
+        }
     }
 
     #[test]
