@@ -32,4 +32,88 @@ time, it gets 963 MB. The two were not measured separately.
 | 6 clients never read, 70 MB/s | The seventh gets 60 MB/s |
 | 40 clients that read at 500 KB/s, 10 MB/s | 80% of the uplink over 60 s |
 
-Shares are per connection. The inbound limit per subnet is the only bound on a client that uses many keys.
+A public subnet has one share, whatever its number of connections.
+
+## The stampede: a queue that the server could not see
+
+In the simulated `stampede.toml` returning nodes took up to 26.6 s against a target of 18 s. Its droplets have 33 KB, and
+a socket takes 64 KiB, so `DataSent` came at once. The serve queue was nearly always empty, the meter saw a fast
+uplink, and a second or more of droplets waited in a hundred sockets. No policy of the queue could matter.
+
+So the server sends a probe after some droplets and bounds the bytes that no reply has confirmed. One reply confirms
+the earlier responses to all clients, so a few probes suffice and a slow or silent client is overtaken. Rejected without
+building: a receipt for each droplet, which adds half to the messages, and the kernel's count of unsent bytes, which
+misses the queue in a modem.
+
+The tables below are of the simulator with `--tick-ms 5`, one seed, on `stampede-quarter.toml` (limit 32.9 s) unless they
+name another scenario. Rows compare only within a table, since the code changed between tables.
+
+### Each change
+
+| Version | Newcomers, p99 | Returning, slowest | `Busy` for a newcomer |
+| --- | --- | --- | --- |
+| Before: no probes; a rebuilding node serves 1 Mbit/s | 40.3 s | 26.6 s | 385 |
+| First probes, no 1 Mbit/s cap, a queue of 2 s | 41.3 s | 38.9 s | 877 |
+| And 4 shares for returning nodes | 41.0 s | 35.8 s | 931 |
+| And a queue of 0.4 s | 39.0 s | 15.9 s | 7,161 |
+| And retry times one response apart | 38.4 s | 16.1 s | 4,136 |
+| And the window counts responses that are being read | 38.1 s | 12.1 s | 4,541 |
+| And [symbol sharing](symbol-sharing.md) | 37.6 s | 11.1 s | 4,443 |
+| And retry times 3 responses apart | 37.3 s | 10.7 s | 2,098 |
+| The last row with 2 shares | 37.5 s | 14.7 s | 2,075 |
+| The last row with 1 share | 37.2 s | 18.6 s | 1,997 |
+
+A long queue, meant to save refusals, was a wrong guess: a returning node has two epochs to peel, so latency and not its
+share limits it. With many refusals, the client's full scan of the ripple after each one became the largest item of the
+profile. It now rescans only the refused symbol; that gain was not timed.
+
+"Lacks little" is a claim in the announcement. Ranking clients by the epochs that they still lack was rejected by
+reasoning: it would let the leading newcomers pass the last ones, whose time is the target.
+
+### The size of the window
+
+| Uplink time in the window | `stampede.toml`: newcomers' p99 (limit 32.7 s) | Returning, slowest | Honest uplinks used, by quartile of rate |
+| --- | --- | --- | --- |
+| 200 ms, with adaptive retry times | 40.8 s | 9.6 s | 87, 85, 84, 64% |
+| 400 ms | 37.6 s | 10.6 s | 93, 93, 92, 67% |
+| 640 ms (600 ms chosen) | 36.4 s | 11.6 s | 96, 95, 95, 68% |
+
+The fastest quarter is never full. Probably its clients run out of usable droplets: each has 10 for an epoch, and a
+joiner is connected to under half of the servers.
+
+### What failed
+
+- **Spread retry times for all droplet sizes.** With slow readers the measured rate is theirs, so turns were far apart,
+  and the fast client of the first table of this file got 33 MB where the test requires 150. Adapting the spacing to an
+  empty queue did not help (23 MB). Turns now apply only while the probes' window is full.
+- **A window from delay alone.** On an overloaded host no newcomer of `stampede-quarter.toml` delivered a block in 120 s,
+  on processes. Giving the joiners a round trip of 900 ms, which a listener cannot measure, had a similar effect in the
+  simulator: every reply was late, so every window shrank to its minimum.
+
+| Joiners 900 ms away | Newcomers, p99 | Returning, slowest |
+| --- | --- | --- |
+| Before probes | 69.7 s | 40.0 s |
+| Target of a round trip plus 600 ms | over 120 s | 51.3 s |
+| At least 1.5 times the delay behind a minimal backlog; a timeout grows the window | 113.9 s | 50.5 s |
+| At least that delay plus 450 ms (chosen) | 77.1 s | 42.5 s |
+
+That is still 11% slower than no probes for such clients. It also lengthens the queue of a very slow server, whose minimal
+backlog is itself slow: `stampede-quarter.toml` went from 36.3 s and 15.1 s to 37.9 s and 16.0 s, with unrelated
+commits between the two runs.
+
+## Fair queueing against a few clients at a time
+
+`cargo run --release -p cistern-serving-policies -- SCENARIO --tick-ms 5`, at commit 3072b13. The other design admits 3
+clients, and more while no request waits. An admitted client stays while it keeps requesting, the others retry after 1 s,
+and returning nodes are always admitted.
+
+| Scenario | Policy | Newcomers, p99 | Returning, slowest | `Busy` for a newcomer |
+| --- | --- | --- | --- | --- |
+| `stampede-quarter.toml` | Fair queue (chosen) | 36.4 s | 12.7 s | 1,619 |
+| | A few clients | 36.2 s | 12.2 s | 3,759 |
+| | Fair queue with equal shares | 36.0 s | 18.7 s | 1,600 |
+| `simulated/stampede-greedy.toml` | Fair queue (chosen) | 48.5 s | 15.7 s | 2,284 |
+| | A few clients | 55.7 s | 15.3 s | 5,678 |
+
+Admission led by 1.4 s in the first prototype, and spread retry times closed that gap. Among honest clients the two now
+tie. Greedy clients never leave their admission, and they also claim the 4 shares, so the fair queue wins there.

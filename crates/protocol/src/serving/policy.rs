@@ -15,7 +15,7 @@ pub struct ServingPolicy {
     /// Whether a rebuilding node offers its verified symbols to other joiners (journal/symbol-sharing.md).
     pub offers_symbols: bool,
     /// Sees each droplet request before the fair queue does. There is none by default: admitting a few clients at
-    /// a time gains 1% among honest clients, and lets greedy ones keep the uplink.
+    /// a time gains under 1% among honest clients and loses 15% beside greedy ones, so it is only for experiments.
     pub admission: Option<Box<dyn Admission>>,
 }
 
