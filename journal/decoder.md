@@ -2,7 +2,7 @@
 
 ## Problem
 
-The decoder gave 2.87 GB/s on one core against a target of 3, and the default epoch was its best case. On a shared EPYC
+The decoder gave 2.87 GB/s on one core of the benchmark machine against a target of 3, and the default epoch was its best case. On a shared EPYC
 (Zen 5) at a load average of 90, `cargo run --release -p cistern-erasure-baselines -- workloads` gave 2.68 GB/s for 2 MB
 blocks, 1.56 with 32 MiB epochs, and 0.69 for blocks of about 2 KB.
 
@@ -21,7 +21,8 @@ a compression takes equally long for one lane and for 16. A 257-chunk symbol nee
 3. **The own slice in the same pass.** The symbol is XORed into the slice's droplets before it is verified, and a second
    time, which undoes that, if it is wrong.
 
-GB/s without and with a slice. The first line is the median above. The others are the fastest of 8 repetitions of each
+GB/s without and with a slice. The first line is the median above, from an earlier run, and overstates
+the gain (see the alternating runs below). The others are the fastest of 8 repetitions of each
 16 droplets, taken one after another at a load average of 230:
 
 | Version | 256 MiB epoch | 32 MiB epoch |
@@ -33,15 +34,45 @@ GB/s without and with a slice. The first line is the median above. The others ar
 | The hash alone, from cache | 5.84 | 3.89 |
 
 Change 1 alone took the 2 KB blocks from 0.69 to 2.5 GB/s. The same binary varied by 10% between runs, probably with the
-load on the core's other hardware thread. `docs/performance.md` has the figures of an idle machine.
+load on the core's other hardware thread.
 
-## Why not the crate's own SIMD code
+Old and new alternately on that machine, three runs each, medians and ranges in GB/s:
 
-Its `platform::hash_many` is hidden and declared unstable, takes only whole chunks with consecutive or equal counters, and
-has no place for the XOR. The portable kernel (`fearless_simd`, no `unsafe`) measured 8.3 GB/s against that assembly's 8.7
-with AVX-512, and 3.5 against 3.5 with AVX2. `fearless_simd` uses AVX2 on processors before Ice Lake even if they have
-AVX-512; that cost was not measured. Whole bodies and headers are still hashed by the crate, and the tests compare the two
-for every chunk length at every vector width.
+| Epoch | Old | New |
+| --- | --- | --- |
+| 256 MiB of 2 MB blocks | 3.96 (3.20–4.22) | 4.41 (3.85–4.63) |
+| The same with a slice | 3.56 (2.46–3.71) | 4.09 (3.19–4.21) |
+| 32 MiB | 2.12 (2.11–2.24) | 3.02 (2.18–3.28) |
+| 256 MiB of 2.4 KB blocks | 0.92 (0.89–0.93) | 2.55 (2.37–3.30) |
+
+## The kernel lost on Zen 3
+
+The idle benchmark machine turned out to be a Zen 3 without AVX-512, and there the first version was a regression. That the
+kernel equalled the assembly with AVX2 forced on Zen 5 was misleading, probably because Zen 5's vector latency hides the
+extra instructions. Medians of three runs, in GB/s:
+
+| Version | 2 MB blocks | 32 MiB epoch | 2.4 KB blocks |
+| --- | --- | --- | --- |
+| Before | 2.79 | 2.17 | 1.21 |
+| The kernel | 2.41 | 1.91 | 1.89 |
+| One shuffle for each byte rotation, and aligned spills (a noisier machine: 2.72 before) | 2.36 | 1.90 | 1.89 |
+| The same with the whole XOR first | 1.93 | 1.77 | |
+| **The crate's assembly for uniform batches** | 2.72 | 2.24 | 1.89 |
+| The same with a prefetch 8 KiB ahead | 2.67 | 2.39 | |
+
+So on Zen 3 the default epoch gained nothing, and misses 3 GB/s. The interleaving is worth about 0.09 s/GB there, but the
+compiled kernel loses more than that to the assembly. It spills with 16 registers, and its transposition has twice the
+shuffles; two attempts at a shorter portable one compiled to scalar moves. A hand-scheduled AVX2 kernel with the XOR inside
+is the next thing to try.
+
+## The crate's own SIMD code
+
+Its `platform::hash_many` is hidden and declared unstable, so the crate's version is pinned. It takes only whole chunks with
+consecutive or equal counters, and runs 16 compressions without a pause for the XOR. It is therefore used only below AVX-512,
+and only for such batches. The portable kernel (`fearless_simd`, no `unsafe`) measured 8.3 GB/s against that assembly's 8.7
+with AVX-512. `fearless_simd` uses AVX2 on processors before Ice Lake even if they have AVX-512; neither they nor ARM were
+measured. Whole bodies and headers are still hashed by the crate, and the tests compare the two for every chunk length at
+every vector width.
 
 ## What did not help
 
@@ -55,6 +86,6 @@ for every chunk length at every vector width.
 
 ## What remains
 
-The decoder is at about 72% of its hash alone. The loads and the transposition before each compression do not overlap the
+With AVX-512 the decoder is at about 72% of its hash alone. The loads and the transposition before each compression do not overlap the
 previous one, and a symbol's last pass is mostly empty. Verifying two symbols together would fill it, at the cost of a
 decoder that no longer judges one droplet at a time.

@@ -64,8 +64,7 @@ With 48 MiB outside the decode budget, a node with a 96 MiB limit and four HTTP 
 exceeded the limit in 4 of 14 runs on starved cores. The margin is now 56 MiB, with which the same test peaked at 80.0 to
 81.8 MiB in 14 runs; its budget then holds one whole epoch instead of two.
 
-Open: `low-memory.toml` peaked at 429 MiB against its limit of 384 in one run of a dev build on a busy host. Three runs
-of a release build peaked at 358 to 364 MiB. The cause is not known.
+`memory-limit.md` has the causes of a later peak above the limit.
 
 ## Stalled peels
 
@@ -101,6 +100,6 @@ cost as much in this virtual machine. Reusing pages that the reader has consumed
 
 - A second I/O thread, or decryption on the decode threads. At 1.5 s/GB two cores give at most 1.3 GB/s, so the cost must
   fall first.
-- Several droplets for each wake-up of a peer; prefetching in the XOR; a lower mean degree.
+- Several droplets for each wake-up of a peer; a lower mean degree.
 - The cost of a newcomer on a slow link (`home-link.toml`) was not profiled.
 - Parallel certificate checks: header sync meets its target without them.

@@ -60,6 +60,14 @@ Every block has a certificate of 3 signatures. The table has the best of three r
 
 In each row the pipe's changes affect only the first column, and the signatures' mostly the others.
 
+On an idle Zen 3, medians of three runs of `experiments/measure_commands.py` before and after all changes, in GB/s:
+
+| Mean block | File | Pipe |
+| --- | --- | --- |
+| 2 MB | 3.52 → 3.84 | 1.48 → 1.90 |
+| 225 KB | 1.50 → 2.78 | 0.79 → 1.64 |
+| 2.5 KB | 0.015 → 0.092 | 0.014 → 0.086 |
+
 **The private pipe.** A read holds the pipe's lock while it copies and takes page faults, and the writer spun on that lock
 for 20 to 28% of all samples. Moving the pages to a second pipe with `splice` removed the writer's spinning from the profile.
 

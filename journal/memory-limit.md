@@ -29,7 +29,8 @@ still mapped and being read. So the next epoch was filling before the first was 
 
 Causes 2 to 4 come from reading the code. Each has a deterministic test.
 
-After the fixes, three starved runs of a release build peaked at 349 to 356 MiB.
+After the fixes, three starved runs of a release build peaked at 349 to 356 MiB, and three of a dev build at 349
+to 359. One of the latter was not ready within the scenario's 120 s, like the run that reproduced the fault.
 
 ## Not chosen
 

@@ -51,7 +51,7 @@ pub fn prefetch_bytes<const BYTE_COUNT: usize>(bytes: &[u8], offset: usize) {
         #[cfg(target_arch = "x86_64")]
         #[expect(
             unsafe_code,
-            reason = "stable Rust has no safe prefetch, which makes the decoder 50% faster"
+            reason = "stable Rust has no safe prefetch, and journal/decoder.md measures its gain"
         )]
         // SAFETY: every x86-64 processor has SSE, and a prefetch never faults, whatever its address.
         unsafe {
