@@ -39,6 +39,25 @@ average of about 300, so every core was shared. The two variants ran at the same
 | **Batches of about 128 slices** | 14.1, 11.0, 12.2 | 13.1, 10.2, 11.3 |
 | Dense droplets in batches of their own (fewer table builds) | 13.0, 11.6, 12.1 | 12.1, 10.8, 11.2 |
 
-The guess that table builds matter was wrong, so the simpler variant stays. An earlier three runs of it gave 13.3, 14.0
-and 13.4 s. A profile of the second variant has 39% in the dense tables, 19% in BLAKE3 and 17% in sparse XOR. Peak
-memory is 1.06 GB. The target of 10 s/GB was **not met** under this load, and no run on an idle host was made.
+The guess that table builds matter was wrong. A profile of the second variant had 39% in the dense tables, 19% in BLAKE3
+and 17% in sparse XOR. Three changes followed:
+
+1. Droplets are hashed in stripes of 16 KiB, as BLAKE3 subtrees, so their 3.2 GB an epoch never reach memory whole.
+   Dense rows use GFNI, with the data as the instruction's matrix operand. These two were measured together.
+2. The compiler had merged each 32-byte store of that kernel into a call to `memcpy`, 19% of a profile. That was fixed
+   together with prefetches, a lower degree from which a row is dense, and an order of rows that shares neighbors.
+3. Three-way XOR, and a padded copy of each stripe, changed nothing in a profile and were dropped.
+
+CPU seconds for each GB, on the same 1.08 GB:
+
+| Host | Threads | Before | After 1 | After 2 |
+| --- | --- | --- | --- | --- |
+| The development host under load, alternating | 1 | 13.9, 12.5 | | 7.2, 7.2, 6.3 |
+| A fresh virtual machine, alternating | 1 | 14.0, 13.6, 13.8 | 11.8, 11.4, 10.7 | |
+| The same | 32 | 39.3, 34.3, 31.2 | 22.7, 21.5, 19.9 | |
+| Another fresh one | 1 | | | 11.6, 11.3, 11.0 |
+
+The third "before" run of the first row was spoiled by its timer. One more run of "after 2" there, under a profiler and
+a higher load, took 9.7. So the target of 10 is met on one host and **missed** on the other, for a reason that was not
+found, and missed with many threads. BLAKE3 is now a third of the profile, the GFNI kernel 31% and sparse XOR 17%.
+Peak memory on one thread fell from 1.03 to 0.68 GB.

@@ -64,6 +64,13 @@ probability that closes the deficit if all others decide alike. The rate limit b
 a peer asks for the ids of an epoch when it opens that epoch. A healthy network announces none and sends no such
 request.
 
+## The copy that broke the cap
+
+Repair droplets were first added to the slice file, by an atomic rewrite. In `shrink.toml` on processes, the checker
+caught two nodes over the cap, by up to 162 kB, which fits the temporary copy. They now have a file of their own, which also writes
+0.8 MB an epoch and not 4. Separately, 14 droplets and a later manifest exceeded the cap of a 32 MiB epoch, so room
+for the manifest is now always kept.
+
 ## Churn on a saturated host
 
 The first `replace.toml` replaced all 300 processes in 80 s. At a load average of 700, 1 of about 120 honest new

@@ -13,7 +13,7 @@ limits were built together and not measured separately.
 | `slice-join.toml`, 2,420 processes, host saturated | 20 of 20 | 1.050, 1.100 | 7.8, 11.4 |
 | 290 processes, `slice_count` 200, 2 epochs | 10 of 10 | 1.040, 1.043 | 2.2, 2.9 |
 
-Each is one run. The manifests are 2% of the first ratio. Time to ready on such small slices is round trips and host
+Each is one run. A later run of `slice-join.toml` gave 1.052 and 1.097, with 20 of 20 ready. The manifests are 2% of the first ratio. Time to ready on such small slices is round trips and host
 load, and says nothing about 164 GB.
 
 In `slice-join-eclipse.toml` every peer corrupts half of its droplets. The 8 joiners made 1,317 bans and stored nothing.
@@ -21,6 +21,11 @@ In `slice-join-eclipse.toml` every peer corrupts half of its droplets. The 8 joi
 `slice-join-live.toml` has 1 MB blocks every 500 ms, and on real processes no joiner became ready. The host's load average was in
 the hundreds. In a second run the 200 stored nodes also fell behind the tip with no joiner present, although all got the
 three manifests. With the host 31% busy, the unchanged scenario had 5 of 5 joiners ready within 0.3 s (one run).
+
+Its `download_ratio` was then 0.19, because the report took the three live epochs for tail. With the right demand the
+simulator's median is between 1 and 1.25. Three more runs on processes had 3 to 5 cores for the 200 stored nodes, which
+fell behind the tip. One had no joiner ready. The others had all five, at a median ratio of 2.28 and 1.45, and 22.7 for
+the worst joiner: an epoch whose manifest or holder is late is fetched whole.
 
 ## When to redraw the id
 
