@@ -6,7 +6,8 @@
 and 1.79 s/GB at 0.76, 1.14 and 1.06 GB/s, with peaks of 1.0 to 1.6 GiB. One earlier run peaked at 2.2 GiB with a limit
 of 2 GiB.
 
-**Outcome: memory is bounded and less than half. Speed did not measurably improve.**
+**Outcome: both targets are missed.** A first round bounded memory and gained no speed. A [second](#second-round) cut the
+cost by about a quarter on AMD Zen 3.
 
 "Idle" figures are from a fresh 32-core EPYC virtual machine, old and new alternately, in the order of the runs. The first
 run on such a machine is the slowest. "Loaded" figures are from a shared one at load averages of 70 to 900.
@@ -79,27 +80,66 @@ accesses and unmaps its pages every 8 MiB.
 - **Lazily backed memory explains the idle machine's figure.** Touching 48 GiB before the runs left it at 1.44.
 - **Waking halted virtual CPUs explains it.** An idle-priority busy loop on every core made it worse: 2.41, 2.02, 2.01.
 
-## A profile of the final code
+## Second round
 
-One run with the host at a load average of 77 gave 1.46 s/GB and 1.49 GB/s. `perf record -p` of the newcomer for 3.5 s:
+`experiments/profile_rebuild.py` gives CPU time by thread. The idle machines of this round were all **AMD Zen 3** (AVX2,
+no AVX-512), so their figures do not compare with those above. The loaded machine was Zen 5. Variants were switched by
+environment variables in one binary; each row compares runs on one machine. Equal runs differed by up to 10%, so only the
+first three gains are resolved.
 
-| Work | Share of samples |
+| Change, on idle Zen 3 | Figure, s/GB | Without | With |
+| --- | --- | --- | --- |
+| Ciphertext buffer at a page boundary | I/O thread, kernel | 0.52, 0.50 | 0.26, 0.26, 0.27 |
+| The same | whole newcomer | 1.75 | 1.41 |
+| `ring`'s vector AES | I/O thread, user | 0.51, 0.63 | 0.38, 0.44 |
+| Cached droplets served on the I/O thread | servers' I/O and `serve` threads | 2.08, 2.05 | 1.87, 1.81 |
+| Yield to the runtime by time | servers' I/O thread | 1.73, 1.68 | 1.81, 1.53 |
+| Requests batched by peer | I/O thread | 0.73, 0.68, 0.67 | 0.68, 0.62, 0.59 |
+| Copy to the epoch inside the hash | decode threads | 0.80 | 0.82, 0.71 |
+| Window floor of 4 MiB above 2 Gbit/s | whole newcomer | 1.32, 1.39 | 1.33, 1.33 |
+
+- **Alignment.** The socket copy took 23% of all samples, and a user-space copy of the same bytes 3.4%. A large
+  `Vec` starts 16 bytes into a page, and the kernel copies with `rep movsb`. Offsets 0 and 2,048 were both fast. Zen 5
+  showed no difference.
+- **Serving inline** gains only for sparse requests. A saturated server (`scenarios/serving.toml`) took 0.90 s/GB with it
+  and 0.95 without, and fell from 1.43 to 1.14 GB/s, since one thread now does everything. It stays: that is still 9 Gbit/s.
+- **Batching** first reached only 1.2 requests for each write, because a peer's measured latency is mostly the newcomer's
+  own queue. With four latencies of queue and degrees up to 5 it reaches 1.6, and the mean degree rises from 2.68 to 2.75.
+  The row above is for the first form.
+- **The fused copy** removed a `memmove` of 4.8% of the samples on Zen 5, and the XOR grew by about 3.5 points.
+- **The smaller window** showed only on loaded Zen 5, as a cap of 6 MiB: 1.61 and 1.61 GB/s against 1.00 and 1.20, with a
+  download ratio of 1.011 against 1.016.
+
+### Failures
+
+| Tried, on idle Zen 3 | Result |
 | --- | --- |
-| Clearing fresh pages (`init_pages_in_batches`), 29 points of it on the decode threads | 34% |
-| BLAKE3 | 11% |
-| XOR | 8% |
-| AES-GCM | 7% |
-| Socket copy | 6% |
-| Waking peers (`_raw_spin_unlock_irqrestore`) | 5% |
-| Copy into the epoch's slab | 3% |
+| Non-temporal stores from the decrypted record to the payload | 1.47 and 1.32 s/GB with, 1.39 without |
+| Socket reads of 66 KB, to stay in L2 | 1.59 against 1.47 and 1.33 |
+| `TCP_NOTSENT_LOWAT` of 600 KB; CUBIC instead of BBR | 1.49 and 1.53, against 1.47 and 1.32 |
+| All XORs before the hash; prefetching 8 KiB ahead into L2 | 1.38 and 1.49; 1.42 and 1.46; against 1.33 twice |
+| Prefetching 1 KiB ahead, or not at all | 1.20 and 1.34, one run each; not repeated |
+| 2 MiB of window floor and of decode queue | 1.42 and 1.47 against 1.33 twice |
+| BLAKE3's four G functions interleaved, or byte shuffles for its rotations | 0.27 s/GB in cache against 0.28; the `blake3` crate takes 0.23 |
 
-Without the page clearing the cost would be about 0.96 s/GB. So splicing trades the pipe's copy for fresh pages that
-cost as much in this virtual machine. Reusing pages that the reader has consumed is the next thing to try.
+**A wrong guess: clearing pages for `vmsplice` costs a third of the time.** By time, clearing was 70% of the samples in the
+first 2 s and about 7% afterwards. The cost is the first touch of memory that the host has not backed, which any design pays
+for its peak. The first run on a fresh idle machine pays it too: 1.72 and 1.75 s/GB, where later runs took 1.33 to 1.50. So
+`vmsplice` stays, and no page is reused: an empty pipe does not prove that no reader holds it.
+
+### Slow links
+
+A newcomer of `home-link.toml` took 8.1 s/GB on the loaded machine and 4.7 in a quieter minute, which is 24% and 14% of a
+core. Its I/O thread has 70 to 80% of that, and is switched in 48,000 to 60,000 times a GB. The test network's shaper runs
+on that thread and disables `SO_RCVLOWAT`, so this is an upper bound. No user-space function has over 5%.
+
+With an unshaped newcomer and 300 peers of about 1 Mbit/s, each connection's 50 ms threshold timer woke the thread by
+itself. All timers now expire together: 18,300 switches and 4.1 s/GB on the I/O thread, against 24,500 and 21,000 switches
+and 5.0 and 5.8 s/GB (loaded machine, one run against two).
 
 ## Not tried
 
-- A second I/O thread, or decryption on the decode threads. At 1.5 s/GB two cores give at most 1.3 GB/s, so the cost must
-  fall first.
-- Several droplets for each wake-up of a peer; a lower mean degree.
-- The cost of a newcomer on a slow link (`home-link.toml`) was not profiled.
-- Parallel certificate checks: header sync meets its target without them.
+- Run to completion, in which each of two threads reads, decrypts and decodes its own droplets. It would save the hand-over
+  (about 0.15 s/GB on Zen 3) and balance the cores, but needs decoders and connections that threads share.
+- A lower mean degree, which needs more peers.
+- Serving from mapped files, which would save the read's copy (0.13 s/GB), and would turn a disk error into SIGBUS.
