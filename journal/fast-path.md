@@ -7,7 +7,8 @@ and 1.79 s/GB at 0.76, 1.14 and 1.06 GB/s, with peaks of 1.0 to 1.6 GiB. One ear
 of 2 GiB.
 
 **Outcome: both targets are missed.** A first round bounded memory and gained no speed. A [second](#second-round) cut the
-cost by about a quarter on AMD Zen 3.
+cost on AMD Zen 3 from about 1.75 s/GB to between 1.2 and 1.5, where `baseline` takes 1.58. The rate is no higher than
+`baseline`'s. On a loaded Zen 5 machine no gain could be resolved.
 
 "Idle" figures are from a fresh 32-core EPYC virtual machine, old and new alternately, in the order of the runs. The first
 run on such a machine is the slowest. "Loaded" figures are from a shared one at load averages of 70 to 900.
@@ -126,6 +127,9 @@ first three gains are resolved.
 first 2 s and about 7% afterwards. The cost is the first touch of memory that the host has not backed, which any design pays
 for its peak. The first run on a fresh idle machine pays it too: 1.72 and 1.75 s/GB, where later runs took 1.33 to 1.50. So
 `vmsplice` stays, and no page is reused: an empty pipe does not prove that no reader holds it.
+
+Open: on an idle machine, 2 runs fell to 0.74 and 0.94 GB/s with peaks of 1,385 and 1,120 MiB.
+Timelines of local runs showed pauses of the disk, the consumer and the whole process, but no timeline was recorded for these runs.
 
 ### Slow links
 
