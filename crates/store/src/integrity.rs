@@ -61,6 +61,9 @@ impl Store {
         for epoch in self.get_slice_epochs().into_iter().flatten() {
             report.slice_count += u64::from(report.collect_damage(self.scrub_slice(epoch))? == Some(true));
         }
+        for epoch in self.get_repair_epochs().into_iter().flatten() {
+            report.collect_damage(self.repairs.scrub_file(epoch))?;
+        }
         for epoch in self.get_manifest_epochs().into_iter().flatten() {
             report.collect_damage(self.read_manifest(epoch))?;
         }

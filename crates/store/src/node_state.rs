@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! identity.key   record: | 32-byte secret key |
-//! state          record: | slice id | verified epochs | saved epochs | repair epochs |
+//! state          record: | slice id | verified epochs | saved epochs |
 //! blobs/<name>   record: | bytes |
 //! ```
 //!

@@ -15,7 +15,6 @@ use crate::file_id::{FileId, FileKind};
 use crate::format;
 use crate::slice_file::{SliceFile, SliceIndex};
 
-const MAX_OPEN_SLICES: usize = 32;
 /// The number of epochs that can be written in parallel.
 const WRITE_LOCK_COUNT: usize = 8;
 const MAX_ATTACHMENT_BYTES: u64 = 64 << 10;
@@ -32,12 +31,12 @@ pub(crate) struct SliceStore {
 }
 
 impl SliceStore {
-    pub fn open(directory: Arc<Directory>, kind: FileKind) -> Self {
+    pub fn open(directory: Arc<Directory>, kind: FileKind, max_open_count: usize) -> Self {
         let epochs = directory.list_indices(kind);
         Self {
             directory,
             kind,
-            cache: FileCache::new(MAX_OPEN_SLICES),
+            cache: FileCache::new(max_open_count),
             held_epochs: RwLock::new(epochs.into_iter().map(|epoch| epoch..epoch + 1).collect()),
             write_locks: array::from_fn(|_| Mutex::default()),
             rename_lock: Mutex::default(),

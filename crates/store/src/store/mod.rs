@@ -26,19 +26,22 @@ use crate::ownership;
 use crate::raw::RawStore;
 use crate::slices::SliceStore;
 
+const MAX_OPEN_SLICES: usize = 32;
+/// Each repair file holds a fraction of the droplets of a slice, and gets as few of the requests.
+const MAX_OPEN_REPAIRS: usize = 8;
 const HEADER_FILE_KINDS: [FileKind; 3] = [FileKind::HeaderPack, FileKind::EpochLog, FileKind::HeaderTip];
 
 /// The data directory of a node. Share it with an `Arc`.
 ///
 /// `get_*` and `find_*` calls use only memory. All others block on I/O, but reads never wait for an
-/// `fsync`. About 80 descriptors stay open at most. Dropping the store syncs it.
+/// `fsync`. About 90 descriptors stay open at most. Dropping the store syncs it.
 pub struct Store {
     pub(crate) genesis: Genesis,
     directory: Arc<Directory>,
     pub(crate) headers: Arc<HeaderStore>,
     pub(crate) raw: RawStore,
     slices: SliceStore,
-    repairs: SliceStore,
+    pub(crate) repairs: SliceStore,
     manifests: ManifestFiles,
     drafts: ManifestFiles,
     pub(crate) node_state: NodeStateStore,
@@ -83,7 +86,7 @@ impl Store {
         let mut startup_damage = Vec::from_iter(ownership::claim_directory(&directory, genesis)?);
         directory.scan_files()?;
 
-        let slices = SliceStore::open(directory.clone(), FileKind::Slice);
+        let slices = SliceStore::open(directory.clone(), FileKind::Slice, MAX_OPEN_SLICES);
         let required_slice_id = match (options.slice_id, slices.read_slice_id()?) {
             (Some(requested), Some(stored)) if requested != stored => {
                 return Err(StoreError::SliceIdConflict { requested, stored });
@@ -102,7 +105,7 @@ impl Store {
         }
         Ok(Self {
             genesis: genesis.clone(),
-            repairs: SliceStore::open(directory.clone(), FileKind::Repair),
+            repairs: SliceStore::open(directory.clone(), FileKind::Repair, MAX_OPEN_REPAIRS),
             manifests: ManifestFiles::open(&directory, FileKind::Manifest),
             drafts: ManifestFiles::open(&directory, FileKind::ManifestDraft),
             directory,

@@ -5,6 +5,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use cistern_code::{BufferPool, DropletId};
+use cistern_store::format::Preamble;
 use cistern_store::{LostData, Store, StoreError, StoreOptions};
 
 use crate::chain::{Chain, SLICE_ID, assert_droplets_match, build_parameters};
@@ -148,7 +149,14 @@ fn repair_droplets_fill_the_storage_cap_and_never_exceed_it() {
     assert!(empty_block_bytes <= 1 << 20);
 
     drop(store);
-    fs::write(directory.path().join("slices/0000000001.repair"), b"damaged").unwrap();
+    let repair_path = directory.path().join("slices/0000000001.repair");
+    assert_eq!(Preamble::parse(&fs::read(&repair_path).unwrap()).unwrap().kind, 12);
+    fs::write(repair_path, b"damaged").unwrap();
+    let report = Store::open_read_only(&directory, &chain.genesis).unwrap().check_integrity().unwrap();
+    assert!(
+        matches!(&report.damage[..], [damage] if damage.lost == LostData::RepairDroplets(1)),
+        "{report:?}"
+    );
     let store = Store::open(&directory, &chain.genesis).unwrap();
     let result = store.scrub_epoch(1);
     assert!(matches!(result, Err(StoreError::Damaged(damage)) if damage.lost == LostData::RepairDroplets(1)));
