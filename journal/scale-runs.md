@@ -75,7 +75,7 @@ Rehearsal 3 had 11 `unpruned_epoch` and `disk_use` violations, all of joiners th
 held a part of an epoch raw and had no slice of it yet, so they were right to keep it. The checker now excuses an old tail
 until the node has that epoch's slice. Nodes that are ready are checked as before.
 
-### A stuck epoch after overload (open)
+### A stuck epoch after overload
 
 In rehearsal 5, two newcomers had received 420 MB of a 403 MB history, had 406 peers on a network that was idle by then,
 and stayed at 50% for 90 s and 42 s until the run ended. Both had been starved of CPU for their first 140 s. The cause is not
@@ -86,7 +86,7 @@ confirmed. Candidates:
 - Service times and failure counts from the overload are only corrected by new responses, so no peer qualifies for a hedge.
 
 The simulator did not reproduce it with a slow link in place of a slow CPU: four newcomers throttled to 2 or 0.5 Mbit/s for
-140 s were all ready within 17 s afterwards.
+140 s were all ready within 17 s afterwards. With dripping peers added it did; [rebuild-liveness](rebuild-liveness.md) has the fixes.
 
 ### CPU
 
