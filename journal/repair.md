@@ -69,10 +69,17 @@ request.
 Repair droplets were first added to the slice file, by an atomic rewrite. In `shrink.toml` on processes, the checker
 caught two nodes over the cap, by up to 162 kB, which fits the temporary copy. They now have a file of their own, which also writes
 0.8 MB an epoch and not 4. Separately, 14 droplets and a later manifest exceeded the cap of a 32 MiB epoch, so room
-for the manifest is now always kept.
+for the manifest is now always kept. With both fixes, 150 processes made 532 repairs with no violation, and a newcomer
+rebuilt from 80 of them.
 
 ## Churn on a saturated host
 
-The first `replace.toml` replaced all 300 processes in 80 s. At a load average of 700, 1 of about 120 honest new
-nodes was ready after 49 s, so the run was stopped. The scenario now takes 200 s and has two epochs, not three. Minting
-protects history only while a join takes much less time than the network takes to turn over.
+`replace.toml` replaces all 300 processes in 80 s. After a run at a load average of 700 it was slowed to 200 s, and the
+shrink scenarios were shortened. A saturated host is no fault of a scenario, so all were restored, and the slow version
+is kept as `replace-slow.toml`. It passes on processes; the fast one has passed only in the simulator, with every joiner
+ready within 1.9 s.
+
+On 5 to 9 cores it failed four times, three of them after audits were made shorter and cheaper. Joins then outlast the
+turnover, and in three runs the runner itself stalled for 18 s or more and killed nodes in batches. A profile is flat, with
+82% on the nodes' I/O threads: 5 audits and 4 joins a second each dial all 300 nodes. No run had the machine to itself.
+Minting protects history only while a join takes much less time than the network takes to turn over.
