@@ -2,7 +2,7 @@
 
 use crate::support::{RunningNode, Workspace, run_expecting, wait_until};
 
-/// Starts nodes with the slices `0..node_count`, and waits until all have connected to the first.
+/// Starts nodes with the slices `0..node_count`, and waits until the first, their seed, knows all others.
 fn start_holders(workspace: &Workspace, node_count: u32, flags: &str) -> Vec<RunningNode> {
     workspace.write_file("archive", workspace.chain.encode_records(0..140));
     let mut nodes: Vec<RunningNode> = Vec::new();
@@ -15,7 +15,8 @@ fn start_holders(workspace: &Workspace, node_count: u32, flags: &str) -> Vec<Run
             workspace.create_node_command(&format!("node --data-dir data{slice} {seed} {flags}")),
         ));
     }
-    nodes[0].wait_for_status(|status| status["connected_peer_count"] == node_count - 1);
+    // Nodes close surplus connections, so the count of those may never be complete.
+    nodes[0].wait_for_status(|status| status["known_address_count"] == node_count - 1);
     nodes
 }
 
