@@ -4,7 +4,7 @@
 //! decrypting it (journal/transport.md).
 
 use std::io;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::os::fd::AsFd;
 use std::sync::OnceLock;
 use std::task::Context;
 use std::time::Duration;
@@ -12,6 +12,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use super::rate_limit::Pause;
+use super::socket::set_integer_option;
 
 /// The longest that received bytes wait unread. It bounds the delay of progress reports, and of control
 /// frames that pass between the parts of a payload.
@@ -40,7 +41,8 @@ impl WakeThreshold {
         }
         if threshold_bytes != self.threshold_bytes {
             self.threshold_bytes = threshold_bytes;
-            set_receive_low_watermark(socket.as_fd(), threshold_bytes)?;
+            let value = threshold_bytes.try_into().map_err(io::Error::other)?;
+            set_integer_option(socket, libc::SOL_SOCKET, libc::SO_RCVLOWAT, value)?;
         }
         Ok(())
     }
@@ -57,14 +59,4 @@ fn compute_next_expiry(now: Instant) -> Instant {
     static ORIGIN: OnceLock<Instant> = OnceLock::new();
     let elapsed = now.saturating_duration_since(*ORIGIN.get_or_init(|| now));
     now + MAX_WAKE_DELAY - Duration::from_nanos_u128(elapsed.as_nanos() % MAX_WAKE_DELAY.as_nanos())
-}
-
-#[expect(unsafe_code, reason = "neither socket2 nor rustix exposes SO_RCVLOWAT")]
-fn set_receive_low_watermark(socket: BorrowedFd<'_>, byte_count: usize) -> io::Result<()> {
-    let value = libc::c_int::try_from(byte_count).map_err(io::Error::other)?;
-    let (pointer, length) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
-    // SAFETY: `socket` is open, and `pointer` is valid for `length` bytes during the call.
-    let result =
-        unsafe { libc::setsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, libc::SO_RCVLOWAT, pointer, length) };
-    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
