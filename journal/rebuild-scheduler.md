@@ -79,7 +79,7 @@ scans everything. The gain was not timed apart from the host's load.
 
 - Returning nodes got 1 MB/s while newcomers got 6. They served droplets on a 5 Mbit/s uplink, and their own requests
   waited behind those. A 33 KB droplet fits in a socket buffer, so the serve queue never saw that backlog. A node that
-  rebuilds now serves droplets at 1 Mbit/s.
+  rebuilds then served droplets at 1 Mbit/s; probes have since replaced that cap.
 - A returning node fetched the whole epoch of which its old tail is a part. Those bodies are now known symbols. The
   scenario's `behind` size was rounded up to whole epochs before, which is why the limit changes.
 - 640 connections do not fit 1,024 descriptors, and raised the returning nodes' download ratio from 1.145 to 1.181.
@@ -103,4 +103,4 @@ fixed plan then waited for stallers and slow peers. One run each, with varying l
 
 [rebuild-liveness](rebuild-liveness.md) continues this.
 
-**Not built:** admitting a few clients at a time instead of fair queueing, and joiners serving verified symbols.
+The later work is on the server: [serve-queue](serve-queue.md) and [symbol-sharing](symbol-sharing.md).

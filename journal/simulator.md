@@ -68,6 +68,20 @@ The honest uplinks were never more than 35% used, yet 29% of an empty joiner's r
 returning one's. The load is thus uneven. The cause was not isolated; the small address books of the stored nodes may
 contribute.
 
+### The tail at a tenth of the size
+
+`4000-nodes.toml` has the same load for each node, and its newcomers' median is within 0.5 s of the above. Its slowest
+newcomer took 30.3 s before the serve queue had probes and joiners shared symbols, 38.7 s with their prototype, and 35.0 s
+at commit fb59653. The returning nodes' p99 was 22.6, 28.2 and 20.6 s. With one seed and 50 newcomers these do not rank the versions.
+
+A trace of that newcomer shows 11 s at about 20 requests a second, of which 4 in 10 were refused, and then a full downlink.
+It had about 4.7 MB requested, which is its window: 2 MiB plus one second of the measured rate. The likely cause is that
+such a window cannot grow while half of it brings no data and a response takes most of a second. **Not fixed.** Honest
+uplinks were 60, 41, 27 and 13% used by quartile of rate, so slow servers refuse while fast ones idle.
+
+A profile of `stampede-quarter.toml` (140 CPU s) was flat: no function took over 7%. Inventories are now compared only
+after a change, and `mimalloc` was tried and dropped; the host's load hid any gain from either.
+
 ## Bugs found
 
 | Finding | Cause | Fix |
