@@ -13,12 +13,14 @@ use crate::context::Context;
 use crate::message::MAX_BODY_BATCH_BYTES;
 use crate::rebuild::{MAX_OPEN_EPOCHS, Rebuild};
 use crate::slices::SliceKeeper;
-use crate::streams::Streams;
+use crate::streams::{Streams, UNAVAILABLE_DELAY};
 
 /// Droplets are preferred to raw bodies once peers offer this many percent of the symbol count.
 const PREFERRED_DROPLET_PERCENT: u64 = 150;
 /// A peel that has stalled for this long also takes the bodies of peers that have only part of the epoch.
 const CODED_STALL_TIME: Duration = Duration::from_secs(2);
+/// The same where enough droplets are offered. Bodies must be requested before the block counts as unavailable.
+const SUPPLIED_STALL_TIME: Duration = UNAVAILABLE_DELAY.saturating_sub(Duration::from_secs(1));
 /// A raw fetch has stalled if it gains no body in this time plus this many typical latencies.
 const RAW_STALL_TIME: Duration = Duration::from_secs(5);
 const RAW_STALL_LATENCY_COUNT: f64 = 8.0;
@@ -63,14 +65,25 @@ impl Needs {
             if !is_raw_preferred {
                 self.coded_epochs.push(epoch);
             }
-            let stall_time = rebuild.get_stall_time(context.get_time(), epoch);
-            if is_raw_preferred
-                || stall_time.is_some_and(|time| time >= CODED_STALL_TIME || is_offered_raw(context, epoch))
-            {
+            if is_raw_preferred || self.needs_raw_fallback(context, rebuild, epoch) {
                 self.raw_epochs.push(epoch);
             }
         }
         self.watch_raw_progress(context);
+    }
+
+    /// Whether to add raw bodies to the peel of `epoch`, which is the last of `coded_epochs`.
+    ///
+    /// Where enough droplets are offered, a peel usually stalls only because their holders are busy, also with the
+    /// requests for earlier epochs. Bodies would then put an epoch on disk that the network has saved.
+    fn needs_raw_fallback(&self, context: &Context, rebuild: &Rebuild, epoch: u64) -> bool {
+        let get_stall_time = |epoch| rebuild.get_stall_time(context.get_time(), epoch);
+        let Some(stall_time) = get_stall_time(epoch) else { return false };
+        if !has_enough_droplets(context, epoch) {
+            return stall_time >= CODED_STALL_TIME || is_offered_raw(context, epoch);
+        }
+        (self.coded_epochs.iter().filter(|&&epoch| !rebuild.is_complete(epoch)))
+            .all(|&epoch| get_stall_time(epoch).is_some_and(|time| time >= SUPPLIED_STALL_TIME))
     }
 
     /// An offer is only a claim. Peers that offer bodies and never send them must not keep droplets away.
