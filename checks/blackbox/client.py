@@ -3,6 +3,8 @@
 import contextlib
 import http.client
 import json
+import socket
+import struct
 import time
 from dataclasses import dataclass
 from typing import Literal
@@ -12,6 +14,9 @@ import msgspec
 from .events import EventWriter, Read, ReadyProbe, ResponseEnd, Status, StatusProbe, Submission
 from .formats import StreamParser
 from .network import API_PORT, Node
+
+# A close resets the connection, so that no source port stays in TIME_WAIT.
+NO_LINGER = struct.pack("ii", 1, 0)
 
 
 @dataclass
@@ -23,11 +28,19 @@ class Response:
 
 
 def send_request(node: Node, path: str, timeout_s: float, body: bytes | None = None) -> Response:
-    """Closes the connection after `timeout_s` without data, or at the first data after `timeout_s` in total."""
+    """Closes the connection after `timeout_s` without data, or at the first data after `timeout_s` in total.
+
+    Raises an error of this host, such as EADDRNOTAVAIL or EMFILE, which must not be logged as the node's failure.
+    """
     response = Response(time.time())
     chunks = []
-    with contextlib.closing(http.client.HTTPConnection(node.address, API_PORT, timeout=timeout_s)) as connection:
+    # Without a source address, `connect` skips every port that any process has bound on any address, and a large test
+    # network on this host binds them all.
+    connection = http.client.HTTPConnection(node.address, API_PORT, timeout_s, source_address=(node.address, 0))
+    with contextlib.closing(connection):
         try:
+            connection.connect()
+            connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, NO_LINGER)
             connection.request("GET" if body is None else "POST", path, body)
             reader = connection.getresponse()
             response.code = reader.status
@@ -39,7 +52,7 @@ def send_request(node: Node, path: str, timeout_s: float, body: bytes | None = N
             response.end = "aborted" if reader.length else "clean"
         except TimeoutError:
             response.end = "closed_by_client"
-        except (OSError, http.client.HTTPException):
+        except (ConnectionError, http.client.HTTPException):
             response.end = "aborted"
     response.body = b"".join(chunks)
     return response

@@ -105,11 +105,12 @@ class StatusProbe(Exchange):
 
 
 class OutputFile(BaseEvent):
-    """The `--output` file of a process that has ended."""
+    """What a process that has ended wrote to its `--output` file or pipe."""
 
     node: str
     blocks: list[Block]
     trailing_bytes: int
+    from_height: int = 0
 
 
 class Rebuild(BaseEvent):
@@ -127,9 +128,19 @@ class DirectorySize(BaseEvent):
     size_bytes: int
 
 
-class Verification(BaseEvent):
+class PeakMemory(BaseEvent):
     node: str
+    resident_bytes: int
+    limit_bytes: int
+
+
+class CommandExit(BaseEvent):
+    """The end of a command whose documented exit code the scenario knows."""
+
+    node: str
+    description: str
     exit_code: int
+    expected_exit_code: int
 
 
 class Recovery(BaseEvent):
@@ -151,7 +162,8 @@ Event = (
     | OutputFile
     | Rebuild
     | DirectorySize
-    | Verification
+    | PeakMemory
+    | CommandExit
     | Recovery
 )
 

@@ -30,7 +30,7 @@ class History:
         self._first_sent_s = dict.fromkeys(range(self.setup.imported_block_count), 0.0)
         for submission in sorted(self.select_events(Submission), key=lambda submission: submission.start_s):
             # A record without a true certificate cannot make its height known.
-            is_certified = submission.forgery in (None, "changed_body", "cut")
+            is_certified = submission.forgery in (None, "changed_body", "cut", "fork")
             for height in range(submission.first_height, submission.last_height + 1) if is_certified else ():
                 self._first_sent_s.setdefault(height, submission.start_s)
             if submission.code == 200 and submission.forgery is None:

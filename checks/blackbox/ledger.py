@@ -74,7 +74,7 @@ class Ledger:
         return b"".join(parts)
 
     def forge_record(self, height: int, forgery: str, generator: random.Random) -> bytes:
-        """No forgery is a fork with a valid certificate, which would halt the node as documented."""
+        """`forgery` is one of `FORGERIES`, or "fork", which has a valid certificate and must halt the node."""
         block = self._get_block(height)
         false_body = bytes([block.body[0] ^ 1]) + block.body[1:] if block.body else b"\0"
         false_header = self._encode_header(height, false_body)
@@ -87,6 +87,8 @@ class Ledger:
                 return block.header + self._sign_header(b"", self._keys, [0, 1, 2]) + block.body
             case "cut":
                 return (block.header + block.certificate + block.body)[:-1]
+            case "fork":
+                certificate = self._sign_header(false_header, self._keys, [0, 1, 2])
             case "minority":
                 certificate = self._sign_header(false_header, self._keys, [0, 1])
             case "repeated_signer":

@@ -6,7 +6,19 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from . import promises
-from .events import Block, DirectorySize, Event, OutputFile, Read, ReadyProbe, Rebuild, Submission, UnexpectedExit
+from .events import (
+    Block,
+    CommandExit,
+    DirectorySize,
+    Event,
+    OutputFile,
+    PeakMemory,
+    Read,
+    ReadyProbe,
+    Rebuild,
+    Submission,
+    UnexpectedExit,
+)
 from .history import History
 
 Item = TypeVar("Item")
@@ -37,8 +49,10 @@ def generate_mutations(history: History) -> Iterator[tuple[str, promises.Check, 
     yield "failed read", promises.check_recovery, replace(stream, end="aborted")
 
     submissions = history.select_events(Submission)
-    forged = find_last(submissions, lambda submission: submission.forgery == "changed_body")
+    forged = find_last(submissions, lambda submission: submission.forgery)
     yield "accepted forgery", promises.check_status_codes, replace(forged, code=200)
+    repeated = replace(forged, forgery="changed_certificate", first_height=0, last_height=0, code=200)
+    yield "accepted repeat with a false certificate", promises.check_status_codes, repeated
     later = find_last(submissions, history.get_acknowledgments)
     yield "forgotten acknowledgment", promises.check_acknowledgments, replace(later, code=409, next_height=0)
     acknowledged = history.get_acknowledgments(later)[-1]
@@ -67,11 +81,17 @@ def generate_mutations(history: History) -> Iterator[tuple[str, promises.Check, 
         lambda o: any(status.delivered_height for _, status in history.get_process_statuses(o.node, o.end_s)),
     )
     yield "short output", promises.check_reported_heights, replace(output, blocks=[])
-    size = find_last(history.select_events(DirectorySize), lambda _: True)
+    # A damaged node's directory may be far below the bound.
+    size = max(history.select_events(DirectorySize), key=lambda size: size.size_bytes)
     yield "oversized directory", promises.check_disk_use, replace(size, size_bytes=2 * size.size_bytes + (2 << 20))
-    rebuild = find_last(history.select_events(Rebuild), lambda rebuild: rebuild.is_rebuildable)
+    rebuild = find_last(history.select_events(Rebuild), lambda r: r.is_rebuildable and not r.output.from_height)
     yield "short rebuild", promises.check_rebuilds, replace(rebuild, output=replace(rebuild.output, blocks=[first]))
     yield "crash", promises.check_recovery, UnexpectedExit(size.node, 101)
+    yield "output starts late", promises.check_order, OutputFile(size.node, others, 0, from_height=first.height)
+    command = find_last(history.select_events(CommandExit), lambda command: command.expected_exit_code)
+    yield "no halt at a fork", promises.check_exit_codes, replace(command, exit_code=0)
+    peak = find_last(history.select_events(PeakMemory), lambda peak: peak.resident_bytes)
+    yield "memory over the limit", promises.check_memory_use, replace(peak, resident_bytes=peak.limit_bytes + 1)
 
 
 def apply_mutations(events: list[Event]) -> dict[str, bool]:

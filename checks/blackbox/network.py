@@ -5,12 +5,12 @@ import random
 import signal
 import socket
 import subprocess
-import time
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
 
-from .events import EventWriter, Fault, FaultAction, OutputFile, Rebuild, UnexpectedExit, Verification
+from .events import CommandExit, EventWriter, Fault, FaultAction, OutputFile, UnexpectedExit
 from .formats import StreamParser
 
 RESERVATION_PORT = 19399
@@ -18,6 +18,9 @@ PEER_PORT = 19400
 API_PORT = 19401
 SEED_PEER_COUNT = 4
 COMMAND_TIMEOUT_S = 300
+# Less than an epoch, so that blocks from the pipe also wait on disk.
+IMPORT_MEMORY_LIMIT_BYTES = 1 << 20
+ARCHIVE_CHECK_TIMEOUT_S = 5
 
 
 @dataclass(frozen=True)
@@ -44,6 +47,10 @@ def reserve_host_octet(reservation: socket.socket) -> int:
     raise RuntimeError(f"port {RESERVATION_PORT} is in use on all of 127.200.0.0/24")
 
 
+def format_peer_arguments(seed_peers: list["Node"]) -> list[str]:
+    return [argument for peer in seed_peers for argument in ("--peer", f"{peer.address}:{PEER_PORT}")]
+
+
 class Node:
     """One data directory and its current process. One thread at a time may control it."""
 
@@ -55,7 +62,7 @@ class Node:
         self.address = environment.get_address(index)
         self.data_directory = environment.directory / "data" / self.name
         self.output_path = environment.directory / "data" / f"{self.name}.blocks" if has_output else None
-        self._log_path = environment.directory / "logs" / f"{self.name}.log"
+        self.log_path = environment.directory / "logs" / f"{self.name}.log"
         self.state: Literal["stopped", "running", "paused"] = "stopped"
         self.is_damaged = False
 
@@ -63,24 +70,38 @@ class Node:
         self._environment.log.write_event(Fault(self.name, action, detail))
 
     def import_archive(self, archive: Path) -> None:
-        if exit_code := self._run_command(["import", "--slice-id", str(self.index), str(archive)]):
-            raise RuntimeError(f"import exited with code {exit_code}: see {self._log_path}")
+        self._run_command("import of a file", ["import", "--slice-id", str(self.index), str(archive)], 0)
+
+    def import_pipe(self, stream: bytes, corrupt_stream: bytes, kill_offset_bytes: int) -> None:
+        """Imports `stream` after one import that is killed and one that must be refused."""
+        arguments = ["import", "--slice-id", str(self.index), "--memory-limit", str(IMPORT_MEMORY_LIMIT_BYTES), "-"]
+        with self.run_in_background(arguments, stdin=subprocess.PIPE) as process:
+            assert process.stdin is not None
+            process.stdin.write(stream[:kill_offset_bytes])
+            process.stdin.flush()
+        self._run_command("import of a corrupt stream", arguments, 1, corrupt_stream)
+        self._run_command("import of a pipe", arguments, 0, stream)
 
     def verify_directory(self) -> None:
-        self._environment.log.write_event(Verification(self.name, self._run_command(["verify"])))
+        self._run_command("verify of a directory that was never damaged", ["verify"], 0)
+
+    def verify_unsaved_archive(self, archive: Path, seed_peers: list["Node"]) -> None:
+        arguments = ["verify", "--archive", str(archive), "--timeout-s", str(ARCHIVE_CHECK_TIMEOUT_S)]
+        self._run_command("verify --archive with too few holders", arguments + format_peer_arguments(seed_peers), 3)
+
+    def wait_for_halt(self, description: str) -> None:
+        assert self._process is not None
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            self._process.wait(COMMAND_TIMEOUT_S)
+        self._process.kill()
+        self._environment.log.write_event(CommandExit(self.name, description, self._process.wait(), 1))
+        self._process = None
+        self.state = "stopped"
 
     def start_process(self, seed_peers: list["Node"]) -> None:
         self.log_fault("start")
-        self._process = self._spawn_command(["node", *self._get_node_arguments(seed_peers)])
+        self._process = self._spawn_command(["node", *self.get_node_arguments(seed_peers)])
         self.state = "running"
-
-    def run_rebuild(self, seed_peers: list["Node"], timeout_s: int, is_rebuildable: bool) -> None:
-        start_s = time.time()
-        exit_code = self._run_command(["rebuild", "--timeout-s", str(timeout_s), *self._get_node_arguments(seed_peers)])
-        assert self.output_path is not None
-        last_log_line = self._log_path.read_text().splitlines()[-1]
-        output = self._read_output(self.output_path)
-        self._environment.log.write_event(Rebuild(start_s, is_rebuildable, exit_code, last_log_line, output))
 
     def set_paused(self, is_paused: bool) -> None:
         assert self._process is not None
@@ -101,7 +122,7 @@ class Node:
             self._environment.log.write_event(UnexpectedExit(self.name, exit_code))
         self.log_fault(action)
         if self.output_path:
-            self._environment.log.write_event(self._read_output(self.output_path))
+            self._environment.log.write_event(self.read_output(self.output_path))
 
     def list_files(self) -> dict[Path, int]:
         """Returns each file's size in bytes. A running node may remove files meanwhile."""
@@ -112,30 +133,43 @@ class Node:
                     sizes[path] = path.stat().st_size
         return sizes
 
-    def _read_output(self, path: Path) -> OutputFile:
+    def read_output(self, path: Path) -> OutputFile:
         return OutputFile(
             self.name, *self._environment.parser.parse_stream(path.read_bytes() if path.exists() else b"")
         )
 
-    def _get_node_arguments(self, seed_peers: list["Node"]) -> list[str]:
+    def get_node_arguments(self, seed_peers: list["Node"]) -> list[str]:
         arguments = ["--slice-id", str(self.index)]
         arguments += ["--listen", f"{self.address}:{PEER_PORT}", "--api", f"{self.address}:{API_PORT}"]
-        for peer in seed_peers:
-            arguments += ["--peer", f"{peer.address}:{PEER_PORT}"]
+        arguments += format_peer_arguments(seed_peers)
         return arguments + (["--output", str(self.output_path)] if self.output_path else [])
 
-    def _spawn_command(self, arguments: list[str]) -> subprocess.Popen[bytes]:
-        paths = ["--genesis", str(self._environment.get_genesis_path()), "--data-dir", str(self.data_directory)]
-        command = [str(self._environment.binary), arguments[0], *paths, *arguments[1:]]
-        with self._log_path.open("ab") as log_file:
-            return subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log_file, stderr=log_file)
-
-    def _run_command(self, arguments: list[str]) -> int:
-        with self._spawn_command(arguments) as process:
+    @contextlib.contextmanager
+    def run_in_background(
+        self, arguments: list[str], stdin: int = subprocess.DEVNULL, stdout: int | None = None
+    ) -> Iterator[subprocess.Popen[bytes]]:
+        """Kills the process at the exit."""
+        with self._spawn_command(arguments, stdin, stdout) as process:
             try:
-                return process.wait(COMMAND_TIMEOUT_S)
+                yield process
             finally:
                 process.kill()
+
+    def _spawn_command(
+        self, arguments: list[str], stdin: int = subprocess.DEVNULL, stdout: int | None = None
+    ) -> subprocess.Popen[bytes]:
+        paths = ["--genesis", str(self._environment.get_genesis_path())]
+        paths += [] if "--archive" in arguments else ["--data-dir", str(self.data_directory)]
+        command = [str(self._environment.binary), arguments[0], *paths, *arguments[1:]]
+        with self.log_path.open("ab") as log_file:
+            return subprocess.Popen(command, stdin=stdin, stdout=stdout or log_file, stderr=log_file)
+
+    def _run_command(
+        self, description: str, arguments: list[str], expected_exit_code: int, stream: bytes = b""
+    ) -> None:
+        with self.run_in_background(arguments, stdin=subprocess.PIPE) as process:
+            process.communicate(stream, COMMAND_TIMEOUT_S)
+        self._environment.log.write_event(CommandExit(self.name, description, process.returncode, expected_exit_code))
 
 
 class Network:

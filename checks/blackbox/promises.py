@@ -6,15 +6,16 @@ from collections.abc import Callable, Iterator
 
 from .events import (
     BaseEvent,
+    CommandExit,
     DirectorySize,
     OutputFile,
+    PeakMemory,
     Read,
     ReadyProbe,
     Rebuild,
     Recovery,
     Submission,
     UnexpectedExit,
-    Verification,
 )
 from .formats import CHECKPOINT_INTERVAL
 from .history import History
@@ -43,8 +44,7 @@ def check_true_blocks(history: History) -> Breaches:
 
 def check_order(history: History) -> Breaches:
     for delivery in select_deliveries(history):
-        from_height = delivery.from_height if isinstance(delivery, Read) else 0
-        for expected_height, block in enumerate(delivery.blocks, from_height):
+        for expected_height, block in enumerate(delivery.blocks, delivery.from_height):
             if block.height != expected_height:
                 yield delivery, f"expected height {expected_height}, got {block.height}"
                 break
@@ -152,15 +152,15 @@ def check_bans(history: History) -> Breaches:
 
 def check_rebuilds(history: History) -> Breaches:
     for rebuild in history.select_events(Rebuild):
-        block_count = len(rebuild.output.blocks)
+        next_height = rebuild.output.from_height + len(rebuild.output.blocks)
         if rebuild.exit_code != (0 if rebuild.is_rebuildable else 3):
             yield rebuild, f"exit code {rebuild.exit_code}"
         elif rebuild.output.trailing_bytes:
             yield rebuild, "the output ends with a partial record"
-        elif rebuild.is_rebuildable and block_count <= history.get_true_tip(rebuild.start_s) - MAX_READY_LAG_BLOCKS:
-            yield rebuild, f"exit code 0 after only {block_count} blocks"
-        elif not rebuild.is_rebuildable and not re.search(rf"height (is )?{block_count}\b", rebuild.last_log_line):
-            yield rebuild, f"standard error does not name the first missing height, {block_count}"
+        elif rebuild.is_rebuildable and next_height <= history.get_true_tip(rebuild.start_s) - MAX_READY_LAG_BLOCKS:
+            yield rebuild, f"exit code 0 before height {next_height}"
+        elif not rebuild.is_rebuildable and not re.search(rf"height (is )?{next_height}\b", rebuild.last_log_line):
+            yield rebuild, f"standard error does not name the first missing height, {next_height}"
 
 
 def check_recovery(history: History) -> Breaches:
@@ -172,9 +172,18 @@ def check_recovery(history: History) -> Breaches:
     for read in history.select_events(Read):
         if read.requirement == "recovered" and not read.is_complete():
             yield read, "a read failed after all faults had ended"
-    for verification in history.select_events(Verification):
-        if verification.exit_code:
-            yield verification, "`cistern verify` refuses a directory that was never damaged"
+
+
+def check_exit_codes(history: History) -> Breaches:
+    for command in history.select_events(CommandExit):
+        if command.exit_code != command.expected_exit_code:
+            yield command, f"expected exit code {command.expected_exit_code}, got {command.exit_code}"
+
+
+def check_memory_use(history: History) -> Breaches:
+    for peak in history.select_events(PeakMemory):
+        if peak.resident_bytes > peak.limit_bytes:
+            yield peak, "resident memory is over --memory-limit"
 
 
 Check = Callable[[History], Breaches]
@@ -191,4 +200,6 @@ CHECKS: list[Check] = [
     check_bans,
     check_rebuilds,
     check_recovery,
+    check_exit_codes,
+    check_memory_use,
 ]
