@@ -17,9 +17,11 @@ const PROBES_PER_WINDOW: f64 = 4.0;
 
 const MAX_BASE_BACKLOG_BYTES: f64 = 1.5 * MIN_WINDOW_BYTES;
 
-/// A probe with no reply counts as answered after this long, and the window grows. Clients that are silent or
-/// overloaded can thus cost the order of service, and not its rate.
-const PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A probe with no reply counts as answered after twice the last reply's delay, within these bounds, and the window
+/// grows. Clients that are silent can thus cost the order of service, and not its rate.
+const MIN_PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
+const MAX_PROBE_TIMEOUT: Duration = Duration::from_secs(8);
+const MAX_EXPIRED_COUNT: usize = 64;
 const TIMEOUT_GROWTH_FACTOR: f64 = 1.25;
 const MIN_PROBE_DELAY: Duration = Duration::from_micros(100);
 
@@ -41,6 +43,10 @@ pub(super) struct UplinkBacklog {
     confirmed_bytes: u64,
     /// The unconfirmed probes, oldest first.
     probes: VecDeque<Probe>,
+    /// The latest probes that timed out. Their replies extend the timeout, or a queue longer than the timeout
+    /// would pass for silent clients and grow without limit.
+    expired_probes: VecDeque<Probe>,
+    timeout: Duration,
     window_bytes: f64,
     /// The mean delay of replies behind a minimal backlog, which no smaller window would remove.
     base_delay: Option<Duration>,
@@ -53,6 +59,8 @@ impl UplinkBacklog {
             sent_bytes: 0,
             confirmed_bytes: 0,
             probes: VecDeque::new(),
+            expired_probes: VecDeque::new(),
+            timeout: MIN_PROBE_TIMEOUT,
             window_bytes: INITIAL_WINDOW_BYTES,
             base_delay: None,
             bytes_per_s: None,
@@ -77,13 +85,24 @@ impl UplinkBacklog {
         Some(offset)
     }
 
-    /// Takes a reply. One that matches no unconfirmed probe is ignored.
+    /// Takes a reply. One that matches no unconfirmed or expired probe is ignored.
     pub(super) fn handle_reply(&mut self, now: Duration, connection: ConnectionId, offset: u64) {
         let is_match = |probe: &Probe| (probe.connection, probe.offset) == (connection, offset);
-        let Some(index) = self.probes.iter().position(is_match) else { return };
-        let Some(probe) = self.probes.drain(..=index).next_back() else { return };
-        self.confirmed_bytes = offset;
+        let take_probe = |probes: &mut VecDeque<Probe>| {
+            let index = probes.iter().position(is_match)?;
+            probes.drain(..=index).next_back()
+        };
+        let Some(probe) = take_probe(&mut self.probes).or_else(|| take_probe(&mut self.expired_probes))
+        else {
+            return;
+        };
         let delay = now.saturating_sub(probe.sent_at).max(MIN_PROBE_DELAY);
+        self.timeout = (2 * delay).clamp(MIN_PROBE_TIMEOUT, MAX_PROBE_TIMEOUT);
+        if offset <= self.confirmed_bytes {
+            return;
+        }
+        self.confirmed_bytes = offset;
+        self.expired_probes.clear();
         let sample_bytes = probe.backlog_bytes as f64 * probe.target_delay.div_duration_f64(delay);
         if probe.backlog_bytes as f64 <= MAX_BASE_BACKLOG_BYTES {
             self.base_delay = Some((self.base_delay.unwrap_or(delay) + delay) / 2);
@@ -99,16 +118,20 @@ impl UplinkBacklog {
     /// Gives up on the probes that have timed out, and returns whether there were any.
     pub(super) fn expire_probes(&mut self, now: Duration) -> bool {
         let previous_bytes = self.confirmed_bytes;
-        while let Some(probe) = self.probes.pop_front_if(|probe| probe.sent_at + PROBE_TIMEOUT <= now) {
+        while let Some(probe) = self.probes.pop_front_if(|probe| probe.sent_at + self.timeout <= now) {
             self.confirmed_bytes = probe.offset;
             self.window_bytes = (self.window_bytes * TIMEOUT_GROWTH_FACTOR).min(MAX_WINDOW_BYTES);
             self.bytes_per_s = Some(self.window_bytes / probe.target_delay.as_secs_f64());
+            if self.expired_probes.len() == MAX_EXPIRED_COUNT {
+                self.expired_probes.pop_front();
+            }
+            self.expired_probes.push_back(probe);
         }
         self.confirmed_bytes > previous_bytes
     }
 
     pub(super) fn get_next_timeout(&self) -> Option<Duration> {
-        self.probes.front().map(|probe| probe.sent_at + PROBE_TIMEOUT)
+        self.probes.front().map(|probe| probe.sent_at + self.timeout)
     }
 
     /// Whether another response may start while jobs read `reading_bytes`.
@@ -136,11 +159,19 @@ mod tests {
     const ROUND_TRIP_TIME: Duration = Duration::from_millis(50);
     const TARGET_DELAY: Duration = Duration::from_millis(250);
 
-    /// Fills a first-in first-out uplink for 20 s, for 30 clients in turn. Returns the used fraction of the uplink
-    /// and its longest queue in the last 10 s.
     fn run_uplink(bytes_per_s: f64, is_replying: impl Fn(ConnectionId) -> bool) -> (f64, Duration) {
+        run_queued_uplink(bytes_per_s, Duration::ZERO, is_replying)
+    }
+
+    /// Fills a first-in first-out uplink, which is busy until `free_at`, for 20 s and for 31 clients in turn. Returns
+    /// the used fraction of the uplink and its longest queue in the last 10 s.
+    fn run_queued_uplink(
+        bytes_per_s: f64,
+        mut free_at: Duration,
+        is_replying: impl Fn(ConnectionId) -> bool,
+    ) -> (f64, Duration) {
         let (mut backlog, mut replies) = (UplinkBacklog::new(), VecDeque::<(Duration, _, _)>::new());
-        let (mut free_at, mut max_queue_time, mut response_count) = (Duration::ZERO, Duration::ZERO, 0);
+        let (mut max_queue_time, mut response_count) = (Duration::ZERO, 0);
         for now in (0..20_000).map(Duration::from_millis) {
             while let Some((_, connection, offset)) =
                 replies.pop_front_if(|(arrives_at, ..)| *arrives_at <= now)
@@ -170,6 +201,12 @@ mod tests {
             assert!(utilization > 0.95, "{utilization} at {bytes_per_s} B/s");
             assert!(max_queue_time < 2 * TARGET_DELAY, "{max_queue_time:?} at {bytes_per_s} B/s");
         }
+    }
+
+    #[test]
+    fn queue_that_is_longer_than_the_timeout_drains() {
+        let (utilization, max_queue_time) = run_queued_uplink(300e3, Duration::from_secs(2), |_| true);
+        assert!(utilization > 0.8 && max_queue_time < 2 * TARGET_DELAY, "{utilization}, {max_queue_time:?}");
     }
 
     #[test]
