@@ -141,6 +141,23 @@ With an unshaped newcomer and 300 peers of about 1 Mbit/s, each connection's 50 
 itself. All timers now expire together: 18,300 switches and 4.1 s/GB on the I/O thread, against 24,500 and 21,000 switches
 and 5.0 and 5.8 s/GB (loaded machine, one run against two).
 
+## Two series against `baseline`
+
+Each series alternated the two builds on its own idle Zen 3 machine. [The performance page](../docs/performance.md) has the
+second. The first, with earlier code, omitted its first pair (`baseline` 2.10 s/GB; Cistern 1.19 s/GB at 1.58 GB/s):
+
+| First series | Cistern | `baseline` |
+| --- | --- | --- |
+| `fat-pipe.toml`, CPU s/GB | 1.40 (1.27–1.46) | 1.58 (1.56–1.82) |
+| Of that, I/O and decode threads | 0.56–0.65, 0.65–0.74 | 0.77–0.87, 0.46–0.60 |
+| Steady GB/s | 1.22 (0.74–1.28) | 1.20 (1.04–1.21) |
+| Time to ready, s | 4.43 (4.21–6.15) | 5.08 (4.64–5.51) |
+| Peak memory, MiB | 442 (441–1,385) | 983 (820–1,485) |
+
+libtorrent, on a separate machine, took 1.94 (1.91–1.94) s/GB at 0.91 GB/s. The unchanged `baseline` took 1.88 s/GB in the
+second series, so the machine moves a median by 19%, and the gain over `baseline` is between 11% and 31%. The high peak
+recurred in the second series: 2 of 6 runs reached 1,112 MiB, at 0.97 and 1.04 GB/s.
+
 ## Not tried
 
 - Run to completion, in which each of two threads reads, decrypts and decodes its own droplets. It would save the hand-over

@@ -82,3 +82,12 @@ the decoders and memory all have room. `stampede-quarter.toml`, where no substit
 - **Open: greedy peers.** With 80 of them instead of the 16 of `greedy-liars`, they fill every uplink, and an equal share would take
   about 80 s. The newcomer got half of that share and had half of the history after 90 s. Three quarters of its requests to honest
   peers were refused as busy; it obeys the retry time, and they do not.
+
+## Earlier figures on processes
+
+Before the last changes to scheduling and serving, the slowest newcomer on an idle machine, median and range of three runs:
+
+| Scenario | Cistern | `baseline` | `download_ratio` |
+| --- | --- | --- | --- |
+| `home-link.toml` | 37.6 (37.3–37.6) s | 38.0 (37.9–39.4) s | 1.040 |
+| `poison.toml` | 19.5 (19.2–19.6) s | 20.9 (19.4–20.9) s | 1.032 |
