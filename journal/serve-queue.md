@@ -101,6 +101,20 @@ That is still 11% slower than no probes for such clients. It also lengthens the 
 backlog is itself slow: `stampede-quarter.toml` went from 36.3 s and 15.1 s to 37.9 s and 16.0 s, with unrelated
 commits between the two runs.
 
+### A queue longer than the timeout
+
+Growing the window at a timeout had a failure of its own. Twenty clients put 1.7 s into a 3 Mbit/s uplink before the first
+probe, so every probe timed out after 1.5 s, the window grew, and the queue with it. A late reply now sets the timeout to
+twice its delay. Each cell is the slowest newcomer and the slowest returning node, in seconds:
+
+| Version | 24 servers of 3 Mbit/s | `stampede-quarter.toml` | Joiners 900 ms away | 2 s away |
+| --- | --- | --- | --- | --- |
+| Late replies ignored | 28.8, 21.8 | 37.9, 15.9 | 76.9, 42.5 | 111.0, 74.4 |
+| They extend the timeout (chosen) | 26.0, 12.9 | 36.3, 14.7 | 74.6, 44.2 | not finished |
+| And only a backlog that starts at a reply measures the base delay | not recorded | 35.8, 14.7 | 91.5, 45.1 | 183.0, 93.6 |
+
+The last row is more exact, but its window first shrinks to the minimum and then grows by little in each long round trip.
+
 ## Fair queueing against a few clients at a time
 
 `cargo run --release -p cistern-serving-policies -- SCENARIO --tick-ms 5`, at commit 3072b13. The other design admits 3
