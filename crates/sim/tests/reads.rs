@@ -43,6 +43,12 @@ fn reads_of_one_block_download_a_small_part_of_its_epoch() {
 }
 
 #[test]
+fn no_concurrent_read_fails() {
+    let reads = simulate_reads(20.0, 1.0);
+    assert!(reads.failed_count == 0 && reads.first_count > 100 && reads.count > reads.first_count, "{reads}");
+}
+
+#[test]
 fn repeated_reads_of_one_block_come_from_the_cache() {
     let reads = simulate_reads(20.0, 50.0);
     assert!(reads.first_count == 1 && reads.count > 500, "{reads}");

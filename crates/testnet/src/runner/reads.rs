@@ -49,8 +49,11 @@ fn read_block(
     let downloaded_bytes = client.fetch_status(address).ok().map(|status| status.downloaded_bytes);
     let record = client.fetch_block(address, read.height);
     let end_time = origin.elapsed();
-    if let Ok(record) = &record {
-        network.violations.record_result(&node.plan.name, check_record(&network.chain, read.height, record));
+    match &record {
+        Ok(record) => network
+            .violations
+            .record_result(&node.plan.name, check_record(&network.chain, read.height, record)),
+        Err(error) => eprintln!("warning: {} failed to read block {}: {error}", node.plan.name, read.height),
     }
     ReadSample { read, end_time, is_answered: record.is_ok(), downloaded_bytes }
 }
