@@ -1,7 +1,7 @@
 # Runs on several machines
 
 Method, hardware and current figures are in `docs/scale.md`. Every number here is from a single run. All runs
-together used 201 core-hours.
+together used about 800 core-hours.
 
 ## The runner
 
@@ -23,7 +23,7 @@ The chain now grows until the nodes are dead, and blocks are posted 400 ms late 
 
 ## Long haul and loss
 
-Nothing broke. All four runs used builds from before the dial window below.
+Nothing broke. The first four runs had no cap, and used builds from before the dial window below.
 
 | Run | Ready | Plain transfer | Over limit | `download_ratio` |
 | --- | --- | --- | --- | --- |
@@ -31,18 +31,22 @@ Nothing broke. All four runs used builds from before the dial window below.
 | Its loss, with 8 machines left stopped | 80 s | | 1.26 | 1.018 |
 | Long haul | 728 s | 2,307 Mbit/s | 1.04 | 1.008 |
 | Loss | 599 s | | 0.86 | 1.007 |
+| Long haul, capped at 1,600 Mbit/s | 1,121 s | not measured | 1.12 of the cap | 1.009 |
 
 The rehearsal's newcomer received only 80 MB in its first 8 s, because the 29 nodes on each core were starting too.
 
 A short plain transfer is a weak limit on these machines. The loss run beat it, and two repeats gave 1,416 and
-1,565 Mbit/s. A cap on the newcomer's link below the tunnel's rate would give a limit that holds.
+1,565 Mbit/s. A cap on the newcomer's link gives a limit that no run can beat. Both attempts to measure a
+transfer beside the capped long haul began after their start time, so its limit is the cap itself.
 
-For the loss run, the surviving machines were restarted from their disks, and the lost ones were erased and partitioned
-off before the newcomer started.
+The capped long haul was fastest while a site was cut off: 1,590 Mbit/s, against about 1,450 with all three. The cause was not examined.
 
-## Stampede
+For the first loss run, the surviving machines were restarted from their disks, and the lost ones were erased and partitioned
+off before the newcomer started. For the second, they were destroyed 17 s before it started.
 
-The run on 1,000 machines is still to do: no rehearsal on 100 ended with all 200 joiners ready. The limit is 107 to 109 s.
+## Stampede with the runner's shaper
+
+No rehearsal on 100 machines with shaped nodes ended with all 200 joiners ready. The limit is 107 to 109 s.
 Joiners start at 60 to 70 s. The builds also differ by scheduler changes, so the rows do not isolate one change.
 
 | Rehearsal | Stopped at | Ready | Unready with under 100 peers at 100 s | p50 of newcomers, returning |
@@ -91,5 +95,60 @@ The simulator did not reproduce it with a slow link in place of a slow CPU: four
 ### CPU
 
 During rehearsal 1 the median machine was at 98%. One moved about 5,500 packets a second each way, with 32% steal, and the
-tunnel took about a third of the core. The shaper's 8 ms rounds make packets of a few kilobytes. Shaping in the kernel, or 2
-cores a machine, would let the uplinks be the limit; neither was tried.
+tunnel took about a third of the core. The shaper's 8 ms rounds made packets of a few kilobytes.
+
+## Stampede with the machines' caps
+
+The shaper was replaced by a cap on each machine, so a droplet is two packets and `transfer` measures the limit. Joiners got their
+own machines, since a cap applies between sites. Poisoners and stallers got separate machines, so that a banned poisoner does not
+lower the rank of a staller at its address. The old `behind = "130 MB"` was just short of two epochs, and became 140 MB. The builds
+differ except where noted. All joiners became ready in every run.
+
+| Run | Machines | Limit | Newcomers, p99 | Returning, p99 | Found |
+| --- | --- | --- | --- | --- | --- |
+| Rehearsal 6 | 100 | 150 s | 148 s | 128 s | Stallers turned up to 30 s after the first joiner, and supplied true data until then. They now turn within 6 s. |
+| Rehearsal 7, the build of 6 | 300 | 151 s | 153 s | 131 s | Connection churn |
+| Rehearsal 8 | 100 | 149 s | 140 s | 115 s | 4 `disk_use` violations; this is the committed report of the rehearsal |
+| Stampede, 5% lose power | 1,000 | 151 s | 169 s | 136 s | |
+| Stampede, no fault, the same build | 1,000 | 139 s | 166 s | 131 s | |
+
+Rehearsal 7 was to test a delay that the tunnels add to first packets among more than 256 machines. It did no harm.
+
+### Connection churn (reduced)
+
+In rehearsal 7 the median joiner machine was 99% busy. One of them moved 3,900 packets a second, and opened about 90 connections a
+second: each joiner replaced a 24th of its peers every second. In a mass join every peer is slow or lacks the epoch, and a
+large network always has an untried address. Over half of the packets were between joiners.
+
+A rebuild that is not stalled now pays for replacements with verified droplets. In the simulator, one run each:
+
+| Scenario | Dials of a newcomer, and of a returning node | p99 of newcomers, and of returning nodes |
+| --- | --- | --- |
+| A tenth of the stampede, before | 1,785, 2,726 | 165.9, 151.5 s |
+| After | 1,011, 931 | 165.6, 136.8 s |
+| `scenarios/stampede.toml`, before | 1,034, 770 | 39.9, 25.4 s |
+| After | 821, 668 | 40.4, 26.4 s |
+
+`home-link.toml` and `poison.toml` did not change. On machines the gain was not isolated, and the joiners' cores are still full on 1,000.
+A stall of any open epoch still lifts the limit.
+
+### Raw bodies for an epoch that was not stalled (fixed)
+
+In rehearsal 8, four newcomers had 9 to 44 MB on disk against a cap of 8 MB. Two had received 35 and 48 MB within 2 s, about ten times their
+usual rate, which fits raw bodies from a returning node on the same machine. The nodes' logs were not kept, so the cause is read from the code: an
+epoch counts as stalled while it has no request, a later epoch has none while earlier ones take every free peer, and 2 s of that started a raw
+fetch. Servers had just begun to refuse clients for up to 5 s.
+
+Where 1.5 droplets a symbol are offered, an epoch is now fetched raw only after it and every earlier one have been stalled for 4 s. Neither run
+on 1,000 machines had a violation, with 1,000 newcomers together. No test on one machine reproduces the case.
+
+### Open
+
+- **Packet loss at the caps.** An honest machine retransmits 400 to 650 segments a second, and the median `download_ratio` is 1.13 to 1.21. Sampled
+  connections had backed off to retransmission timeouts of 6 and 22 s. Only an MTU of 60,000 was tried.
+- **The tail on 1,000 machines.** With the power loss, half of the newcomers were ready by 134 s and the last at 198 s, while the honest caps were mostly
+  idle from about 140 s on. The slowest had received a third of history by then. Some joiner machines were still saturated, but the cause is not confirmed.
+- **Sharing on a slow uplink.** In the simulated tenth, newcomers with 1 Mbit/s took 166 s before joiners shared symbols and servers probed, and 304 and 272 s with
+  two later builds. In the first of those their own uplinks were full, and the honest ones 41 to 57% used. With 2 Mbit/s they take 176 s.
+
+A simulation of all 8,000 nodes reached 166 virtual seconds in 33 minutes on 6 threads of a loaded machine, and was stopped.
