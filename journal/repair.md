@@ -75,11 +75,11 @@ rebuilt from 80 of them.
 ## Churn on a saturated host
 
 `replace.toml` replaces all 300 processes in 80 s. After a run at a load average of 700 it was slowed to 200 s, and the
-shrink scenarios were shortened. A saturated host is no fault of a scenario, so all were restored, and the slow version
-is kept as `replace-slow.toml`. It passes on processes; the fast one has passed only in the simulator, with every joiner
-ready within 1.9 s.
+shrink scenarios were shortened. A saturated host is no fault of a scenario, so all were restored. In the simulator
+every joiner is ready within 1.9 s.
 
 On 5 to 9 cores it failed four times, three of them after audits were made shorter and cheaper. Joins then outlast the
 turnover, and in three runs the runner itself stalled for 18 s or more and killed nodes in batches. A profile is flat, with
 82% on the nodes' I/O threads: 5 audits and 4 joins a second each dial all 300 nodes. No run had the machine to itself.
+A fifth run, on 16 shared cores, failed too. The sixth had priority on all 32 and passed, with a median join of 31 s.
 Minting protects history only while a join takes much less time than the network takes to turn over.

@@ -110,10 +110,11 @@ twice its delay. Each cell is the slowest newcomer and the slowest returning nod
 | Version | 24 servers of 3 Mbit/s | `stampede-quarter.toml` | Joiners 900 ms away | 2 s away |
 | --- | --- | --- | --- | --- |
 | Late replies ignored | 28.8, 21.8 | 37.9, 15.9 | 76.9, 42.5 | 111.0, 74.4 |
-| They extend the timeout (chosen) | 26.0, 12.9 | 36.3, 14.7 | 74.6, 44.2 | not finished |
+| They extend the timeout (chosen) | 26.0, 12.9 | 36.3, 14.7 | 74.6, 44.2 | 184.4, 95.9 |
 | And only a backlog that starts at a reply measures the base delay | not recorded | 35.8, 14.7 | 91.5, 45.1 | 183.0, 93.6 |
 
 The last row is more exact, but its window first shrinks to the minimum and then grows by little in each long round trip.
+The chosen one has that cost only where every reply takes over 1.5 s.
 
 ## Fair queueing against a few clients at a time
 
