@@ -1,7 +1,7 @@
 # Runs on several machines
 
 Method, hardware and current figures are in `docs/scale.md`. Every number here is from a single run. All runs
-together used about 800 core-hours.
+together used 794 core-hours.
 
 ## The runner
 
@@ -32,6 +32,7 @@ Nothing broke. The first four runs had no cap, and used builds from before the d
 | Long haul | 728 s | 2,307 Mbit/s | 1.04 | 1.008 |
 | Loss | 599 s | | 0.86 | 1.007 |
 | Long haul, capped at 1,600 Mbit/s | 1,121 s | not measured | 1.12 of the cap | 1.009 |
+| Loss, capped likewise | 1,041 s | 1,530 Mbit/s | 1.04 of the cap | 1.015 |
 
 The rehearsal's newcomer received only 80 MB in its first 8 s, because the 29 nodes on each core were starting too.
 
@@ -149,6 +150,7 @@ on 1,000 machines had a violation, with 1,000 newcomers together. No test on one
 - **The tail on 1,000 machines.** With the power loss, half of the newcomers were ready by 134 s and the last at 198 s, while the honest caps were mostly
   idle from about 140 s on. The slowest had received a third of history by then. Some joiner machines were still saturated, but the cause is not confirmed.
 - **Sharing on a slow uplink.** In the simulated tenth, newcomers with 1 Mbit/s took 166 s before joiners shared symbols and servers probed, and 304 and 272 s with
-  two later builds. In the first of those their own uplinks were full, and the honest ones 41 to 57% used. With 2 Mbit/s they take 176 s.
+  two later builds. In the first of those their own uplinks were full, and the honest ones 41 to 57% used. With 2 Mbit/s they took 176 s. After the
+  later changes to the probes, 1 Mbit/s gives 221 s.
 
 A simulation of all 8,000 nodes reached 166 virtual seconds in 33 minutes on 6 threads of a loaded machine, and was stopped.
