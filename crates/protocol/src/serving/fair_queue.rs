@@ -39,6 +39,10 @@ struct Flow {
     charged_bytes: u64,
     /// The virtual time, in bytes, at which the flow's next request starts.
     start_tag: u64,
+    /// The virtual time at which its last served request ended.
+    finish_tag: u64,
+    /// Whether a request was refused since then.
+    is_refused: bool,
     client_count: usize,
 }
 
@@ -74,13 +78,14 @@ impl FairQueue {
     }
 
     pub(super) fn push(&mut self, connection: ConnectionId, flow_id: FlowId, request: QueuedRequest) {
+        let credit_bytes = self.compute_credit_bytes(flow_id, &request);
         let flow = self.flows.entry(flow_id).or_default();
         let client = self.clients.entry(connection).or_insert_with(|| {
             flow.client_count += 1;
             Client { flow: flow_id, request_count: 0 }
         });
         if flow.requests.is_empty() {
-            flow.start_tag = flow.start_tag.max(self.virtual_time);
+            flow.start_tag = flow.start_tag.max(self.virtual_time.saturating_sub(credit_bytes));
             self.order.insert((flow.start_tag, flow_id));
         }
         client.request_count += 1;
@@ -88,6 +93,17 @@ impl FairQueue {
         self.queued_bytes += request.estimated_bytes;
         self.request_count += 1;
         flow.requests.push_back((connection, request));
+    }
+
+    /// How far a flow's start may lag behind the virtual time. A refused flow keeps its position until it ties with
+    /// the flows of the largest share. Otherwise it would always finish last, and a short queue would never hold it.
+    fn compute_credit_bytes(&self, flow_id: FlowId, request: &QueuedRequest) -> u64 {
+        if !self.flows.get(&flow_id).is_some_and(|flow| flow.is_refused && flow.requests.is_empty()) {
+            return 0;
+        }
+        let waiting = self.order.iter().filter_map(|(_, flow_id)| self.flows[flow_id].requests.front());
+        let min_bytes = waiting.map(|(_, request)| request.charged_bytes).min();
+        min_bytes.map_or(0, |min_bytes| request.charged_bytes.saturating_sub(min_bytes))
     }
 
     /// Takes the least served flow's oldest request from a client for which `is_eligible` holds.
@@ -103,21 +119,25 @@ impl FairQueue {
         self.virtual_time = self.virtual_time.max(start_tag);
         let flow = self.flows.get_mut(&flow_id)?;
         // A flow that was not eligible for a while keeps no credit from that time.
-        flow.start_tag = self.virtual_time + request.charged_bytes;
+        flow.finish_tag = self.virtual_time + request.charged_bytes;
+        (flow.start_tag, flow.is_refused) = (flow.finish_tag, false);
         if self.order.remove(&(start_tag, flow_id)) {
             self.order.insert((flow.start_tag, flow_id));
         }
         Some((connection, request))
     }
 
-    /// Takes a request of the flow that would finish last; of equal flows, of that of `newest`. Within the
-    /// flow, it takes the newest request of the client that has the most.
+    /// Takes a request of the flow that would finish last; of equal flows, of the one that was served last, and
+    /// then of that of `newest`. Within the flow, it takes the newest request of the client that has the most.
     pub(super) fn pop_last(&mut self, newest: ConnectionId) -> Option<(ConnectionId, QueuedRequest)> {
         let newest_flow = self.clients.get(&newest).map(|client| client.flow);
-        let &(_, flow_id) = self.order.iter().max_by_key(|(start_tag, flow_id)| {
-            (start_tag + self.flows[flow_id].charged_bytes, Some(*flow_id) == newest_flow)
+        let &(_, flow_id) = self.order.iter().max_by_key(|(_, flow_id)| {
+            let flow = &self.flows[flow_id];
+            (flow.start_tag + flow.charged_bytes, flow.finish_tag, Some(*flow_id) == newest_flow)
         })?;
-        let requests = self.flows[&flow_id].requests.iter().enumerate();
+        let flow = self.flows.get_mut(&flow_id)?;
+        flow.is_refused = true;
+        let requests = flow.requests.iter().enumerate();
         let (index, _) =
             requests.max_by_key(|(_, (connection, _))| self.clients[connection].request_count)?;
         self.remove_at(flow_id, index)
@@ -163,5 +183,40 @@ impl FairQueue {
             self.order.remove(&(flow.start_tag, flow_id));
         }
         Some((connection, request))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MAX_REQUEST_COUNT: usize = 3;
+
+    fn push_request(queue: &mut FairQueue, connection: ConnectionId, charged_bytes: u64) {
+        let request = Request::RepairList { epoch: 0 };
+        let queued = QueuedRequest { id: RequestId(0), request, estimated_bytes: 4, charged_bytes };
+        queue.push(connection, FlowId::Connection(connection), queued);
+        if queue.get_request_count() > MAX_REQUEST_COUNT {
+            queue.pop_last(connection);
+        }
+    }
+
+    #[test]
+    fn short_queue_gives_a_client_half_of_its_share_beside_greedy_ones_with_four_shares() {
+        let client = ConnectionId(0);
+        for greedy_count in [3, 40] {
+            let (mut queue, mut served_count) = (FairQueue::default(), 0);
+            for step in 0..100 * (4 * greedy_count + 1) {
+                (1..=greedy_count).for_each(|index| push_request(&mut queue, ConnectionId(index), 1));
+                if step % 3 == 0 && queue.get_client_request_count(client) == 0 {
+                    push_request(&mut queue, client, 4);
+                }
+                served_count += u32::from(queue.pop_next(|_| true).unwrap().0 == client);
+            }
+            assert!(
+                (50..=100).contains(&served_count),
+                "{served_count} of 100 beside {greedy_count} clients"
+            );
+        }
     }
 }

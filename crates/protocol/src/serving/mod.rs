@@ -333,7 +333,8 @@ impl ServeQueue {
             client.round_trip_time + REBUILDING_BACKLOG_TIME
         } else {
             // Distant or overloaded clients reply late behind any backlog.
-            (client.round_trip_time + BACKLOG_TIME).max(self.backlog.get_base_delay() + MIN_BACKLOG_TIME)
+            let base_delay = self.backlog.get_base_delay();
+            (client.round_trip_time + BACKLOG_TIME).max(base_delay + base_delay.max(MIN_BACKLOG_TIME))
         };
         self.backlog.add_response(now, connection, byte_count, target_delay)
     }
