@@ -91,3 +91,9 @@ Before the last changes to scheduling and serving, the slowest newcomer on an id
 | --- | --- | --- | --- |
 | `home-link.toml` | 37.6 (37.3–37.6) s | 38.0 (37.9–39.4) s | 1.040 |
 | `poison.toml` | 19.5 (19.2–19.6) s | 20.9 (19.4–20.9) s | 1.032 |
+
+One run each, on a shared machine:
+
+- `stampede.toml`, before the serve queue had probes and joiners shared symbols: the newcomers' p99 was 68.7 s, 2.10 times
+  the limit, and returning nodes took 32.1 s (p50) to 46.7 s, with the 32 cores 94% busy.
+- `stampede-quarter.toml` did not finish in 120 s on 20 cores with a load average above 500. On 32 idle cores it takes 37 s.
