@@ -73,3 +73,9 @@ unsynced frames, the truncation after a failed append) were removed one at a tim
 eight. They missed the truncation, because no body of the workload imitated a frame, and the sync of a killed
 process's bodies, because the workload wrote them all again. Each now has its own test, which fails without
 that step.
+
+## Earlier figures of the long chain
+
+`cistern-long-chain` first measured a header sync of 5.7 (5.5–5.9) s, 0.64 (0.21–0.97) s from a node's start until a peer had
+verified headers, and an idle peak of 21.7 (21.3–21.8) MiB. The figures on [the performance page](../docs/performance.md)
+alternated with commit `d04f5c1`, which took 6.0 (5.6–6.5) s, 0.27 (0.22–0.29) s and 21.1 (20.5–21.4) MiB. The ranges overlap.
