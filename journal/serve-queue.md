@@ -110,11 +110,27 @@ twice its delay. Each cell is the slowest newcomer and the slowest returning nod
 | Version | 24 servers of 3 Mbit/s | `stampede-quarter.toml` | Joiners 900 ms away | 2 s away |
 | --- | --- | --- | --- | --- |
 | Late replies ignored | 28.8, 21.8 | 37.9, 15.9 | 76.9, 42.5 | 111.0, 74.4 |
-| They extend the timeout (chosen) | 26.0, 12.9 | 36.3, 14.7 | 74.6, 44.2 | 184.4, 95.9 |
-| And only a backlog that starts at a reply measures the base delay | not recorded | 35.8, 14.7 | 91.5, 45.1 | 183.0, 93.6 |
+| They extend the timeout | 26.0, 12.9 | 36.3, 14.7 | 74.6, 44.2 | 184.4, 95.9 |
+| And the target is at least twice the base delay (chosen) | 25.9, 13.3 | 36.0, 15.7 | 72.9, 41.5 | 130.9, 82.3 |
+| Instead, only a backlog that starts at a reply measures the base delay | not recorded | 35.8, 14.7 | 91.5, 45.1 | 183.0, 93.6 |
 
 The last row is more exact, but its window first shrinks to the minimum and then grows by little in each long round trip.
-The chosen one has that cost only where every reply takes over 1.5 s.
+The second has that cost where every reply takes over 1.5 s, and doubling the base delay removes most of it.
+
+### Larger shares starved a newcomer
+
+Fuzz seed 177 took 240 s for 45 MB from 14 servers. Of 289 droplet requests in one minute, 262 were refused as busy. A queue of
+three requests refuses the one that would finish last. Three greedy clients claimed 4 shares each, so that was always the
+newcomer's, and each new request started again from the current virtual time. Cells are as above, with the newcomers' p99:
+
+| Rule | `stampede.toml` | `stampede-quarter.toml` | `simulated/stampede-greedy.toml` | Tests |
+| --- | --- | --- | --- | --- |
+| Refuse the request that would finish last | 36.2, 9.9 | 36.0, 15.7 | not run | Seed 177 fails |
+| The one that would start last | 35.7, 15.6 | 35.9, 18.3 | 43.1, 23.1 | Returning nodes gain too little from their shares |
+| Finish last, and a refused flow keeps its position by up to one request | not run | not run | not run | Clients that never read displace a fast one |
+| The same, only until it ties with the largest share (chosen) | 36.5, 10.2 | 36.0, 15.6 | 44.9, 19.0 | Pass |
+
+With the chosen rule the newcomer gets at least half of its share in a model of the queue alone.
 
 ## Fair queueing against a few clients at a time
 

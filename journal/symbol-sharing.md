@@ -39,3 +39,6 @@ Sharing is on. With thin uplinks it gains 3% although it moves 6% of the bytes, 
   37.3 and 37.0 s. A modem's queue is first-in first-out, which the simulator and the shaper do not model, so 50 ms was chosen.
 - Where the joiners' downlinks are the limit, sharing gains nothing and still uses their uplinks. With 1,200 stored nodes
   of `40000-nodes.toml` and 60 joiners the median was 25.6 s before and 25.4 s after, and a newcomer sent 26 MB instead of 24.
+- With uplinks of 1 Mbit/s (`simulated/stampede-rehearsal.toml --tick-ms 10`), the p99 of newcomers and of returning nodes is 191 and
+  224 s with sharing, and 197 and 192 s without. Offering nothing while replies behind a minimal backlog take over 400 ms gave 188 and
+  218 s, and was dropped.

@@ -114,3 +114,8 @@ A node with no peers had 8.4 MiB resident and had used 6 ms of CPU on its main t
   handshake now checks the record type first.
 - The first baseline measured 0.23 s/GB. Its connections had filled an unbounded channel while the other handshakes ran,
   before the clock started.
+
+## The transport alone
+
+Before the buffers were aligned, `cargo bench -p cistern-node --bench transport` gave 0.43 (0.42–0.45) CPU s/GB for receiving and
+0.61 (0.57–0.62) for sending, as medians of three runs while other benchmarks ran on other cores.
