@@ -83,7 +83,7 @@ accesses and unmaps its pages every 8 MiB.
 
 ## Second round
 
-`experiments/profile_rebuild.py` gives CPU time by thread. The idle machines of this round were all **AMD Zen 3** (AVX2,
+`experiments/profile_rebuild.py` gives CPU time by thread. The idle machines were all **AMD Zen 3** (AVX2,
 no AVX-512), so their figures do not compare with those above. The loaded machine was Zen 5. Variants were switched by
 environment variables in one binary; each row compares runs on one machine. Equal runs differed by up to 10%, so only the
 first three gains are resolved.

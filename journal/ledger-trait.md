@@ -47,7 +47,8 @@ The best options save about a quarter of the signature time, about 1 s in a sync
 hand-written signature verification. Batch verification can also disagree with single verification on
 signatures that a validator crafts, so one validator could make honest nodes ban each other. Skipping
 checkpoint certificates has the same flaw: a node would serve a certificate that it never checked. The
-remaining option is to verify certificates on several cores; it is not built.
+remaining option is to verify certificates on several cores; it is not built. A later change batches only
+the certificates that a node does not store or serve ([import](import.md)).
 
 ## Range proofs
 

@@ -36,3 +36,8 @@ to 359. One of the latter was not ready within the scenario's 120 s, like the ru
 
 A barrier that stops all decode threads until a close has run would need no protocol change. It would also stop them behind a
 long solve when memory is plentiful.
+
+## A slow consumer
+
+On an earlier build, `fat-pipe.toml` with 1.4 GB of history and a limit of 384 MiB peaked at 343 MiB, and at 342 MiB with a
+consumer that read 0.08 GB/s (medians of three runs).
