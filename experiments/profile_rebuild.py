@@ -18,8 +18,11 @@ SAMPLE_INTERVAL_S = 0.05
 # perf opens a descriptor for each thread and core.
 MAX_RECORDED_COUNT = 16
 
+# The name, user seconds, kernel seconds and context switch count of each thread, by thread id.
+ThreadSamples = dict[str, tuple[str, float, float, int]]
 
-def list_group_pids(runner_pid, group):
+
+def list_group_pids(runner_pid: int, group: str) -> list[str]:
     pids = []
     for path in pathlib.Path(f"/proc/{runner_pid}/task").glob("*/children"):
         try:
@@ -31,7 +34,7 @@ def list_group_pids(runner_pid, group):
     return pids
 
 
-def sample_threads(runner_pid, pids, samples):
+def sample_threads(runner_pid: int, pids: list[str], samples: ThreadSamples) -> None:
     """Stores the name, user seconds, kernel seconds and context switches of each live thread in `samples`."""
     for pid in pids:
         try:
@@ -50,8 +53,8 @@ def sample_threads(runner_pid, pids, samples):
             continue
 
 
-def format_threads(samples, initial_samples, gigabytes):
-    totals = collections.defaultdict(lambda: [0, 0, 0])
+def format_threads(samples: ThreadSamples, initial_samples: ThreadSamples, gigabytes: float) -> str:
+    totals: dict[str, list[float]] = collections.defaultdict(lambda: [0, 0, 0])
     for thread_id, (name, *values) in samples.items():
         _, *initial_values = initial_samples.get(thread_id, (name, 0, 0, 0))
         for index in range(3):
@@ -63,7 +66,7 @@ def format_threads(samples, initial_samples, gigabytes):
     )
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser()
     parser.add_argument("--perf", nargs=2, metavar=("GROUP", "FILE"))
     parser.add_argument("binary")
@@ -76,7 +79,9 @@ def main():
         while runner.poll() is None and not (newcomer_pids := list_group_pids(runner.pid, "newcomer")[:1]):
             time.sleep(SAMPLE_INTERVAL_S)
         server_pids = list_group_pids(runner.pid, "honest")
-        newcomer_samples, server_samples, initial_server_samples = {}, {}, {}
+        newcomer_samples: ThreadSamples = {}
+        server_samples: ThreadSamples = {}
+        initial_server_samples: ThreadSamples = {}
         sample_threads(runner.pid, server_pids, initial_server_samples)
         if arguments.perf:
             group, path = arguments.perf
