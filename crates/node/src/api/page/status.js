@@ -1,6 +1,8 @@
 // Polls /v1/status and renders it. Each section of index.html has one function in RENDERERS.
 // Status text can quote peers, so it reaches the page only through `textContent`.
 
+/** @import { Counter, Coverage, CoverageRow, PeerReport, Sample, Status } from "./types" */
+
 const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 5000;
 const MAX_SAMPLE_COUNT = 120;
@@ -11,21 +13,27 @@ const STORAGE_CAP_EXTRA_BYTES = 2 ** 20;
 
 const RENDERERS = [renderReadiness, renderProgress, renderThroughput, renderStorage, renderCoverage, renderPeers];
 
-// The byte counters of recent statuses, oldest first.
+/** @type {Sample[]} The byte counters of recent statuses, oldest first. */
 const samples = [];
-// The response of /v1/coverage, and the status values for which it was fetched.
+/**
+ * The response of /v1/coverage, and the status values for which it was fetched.
+ * @type {{ report: Coverage | null, version: string | null }}
+ */
 const coverage = { report: null, version: null };
 
+/** @param {number} byteCount */
 function formatBytes(byteCount) {
   const units = ["B", "kB", "MB", "GB", "TB", "PB"];
   const exponent = Math.min(Math.floor(Math.log10(Math.max(byteCount, 1)) / 3), units.length - 1);
   return `${(byteCount / 1000 ** exponent).toFixed(exponent === 0 ? 0 : 1)} ${units[exponent]}`;
 }
 
+/** @param {number | null} count */
 function formatCount(count) {
   return count === null ? "none" : count.toLocaleString("en");
 }
 
+/** @param {number} seconds */
 function formatDuration(seconds) {
   if (seconds < 90) return `${Math.ceil(seconds)} s`;
   if (seconds < 90 * 60) return `${Math.round(seconds / 60)} min`;
@@ -33,44 +41,66 @@ function formatDuration(seconds) {
   return `${(seconds / 86400).toFixed(1)} days`;
 }
 
+/** @param {string} id */
 function getElement(id) {
-  return document.getElementById(id);
+  return /** @type {HTMLElement} */ (document.getElementById(id));
 }
 
+/**
+ * @param {string} tag
+ * @param {string} [text]
+ */
 function createElement(tag, text = "") {
   return Object.assign(document.createElement(tag), { textContent: text });
 }
 
-// Unchanged nodes stay in place, so that a selection survives a poll.
+/**
+ * Unchanged nodes stay in place, so that a selection survives a poll.
+ * @param {string} id
+ * @param {Node[]} children
+ */
 function setChildren(id, children) {
   const parent = getElement(id);
+  /** @type {(child: Node, index: number) => boolean} */
   const isSame = (child, index) => child.isEqualNode(parent.childNodes[index]);
   if (children.length !== parent.childNodes.length || !children.every(isSame))
     parent.replaceChildren(...children);
 }
 
+/**
+ * @param {string} id
+ * @param {string} text
+ */
 function setText(id, text) {
   setChildren(id, [document.createTextNode(text)]);
 }
 
+/**
+ * @param {string} id
+ * @param {Record<string, string | number>} facts
+ */
 function setFacts(id, facts) {
-  const createPair = ([label, value]) => [createElement("dt", label), createElement("dd", value)];
+  /** @param {[string, string | number]} fact */
+  const createPair = ([label, value]) => [createElement("dt", label), createElement("dd", String(value))];
   setChildren(id, Object.entries(facts).flatMap(createPair));
 }
 
+/** @param {Status} status */
 function recordSample({ verified_bytes, downloaded_bytes, uploaded_bytes }) {
   // The counters start at 0 when the node restarts.
-  if (downloaded_bytes < samples.at(-1)?.downloaded_bytes) samples.length = 0;
+  if (downloaded_bytes < (samples.at(-1)?.downloaded_bytes ?? 0)) samples.length = 0;
   samples.push({ timeMs: performance.now(), verified_bytes, downloaded_bytes, uploaded_bytes });
   if (samples.length > MAX_SAMPLE_COUNT) samples.shift();
 }
 
-function computeRate(counter, first = samples.at(-RATE_SAMPLE_COUNT) ?? samples[0], last = samples.at(-1)) {
+/** @param {Counter} counter */
+function computeRate(counter, first = samples.at(-RATE_SAMPLE_COUNT) ?? samples[0], last = samples[samples.length - 1]) {
   return first === last ? 0 : ((last[counter] - first[counter]) * 1000) / (last.timeMs - first.timeMs);
 }
 
+/** @param {Status} status */
 function listWarnings(status) {
-  return [
+  return /** @type {string[]} */ ([
     status.local_error && `Fault of this host: ${status.local_error}`,
     status.unavailable_height !== null &&
       `The block at height ${formatCount(status.unavailable_height)} is unavailable. The node keeps trying.`,
@@ -79,9 +109,15 @@ function listWarnings(status) {
     status.tail_alarm && `Growing tail: ${status.tail_alarm}.`,
     status.is_dialable === false &&
       "Peers cannot dial this node, so its slice does not count as saved. Forward the port, or set --advertise.",
-  ].filter(Boolean);
+  ].filter(Boolean));
 }
 
+/**
+ * @param {"ready" | "not-ready" | "offline"} state
+ * @param {string} headline
+ * @param {string} reason
+ * @param {string[]} warnings
+ */
 function showState(state, headline, reason, warnings) {
   getElement("readiness").dataset.state = state;
   document.title = `${headline} - Cistern`;
@@ -93,12 +129,14 @@ function showState(state, headline, reason, warnings) {
   );
 }
 
+/** @param {Status} status */
 function renderReadiness(status) {
   setText("identity", `node ${status.node_key.slice(0, 12)} on ${status.listen_address}`);
   if (status.ready) showState("ready", "Ready", "Within 20 blocks of the tip.", listWarnings(status));
-  else showState("not-ready", "Not ready", status.not_ready_reason, listWarnings(status));
+  else showState("not-ready", "Not ready", /** @type {string} */ (status.not_ready_reason), listWarnings(status));
 }
 
+/** @param {Status} status */
 function renderProgress(status) {
   const fraction = status.sealed_bytes === 0 ? 0 : 1 - status.remaining_bytes / status.sealed_bytes;
   const percent = Math.floor(fraction * 1000) / 10;
@@ -110,7 +148,7 @@ function renderProgress(status) {
     "progress-headline",
     status.sealed_bytes === 0 ? "None yet" : `${percent}% of ${formatBytes(status.sealed_bytes)}`,
   );
-  getElement("progress-bar").value = fraction;
+  /** @type {HTMLProgressElement} */ (getElement("progress-bar")).value = fraction;
   setFacts("progress-facts", {
     "Time left": timeLeft,
     "Header height": formatCount(status.header_height),
@@ -120,11 +158,13 @@ function renderProgress(status) {
   });
 }
 
+/** @param {Status} status */
 function renderThroughput(status) {
   const rates = samples
     .slice(1)
     .map((sample, index) => computeRate("verified_bytes", samples[index], sample));
   const maxRate = Math.max(1, ...rates);
+  /** @type {(rate: number, index: number) => string} */
   const formatPoint = (rate, index) =>
     `${(100 * index) / Math.max(1, rates.length - 1)},${95 - (90 * rate) / maxRate}`;
   getElement("throughput-line").setAttribute("points", rates.map(formatPoint).join(" "));
@@ -138,6 +178,7 @@ function renderThroughput(status) {
   });
 }
 
+/** @param {Status} status */
 function renderStorage(status) {
   // The status does not size the tail, so each unsaved epoch and the open one count as an epoch of mean size.
   const meanEpochBytes = status.sealed_bytes / Math.max(1, status.sealed_epoch_count);
@@ -145,7 +186,7 @@ function renderStorage(status) {
   const capBytes = sliceCapBytes + (status.unsaved_epoch_count + 1) * meanEpochBytes;
   const hasCap = status.sealed_epoch_count > 0;
   setText("storage-headline", formatBytes(status.stored_bytes));
-  getElement("storage-bar").value = hasCap ? status.stored_bytes / capBytes : 0;
+  /** @type {HTMLMeterElement} */ (getElement("storage-bar")).value = hasCap ? status.stored_bytes / capBytes : 0;
   setFacts("storage-facts", {
     "Cap (1.5% of history)": hasCap ? formatBytes(sliceCapBytes) : "none yet",
     "Cap with the tail": hasCap ? `about ${formatBytes(capBytes)}` : "none yet",
@@ -155,36 +196,46 @@ function renderStorage(status) {
   });
 }
 
+/**
+ * @param {CoverageRow} row
+ * @param {Coverage} report
+ */
 function getCoverageLevel(row, report) {
   if (row.is_raw) return "raw";
   if (row.live_slice_count === null) return "unknown";
-  if (row.margin < 0) return "bad";
+  if ((row.margin ?? 0) < 0) return "bad";
   return row.live_slice_count < report.alarm_slice_count ? "warning" : "good";
 }
 
+/** @param {CoverageRow} row */
 function describeCoverageRow(row) {
   if (row.live_slice_count === null) return `Epoch ${row.epoch}: not audited yet`;
   const basis = row.is_sampled ? "sampled" : "estimated";
   return `Epoch ${row.epoch} (${basis}): ${row.live_slice_count} slices, margin ${row.margin}, ${row.rarest_symbol_holder_count} holders of the rarest symbol`;
 }
 
+/** @param {Coverage} report */
 function describeAudit({ audit, repair_epoch_count }) {
   if (audit === null) return "The node audits a random epoch every few hours; `cistern coverage --audit` does so now.";
   const age = formatDuration(Math.max(0, Date.now() - audit.finished_unix_ms) / 1000);
   return `Epoch ${formatCount(audit.epoch)} was sampled ${age} ago: ${audit.failed_holder_count} of ${audit.claimed_holder_count} holders failed. Other epochs are estimated from the holders that passed. Epochs repaired here: ${formatCount(repair_epoch_count)}.`;
 }
 
+/** @param {Status} status */
 function renderCoverage(status) {
-  const { report } = coverage;
-  const margin = `${status.coverage_margin > 0 ? "+" : ""}${status.coverage_margin}`;
+  // `pollStatus` awaits `refreshCoverage` before it renders, so `report` is not null.
+  const report = /** @type {Coverage} */ (coverage.report);
+  const margin = `${(status.coverage_margin ?? 0) > 0 ? "+" : ""}${status.coverage_margin}`;
   const prefix = report.audit?.has_reached_target ? "At least " : "";
   let headline = `${prefix}${status.live_slice_count} live slices, margin ${margin}`;
   if (status.live_slice_count === null) headline = report.audit ? "All audited epochs are held raw" : "No audit yet";
   setText("coverage-headline", headline);
   setText("coverage-summary", describeAudit(report));
   getElement("coverage-figure").hidden = report.rows.length === 0;
-  const maxCount = Math.max(report.alarm_slice_count, ...report.rows.map((row) => row.live_slice_count));
+  const maxCount = Math.max(report.alarm_slice_count, ...report.rows.map((row) => row.live_slice_count ?? 0));
+  /** @param {number} count */
   const formatHeight = (count) => `${(100 * count) / maxCount}%`;
+  /** @param {CoverageRow} row */
   const createBar = (row) => {
     const bar = Object.assign(createElement("div"), { title: describeCoverageRow(row) });
     bar.dataset.level = getCoverageLevel(row, report);
@@ -200,6 +251,10 @@ function renderCoverage(status) {
   );
 }
 
+/**
+ * @param {PeerReport} peer
+ * @param {string} result
+ */
 function createPeerRow(peer, result) {
   const row = createElement("tr");
   row.append(
@@ -208,6 +263,7 @@ function createPeerRow(peer, result) {
   return row;
 }
 
+/** @param {Status} status */
 function renderPeers(status) {
   const bannedKeys = new Set(status.banned_peers.map((peer) => peer.key));
   const disconnectedPeers = status.dropped_peers.filter((peer) => !bannedKeys.has(peer.key));
@@ -219,7 +275,7 @@ function renderPeers(status) {
     true: `peers can dial ${status.advertised_address ?? "this node"}`,
     false: "peers cannot dial this node",
     null: "not yet dialed by a peer",
-  }[status.is_dialable];
+  }[String(status.is_dialable)];
   setText(
     "peers-headline",
     `${formatCount(status.connected_peer_count)} connected, ${formatCount(status.banned_peer_count)} banned`,
@@ -232,6 +288,7 @@ function renderPeers(status) {
   setChildren("dropped-peer-rows", rows);
 }
 
+/** @param {string} path */
 async function fetchJson(path) {
   const response = await fetch(path, {
     cache: "no-store",
@@ -242,7 +299,10 @@ async function fetchJson(path) {
   return body;
 }
 
-// The report is costly for the node, so it is fetched only when it may have changed.
+/**
+ * The report is costly for the node, so it is fetched only when it may have changed.
+ * @param {Status} status
+ */
 async function refreshCoverage({ audit_count, sealed_epoch_count, unsaved_epoch_count, repair_epoch_count }) {
   const version = [audit_count, sealed_epoch_count, unsaved_epoch_count, repair_epoch_count].join();
   if (version !== coverage.version) Object.assign(coverage, { report: await fetchJson("v1/coverage"), version });
@@ -250,6 +310,7 @@ async function refreshCoverage({ audit_count, sealed_epoch_count, unsaved_epoch_
 
 async function pollStatus() {
   try {
+    /** @type {Status} */
     const status = await fetchJson("v1/status");
     recordSample(status);
     await refreshCoverage(status);
@@ -258,7 +319,7 @@ async function pollStatus() {
     showState(
       "offline",
       "No response",
-      `Cannot read the node's status (${error.message}). The values below are old.`,
+      `Cannot read the node's status (${/** @type {Error} */ (error).message}). The values below are old.`,
       [],
     );
   }

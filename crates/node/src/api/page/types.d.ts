@@ -1,0 +1,77 @@
+// The response fields that status.js reads. ../openapi.json defines and describes them.
+
+export interface Status {
+  ready: boolean;
+  not_ready_reason: string | null;
+  header_height: number | null;
+  delivered_height: number | null;
+  saved_height: number | null;
+  unavailable_height: number | null;
+  history_verification: "bodies" | "manifests" | "incomplete";
+  history_verified: boolean;
+  slice_id: number;
+  sealed_epoch_count: number;
+  slice_epoch_count: number;
+  unsaved_epoch_count: number;
+  tail_alarm: string | null;
+  audit_count: number;
+  live_slice_count: number | null;
+  coverage_margin: number | null;
+  coverage_alarm: string | null;
+  repair_epoch_count: number;
+  sealed_bytes: number;
+  remaining_bytes: number;
+  verified_bytes: number;
+  stored_bytes: number;
+  downloaded_bytes: number;
+  uploaded_bytes: number;
+  local_error: string | null;
+  node_key: string;
+  listen_address: string;
+  advertised_address: string | null;
+  is_dialable: boolean | null;
+  last_seed_error: string | null;
+  connected_peer_count: number;
+  outbound_peer_count: number;
+  known_address_count: number;
+  banned_peer_count: number;
+  banned_peers: PeerReport[];
+  dropped_peers: PeerReport[];
+}
+
+export interface PeerReport {
+  key: string;
+  address: string;
+  reason: string;
+}
+
+export interface Coverage {
+  repair_epoch_count: number;
+  min_saved_slices: number;
+  alarm_slice_count: number;
+  audit: Audit | null;
+  rows: CoverageRow[];
+}
+
+export interface Audit {
+  epoch: number;
+  finished_unix_ms: number;
+  has_reached_target: boolean;
+  claimed_holder_count: number;
+  failed_holder_count: number;
+}
+
+export interface CoverageRow {
+  last_epoch: number;
+  epoch: number;
+  is_sampled: boolean;
+  is_raw: boolean;
+  live_slice_count: number | null;
+  rarest_symbol_holder_count: number | null;
+  margin: number | null;
+}
+
+export type Counter = "verified_bytes" | "downloaded_bytes" | "uploaded_bytes";
+
+/** The byte counters of one status, and `performance.now()` at its arrival. */
+export type Sample = Pick<Status, Counter> & { timeMs: number };
