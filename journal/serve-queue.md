@@ -130,7 +130,8 @@ newcomer's, and each new request started again from the current virtual time. Ce
 | Finish last, and a refused flow keeps its position by up to one request | not run | not run | not run | Clients that never read displace a fast one |
 | The same, only until it ties with the largest share (chosen) | 36.5, 10.2 | 36.0, 15.6 | 44.9, 19.0 | Pass |
 
-With the chosen rule the newcomer gets at least half of its share in a model of the queue alone.
+In a model of the queue alone, a newcomer got at least 80% of its share with the second rule, and 69% with the third. A refused
+flow first waits for the virtual time to advance, so the test of the chosen rule requires only half.
 
 ## Fair queueing against a few clients at a time
 
