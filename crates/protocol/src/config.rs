@@ -5,7 +5,7 @@ use std::ops::Range;
 use cistern_code::{EpochSummary, SliceId};
 use cistern_ledger::{ChainId, CodingParameters};
 
-use crate::coverage::CoverageConfig;
+use crate::durability::coverage::CoverageConfig;
 use crate::job::Inventory;
 use crate::message::Tip;
 use crate::peering::PeeringConfig;

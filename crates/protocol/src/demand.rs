@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use crate::context::Context;
-use crate::coverage::get_checked_holder_count;
+use crate::durability::coverage::get_checked_holder_count;
 use crate::ids::ConnectionId;
 use crate::peering::Demand;
 use crate::transfer::Peer;

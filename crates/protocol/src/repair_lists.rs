@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use cistern_code::{DropletId, SLICE_DROPLET_COUNT};
 
 use crate::context::Context;
-use crate::coverage::MAX_REPAIR_DROPLET_COUNT;
+use crate::durability::coverage::MAX_REPAIR_DROPLET_COUNT;
 use crate::ids::ConnectionId;
 use crate::message::Request;
 use crate::transfer::{PendingRequest, Requester};

@@ -3,7 +3,7 @@
 use cistern_code::SliceId;
 use serde::{Deserialize, Serialize};
 
-use crate::coverage::CoverageStatus;
+use crate::durability::coverage::CoverageStatus;
 use crate::peering::PeeringStatus;
 
 /// How a node has verified sealed history.

@@ -3,9 +3,9 @@
 use std::ops::Range;
 
 use super::Protocol;
-use crate::coverage::CoverageSnapshot;
 use crate::demand::PeerNeed;
-use crate::saving::ChallengeProgress;
+use crate::durability::challenge::ChallengeProgress;
+use crate::durability::coverage::CoverageSnapshot;
 
 impl Protocol {
     /// Starts an audit of the sealed `epoch`, or of a random one, as soon as the node fetches no history.

@@ -15,7 +15,7 @@ use super::probe::Prober;
 use super::ripple::Ripple;
 use super::stall::Stall;
 use crate::context::Context;
-use crate::holders::Holder;
+use crate::durability::evidence::Holder;
 use crate::ids::{ConnectionId, RequestId};
 use crate::job::Job;
 use crate::message::Request;

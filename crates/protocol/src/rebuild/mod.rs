@@ -20,7 +20,7 @@ use cistern_code::{Buffer, DecodeEvent, DropletId, SliceId, SolveResult};
 use self::fetch::{EpochFetch, Source};
 pub use self::policy::{Planner, RatedOffer, RebuildPolicy};
 use crate::context::Context;
-use crate::holders::has_enough_holders;
+use crate::durability::evidence::has_enough_holders;
 use crate::ids::ConnectionId;
 use crate::job::{Job, LocalError, OpenedDecoder};
 use crate::message::Request;

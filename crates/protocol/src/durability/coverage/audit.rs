@@ -11,7 +11,7 @@ use super::policy::get_audit_target_count;
 use super::report::AuditSummary;
 use super::sampling::{HolderIndex, SampleGraph};
 use crate::context::Context;
-use crate::holders::{Holder, HolderTally};
+use crate::durability::evidence::{Holder, HolderTally};
 use crate::ids::{ConnectionId, PeerKey, RequestId};
 use crate::message::Request;
 use crate::peering::Subnet;

@@ -11,7 +11,7 @@ use cistern_code::{Buffer, DropletId, SLICE_DROPLET_COUNT, SliceId};
 use rand::RngExt;
 
 use crate::context::Context;
-use crate::holders::{Holder, count_distinct_slices, has_enough_holders};
+use crate::durability::evidence::{Holder, count_distinct_slices, has_enough_holders};
 use crate::ids::{ConnectionId, RequestId};
 use crate::job::{Job, LocalError, Sample};
 use crate::message::Request;
