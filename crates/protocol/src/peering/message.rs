@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::record::{PeerRecord, RecordFilter};
 
 /// The protocol versions that this build speaks.
-pub const PROTOCOL_VERSIONS: RangeInclusive<u16> = 1..=1;
+pub const PROTOCOL_VERSIONS: RangeInclusive<u16> = 2..=2;
 
 /// The largest number of records in [`PeeringMessage::Records`].
 pub const MAX_RECORDS_PER_MESSAGE: usize = 512;

@@ -55,7 +55,7 @@ fn genesis_mismatch_is_named_on_both_sides() {
 
 #[test]
 fn version_ranges_must_overlap() {
-    for (versions, expected_peer_count) in [(1..=9, 1), (2..=9, 0)] {
+    for (versions, expected_peer_count) in [(1..=9, 1), (1..=1, 0), (3..=9, 0)] {
         let mut network = create_pair();
         network.nodes[1].rewrite = Some(Box::new(move |message| {
             if let PeeringMessage::Hello(hello) = message {
