@@ -106,9 +106,9 @@ impl PeerDemand {
         });
         replaced.truncate(connected_count.div_ceil(connections_per_replacement));
         if !is_short {
-            let earned_count =
+            let accrued_count =
                 context.verified_bytes / (DROPLETS_PER_REPLACEMENT * get_droplet_bytes(context));
-            let credit_count = INITIAL_REPLACEMENT_COUNT + earned_count - self.paid_count;
+            let credit_count = INITIAL_REPLACEMENT_COUNT + accrued_count - self.paid_count;
             replaced.truncate(1 + credit_count as usize);
             self.paid_count += replaced.len().saturating_sub(1) as u64;
         }

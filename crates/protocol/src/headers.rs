@@ -24,7 +24,7 @@ const MAX_LOOKAHEAD_HEIGHTS: u64 = 32 * MAX_HEADERS_PER_REQUEST;
 /// The lookahead that each verified header adds.
 const LOOKAHEAD_GAIN: u64 = 8;
 /// The most requests on time at peers that are suspect or claim an implausible tip.
-const MAX_DOUBTFUL_COUNT: usize = 2;
+const MAX_SPECULATIVE_COUNT: usize = 2;
 /// The blocks by which a claimed tip may exceed what the local clock allows and still be plausible.
 const PLAUSIBLE_EXCESS_BLOCKS: u64 = 5;
 /// The most payload bytes that wait for earlier headers. Beyond it, such responses are discarded.
@@ -41,9 +41,9 @@ struct Response {
 
 #[derive(Debug, Default)]
 pub(crate) struct HeaderSync {
-    /// The requests that are on time and not doubtful. Their heights are not requested again.
+    /// The requests that are on time and not speculative. Their heights are not requested again.
     claims: BTreeMap<RequestId, Range<u64>>,
-    doubtful_requests: BTreeSet<RequestId>,
+    speculative_requests: BTreeSet<RequestId>,
     /// The lookahead beyond the minimum.
     extra_lookahead: u64,
     responses: Vec<Response>,
@@ -64,7 +64,7 @@ impl HeaderSync {
             && claimed.height == tip.height
             && claimed.id != tip.id
             && peer.estimate_latency_s(context.now.monotonic, 0, 0.0).is_some()
-            && peer.fork_probe_height.replace(tip.height) != Some(tip.height)
+            && peer.fork_check_height.replace(tip.height) != Some(tip.height)
         {
             send_request(context, connection, tip.height..tip.height + 1);
         }
@@ -88,7 +88,7 @@ impl HeaderSync {
     /// Lets a request's heights be requested from another peer.
     pub(crate) fn release_claim(&mut self, id: RequestId) {
         self.claims.remove(&id);
-        self.doubtful_requests.remove(&id);
+        self.speculative_requests.remove(&id);
         self.is_poll_due = true;
     }
 
@@ -167,18 +167,18 @@ impl HeaderSync {
             return None;
         }
         let max_next_height = get_max_plausible_next_height(context);
-        let is_doubtful = |peer: &Peer| peer.is_suspect() || peer.get_next_height() > max_next_height;
-        let admits_doubtful = self.doubtful_requests.len() < MAX_DOUBTFUL_COUNT;
+        let is_speculative = |peer: &Peer| peer.is_suspect() || peer.get_next_height() > max_next_height;
+        let admits_speculative = self.speculative_requests.len() < MAX_SPECULATIVE_COUNT;
         let connection = context.select_peer(byte_count, |peer| {
             let is_admitted =
-                peer.get_next_height() > heights.start && (admits_doubtful || !is_doubtful(peer));
-            is_admitted.then(|| is_doubtful(peer).into())
+                peer.get_next_height() > heights.start && (admits_speculative || !is_speculative(peer));
+            is_admitted.then(|| is_speculative(peer).into())
         })?;
         let peer = context.peers.get(connection)?;
-        let (end, is_doubtful) = (heights.end.min(peer.get_next_height()), is_doubtful(peer));
+        let (end, is_speculative) = (heights.end.min(peer.get_next_height()), is_speculative(peer));
         let id = send_request(context, connection, heights.start..end);
-        if is_doubtful {
-            self.doubtful_requests.insert(id);
+        if is_speculative {
+            self.speculative_requests.insert(id);
         } else {
             self.claims.insert(id, heights.start..end);
         }

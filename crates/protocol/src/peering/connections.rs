@@ -36,7 +36,7 @@ pub(super) struct Connection {
     pub is_dialable: bool,
     pub last_activity_at: Duration,
     pub ping_sent_at: Option<Duration>,
-    pub next_probe_at: Duration,
+    pub next_reachability_check_at: Duration,
     /// Orders peers by when they last supplied verified data; 0 if they never did.
     pub useful_sequence: u64,
     pub queries: QueryState,
@@ -55,7 +55,7 @@ impl Connection {
             observed_ip: None,
             last_activity_at: now,
             ping_sent_at: None,
-            next_probe_at: now,
+            next_reachability_check_at: now,
             useful_sequence: 0,
             queries: QueryState::new(now),
         }

@@ -1,4 +1,4 @@
-//! When and how many addresses to dial: seeds, the outbound target, probes and rotation.
+//! When and how many addresses to dial: seeds, the outbound target, queued dials and rotation.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -48,7 +48,7 @@ pub(super) struct Dialer {
     /// The start time and the address's source of each dial in progress.
     pub pending: BTreeMap<SocketAddr, (Duration, Source)>,
     /// Addresses to dial although their owners are connected.
-    queued_probes: BTreeSet<SocketAddr>,
+    queued_dials: BTreeSet<SocketAddr>,
     budget: TokenBucket,
     last_round_at: Duration,
     pub next_round_at: Duration,
@@ -61,7 +61,7 @@ impl Dialer {
     pub(super) fn new(now: Duration, max_outbound_count: usize) -> Self {
         Self {
             pending: BTreeMap::new(),
-            queued_probes: BTreeSet::new(),
+            queued_dials: BTreeSet::new(),
             budget: TokenBucket::new(now, max_outbound_count.saturating_mul(8)),
             last_round_at: now,
             next_round_at: now,
@@ -75,11 +75,11 @@ impl Dialer {
         self.next_round_at = self.next_round_at.min(self.last_round_at + MIN_ROUND_INTERVAL);
     }
 
-    /// Returns `false` if `max_queued_count` probes wait already.
-    pub(super) fn queue_probe(&mut self, address: SocketAddr, max_queued_count: usize) -> bool {
-        let has_capacity = self.queued_probes.len() < max_queued_count;
+    /// Returns `false` if `max_queued_count` dials wait already.
+    pub(super) fn queue_dial(&mut self, address: SocketAddr, max_queued_count: usize) -> bool {
+        let has_capacity = self.queued_dials.len() < max_queued_count;
         if has_capacity && !self.pending.contains_key(&address) {
-            self.queued_probes.insert(address);
+            self.queued_dials.insert(address);
             self.request_round();
         }
         has_capacity
@@ -108,7 +108,7 @@ impl Peering {
         self.dialer.next_round_at = Duration::MAX;
         let mut free_count = self.count_free_descriptors();
         while free_count > 0
-            && let Some(address) = self.dialer.queued_probes.pop_first()
+            && let Some(address) = self.dialer.queued_dials.pop_first()
         {
             self.start_dial(now, address, actions);
             free_count -= 1;
@@ -235,7 +235,7 @@ impl Peering {
             entry.is_attempted = true;
             entry.source
         });
-        self.dialer.queued_probes.remove(&address);
+        self.dialer.queued_dials.remove(&address);
         self.dialer.pending.insert(address, (now, source));
         actions.push(Action::Dial(address));
     }

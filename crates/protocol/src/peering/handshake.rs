@@ -43,7 +43,7 @@ impl Peering {
         let mut source = Source::Inbound;
         if is_outbound {
             source = self.dialer.finish_dial(address).unwrap_or(source);
-            self.finish_probes(address, Some(key));
+            self.finish_dial_back(address, Some(key));
         } else if key != self.key {
             self.reachability.note_inbound();
         }
@@ -73,7 +73,7 @@ impl Peering {
     pub(crate) fn handle_dial_failed(&mut self, now: Now, address: SocketAddr, cause: String) {
         let address = canonicalize_address(address);
         self.dialer.finish_dial(address);
-        self.finish_probes(address, None);
+        self.finish_dial_back(address, None);
         self.record_dial_failure(now.monotonic, address, &cause);
     }
 

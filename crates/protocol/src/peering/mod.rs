@@ -357,7 +357,7 @@ impl Peering {
         Ok(())
     }
 
-    /// The target leaves a sixteenth of the outbound limit for probes and rotation.
+    /// The target leaves a sixteenth of the outbound limit for queued dials and rotation.
     fn get_target_count(&self) -> usize {
         let limit = self.config.max_outbound_count - self.config.max_outbound_count / 16;
         self.demand.outbound_count.max(self.config.idle_outbound_count).min(limit)

@@ -19,8 +19,8 @@ const FAILED_DIAL_BACK_LIMIT: u32 = 3;
 const MIN_DIAL_BACK_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_DIAL_BACK_INTERVAL: Duration = Duration::from_secs(300);
 
-/// The least time between two probes for one connection.
-const PROBE_INTERVAL: Duration = Duration::from_secs(15);
+/// The least time between two reachability checks for one connection.
+const REACHABILITY_CHECK_INTERVAL: Duration = Duration::from_secs(15);
 
 #[derive(Debug)]
 pub(super) struct Reachability {
@@ -114,7 +114,7 @@ impl Peering {
             && let Some(address) = connection.record.as_ref().map(|record| record.address)
             && Subnet::from_ip(address.ip()) == connection.info.subnet
         {
-            self.start_probe(now.monotonic, id, address);
+            self.start_reachability_check(now.monotonic, id, address);
         }
     }
 
@@ -165,26 +165,26 @@ impl Peering {
     pub(super) fn handle_dial_back(&mut self, now: Duration, id: ConnectionId, port: u16) {
         let Some(info) = self.connections.get(id).map(|connection| connection.info.clone()) else { return };
         let address = SocketAddr::new(info.address.ip(), port);
-        if !info.is_outbound && self.start_probe(now, id, address) {
+        if !info.is_outbound && self.start_reachability_check(now, id, address) {
             self.reachability.served_dial_backs.insert(address, (id, info.key));
         }
     }
 
     /// Answers the dial-back that waits for `address`, at which a dial found `found_key`.
-    pub(super) fn finish_probes(&mut self, address: SocketAddr, found_key: Option<PeerKey>) {
+    pub(super) fn finish_dial_back(&mut self, address: SocketAddr, found_key: Option<PeerKey>) {
         if let Some((id, key)) = self.reachability.served_dial_backs.remove(&address) {
             self.reachability.unsent_results.push((id, found_key == Some(key)));
         }
     }
 
     /// Returns whether `address` will be dialed.
-    fn start_probe(&mut self, now: Duration, id: ConnectionId, address: SocketAddr) -> bool {
+    fn start_reachability_check(&mut self, now: Duration, id: ConnectionId, address: SocketAddr) -> bool {
         let Some(connection) = self.connections.get_mut(id) else { return false };
-        let is_started = now >= connection.next_probe_at
+        let is_started = now >= connection.next_reachability_check_at
             && self.book.is_allowed(address)
-            && self.dialer.queue_probe(address, self.config.max_inbound_count);
+            && self.dialer.queue_dial(address, self.config.max_inbound_count);
         if is_started {
-            connection.next_probe_at = now + PROBE_INTERVAL;
+            connection.next_reachability_check_at = now + REACHABILITY_CHECK_INTERVAL;
         }
         is_started
     }

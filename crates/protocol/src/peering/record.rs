@@ -12,8 +12,8 @@ use crate::ids::PeerKey;
 
 const SIGNATURE_CONTEXT: &str = "cistern/peer/v1";
 
-/// With one byte of filter for each record, five probes give about 2% false positives.
-const FILTER_PROBE_COUNT: usize = 5;
+/// With one byte of filter for each record, five hash functions give about 2% false positives.
+const FILTER_HASH_COUNT: usize = 5;
 const MAX_FILTER_BYTES: usize = 8192;
 
 /// A node's statement of where it can be dialed. Holding one does not mean that it was verified.
@@ -90,6 +90,6 @@ impl RecordFilter {
             words.iter().fold(self.salt, |hash, word| SplitMix64::seed_from_u64(hash ^ word).next_u64());
         let mut generator = SplitMix64::seed_from_u64(hash);
         let bit_count = self.bits.len() as u64 * 8;
-        (0..FILTER_PROBE_COUNT).map(move |_| (((generator.next_u64() >> 32) * bit_count) >> 32) as usize)
+        (0..FILTER_HASH_COUNT).map(move |_| (((generator.next_u64() >> 32) * bit_count) >> 32) as usize)
     }
 }

@@ -101,7 +101,7 @@ impl Peering {
         claimants.shuffle(&mut self.random);
         let one_per_source: BTreeMap<_, _> = claimants.into_iter().collect();
         for address in one_per_source.into_values().sample(&mut self.random, DIALS_PER_ROUND) {
-            if self.book.authenticate(address) && self.dialer.queue_probe(address, 2 * DIALS_PER_ROUND) {
+            if self.book.authenticate(address) && self.dialer.queue_dial(address, 2 * DIALS_PER_ROUND) {
                 search.dialed.insert(address);
                 search.active_at = now;
             }

@@ -10,8 +10,8 @@ use cistern_code::{
 use rand::RngExt;
 use rustc_hash::FxHashSet;
 
+use super::exploration::Explorer;
 use super::policy::Reservations;
-use super::probe::Prober;
 use super::ripple::Ripple;
 use super::stall::Stall;
 use crate::context::Context;
@@ -64,7 +64,7 @@ pub(super) struct EpochFetch {
     /// The dialable peers from which a droplet of their slice of this epoch was verified.
     pub(super) verified_holders: BTreeMap<ConnectionId, Holder>,
     pub(super) stall: Stall,
-    pub(super) prober: Prober,
+    pub(super) explorer: Explorer,
     pub(super) reservations: Reservations,
     /// When a symbol was last verified.
     pub(super) progress_at: Duration,
@@ -91,7 +91,7 @@ impl EpochFetch {
             retained: FxHashSet::default(),
             verified_holders: BTreeMap::new(),
             stall: Stall::default(),
-            prober: Prober::default(),
+            explorer: Explorer::default(),
             reservations: Reservations::default(),
             progress_at: context.get_time(),
         };
@@ -243,7 +243,7 @@ impl EpochFetch {
                 self.progress_at = context.get_time();
                 self.cancel_requests(context, Some(symbol));
                 if let Some((droplet, source)) = origin {
-                    self.prober.handle_resolved((ConnectionId(source), droplet));
+                    self.explorer.handle_resolved((ConnectionId(source), droplet));
                     self.credit_source(context, (ConnectionId(source), droplet), self.symbol_bytes);
                 }
             }

@@ -16,7 +16,7 @@ const MIN_AGE_MARGIN_S: f64 = 0.02;
 /// A hedge must be expected to take at most this fraction of the slow request's remaining time.
 const GAIN_FRACTION: f64 = 0.5;
 /// With no slack, a request with this much time left is hedged even if no peer is expected to be faster.
-const MIN_GUESS_REMAINING_S: f64 = 1.0;
+const MIN_EXPLORATION_REMAINING_S: f64 = 1.0;
 
 impl EpochFetch {
     /// Hedges symbols that would take longer than `slack_s`, slowest first. Returns the bytes requested.
@@ -42,10 +42,11 @@ impl EpochFetch {
             let fastest = (self.ripple.iter_singletons_of(symbol))
                 .filter_map(|index| self.find_source(context, index, filter, typical_latency_s))
                 .min_by(|left, right| left.0.total_cmp(&right.0));
-            // The estimates may stem from an overload. On an idle link a wrong guess displaces nothing.
-            let may_guess = slack_s == 0.0 && remaining_s > MIN_GUESS_REMAINING_S;
-            let guess_source = || may_guess.then(|| self.find_probe_source(context, symbol))?;
-            if let Some(source) = fastest.map(|(_, source)| source).or_else(guess_source) {
+            // The estimates may stem from an overload. On an idle link a failed exploration displaces nothing.
+            let is_exploration_allowed = slack_s == 0.0 && remaining_s > MIN_EXPLORATION_REMAINING_S;
+            let find_fallback =
+                || is_exploration_allowed.then(|| self.find_exploration_source(context, symbol))?;
+            if let Some(source) = fastest.map(|(_, source)| source).or_else(find_fallback) {
                 self.send_request(context, source, Some(symbol));
                 hedged_bytes += self.symbol_bytes;
             }

@@ -1,10 +1,10 @@
 //! Rebuilding sealed epochs from droplets, several at once within one memory budget.
 
 mod closing;
+mod exploration;
 mod fetch;
 mod hedge;
 mod policy;
-mod probe;
 mod replan;
 mod ripple;
 mod schedule;

@@ -45,7 +45,7 @@ impl Rebuild {
                 .for_each(|fetch| fetch.cancel_expired_requests(context, get_deadline_s));
         }
         self.hedge_requests(context, allowances);
-        self.fetches.get_mut(first_epoch).expect("allowances name open fetches").send_probe(context);
+        self.fetches.get_mut(first_epoch).expect("allowances name open fetches").send_exploration(context);
     }
 
     /// Returns the memory that each incomplete epoch may use, and opens the next one if memory is left.
@@ -136,12 +136,12 @@ impl Rebuild {
             context.requests.link.is_underused(context.get_time()) && context.has_link_capacity(0);
         let remaining_bytes = if is_link_idle { 0 } else { requestable_bytes };
         let slack_s = SLACK_FRACTION * context.requests.link.get_transfer_time_s(remaining_bytes);
-        let earned_bytes = context.verified_bytes / VERIFIED_BYTES_PER_DUPLICATE_BYTE;
+        let accrued_bytes = context.verified_bytes / VERIFIED_BYTES_PER_DUPLICATE_BYTE;
         let mut spent_bytes = self.duplicate_bytes;
         for (position, &(epoch, allowance_bytes)) in allowances.iter().enumerate() {
             let fetch = self.fetches.get_mut(&epoch).expect("allowances name open fetches");
             if position == 0 || fetch.get_used_bytes() < allowance_bytes {
-                let budget_bytes = earned_bytes + INITIAL_DUPLICATE_DROPLETS * fetch.symbol_bytes;
+                let budget_bytes = accrued_bytes + INITIAL_DUPLICATE_DROPLETS * fetch.symbol_bytes;
                 // With nothing else to request, one hedge in each tick displaces no other droplet.
                 let min_bytes = if is_link_idle { fetch.symbol_bytes } else { 0 };
                 spent_bytes += fetch.hedge_slow_requests(

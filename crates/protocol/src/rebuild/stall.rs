@@ -137,7 +137,7 @@ impl EpochFetch {
         let withholders: BTreeSet<ConnectionId> =
             self.excluded.iter().map(|(connection, _)| *connection).collect();
         // In an overloaded network honest peers miss deadlines too, so one that has sent data still counts.
-        let is_credible = |connection: &ConnectionId| {
+        let is_eligible = |connection: &ConnectionId| {
             !withholders.contains(connection)
                 && !self.stall.delays.is_late(*connection)
                 && context
@@ -145,7 +145,7 @@ impl EpochFetch {
                     .get(*connection)
                     .is_some_and(|peer| !peer.is_suspect() || !peer.is_on_probation())
         };
-        let is_peelable = self.ripple.can_peel(|droplet| droplet.holders.iter().any(is_credible));
+        let is_peelable = self.ripple.can_peel(|droplet| droplet.holders.iter().any(is_eligible));
         self.stall.peel_check_at = context.get_time() + PEEL_CHECK_INTERVAL;
         Some(is_peelable)
     }

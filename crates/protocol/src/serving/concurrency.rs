@@ -14,7 +14,7 @@ const SAMPLES_PER_SLOT: usize = 2;
 
 /// A limit that is raised or lowered by half after each trial.
 #[derive(Debug)]
-pub(super) struct ConcurrencyProbe {
+pub(super) struct ConcurrencyTuner {
     limit: usize,
     /// The limit and the mean response time of the previous trial.
     previous: Option<(usize, Duration)>,
@@ -24,7 +24,7 @@ pub(super) struct ConcurrencyProbe {
     has_limit_delayed: bool,
 }
 
-impl ConcurrencyProbe {
+impl ConcurrencyTuner {
     pub(super) fn new() -> Self {
         Self::start_trial(Duration::ZERO, MIN_LIMIT, None)
     }

@@ -23,7 +23,7 @@ pub use self::policy::{Admission, ServingPolicy};
 
 use self::backlog::UplinkBacklog;
 use self::class::{Class, MIN_REQUEST_BYTES, classify_request};
-use self::concurrency::ConcurrencyProbe;
+use self::concurrency::ConcurrencyTuner;
 use self::contention::Contention;
 use self::fair_queue::{FairQueue, FlowId, QueuedRequest};
 use self::uplink::UplinkMeter;
@@ -118,7 +118,7 @@ pub(crate) struct ServeQueue {
     /// Moving averages of the size of responses with bodies, and with a droplet.
     typical_bytes: [u64; 2],
     uplink: UplinkMeter,
-    concurrency: ConcurrencyProbe,
+    concurrency: ConcurrencyTuner,
     contention: Contention,
     backlog: UplinkBacklog,
     is_rebuilding: bool,
@@ -134,7 +134,7 @@ impl ServeQueue {
             stalled: BTreeMap::new(),
             typical_bytes: [32 << 10; 2],
             uplink: UplinkMeter::new(),
-            concurrency: ConcurrencyProbe::new(),
+            concurrency: ConcurrencyTuner::new(),
             contention: Contention::default(),
             backlog: UplinkBacklog::new(),
             is_rebuilding: false,

@@ -36,7 +36,7 @@ pub(crate) struct Peer {
     pub(crate) info: PeerInfo,
     pub(crate) announcement: Announcement,
     /// The last height at which this peer was asked for a header that it claims to differ from the local one.
-    pub(crate) fork_probe_height: Option<u64>,
+    pub(crate) fork_check_height: Option<u64>,
     /// Proven lies from the peer's IP address before it connected. Honest nodes may share that address.
     address_lie_count: u32,
     /// Requests that have no response yet.
@@ -207,7 +207,7 @@ impl Peers {
         let peer = Peer {
             info,
             announcement: Announcement::default(),
-            fork_probe_height: None,
+            fork_check_height: None,
             address_lie_count,
             outstanding_count: 0,
             overdue_count: 0,

@@ -31,12 +31,12 @@ const MAX_OVERDUE_BYTES: u64 = 32 << 20;
 const MAX_RETRY_AFTER: Duration = Duration::from_secs(10);
 /// A full window still admits one request in this interval. Slow senders and a slow local link look the
 /// same until another peer is tried.
-const PROBE_INTERVAL: Duration = Duration::from_millis(40);
+const OVERCOMMIT_DELAY: Duration = Duration::from_millis(40);
 /// How far such requests may exceed the window.
-const MAX_PROBE_BYTES: u64 = 6 << 20;
+const MAX_OVERCOMMIT_BYTES: u64 = 6 << 20;
 /// Beyond that, the interval is the time for the requested bytes at this rate. Slow senders thus cannot close the
 /// window, and a slow link still limits it.
-const PROBE_BYTES_PER_S: f64 = (2 << 20) as f64;
+const OVERCOMMIT_BYTES_PER_S: f64 = (2 << 20) as f64;
 /// A response is limited by its sender once it is this many times older than a later one was on completion.
 const OVERTAKEN_FACTOR: f64 = 4.0;
 
@@ -185,9 +185,9 @@ impl Requests {
     /// Whether the link's window admits another request of `request_bytes`.
     pub(crate) fn has_capacity(&self, now: Duration, request_bytes: u64) -> bool {
         let idle_time = now.saturating_sub(self.last_sent_at);
-        let probe_bytes = if idle_time >= PROBE_INTERVAL { MAX_PROBE_BYTES } else { 0 };
+        let probe_bytes = if idle_time >= OVERCOMMIT_DELAY { MAX_OVERCOMMIT_BYTES } else { 0 };
         let window_bytes = self.link.get_window_bytes(request_bytes) + probe_bytes;
-        self.active_bytes < window_bytes.max((idle_time.as_secs_f64() * PROBE_BYTES_PER_S) as u64)
+        self.active_bytes < window_bytes.max((idle_time.as_secs_f64() * OVERCOMMIT_BYTES_PER_S) as u64)
     }
 
     pub(crate) fn get_typical_latency_s(&self, request_bytes: u64) -> f64 {

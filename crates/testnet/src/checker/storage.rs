@@ -129,17 +129,17 @@ pub fn check_storage(
             if has_had_time(node.up_since) { saved_block_count } else { history_block_count };
         let used_bytes = measure_directory(&node.directory);
         // A node must keep the raw blocks of an epoch until it has its slice, however long its rebuild takes.
-        let mut excused_heights = node.old_tail.clone();
+        let mut exempt_heights = node.old_tail.clone();
         if has_had_time(node.up_since) {
             let coded_epochs =
                 epochs.iter().filter(|epoch| inventory.slice_epochs.contains(&epoch.summary.index));
-            coded_epochs.for_each(|epoch| excused_heights.remove(epoch.summary.get_heights()));
+            coded_epochs.for_each(|epoch| exempt_heights.remove(epoch.summary.get_heights()));
         }
         let results = [
             check_droplets(&inventory, &true_digests),
             check_retention(&inventory, &epochs, node.required_block_count),
-            check_pruning(&inventory, saved_block_count, &excused_heights),
-            check_disk_use(chain, used_bytes, saved_block_count, &excused_heights),
+            check_pruning(&inventory, saved_block_count, &exempt_heights),
+            check_disk_use(chain, used_bytes, saved_block_count, &exempt_heights),
         ];
         StorageResult {
             coded_bytes: used_bytes.saturating_sub(inventory.raw_bytes),
@@ -181,9 +181,9 @@ fn check_retention(
 fn check_pruning(
     inventory: &Inventory,
     saved_block_count: u64,
-    excused_heights: &RangeSet<u64>,
+    exempt_heights: &RangeSet<u64>,
 ) -> Result<(), Finding> {
-    let mut raw_heights = inventory.raw_heights.iter().flat_map(|heights| excused_heights.gaps(heights));
+    let mut raw_heights = inventory.raw_heights.iter().flat_map(|heights| exempt_heights.gaps(heights));
     let Some(heights) = raw_heights.next().filter(|heights| heights.start < saved_block_count) else {
         return Ok(());
     };

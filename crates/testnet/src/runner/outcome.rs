@@ -47,8 +47,8 @@ impl FinishedNode<'_> {
     pub fn has_missed_readiness(&self) -> bool {
         let NodePlan { group, profile, .. } = self.plan;
         // Churn may remove a new node before it is ready, and without minting it may find history lost.
-        let is_excused = group.replacement.is_some() && (self.is_left_down || !profile.is_minting);
-        group.is_joiner() && group.expect_ready && self.ready.is_none() && !is_excused
+        let is_exempt = group.replacement.is_some() && (self.is_left_down || !profile.is_minting);
+        group.is_joiner() && group.expect_ready && self.ready.is_none() && !is_exempt
     }
 }
 

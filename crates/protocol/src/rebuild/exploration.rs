@@ -1,7 +1,7 @@
 //! Hedges that use no estimate, which bound the time of the first epoch whatever peers do.
 //!
 //! Every estimate comes from responses, so an overload or dripping peers can make all of them wrong at once, and
-//! then no ordinary hedge is sent. A probe asks the idle holder that was asked least recently. It either
+//! then no ordinary hedge is sent. An exploration asks the idle holder that was asked least recently. It either
 //! resolves the symbol or leaves one holder fewer to try, and its response corrects the estimates.
 
 use std::time::Duration;
@@ -11,22 +11,22 @@ use cistern_code::SymbolIndex;
 use super::fetch::{EpochFetch, Source};
 use crate::context::Context;
 
-/// A symbol is probed once the age and the remaining time of each of its requests exceed this.
+/// A symbol is explored once the age and the remaining time of each of its requests exceed this.
 const MIN_WAIT_S: f64 = 2.0;
-/// A probe needs this long with no new symbol and no other probe. The delay doubles while probes lose, as they do
+/// An exploration needs this long with no new symbol and no other exploration. The delay doubles while explorations lose, as they do
 /// on a slow local link.
 const MIN_DELAY: Duration = Duration::from_millis(500);
 const MAX_BACKOFF_EXPONENT: u32 = 4;
 
 #[derive(Debug, Default)]
-pub(super) struct Prober {
+pub(super) struct Explorer {
     last_source: Option<Source>,
     last_sent_at: Duration,
-    /// The probes since the last one that resolved its symbol.
+    /// The explorations since the last one that resolved its symbol.
     loss_count: u32,
 }
 
-impl Prober {
+impl Explorer {
     pub(super) fn handle_resolved(&mut self, source: Source) {
         if self.last_source == Some(source) {
             self.loss_count = 0;
@@ -35,20 +35,22 @@ impl Prober {
 }
 
 impl EpochFetch {
-    /// Probes the symbol that has waited longest, if that is due and nothing else uses the link's window.
-    pub(super) fn send_probe(&mut self, context: &mut Context) {
+    /// Explores the symbol that has waited longest, if that is due and nothing else uses the link's window.
+    pub(super) fn send_exploration(&mut self, context: &mut Context) {
         let now = context.get_time();
-        let delay = MIN_DELAY * (1 << self.prober.loss_count.min(MAX_BACKOFF_EXPONENT));
-        if now < self.progress_at.max(self.prober.last_sent_at) + delay
+        let delay = MIN_DELAY * (1 << self.explorer.loss_count.min(MAX_BACKOFF_EXPONENT));
+        if now < self.progress_at.max(self.explorer.last_sent_at) + delay
             || !context.has_link_capacity(self.symbol_bytes)
         {
             return;
         }
-        let find_probe = |symbol| Some((symbol, self.find_probe_source(context, symbol)?));
-        if let Some((symbol, source)) = self.list_waiting_symbols(context).into_iter().find_map(find_probe) {
+        let find_exploration = |symbol| Some((symbol, self.find_exploration_source(context, symbol)?));
+        if let Some((symbol, source)) =
+            self.list_waiting_symbols(context).into_iter().find_map(find_exploration)
+        {
             self.send_request(context, source, Some(symbol));
-            let loss_count = self.prober.loss_count + 1;
-            self.prober = Prober { last_source: Some(source), last_sent_at: now, loss_count };
+            let loss_count = self.explorer.loss_count + 1;
+            self.explorer = Explorer { last_source: Some(source), last_sent_at: now, loss_count };
         }
     }
 
@@ -63,7 +65,7 @@ impl EpochFetch {
     }
 
     /// The idle holder of a singleton of `symbol` that was asked least recently.
-    pub(super) fn find_probe_source(&self, context: &Context, symbol: SymbolIndex) -> Option<Source> {
+    pub(super) fn find_exploration_source(&self, context: &Context, symbol: SymbolIndex) -> Option<Source> {
         let droplets = self.ripple.iter_singletons_of(symbol).map(|index| self.ripple.get_droplet(index));
         let sources =
             droplets.flat_map(|droplet| droplet.holders.iter().map(|&connection| (connection, droplet.id)));
