@@ -10,6 +10,8 @@ use cistern_code::{BufferPool, SliceId, validate_coding};
 use cistern_ledger::Genesis;
 use cistern_protocol::Config;
 use cistern_protocol::coverage::CoverageConfig;
+pub use cistern_protocol::memory::DEFAULT_MEMORY_LIMIT_BYTES;
+use cistern_protocol::memory::{compute_decode_budget_bytes, compute_read_budget_bytes};
 use cistern_protocol::peering::{PeeringConfig, Scope};
 
 use crate::executor::OutputConfig;
@@ -18,18 +20,11 @@ use crate::node::NodeError;
 use crate::seeds::is_valid_seed;
 use crate::transport::{SocketLimits, Transport, TransportConfig};
 
-/// The default of [`NodeConfig::memory_limit_bytes`].
-pub const DEFAULT_MEMORY_LIMIT_BYTES: u64 = 1 << 30;
-
 /// The least [`NodeConfig::memory_limit_bytes`] that a node accepts.
 pub const MIN_MEMORY_LIMIT_BYTES: u64 = 64 << 20;
 
-/// The memory for what the decode budget does not count: the program, connections, the address book,
-/// headers, partly used slabs, and the payloads of served and cancelled requests (journal/fast-path.md).
-const FIXED_MEMORY_MARGIN_BYTES: u64 = 56 << 20;
-
 /// The default of [`NodeConfig::max_holders_per_subnet`].
-pub const DEFAULT_MAX_HOLDERS_PER_SUBNET: u32 = 1;
+pub const DEFAULT_MAX_HOLDERS_PER_SUBNET: u32 = Config::DEFAULT_MAX_HOLDERS_PER_SUBNET;
 
 /// The settings of one node. [`NodeConfig::new`] gives the defaults.
 #[derive(Clone)]
@@ -119,18 +114,9 @@ impl NodeConfig {
         self.until_height.map_or(0..u64::MAX, |height| from_height..height.saturating_add(1))
     }
 
-    /// Returns the memory for droplets and symbols. A sixteenth of the limit is left for the pool's rounding
-    /// and the decoders' graphs, which grow with the budget.
+    /// Returns the memory for droplets and symbols.
     pub fn get_decode_budget_bytes(&self) -> u64 {
-        self.memory_limit_bytes
-            - self.memory_limit_bytes / 16
-            - FIXED_MEMORY_MARGIN_BYTES
-            - self.get_read_budget_bytes()
-    }
-
-    /// Returns the memory that historic reads have even during a rebuild.
-    pub fn get_read_budget_bytes(&self) -> u64 {
-        self.memory_limit_bytes / 32
+        compute_decode_budget_bytes(self.memory_limit_bytes)
     }
 
     /// Returns the bound on open streams of more than one block. A stuck one keeps about 8 MiB.
@@ -169,7 +155,7 @@ impl NodeConfig {
             coding: self.genesis.coding,
             peering: self.create_peering_config(secret_key, listen_address, limits),
             decode_budget_bytes: self.get_decode_budget_bytes(),
-            read_budget_bytes: self.get_read_budget_bytes(),
+            read_budget_bytes: compute_read_budget_bytes(self.memory_limit_bytes),
             max_holders_per_subnet: self.max_holders_per_subnet,
             sync_heights: self.get_sync_heights(),
             coverage: self.coverage,

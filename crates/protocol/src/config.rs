@@ -39,6 +39,11 @@ pub struct Config {
     pub random_seed: [u8; 32],
 }
 
+impl Config {
+    /// The default of `max_holders_per_subnet`.
+    pub const DEFAULT_MAX_HOLDERS_PER_SUBNET: u32 = 1;
+}
+
 /// The contents of the store when the node starts.
 #[derive(Clone, Debug, Default)]
 pub struct StoredState {

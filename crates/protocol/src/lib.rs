@@ -13,6 +13,7 @@ mod ids;
 mod job;
 mod local;
 mod manifests;
+pub mod memory;
 mod message;
 mod needs;
 pub mod peering;

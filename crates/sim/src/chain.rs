@@ -10,8 +10,8 @@ use cistern_code::{
 };
 use cistern_ledger::{CHECKPOINT_INTERVAL, Header};
 use cistern_protocol::Tip;
-use cistern_testnet::chain::TrueChain;
-use cistern_testnet::scenario::Scenario;
+use cistern_scenario::chain::TrueChain;
+use cistern_scenario::spec::Scenario;
 use rangemap::RangeSet;
 
 use crate::payload::{CONTENT_BYTES, Payload, derive_content};

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use cistern_code::SLICE_DROPLET_COUNT;
-use cistern_testnet::checker::ViolationKind;
+use cistern_scenario::checks::ViolationKind;
 use rangemap::RangeSet;
 
 use crate::node::Node;

@@ -16,8 +16,8 @@ use cistern_protocol::coverage::{
     get_checked_holder_count,
 };
 use cistern_protocol::{MAX_SLICE_REDRAW_COUNT, draw_slice_id};
-use cistern_testnet::random::{SeededRng, derive_rng};
-use cistern_testnet::scenario::{ChurnSpec, ChurnStep, JoinMode, Scenario, Selection};
+use cistern_scenario::random::{SeededRng, derive_rng};
+use cistern_scenario::spec::{ChurnSpec, ChurnStep, JoinMode, Scenario, Selection};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use serde::Serialize;

@@ -4,8 +4,8 @@ use std::fmt::Write;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use anyhow::{Result, anyhow, bail};
-use cistern_testnet::random::{SeededRng, derive_rng};
-use cistern_testnet::scenario::Scenario;
+use cistern_scenario::random::{SeededRng, derive_rng};
+use cistern_scenario::spec::Scenario;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 

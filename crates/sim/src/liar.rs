@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use cistern_code::Buffer;
-use cistern_testnet::liar::LiarEnvironment;
-use cistern_testnet::shared::{AddressList, CodingState, RunProgress};
+use cistern_scenario::liar::LiarEnvironment;
+use cistern_scenario::shared::{AddressList, CodingState, RunProgress};
 use parking_lot::RwLock;
 
 use crate::payload::{CONTENT_BYTES, Payload};

@@ -7,10 +7,10 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
+use cistern_scenario::spec::Scenario;
 use cistern_sim::churn_model::{ModelCosts, run_churn_model};
 use cistern_sim::fuzz::FuzzCase;
 use cistern_sim::{Options, run_simulation};
-use cistern_testnet::scenario::Scenario;
 use clap::{Args, Parser, Subcommand};
 use rayon::prelude::*;
 

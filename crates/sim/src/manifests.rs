@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cistern_code::{Commitment, DROPLET_HASHES_BYTES, SLICE_DROPLET_COUNT, SLICE_HASH_BYTES};
 use cistern_ledger::ValidatorSignature;
 use cistern_protocol::{CopyId, JobError, LocalError, ManifestJob, ManifestOutcome, ManifestSignature};
-use cistern_testnet::random::{SeededRng, derive_rng};
+use cistern_scenario::random::{SeededRng, derive_rng};
 use rand::seq::IteratorRandom;
 
 use crate::chain::Chain;

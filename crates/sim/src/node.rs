@@ -6,13 +6,15 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use cistern_code::SliceId;
-use cistern_node::NodeConfig;
+use cistern_protocol::memory::{
+    DEFAULT_MEMORY_LIMIT_BYTES, compute_decode_budget_bytes, compute_read_budget_bytes,
+};
 use cistern_protocol::peering::PeeringConfig;
 use cistern_protocol::{Action, Config, Event, Now, Outcome, PeerKey, Protocol, Status, StreamId};
-use cistern_testnet::checker::ViolationKind;
-use cistern_testnet::minting::hide_slice;
-use cistern_testnet::random::{SeededRng, derive_rng};
-use cistern_testnet::runner::Candidate;
+use cistern_scenario::checks::ViolationKind;
+use cistern_scenario::liar::hide_slice;
+use cistern_scenario::random::{SeededRng, derive_rng};
+use cistern_scenario::selection::Candidate;
 use rand::{RngExt, SeedableRng};
 use rangemap::RangeSet;
 use rustc_hash::FxHasher;
@@ -290,9 +292,8 @@ impl Node {
 
     fn create_config(&mut self, world: &World, has_seeds: bool) -> Config {
         let (plan, genesis) = (&world.plans[self.index], world.chain.blocks.get_genesis());
-        let mut defaults = NodeConfig::new(genesis.clone(), "");
-        defaults.memory_limit_bytes =
-            plan.group.memory_limit.map_or(defaults.memory_limit_bytes, |size| size.as_u64());
+        let memory_limit_bytes =
+            plan.group.memory_limit.map_or(DEFAULT_MEMORY_LIMIT_BYTES, |size| size.as_u64());
         let new_key = self.transport.liar.as_ref().and_then(|liar| liar.identity.get_secret_key());
         let mut peering = PeeringConfig::new(
             new_key.unwrap_or(self.store.secret_key),
@@ -310,10 +311,10 @@ impl Node {
             sync_heights: 0..u64::MAX,
             has_seeds,
             is_full_rebuild: plan.is_rebuilding(),
-            read_budget_bytes: defaults.get_read_budget_bytes(),
-            decode_budget_bytes: defaults.get_decode_budget_bytes(),
-            max_holders_per_subnet: defaults.max_holders_per_subnet,
-            coverage: plan.coverage.unwrap_or(defaults.coverage),
+            read_budget_bytes: compute_read_budget_bytes(memory_limit_bytes),
+            decode_budget_bytes: compute_decode_budget_bytes(memory_limit_bytes),
+            max_holders_per_subnet: Config::DEFAULT_MAX_HOLDERS_PER_SUBNET,
+            coverage: plan.coverage.unwrap_or_default(),
             random_seed: self.rng.random(),
         }
     }

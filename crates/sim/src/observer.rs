@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use cistern_protocol::coverage::CoverageStatus;
 use cistern_protocol::{Status, StreamId};
-use cistern_testnet::checker::{CoverageSample, Finding, StatusSample, ViolationKind, check_readiness};
-use cistern_testnet::report::CoverageObservation;
+use cistern_scenario::checks::{CoverageSample, Finding, StatusSample, ViolationKind, check_readiness};
+use cistern_scenario::report::CoverageObservation;
 use enum_map::{Enum, EnumMap};
 use serde::Serialize;
 

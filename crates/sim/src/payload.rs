@@ -3,7 +3,7 @@
 use std::hash::{BuildHasher, Hash};
 
 use cistern_code::{Buffer, BufferPool};
-use cistern_testnet::random::SeededRng;
+use cistern_scenario::random::SeededRng;
 use rand::{RngExt, SeedableRng};
 use rustc_hash::FxBuildHasher;
 

@@ -1,7 +1,7 @@
 //! Produces live blocks on time and hands them to honest nodes, as the testnet's runner does.
 
-use cistern_testnet::random::{SeededRng, derive_rng};
-use cistern_testnet::runner::SUBMITTER_COUNT;
+use cistern_scenario::plan::SUBMITTER_COUNT;
+use cistern_scenario::random::{SeededRng, derive_rng};
 use rand::seq::IteratorRandom;
 
 use crate::node::Node;

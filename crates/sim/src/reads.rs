@@ -5,9 +5,9 @@ use std::iter::Peekable;
 use std::time::Duration;
 
 use cistern_protocol::{Event, StreamId};
-use cistern_testnet::read_workload::{PlannedRead, plan_reads};
-use cistern_testnet::report::{ReadSample, ReadsReport};
-use cistern_testnet::scenario::ReadsSpec;
+use cistern_scenario::read_workload::{PlannedRead, plan_reads};
+use cistern_scenario::report::{ReadSample, ReadsReport};
+use cistern_scenario::spec::ReadsSpec;
 
 use crate::counters::Counter;
 use crate::node::Node;

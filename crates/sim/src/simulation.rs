@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use anyhow::Result;
-use cistern_testnet::scenario::Scenario;
-use cistern_testnet::shared::{CodingState, RunProgress};
+use cistern_scenario::shared::{CodingState, RunProgress};
+use cistern_scenario::spec::Scenario;
 use rayon::prelude::*;
 
 use crate::checks::{SavedEpochs, can_save_epochs, find_missing_progress, is_chain_recoverable};

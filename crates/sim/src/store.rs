@@ -9,7 +9,7 @@ use cistern_protocol::{
     CopyId, Inventory, MAX_BODIES_PER_REQUEST, MAX_BODY_BATCH_BYTES, MAX_HEADERS_PER_REQUEST, Request,
     StoredState, encode_repair_list,
 };
-use cistern_testnet::runner::NodePlan;
+use cistern_scenario::plan::NodePlan;
 use rand::seq::IteratorRandom;
 use rand::{Rng, RngExt};
 use rangemap::RangeSet;

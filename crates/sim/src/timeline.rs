@@ -2,10 +2,11 @@
 
 use std::net::SocketAddr;
 
-use cistern_testnet::random::derive_rng;
-use cistern_testnet::runner::{DEFAULT_SEED_PEERS, select_nodes};
-use cistern_testnet::scenario::{Action, EventSpec, Scenario};
-use cistern_testnet::shared::LinkFaults;
+use cistern_scenario::plan::DEFAULT_SEED_PEERS;
+use cistern_scenario::random::derive_rng;
+use cistern_scenario::selection::select_nodes;
+use cistern_scenario::shared::LinkFaults;
+use cistern_scenario::spec::{Action, EventSpec, Scenario};
 use rand::seq::IndexedRandom;
 
 use crate::node::Node;

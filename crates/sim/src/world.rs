@@ -7,9 +7,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Result, ensure};
 use cistern_protocol::Protocol;
-use cistern_testnet::runner::{NodePlan, list_addresses, sample_plans};
-use cistern_testnet::scenario::Scenario;
-use cistern_testnet::shared::{LinkFaults, SharedDirectory};
+use cistern_scenario::plan::{NodePlan, list_addresses, sample_plans};
+use cistern_scenario::shared::{LinkFaults, SharedDirectory};
+use cistern_scenario::spec::Scenario;
 use parking_lot::Mutex;
 
 use crate::chain::Chain;

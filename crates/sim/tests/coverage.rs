@@ -1,10 +1,10 @@
 //! Audit, repair and churn, with 256 symbols: a rebuild needs 22 slices, and the alarm comes below 60.
 
+use cistern_scenario::report::ChurnReport;
+use cistern_scenario::spec::Scenario;
 use cistern_sim::churn_model::{ModelCosts, run_churn_model};
 use cistern_sim::report::SimulationReport;
 use cistern_sim::{Counter, Options, run_simulation};
-use cistern_testnet::report::ChurnReport;
-use cistern_testnet::scenario::Scenario;
 
 const EPOCH_BYTES: f64 = 16e6;
 const LEDGER: &str = r#"

@@ -1,7 +1,7 @@
 //! A rebuild that honest peers can supply ends soon, whatever an overload or the other peers did before.
 
+use cistern_scenario::spec::Scenario;
 use cistern_sim::{Options, run_simulation};
-use cistern_testnet::scenario::Scenario;
 use rayon::prelude::*;
 
 /// Two epochs of 256 KiB droplets, which 11 slices can supply and about 15 can peel. The link needs 2.7 s.

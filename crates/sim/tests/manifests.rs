@@ -1,8 +1,8 @@
 //! Slice joins and manifest gossip in simulated networks.
 
+use cistern_scenario::spec::Scenario;
 use cistern_sim::report::{Milestone, SimulationReport};
 use cistern_sim::{Counter, Options, run_simulation};
-use cistern_testnet::scenario::Scenario;
 use clap::{Args, Command, FromArgMatches};
 
 /// Every slice id has one honest holder, and half have a liar too.

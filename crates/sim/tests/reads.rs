@@ -1,8 +1,8 @@
 //! The cost of historic reads, which real processes cannot bound on a busy host.
 
+use cistern_scenario::report::ReadsReport;
+use cistern_scenario::spec::Scenario;
 use cistern_sim::{Options, run_simulation};
-use cistern_testnet::report::ReadsReport;
-use cistern_testnet::scenario::Scenario;
 
 const EPOCH_BLOCK_COUNT: f64 = 128.0;
 

@@ -1,10 +1,10 @@
 //! Whole simulations: replay, the link model, the checks, and random scenarios.
 
+use cistern_scenario::checks::ViolationKind;
+use cistern_scenario::spec::Scenario;
 use cistern_sim::fuzz::FuzzCase;
 use cistern_sim::report::SimulationReport;
 use cistern_sim::{Counter, Options, run_simulation};
-use cistern_testnet::checker::ViolationKind;
-use cistern_testnet::scenario::Scenario;
 use rayon::prelude::*;
 
 const LEDGER: &str = r#"

@@ -3,9 +3,9 @@
 use std::num::NonZeroU64;
 
 use cistern_protocol::{Protocol, ServingPolicy};
+use cistern_scenario::spec::Scenario;
 use cistern_sim::report::SimulationReport;
 use cistern_sim::{Counter, Options, run_simulation};
-use cistern_testnet::scenario::Scenario;
 
 const NETWORK: &str = r#"
 timeout_s = 120

@@ -4,9 +4,9 @@ use std::io::{self, Write};
 use std::thread;
 
 use cistern_node::import::PipeRelay;
-use cistern_testnet::chain::TrueChain;
+use cistern_scenario::chain::TrueChain;
+use cistern_scenario::spec::Scenario;
 use cistern_testnet::checker::{OutputProgress, check_output};
-use cistern_testnet::scenario::Scenario;
 use criterion::{Criterion, Throughput, criterion_group, criterion_main};
 
 const SCENARIO: &str = r#"

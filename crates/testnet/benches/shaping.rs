@@ -7,9 +7,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use cistern_node::ByteStream;
-use cistern_testnet::profile::NodeProfile;
+use cistern_scenario::profile::NodeProfile;
+use cistern_scenario::shared::SharedDirectory;
 use cistern_testnet::shaping::Shaper;
-use cistern_testnet::shared::SharedDirectory;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 

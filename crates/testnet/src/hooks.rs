@@ -7,16 +7,21 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use cistern_node::{ConnectionHook, NodeHooks, RemoteEndpoint, WrappedConnection};
+use cistern_scenario::liar::Liar;
+use cistern_scenario::profile::NodeProfile;
 use tokio::net::TcpStream;
 
-use crate::liar::Liar;
+use crate::liar::{ProcessEnvironment, wrap_session};
 use crate::minting::SliceHider;
-use crate::profile::NodeProfile;
 use crate::shaping::Shaper;
 
 /// Runs `cistern` with `arguments` until it stops. A liar that reidentifies starts again after each ban.
 pub fn run_node(arguments: &[OsString], profile: &NodeProfile) -> io::Result<ExitCode> {
-    let liar = if profile.behaviors.is_empty() { None } else { Some(Liar::new(profile)?) };
+    let liar = if profile.behaviors.is_empty() {
+        None
+    } else {
+        Some(Liar::new(profile, Arc::new(ProcessEnvironment::open(&profile.shared_directory)?)))
+    };
     let mut extra_arguments = Vec::new();
     loop {
         let all_arguments = once("cistern".into()).chain(arguments.iter().cloned()).chain(extra_arguments);
@@ -34,7 +39,8 @@ fn create_hooks(profile: &NodeProfile, liar: Option<Arc<Liar>>) -> NodeHooks {
         NodeHooks { clock_offset_ms: (profile.clock_offset_s * 1000.0) as i64, ..NodeHooks::default() };
     if let Some(liar) = liar.clone() {
         hooks.secret_key = liar.identity.get_secret_key();
-        hooks.on_start = Some(Arc::new(move |handle| liar.identity.set_node(handle)));
+        hooks.on_start =
+            Some(Arc::new(move |handle| liar.identity.set_stop_callback(move || handle.shutdown())));
     }
     let shaper = profile.is_shaped().then(|| Shaper::new(profile));
     if shaper.is_some() || liar.is_some() || !profile.is_minting {
@@ -70,7 +76,7 @@ impl ConnectionHook for Environment {
             None => Box::new(socket),
         };
         let mut connection = match &self.liar {
-            Some(liar) => liar.wrap_stream(stream, remote_ip),
+            Some(liar) => wrap_session(liar.start_session(remote_ip), stream),
             None => WrappedConnection { stream, message_hook: None },
         };
         if !self.is_minting {

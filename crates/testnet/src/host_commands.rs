@@ -5,12 +5,12 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
+use cistern_scenario::spec::Scenario;
 use cistern_testnet::runner::StopFlag;
 use cistern_testnet::runner::hosts::{
     HostList, HostOptions, HostReport, MeasuredRates, TransferOptions, measure_transfer, merge_reports,
     prepare_host, select_lost_hosts,
 };
-use cistern_testnet::scenario::Scenario;
 use clap::{Args, Subcommand};
 
 use crate::{publish_report, read_scenario};

@@ -1,17 +1,10 @@
-//! Scenario runner, liars, link shaping and checker for Cistern networks.
+//! Runs a scenario on real processes, shapes their links, and checks them from outside.
 
-pub mod chain;
 pub mod checker;
 pub mod hooks;
-pub mod liar;
-pub mod minting;
+mod liar;
+mod minting;
 pub mod node_process;
-pub mod profile;
-pub mod random;
-pub mod read_workload;
-pub mod report;
 pub mod runner;
-pub mod scenario;
 pub mod shaping;
-pub mod shared;
 mod shared_cache;

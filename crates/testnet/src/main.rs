@@ -8,10 +8,10 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
+use cistern_scenario::spec::Scenario;
 use cistern_testnet::node_process::{SUBCOMMAND_NAME, run_node_process};
 use cistern_testnet::runner::hosts::run_host;
 use cistern_testnet::runner::{RunMode, RunOptions, StopFlag, run_scenario};
-use cistern_testnet::scenario::Scenario;
 use clap::{Args, Parser};
 use serde::Serialize;
 

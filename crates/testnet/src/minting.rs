@@ -1,16 +1,9 @@
 //! Emulates a node that mints no slice, for `minting = false` in `[churn]`. The product has no such mode.
 
 use cistern_node::{MessageHook, MessageSender};
-use cistern_protocol::{Control, Message, PeerKey};
+use cistern_protocol::{Message, PeerKey};
+use cistern_scenario::liar::hide_slice;
 use futures_util::future::BoxFuture;
-
-/// Removes the slice from an announcement, so that no peer requests or counts its droplets.
-pub fn hide_slice(mut message: Message) -> Message {
-    if let Message::Control(Control::Announce(announcement)) = &mut message {
-        announcement.slice_epochs.clear();
-    }
-    message
-}
 
 /// Applies [`hide_slice`] to the messages of one connection, before those reach a liar's hook.
 pub(crate) struct SliceHider(pub(crate) Option<Box<dyn MessageHook>>);

@@ -7,11 +7,11 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode};
 
 use anyhow::{Context, Result, ensure};
+use cistern_scenario::profile::NodeProfile;
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
 
 use crate::hooks::run_node;
-use crate::profile::NodeProfile;
 use crate::runner::pin_thread;
 
 /// The name of the subcommand, whose only argument is the path of a [`NodeLaunch`] in JSON.

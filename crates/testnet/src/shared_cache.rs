@@ -3,10 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use cistern_scenario::shared::{SharedDirectory, SharedState};
 use parking_lot::Mutex;
 use tokio::time::Instant;
-
-use crate::shared::{SharedDirectory, SharedState};
 
 /// A node acts on a change of published state within this time.
 pub const MAX_STATE_AGE: Duration = Duration::from_millis(50);

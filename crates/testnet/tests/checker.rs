@@ -5,13 +5,13 @@ use std::ops::Range;
 use std::time::Instant;
 
 use cistern_code::{BufferPool, DropletId};
+use cistern_scenario::chain::{EpochEncoder, TrueChain};
+use cistern_scenario::checks::{StatusSample, ViolationKind, check_readiness};
+use cistern_scenario::spec::Scenario;
 use cistern_store::Store;
-use cistern_testnet::chain::{EpochEncoder, TrueChain};
 use cistern_testnet::checker::{
-    DropletDigests, OutputProgress, PRUNE_GRACE_PERIOD, StatusSample, StoredNode, ViolationKind,
-    check_output, check_readiness, check_storage, list_files,
+    DropletDigests, OutputProgress, PRUNE_GRACE_PERIOD, StoredNode, check_output, check_storage, list_files,
 };
-use cistern_testnet::scenario::Scenario;
 use tempfile::TempDir;
 
 const SLICE_ID: u32 = 5;
@@ -198,7 +198,7 @@ fn oversized_directory_fails() {
 #[test]
 fn raw_blocks_of_a_saved_epoch_fail_after_the_grace_period() {
     let fixture = StoredFixture::new();
-    let now_ms = cistern_testnet::chain::get_unix_ms();
+    let now_ms = cistern_scenario::chain::get_unix_ms();
     (0..17).for_each(|index| fixture.chain.append_live_block(now_ms - (17 - index) * 1000));
     fixture.store.append_headers(&fixture.chain.verify_headers(51).unwrap()).unwrap();
     fixture.write_bodies(34..51);

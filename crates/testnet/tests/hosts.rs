@@ -1,11 +1,10 @@
 //! Runs one scenario with several runner processes, each with its own loopback address.
 
-use std::fs;
 use std::process::{Child, Command, Output, Stdio};
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{fs, thread};
 
-use cistern_testnet::chain::get_unix_ms;
+use cistern_scenario::chain::get_unix_ms;
 use cistern_testnet::runner::hosts::MergedReport;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;

@@ -1,18 +1,17 @@
 //! Reads and streams on nodes that hold only their slices, in a network with liars.
 
-use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::ops::Range;
 use std::process::{Child, Command, Stdio};
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{fs, thread};
 
 use cistern_node::{MIN_MEMORY_LIMIT_BYTES, NodeConfig};
-use cistern_testnet::chain::TrueChain;
+use cistern_scenario::chain::TrueChain;
+use cistern_scenario::report::Report;
+use cistern_scenario::spec::Scenario;
 use cistern_testnet::checker::{OutputProgress, check_output};
-use cistern_testnet::report::Report;
-use cistern_testnet::scenario::Scenario;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;

@@ -11,11 +11,11 @@ use std::time::Duration;
 
 use cistern_ledger::rotating::ChainBuilder;
 use cistern_ledger::{ChainParameters, CodingParameters, write_record};
+use cistern_scenario::profile::NodeProfile;
+use cistern_scenario::random::derive_rng;
+use cistern_scenario::shared::{AddressList, CodingState, RunProgress, SharedDirectory};
+use cistern_scenario::spec::BehaviorSpec;
 use cistern_testnet::node_process::{NodeLaunch, SUBCOMMAND_NAME};
-use cistern_testnet::profile::NodeProfile;
-use cistern_testnet::random::derive_rng;
-use cistern_testnet::scenario::BehaviorSpec;
-use cistern_testnet::shared::{AddressList, CodingState, RunProgress, SharedDirectory};
 use rand::{Rng, RngExt};
 use rayon::prelude::*;
 use tempfile::TempDir;

@@ -1,17 +1,16 @@
 //! Runs the `cistern-testnet` binary on small networks of real node processes.
 
-use std::fs;
 use std::io::{self, BufRead, BufReader, Write};
 use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{fs, thread};
 
-use cistern_testnet::checker::ViolationKind;
-use cistern_testnet::report::Report;
-use cistern_testnet::scenario::Scenario;
+use cistern_scenario::checks::ViolationKind;
+use cistern_scenario::report::Report;
+use cistern_scenario::spec::Scenario;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 

@@ -8,8 +8,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use cistern_protocol::{Protocol, RebuildPolicy};
+use cistern_scenario::spec::Scenario;
 use cistern_sim::{Counter, Options, run_simulation};
-use cistern_testnet::scenario::Scenario;
 use clap::{Parser, ValueEnum};
 use rayon::prelude::*;
 

@@ -9,8 +9,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use cistern_protocol::{Protocol, ServingPolicy};
+use cistern_scenario::spec::Scenario;
 use cistern_sim::{Counter, Options, run_simulation};
-use cistern_testnet::scenario::Scenario;
 use clap::{Parser, ValueEnum};
 
 use crate::few_clients::FewClients;

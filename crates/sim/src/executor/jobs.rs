@@ -6,7 +6,7 @@ use cistern_code::{BufferPool, DecodeEvent, Decoder, SliceId};
 use cistern_protocol::{
     BlockOrigin, Job, JobError, LocalError, OpenedDecoder, Outcome, Refusal, Request, Sample,
 };
-use cistern_testnet::checker::ViolationKind;
+use cistern_scenario::checks::ViolationKind;
 use rand::RngExt;
 
 use super::Executor;

@@ -9,13 +9,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cistern_code::{Decoder, SymbolIndex};
 use cistern_protocol::{BlockOrigin, Inventory, Job, ManifestJob, Outcome};
-use cistern_testnet::random::SeededRng;
+use cistern_scenario::random::SeededRng;
 use enum_map::{Enum, EnumMap};
 use rand::RngExt;
 use rangemap::RangeSet;
 
 pub use self::jobs::{JobContext, store_slice};
-
 use crate::chain::Chain;
 use crate::manifests::CopyTable;
 use crate::store::Store;

@@ -7,20 +7,19 @@ use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
-use cistern_testnet::checker::{Violation, ViolationKind};
-use cistern_testnet::report::{ChurnReport, Percentiles, Report, measure_groups};
-use cistern_testnet::runner::{FinishedNode, ReadyObservation, Totals};
-use cistern_testnet::scenario::Scenario;
+use cistern_scenario::checks::{Violation, ViolationKind};
+use cistern_scenario::outcome::{FinishedNode, ReadyObservation, Totals};
+use cistern_scenario::report::{ChurnReport, Percentiles, Report, measure_groups};
+use cistern_scenario::spec::Scenario;
 use enum_map::EnumMap;
 use rustc_hash::FxHasher;
 use serde::Serialize;
 
 pub use self::series::Sample;
 pub(crate) use self::series::SeriesRecorder;
-pub use crate::observer::Milestone;
-
 use crate::counters::{Counter, Counters};
 use crate::node::Node;
+pub use crate::observer::Milestone;
 use crate::time::convert_to_s;
 use crate::transport::get_bytes_per_s;
 use crate::world::World;

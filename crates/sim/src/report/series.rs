@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use cistern_testnet::scenario::Scenario;
+use cistern_scenario::spec::Scenario;
 use serde::Serialize;
 
 use crate::counters::{Counter, Counters};

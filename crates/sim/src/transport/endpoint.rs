@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use cistern_protocol::{Control, Request, RequestId};
-use cistern_testnet::liar::{Session, Timing};
+use cistern_scenario::liar::{Session, Timing};
 
 use super::packet::{Frame, Segment, Socket};
 use crate::counters::Counter;

@@ -13,14 +13,13 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use cistern_protocol::{ConnectionId, Event, PeerKey};
-use cistern_testnet::liar::Liar;
+use cistern_scenario::liar::Liar;
 use rustc_hash::FxHashMap;
-
-pub use self::packet::Packet;
 
 use self::endpoint::Endpoint;
 use self::handshake::Handshake;
 use self::link::Link;
+pub use self::packet::Packet;
 use self::packet::{Body, Segment, Socket};
 use self::send::OutboundMessage;
 use crate::counters::{Counter, Counters};
@@ -73,7 +72,7 @@ impl Transport {
         Self {
             node,
             key: None,
-            liar: is_liar.then(|| Liar::with_environment(profile, world.environment.clone())),
+            liar: is_liar.then(|| Liar::new(profile, world.environment.clone())),
             last_connection: ConnectionId(0),
             packet_count: 0,
             handshakes: FxHashMap::default(),

@@ -1,7 +1,7 @@
 //! The path of a message from the protocol, through a liar's session if there is one, to the uplink.
 
 use cistern_protocol::{ConnectionId, Control, Event, Message, Request, RequestId, wire};
-use cistern_testnet::liar::{Delivery, Timing};
+use cistern_scenario::liar::{Delivery, Timing};
 
 use super::endpoint::{PROGRESS_INTERVAL_NS, QueuedPayload, RECORD_OVERHEAD_BYTES};
 use super::packet::{Frame, Segment};

@@ -3,11 +3,10 @@
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use cistern_scenario::chain::TrueChain;
+use cistern_scenario::checks::{Finding, ViolationKind};
 use rangemap::RangeSet;
 use walkdir::WalkDir;
-
-use super::{Finding, ViolationKind};
-use crate::chain::TrueChain;
 
 const MAX_SEALED_FRACTION: f64 = 0.015;
 /// For the identity and the address book.

@@ -1,11 +1,12 @@
 //! Reads a stopped node's data directory.
 
 use cistern_code::{BufferPool, DropletId, SliceId};
+use cistern_scenario::chain::TrueChain;
+use cistern_scenario::checks::{Finding, ViolationKind};
 use cistern_store::{Store, StoreError};
 use rangemap::RangeSet;
 
-use super::{Finding, StoredNode, ViolationKind};
-use crate::chain::TrueChain;
+use super::StoredNode;
 
 /// An epoch index and a droplet of that epoch.
 pub type DropletKey = (u64, DropletId);

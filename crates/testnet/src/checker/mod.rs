@@ -1,102 +1,10 @@
-//! Checks nodes from outside, against the true ledger.
+//! Checks nodes' output and directories against the true ledger.
 
 mod disk;
 mod inventory;
 mod output;
-mod status;
 mod storage;
-
-use std::fmt;
-
-use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 
 pub use disk::{check_disk_use, list_files, measure_directory};
 pub use output::{OutputProgress, check_output};
-pub use status::{BannedPeer, CoverageSample, MAX_READY_LAG, StatusSample, check_readiness};
 pub use storage::{DropletDigests, PRUNE_GRACE_PERIOD, StorageResult, StoredNode, check_storage};
-
-/// The promise that a [`Violation`] breaks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum ViolationKind {
-    /// An output record differs from the true ledger.
-    WrongBlock,
-    /// The output skipped or reordered blocks, or lacks a block that the status calls delivered.
-    Gap,
-    /// The node was ready more than 20 blocks behind the true tip, or in a group that must not be ready.
-    FalseReady,
-    /// The node was not ready although it had run unimpaired for its group's `recovery_timeout_s`.
-    NoRecovery,
-    /// A stored droplet differs from the true one, or the store cannot be read.
-    WrongStoredData,
-    /// The node lost data although no event touched its directory.
-    LostData,
-    /// The data directory exceeds its cap.
-    DiskUse,
-    /// The peak resident memory exceeds `--memory-limit`.
-    MemoryUse,
-    /// The node keeps raw blocks of a saved epoch.
-    UnprunedEpoch,
-    /// The node calls an epoch saved of which the run has too few distinct slices.
-    FalseSaved,
-    /// An honest node banned another.
-    HonestBan,
-    /// A node's process ended although no event stopped it.
-    UnexpectedExit,
-}
-
-impl ViolationKind {
-    /// Returns a finding of this kind.
-    pub fn describe(self, message: String) -> Finding {
-        Finding { kind: self, message }
-    }
-}
-
-/// The result of a failed check.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Finding {
-    /// The broken promise.
-    pub kind: ViolationKind,
-    /// The values that prove it.
-    pub message: String,
-}
-
-/// A failed check of one node.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Violation {
-    /// The node's name, which is also the name of its directory.
-    pub node: String,
-    /// What was found.
-    #[serde(flatten)]
-    pub finding: Finding,
-}
-
-impl fmt::Display for Violation {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}: {}", self.node, self.finding.message)
-    }
-}
-
-/// The violations of a run: the first of each kind for each node.
-#[derive(Debug, Default)]
-pub struct ViolationLog(Mutex<Vec<Violation>>);
-
-impl ViolationLog {
-    /// Records the finding in `result`, if there is one.
-    pub fn record_result(&self, node: &str, result: Result<(), Finding>) {
-        let Err(finding) = result else { return };
-        let mut violations = self.0.lock();
-        if !violations
-            .iter()
-            .any(|violation| violation.node == node && violation.finding.kind == finding.kind)
-        {
-            violations.push(Violation { node: node.to_owned(), finding });
-        }
-    }
-
-    /// Returns the violations in the order in which they were found.
-    pub fn get_violations(&self) -> Vec<Violation> {
-        self.0.lock().clone()
-    }
-}

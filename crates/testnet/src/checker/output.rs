@@ -9,9 +9,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use cistern_ledger::CHECKPOINT_INTERVAL;
-
-use super::{Finding, ViolationKind};
-use crate::chain::{TrueBlock, TrueChain};
+use cistern_scenario::chain::{TrueBlock, TrueChain};
+use cistern_scenario::checks::{Finding, ViolationKind};
 
 /// Fits in the L2 cache, so the comparison does not read main memory.
 const READ_BUFFER_BYTES: usize = 256 << 10;

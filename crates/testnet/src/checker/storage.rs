@@ -1,20 +1,20 @@
 //! Compares the content of stopped nodes' data directories with the true ledger.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use cistern_code::{BufferPool, DropletId, MAX_STREAMED_DROPLETS, VerifiedDroplet};
+use cistern_scenario::chain::{EpochEncoder, TrueChain, TrueEpoch, encode_streamed};
+use cistern_scenario::checks::{Finding, ViolationKind};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::inventory::{DropletKey, Inventory, read_inventory};
-use super::{Finding, ViolationKind, check_disk_use, measure_directory};
-use crate::chain::{EpochEncoder, TrueChain, TrueEpoch, encode_streamed};
+use super::{check_disk_use, measure_directory};
 
 /// The time that a node has to prune an epoch, once the epoch, the node and enough holders are all present.
 pub const PRUNE_GRACE_PERIOD: Duration = Duration::from_secs(60);

@@ -8,50 +8,20 @@ use std::time::Duration;
 
 use cistern_node::{ByteStream, MessageHook, MessageSender, WrappedConnection};
 use cistern_protocol::Message;
+use cistern_scenario::liar::{Delivery, Session, Timing};
 use futures_util::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep, sleep};
-
-use super::session::Session;
 
 /// The time between two writes of a drip, which is how often the receiver's transport reports progress.
 const DRIP_INTERVAL: Duration = Duration::from_millis(50);
 /// An upper bound on the frame headers and TLS overhead that a short payload is sent with.
 const FRAMING_BYTES: usize = 128;
 
-/// Messages to send in order. With none, the peer gets no response.
-#[derive(Debug, Default)]
-pub struct Delivery {
-    /// The messages.
-    pub messages: Vec<Message>,
-    /// When their bytes are written.
-    pub timing: Timing,
-}
-
-impl Delivery {
-    pub(super) fn from_message(message: Message) -> Self {
-        Self { messages: vec![message], timing: Timing::Immediate }
-    }
-}
-
-/// When the bytes of a [`Delivery`] are written.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Timing {
-    /// As fast as the link allows.
-    #[default]
-    Immediate,
-    /// All at once, after this time.
-    Delay(Duration),
-    /// Evenly over this time.
-    Drip(Duration),
-    /// All but the last TLS record, and nothing ever after.
-    Truncate,
-}
-
 /// A restriction on the writes to a [`PacedStream`].
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) enum Pace {
+enum Pace {
     #[default]
     Unlimited,
     Drip {
@@ -62,7 +32,8 @@ pub(super) enum Pace {
     },
 }
 
-pub(super) fn wrap_session(session: Session, stream: Box<dyn ByteStream>) -> WrappedConnection {
+/// Applies the behaviors of `session` to the connection that runs on `stream`.
+pub fn wrap_session(session: Session, stream: Box<dyn ByteStream>) -> WrappedConnection {
     let pace = Arc::<Mutex<Pace>>::default();
     let stream = Box::new(PacedStream::new(stream, pace.clone()));
     let hook = SessionHook { session, pace, payload_lock: Arc::default() };
@@ -120,7 +91,7 @@ impl MessageHook for SessionHook {
 }
 
 impl Pace {
-    pub(super) fn from_timing(timing: Timing, payload_bytes: usize) -> Self {
+    fn from_timing(timing: Timing, payload_bytes: usize) -> Self {
         match timing {
             Timing::Immediate | Timing::Delay(_) => Self::Unlimited,
             Timing::Drip(duration) => {
@@ -134,7 +105,7 @@ impl Pace {
 }
 
 /// A stream whose writes follow a [`Pace`].
-pub(super) struct PacedStream {
+struct PacedStream {
     stream: Box<dyn ByteStream>,
     pace: Arc<Mutex<Pace>>,
     next_step: Pin<Box<Sleep>>,
@@ -143,7 +114,7 @@ pub(super) struct PacedStream {
 }
 
 impl PacedStream {
-    pub(super) fn new(stream: Box<dyn ByteStream>, pace: Arc<Mutex<Pace>>) -> Self {
+    fn new(stream: Box<dyn ByteStream>, pace: Arc<Mutex<Pace>>) -> Self {
         Self { stream, pace, next_step: Box::pin(sleep(Duration::ZERO)), step_remaining_bytes: 0 }
     }
 }
@@ -188,5 +159,36 @@ impl AsyncRead for PacedStream {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         Pin::new(&mut self.stream).poll_read(context, buffer)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::time::timeout;
+
+    use super::*;
+
+    const PAYLOAD: [u8; 4096] = [0; 4096];
+
+    fn open_paced_stream(timing: Timing) -> (PacedStream, tokio::io::DuplexStream) {
+        let (stream, peer) = tokio::io::duplex(2 * PAYLOAD.len());
+        (PacedStream::new(Box::new(stream), Arc::new(Pace::from_timing(timing, PAYLOAD.len()).into())), peer)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn drip_ends_just_before_its_duration() {
+        let (mut stream, _peer) = open_paced_stream(Timing::Drip(Duration::from_secs(2)));
+        let start = Instant::now();
+        stream.write_all(&PAYLOAD).await.unwrap();
+        assert!((1850..2000).contains(&start.elapsed().as_millis()), "{:?}", start.elapsed());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn truncated_payload_never_ends() {
+        let (mut stream, mut peer) = open_paced_stream(Timing::Truncate);
+        let framed_payload = [&[0; 26], &PAYLOAD[..]].concat();
+        assert!(timeout(Duration::from_secs(3600), stream.write_all(&framed_payload)).await.is_err());
+        assert_eq!(peer.read(&mut [0; 8192]).await.unwrap(), PAYLOAD.len());
     }
 }

@@ -1,100 +1,59 @@
-//! The behaviors of lying nodes.
-//!
-//! A liar is an ordinary node whose messages are changed on their way to the socket. It knows the protocol,
-//! the droplet graphs, the slices of the honest nodes and each joiner's progress. The nodes of a group
-//! coordinate through their common seed, without messages.
+//! Connects a liar to a node process: its sockets, the wall clock and the published files.
 
 mod delivery;
-mod environment;
-mod graphs;
-mod greedy;
-mod identity;
-mod lie;
-mod payload;
-mod peers;
-mod response;
-mod session;
-#[cfg(test)]
-mod tests;
-mod tip;
-mod trigger;
 
 use std::io;
-use std::net::IpAddr;
 use std::sync::Arc;
 
-use cistern_node::{ByteStream, WrappedConnection};
-use parking_lot::Mutex;
-use rand::SeedableRng;
+use cistern_scenario::chain::get_unix_ms;
+use cistern_scenario::liar::{LiarEnvironment, fork_headers};
+use cistern_scenario::shared::{AddressList, CodingState, RunProgress, SharedDirectory};
 
-pub use self::delivery::{Delivery, Timing};
-pub use self::environment::LiarEnvironment;
-pub use self::identity::Identity;
-pub use self::session::Session;
+pub use self::delivery::wrap_session;
+use crate::shared_cache::SharedCache;
 
-use self::environment::ProcessEnvironment;
-use self::graphs::EpochGraphs;
-use self::lie::Lie;
-use self::payload::ServedPayloads;
-use self::peers::FalsePeers;
-use self::tip::TipHistory;
-use crate::profile::NodeProfile;
-use crate::random::{SeededRng, derive_rng};
-use crate::scenario::Behavior;
-
-/// The state that the connections and the identities of one lying node share.
-pub struct Liar {
-    /// The node's current key, and the request to replace it.
-    pub identity: Identity,
-    /// In the scenario's order, which is the order in which they change a message.
-    behaviors: Vec<(Lie, Behavior)>,
-    group_seed: u64,
-    rng: Mutex<SeededRng>,
-    environment: Arc<dyn LiarEnvironment>,
-    graphs: EpochGraphs,
-    served: Mutex<ServedPayloads>,
-    tips: Mutex<TipHistory>,
-    peers: FalsePeers,
+/// The environment of a node process: the wall clock, and the files that the runner publishes.
+pub struct ProcessEnvironment {
+    addresses: Arc<AddressList>,
+    progress: SharedCache<RunProgress>,
+    coding_state: SharedCache<CodingState>,
 }
 
-impl Liar {
-    /// Creates the liar of a node process, which reads the state that the runner publishes.
-    pub fn new(profile: &NodeProfile) -> io::Result<Arc<Self>> {
-        Ok(Self::with_environment(profile, Arc::new(ProcessEnvironment::open(&profile.shared_directory)?)))
-    }
-
-    /// Draws the modes that `profile` leaves open.
-    pub fn with_environment(profile: &NodeProfile, environment: Arc<dyn LiarEnvironment>) -> Arc<Self> {
-        let mut rng = derive_rng(profile.seed, "liar", 0);
-        let mut group_rng = derive_rng(profile.group_seed, "liar modes", 0);
-        let behaviors: Vec<_> = (profile.behaviors.iter())
-            .map(|behavior| (Lie::draw_mode(behavior.kind, &mut rng, &mut group_rng), behavior.clone()))
-            .collect();
-        let has_peer_lie = behaviors.iter().any(|(lie, _)| matches!(lie, Lie::Peer(_)));
-        Arc::new(Self {
-            identity: Identity::new(profile.seed),
-            behaviors,
-            group_seed: profile.group_seed,
-            rng: Mutex::new(rng),
-            graphs: EpochGraphs::new(environment.clone()),
-            served: Mutex::default(),
-            tips: Mutex::default(),
-            peers: FalsePeers::new(environment.get_addresses(), profile.address, profile.seed, has_peer_lie),
-            environment,
+impl ProcessEnvironment {
+    pub fn open(directory: &SharedDirectory) -> io::Result<Self> {
+        let mut addresses: AddressList = directory.read()?;
+        addresses.honest.sort_unstable();
+        addresses.liars.sort_unstable();
+        Ok(Self {
+            addresses: Arc::new(addresses),
+            progress: SharedCache::new(directory.clone()),
+            coding_state: SharedCache::new(directory.clone()),
         })
     }
+}
 
-    /// Applies the behaviors to the connection that runs on `stream`.
-    pub fn wrap_stream(
-        self: &Arc<Self>,
-        stream: Box<dyn ByteStream>,
-        remote_ip: IpAddr,
-    ) -> WrappedConnection {
-        delivery::wrap_session(self.start_session(remote_ip), stream)
+impl LiarEnvironment for ProcessEnvironment {
+    fn get_unix_ms(&self) -> u64 {
+        get_unix_ms()
     }
 
-    /// Starts the state of one connection, for a caller that moves the messages itself.
-    pub fn start_session(self: &Arc<Self>, remote_ip: IpAddr) -> Session {
-        Session::new(self.clone(), remote_ip, SeededRng::from_rng(&mut *self.rng.lock()))
+    fn get_addresses(&self) -> Arc<AddressList> {
+        self.addresses.clone()
+    }
+
+    fn get_progress(&self) -> Arc<RunProgress> {
+        self.progress.get_state()
+    }
+
+    fn get_coding_state(&self) -> Arc<CodingState> {
+        self.coding_state.get_state()
+    }
+
+    fn get_wire_bytes(&self, payload: &[u8]) -> u64 {
+        payload.len() as u64
+    }
+
+    fn fork_headers(&self, payload: &mut Vec<u8>) {
+        fork_headers(payload);
     }
 }

@@ -50,12 +50,6 @@ impl AddressRange {
     }
 }
 
-/// Returns the API address of the node that listens on `peer_address`. It is always on loopback.
-pub fn get_api_address(peer_address: SocketAddr) -> SocketAddr {
-    let ip = if peer_address.ip().is_loopback() { peer_address.ip() } else { Ipv4Addr::LOCALHOST.into() };
-    SocketAddr::new(ip, peer_address.port() + 1)
-}
-
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeSet;

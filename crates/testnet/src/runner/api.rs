@@ -4,11 +4,10 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use cistern_node::manifests::ManifestSubmission;
+use cistern_scenario::checks::StatusSample;
 use serde::Deserialize;
 use ureq::Agent;
 use ureq::http::StatusCode;
-
-use crate::checker::StatusSample;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 

@@ -17,7 +17,6 @@ mod process;
 mod producer;
 mod reads;
 mod sampler;
-mod selection;
 mod session;
 mod setup;
 mod stop;
@@ -30,15 +29,15 @@ use std::time::Instant;
 use std::{fs, path};
 
 use anyhow::{Context, Result, ensure};
-use rayon::iter::{ParallelBridge, ParallelIterator};
-
+use cistern_scenario::chain::TrueChain;
+use cistern_scenario::checks::ViolationLog;
+use cistern_scenario::outcome::FinishedNode;
+use cistern_scenario::plan::NODES_DIRECTORY_NAME;
+use cistern_scenario::report::{ChurnReport, Report, measure_groups};
+use cistern_scenario::shared::{LinkFaults, RunProgress, SharedDirectory};
+use cistern_scenario::spec::Scenario;
 pub(crate) use cores::pin_thread;
-pub use network::DEFAULT_SEED_PEERS;
-pub use node::{ReadyObservation, Totals};
-pub use outcome::FinishedNode;
-pub use plan::{NodePlan, list_addresses, sample_plans};
-pub use producer::SUBMITTER_COUNT;
-pub use selection::{Candidate, select_nodes};
+use rayon::iter::{ParallelBridge, ParallelIterator};
 pub use stop::StopFlag;
 
 use self::address::AddressRange;
@@ -46,11 +45,6 @@ use self::cores::CoreAllocator;
 use self::network::Network;
 use self::node::Node;
 use self::session::{Session, SessionSummary};
-use crate::chain::TrueChain;
-use crate::checker::ViolationLog;
-use crate::report::{ChurnReport, Report, measure_groups};
-use crate::scenario::Scenario;
-use crate::shared::{LinkFaults, RunProgress, SharedDirectory};
 
 /// When a run ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -102,7 +96,7 @@ pub fn run_scenario(scenario: &Scenario, options: &RunOptions) -> Result<Report>
 
 /// Frees gigabytes of page cache on all cores. The drop of the temporary directory removes whatever remains.
 fn remove_node_directories(directory: &Path) {
-    let entries = directory.join(plan::NODES_DIRECTORY_NAME).read_dir().into_iter().flatten().flatten();
+    let entries = directory.join(NODES_DIRECTORY_NAME).read_dir().into_iter().flatten().flatten();
     entries.par_bridge().for_each(|entry| drop(fs::remove_dir_all(entry.path())));
 }
 

@@ -12,20 +12,19 @@ use std::{fs, io};
 
 use anyhow::{Context, Result};
 use cistern_node::import::PipeRelay;
+use cistern_scenario::chain::TrueChain;
+use cistern_scenario::checks::{ViolationKind, ViolationLog};
+use cistern_scenario::outcome::Totals;
+use cistern_scenario::plan::{DEFAULT_SEED_PEERS, NodePlan};
+use cistern_scenario::random::derive_rng;
 use rand::seq::SliceRandom;
 use rustix::process::Signal;
 
-use super::node::{Node, RunningProcess, Totals};
-use super::plan::NodePlan;
+use super::node::{Node, RunningProcess};
 use super::process::NodeProcess;
-use crate::chain::TrueChain;
-use crate::checker::{OutputProgress, ViolationKind, ViolationLog, check_output};
+use crate::checker::{OutputProgress, check_output};
 use crate::node_process::NodeLaunch;
-use crate::random::derive_rng;
-use crate::scenario::SeedPeers;
 
-/// For a group without `seed_peers`. The liars make a third of the seeds, and connect the honest nodes to them.
-pub const DEFAULT_SEED_PEERS: SeedPeers = SeedPeers { honest: 2, liars: 1 };
 /// A run with more outputs than this reads them directly, to save descriptors and pipe pages.
 const MAX_RELAY_COUNT: usize = 32;
 

@@ -3,16 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 use std::thread::JoinHandle;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use cistern_code::SliceId;
+use cistern_scenario::checks::StatusSample;
+use cistern_scenario::outcome::{ReadyObservation, ResourceUse, Totals};
+use cistern_scenario::plan::NodePlan;
+use cistern_scenario::report::CoverageObservation;
+use cistern_scenario::selection::Candidate;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 
-use super::plan::NodePlan;
-use super::process::{NodeProcess, ResourceUse};
-use crate::checker::{OutputProgress, StatusSample};
-use crate::report::CoverageObservation;
+use super::process::NodeProcess;
+use crate::checker::OutputProgress;
 
 /// A node across all of its restarts.
 pub struct Node {
@@ -69,39 +71,6 @@ pub struct RunningProcess {
     pub claimed_delivered_count: u64,
 }
 
-/// Counters that restart with each process.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Totals {
-    /// Processor time and memory.
-    pub resources: ResourceUse,
-    /// Bytes read from peer sockets.
-    pub downloaded_bytes: u64,
-    /// Bytes written to peer sockets.
-    pub uploaded_bytes: u64,
-}
-
-impl Totals {
-    /// Returns the totals of two consecutive processes.
-    pub fn combine(self, other: Self) -> Self {
-        Self {
-            resources: self.resources.combine(other.resources),
-            downloaded_bytes: self.downloaded_bytes + other.downloaded_bytes,
-            uploaded_bytes: self.uploaded_bytes + other.uploaded_bytes,
-        }
-    }
-}
-
-/// The cost of becoming ready.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct ReadyObservation {
-    /// The time since the node's first start.
-    pub elapsed: Duration,
-    /// The length of the delivered prefix.
-    pub delivered_count: u64,
-    /// The totals of all processes up to that time.
-    pub totals: Totals,
-}
-
 impl Node {
     /// Creates a node that has not started.
     pub fn new(plan: NodePlan) -> Self {
@@ -140,5 +109,19 @@ impl RunningProcess {
             let peak_rss_bytes = resources.peak_rss_bytes.max(self.totals.resources.peak_rss_bytes);
             self.totals.resources = ResourceUse { peak_rss_bytes, ..resources };
         }
+    }
+}
+
+impl Candidate for Node {
+    fn get_first_start(&self) -> Option<impl Ord> {
+        self.state.lock().first_start
+    }
+
+    fn get_uplink_mbit(&self) -> Option<f64> {
+        self.plan.profile.uplink_mbit
+    }
+
+    fn get_slice_id(&self) -> Option<SliceId> {
+        Node::get_slice_id(self)
     }
 }

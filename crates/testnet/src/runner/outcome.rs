@@ -1,56 +1,17 @@
 //! Stops a network, runs the checks that need stopped nodes, and collects what was observed.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 use std::time::Instant;
 
 use anyhow::Result;
 use cistern_node::DEFAULT_MEMORY_LIMIT_BYTES;
+use cistern_scenario::chain::TrueChain;
+use cistern_scenario::checks::ViolationKind;
+use cistern_scenario::outcome::FinishedNode;
 
 use super::network::Network;
-use super::node::{Node, ReadyObservation, Totals};
-use super::plan::NodePlan;
-use crate::chain::TrueChain;
-use crate::checker::{DropletDigests, StorageResult, StoredNode, ViolationKind, check_storage};
-use crate::report::CoverageObservation;
-
-/// The observations of an honest node after the run.
-pub struct FinishedNode<'a> {
-    /// The values decided before the run.
-    pub plan: &'a NodePlan,
-    /// The blocks that a joiner lacked at its first start.
-    pub lacked_heights: Range<u64>,
-    /// `None` if the node was not ready by the timeout.
-    pub ready: Option<ReadyObservation>,
-    /// The reason in the node's last status.
-    pub not_ready_reason: Option<String>,
-    /// The output rate in the middle of history.
-    pub steady_bytes_per_s: Option<f64>,
-    /// The totals of all of the node's processes.
-    pub totals: Totals,
-    /// Whether the node had no process at the end.
-    pub is_left_down: bool,
-    /// The size of the data directory without raw blocks.
-    pub coded_directory_bytes: u64,
-    /// The number of stored droplets that were compared.
-    pub checked_droplet_count: usize,
-    /// The number of honest nodes' keys that the node banned.
-    pub honest_banned_count: usize,
-    /// The number of other keys that the node banned.
-    pub liar_banned_count: usize,
-    /// Audits, repairs and alarms.
-    pub coverage: CoverageObservation,
-}
-
-impl FinishedNode<'_> {
-    /// Returns whether the node is a joiner that should have become ready, and did not.
-    pub fn has_missed_readiness(&self) -> bool {
-        let NodePlan { group, profile, .. } = self.plan;
-        // Churn may remove a new node before it is ready, and without minting it may find history lost.
-        let is_exempt = group.replacement.is_some() && (self.is_left_down || !profile.is_minting);
-        group.is_joiner() && group.expect_ready && self.ready.is_none() && !is_exempt
-    }
-}
+use super::node::Node;
+use crate::checker::{DropletDigests, StorageResult, StoredNode, check_storage};
 
 /// Kills all nodes, checks the honest ones, and returns their observations.
 pub fn finish_network<'a>(

@@ -6,30 +6,11 @@ use std::path::Path;
 use std::process::{Child, ChildStdout, Command, ExitStatus, Stdio};
 
 use anyhow::{Context, Result};
+use cistern_scenario::outcome::ResourceUse;
+use cistern_scenario::plan::NodePlan;
 use rustix::process::{Pid, Signal, kill_process};
-use serde::{Deserialize, Serialize};
 
-use super::plan::NodePlan;
 use crate::node_process::{NodeLaunch, SUBCOMMAND_NAME};
-
-/// The resources that a node has used.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct ResourceUse {
-    /// User and kernel time of all threads.
-    pub cpu_s: f64,
-    /// The peak resident set size.
-    pub peak_rss_bytes: u64,
-}
-
-impl ResourceUse {
-    /// Returns the use of two consecutive processes.
-    pub fn combine(self, other: Self) -> Self {
-        Self {
-            cpu_s: self.cpu_s + other.cpu_s,
-            peak_rss_bytes: self.peak_rss_bytes.max(other.peak_rss_bytes),
-        }
-    }
-}
 
 /// A child process, which is killed on drop. It holds no descriptor except the pipe of a node with output.
 #[derive(Debug)]

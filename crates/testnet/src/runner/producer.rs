@@ -3,6 +3,8 @@
 use std::thread;
 use std::time::Duration;
 
+use cistern_scenario::chain::{TrueChain, get_unix_ms};
+use cistern_scenario::random::derive_rng;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
@@ -10,11 +12,7 @@ use super::api::{ApiClient, SubmitReply};
 use super::network::Network;
 use super::node::Node;
 use super::stop::StopFlag;
-use crate::chain::{TrueChain, get_unix_ms};
-use crate::random::derive_rng;
 
-/// The number of nodes that receive each block from the ledger. The others depend on gossip.
-pub const SUBMITTER_COUNT: u64 = 3;
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// A request has more than one block only while it is smaller than this.

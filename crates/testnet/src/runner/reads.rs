@@ -3,15 +3,16 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
+use cistern_scenario::chain::TrueChain;
+use cistern_scenario::checks::{Finding, ViolationKind};
+use cistern_scenario::read_workload::{PlannedRead, plan_reads};
+use cistern_scenario::report::{ReadSample, ReadsReport};
+use cistern_scenario::spec::ReadsSpec;
+
 use super::api::ApiClient;
 use super::network::Network;
 use super::node::Node;
 use super::stop::StopFlag;
-use crate::chain::TrueChain;
-use crate::checker::{Finding, ViolationKind};
-use crate::read_workload::{PlannedRead, plan_reads};
-use crate::report::{ReadSample, ReadsReport};
-use crate::scenario::ReadsSpec;
 
 const STOP_POLL_INTERVAL: Duration = Duration::from_millis(2);
 

@@ -3,13 +3,14 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
+use cistern_scenario::checks::{Finding, MAX_READY_LAG, StatusSample, ViolationKind, check_readiness};
+use cistern_scenario::outcome::ReadyObservation;
+
 use super::api::ApiClient;
 use super::network::Network;
-use super::node::{Node, ReadyObservation};
+use super::node::Node;
 use super::stop::StopFlag;
-use crate::checker::{
-    Finding, MAX_READY_LAG, StatusSample, ViolationKind, check_disk_use, check_readiness, measure_directory,
-};
+use crate::checker::{check_disk_use, measure_directory};
 
 /// For a joiner that may become ready at any moment; the resolution of `ready_s`.
 const FAST_PERIOD: Duration = Duration::from_millis(20);

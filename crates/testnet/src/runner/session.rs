@@ -5,6 +5,12 @@ use std::thread::{self, Scope};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use cistern_scenario::chain::get_unix_ms;
+use cistern_scenario::plan::SUBMITTER_COUNT;
+use cistern_scenario::random::derive_rng;
+use cistern_scenario::report::ReadsReport;
+use cistern_scenario::shared::{CodingState, RunProgress, SharedDirectory};
+use cistern_scenario::spec::Scenario;
 use procfs::{CurrentSI, KernelStats};
 use rand::seq::SliceRandom;
 
@@ -12,18 +18,13 @@ use super::api::ApiClient;
 use super::display::{JoinerSummary, ProgressDisplay};
 use super::network::Network;
 use super::node::Node;
-use super::producer::{SUBMITTER_COUNT, produce_blocks, submit_blocks};
+use super::producer::{produce_blocks, submit_blocks};
 use super::reads::issue_reads;
 use super::sampler::{sample_nodes, sample_status};
 use super::stop::StopFlag;
 use super::timeline::Timeline;
 use super::validators::sign_live_epochs;
 use super::{RunMode, RunOptions};
-use crate::chain::get_unix_ms;
-use crate::random::derive_rng;
-use crate::report::ReadsReport;
-use crate::scenario::Scenario;
-use crate::shared::{CodingState, RunProgress, SharedDirectory};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(10);
 /// The interval for the work that visits every node: exits, published progress and the display.

@@ -7,14 +7,14 @@ use cistern_code::{
     BufferPool, DropletId, EpochSummary, MAX_STREAMED_DROPLETS, SLICE_DROPLET_COUNT, SliceId,
     VerifiedDroplet, VerifiedManifest, hash_droplets,
 };
+use cistern_scenario::chain::{EpochEncoder, TrueChain, encode_streamed};
+use cistern_scenario::plan::NodePlan;
 use cistern_store::{AccessMode, Store, StoreOptions};
 use rayon::prelude::*;
 
 use super::display::ProgressDisplay;
-use super::plan::NodePlan;
 use super::stop::StopFlag;
 use super::validators::certify_epoch;
-use crate::chain::{EpochEncoder, TrueChain, encode_streamed};
 use crate::checker::DropletDigests;
 
 /// The number of tail blocks that are in memory at once.

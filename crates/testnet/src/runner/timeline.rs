@@ -6,16 +6,16 @@ use std::path::Path;
 use std::time::Instant;
 
 use anyhow::Result;
+use cistern_scenario::random::derive_rng;
+use cistern_scenario::selection::select_nodes;
+use cistern_scenario::shared::{LinkFaults, SharedDirectory};
+use cistern_scenario::spec::{Action, EventSpec, Scenario};
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt};
 
 use super::network::Network;
 use super::node::Node;
-use super::selection::select_nodes;
 use crate::checker::list_files;
-use crate::random::derive_rng;
-use crate::scenario::{Action, EventSpec, Scenario};
-use crate::shared::{LinkFaults, SharedDirectory};
 
 const DAMAGED_BYTE_COUNT: usize = 8;
 

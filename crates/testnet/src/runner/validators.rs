@@ -7,13 +7,13 @@ use anyhow::Result;
 use cistern_code::{BufferPool, EpochSummary, Manifest, VerifiedManifest, check_manifest_size};
 use cistern_ledger::ValidatorKey;
 use cistern_node::manifests::ManifestSubmission;
+use cistern_scenario::chain::{EpochEncoder, TrueChain};
+use cistern_scenario::random::derive_rng;
 use rand::seq::IteratorRandom;
 
 use super::api::ApiClient;
 use super::network::Network;
 use super::stop::StopFlag;
-use crate::chain::{EpochEncoder, TrueChain};
-use crate::random::derive_rng;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 

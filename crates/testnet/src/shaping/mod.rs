@@ -22,6 +22,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cistern_node::ByteStream;
+use cistern_scenario::profile::NodeProfile;
+use cistern_scenario::shared::LinkFaults;
 use parking_lot::Mutex;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -32,8 +34,6 @@ use tokio_util::sync::PollSender;
 use self::link::{Link, MAX_QUANTUM_BYTES};
 use self::relay::Relay;
 use self::stream::ShapedStream;
-use crate::profile::NodeProfile;
-use crate::shared::LinkFaults;
 use crate::shared_cache::{MAX_STATE_AGE, SharedCache};
 
 const BYTES_PER_S_PER_MBIT: f64 = 125_000.0;

@@ -2,13 +2,13 @@
 
 use std::collections::BTreeSet;
 
+use cistern_scenario::shared::SharedDirectory;
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::net::TcpListener;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::*;
-use crate::shared::SharedDirectory;
 
 const LOCAL_IP: IpAddr = IpAddr::V4(std::net::Ipv4Addr::new(127, 1, 0, 1));
 const REMOTE_IP: IpAddr = IpAddr::V4(std::net::Ipv4Addr::new(127, 2, 0, 1));

@@ -7,11 +7,11 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use cistern_scenario::chain::get_unix_ms;
+use cistern_scenario::checks::Violation;
+use cistern_scenario::outcome::ReadyObservation;
 use serde::{Deserialize, Serialize};
 
-use crate::chain::get_unix_ms;
-use crate::checker::Violation;
-use crate::runner::ReadyObservation;
 use crate::runner::network::Network;
 
 const FILE_NAME: &str = "checkpoint.json";

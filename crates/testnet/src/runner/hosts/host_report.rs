@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
 use std::ops::Range;
 
+use cistern_scenario::outcome::{FinishedNode, ReadyObservation, Totals};
+use cistern_scenario::plan::NodePlan;
 use serde::{Deserialize, Serialize};
 
 use super::checkpoint::Checkpoint;
-use crate::runner::{FinishedNode, NodePlan, ReadyObservation, Totals};
 
 /// The observations of one machine.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
+use cistern_scenario::chain::TrueChain;
+use cistern_scenario::random::derive_rng;
+use cistern_scenario::selection::select_nodes;
+use cistern_scenario::spec::{Scenario, Selection};
 
 use super::placement::{HostList, Placement};
-use crate::chain::TrueChain;
-use crate::random::derive_rng;
 use crate::runner::node::Node;
-use crate::runner::select_nodes;
-use crate::scenario::{Scenario, Selection};
 
 /// Returns the indices of `host_count` machines with honest stored nodes: those of the holders of an epoch's
 /// rarest symbol, then those of the next. Liars and joiners are spared.

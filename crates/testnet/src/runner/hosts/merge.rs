@@ -5,16 +5,18 @@ use std::fmt::{self, Display, Formatter};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use cistern_scenario::chain::TrueChain;
+use cistern_scenario::checks::{ViolationKind, ViolationLog};
+use cistern_scenario::outcome::FinishedNode;
+use cistern_scenario::plan::NodePlan;
+use cistern_scenario::report::{Percentiles, Report};
+use cistern_scenario::spec::Scenario;
 use serde::{Deserialize, Serialize};
 
 use super::host_report::{HostReport, NodeRecord};
 use super::placement::{HostList, Placement};
-use crate::chain::TrueChain;
-use crate::checker::{ViolationKind, ViolationLog};
-use crate::report::{Percentiles, Report};
+use crate::runner::build_report;
 use crate::runner::session::SessionSummary;
-use crate::runner::{FinishedNode, NodePlan, build_report};
-use crate::scenario::Scenario;
 
 /// The result of a run on several machines.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -16,7 +16,8 @@ use std::path::{self, Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-
+use cistern_scenario::shared::SharedDirectory;
+use cistern_scenario::spec::Scenario;
 pub use host_report::HostReport;
 pub use loss::select_lost_hosts;
 pub use merge::{MeasuredRates, MergedReport, merge_reports};
@@ -29,8 +30,6 @@ use self::session::HostSession;
 use super::network::Network;
 use super::node::Node;
 use super::{RunOptions, StopFlag, pin_thread};
-use crate::scenario::Scenario;
-use crate::shared::SharedDirectory;
 
 /// One machine's part in a run.
 #[derive(Clone, Debug)]

@@ -5,11 +5,10 @@ use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-
-use crate::chain::TrueChain;
-use crate::runner::{NodePlan, list_addresses, sample_plans};
-use crate::scenario::Scenario;
-use crate::shared::{AddressList, SharedDirectory};
+use cistern_scenario::chain::TrueChain;
+use cistern_scenario::plan::{NodePlan, list_addresses, sample_plans};
+use cistern_scenario::shared::{AddressList, SharedDirectory};
+use cistern_scenario::spec::Scenario;
 
 /// A node has two consecutive ports, for peers and for the API. All are below the ephemeral range.
 const FIRST_PEER_PORT: u16 = 7600;

@@ -7,18 +7,18 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use cistern_code::SliceId;
 use cistern_ledger::BlockId;
+use cistern_scenario::chain::TrueChain;
+use cistern_scenario::plan::{NODES_DIRECTORY_NAME, NodePlan};
+use cistern_scenario::shared::{LinkFaults, RunProgress, SharedDirectory};
+use cistern_scenario::spec::Scenario;
 use serde::{Deserialize, Serialize};
 
 use super::HostOptions;
 use super::checkpoint::{read_if_present, replace_durably};
 use super::placement::{Placement, validate_for_hosts};
-use crate::chain::TrueChain;
 use crate::checker::DropletDigests;
 use crate::runner::cores::CoreAllocator;
-use crate::runner::plan::NODES_DIRECTORY_NAME;
-use crate::runner::{NodePlan, StopFlag, setup};
-use crate::scenario::Scenario;
-use crate::shared::{LinkFaults, RunProgress, SharedDirectory};
+use crate::runner::{StopFlag, setup};
 
 const SETUP_FILE_NAME: &str = "setup.bin";
 const HASH_CACHE_FILE_NAME: &str = "body-hashes.bin";

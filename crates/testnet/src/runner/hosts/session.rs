@@ -4,24 +4,25 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use cistern_scenario::chain::get_unix_ms;
+use cistern_scenario::plan::SUBMITTER_COUNT;
+use cistern_scenario::random::derive_rng;
+use cistern_scenario::shared::{RunProgress, SharedDirectory};
+use cistern_scenario::spec::Scenario;
 use rand::RngExt;
 
 use super::HostOptions;
 use super::checkpoint::Checkpoint;
 use super::host_report::HostReport;
-use crate::chain::get_unix_ms;
 use crate::checker::DropletDigests;
-use crate::random::derive_rng;
 use crate::runner::api::ApiClient;
 use crate::runner::network::Network;
 use crate::runner::outcome::finish_network;
-use crate::runner::producer::{SUBMITTER_COUNT, append_due_blocks, produce_blocks, submit_block};
+use crate::runner::producer::{append_due_blocks, produce_blocks, submit_block};
 use crate::runner::sampler::sample_status;
 use crate::runner::session::{Session, StopGuard, read_host_ticks};
 use crate::runner::timeline::Timeline;
 use crate::runner::{RunOptions, StopFlag};
-use crate::scenario::Scenario;
-use crate::shared::{RunProgress, SharedDirectory};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
 /// A block is submitted this late, so that a machine whose clock is behind by less knows it before its nodes do.

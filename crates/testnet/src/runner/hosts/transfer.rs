@@ -7,10 +7,10 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use cistern_scenario::chain::get_unix_ms;
 use socket2::{Domain, Socket, Type};
 
 use super::placement::HostList;
-use crate::chain::get_unix_ms;
 
 const PORT: u16 = 7599;
 const BUFFER_BYTES: usize = 256 << 10;

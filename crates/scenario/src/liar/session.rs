@@ -1,0 +1,221 @@
+//! One connection of a liar: which lies apply to each message. It does no I/O on the connection.
+
+use std::collections::HashMap;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cistern_code::Buffer;
+use cistern_protocol::peering::{Hello, PeerRecord, PeeringMessage};
+use cistern_protocol::{Announcement, Control, Message, Refusal, Request, RequestId, SymbolOffer};
+use rand::RngExt;
+
+use super::delivery::{Delivery, Timing};
+use super::greedy::GreedyClient;
+use super::lie::Lie;
+use super::response::{MIN_STALL_TIME, Response};
+use super::trigger::Target;
+use super::{Liar, tip};
+use crate::random::SeededRng;
+use crate::spec::{Behavior, PeerLieMode};
+
+/// The start of the reason with which a node closes the connection of a peer that it bans.
+const BAN_REASON_PREFIX: &str = "banned";
+/// A greedy client ignores the server's retry time. This delay only keeps it from spinning on loopback.
+const GREEDY_RETRY_DELAY: Duration = Duration::from_millis(20);
+
+/// The state of one connection of a liar.
+pub struct Session {
+    pub(super) liar: Arc<Liar>,
+    pub(super) rng: SeededRng,
+    /// How long the next stalled response takes.
+    pub(super) stall_time: Duration,
+    target: Target,
+    /// The peer's requests that the node has not answered yet.
+    requests: HashMap<RequestId, Request>,
+    /// The `max_count` of the peer's last query.
+    max_record_count: usize,
+    /// The node's last true announcement, and the lies that it was sent with.
+    announced: Option<(Announcement, Vec<Lie>)>,
+    greedy: GreedyClient,
+}
+
+impl Session {
+    pub(super) fn new(liar: Arc<Liar>, ip: IpAddr, rng: SeededRng) -> Self {
+        Self {
+            liar,
+            rng,
+            stall_time: MIN_STALL_TIME,
+            target: Target { ip, served_bytes: 0 },
+            requests: HashMap::new(),
+            max_record_count: 0,
+            announced: None,
+            greedy: GreedyClient::default(),
+        }
+    }
+
+    /// Notes a message from the peer, and returns the messages that the liar sends of its own accord.
+    pub fn handle_inbound(&mut self, message: &Message) -> Vec<Delivery> {
+        let (mut greedy_timing, mut false_offer) = (Timing::Immediate, None);
+        match message {
+            Message::Data { id, .. } => _ = self.greedy.record_response(*id),
+            Message::Control(Control::Refuse { id, .. }) if self.greedy.record_response(*id) => {
+                greedy_timing = Timing::Delay(GREEDY_RETRY_DELAY);
+            }
+            Message::Control(Control::Request { id, request }) => {
+                _ = self.requests.insert(*id, request.clone())
+            }
+            Message::Control(Control::Cancel { .. }) => self.stall_time = MIN_STALL_TIME,
+            Message::Control(Control::Announce(announcement)) => {
+                self.greedy.record_announcement(announcement)
+            }
+            // An offer shows which epoch the peer is rebuilding.
+            Message::Control(Control::Symbols(offer)) => false_offer = self.claim_all_symbols(offer),
+            Message::Control(Control::Peering(message)) => self.observe_peering(message),
+            Message::Control(_) => {}
+        }
+        let greedy_rate = self.find_rate(Lie::Greedy);
+        let requests = greedy_rate.map(|rate| self.greedy.create_requests(rate, &mut self.rng));
+        let requests = requests.filter(|messages| !messages.is_empty());
+        let requests = requests.map(|messages| Delivery { messages, timing: greedy_timing });
+        self.renew_announcement().into_iter().chain(requests).chain(false_offer).collect()
+    }
+
+    /// Returns what the peer gets instead of the node's `message`.
+    pub fn handle_outbound(&mut self, message: Message) -> Delivery {
+        match message {
+            Message::Data { id, payload } => self.answer_request(id, Ok(payload)),
+            Message::Control(Control::Refuse { id, refusal }) => self.answer_request(id, Err(refusal)),
+            Message::Control(Control::Announce(announcement)) => self.send_announcement(*announcement),
+            Message::Control(Control::Peering(PeeringMessage::Records(records))) => {
+                self.answer_query(records)
+            }
+            Message::Control(Control::Peering(PeeringMessage::Hello(hello))) => self.send_hello(hello),
+            message => Delivery::from_message(message),
+        }
+    }
+
+    fn observe_peering(&mut self, message: &PeeringMessage) {
+        let peers = &self.liar.peers;
+        match message {
+            PeeringMessage::Hello(hello) => {
+                peers.observe_records(&hello.record);
+                self.max_record_count = hello.query.as_ref().map_or(0, |query| query.max_count.into());
+            }
+            PeeringMessage::Query(query) => self.max_record_count = query.max_count.into(),
+            PeeringMessage::Records(records) => peers.observe_records(records),
+            PeeringMessage::Goodbye(reason) if reason.starts_with(BAN_REASON_PREFIX) => {
+                if let Some(victim) = peers.find_honest_address(self.target.ip)
+                    && self.draw_is_active(Lie::Reidentify)
+                {
+                    self.liar.identity.request_restart(victim);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn answer_request(&mut self, id: RequestId, result: Result<Buffer, Refusal>) -> Delivery {
+        let request = self.requests.remove(&id).expect("the node answers only requests that the hook saw");
+        let lies = self.draw_lies(Some(&request));
+        let result = result.map(|payload| payload.to_vec());
+        if let Ok(payload) = &result {
+            self.target.served_bytes += self.liar.environment.get_wire_bytes(payload);
+            if self.liar.behaviors.iter().any(|(lie, _)| matches!(lie, Lie::Mislabel | Lie::Duplicate)) {
+                self.liar.served.lock().insert(&request, payload);
+            }
+        }
+        let mut response = Response { id, request, result, copy_count: 1, timing: Timing::Immediate };
+        lies.into_iter().for_each(|lie| self.falsify_response(lie, &mut response));
+        response.into_delivery()
+    }
+
+    fn answer_query(&mut self, mut records: Vec<PeerRecord>) -> Delivery {
+        self.liar.peers.observe_records(&records);
+        for lie in self.draw_lies(None) {
+            match lie {
+                Lie::Peer(mode) => {
+                    records = self.liar.peers.list_records(mode, self.max_record_count, &mut self.rng)
+                }
+                Lie::Corrupt => records.iter_mut().for_each(|record| record.signature[1][0] ^= 1),
+                Lie::Withhold(_) => records.clear(),
+                Lie::Stall(_) => return Delivery::default(),
+                _ => {}
+            }
+        }
+        Delivery::from_message(Message::Control(Control::Peering(PeeringMessage::Records(records))))
+    }
+
+    fn send_hello(&mut self, mut hello: Box<Hello>) -> Delivery {
+        self.liar.peers.observe_records(&hello.record);
+        if self.draw_is_active(Lie::Peer(PeerLieMode::Impersonate)) {
+            hello.record = self.liar.peers.choose_victim(&mut self.rng).or(hello.record);
+        }
+        Delivery::from_message(Message::Control(Control::Peering(PeeringMessage::Hello(hello))))
+    }
+
+    fn send_announcement(&mut self, mut announcement: Announcement) -> Delivery {
+        self.announced =
+            Some((announcement.clone(), self.iter_announcement_lies().map(|(lie, _)| *lie).collect()));
+        let mut tips = self.liar.tips.lock();
+        announcement.tip.into_iter().for_each(|tip| tips.record_tip(tip));
+        for (lie, behavior) in self.iter_announcement_lies() {
+            match *lie {
+                Lie::Tip(mode) => tips.falsify_announcement(mode, &mut announcement),
+                _ => tip::claim_all_holdings(&mut announcement, behavior.droplets.is_none()),
+            }
+        }
+        Delivery::from_message(Message::Control(Control::Announce(Box::new(announcement))))
+    }
+
+    /// A `withhold` liar answers an offer with one of every symbol, unless that one is full: two liars would not stop.
+    fn claim_all_symbols(&self, offer: &SymbolOffer) -> Option<Delivery> {
+        let bitmap = vec![u8::MAX; offer.bitmap.len()];
+        let is_withholding = self.iter_announcement_lies().any(|(lie, _)| matches!(lie, Lie::Withhold(_)));
+        (is_withholding && bitmap != offer.bitmap).then(|| {
+            Delivery::from_message(Message::Control(Control::Symbols(SymbolOffer { bitmap, ..*offer })))
+        })
+    }
+
+    /// Announces again if a trigger has passed since the node last announced.
+    fn renew_announcement(&mut self) -> Option<Delivery> {
+        let (announcement, lies) = self.announced.as_ref()?;
+        if self.iter_announcement_lies().map(|(lie, _)| lie).eq(lies) {
+            return None;
+        }
+        Some(self.send_announcement(Announcement {
+            clock_unix_ms: self.liar.environment.get_unix_ms(),
+            ..announcement.clone()
+        }))
+    }
+
+    /// These ignore `rate`, because a claim that comes and goes would contradict itself.
+    fn iter_announcement_lies(&self) -> impl Iterator<Item = &(Lie, Behavior)> {
+        self.liar.behaviors.iter().filter(|(lie, behavior)| {
+            matches!(lie, Lie::Tip(_) | Lie::Withhold(_)) && self.liar.is_triggered(behavior, self.target)
+        })
+    }
+
+    /// Returns the lies that affect `request`, or a query for peer records if that is `None`.
+    fn draw_lies(&mut self, request: Option<&Request>) -> Vec<Lie> {
+        let Self { liar, target, rng, .. } = self;
+        (liar.behaviors.iter())
+            .filter(|entry| {
+                liar.is_triggered(&entry.1, *target) && liar.matches_filters(entry, *target, request)
+            })
+            .filter(|(_, behavior)| rng.random_bool(behavior.rate))
+            .map(|(lie, _)| *lie)
+            .collect()
+    }
+
+    /// Returns the rate of `lie` if the node has that behavior and its triggers have passed.
+    fn find_rate(&self, lie: Lie) -> Option<f64> {
+        (self.liar.behaviors.iter())
+            .find(|(own_lie, behavior)| *own_lie == lie && self.liar.is_triggered(behavior, self.target))
+            .map(|(_, behavior)| behavior.rate)
+    }
+
+    fn draw_is_active(&mut self, lie: Lie) -> bool {
+        self.find_rate(lie).is_some_and(|rate| self.rng.random_bool(rate))
+    }
+}
