@@ -4,13 +4,19 @@ use std::io::Read;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
+use bytesize::ByteSize;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use ureq::http::{Response, StatusCode};
 use ureq::{Agent, Body};
 
 use crate::Unavailable;
+use crate::input::{check_size, read_bytes};
 use crate::options::DEFAULT_API_ADDRESS;
+
+/// `Body::read_json` has the same limit.
+const MAX_JSON_SIZE: ByteSize = ByteSize::mib(10);
+const MAX_BLOCK_SIZE: ByteSize = ByteSize::mib(512);
 
 /// Selects the node that a command queries.
 #[derive(Debug, clap::Args)]
@@ -32,12 +38,22 @@ struct ErrorBody {
 impl ClientOptions {
     /// Sends a GET request and returns the body of a 200 response. A 503 becomes [`Unavailable`].
     pub(crate) fn fetch(&self, path: &str) -> Result<Vec<u8>> {
-        let mut body =
-            self.send_request(path, Some(self.get_timeout()), |agent, url| agent.get(url).call())?;
-        body.with_config().read_to_vec().with_context(|| format!("the response to {path} is incomplete"))
+        self.fetch_bounded(path, MAX_JSON_SIZE)
     }
 
-    /// Like [`fetch`](Self::fetch), for a response that may take any time.
+    /// Like [`fetch`](Self::fetch), for a response that holds a block.
+    pub(crate) fn fetch_block(&self, path: &str) -> Result<Vec<u8>> {
+        self.fetch_bounded(path, MAX_BLOCK_SIZE)
+    }
+
+    fn fetch_bounded(&self, path: &str, max_size: ByteSize) -> Result<Vec<u8>> {
+        let body = self.send_request(path, Some(self.get_timeout()), |agent, url| agent.get(url).call())?;
+        check_size(body.content_length().unwrap_or(0), max_size)
+            .and_then(|()| read_bytes(body.into_reader(), max_size))
+            .with_context(|| format!("cannot read the response to {path}"))
+    }
+
+    /// Like [`fetch`](Self::fetch), for a response whose body may take any time.
     pub(crate) fn open_stream(&self, path: &str) -> Result<impl Read + use<>> {
         Ok(self.send_request(path, None, |agent, url| agent.get(url).call())?.into_reader())
     }
@@ -71,6 +87,8 @@ impl ClientOptions {
             .max_redirects(0)
             .http_status_as_error(false)
             .timeout_global(timeout)
+            .timeout_connect(Some(self.get_timeout()))
+            .timeout_recv_response(Some(self.get_timeout()))
             .build()
             .into();
         let response = send(&agent, &url)

@@ -1,11 +1,16 @@
 //! Reads the genesis file, of a built-in ledger or of the one that an embedding program supplies.
 
-use std::fs;
 use std::path::Path;
 use std::sync::OnceLock;
 
 use anyhow::{Context, Result};
+use bytesize::ByteSize;
 use cistern_ledger::Genesis;
+
+use crate::input::read_text_file;
+
+/// The largest set of validators, 65,535 keys, takes under 5 MiB.
+const MAX_GENESIS_SIZE: ByteSize = ByteSize::mib(8);
 
 /// Turns the text of a genesis file into a network's definition.
 pub type GenesisParser = fn(&str) -> Result<Genesis>;
@@ -21,7 +26,7 @@ pub fn set_genesis_parser(parser: GenesisParser) {
 }
 
 pub(crate) fn read_genesis(path: &Path) -> Result<Genesis> {
-    let text = fs::read_to_string(path)
+    let text = read_text_file(path, MAX_GENESIS_SIZE)
         .with_context(|| format!("cannot read the genesis file {}", path.display()))?;
     let parse = PARSER.get_or_init(|| |text| Ok(Genesis::parse(text)?));
     parse(&text).with_context(|| format!("invalid genesis file {}", path.display()))

@@ -4,6 +4,7 @@
 mod client;
 mod commands;
 mod genesis;
+mod input;
 mod logging;
 mod options;
 mod progress;
@@ -114,7 +115,7 @@ fn run_command(matches: &ArgMatches, hooks: NodeHooks) -> Result<()> {
         }
         Command::Import(options) => import::run_import(options, &progress_bars),
         Command::Get { height, client } => {
-            commands::write_output(&client.fetch(&format!("/v1/blocks/{height}"))?)
+            commands::write_output(&client.fetch_block(&format!("/v1/blocks/{height}"))?)
         }
         Command::Status(options) => status::show_status(&options),
         Command::Coverage(options) => coverage::show_coverage(&options),

@@ -1,12 +1,12 @@
 //! The settings of a node, from flags and from the configuration file.
 
-use std::fs;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
+use bytesize::ByteSize;
 use cistern_ledger::Genesis;
 use cistern_node::api::{ApiConfig, DEFAULT_MAX_REQUEST_BYTES};
 use cistern_node::{NodeConfig, OutputConfig, OutputTarget};
@@ -18,7 +18,10 @@ use serde::de::value::{self, StrDeserializer};
 
 use crate::UsageError;
 use crate::genesis::read_genesis;
+use crate::input::read_text_file;
 use crate::units::{Rate, Size};
+
+const MAX_CONFIG_SIZE: ByteSize = ByteSize::mib(1);
 
 pub(crate) const DEFAULT_LISTEN_ADDRESS: SocketAddr =
     SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 7410);
@@ -133,7 +136,7 @@ pub(crate) struct NodeOptions {
 impl NodeOptions {
     /// Reads a configuration file. Relative paths in it are relative to the file's directory.
     fn read_file(path: &Path) -> Result<Self, UsageError> {
-        let text = fs::read_to_string(path).map_err(|error| {
+        let text = read_text_file(path, MAX_CONFIG_SIZE).map_err(|error| {
             UsageError(format!("cannot read the config file {}: {error}", path.display()))
         })?;
         let mut options: Self = toml::from_str(&text)

@@ -119,9 +119,10 @@ impl NodeConfig {
         compute_decode_budget_bytes(self.memory_limit_bytes)
     }
 
-    /// Returns the bound on open streams of more than one block. A stuck one keeps about 8 MiB.
+    /// Returns the bound on open streams of more than one block. A stuck one keeps 8 MiB, or two large blocks.
     pub(crate) fn get_max_stream_count(&self) -> usize {
-        (self.memory_limit_bytes / (32 << 20)).max(4) as usize
+        let stream_bytes = self.genesis.ledger.get_max_block_bytes().saturating_mul(4).max(32 << 20);
+        (self.memory_limit_bytes / stream_bytes).clamp(4, 128) as usize
     }
 
     pub(crate) fn bind_transport(

@@ -34,7 +34,7 @@ const MAX_IDLE_TRAFFIC_BYTES: u64 = 8 << 20;
 const MAX_BUSY_TIME: Duration = Duration::from_micros(500);
 
 /// The bound on open streams of one block. Each may have a thread.
-const MAX_READ_COUNT: usize = 128;
+pub(crate) const MAX_READ_COUNT: usize = 128;
 
 /// `Break` carries the result of [`crate::Node::wait`].
 type Flow = ControlFlow<Result<(), NodeError>>;
@@ -228,7 +228,11 @@ impl Driver {
                 _ = reply.send(());
             }
             Command::SubmitBlocks(records, reply) => {
-                self.node.executor.submit_blocks(records, move |result| _ = reply.send(result));
+                let offers = self.node.protocol.list_slice_offers();
+                self.node.executor.submit_blocks(records, offers, move |result| _ = reply.send(result));
+            }
+            Command::LoadBodyLength(height, reply) => {
+                self.node.executor.load_body_length(height, move |length| _ = reply.send(length));
             }
             Command::SubmitManifest(submission, reply) => {
                 self.node.executor.submit_manifest(submission, move |result| _ = reply.send(result));
@@ -258,7 +262,7 @@ impl Driver {
     fn open_stream(&mut self, request: StreamRequest) -> Result<BlockStream, StreamError> {
         let header_height = self.node.protocol.get_status(self.now).header_height;
         let heights = request.get_heights(header_height.map_or(0, |height| height + 1))?;
-        let is_single_block = heights.end - heights.start == 1;
+        let is_single_block = request.until_height == Some(request.from_height);
         let (max_count, kind) =
             if is_single_block { (MAX_READ_COUNT, "reads") } else { (self.node.max_stream_count, "streams") };
         if self.streams.values().filter(|open| open.is_single_block == is_single_block).count() >= max_count {

@@ -1,7 +1,9 @@
 //! The interface through which other tasks and threads use a running node.
 
+use std::io::{Cursor, Read, Seek};
 use std::net::SocketAddr;
 use std::ops::Range;
+use std::path::PathBuf;
 
 use bytes::Bytes;
 use cistern_ledger::Genesis;
@@ -35,12 +37,18 @@ pub struct NodeStatus {
 #[error("the node has stopped")]
 pub struct NodeStopped;
 
+/// A submitted block stream, in memory or in a file.
+pub(crate) trait RecordSource: Read + Seek + Send {}
+
+impl<Source: Read + Seek + Send> RecordSource for Source {}
+
 /// What a handle asks of the driver.
 pub(crate) enum Command {
     GetStatus(oneshot::Sender<NodeStatus>),
     TakeCoverageSnapshot(Range<u64>, oneshot::Sender<CoverageSnapshot>),
     RequestAudit(Option<u64>, oneshot::Sender<()>),
-    SubmitBlocks(Bytes, oneshot::Sender<Result<u64, SubmitError>>),
+    SubmitBlocks(Box<dyn RecordSource>, oneshot::Sender<Result<u64, SubmitError>>),
+    LoadBodyLength(u64, oneshot::Sender<Result<u64, StreamError>>),
     SubmitManifest(ManifestSubmission, oneshot::Sender<Result<bool, SubmitManifestError>>),
     GetManifestProgress(u64, oneshot::Sender<ManifestProgress>),
     OpenStream(StreamRequest, oneshot::Sender<Result<BlockStream, StreamError>>),
@@ -54,6 +62,8 @@ pub struct NodeHandle {
     pub(crate) commands: mpsc::UnboundedSender<Command>,
     pub(crate) genesis: Genesis,
     pub(crate) listen_address: SocketAddr,
+    pub(crate) data_directory: PathBuf,
+    pub(crate) memory_limit_bytes: u64,
 }
 
 impl NodeHandle {
@@ -83,9 +93,18 @@ impl NodeHandle {
         self.call_driver(|reply| Command::RequestAudit(epoch, reply)).await
     }
 
-    /// Verifies and durably stores the block stream `records`, and returns the next height that the node
-    /// expects. Records that the node already has are harmless.
+    /// Verifies and durably stores the block stream `records`, and returns the first height whose block the node
+    /// still needs, which may be below those of `records`. Repeats are harmless: blocks that were pruned are stored
+    /// again, until the network proves again that it has saved them.
     pub async fn submit_blocks(&self, records: Bytes) -> Result<u64, SubmitError> {
+        self.submit_source(Box::new(Cursor::new(records))).await
+    }
+
+    pub(crate) async fn load_body_length(&self, height: u64) -> Result<u64, StreamError> {
+        self.call_driver(|reply| Command::LoadBodyLength(height, reply)).await?
+    }
+
+    pub(crate) async fn submit_source(&self, records: Box<dyn RecordSource>) -> Result<u64, SubmitError> {
         let result = self.call_driver(|reply| Command::SubmitBlocks(records, reply)).await;
         result.map_err(|stopped| LocalError(stopped.to_string()))?
     }

@@ -124,7 +124,13 @@ fn create_components(config: NodeConfig, hooks: NodeHooks) -> Result<Components,
 
     let max_stream_count = config.get_max_stream_count();
     let (command_sender, commands) = mpsc::unbounded_channel();
-    let handle = NodeHandle { commands: command_sender, genesis: config.genesis, listen_address };
+    let handle = NodeHandle {
+        commands: command_sender,
+        genesis: config.genesis,
+        listen_address,
+        data_directory: config.data_directory,
+        memory_limit_bytes: config.memory_limit_bytes,
+    };
     let (seeds, clock_offset_ms) = (config.seeds, hooks.clock_offset_ms);
     Ok(Components {
         protocol,

@@ -10,8 +10,8 @@ use crate::rebuild::Rebuild;
 use crate::slices::SliceKeeper;
 use crate::streams::{StreamWindow, Streams};
 
-/// What a slow consumer keeps allocated: its delivery, and the pieces queued from the previous one.
-const SLOW_CONSUMER_BYTES: u64 = 8 << 20;
+/// What a consumer may keep allocated: its delivery, and the pieces queued from the previous one.
+const CONSUMER_BYTES: u64 = 8 << 20;
 
 /// A claim on memory for one epoch. Earlier variants rank higher, and then smaller distances.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -65,8 +65,8 @@ pub(crate) fn admit_epochs(
         .collect();
     claims.sort_by_key(|(claim, _)| *claim);
 
-    let slow_count = windows.iter().filter(|window| window.is_slow && !window.is_output).count() as u64;
-    let mut free_bytes = context.config.decode_budget_bytes.saturating_sub(slow_count * SLOW_CONSUMER_BYTES);
+    let consumer_count = streams.count_buffering_consumers(local);
+    let mut free_bytes = context.config.decode_budget_bytes.saturating_sub(consumer_count * CONSUMER_BYTES);
     let mut whole_epochs = Vec::new();
     for (claim, epoch) in claims {
         if local.has_all_bodies(epoch) || whole_epochs.contains(&epoch) {
@@ -79,6 +79,8 @@ pub(crate) fn admit_epochs(
             Claim::NextAfterFailedRead | Claim::NextOfStream | Claim::OfSlowConsumer(0) => epoch_bytes,
             // Its write has failed. It stays for the retry only if the consumers leave room for all of it.
             Claim::NextOfStore | Claim::StoreLookahead if rebuild.is_complete(epoch) => epoch_bytes,
+            // The rebuild fills a partly admitted epoch up to the whole budget, whose margin covers one consumer.
+            _ if consumer_count > 1 => epoch_bytes,
             _ => 1,
         };
         if whole_epochs.is_empty() || free_bytes >= required_bytes {

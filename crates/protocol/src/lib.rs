@@ -39,7 +39,7 @@ pub use ids::{ConnectionId, Now, PeerKey, RequestId, StreamId};
 pub use job::{BlockOrigin, Inventory, Job, JobError, LocalError, OpenedDecoder, Outcome, Sample};
 pub use manifests::{CopyId, MAX_SLICE_REDRAW_COUNT, ManifestJob, ManifestOutcome, ManifestSignature};
 pub use message::*;
-pub use protocol::Protocol;
+pub use protocol::{Protocol, SliceOffers};
 pub use reads::{ReadJob, ReadOutcome, ReadStep, SymbolMap};
 pub use rebuild::{Planner, RatedOffer, RebuildPolicy};
 pub use repair_lists::encode_repair_list;

@@ -140,6 +140,15 @@ impl Streams {
         self.0.iter().filter_map(|(&id, stream)| stream.get_window(local, id == StreamId::OUTPUT))
     }
 
+    /// The consumers, other than the output, that are slow or are in the middle of a long run of sealed blocks.
+    pub(crate) fn count_buffering_consumers(&self, local: &LocalChain) -> u64 {
+        let is_buffering = |stream: &Stream| {
+            stream.slow_epoch == Some(local.find_epoch(stream.heights.start))
+                || stream.get_window(local, false).is_some_and(|window| !window.whole_epochs.is_empty())
+        };
+        self.0.iter().filter(|(id, stream)| **id != StreamId::OUTPUT && is_buffering(stream)).count() as u64
+    }
+
     /// Whether a consumer that keeps up is about to need `epoch`, which delays its pruning.
     pub(crate) fn is_epoch_awaited(&self, local: &LocalChain, epoch: u64) -> bool {
         (self.iter_windows(local))

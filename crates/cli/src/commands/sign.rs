@@ -1,11 +1,12 @@
 //! `cistern sign-manifests`.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail};
+use bytesize::ByteSize;
 use cistern_code::BufferPool;
 use cistern_ledger::{Genesis, RecordParser, ValidatorKey};
 use cistern_node::manifests::{EpochCollector, ManifestProgress, ManifestSubmission, RawEpoch};
@@ -13,8 +14,10 @@ use serde::Deserialize;
 
 use crate::client::ClientOptions;
 use crate::genesis::read_genesis;
+use crate::input::read_text_file;
 use crate::options::is_standard_stream;
 
+const MAX_KEY_FILE_SIZE: ByteSize = ByteSize::kib(4);
 const READ_BUFFER_BYTES: usize = 1 << 20;
 
 #[derive(Debug, clap::Args)]
@@ -140,8 +143,8 @@ impl Signer<'_> {
 
 /// The error never quotes the file, which may be a secret.
 fn read_key(path: &Path) -> Result<ValidatorKey> {
-    let text =
-        fs::read_to_string(path).with_context(|| format!("cannot read the key file {}", path.display()))?;
+    let text = read_text_file(path, MAX_KEY_FILE_SIZE)
+        .with_context(|| format!("cannot read the key file {}", path.display()))?;
     let mut secret = [0; 32];
     if hex::decode_to_slice(text.trim(), &mut secret).is_err() {
         bail!("{} is not a validator key; expected 64 hexadecimal digits", path.display());

@@ -3,6 +3,7 @@
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
+use cistern_store::Store;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use ureq::SendBody;
@@ -252,4 +253,31 @@ fn get_and_status_commands_query_a_node() {
 
     wait_until(|| node.read_log().contains("ready delivered_height=9").then_some(()));
     assert_eq!(node.stop(Signal::INT), Some(0));
+}
+
+#[test]
+fn posted_blocks_restore_lost_epochs_across_restarts_and_are_served_to_peers() {
+    let workspace = Workspace::new(260);
+    workspace.write_file("chain.blocks", workspace.chain.encode_records(0..260));
+    run_expecting(
+        &mut workspace.create_command("import --genesis genesis.toml --data-dir data chain.blocks"),
+        0,
+        "",
+    );
+    let store = Store::open(workspace.get_path("data"), workspace.chain.get_genesis());
+    store.unwrap().mark_epochs_saved(0..2).unwrap();
+
+    // Dropping the node kills it.
+    for first_height in (0..260).step_by(10) {
+        let response = start_node(&workspace)
+            .post_blocks(workspace.chain.encode_records(first_height..first_height + 10));
+        assert_eq!(response, (200, json!({ "next_height": first_height + 10 })));
+    }
+    let node = start_node(&workspace);
+    let arguments = format!("node --data-dir joiner --peer {}", node.listen_address);
+    let joiner = RunningNode::start(workspace.create_node_command(&arguments));
+    joiner.wait_for_status(|status| status["delivered_height"] == 259);
+    workspace.chain.assert_stream(&joiner.get_bytes("/v1/blocks?from=0"), 0..260);
+    let status = node.get_status();
+    assert_eq!((&status["saved_height"], &status["unsaved_epoch_count"]), (&Value::Null, &json!(2)));
 }

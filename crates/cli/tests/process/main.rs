@@ -6,6 +6,7 @@ mod config;
 mod coverage;
 mod failures;
 mod init;
+mod limits;
 mod manuals;
 mod network;
 mod rebuild;

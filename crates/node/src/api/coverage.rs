@@ -1,13 +1,16 @@
 //! `GET /v1/coverage` and `POST /v1/audits`.
 
-use axum::Json;
+use std::sync::Arc;
+
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
+use axum::{Extension, Json};
 use cistern_protocol::coverage::CoverageReport;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
+use super::Limits;
 use super::error::{ApiError, check_range_order};
 use crate::handle::NodeHandle;
 
@@ -27,10 +30,12 @@ pub(super) struct AuditQuery {
 
 pub(super) async fn get_coverage(
     State(node): State<NodeHandle>,
+    Extension(limits): Extension<Arc<Limits>>,
     query: Result<Query<CoverageQuery>, QueryRejection>,
 ) -> Result<Json<CoverageReport>, ApiError> {
     let Query(CoverageQuery { from, until }) = query?;
     check_range_order(from, until)?;
+    let _guard = limits.coverage_lock.lock().await;
     Ok(Json(node.get_coverage(from..until.map_or(u64::MAX, |epoch| epoch.saturating_add(1))).await?))
 }
 

@@ -1,15 +1,23 @@
 //! `GET` and `POST /v1/manifests`.
 
-use axum::Json;
-use axum::extract::rejection::{JsonRejection, QueryRejection};
-use axum::extract::{Query, State};
+use std::sync::Arc;
+
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{FromRequest, Query, Request, State};
 use axum::http::StatusCode;
+use axum::{Extension, Json};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
+use super::Limits;
+use super::connections::Connection;
 use super::error::ApiError;
+use super::upload::BodyLimit;
 use crate::handle::NodeHandle;
 use crate::manifests::{ManifestProgress, ManifestSubmission, SubmitManifestError};
+
+pub(super) const BODY_LIMIT: BodyLimit =
+    BodyLimit { max_bytes: 2 << 20, advice: "send the signatures in several requests" };
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -38,8 +46,15 @@ pub(super) async fn get_progress(
 
 pub(super) async fn submit_manifest(
     State(node): State<NodeHandle>,
-    body: Result<Json<ManifestSubmission>, JsonRejection>,
+    Extension(limits): Extension<Arc<Limits>>,
+    Extension(connection): Extension<Connection>,
+    request: Request,
 ) -> Result<Json<Value>, ApiError> {
-    let Json(submission) = body?;
+    let (head, body) = request.into_parts();
+    let body = limits.body_receiver.receive_body(&connection, body, BODY_LIMIT).await?;
+    let _guards = (connection.create_guard(), limits.manifest_lock.lock().await);
+    let bytes = body.into_bytes().await?;
+    let Json(submission) =
+        Json::<ManifestSubmission>::from_request(Request::from_parts(head, bytes.into()), &()).await?;
     Ok(Json(json!({ "certified": node.submit_manifest(submission).await? })))
 }

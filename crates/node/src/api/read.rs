@@ -1,18 +1,33 @@
 //! `GET /v1/blocks/{height}` and `GET /v1/blocks`.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use axum::body::Body;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
 use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE, HeaderName};
 use axum::http::{StatusCode, Version};
 use axum::response::IntoResponse;
+use axum::{BoxError, Extension};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::time::sleep;
 
+use super::connections::Connection;
 use super::error::{ApiError, check_range_order};
+use super::{BUFFER_BYTES, Limits};
 use crate::block_stream::StreamError;
 use crate::handle::NodeHandle;
+
+/// While other reads wait for memory, a record stays in memory for its client for this long.
+const MIN_RECORD_HOLD_TIME: Duration = Duration::from_millis(100);
+/// A stream whose client has read nothing for this long is aborted when the limit on open streams refuses another.
+const STREAM_STALL_TIME: Duration = Duration::from_secs(10);
+/// The time that such streams get to close, and between the checks of a read that waits for its header.
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 const OCTET_STREAM: [(HeaderName, &str); 1] = [(CONTENT_TYPE, "application/octet-stream")];
 
@@ -36,21 +51,123 @@ impl From<StreamError> for ApiError {
     }
 }
 
-/// Collects the whole record before it responds, so that the status code tells whether the block is available.
+/// One whole record, and its share of the read budget.
+struct LoadedRecord {
+    node: NodeHandle,
+    limits: Arc<Limits>,
+    height: u64,
+    pieces: Vec<Bytes>,
+    body_bytes: usize,
+    _reservation: OwnedSemaphorePermit,
+}
+
+impl LoadedRecord {
+    async fn load(node: NodeHandle, limits: Arc<Limits>, height: u64) -> Result<Self, StreamError> {
+        let body_length = node.load_body_length(height).await?;
+        let reservation = limits.read_budget.reserve_bytes(body_length).await;
+        let pieces = node.open_stream(height, Some(height), false).await?.try_collect().await?;
+        Ok(Self { node, limits, height, pieces, body_bytes: body_length as usize, _reservation: reservation })
+    }
+
+    fn count_bytes(&self) -> usize {
+        self.pieces.iter().map(Bytes::len).sum()
+    }
+
+    /// Returns a copy, because a slice in the connection's buffer would keep the whole record in memory.
+    fn copy_bytes(&self, mut offset: usize, byte_count: usize) -> Bytes {
+        let mut bytes = Vec::with_capacity(byte_count);
+        for piece in &self.pieces {
+            let suffix = piece.get(offset..).unwrap_or_default();
+            bytes.extend_from_slice(&suffix[..suffix.len().min(byte_count - bytes.len())]);
+            offset = offset.saturating_sub(piece.len());
+        }
+        bytes.into()
+    }
+
+    /// If other reads need the memory while the client is slow, the record is dropped, and loaded again when the
+    /// client continues.
+    async fn send_bytes(
+        mut self,
+        sender: mpsc::Sender<Bytes>,
+        connection: Connection,
+    ) -> Result<(), BoxError> {
+        let (node, limits, height) = (self.node.clone(), self.limits.clone(), self.height);
+        let mut remaining_bytes = self.body_bytes;
+        // A later load may have another certificate, so all that precedes the body is sent from this one.
+        sender.send(self.copy_bytes(0, self.count_bytes() - remaining_bytes)).await?;
+        loop {
+            tokio::select! {
+                biased;
+                result = self.send_suffix(&sender, &connection, &mut remaining_bytes) => return result,
+                () = limits.read_budget.wait_for_contention(MIN_RECORD_HOLD_TIME) => {}
+            }
+            drop(self);
+            drop(sender.reserve().await?);
+            self = Self::load(node.clone(), limits.clone(), height).await?;
+        }
+    }
+
+    /// Sends the last `remaining_bytes` of the record, and counts them down.
+    async fn send_suffix(
+        &self,
+        sender: &mpsc::Sender<Bytes>,
+        connection: &Connection,
+        remaining_bytes: &mut usize,
+    ) -> Result<(), BoxError> {
+        while *remaining_bytes > 0 {
+            let byte_count = BUFFER_BYTES.min(*remaining_bytes);
+            sender.reserve().await?.send(self.copy_bytes(self.count_bytes() - *remaining_bytes, byte_count));
+            *remaining_bytes -= byte_count;
+            connection.record_activity();
+        }
+        Ok(())
+    }
+}
+
+/// Returns a response body with the pieces that `produce` sends. An error makes the server close the connection
+/// before the response's end, which aborts the response.
+fn spawn_body<Producer>(produce: impl FnOnce(mpsc::Sender<Bytes>) -> Producer) -> Body
+where
+    Producer: Future<Output = Result<(), BoxError>> + Send + 'static,
+{
+    let (sender, mut receiver) = mpsc::channel(1);
+    let producer = produce(sender.clone());
+    // The server does not poll a body while its client does not read, so the producer's timers need a task.
+    let task = tokio::spawn(async move {
+        tokio::select! {
+            result = producer => result,
+            () = sender.closed() => Ok(()),
+        }
+    });
+    let failure = stream::once(task).filter_map(async |result| {
+        let error = result.unwrap_or_else(|error| Err(error.into())).err()?;
+        tracing::warn!(%error, "aborting a response of the API");
+        // The server flushes the pieces that it has buffered only while the body is pending.
+        tokio::task::yield_now().await;
+        Some(Err(error))
+    });
+    Body::from_stream(stream::poll_fn(move |context| receiver.poll_recv(context)).map(Ok).chain(failure))
+}
+
+/// Loads the whole record before it responds, so that the status code tells whether the block is available.
 pub(super) async fn get_block(
     State(node): State<NodeHandle>,
+    Extension(limits): Extension<Arc<Limits>>,
+    Extension(connection): Extension<Connection>,
     height: Result<Path<u64>, PathRejection>,
 ) -> Result<impl IntoResponse, ApiError> {
     let Path(height) = height?;
-    let pieces: Vec<Bytes> = node.open_stream(height, Some(height), false).await?.try_collect().await?;
-    let byte_count: usize = pieces.iter().map(Bytes::len).sum();
-    let body = Body::from_stream(stream::iter(pieces).map(Ok::<_, StreamError>));
+    let _guard = connection.create_reader_guard()?;
+    let record = LoadedRecord::load(node, limits, height).await?;
+    let byte_count = record.count_bytes();
+    let body = spawn_body(|sender| record.send_bytes(sender, connection));
     Ok((OCTET_STREAM, [(CONTENT_LENGTH, byte_count)], body))
 }
 
-/// An error in the body makes the server close the connection without the last chunk, which aborts the response.
 pub(super) async fn stream_blocks(
     State(node): State<NodeHandle>,
+    Extension(limits): Extension<Arc<Limits>>,
+    Extension(connection): Extension<Connection>,
     version: Version,
     query: Result<Query<StreamQuery>, QueryRejection>,
 ) -> Result<impl IntoResponse, ApiError> {
@@ -60,11 +177,43 @@ pub(super) async fn stream_blocks(
         let cause = "a block stream needs HTTP/1.1, since an aborted HTTP/1.0 response looks complete";
         return Err(ApiError::new(StatusCode::HTTP_VERSION_NOT_SUPPORTED, cause));
     }
-    let pieces = node.open_stream(from, until, follow).await?.or_else(async |error| {
-        tracing::warn!(%error, "aborting a block stream of the API");
-        // The server flushes the pieces that it has buffered only while the body is pending.
-        tokio::task::yield_now().await;
-        Err(error)
+    let guard = connection.create_reader_guard()?;
+    if until == Some(from) {
+        if !follow {
+            node.load_body_length(from).await?;
+        }
+        let body = spawn_body(async move |sender| {
+            while let Err(StreamError::AboveTip { .. }) = node.load_body_length(from).await {
+                sleep(POLL_INTERVAL).await;
+            }
+            let record = LoadedRecord::load(node, limits, from).await?;
+            drop(guard);
+            record.send_bytes(sender, connection).await
+        });
+        return Ok((OCTET_STREAM, body));
+    }
+    let mut pieces = match node.open_stream(from, until, follow).await {
+        Err(StreamError::LimitReached { .. }) => {
+            limits.stream_refused.notify_waiters();
+            sleep(POLL_INTERVAL).await;
+            node.open_stream(from, until, follow).await?
+        }
+        result => result?,
+    };
+    let body = spawn_body(async move |sender| {
+        let _guard = guard;
+        while let Some(piece) = pieces.try_next().await? {
+            let wait_for_replacement = async {
+                sleep(STREAM_STALL_TIME).await;
+                limits.stream_refused.notified().await;
+            };
+            tokio::select! {
+                biased;
+                result = sender.send(piece) => result?,
+                () = wait_for_replacement => return Err("a new stream replaces this stalled one".into()),
+            }
+        }
+        Ok(())
     });
-    Ok((OCTET_STREAM, Body::from_stream(pieces)))
+    Ok((OCTET_STREAM, body))
 }

@@ -1,12 +1,14 @@
 //! Assembles records and writes them to a stream's sink, on a thread that only that stream uses.
 
+use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{BufMut, Bytes};
+use cistern_code::Buffer;
 use cistern_protocol::{Outcome, StreamId};
 use parking_lot::Mutex;
 
@@ -21,6 +23,9 @@ const HEADERS_PER_READ: u64 = 1024;
 /// Records are written once their bodies reach this size, which bounds the raw bodies held in memory.
 const BATCH_BYTES: u64 = 2 << 20;
 
+/// A delivery from symbols to a channel ends before its bodies exceed this size, unless it has only one.
+const MAX_COPIED_BYTES: usize = 4 << 20;
+
 /// How long a shutdown waits for a consumer that does not read.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -28,6 +33,8 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) enum BodySource {
     Store,
     Symbols(DecodedSymbols),
+    /// The remaining bodies of the delivery, in order.
+    Copies(VecDeque<Buffer>),
 }
 
 /// One consumer of blocks. The protocol gives it one delivery at a time.
@@ -62,9 +69,7 @@ impl Stream {
         let stream = Arc::clone(&self);
         context.spawn_task(&self.worker, move |context| {
             let mut next_height = heights.start;
-            let result = stream.write_blocks(context, &mut next_height, heights.end, &source);
-            // The protocol reuses the memory budget of the symbols when it gets the outcome.
-            drop(source);
+            let result = stream.write_blocks(context, &mut next_height, heights.end, source);
             let result = match result {
                 // A consumer that left is no fault of this host.
                 Ok(()) | Err(SinkError::Closed) => Ok(()),
@@ -98,15 +103,21 @@ impl Stream {
         }
     }
 
-    /// Advances `next_height` past each record that was written in full.
+    /// Advances `next_height` past each record that was written in full. It drops `source`, because the protocol
+    /// reuses the memory budget of the symbols when it gets the outcome.
     fn write_blocks(
         &self,
         context: &Arc<Context>,
         next_height: &mut u64,
-        end_height: u64,
-        source: &BodySource,
+        mut end_height: u64,
+        mut source: BodySource,
     ) -> Result<(), SinkError> {
         let mut sink = self.sink.lock();
+        if let (true, BodySource::Symbols(symbols)) = (sink.is_channel(), &source) {
+            let bodies = copy_bodies(context, symbols, *next_height..end_height)?;
+            end_height = *next_height + bodies.len() as u64;
+            source = BodySource::Copies(bodies);
+        }
         while *next_height < end_height {
             let heights = *next_height..end_height.min(*next_height + HEADERS_PER_READ);
             let headers = context.store.read_headers(heights.clone()).map_err(HostError::from)?;
@@ -135,19 +146,41 @@ impl Stream {
     }
 }
 
+/// Copies the first bodies of `heights`. A channel's consumer may stall until after the decoder has closed, and each
+/// symbol that it kept would then keep a whole slab of the epoch's partition in memory.
+fn copy_bodies(
+    context: &Context,
+    symbols: &DecodedSymbols,
+    heights: Range<u64>,
+) -> Result<VecDeque<Buffer>, HostError> {
+    let (mut bodies, mut total_bytes) = (VecDeque::new(), 0);
+    for height in heights {
+        let pieces = symbols.get_body_pieces(height, false)?;
+        let body_bytes = pieces.iter().map(|piece| piece.bytes.len()).sum();
+        total_bytes += body_bytes;
+        if total_bytes > MAX_COPIED_BYTES && !bodies.is_empty() {
+            break;
+        }
+        let mut body = context.pool.take(body_bytes);
+        let mut unwritten = &mut body[..];
+        pieces.iter().for_each(|piece| unwritten.put_slice(&piece.bytes));
+        bodies.push_back(body);
+    }
+    Ok(bodies)
+}
+
 impl BodySource {
     fn read_body_pieces(
-        &self,
+        &mut self,
         context: &Context,
         height: u64,
         can_splice: bool,
     ) -> Result<Vec<OutputPiece>, HostError> {
-        match self {
-            Self::Symbols(symbols) => symbols.get_body_pieces(height, can_splice),
-            Self::Store => {
-                let body = context.read_body(height)?;
-                Ok(Vec::from_iter((!body.is_empty()).then(|| Bytes::from_owner(body).into())))
-            }
-        }
+        let body = match self {
+            Self::Symbols(symbols) => return symbols.get_body_pieces(height, can_splice),
+            Self::Copies(bodies) => bodies.pop_front().ok_or(HostError::UndecodedBody { height })?,
+            Self::Store => context.read_body(height)?,
+        };
+        Ok(Vec::from_iter((!body.is_empty()).then(|| Bytes::from_owner(body).into())))
     }
 }

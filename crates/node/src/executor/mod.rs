@@ -29,13 +29,13 @@ pub(crate) mod slices;
 mod submit;
 mod worker;
 
+use std::io::{Read, Seek};
 use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
 
-use bytes::Bytes;
 use cistern_code::BufferPool;
 use cistern_ledger::Genesis;
-use cistern_protocol::{Outcome, StreamId};
+use cistern_protocol::{Outcome, SliceOffers, StreamId};
 use cistern_store::Store;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -52,6 +52,7 @@ pub use self::output::{
 use self::reads::SymbolCache;
 pub use self::submit::SubmitError;
 use self::worker::Worker;
+use crate::block_stream::StreamError;
 
 /// These workers mostly wait for the disk, so their number does not depend on the cores.
 const MAX_DISK_THREAD_COUNT: usize = 4;
@@ -127,10 +128,29 @@ impl Executor {
     /// Verifies and durably stores the block stream `records`, then calls `reply` with the next height.
     pub fn submit_blocks(
         &self,
-        records: Bytes,
+        records: impl Read + Seek + Send + 'static,
+        offers: SliceOffers,
         reply: impl FnOnce(Result<u64, SubmitError>) + Send + 'static,
     ) {
-        self.context.spawn_task(&self.chain_worker, |context| reply(submit::submit_blocks(context, records)));
+        self.context.spawn_task(&self.chain_worker, move |context| {
+            reply(submit::submit_blocks(context, records, &offers))
+        });
+    }
+
+    /// Calls `reply` with the length of the body at `height`.
+    pub(crate) fn load_body_length(
+        &self,
+        height: u64,
+        reply: impl FnOnce(Result<u64, StreamError>) + Send + 'static,
+    ) {
+        self.context.spawn_task(&self.serve_worker, move |context| {
+            let next_height = context.store.get_next_height();
+            if height >= next_height {
+                return reply(Err(StreamError::AboveTip { height, next_height }));
+            }
+            let lengths = context.finish_job(chain::load_body_lengths(context, height..height + 1));
+            reply(lengths.map(|lengths| lengths[0]).map_err(|_| StreamError::Unavailable { height }));
+        });
     }
 
     /// Names `sink` for later `Job::Deliver` jobs.

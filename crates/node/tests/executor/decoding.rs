@@ -198,8 +198,6 @@ fn raw_epoch_is_encoded_sampled_and_pruned() {
     harness.executor.run_job(Job::MarkSaved(0..1));
     harness.wait_until(|harness| harness.inventory.saved_epochs.contains(&0));
     assert!(matches!(harness.run_job(Job::Prune(0)), Outcome::Pruned { result: Ok(()), .. }));
-    // A repeated submission does not bring pruned bodies back.
-    assert_eq!(harness.submit_blocks(chain.encode_stream(0..20)), Ok(BLOCK_COUNT));
     assert_eq!(harness.inventory.raw_heights.first(), Some(&(chain.epochs[1].first_height..BLOCK_COUNT)));
 }
 

@@ -14,7 +14,7 @@ use cistern_ledger::Genesis;
 use cistern_node::executor::{Executor, ExecutorOptions, Report, SubmitError};
 use cistern_protocol::{
     BlockOrigin, ConnectionId, Inventory, Job, JobError, LocalError, Outcome, Refusal, Request, RequestId,
-    StreamId,
+    SliceOffers, StreamId,
 };
 use cistern_store::file_system::{FileHandle, FileSystem, OpenMode, OsFileSystem};
 use cistern_store::{Store, StoreOptions};
@@ -76,6 +76,8 @@ pub struct Harness {
     pub next_height: u64,
     pub epochs: Vec<EpochSummary>,
     pub inventory: Inventory,
+    /// What peers offer at the next submission.
+    pub offers: SliceOffers,
     pub fatal_errors: Vec<String>,
     pub directory: TempDir,
     pub scratch_directory: TempDir,
@@ -97,7 +99,7 @@ impl Harness {
         let send_report = move |report| _ = sender.send(report);
         let executor =
             Executor::start(genesis.clone(), store.clone(), BufferPool::new(), options, send_report);
-        let (epochs, inventory, fatal_errors) = Default::default();
+        let (epochs, inventory, offers, fatal_errors) = Default::default();
         Self {
             executor,
             store,
@@ -106,6 +108,7 @@ impl Harness {
             next_height: 0,
             epochs,
             inventory,
+            offers,
             fatal_errors,
             directory,
             scratch_directory,
@@ -164,7 +167,9 @@ impl Harness {
 
     pub fn submit_blocks(&mut self, records: Vec<u8>) -> Result<u64, SubmitError> {
         let (sender, receiver) = mpsc::channel();
-        self.executor.submit_blocks(records.into(), move |result| sender.send(result).unwrap());
+        self.executor.submit_blocks(std::io::Cursor::new(records), self.offers.clone(), move |result| {
+            sender.send(result).unwrap()
+        });
         let result = receiver.recv_timeout(REPORT_TIMEOUT).unwrap();
         while let Ok(report) = self.reports.try_recv() {
             assert!(self.apply_report(report).is_none());

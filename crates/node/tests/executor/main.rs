@@ -7,3 +7,4 @@ mod harness;
 mod import;
 mod output;
 mod resume;
+mod submit;

@@ -2,6 +2,7 @@
 
 mod coverage;
 mod dispatch;
+mod offers;
 mod report;
 
 use std::time::Duration;
@@ -9,6 +10,7 @@ use std::time::Duration;
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
+pub use self::offers::SliceOffers;
 use crate::announce::Announcer;
 use crate::bodies::BodyFetcher;
 use crate::config::{Config, StoredState};

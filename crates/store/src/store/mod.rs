@@ -179,6 +179,12 @@ impl Store {
         self.node_state.update_state(|state| insert_range(&mut state.saved_epochs, epochs))
     }
 
+    /// Removes the non-empty range `epochs` from the saved epochs, durably.
+    pub fn unmark_epochs_saved(&self, epochs: Range<u64>) -> Result<()> {
+        self.directory.check_writable()?;
+        self.node_state.update_state(|state| state.saved_epochs.remove(epochs))
+    }
+
     /// Replaces the blob `name` (`[a-z0-9_-]+`) atomically and durably. The limit is 512 KiB.
     pub fn write_blob(&self, name: &str, bytes: &[u8]) -> Result<()> {
         self.node_state.write_blob(name, bytes)

@@ -1,11 +1,12 @@
-//! A sink that hands records to an asynchronous consumer without copying their bodies.
+//! A sink that hands records to an asynchronous consumer.
 
 use bytes::{Bytes, BytesMut};
 
 use super::{OutputRecord, SinkError};
 
-/// Each queued piece keeps one symbol or one raw body in memory.
-const CHANNEL_CAPACITY: usize = 16;
+/// The queue holds at most 1 MiB, and so keeps at most two large bodies in memory.
+const CHANNEL_CAPACITY: usize = 4;
+const MAX_PIECE_BYTES: usize = 256 << 10;
 
 /// Smaller pieces are copied together, which is cheaper than a wakeup and an HTTP chunk for each.
 const MIN_SHARED_BYTES: usize = 16 << 10;
@@ -47,7 +48,11 @@ impl ChannelSink {
         Ok(())
     }
 
-    fn send_piece(&self, piece: Bytes) -> Result<(), SinkError> {
-        if piece.is_empty() { Ok(()) } else { self.0.send_blocking(piece).map_err(|_| SinkError::Closed) }
+    fn send_piece(&self, mut piece: Bytes) -> Result<(), SinkError> {
+        while !piece.is_empty() {
+            let part = piece.split_to(piece.len().min(MAX_PIECE_BYTES));
+            self.0.send_blocking(part).map_err(|_| SinkError::Closed)?;
+        }
+        Ok(())
     }
 }

@@ -116,6 +116,10 @@ impl Sink {
         }
     }
 
+    pub(super) fn is_channel(&self) -> bool {
+        matches!(&self.0, SinkKind::Channel(_))
+    }
+
     pub(super) fn can_splice(&self) -> bool {
         matches!(&self.0, SinkKind::Descriptor(sink) if sink.can_splice())
     }

@@ -21,7 +21,7 @@ const HUGE_PAGE_SETTING_PATH: &str = "/sys/kernel/mm/transparent_hugepage/enable
 
 /// One of the buffers that make up a record.
 pub(in crate::executor) struct OutputPiece {
-    pub(super) bytes: Bytes,
+    pub(in crate::executor) bytes: Bytes,
     /// Whether the pages of `bytes` never change, even after it is dropped.
     is_frozen: bool,
 }

@@ -1,0 +1,176 @@
+//! Oversized input, and API clients that send or read slowly.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::thread;
+
+use cistern_ledger::reference::ChainBuilder;
+use cistern_ledger::{ChainParameters, write_record};
+
+use crate::support::{RunningNode, Workspace, create_command, run_expecting, wait_until};
+
+const MEMORY_LIMIT_BYTES: u64 = 256 << 20;
+/// More than the socket buffers of a connection take.
+const LARGE_BODY_BYTES: usize = 6 << 20;
+
+/// Starts a node that holds `block_count` large blocks, and returns their records too.
+fn start_with_large_blocks(block_count: u64) -> (Workspace, RunningNode, Vec<Vec<u8>>) {
+    let parameters = ChainParameters { max_block_bytes: LARGE_BODY_BYTES as u32, ..Default::default() };
+    let (workspace, mut builder) = (Workspace::new(0), ChainBuilder::new(&parameters).unwrap());
+    workspace.write_file("genesis.toml", builder.get_genesis_text());
+    let arguments = format!("node --data-dir data --memory-limit {MEMORY_LIMIT_BYTES}");
+    let node = RunningNode::start(workspace.create_node_command(&arguments));
+    let submit_block = |height: u64| {
+        let body: Vec<u8> =
+            (0..LARGE_BODY_BYTES as u64 / 8).flat_map(|index| (index + height).to_le_bytes()).collect();
+        let (block, mut record) = (builder.append_block(height * 60_000, body.into(), true), Vec::new());
+        write_record(&*builder.get_genesis().ledger, &block, &mut record);
+        assert_eq!(node.post_blocks(&record).0, 200);
+        record
+    };
+    let records = (0..block_count).map(submit_block).collect();
+    (workspace, node, records)
+}
+
+fn send_head(node: &RunningNode, method_and_target: &str, headers: &str) -> TcpStream {
+    let mut stream = TcpStream::connect(node.api_address).unwrap();
+    let head =
+        format!("{method_and_target} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n{headers}\r\n");
+    stream.write_all(head.as_bytes()).unwrap();
+    stream
+}
+
+fn read_status_line(stream: &TcpStream) -> String {
+    BufReader::new(stream).lines().next().unwrap().unwrap()
+}
+
+#[track_caller]
+fn assert_within_memory_limit(node: &RunningNode) {
+    let peak_bytes = node.read_peak_memory_bytes();
+    assert!(peak_bytes < MEMORY_LIMIT_BYTES, "the peak resident memory is {} MiB", peak_bytes >> 20);
+}
+
+#[track_caller]
+fn assert_monitoring_responds(node: &RunningNode) {
+    assert_eq!(node.get_json("/v1/ready").0, 503);
+    assert_eq!(node.get_status()["ready"], false);
+    assert!(!node.get_bytes("/metrics").is_empty());
+}
+
+#[test]
+fn request_of_zeros_is_refused_within_the_memory_limit() {
+    let (_workspace, node, _) = start_with_large_blocks(0);
+    assert_eq!(node.post_blocks(vec![0; 128 << 20]).0, 400);
+    assert_within_memory_limit(&node);
+}
+
+#[test]
+fn stalled_uploads_block_no_other_submission() {
+    let workspace = Workspace::new(20);
+    let node =
+        RunningNode::start(workspace.create_node_command("node --data-dir data --api-request-limit 2MiB"));
+    // The first two use nearly all the disk space for request bodies.
+    let mut uploads = [2_090_000, 2_090_000, 1].map(|sent_bytes| {
+        let mut stream = send_head(&node, "POST /v1/blocks", &format!("Content-Length: {}\r\n", 2 << 20));
+        stream.write_all(&vec![0; sent_bytes]).unwrap();
+        stream
+    });
+    thread::scope(|scope| {
+        let submission = scope.spawn(|| node.post_blocks(workspace.chain.encode_records(0..20)).0);
+        wait_until(|| {
+            // The node closes the connections that it refuses.
+            uploads.iter_mut().for_each(|stream| _ = stream.write_all(&[0]));
+            submission.is_finished().then_some(())
+        });
+        assert_eq!(submission.join().unwrap(), 200);
+    });
+}
+
+#[test]
+fn stalled_reads_block_no_client_stay_within_the_memory_limit_and_resume() {
+    let (_workspace, node, records) = start_with_large_blocks(2);
+    let mut clients: Vec<_> = (0..128).map(|_| send_head(&node, "GET /v1/blocks/1", "")).collect();
+    assert_monitoring_responds(&node);
+    assert!(node.get_bytes("/v1/blocks?from=0&until=0") == records[0]);
+    assert_eq!(node.post_blocks(&records[1]).0, 200);
+    assert_within_memory_limit(&node);
+
+    let mut response = Vec::new();
+    clients[0].read_to_end(&mut response).unwrap();
+    assert!(response.ends_with(&[b"\r\n\r\n", &records[1][..]].concat()));
+}
+
+#[test]
+fn stalled_streams_stay_within_the_memory_limit_and_yield_to_a_new_stream() {
+    let (_workspace, node, records) = start_with_large_blocks(10);
+    let mut clients: Vec<_> = (0..8).map(|_| send_head(&node, "GET /v1/blocks?from=0", "")).collect();
+    clients.iter().for_each(|client| assert_eq!(read_status_line(client), "HTTP/1.1 200 OK"));
+    let mut response = wait_until(|| {
+        Some(node.send_request("GET", "/v1/blocks?from=8", &[], ()))
+            .filter(|response| response.status() == 200)
+    });
+    assert!(response.body_mut().with_config().read_to_vec().unwrap() == records[8..].concat());
+    assert_within_memory_limit(&node);
+
+    let is_aborted = |client: &mut TcpStream| {
+        let mut response = Vec::new();
+        client.read_to_end(&mut response).is_err() || !response.ends_with(b"\r\n0\r\n\r\n")
+    };
+    assert!(clients.iter_mut().any(is_aborted));
+}
+
+#[test]
+fn silent_connections_are_replaced_and_an_open_stream_is_not() {
+    let workspace = Workspace::new(10);
+    let node = RunningNode::start(workspace.create_node_command("node --data-dir data"));
+    let streams = [0, 9].map(|from| {
+        (from, node.send_request("GET", &format!("/v1/blocks?from={from}&until=9&follow=true"), &[], ()))
+    });
+    let _clients: Vec<_> = (0..400).map(|_| TcpStream::connect(node.api_address).unwrap()).collect();
+    assert_monitoring_responds(&node);
+    assert_eq!(node.post_blocks(workspace.chain.encode_records(0..10)).0, 200);
+    for (from, mut response) in streams {
+        workspace.chain.assert_stream(&response.body_mut().read_to_vec().unwrap(), from..10);
+    }
+}
+
+#[test]
+fn oversized_manifest_and_headers_are_refused_before_their_end() {
+    let workspace = Workspace::new(0);
+    let node = RunningNode::start(workspace.create_node_command("node --data-dir data"));
+    let headers = "Content-Type: application/json\r\nContent-Length: 3000000\r\nExpect: 100-continue\r\n";
+    assert!(read_status_line(&send_head(&node, "POST /v1/manifests", headers)).starts_with("HTTP/1.1 413"));
+    let headers = format!("Cookie: {}\r\n", "a".repeat(80_000));
+    assert!(read_status_line(&send_head(&node, "GET /v1/status", &headers)).starts_with("HTTP/1.1 431"));
+}
+
+#[test]
+fn oversized_input_files_are_refused() {
+    let workspace = Workspace::new(0);
+    workspace.write_file("large", "#".repeat(9 << 20));
+    for (arguments, exit_code, cause) in [
+        ("verify --data-dir data --genesis large", 1, "genesis file large: it exceeds the limit of 8.0 MiB"),
+        ("verify --config large", 2, "config file large: it exceeds the limit of 1.0 MiB"),
+        (
+            "sign-manifests --api 127.0.0.1:0 --genesis genesis.toml --key large",
+            1,
+            "key file large: it exceeds the limit of 4.0 KiB",
+        ),
+    ] {
+        run_expecting(&mut workspace.create_command(arguments), exit_code, cause);
+    }
+}
+
+#[test]
+fn oversized_responses_are_refused() {
+    let announced_length = "Content-Length: 1000000000000\r\n";
+    for (arguments, headers) in [("status", ""), ("coverage", ""), ("get 0", announced_length)] {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut command = create_command(&format!("{arguments} --api {}", listener.local_addr().unwrap()));
+        thread::spawn(move || {
+            let (mut stream, _) = listener.accept()?;
+            write!(stream, "HTTP/1.1 200 OK\r\n{headers}\r\n{}", " ".repeat(32 << 20))
+        });
+        run_expecting(&mut command, 1, "exceeds the limit");
+    }
+}

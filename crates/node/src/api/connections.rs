@@ -1,0 +1,139 @@
+//! Accepts a bounded number of connections. At the bound, a new client replaces the one that has been inactive for
+//! longest, so clients that stop sending or reading cannot lock out the others.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::Router;
+use axum::http::{Request, StatusCode};
+use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::{sleep, timeout};
+
+use super::BUFFER_BYTES;
+use super::error::ApiError;
+
+const MAX_CONNECTION_COUNT: usize = 320;
+/// Connections take at most one in this many of the process's file descriptors.
+const DESCRIPTOR_DIVISOR: u64 = 6;
+/// One connection in this many is never used for reading blocks.
+const RESERVED_DIVISOR: usize = 8;
+/// A connection is replaced only after it has been inactive for this long.
+const MIN_INACTIVE_TIME: Duration = Duration::from_millis(500);
+/// Closes idle connections too.
+const HEADER_READ_TIMEOUT: Duration = Duration::from_secs(30);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// The state of one connection, which each of its requests has as an extension.
+#[derive(Clone)]
+pub(super) struct Connection {
+    activity: Arc<Mutex<Activity>>,
+    /// Shared by all connections.
+    reader_slots: Arc<Semaphore>,
+}
+
+struct Activity {
+    last_active_at: Instant,
+    guard_count: usize,
+}
+
+/// Keeps a connection from being replaced.
+pub(super) struct ConnectionGuard {
+    connection: Connection,
+    _reader_slot: Option<OwnedSemaphorePermit>,
+}
+
+impl Connection {
+    pub(super) fn record_activity(&self) {
+        self.activity.lock().last_active_at = Instant::now();
+    }
+
+    /// For work whose duration does not depend on the client.
+    pub(super) fn create_guard(&self) -> ConnectionGuard {
+        self.activity.lock().guard_count += 1;
+        ConnectionGuard { connection: self.clone(), _reader_slot: None }
+    }
+
+    /// For reading blocks, which can take any time.
+    pub(super) fn create_reader_guard(&self) -> Result<ConnectionGuard, ApiError> {
+        let slot = self.reader_slots.clone().try_acquire_owned().map_err(|_| {
+            let cause = "the limit on connections that read blocks is reached; try again later";
+            ApiError::new(StatusCode::SERVICE_UNAVAILABLE, cause)
+        })?;
+        let mut guard = self.create_guard();
+        guard._reader_slot = Some(slot);
+        Ok(guard)
+    }
+
+    fn get_inactive_time(&self) -> Duration {
+        let activity = self.activity.lock();
+        if activity.guard_count == 0 { activity.last_active_at.elapsed() } else { Duration::ZERO }
+    }
+}
+
+impl Drop for ConnectionGuard {
+    fn drop(&mut self) {
+        self.connection.record_activity();
+        self.connection.activity.lock().guard_count -= 1;
+    }
+}
+
+pub(super) async fn serve_connections(listener: TcpListener, router: Router) -> Infallible {
+    let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let max_count = (descriptor_limit / DESCRIPTOR_DIVISOR).clamp(2, MAX_CONNECTION_COUNT as u64) as usize;
+    let reader_slots = Arc::new(Semaphore::new(max_count - max_count.div_ceil(RESERVED_DIVISOR)));
+    let mut tasks = JoinSet::new();
+    let mut connections: Vec<(Connection, AbortHandle)> = Vec::new();
+    loop {
+        let stream = match listener.accept().await {
+            Ok((stream, _)) => stream,
+            Err(error) => {
+                tracing::debug!(%error, "cannot accept an API connection");
+                sleep(RETRY_DELAY).await;
+                continue;
+            }
+        };
+        while tasks.try_join_next().is_some() {}
+        connections.retain(|(_, task)| !task.is_finished());
+        while tasks.len() >= max_count {
+            let candidates =
+                connections.iter().map(|(connection, task)| (connection.get_inactive_time(), task));
+            if let Some((inactive_time, task)) = candidates.max_by_key(|(time, _)| *time)
+                && inactive_time >= MIN_INACTIVE_TIME
+            {
+                task.abort();
+            }
+            _ = timeout(RETRY_DELAY, tasks.join_next()).await;
+        }
+        let activity = Arc::new(Mutex::new(Activity { last_active_at: Instant::now(), guard_count: 0 }));
+        let connection = Connection { activity, reader_slots: reader_slots.clone() };
+        connections
+            .push((connection.clone(), tasks.spawn(serve_connection(stream, connection, router.clone()))));
+    }
+}
+
+async fn serve_connection(stream: TcpStream, connection: Connection, router: Router) {
+    // Without this, a small record can wait for the acknowledgement of the previous one.
+    if let Err(error) = stream.set_nodelay(true) {
+        tracing::debug!(%error, "cannot set TCP_NODELAY on an API connection");
+    }
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(move |mut request: Request<_>| {
+        connection.record_activity();
+        request.extensions_mut().insert(connection.clone());
+        router.call(request)
+    });
+    let mut builder = http1::Builder::new();
+    builder.timer(TokioTimer::new()).header_read_timeout(HEADER_READ_TIMEOUT).max_buf_size(BUFFER_BYTES);
+    if let Err(error) = builder.serve_connection(TokioIo::new(stream), service).await {
+        tracing::debug!(%error, "an API connection failed");
+    }
+}

@@ -1,0 +1,180 @@
+//! Receives request bodies into unnamed files, so that a slow client occupies neither memory nor a worker thread.
+
+use std::io::{self, Read, Seek, Write};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use axum::body::{Body, BodyDataStream, HttpBody};
+use axum::http::StatusCode;
+use futures_util::stream::Fuse;
+use futures_util::{StreamExt, TryStreamExt};
+use tempfile::SpooledTempFile;
+use tokio::sync::{Notify, OwnedSemaphorePermit};
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+
+use super::BUFFER_BYTES;
+use super::budget::Budget;
+use super::connections::{Connection, ConnectionGuard};
+use super::error::ApiError;
+
+const BODY_READ_TIMEOUT: Duration = Duration::from_secs(10);
+/// The files together hold at most this many bodies of the largest size.
+const MAX_FULL_BODY_COUNT: u64 = 2;
+const MAX_FILE_COUNT: u32 = 64;
+/// While the budget is exhausted, a body that has used it for this long is refused.
+const MIN_HOLD_TIME: Duration = Duration::from_secs(2);
+
+pub(super) struct BodyReceiver {
+    directory: PathBuf,
+    budget: Budget,
+}
+
+/// A whole request body, positioned at its start.
+pub(super) struct ReceivedBody {
+    file: SpooledTempFile,
+    _reservations: Vec<OwnedSemaphorePermit>,
+    _guard: ConnectionGuard,
+}
+
+impl ReceivedBody {
+    pub(super) async fn into_bytes(mut self) -> Result<Vec<u8>, ApiError> {
+        let mut bytes = Vec::new();
+        let result = run_file_operation(move || self.read_to_end(&mut bytes).map(|_| bytes)).await;
+        result.map_err(|error| {
+            ApiError::new(
+                StatusCode::SERVICE_UNAVAILABLE,
+                format!("cannot read the buffered request body: {error}"),
+            )
+        })
+    }
+}
+
+impl Read for ReceivedBody {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.file.read(buffer)
+    }
+}
+
+impl Seek for ReceivedBody {
+    fn seek(&mut self, position: io::SeekFrom) -> io::Result<u64> {
+        self.file.seek(position)
+    }
+}
+
+/// The bound on one body, and what a client that exceeds it should do.
+#[derive(Clone, Copy)]
+pub(super) struct BodyLimit {
+    pub(super) max_bytes: u64,
+    pub(super) advice: &'static str,
+}
+
+impl BodyLimit {
+    fn check_length(self, byte_count: u64) -> Result<(), ApiError> {
+        let Self { max_bytes, advice } = self;
+        if byte_count <= max_bytes {
+            return Ok(());
+        }
+        let cause = format!(
+            "the request body has {byte_count} bytes or more, and the limit is {max_bytes} bytes; {advice}"
+        );
+        Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, cause))
+    }
+}
+
+impl BodyReceiver {
+    pub(super) fn new(directory: PathBuf, max_body_bytes: u64) -> Self {
+        Self {
+            directory,
+            budget: Budget::new(max_body_bytes.saturating_mul(MAX_FULL_BODY_COUNT), MAX_FILE_COUNT),
+        }
+    }
+
+    pub(super) async fn receive_body(
+        &self,
+        connection: &Connection,
+        body: Body,
+        limit: BodyLimit,
+    ) -> Result<ReceivedBody, ApiError> {
+        limit.check_length(body.size_hint().lower())?;
+        let mut reader =
+            BodyReader { pieces: body.into_data_stream().fuse(), byte_count: 0, limit, connection };
+        let reserved = Notify::new();
+        let wait_for_contention = async {
+            reserved.notified().await;
+            self.budget.wait_for_contention(MIN_HOLD_TIME).await;
+        };
+        let cause = tokio::select! {
+            result = self.write_file(&mut reader, &reserved) => match result? {
+                Ok(body) => return Ok(body),
+                Err(error) => format!("cannot buffer the request body in the data directory: {error}"),
+            },
+            () = wait_for_contention => {
+                "other request bodies need the disk space that this one has reserved; try again later".to_owned()
+            }
+        };
+        // Most clients read no response until they have sent the whole body.
+        while !reader.read_buffer().await?.is_empty() {}
+        Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, cause))
+    }
+
+    /// Reserves space for the bytes that have arrived, never for those that the client only announces, and notifies
+    /// `reserved`. The outer error is the client's, and the inner one is this host's.
+    async fn write_file(
+        &self,
+        reader: &mut BodyReader<'_>,
+        reserved: &Notify,
+    ) -> Result<io::Result<ReceivedBody>, ApiError> {
+        let mut file = tempfile::spooled_tempfile_in(BUFFER_BYTES, &self.directory);
+        let (mut reservations, unit_bytes) = (Vec::new(), self.budget.get_unit_bytes());
+        while let buffer = reader.read_buffer().await?
+            && !buffer.is_empty()
+        {
+            // A body that fits in one buffer stays in memory.
+            while reader.byte_count > (reservations.len() as u64 * unit_bytes).max(BUFFER_BYTES as u64) {
+                reservations.push(self.budget.reserve_bytes(unit_bytes).await);
+                reserved.notify_one();
+            }
+            file = match run_file_operation(move || file.write_all(&buffer).map(|()| file)).await {
+                Ok(file) => file,
+                Err(error) => return Ok(Err(error)),
+            };
+        }
+        let guard = reader.connection.create_guard();
+        Ok(file.rewind().map(|()| ReceivedBody { file, _reservations: reservations, _guard: guard }))
+    }
+}
+
+struct BodyReader<'a> {
+    pieces: Fuse<BodyDataStream>,
+    byte_count: u64,
+    limit: BodyLimit,
+    connection: &'a Connection,
+}
+
+impl BodyReader<'_> {
+    /// Returns the next bytes, or none at the end of the body. Only a filled buffer counts as activity.
+    async fn read_buffer(&mut self) -> Result<Vec<u8>, ApiError> {
+        let mut buffer = Vec::new();
+        while buffer.len() < BUFFER_BYTES {
+            let piece = timeout(BODY_READ_TIMEOUT, self.pieces.try_next()).await.map_err(|_| {
+                let cause = format!("no byte of the request body arrived for {BODY_READ_TIMEOUT:?}");
+                ApiError::new(StatusCode::REQUEST_TIMEOUT, cause)
+            })?;
+            let Some(piece) = piece.map_err(|error| ApiError::new(StatusCode::BAD_REQUEST, error))? else {
+                break;
+            };
+            self.byte_count += piece.len() as u64;
+            self.limit.check_length(self.byte_count)?;
+            buffer.extend_from_slice(&piece);
+        }
+        self.connection.record_activity();
+        Ok(buffer)
+    }
+}
+
+async fn run_file_operation<T: Send + 'static>(
+    operation: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    spawn_blocking(operation).await?
+}

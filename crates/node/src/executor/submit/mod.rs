@@ -1,0 +1,160 @@
+//! Accepts certified records from the ledger.
+
+mod input;
+mod next_height;
+
+use std::io::{self, Read, Seek};
+use std::ops::Range;
+
+use cistern_ledger::{ChainError, ChainVerifier, HeaderBatch};
+use cistern_protocol::{JobError, LocalError, SliceOffers};
+use cistern_store::Store;
+
+use self::input::{LocatedRecord, RecordInput};
+use self::next_height::find_needed_height;
+use super::chain::{BlockError, verify_headers};
+use super::context::{Context, HostError};
+
+/// Why submitted blocks were not accepted.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SubmitError {
+    /// The first record does not follow a stored header.
+    #[error("the first record has height {first_height}, but the next height is {next_height}")]
+    Gap {
+        /// The height of the first record.
+        first_height: u64,
+        /// The first height whose block the node needs.
+        next_height: u64,
+    },
+    /// A record is malformed or fails verification.
+    #[error("{0}")]
+    Invalid(String),
+    /// The last record has no certificate.
+    #[error("the last record, at height {height}, has no certificate")]
+    Uncertified {
+        /// The height of the last record.
+        height: u64,
+    },
+    /// A certified record conflicts with a stored header. The executor also reports [`Report::Fatal`].
+    #[error("{0}")]
+    Conflict(String),
+    /// The records may be correct, and can be submitted again.
+    #[error(transparent)]
+    Local(#[from] LocalError),
+}
+
+impl From<BlockError> for SubmitError {
+    fn from(error: BlockError) -> Self {
+        match error {
+            BlockError::Chain(ChainError::Gap { first_height, next_height }) => {
+                Self::Gap { first_height, next_height }
+            }
+            BlockError::Chain(ChainError::UncertifiedEnd { height }) => Self::Uncertified { height },
+            error => match JobError::from(error) {
+                JobError::Lie(cause) => Self::Invalid(cause),
+                JobError::Conflict(cause) => Self::Conflict(cause),
+                JobError::Local(cause) => Self::Local(cause),
+            },
+        }
+    }
+}
+
+impl From<ChainError> for SubmitError {
+    fn from(error: ChainError) -> Self {
+        BlockError::from(error).into()
+    }
+}
+
+impl From<io::Error> for SubmitError {
+    fn from(error: io::Error) -> Self {
+        LocalError(format!("cannot read the submitted records: {error}")).into()
+    }
+}
+
+/// Durably stores the block stream `source`, and returns the first height whose block the node still needs.
+pub(super) fn submit_blocks(
+    context: &Context,
+    source: impl Read + Seek,
+    offers: &SliceOffers,
+) -> Result<u64, SubmitError> {
+    let result = store_records(context, source);
+    // Peers can fetch the blocks while this node syncs them.
+    context.publish_changes();
+    // Only this thread writes bodies, so after the sync every raw body that the ledger may skip is durable.
+    let confirm_heights = |heights: Range<u64>| {
+        context.finish_job(sync_bodies(&context.store, &heights))?;
+        let min_slice_count = context.genesis.coding.min_saved_slices;
+        Ok(find_needed_height(&context.store, offers, min_slice_count, heights.end))
+    };
+    match result {
+        Ok(heights) => confirm_heights(heights),
+        Err(SubmitError::Gap { first_height, .. }) => {
+            Err(SubmitError::Gap { first_height, next_height: confirm_heights(first_height..first_height)? })
+        }
+        Err(SubmitError::Conflict(cause)) => {
+            context.report_fatal(cause.clone());
+            Err(SubmitError::Conflict(cause))
+        }
+        Err(error) => Err(error),
+    }
+}
+
+/// Returns the heights of the records, which are not synced yet. The groups before an invalid one stay stored.
+fn store_records(context: &Context, source: impl Read + Seek) -> Result<Range<u64>, SubmitError> {
+    let mut input = RecordInput::new(&*context.genesis.ledger, source)?;
+    let mut heights = store_group(context, &mut input)?;
+    while input.has_records() {
+        heights.end = store_group(context, &mut input)?.end;
+    }
+    Ok(heights)
+}
+
+fn store_group(
+    context: &Context,
+    input: &mut RecordInput<impl Read + Seek>,
+) -> Result<Range<u64>, SubmitError> {
+    let (store, records) = (&context.store, input.read_group()?);
+    let prefixes = records.iter().map(|record| &record.prefix);
+    let certificates =
+        prefixes.clone().filter_map(|prefix| Some((prefix.header.height, prefix.certificate.clone()?)));
+    let batch = HeaderBatch::from_headers(prefixes.map(|prefix| &prefix.header), certificates.collect())?;
+    let headers = verify_headers(context, &batch)?;
+    let held_count =
+        records.partition_point(|record| record.prefix.header.height < headers.get_heights().start);
+    verify_repeats(context, &records[..held_count])?;
+    // The bodies are read twice, because peers must not get a header whose body then turns out to be false.
+    records.iter().try_for_each(|record| input.read_body(record).map(drop))?;
+    store.append_headers(&headers).map_err(BlockError::from)?;
+
+    // The network may have lost these epochs since they were marked, so a prune needs a new proof.
+    let heights = batch.get_heights();
+    let find_epoch = |height| store.find_epoch(height).map_or(store.get_epoch_count(), |epoch| epoch.index);
+    let epochs = find_epoch(heights.start)..find_epoch(heights.end - 1) + 1;
+    store.unmark_epochs_saved(epochs).map_err(BlockError::from)?;
+    let raw_heights = store.get_raw_heights();
+    for record in records.iter().filter(|record| !raw_heights.contains(&record.prefix.header.height)) {
+        store.write_body(&input.read_body(record)?).map_err(BlockError::from)?;
+    }
+    Ok(heights)
+}
+
+/// Checks the certificates of `records`, whose headers are stored. They are not kept, but a 200 must not tell the
+/// ledger that a false one is valid.
+fn verify_repeats(context: &Context, records: &[LocatedRecord]) -> Result<(), BlockError> {
+    let Some(first) = records.first() else { return Ok(()) };
+    let mut verifier = ChainVerifier::new(context.store.read_cursor(first.prefix.header.height)?);
+    for LocatedRecord { prefix, .. } in records {
+        verifier.push_header(&*context.genesis.ledger, prefix.header.clone(), prefix.certificate.clone())?;
+    }
+    Ok(())
+}
+
+/// A failed sync in another thread drops unsynced bodies, so they are looked up again afterwards. An epoch that is
+/// marked as saved has had a new proof since they were written.
+fn sync_bodies(store: &Store, heights: &Range<u64>) -> Result<(), HostError> {
+    store.sync()?;
+    let (raw_heights, saved_epochs) = (store.get_raw_heights(), store.get_saved_epochs());
+    let is_saved = |height| store.find_epoch(height).is_some_and(|epoch| saved_epochs.contains(&epoch.index));
+    let lost_height = raw_heights.gaps(heights).flatten().find(|&height| !is_saved(height));
+    lost_height.map_or(Ok(()), |height| Err(HostError::MissingBody { height }))
+}

@@ -1,0 +1,95 @@
+//! What a submission stores, and where it tells the ledger to continue.
+
+use std::ops::Range;
+
+use cistern_ledger::ChainParameters;
+use cistern_ledger::reference::ChainBuilder;
+use cistern_node::executor::SubmitError;
+use cistern_protocol::{BlockOrigin, Job, SliceOffers};
+use cistern_store::Store;
+use rangemap::RangeSet;
+
+use crate::chain::{BLOCK_COUNT, Chain};
+use crate::harness::Harness;
+
+/// Returns a node that has marked every sealed epoch as saved, and has pruned it.
+fn create_pruned_node(chain: &Chain) -> Harness {
+    let mut harness = Harness::with_blocks(chain);
+    for epoch in 0..chain.epochs.len() as u64 {
+        harness.run_job(Job::StoreSlice { epoch, slice: 0, origin: BlockOrigin::Raw });
+        harness.store.mark_epochs_saved(epoch..epoch + 1).unwrap();
+        harness.store.prune_epoch(epoch).unwrap();
+    }
+    harness
+}
+
+fn create_offers(slice_count: u32, epochs: Range<u64>) -> SliceOffers {
+    let epochs = RangeSet::from_iter(Some(epochs));
+    SliceOffers { epochs_by_slice: (0..slice_count).map(|slice| (slice, epochs.clone())).collect() }
+}
+
+#[test]
+fn next_height_is_the_first_missing_body_and_not_the_first_missing_header() {
+    let chain = Chain::new();
+    let mut harness = Harness::new(&chain.genesis);
+    harness.append_headers(0, chain.encode_headers(0..500)).unwrap();
+    assert_eq!(harness.submit_blocks(chain.encode_stream(0..10)), Ok(10));
+    assert_eq!(harness.submit_blocks(chain.encode_stream(500..510)), Ok(10));
+    assert_eq!(
+        harness.submit_blocks(chain.encode_stream(600..610)),
+        Err(SubmitError::Gap { first_height: 600, next_height: 10 })
+    );
+    assert_eq!(harness.submit_blocks(chain.encode_stream(10..500)), Ok(510));
+}
+
+#[test]
+fn ledger_that_obeys_next_height_restores_every_lost_epoch() {
+    let chain = Chain::new();
+    let mut harness = create_pruned_node(&chain);
+    harness.offers = create_offers(chain.genesis.coding.min_saved_slices - 1, 0..3);
+    let mut next_height = 0;
+    while next_height < BLOCK_COUNT {
+        next_height = harness.submit_blocks(chain.encode_stream(next_height..next_height + 10)).unwrap();
+    }
+    let store = Store::open_read_only(&harness.directory, &chain.genesis).unwrap();
+    assert_eq!(store.get_raw_heights(), RangeSet::from_iter(Some(0..BLOCK_COUNT)));
+    assert_eq!(store.get_saved_epochs(), RangeSet::new());
+}
+
+#[test]
+fn next_height_skips_only_the_saved_epochs_that_peers_still_offer() {
+    let chain = Chain::new();
+    let mut harness = create_pruned_node(&chain);
+    harness.offers = create_offers(chain.genesis.coding.min_saved_slices, 0..2);
+    assert_eq!(harness.submit_blocks(chain.encode_stream(0..10)), Ok(10));
+    // The rest of the first epoch arrives from a peer.
+    let heights = 10..chain.epochs[1].first_height;
+    let payload = chain.concatenate_bodies(heights.clone());
+    harness.store_bodies(heights, payload).unwrap();
+    assert_eq!(harness.submit_blocks(chain.encode_stream(0..10)), Ok(chain.epochs[2].first_height));
+}
+
+#[test]
+fn ledger_at_the_tip_is_sent_back_only_to_a_partial_epoch_that_peers_do_not_offer() {
+    let chain = Chain::new();
+    let mut harness = create_pruned_node(&chain);
+    let tip_records = chain.encode_stream(BLOCK_COUNT - 10..BLOCK_COUNT);
+    assert_eq!(harness.submit_blocks(tip_records.clone()), Ok(BLOCK_COUNT));
+    harness.submit_blocks(chain.encode_stream(0..10)).unwrap();
+    assert_eq!(harness.submit_blocks(tip_records.clone()), Ok(10));
+    harness.offers = create_offers(chain.genesis.coding.min_saved_slices, 0..3);
+    assert_eq!(harness.submit_blocks(tip_records), Ok(BLOCK_COUNT));
+}
+
+#[test]
+fn submission_of_several_groups_is_stored_whole_and_may_not_skip_between_them() {
+    let mut builder = ChainBuilder::new(&ChainParameters::default()).unwrap();
+    let records =
+        (0..30_000).map(|height| builder.append_block(height * 60_000, vec![1].into(), height % 100 == 99));
+    let chain =
+        Chain { records: records.collect(), genesis: builder.get_genesis().clone(), epochs: Vec::new() };
+    let mut harness = Harness::new(&chain.genesis);
+    assert_eq!(harness.submit_blocks(chain.encode_stream(0..30_000)), Ok(30_000));
+    let records = [chain.encode_stream(0..20_000), chain.encode_stream(25_000..30_000)].concat();
+    assert!(matches!(harness.submit_blocks(records), Err(SubmitError::Invalid(_))));
+}
