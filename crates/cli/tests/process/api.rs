@@ -3,7 +3,6 @@
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
-use cistern_store::Store;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use ureq::SendBody;
@@ -264,8 +263,6 @@ fn posted_blocks_restore_lost_epochs_across_restarts_and_are_served_to_peers() {
         0,
         "",
     );
-    let store = Store::open(workspace.get_path("data"), workspace.chain.get_genesis());
-    store.unwrap().mark_epochs_saved(0..2).unwrap();
 
     // Dropping the node kills it.
     for first_height in (0..260).step_by(10) {

@@ -22,6 +22,8 @@ const BODY_READ_TIMEOUT: Duration = Duration::from_secs(10);
 /// The files together hold at most this many bodies of the largest size.
 const MAX_FULL_BODY_COUNT: u64 = 2;
 const MAX_FILE_COUNT: u32 = 64;
+/// Each write to a file takes two thread switches.
+const WRITE_BYTES: usize = 192 << 10;
 /// While the budget is exhausted, a body that has used it for this long is refused.
 const MIN_HOLD_TIME: Duration = Duration::from_secs(2);
 
@@ -114,7 +116,7 @@ impl BodyReceiver {
             }
         };
         // Most clients read no response until they have sent the whole body.
-        while !reader.read_buffer().await?.is_empty() {}
+        while !reader.read_buffer(BUFFER_BYTES).await?.is_empty() {}
         Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, cause))
     }
 
@@ -127,7 +129,8 @@ impl BodyReceiver {
     ) -> Result<io::Result<ReceivedBody>, ApiError> {
         let mut file = tempfile::spooled_tempfile_in(BUFFER_BYTES, &self.directory);
         let (mut reservations, unit_bytes) = (Vec::new(), self.budget.get_unit_bytes());
-        while let buffer = reader.read_buffer().await?
+        while let buffer =
+            reader.read_buffer(if reservations.is_empty() { BUFFER_BYTES } else { WRITE_BYTES }).await?
             && !buffer.is_empty()
         {
             // A body that fits in one buffer stays in memory.
@@ -153,10 +156,10 @@ struct BodyReader<'a> {
 }
 
 impl BodyReader<'_> {
-    /// Returns the next bytes, or none at the end of the body. Only a filled buffer counts as activity.
-    async fn read_buffer(&mut self) -> Result<Vec<u8>, ApiError> {
+    /// Returns fewer than `min_bytes` only at the end of the body. Only a filled buffer counts as activity.
+    async fn read_buffer(&mut self, min_bytes: usize) -> Result<Vec<u8>, ApiError> {
         let mut buffer = Vec::new();
-        while buffer.len() < BUFFER_BYTES {
+        while buffer.len() < min_bytes {
             let piece = timeout(BODY_READ_TIMEOUT, self.pieces.try_next()).await.map_err(|_| {
                 let cause = format!("no byte of the request body arrived for {BODY_READ_TIMEOUT:?}");
                 ApiError::new(StatusCode::REQUEST_TIMEOUT, cause)
