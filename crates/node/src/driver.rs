@@ -164,6 +164,7 @@ impl Driver {
         for report in batch.reports {
             match report {
                 Report::Outcome(outcome) => self.handle_outcome(outcome),
+                Report::StoreDetached(error) => return ControlFlow::Break(Err(error.into())),
                 Report::Fatal(cause) => return ControlFlow::Break(Err(NodeError::Fatal(cause))),
             }
         }

@@ -140,6 +140,7 @@ pub fn import_blocks(
     let sync_result = store.sync();
     result?;
     sync_result?;
+    store.check_directory()?;
     Ok(ImportSummary {
         progress: writer.into_progress(),
         slice_id: store.get_slice_id(),

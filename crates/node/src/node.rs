@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use cistern_code::{BufferPool, CodingError};
 use cistern_protocol::{Event, Protocol, StreamId};
-use cistern_store::{Store, StoreError};
+use cistern_store::{Store, StoreError, StoreOptions};
 use tokio::sync::mpsc;
 use tokio::task::{JoinError, JoinHandle, coop, spawn_blocking};
 
@@ -93,10 +93,8 @@ impl Drop for Node {
 /// Blocks on the disk. The output is opened last, so a node that cannot start leaves it unchanged.
 fn create_components(config: NodeConfig, hooks: NodeHooks) -> Result<Components, NodeError> {
     let socket_limits = SocketLimits::acquire();
-    let store = Arc::new(Store::open(&config.data_directory, &config.genesis)?);
-    if let Some(slice_id) = config.slice_id {
-        store.set_slice_id(slice_id)?;
-    }
+    let store_options = StoreOptions { slice_id: config.slice_id, ..Default::default() };
+    let store = Arc::new(Store::open_with(&config.data_directory, &config.genesis, store_options)?);
     let mut stored = load_stored_state(&store)?;
     stored.slice = config.slice_id.or(stored.slice);
     let secret_key = hooks.secret_key.unwrap_or_else(|| store.get_identity_key());

@@ -171,6 +171,11 @@ pub enum Outcome {
     Solved { epoch: u64, result: Result<SolveResult, LocalError> },
     /// Answers [`Job::CloseDecoder`], once its memory is free.
     DecoderClosed(u64),
+    /// The decoder of this epoch lost a payload to a local fault, and produces no more events. It precedes the
+    /// outcome of the job that met the fault.
+    DecoderFailed(u64, LocalError),
+    /// Work that has no outcome of its own met a fault of this host.
+    LocalFault(LocalError),
     /// Answers [`Job::StoreSlice`].
     SliceStored { epoch: u64, result: Result<(), LocalError> },
     /// Answers [`Job::Deliver`]. All blocks below `next_height` were written, also if `result` is an error.

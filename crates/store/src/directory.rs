@@ -1,7 +1,6 @@
 //! File access within a data directory: atomic replacement, size accounting and errors that name the path.
 
 use std::collections::BTreeMap;
-use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -9,32 +8,51 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::error::{Damage, LostData, Result, StoreError};
+use crate::error::{
+    Damage, LostData, Result, StoreError, catch_damage, ignore_media_error, ignore_not_found, map_io_error,
+};
+use crate::file::File;
 use crate::file_id::{FileId, FileKind, SUBDIRECTORIES, TEMPORARY_SUFFIX};
 use crate::file_system::{FileHandle, FileSystem, OpenMode};
 use crate::format::{self, FORMAT_VERSION, FormatError, Preamble};
 use crate::options::AccessMode;
+use crate::read_faults::ReadFaults;
 
 /// Bounds the allocation for a record file whose length is wrong.
 const MAX_RECORD_FILE_BYTES: u64 = 64 << 20;
 
 #[derive(Default)]
 struct FileLengths {
-    by_index: BTreeMap<u64, u64>,
+    /// By index and generation.
+    by_index: BTreeMap<(u64, u32), u64>,
     total_bytes: u64,
 }
 
 pub(crate) struct Directory {
     pub file_system: Arc<dyn FileSystem>,
     pub root: PathBuf,
+    pub faults: Arc<ReadFaults>,
     mode: AccessMode,
     network_tag: u32,
     lengths: Mutex<[FileLengths; FileKind::ALL.len()]>,
 }
 
 impl Directory {
-    pub fn new(file_system: Arc<dyn FileSystem>, root: &Path, mode: AccessMode, network_tag: u32) -> Self {
-        Self { file_system, root: root.to_owned(), mode, network_tag, lengths: Mutex::default() }
+    /// Creates `root` unless `mode` is read-only, and binds all later accesses to the directory that it names now.
+    pub fn open(
+        file_system: Arc<dyn FileSystem>,
+        root: &Path,
+        mode: AccessMode,
+        network_tag: u32,
+    ) -> Result<Self> {
+        if mode != AccessMode::ReadOnly {
+            file_system.create_directory(root).map_err(map_io_error("create", root))?;
+        }
+        let file_system = ignore_not_found(file_system.pin_directory(root))
+            .map_err(map_io_error("open", root))?
+            .ok_or_else(|| StoreError::MissingDirectory { directory: root.to_owned() })?;
+        let faults = Arc::new(ReadFaults::new(file_system.clone()));
+        Ok(Self { file_system, root: root.to_owned(), faults, mode, network_tag, lengths: Mutex::default() })
     }
 
     pub fn is_writable(&self) -> bool {
@@ -47,11 +65,16 @@ impl Directory {
 
     /// Lists all files. A writable store also removes temporary files and syncs each directory, because a
     /// killed process may have left renames that are visible but not durable.
-    pub fn scan_files(&self) -> Result<()> {
+    ///
+    /// Returns the subdirectories whose listing failed with a media error.
+    pub fn scan_files(&self) -> Result<Vec<&'static str>> {
+        let mut unlisted_subdirectories = Vec::new();
         for subdirectory in SUBDIRECTORIES.into_iter().chain([""]) {
             let path = self.root.join(subdirectory);
             if self.is_writable() {
-                self.file_system.create_directory(&path).map_err(map_io_error("create", &path))?;
+                ignore_media_error(
+                    self.file_system.create_directory(&path).map_err(map_io_error("create", &path)),
+                )?;
             }
             let mut temporary_paths = Vec::new();
             let result = self.file_system.list_directory(&path, &mut |name, length| {
@@ -62,12 +85,32 @@ impl Directory {
                     None => {}
                 }
             });
-            ignore_not_found(result).map_err(map_io_error("list", &path))?;
+            if ignore_media_error(ignore_not_found(result).map_err(map_io_error("list", &path)))?.is_none() {
+                unlisted_subdirectories.push(subdirectory);
+            }
             if self.is_writable() {
                 for path in temporary_paths {
-                    self.file_system.remove_file(&path).map_err(map_io_error("remove", &path))?;
+                    ignore_media_error(
+                        self.file_system.remove_file(&path).map_err(map_io_error("remove", &path)),
+                    )?;
                 }
-                self.sync_path(&path)?;
+                ignore_media_error(self.sync_path(&path))?;
+            }
+        }
+        Ok(unlisted_subdirectories)
+    }
+
+    /// Finds the files of `subdirectories` with an index up to `max_index` by their names, without a listing.
+    pub fn probe_files(&self, subdirectories: &[&str], max_index: u64) -> Result<()> {
+        for kind in FileKind::ALL.into_iter().filter(|kind| subdirectories.contains(&kind.get_subdirectory()))
+        {
+            let ids = (0..=max_index).map(|index| FileId::new(kind, index));
+            for id in
+                ids.take_while(|id| FileId::parse(kind.get_subdirectory(), &id.name).as_ref() == Some(id))
+            {
+                let file = self.open_file(&id, OpenMode::Read);
+                let length = file.and_then(|file| file.map(|file| file.get_length()).transpose());
+                self.record_length(&id, catch_damage(length)?.unwrap_or(None));
             }
         }
         Ok(())
@@ -75,11 +118,19 @@ impl Directory {
 
     /// Returns the indices of the files of `kind`, ascending.
     pub fn list_indices(&self, kind: FileKind) -> Vec<u64> {
-        self.lengths.lock()[kind as usize].by_index.keys().copied().collect()
+        let mut indices = Vec::from_iter(self.lengths.lock()[kind as usize].by_index.keys().map(|key| key.0));
+        indices.dedup();
+        indices
+    }
+
+    /// Returns one more than the last known generation of `id`, or 0 if there is none.
+    pub fn count_generations(&self, id: &FileId) -> u32 {
+        let lengths = &self.lengths.lock()[id.kind as usize].by_index;
+        lengths.range((id.index, 0)..=(id.index, u32::MAX)).next_back().map_or(0, |(key, _)| key.1 + 1)
     }
 
     pub fn get_file_length(&self, id: &FileId) -> Option<u64> {
-        self.lengths.lock()[id.kind as usize].by_index.get(&id.index).copied()
+        self.lengths.lock()[id.kind as usize].by_index.get(&(id.index, id.generation)).copied()
     }
 
     pub fn get_total_bytes(&self, kinds: &[FileKind]) -> u64 {
@@ -91,14 +142,14 @@ impl Directory {
     pub fn record_length(&self, id: &FileId, length: Option<u64>) {
         let lengths = &mut self.lengths.lock()[id.kind as usize];
         let previous = match length {
-            Some(length) => lengths.by_index.insert(id.index, length),
-            None => lengths.by_index.remove(&id.index),
+            Some(length) => lengths.by_index.insert((id.index, id.generation), length),
+            None => lengths.by_index.remove(&(id.index, id.generation)),
         };
         lengths.total_bytes = lengths.total_bytes - previous.unwrap_or(0) + length.unwrap_or(0);
     }
 
     pub fn get_path(&self, id: &FileId) -> PathBuf {
-        self.root.join(id.kind.get_subdirectory()).join(&id.name)
+        self.root.join(id.kind.get_subdirectory()).join(id.get_file_name())
     }
 
     pub fn get_preamble(&self, id: &FileId) -> Preamble {
@@ -117,21 +168,30 @@ impl Directory {
     /// Returns `None` if the file does not exist.
     pub fn open_file(&self, id: &FileId, mode: OpenMode) -> Result<Option<File>> {
         let path = self.get_path(id);
-        let handle = ignore_not_found(self.file_system.open_file(&path, mode));
-        Ok(handle.map_err(map_io_error("open", &path))?.map(|handle| self.wrap_handle(handle, path)))
+        let open = || ignore_not_found(self.file_system.open_file(&path, mode));
+        let handle = self.faults.run_read("open", (id, &path), open)?;
+        if handle.is_none() && self.get_file_length(id).is_some() {
+            self.faults.insert_file(id);
+        }
+        Ok(handle.map(|handle| self.wrap_handle(handle, id, path)))
     }
 
     pub fn create_file(&self, id: &FileId) -> Result<File> {
-        let file = self.create_path(self.get_path(id))?;
+        let file = self.create_path(id, self.get_path(id))?;
         self.record_length(id, Some(0));
         Ok(file)
     }
 
-    /// Succeeds also if the file does not exist. The removal is not synced.
+    /// Removes every generation. Succeeds also if the file does not exist. The removal is not synced.
     pub fn remove_file(&self, id: &FileId) -> Result<()> {
-        let path = self.get_path(id);
-        ignore_not_found(self.file_system.remove_file(&path)).map_err(map_io_error("remove", &path))?;
-        self.record_length(id, None);
+        for id in
+            (0..self.count_generations(id).max(1)).rev().map(|generation| id.with_generation(generation))
+        {
+            let path = self.get_path(&id);
+            ignore_not_found(self.file_system.remove_file(&path)).map_err(map_io_error("remove", &path))?;
+            self.record_length(&id, None);
+        }
+        self.faults.remove_file(id);
         Ok(())
     }
 
@@ -151,7 +211,7 @@ impl Directory {
         let mut path = self.get_path(id).into_os_string();
         path.push(TEMPORARY_SUFFIX);
         let mut staged = StagedFile { directory: self, id, path: Some(path.clone().into()), length: 0 };
-        let file = self.create_path(path.into())?;
+        let file = self.create_path(id, path.into())?;
         for part in parts {
             file.write_bytes(staged.length, part)?;
             staged.length += part.len() as u64;
@@ -163,8 +223,34 @@ impl Directory {
     /// Replaces a record file atomically and durably.
     pub fn write_record(&self, id: &FileId, value: &impl Serialize) -> Result<()> {
         let bytes = format::encode_record(&self.get_preamble(id), &format::encode_value(value));
-        self.stage_file(id, &[&bytes])?.commit()?;
+        let staged_file = self.stage_file(id, &[&bytes])?;
+        if matches!(id.kind, FileKind::Identity | FileKind::HeaderTip) && self.faults.contains_file(id) {
+            self.preserve_record(id)?;
+        }
+        staged_file.commit()?;
         self.sync_subdirectory(id.kind)
+    }
+
+    /// Renames an unreadable record that cannot be derived again to its next generation.
+    fn preserve_record(&self, id: &FileId) -> Result<()> {
+        let (path, target) = (self.get_path(id), id.with_generation(self.count_generations(id).max(1)));
+        let result = self.file_system.rename_file(&path, &self.get_path(&target));
+        if ignore_not_found(result).map_err(map_io_error("rename", &path))?.is_some() {
+            self.record_length(&target, self.get_file_length(id));
+        }
+        self.sync_subdirectory(id.kind)
+    }
+
+    /// Returns the predecessors of a record that were unreadable when it was replaced and are readable now,
+    /// oldest first.
+    pub fn read_preserved_records<T: DeserializeOwned>(&self, id: &FileId) -> Vec<T> {
+        let ids = (1..self.count_generations(id)).map(|generation| id.with_generation(generation));
+        let had_fault = self.faults.contains_file(id);
+        let records = ids.filter_map(|id| self.read_record(&id).ok()?).collect();
+        if !had_fault {
+            self.faults.remove_file(id);
+        }
+        records
     }
 
     /// Returns `None` if the file does not exist.
@@ -182,14 +268,14 @@ impl Directory {
         Ok(Some(bytes))
     }
 
-    fn create_path(&self, path: PathBuf) -> Result<File> {
+    fn create_path(&self, id: &FileId, path: PathBuf) -> Result<File> {
         self.check_writable()?;
         let handle = self.file_system.open_file(&path, OpenMode::Create);
-        Ok(self.wrap_handle(handle.map_err(map_io_error("create", &path))?, path))
+        Ok(self.wrap_handle(handle.map_err(map_io_error("create", &path))?, id, path))
     }
 
-    fn wrap_handle(&self, handle: Box<dyn FileHandle>, path: PathBuf) -> File {
-        File { handle, path, is_sync_enabled: self.mode == AccessMode::Durable }
+    fn wrap_handle(&self, handle: Box<dyn FileHandle>, id: &FileId, path: PathBuf) -> File {
+        File::new(handle, (id.clone(), path), self.mode == AccessMode::Durable, self.faults.clone())
     }
 }
 
@@ -208,6 +294,7 @@ impl StagedFile<'_> {
         let target = self.directory.get_path(self.id);
         self.directory.file_system.rename_file(source, &target).map_err(map_io_error("replace", &target))?;
         self.directory.record_length(self.id, Some(self.length));
+        self.directory.faults.remove_file(self.id);
         self.path = None;
         Ok(())
     }
@@ -219,59 +306,5 @@ impl Drop for StagedFile<'_> {
             // The next open removes the file if this fails.
             let _ = self.directory.file_system.remove_file(path);
         }
-    }
-}
-
-pub(crate) struct File {
-    handle: Box<dyn FileHandle>,
-    path: PathBuf,
-    is_sync_enabled: bool,
-}
-
-impl File {
-    /// A read past the end is damage, since callers read only what the file is known to have held.
-    pub fn read_bytes(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
-        self.handle.read_bytes(offset, buffer).map_err(|error| match error.kind() {
-            io::ErrorKind::UnexpectedEof => self.describe_damage(FormatError::Truncated),
-            _ => map_io_error("read", &self.path)(error),
-        })
-    }
-
-    pub fn read_cached_bytes(&self, offset: u64, buffer: &mut [u8]) -> bool {
-        self.handle.read_cached_bytes(offset, buffer)
-    }
-
-    pub fn write_bytes(&self, offset: u64, bytes: &[u8]) -> Result<()> {
-        self.handle.write_bytes(offset, bytes).map_err(map_io_error("write", &self.path))
-    }
-
-    pub fn get_length(&self) -> Result<u64> {
-        self.handle.get_length().map_err(map_io_error("stat", &self.path))
-    }
-
-    pub fn set_length(&self, length: u64) -> Result<()> {
-        self.handle.set_length(length).map_err(map_io_error("truncate", &self.path))
-    }
-
-    pub fn sync_data(&self) -> Result<()> {
-        if !self.is_sync_enabled {
-            return Ok(());
-        }
-        self.handle.sync_data().map_err(map_io_error("sync", &self.path))
-    }
-
-    pub fn describe_damage(&self, cause: FormatError) -> StoreError {
-        Damage { path: self.path.clone(), cause, lost: LostData::Contents }.into()
-    }
-}
-
-pub(crate) fn map_io_error(operation: &'static str, path: &Path) -> impl FnOnce(io::Error) -> StoreError {
-    move |error| StoreError::Io { operation, path: path.to_owned(), error }
-}
-
-pub(crate) fn ignore_not_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
-    match result {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        other => other.map(Some),
     }
 }

@@ -2,12 +2,13 @@
 
 use std::io;
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use cistern_code::{DropletId, SliceId};
 use cistern_ledger::BlockId;
 
 use crate::format::FormatError;
+use crate::read_faults::is_media_error;
 
 pub(crate) type Result<T, E = StoreError> = std::result::Result<T, E>;
 
@@ -47,10 +48,10 @@ pub enum LostData {
 #[derive(Debug, thiserror::Error)]
 #[expect(missing_docs, reason = "each message describes its variant and fields")]
 pub enum StoreError {
-    /// A local fault such as `ENOSPC`, `EIO` or `EMFILE`. No data was dropped; the call can be retried.
+    /// A local fault such as a full or absent disk. No data was dropped; the call can be retried.
     #[error("cannot {operation} {}: {error}", path.display())]
     Io { operation: &'static str, path: PathBuf, error: io::Error },
-    /// The data failed its checksum or is gone, and the store no longer lists it as held.
+    /// The data failed its checksum, is unreadable or is gone, and the store no longer lists it as held.
     #[error(transparent)]
     Damaged(#[from] Damage),
 
@@ -64,6 +65,11 @@ pub enum StoreError {
     GenesisMismatch { directory: PathBuf, differences: String },
     #[error("data directory {} has format version {found}, but this program reads version {supported}", directory.display())]
     UnsupportedVersion { directory: PathBuf, found: u32, supported: u32 },
+    #[error(
+        "{} is no longer the data directory that was opened: a file system was mounted or unmounted there, or the directory was replaced",
+        directory.display()
+    )]
+    DirectoryDetached { directory: PathBuf },
     #[error("the store is open read-only")]
     ReadOnly,
 
@@ -102,12 +108,42 @@ pub enum StoreError {
 }
 
 impl StoreError {
+    pub(crate) fn is_media_error(&self) -> bool {
+        match self {
+            Self::Io { error, .. } => is_media_error(error),
+            Self::Damaged(damage) => damage.cause == FormatError::Unreadable,
+            _ => false,
+        }
+    }
+
     /// Replaces the generic description of lost data, which the file layer cannot know.
     pub(crate) fn attribute_loss(self, lost: LostData) -> Self {
         match self {
             Self::Damaged(damage) => Self::Damaged(Damage { lost, ..damage }),
             other => other,
         }
+    }
+}
+
+pub(crate) fn map_io_error(operation: &'static str, path: &Path) -> impl FnOnce(io::Error) -> StoreError {
+    move |error| StoreError::Io { operation, path: path.to_owned(), error }
+}
+
+pub(crate) fn ignore_not_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        other => other.map(Some),
+    }
+}
+
+/// Logs a media error and returns `None` for it, so that one bad sector does not prevent a start.
+pub(crate) fn ignore_media_error<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(error) if error.is_media_error() => {
+            tracing::warn!("{error}");
+            Ok(None)
+        }
+        other => other.map(Some),
     }
 }
 

@@ -15,6 +15,9 @@
 //! slices/<epoch>.manifest    the certified manifest                          record
 //! slices/<epoch>.draft       a manifest that collects signatures             record
 //! ```
+//!
+//! After a media error a file has further generations, `<name>.1` and so on: the continuations of a frame log,
+//! or the unreadable predecessors of a record.
 
 /// The suffix of a file that is not yet renamed to its final name.
 pub(crate) const TEMPORARY_SUFFIX: &str = ".tmp";
@@ -84,6 +87,8 @@ pub(crate) struct FileId {
     pub kind: FileKind,
     /// 0 for a kind with a single file.
     pub index: u64,
+    pub generation: u32,
+    /// The name of generation 0.
     pub name: String,
 }
 
@@ -93,7 +98,15 @@ impl FileId {
             extension if extension.starts_with('.') => format!("{index:010}{extension}"),
             name => name.to_owned(),
         };
-        Self { kind, index, name }
+        Self { kind, index, generation: 0, name }
+    }
+
+    pub fn with_generation(&self, generation: u32) -> Self {
+        Self { generation, ..self.clone() }
+    }
+
+    pub fn get_file_name(&self) -> String {
+        if self.generation == 0 { self.name.clone() } else { format!("{}.{}", self.name, self.generation) }
     }
 
     /// Returns `None` if `name` is not a valid blob name.
@@ -102,12 +115,19 @@ impl FileId {
         (!name.is_empty() && name.bytes().all(is_allowed)).then(|| Self {
             kind: FileKind::Blob,
             index: crc_fast::crc64_nvme(name.as_bytes()),
+            generation: 0,
             name: name.to_owned(),
         })
     }
 
     /// Returns `None` for a file that the store did not name.
     pub fn parse(subdirectory: &str, name: &str) -> Option<Self> {
+        if let Some((base_name, suffix)) = name.rsplit_once('.')
+            && let Ok(generation) = suffix.parse::<u16>()
+        {
+            let id = Self::parse(subdirectory, base_name)?.with_generation(generation.into());
+            return (id.get_file_name() == name).then_some(id);
+        }
         if subdirectory == FileKind::Blob.get_subdirectory() {
             return Self::from_blob_name(name);
         }

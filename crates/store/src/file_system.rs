@@ -3,10 +3,13 @@
 use std::any::Any;
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::path::Path;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use rustix::io::{ReadWriteFlags, preadv2};
+use rustix::fs::{AtFlags, CWD, Dir, Mode, OFlags, mkdirat, openat, renameat, statat, unlinkat};
+use rustix::io::{Errno, ReadWriteFlags, preadv2};
 
 /// How [`FileSystem::open_file`] opens a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,7 +31,7 @@ pub trait FileSystem: Send + Sync {
     fn rename_file(&self, source: &Path, target: &Path) -> io::Result<()>;
     /// Unlinks `path`. Open handles stay valid.
     fn remove_file(&self, path: &Path) -> io::Result<()>;
-    /// Creates `path` and its missing ancestors.
+    /// Creates `path` unless it exists and, if no directory is pinned, its missing ancestors.
     fn create_directory(&self, path: &Path) -> io::Result<()>;
     /// Calls `on_entry` with the name and the length in bytes of each entry of `path`.
     fn list_directory(&self, path: &Path, on_entry: &mut dyn FnMut(&str, u64)) -> io::Result<()>;
@@ -36,6 +39,17 @@ pub trait FileSystem: Send + Sync {
     fn sync_directory(&self, path: &Path) -> io::Result<()>;
     /// Locks `path` until the result is dropped, or fails with [`io::ErrorKind::WouldBlock`].
     fn lock_directory(&self, path: &Path) -> io::Result<Box<dyn Any + Send + Sync>>;
+    /// Returns a file system that resolves the paths below `path` in the directory that `path` names now,
+    /// whatever is mounted, unmounted or renamed later.
+    fn pin_directory(self: Arc<Self>, path: &Path) -> io::Result<Arc<dyn FileSystem>>;
+    /// Fails with [`io::ErrorKind::NotFound`] if the pinned directory is no longer at its path.
+    fn check_path(&self) -> io::Result<()> {
+        Ok(())
+    }
+    /// Fails if the whole device of the pinned directory is absent or has failed.
+    fn check_device(&self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// An open file with positional I/O.
@@ -56,51 +70,119 @@ pub trait FileHandle: Send + Sync {
 }
 
 /// The file system of the operating system.
-#[derive(Clone, Copy, Debug)]
-pub struct OsFileSystem;
+#[derive(Debug, Default)]
+pub struct OsFileSystem {
+    pinned: Option<PinnedDirectory>,
+}
+
+#[derive(Debug)]
+struct PinnedDirectory {
+    path: PathBuf,
+    descriptor: File,
+    device_and_inode: (u64, u64),
+}
+
+impl OsFileSystem {
+    /// Returns the directory and the path to pass to an `*at` system call.
+    fn resolve_path<'a>(&'a self, path: &'a Path) -> (BorrowedFd<'a>, &'a Path) {
+        let Some(pinned) = &self.pinned else { return (CWD, path) };
+        match path.strip_prefix(&pinned.path) {
+            Ok(suffix) if suffix.as_os_str().is_empty() => (pinned.descriptor.as_fd(), Path::new(".")),
+            Ok(suffix) => (pinned.descriptor.as_fd(), suffix),
+            Err(_) => (CWD, path),
+        }
+    }
+
+    fn open_path(&self, path: &Path, flags: OFlags) -> io::Result<File> {
+        let (directory, path) = self.resolve_path(path);
+        Ok(openat(directory, path, flags | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR)?.into())
+    }
+}
 
 impl FileSystem for OsFileSystem {
     fn open_file(&self, path: &Path, mode: OpenMode) -> io::Result<Box<dyn FileHandle>> {
-        let is_new = mode == OpenMode::Create;
-        let mut options = File::options();
-        options.read(true).write(mode != OpenMode::Read).create(is_new).truncate(is_new).mode(0o600);
-        Ok(Box::new(options.open(path)?))
+        let flags = match mode {
+            OpenMode::Read => OFlags::RDONLY,
+            OpenMode::ReadWrite => OFlags::RDWR,
+            OpenMode::Create => OFlags::RDWR | OFlags::CREATE | OFlags::TRUNC,
+        };
+        Ok(Box::new(self.open_path(path, flags)?))
     }
 
     fn rename_file(&self, source: &Path, target: &Path) -> io::Result<()> {
-        fs::rename(source, target)
+        let (source, target) = (self.resolve_path(source), self.resolve_path(target));
+        Ok(renameat(source.0, source.1, target.0, target.1)?)
     }
 
     fn remove_file(&self, path: &Path) -> io::Result<()> {
-        fs::remove_file(path)
+        let (directory, path) = self.resolve_path(path);
+        Ok(unlinkat(directory, path, AtFlags::empty())?)
     }
 
     fn create_directory(&self, path: &Path) -> io::Result<()> {
-        fs::create_dir_all(path)
+        if self.pinned.is_none() {
+            return fs::create_dir_all(path);
+        }
+        let (directory, path) = self.resolve_path(path);
+        match mkdirat(directory, path, Mode::from_raw_mode(0o777)) {
+            Err(Errno::EXIST) => Ok(()),
+            result => Ok(result?),
+        }
     }
 
     fn list_directory(&self, path: &Path, on_entry: &mut dyn FnMut(&str, u64)) -> io::Result<()> {
-        for entry in fs::read_dir(path)? {
-            let entry = entry?;
-            match entry.metadata() {
-                Ok(metadata) => on_entry(&entry.file_name().to_string_lossy(), metadata.len()),
+        let mut entries = Dir::new(self.open_path(path, OFlags::DIRECTORY)?)?;
+        while let Some(entry) = entries.read().transpose()? {
+            let name = entry.file_name();
+            if name == c"." || name == c".." {
+                continue;
+            }
+            match statat(entries.fd()?, name, AtFlags::SYMLINK_NOFOLLOW) {
                 // A read-only store may list a directory in which a running node removes files.
-                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                Err(error) => return Err(error),
+                Err(Errno::NOENT) => {}
+                // Any other error recurs when the file is opened, and then affects only that file.
+                result => on_entry(&name.to_string_lossy(), result.map_or(0, |stat| stat.st_size as u64)),
             }
         }
         Ok(())
     }
 
     fn sync_directory(&self, path: &Path) -> io::Result<()> {
-        File::open(path)?.sync_all()
+        match rustix::fs::fsync(self.open_path(path, OFlags::DIRECTORY)?) {
+            // Some file systems, such as CIFS, have no `fsync` for directories.
+            Err(Errno::INVAL | Errno::NOTSUP) => Ok(()),
+            result => Ok(result?),
+        }
     }
 
     // Locking the directory itself needs no lock file, so a refused directory stays unchanged.
     fn lock_directory(&self, path: &Path) -> io::Result<Box<dyn Any + Send + Sync>> {
-        let directory = File::open(path)?;
+        let directory = self.open_path(path, OFlags::DIRECTORY)?;
         directory.try_lock()?;
         Ok(Box::new(directory))
+    }
+
+    fn pin_directory(self: Arc<Self>, path: &Path) -> io::Result<Arc<dyn FileSystem>> {
+        let descriptor = self.open_path(path, OFlags::DIRECTORY)?;
+        let device_and_inode = descriptor.metadata().map(|metadata| (metadata.dev(), metadata.ino()))?;
+        Ok(Arc::new(Self {
+            pinned: Some(PinnedDirectory { path: path.to_owned(), descriptor, device_and_inode }),
+        }))
+    }
+
+    // The open descriptor keeps its device and inode numbers from being reused.
+    fn check_path(&self) -> io::Result<()> {
+        let Some(pinned) = &self.pinned else { return Ok(()) };
+        let metadata = fs::metadata(&pinned.path)?;
+        if (metadata.dev(), metadata.ino()) != pinned.device_and_inode {
+            return Err(io::Error::new(io::ErrorKind::NotFound, "the path now names another directory"));
+        }
+        Ok(())
+    }
+
+    // Unlike a read, an `fsync` is not answered from the page cache.
+    fn check_device(&self) -> io::Result<()> {
+        self.pinned.as_ref().map_or(Ok(()), |pinned| self.sync_directory(&pinned.path))
     }
 }
 

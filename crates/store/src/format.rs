@@ -18,6 +18,7 @@
 //! Crash behavior: a record file is written under a temporary name, synced and renamed, so it is always
 //! either the old or the new one.
 
+use cistern_code::SliceId;
 use crc_fast::crc32_iscsi as compute_checksum;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -52,6 +53,17 @@ pub enum FormatError {
     Malformed,
     #[error("the contents fail verification against the header chain")]
     Unverifiable,
+    #[error("input/output error")]
+    Unreadable,
+    #[error("it holds slice id {found}, but the directory has slice id {expected}")]
+    ForeignSlice { found: SliceId, expected: SliceId },
+}
+
+impl FormatError {
+    /// Returns whether the bytes are proven wrong. Any other file may be intact, and must not be deleted.
+    pub fn is_permanent(self) -> bool {
+        !matches!(self, Self::MissingFile | Self::MissingFrame | Self::Unreadable | Self::ForeignSlice { .. })
+    }
 }
 
 /// Identifies a file.

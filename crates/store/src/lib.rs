@@ -5,6 +5,7 @@
 
 mod directory;
 mod error;
+mod file;
 mod file_cache;
 mod file_id;
 pub mod file_system;
@@ -17,6 +18,7 @@ mod node_state;
 mod options;
 mod ownership;
 mod raw;
+mod read_faults;
 mod slice_file;
 mod slices;
 mod store;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use rangemap::RangeSet;
 
 use crate::directory::Directory;
 use crate::error::Result;
@@ -70,7 +71,18 @@ impl LogSet {
     /// Finds the damage that reads through an open descriptor and a cached index would miss.
     pub fn scrub_structure(&self, index: u64) -> Result<()> {
         self.check_attached(index)?;
-        self.get_log(index)?.repair_frame_headers()
+        let log = self.get_log(index)?;
+        let result = log.repair_frame_headers();
+        self.track_log(index, log);
+        result
+    }
+
+    /// Indexes the frames that are readable again, and returns all keys of the log.
+    pub fn recover_log(&self, index: u64) -> Result<RangeSet<u64>> {
+        let log = self.get_log(index)?;
+        log.recover_frames()?;
+        self.track_log(index, log.clone());
+        Ok(log.get_keys())
     }
 
     /// Reports a log whose file was deleted or truncated while open as damage, and indexes it again.

@@ -6,8 +6,8 @@
 //! blobs/<name>   record: | bytes |
 //! ```
 //!
-//! Crash behavior: each file is replaced atomically. All of them are replaceable, so a damaged one starts
-//! anew; the slice id is then read from the slice files.
+//! Crash behavior: each file is replaced atomically. A damaged one starts anew; the slice id is then read from the
+//! slice files. An unreadable identity is preserved, and is used again by the first open that can read it.
 
 use std::sync::Arc;
 
@@ -18,8 +18,10 @@ use rangemap::RangeSet;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::directory::{Directory, ignore_not_found, map_io_error};
-use crate::error::{Damage, Result, StoreError, catch_damage};
+use crate::directory::Directory;
+use crate::error::{
+    Damage, Result, StoreError, catch_damage, ignore_media_error, ignore_not_found, map_io_error,
+};
 use crate::file_id::{FileId, FileKind};
 
 /// Half of the allowance that a data directory has for its identity and address book.
@@ -47,7 +49,10 @@ impl NodeStateStore {
         initial_slice_id: SliceId,
         damage: &mut Vec<Damage>,
     ) -> Result<Self> {
-        let identity_key = read_or_create(&directory, FileKind::Identity, damage, rand::random())?;
+        let identity_key = match directory.read_preserved_records(&FileKind::Identity.into()).first() {
+            Some(&original_key) => original_key,
+            None => read_or_create(&directory, FileKind::Identity, damage, rand::random())?,
+        };
         let initial_state = NodeState {
             slice_id: initial_slice_id,
             verified_epochs: RangeSet::new(),
@@ -92,7 +97,7 @@ impl NodeStateStore {
         let result = self.directory.file_system.list_directory(&path, &mut |name, _| {
             names.extend(FileId::from_blob_name(name).map(|id| id.name));
         });
-        ignore_not_found(result).map_err(map_io_error("list", &path))?;
+        ignore_media_error(ignore_not_found(result).map_err(map_io_error("list", &path)))?;
         Ok(names)
     }
 }
@@ -113,7 +118,7 @@ fn read_or_create<T: Serialize + DeserializeOwned>(
         Err(file_damage) => damage.push(file_damage),
     }
     if directory.is_writable() {
-        directory.write_record(&kind.into(), &initial_value)?;
+        ignore_media_error(directory.write_record(&kind.into(), &initial_value))?;
     }
     Ok(initial_value)
 }

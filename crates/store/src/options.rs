@@ -33,6 +33,6 @@ pub struct StoreOptions {
 
 impl Default for StoreOptions {
     fn default() -> Self {
-        Self { mode: AccessMode::default(), slice_id: None, file_system: Arc::new(OsFileSystem) }
+        Self { mode: AccessMode::default(), slice_id: None, file_system: Arc::new(OsFileSystem::default()) }
     }
 }

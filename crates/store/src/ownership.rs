@@ -12,8 +12,10 @@ use std::io;
 use cistern_ledger::{ChainId, CodingParameters, Genesis};
 use serde::{Deserialize, Serialize};
 
-use crate::directory::{Directory, ignore_not_found, map_io_error};
-use crate::error::{Damage, LostData, Result, StoreError};
+use crate::directory::Directory;
+use crate::error::{
+    Damage, LostData, Result, StoreError, catch_damage, ignore_media_error, ignore_not_found, map_io_error,
+};
 use crate::file_id::{FileId, FileKind};
 use crate::format::{self, FORMAT_VERSION, FormatError, Preamble};
 
@@ -47,10 +49,9 @@ pub(crate) fn compute_network_tag(genesis: &Genesis) -> u32 {
     crc_fast::crc32_iscsi(&format::encode_value(&Network::new(genesis)))
 }
 
-/// Creates the directory if necessary, and locks it until the result is dropped.
+/// Locks the directory until the result is dropped.
 pub(crate) fn lock_directory(directory: &Directory) -> Result<Box<dyn Any + Send + Sync>> {
     let root = &directory.root;
-    directory.file_system.create_directory(root).map_err(map_io_error("create", root))?;
     directory.file_system.lock_directory(root).map_err(|error| match error.kind() {
         io::ErrorKind::WouldBlock => StoreError::Locked { directory: root.clone() },
         _ => map_io_error("lock", root)(error),
@@ -61,24 +62,43 @@ pub(crate) fn lock_directory(directory: &Directory) -> Result<Box<dyn Any + Send
 pub(crate) fn claim_directory(directory: &Directory, genesis: &Genesis) -> Result<Option<Damage>> {
     let id = FileId::from(FileKind::Format);
     let expected = FormatFile { network: Network::new(genesis), description: genesis.describe() };
-    let cause = match directory.read_file(&id)? {
-        Some(bytes) => match parse_format_file(directory, &bytes)? {
+    let cause = match catch_damage(directory.read_file(&id))? {
+        Ok(Some(bytes)) => match parse_format_file(directory, &bytes)? {
             Ok(stored) => return check_network(directory, &stored, &expected).map(|()| None),
             Err(cause) => cause,
         },
-        None => FormatError::MissingFile,
+        Ok(None) => FormatError::MissingFile,
+        Err(damage) => damage.cause,
     };
-    let damage = if has_own_file(directory)? {
-        Some(Damage { path: directory.get_path(&id), cause, lost: LostData::Contents })
-    } else {
-        check_empty(directory)?;
-        directory.sync_path(&directory.root.join(".."))?;
-        None
-    };
-    if directory.is_writable() {
-        directory.write_record(&id, &expected)?;
+    let damage = Damage { path: directory.get_path(&id), cause, lost: LostData::Contents };
+    if has_own_file(directory)? {
+        if directory.is_writable() {
+            ignore_media_error(directory.write_record(&id, &expected))?;
+        }
+        return Ok(Some(damage));
     }
-    Ok(damage)
+    if cause == FormatError::Unreadable {
+        return Err(damage.into());
+    }
+    check_empty(directory)?;
+    sync_parent(directory)?;
+    directory.write_record(&id, &expected).map(|()| None)
+}
+
+/// Makes the entry of a new directory durable, unless the parent is unreadable or read-only. Journaling file
+/// systems commit that entry with the first sync of the directory itself.
+fn sync_parent(directory: &Directory) -> Result<()> {
+    match ignore_media_error(directory.sync_path(&directory.root.join(".."))) {
+        Err(StoreError::Io { error, .. })
+            if matches!(
+                error.kind(),
+                io::ErrorKind::PermissionDenied | io::ErrorKind::ReadOnlyFilesystem
+            ) =>
+        {
+            Ok(())
+        }
+        result => result.map(drop),
+    }
 }
 
 fn parse_format_file(directory: &Directory, bytes: &[u8]) -> Result<Result<FormatFile, FormatError>> {
@@ -110,10 +130,8 @@ fn check_network(directory: &Directory, stored: &FormatFile, expected: &FormatFi
 /// Every preamble names the version and the network, so any of them can replace a damaged `format`.
 fn has_own_file(directory: &Directory) -> Result<bool> {
     for id in [FileKind::Format, FileKind::Identity, FileKind::State, FileKind::HeaderTip].map(FileId::from) {
-        if directory
-            .read_file(&id)?
-            .is_some_and(|bytes| directory.get_preamble(&id).check_prefix(&bytes).is_ok())
-        {
+        let bytes = catch_damage(directory.read_file(&id))?.unwrap_or(None);
+        if bytes.is_some_and(|bytes| directory.get_preamble(&id).check_prefix(&bytes).is_ok()) {
             return Ok(true);
         }
     }

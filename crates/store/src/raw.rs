@@ -142,6 +142,18 @@ impl RawStore {
         self.logs.scrub_structure(epoch).map_err(|error| self.record_damage(error, epoch))
     }
 
+    /// Holds the bodies of `epoch` again that were unreadable and no longer are.
+    pub fn recover_log(&self, epoch: u64) -> Result<()> {
+        let _guard = self.removal_lock.read();
+        let heights = self.headers.get_epoch_heights(epoch);
+        let heights = heights.start..heights.end.min(self.headers.get_next_height());
+        if self.held_heights.read().gaps(&heights).next().is_some() {
+            let keys = self.logs.recover_log(epoch)?;
+            self.held_heights.write().extend(keys);
+        }
+        Ok(())
+    }
+
     pub fn describe_damage(&self, height: u64, cause: FormatError) -> StoreError {
         let id = FileId::new(FileKind::RawLog, self.headers.find_epoch_index(height).unwrap_or_default());
         self.directory.describe_damage(&id, cause).attribute_loss(LostData::Bodies(height..height + 1))

@@ -16,8 +16,9 @@ use bytes::Bytes;
 use cistern_code::{Buffer, BufferPool, DropletId, SliceId};
 use serde::{Deserialize, Serialize};
 
-use crate::directory::{Directory, File};
+use crate::directory::Directory;
 use crate::error::{Result, StoreError};
+use crate::file::File;
 use crate::file_id::FileId;
 use crate::file_system::OpenMode;
 use crate::format::{self, FRAME_HEADER_BYTES, FormatError, FrameHeader, PREAMBLE_BYTES};
@@ -136,9 +137,10 @@ impl SliceFile {
         (is_read && self.check_chunks(droplet_index, 0, &buffer).is_ok()).then_some(buffer)
     }
 
-    pub fn read_droplets(&self, pool: &BufferPool) -> impl Iterator<Item = Result<Buffer>> {
+    pub fn check_droplets(&self) -> Result<()> {
+        let pool = BufferPool::new();
         (0..self.index.droplet_ids.len())
-            .map(|index| self.read_range(index, 0..self.index.droplet_bytes, pool))
+            .try_for_each(|index| self.read_range(index, 0..self.index.droplet_bytes, &pool).map(drop))
     }
 
     fn check_chunks(

@@ -1,10 +1,11 @@
 //! The slice files or the repair files: atomic writes, cached reads and removal of damaged files.
 
 use std::array;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cistern_code::{BufferPool, SliceId, VerifiedDroplet};
+use cistern_code::{SliceId, VerifiedDroplet};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use rangemap::RangeSet;
 
@@ -12,15 +13,19 @@ use crate::directory::Directory;
 use crate::error::{LostData, Result, StoreError, catch_damage};
 use crate::file_cache::FileCache;
 use crate::file_id::{FileId, FileKind};
-use crate::format;
+use crate::format::{self, FormatError};
+use crate::node_state::NodeStateStore;
 use crate::slice_file::{SliceFile, SliceIndex};
 
 /// The number of epochs that can be written in parallel.
 const WRITE_LOCK_COUNT: usize = 8;
 const MAX_ATTACHMENT_BYTES: u64 = 64 << 10;
+/// The slice files whose ids an open compares. The scrub checks the others.
+const SLICE_ID_SAMPLE_COUNT: usize = 8;
 
 pub(crate) struct SliceStore {
     directory: Arc<Directory>,
+    node_state: Arc<NodeStateStore>,
     kind: FileKind,
     cache: FileCache<SliceFile>,
     /// The epochs whose file is durable. Never locked during I/O.
@@ -31,10 +36,16 @@ pub(crate) struct SliceStore {
 }
 
 impl SliceStore {
-    pub fn open(directory: Arc<Directory>, kind: FileKind, max_open_count: usize) -> Self {
+    pub fn open(
+        directory: Arc<Directory>,
+        node_state: Arc<NodeStateStore>,
+        kind: FileKind,
+        max_open_count: usize,
+    ) -> Self {
         let epochs = directory.list_indices(kind);
         Self {
             directory,
+            node_state,
             kind,
             cache: FileCache::new(max_open_count),
             held_epochs: RwLock::new(epochs.into_iter().map(|epoch| epoch..epoch + 1).collect()),
@@ -51,17 +62,8 @@ impl SliceStore {
         self.held_epochs.read().contains(&epoch)
     }
 
-    /// Returns the slice id of the first undamaged file.
-    pub fn read_slice_id(&self) -> Result<Option<SliceId>> {
-        for epoch in self.get_held_epochs().into_iter().flatten() {
-            if let Ok(file) = catch_damage(self.open_file(epoch))? {
-                return Ok(Some(file.index.slice_id));
-            }
-        }
-        Ok(None)
-    }
-
-    /// Applies `read` to the file of `epoch`, or returns `None` if it is not held. A damaged file is removed.
+    /// Applies `read` to the file of `epoch`, or returns `None` if it is not held. A damaged file is no longer
+    /// held, but is removed only if its bytes are proven wrong.
     pub fn read_file<T>(&self, epoch: u64, read: impl Fn(&SliceFile) -> Result<T>) -> Result<Option<T>> {
         let attempt_read =
             || catch_damage(self.is_held(epoch).then(|| read(&*self.open_file(epoch)?)).transpose());
@@ -74,7 +76,7 @@ impl SliceStore {
         attempt_read()?.map_err(|damage| {
             self.held_epochs.write().remove(epoch..epoch + 1);
             self.cache.invalidate(epoch);
-            if self.directory.is_writable() {
+            if self.directory.is_writable() && damage.cause.is_permanent() {
                 // If this fails, the next write replaces the file, or a read after a restart removes it.
                 let _ = self.directory.remove_file(&FileId::new(self.kind, epoch));
             }
@@ -96,10 +98,16 @@ impl SliceStore {
     pub fn scrub_file(&self, epoch: u64) -> Result<bool> {
         // A cached descriptor would still read a deleted file.
         self.cache.invalidate(epoch);
-        let pool = BufferPool::new();
-        let result =
-            self.read_file(epoch, |file| file.read_droplets(&pool).try_for_each(|droplet| droplet.map(drop)));
-        Ok(result?.is_some())
+        Ok(self.read_file(epoch, SliceFile::check_droplets)?.is_some())
+    }
+
+    /// Holds the file of `epoch` again if it is intact.
+    pub fn recover_file(&self, epoch: u64) -> Result<()> {
+        let _guard = self.lock_epoch(epoch);
+        self.cache.invalidate(epoch);
+        self.open_file(epoch)?.check_droplets()?;
+        self.held_epochs.write().insert(epoch..epoch + 1);
+        Ok(())
     }
 
     /// Excludes writes of `epoch`. While it is locked, a held epoch's file is the durable one, or an
@@ -109,7 +117,18 @@ impl SliceStore {
     }
 
     fn open_file(&self, epoch: u64) -> Result<Arc<SliceFile>> {
-        self.cache.get_or_load(epoch, || SliceFile::open(&self.directory, &FileId::new(self.kind, epoch)))
+        self.cache.get_or_load(epoch, || {
+            let id = FileId::new(self.kind, epoch);
+            let file = SliceFile::open(&self.directory, &id)?;
+            let (found, expected) =
+                (file.index.slice_id, self.node_state.inspect_state(|state| state.slice_id));
+            if found != expected {
+                return Err(self
+                    .directory
+                    .describe_damage(&id, FormatError::ForeignSlice { found, expected }));
+            }
+            Ok(file)
+        })
     }
 
     /// `droplets` must not be empty.
@@ -138,6 +157,23 @@ impl SliceStore {
         self.held_epochs.write().insert(epoch..epoch + 1);
         Ok(())
     }
+}
+
+/// Returns the epochs of undamaged slice files by slice id: of a sample if that has one id, or else of all.
+pub(crate) fn read_slice_ids(directory: &Directory) -> Result<BTreeMap<SliceId, Vec<u64>>> {
+    let epochs = directory.list_indices(FileKind::Slice);
+    let read_sample = |step: usize| -> Result<_> {
+        let mut epochs_by_id = BTreeMap::<_, Vec<_>>::new();
+        for &epoch in epochs.iter().step_by(step) {
+            if let Ok(file) = catch_damage(SliceFile::open(directory, &FileId::new(FileKind::Slice, epoch)))?
+            {
+                epochs_by_id.entry(file.index.slice_id).or_default().push(epoch);
+            }
+        }
+        Ok(epochs_by_id)
+    };
+    let sample = read_sample(epochs.len().div_ceil(SLICE_ID_SAMPLE_COUNT).max(1))?;
+    if sample.len() == 1 { Ok(sample) } else { read_sample(1) }
 }
 
 pub(crate) fn check_size(subject: &'static str, byte_count: u64, max_bytes: u64) -> Result<()> {

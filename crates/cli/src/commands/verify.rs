@@ -33,7 +33,7 @@ pub(crate) fn verify_data(options: VerifyOptions, progress_bars: &MultiProgress)
     let (report, epoch_count) = {
         // A running node changes its files during the check, which would look like damage. Opening the store
         // reports every other reason for which the lock can fail.
-        let lock = OsFileSystem.lock_directory(directory);
+        let lock = OsFileSystem::default().lock_directory(directory);
         if lock.as_ref().is_err_and(|error| error.kind() == ErrorKind::WouldBlock) {
             bail!("data directory {} is locked by another process; stop the node first", directory.display());
         }

@@ -75,6 +75,10 @@ impl Context {
         Self { genesis, store, pool, options, report, published }
     }
 
+    pub(super) fn send_report(&self, report: Report) {
+        (self.report)(report);
+    }
+
     pub(super) fn report_outcome(&self, outcome: Outcome) {
         (self.report)(Report::Outcome(outcome));
     }
@@ -104,8 +108,11 @@ impl Context {
 
     /// Like [`finish_job`](Self::finish_job), for work that has no outcome.
     pub(super) fn finish_background_task(&self, operation: &str, result: Result<(), StoreError>) {
-        if let Err(error) = self.finish_job(result) {
-            tracing::warn!("{operation}: {error}");
+        let is_local_fault = matches!(result, Err(StoreError::Io { .. }));
+        match self.finish_job(result) {
+            Ok(()) => {}
+            Err(error) if is_local_fault => self.report_outcome(Outcome::LocalFault(error)),
+            Err(error) => tracing::warn!("{operation}: {error}"),
         }
     }
 

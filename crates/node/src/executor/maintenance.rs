@@ -1,10 +1,14 @@
-//! Periodic work: a slow scrub that finds damage before a peer needs the data, and a sync of the store.
+//! Periodic work: a slow scrub that finds damage before a peer needs the data, a sync of the store, and the
+//! detection of a disk that fails or returns.
 
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use cistern_code::SLICE_DROPLET_COUNT;
+use cistern_protocol::{LocalError, Outcome};
+use cistern_store::StoreError;
 
+use super::Report;
 use super::context::Context;
 
 /// The least time between the scrubs of two epochs.
@@ -16,13 +20,34 @@ const SCRUB_BYTES_PER_SECOND: u64 = 512 << 10;
 /// Bounds the headers and bodies that a crash makes the node fetch again.
 const SYNC_INTERVAL: Duration = Duration::from_secs(60);
 
+/// How often the path of the data directory is checked. The other intervals are rounded up to it.
+const TICK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The time between attempts to read a file that was unreadable. Reading a bad sector can block a disk for seconds.
+const RECOVERY_INTERVAL: Duration = Duration::from_secs(10);
+
 /// Runs until the sender of `stop_signal` is dropped.
 pub(super) fn run_maintenance(context: &Context, stop_signal: &Receiver<()>) {
     // A random start lets a node that restarts often cover every epoch too.
     let mut epoch = rand::random_range(0..=context.store.get_epoch_count());
     let mut scrub_at = Instant::now() + SCRUB_INTERVAL;
     let mut sync_at = Instant::now() + SYNC_INTERVAL;
-    while stop_signal.recv_timeout(scrub_at.min(sync_at) - Instant::now()) == Err(RecvTimeoutError::Timeout) {
+    let mut recover_at = Instant::now();
+    while stop_signal.recv_timeout(TICK_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+        match context.store.check_directory() {
+            Ok(()) => {}
+            Err(error @ StoreError::DirectoryDetached { .. }) => {
+                return context.send_report(Report::StoreDetached(error));
+            }
+            Err(error) => {
+                context.report_outcome(Outcome::LocalFault(LocalError(error.to_string())));
+                continue;
+            }
+        }
+        if Instant::now() >= recover_at {
+            context.finish_background_task("recovery of unreadable files", context.store.recover_files());
+            recover_at = Instant::now() + RECOVERY_INTERVAL;
+        }
         if Instant::now() >= sync_at {
             context.finish_background_task("periodic sync", context.store.sync());
             sync_at = Instant::now() + SYNC_INTERVAL;

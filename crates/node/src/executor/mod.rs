@@ -64,6 +64,8 @@ pub enum Report {
     Outcome(Outcome),
     /// The node must stop with this error.
     Fatal(String),
+    /// The node must stop, because its store no longer uses the data directory.
+    StoreDetached(cistern_store::StoreError),
 }
 
 /// The resources that an executor may use.

@@ -39,32 +39,36 @@ impl FileSystem for FaultyFileSystem {
         if mode == OpenMode::Create && self.is_full.load(Ordering::SeqCst) {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        OsFileSystem.open_file(path, mode)
+        OsFileSystem::default().open_file(path, mode)
     }
 
     fn sync_directory(&self, path: &Path) -> io::Result<()> {
         let _guard = self.sync_lock.read();
-        OsFileSystem.sync_directory(path)
+        OsFileSystem::default().sync_directory(path)
     }
 
     fn rename_file(&self, source: &Path, target: &Path) -> io::Result<()> {
-        OsFileSystem.rename_file(source, target)
+        OsFileSystem::default().rename_file(source, target)
     }
 
     fn remove_file(&self, path: &Path) -> io::Result<()> {
-        OsFileSystem.remove_file(path)
+        OsFileSystem::default().remove_file(path)
     }
 
     fn create_directory(&self, path: &Path) -> io::Result<()> {
-        OsFileSystem.create_directory(path)
+        OsFileSystem::default().create_directory(path)
     }
 
     fn list_directory(&self, path: &Path, on_entry: &mut dyn FnMut(&str, u64)) -> io::Result<()> {
-        OsFileSystem.list_directory(path, on_entry)
+        OsFileSystem::default().list_directory(path, on_entry)
     }
 
     fn lock_directory(&self, path: &Path) -> io::Result<Box<dyn Any + Send + Sync>> {
-        OsFileSystem.lock_directory(path)
+        OsFileSystem::default().lock_directory(path)
+    }
+
+    fn pin_directory(self: Arc<Self>, _: &Path) -> io::Result<Arc<dyn FileSystem>> {
+        Ok(self)
     }
 }
 
@@ -130,6 +134,7 @@ impl Harness {
     /// Returns the outcome of a job, and applies any other report.
     fn apply_report(&mut self, report: Report) -> Option<Outcome> {
         match report {
+            Report::StoreDetached(error) => panic!("{error}"),
             Report::Fatal(cause) => self.fatal_errors.push(cause),
             Report::Outcome(Outcome::InventoryChanged(inventory)) => self.inventory = inventory,
             Report::Outcome(Outcome::ChainChanged { tip, sealed }) => {

@@ -254,6 +254,10 @@ impl Protocol {
                 self.rebuild.handle_decoded(context, epoch, (source, droplet), &events);
             }
             Outcome::Solved { epoch, result } => self.rebuild.handle_solved(context, epoch, result),
+            Outcome::LocalFault(error) => _ = context.record_local_error(error),
+            Outcome::DecoderFailed(epoch, error) => {
+                self.rebuild.handle_decoder_failure(context, epoch, error)
+            }
             Outcome::DecoderClosed(epoch) => self.rebuild.handle_closed(epoch),
             Outcome::Read(outcome) => self.reads.handle_outcome(context, outcome),
             Outcome::SliceStored { epoch, result } => self.slices.handle_stored(context, epoch, result),

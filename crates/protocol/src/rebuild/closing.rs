@@ -1,16 +1,25 @@
 //! Closing decoders, and the memory that they hold until the executor has done so.
 
+use std::time::Duration;
+
 use super::Rebuild;
 use super::fetch::EpochFetch;
 use crate::context::Context;
-use crate::job::Job;
+use crate::job::{Job, LocalError};
 
 /// Later epochs may exceed their share by one part in this many of an epoch, since that share rests on estimates.
 const TOLERANCE_DIVISOR: u64 = 32;
+/// A failed decoder wastes its download, so the delay before the next one doubles up to this limit.
+const MAX_FAILURE_DELAY: Duration = Duration::from_secs(150);
 
 impl Rebuild {
     /// Closes the decoders that are not among `epochs`, that must start again, or that the first epoch displaces.
     pub(super) fn close_unneeded_fetches(&mut self, context: &mut Context, epochs: &[u64]) {
+        // The status names the cause for the whole delay.
+        self.failure.take_if(|_| context.get_time() >= self.retry_at);
+        if let Some(error) = &self.failure {
+            context.record_local_error(error.clone());
+        }
         let displaced_epoch = self.find_displaced_epoch(context, epochs);
         let is_unneeded = |fetch: &&EpochFetch| {
             !epochs.contains(&fetch.epoch)
@@ -30,6 +39,16 @@ impl Rebuild {
         fetch.cancel_requests(context, None);
         self.closing.push((epoch, fetch.get_used_bytes()));
         context.actions.run_job(Job::CloseDecoder(epoch));
+    }
+
+    /// Starts the epoch again later. Its peers are not blamed, and it does not count as stalled.
+    pub(crate) fn handle_decoder_failure(&mut self, context: &mut Context, epoch: u64, error: LocalError) {
+        self.retry_at = context.record_local_error(error.clone()) + self.failure_delay;
+        self.failure_delay = (self.failure_delay * 2 + Duration::from_secs(1)).min(MAX_FAILURE_DELAY);
+        self.failure = Some(error);
+        if self.get_open_fetch(epoch).is_some() {
+            self.close_fetch(context, epoch);
+        }
     }
 
     pub(crate) fn handle_closed(&mut self, epoch: u64) {

@@ -44,6 +44,10 @@ pub(crate) struct Rebuild {
     /// The bytes of false droplets from addresses that had lied before.
     repeated_lie_bytes: u64,
     retry_at: Duration,
+    /// Why a decoder failed, until `retry_at`.
+    failure: Option<LocalError>,
+    /// The extra delay after the next failure of a decoder.
+    failure_delay: Duration,
     next_offer_at: Duration,
 }
 
@@ -192,14 +196,10 @@ impl Rebuild {
         epoch: u64,
         result: Result<SolveResult, LocalError>,
     ) {
-        let result = result.unwrap_or_else(|error| {
-            context.record_local_error(error);
-            // Only a restart frees retained droplets. Without any, the solver is retried as if it were exhausted.
-            if self.get_open_fetch(epoch).is_some_and(|fetch| !fetch.retained.is_empty()) {
-                self.close_fetch(context, epoch);
-            }
-            SolveResult::default()
-        });
+        let result = match result {
+            Ok(result) => result,
+            Err(error) => return self.handle_decoder_failure(context, epoch, error),
+        };
         self.apply_events(context, epoch, &result.events);
         if let Some(fetch) = self.get_open_fetch(epoch) {
             fetch.stall.handle_solved(context.get_time(), !result.events.is_empty(), result.needed);
@@ -231,6 +231,9 @@ impl Rebuild {
             {
                 context.actions.run_job(Job::MarkSaved(epoch..epoch + 1));
             }
+        }
+        if fetch.is_complete() {
+            self.failure_delay = Duration::ZERO;
         }
         self.duplicate_bytes += duplicate_bytes;
     }

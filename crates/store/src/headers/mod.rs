@@ -86,9 +86,14 @@ impl HeaderStore {
             Err(tip_damage) => damage.push(tip_damage),
         }
         store.replay_packs()?;
-        if let Some(segment) = detached_segment {
-            // This fails if the replay ended elsewhere, and then the chain ends there.
-            let _ = store.state.get_mut().replay_segment(&*genesis.ledger, segment);
+        let preserved_tips = store.directory.read_preserved_records::<HeaderTip>(&FileKind::HeaderTip.into());
+        for segment in
+            detached_segment.into_iter().chain(preserved_tips.into_iter().map(|tip| tip.open_segment))
+        {
+            if segment.get_heights().end > store.get_next_height() {
+                // This fails if the replay ended elsewhere, and then the chain ends there.
+                let _ = store.state.get_mut().replay_segment(&*genesis.ledger, segment);
+            }
         }
         for pack in 0..store.get_complete_segment_count().div_ceil(PACK_SEGMENT_COUNT) {
             if store.directory.get_file_length(&FileId::new(FileKind::HeaderPack, pack)).is_none() {

@@ -152,6 +152,16 @@ impl HeaderStore {
         Ok(())
     }
 
+    /// Removes from the damaged heights the segments of `pack` that are readable again.
+    pub fn recover_pack(&self, pack: u64) -> Result<()> {
+        if !self.get_damaged_heights().is_empty() {
+            for segments in self.packs.recover_log(pack)? {
+                self.damaged_heights.lock().remove(super::get_segment_heights(segments));
+            }
+        }
+        Ok(())
+    }
+
     /// A whole segment, which is what a syncing peer asks for, needs no hashing.
     fn build_batch(&self, segment: &HeaderSegment, heights: Range<u64>) -> Result<HeaderBatch> {
         if heights == segment.get_heights() {

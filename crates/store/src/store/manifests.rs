@@ -43,10 +43,23 @@ impl ManifestFiles {
             return Ok(None);
         }
         let result = directory.read_record(&FileId::new(self.kind, epoch));
-        if matches!(result, Ok(None) | Err(StoreError::Damaged(_))) && directory.is_writable() {
-            self.remove_file(directory, epoch)?;
+        match &result {
+            Err(StoreError::Damaged(damage)) if damage.cause.is_permanent() && directory.is_writable() => {
+                self.remove_file(directory, epoch)?
+            }
+            Ok(None) | Err(StoreError::Damaged(_)) => self.held_epochs.write().remove(epoch..epoch + 1),
+            _ => {}
         }
         result
+    }
+
+    /// Holds the file of `epoch` again if it is intact.
+    pub(super) fn recover_file(&self, directory: &Directory, epoch: u64) -> Result<()> {
+        let _guard = self.write_lock.lock();
+        if directory.read_record::<Manifest>(&FileId::new(self.kind, epoch))?.is_some() {
+            self.held_epochs.write().insert(epoch..epoch + 1);
+        }
+        Ok(())
     }
 
     fn remove_file(&self, directory: &Directory, epoch: u64) -> Result<()> {

@@ -3,6 +3,7 @@
 mod blocks;
 mod droplets;
 mod manifests;
+mod recovery;
 
 use std::any::Any;
 use std::fmt;
@@ -17,14 +18,14 @@ use rangemap::RangeSet;
 
 use self::manifests::ManifestFiles;
 use crate::directory::Directory;
-use crate::error::{Damage, Result, StoreError};
+use crate::error::{Damage, Result, StoreError, catch_damage};
 use crate::file_id::FileKind;
 use crate::headers::HeaderStore;
 use crate::node_state::NodeStateStore;
 use crate::options::{AccessMode, StoreOptions};
 use crate::ownership;
 use crate::raw::RawStore;
-use crate::slices::SliceStore;
+use crate::slices::{SliceStore, read_slice_ids};
 
 const MAX_OPEN_SLICES: usize = 32;
 /// Each repair file holds a fraction of the droplets of a slice, and gets as few of the requests.
@@ -44,7 +45,7 @@ pub struct Store {
     pub(crate) repairs: SliceStore,
     manifests: ManifestFiles,
     drafts: ManifestFiles,
-    pub(crate) node_state: NodeStateStore,
+    pub(crate) node_state: Arc<NodeStateStore>,
     /// Shared by slice writes, exclusive for a change of the slice id.
     slice_id_lock: RwLock<()>,
     startup_damage: Vec<Damage>,
@@ -80,32 +81,47 @@ impl Store {
         options.slice_id.map(|slice_id| check_slice_id(genesis, slice_id)).transpose()?;
         let network_tag = ownership::compute_network_tag(genesis);
         let directory =
-            Arc::new(Directory::new(options.file_system, directory.as_ref(), options.mode, network_tag));
+            Arc::new(Directory::open(options.file_system, directory.as_ref(), options.mode, network_tag)?);
         let directory_lock =
             directory.is_writable().then(|| ownership::lock_directory(&directory)).transpose()?;
         let mut startup_damage = Vec::from_iter(ownership::claim_directory(&directory, genesis)?);
-        directory.scan_files()?;
+        let unlisted_subdirectories = directory.scan_files()?;
+        let headers = Arc::new(HeaderStore::open(directory.clone(), genesis, &mut startup_damage)?);
+        directory.probe_files(&unlisted_subdirectories, headers.inspect_epochs(<[_]>::len) as u64)?;
 
-        let slices = SliceStore::open(directory.clone(), FileKind::Slice, MAX_OPEN_SLICES);
-        let required_slice_id = match (options.slice_id, slices.read_slice_id()?) {
-            (Some(requested), Some(stored)) if requested != stored => {
+        let epochs_by_slice_id = read_slice_ids(&directory)?;
+        let majority_id = epochs_by_slice_id.iter().max_by_key(|entry| entry.1.len()).map(|entry| *entry.0);
+        let required_slice_id = match (options.slice_id, majority_id) {
+            (Some(requested), Some(stored)) if !epochs_by_slice_id.contains_key(&requested) => {
                 return Err(StoreError::SliceIdConflict { requested, stored });
             }
             (requested, stored) => requested.or(stored),
         };
         let initial_slice_id =
             required_slice_id.unwrap_or_else(|| rand::random_range(0..genesis.coding.slice_count));
-        let node_state = NodeStateStore::open(directory.clone(), initial_slice_id, &mut startup_damage)?;
+        let node_state =
+            Arc::new(NodeStateStore::open(directory.clone(), initial_slice_id, &mut startup_damage)?);
         node_state.update_state(|state| state.slice_id = required_slice_id.unwrap_or(state.slice_id))?;
+        let slices =
+            SliceStore::open(directory.clone(), node_state.clone(), FileKind::Slice, MAX_OPEN_SLICES);
+        let foreign_slices =
+            epochs_by_slice_id.into_iter().filter(|entry| Some(entry.0) != required_slice_id);
+        for epoch in foreign_slices.flat_map(|entry| entry.1) {
+            startup_damage.extend(catch_damage(slices.scrub_file(epoch))?.err());
+        }
 
-        let headers = Arc::new(HeaderStore::open(directory.clone(), genesis, &mut startup_damage)?);
         let raw = RawStore::open(directory.clone(), headers.clone(), &mut startup_damage)?;
         for damage in &startup_damage {
             tracing::warn!("{damage}");
         }
         Ok(Self {
             genesis: genesis.clone(),
-            repairs: SliceStore::open(directory.clone(), FileKind::Repair, MAX_OPEN_REPAIRS),
+            repairs: SliceStore::open(
+                directory.clone(),
+                node_state.clone(),
+                FileKind::Repair,
+                MAX_OPEN_REPAIRS,
+            ),
             manifests: ManifestFiles::open(&directory, FileKind::Manifest),
             drafts: ManifestFiles::open(&directory, FileKind::ManifestDraft),
             directory,

@@ -196,6 +196,10 @@ impl FileSystem for MemoryFileSystem {
     fn lock_directory(&self, _: &Path) -> io::Result<Box<dyn Any + Send + Sync>> {
         Ok(Box::new(()))
     }
+
+    fn pin_directory(self: Arc<Self>, _: &Path) -> io::Result<Arc<dyn FileSystem>> {
+        Ok(self)
+    }
 }
 
 struct MemoryFile {

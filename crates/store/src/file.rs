@@ -1,0 +1,73 @@
+//! An open file of a data directory, whose errors name its path.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use crate::error::{Damage, LostData, Result, StoreError, map_io_error};
+use crate::file_id::FileId;
+use crate::file_system::FileHandle;
+use crate::format::FormatError;
+use crate::read_faults::ReadFaults;
+
+pub(crate) struct File {
+    pub id: FileId,
+    handle: Box<dyn FileHandle>,
+    path: PathBuf,
+    is_sync_enabled: bool,
+    faults: Arc<ReadFaults>,
+    has_media_error: AtomicBool,
+}
+
+impl File {
+    pub fn new(
+        handle: Box<dyn FileHandle>,
+        (id, path): (FileId, PathBuf),
+        is_sync_enabled: bool,
+        faults: Arc<ReadFaults>,
+    ) -> Self {
+        Self { id, handle, path, is_sync_enabled, faults, has_media_error: AtomicBool::new(false) }
+    }
+
+    /// Returns whether any call has failed with a media error.
+    pub fn has_media_error(&self) -> bool {
+        self.has_media_error.load(Ordering::SeqCst)
+    }
+
+    pub fn read_bytes(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
+        let read = || self.handle.read_bytes(offset, buffer);
+        self.record_result(self.faults.run_read("read", (&self.id, &self.path), read))
+    }
+
+    pub fn read_cached_bytes(&self, offset: u64, buffer: &mut [u8]) -> bool {
+        self.handle.read_cached_bytes(offset, buffer)
+    }
+
+    pub fn write_bytes(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        self.record_result(self.handle.write_bytes(offset, bytes).map_err(map_io_error("write", &self.path)))
+    }
+
+    pub fn get_length(&self) -> Result<u64> {
+        self.record_result(self.faults.run_read("stat", (&self.id, &self.path), || self.handle.get_length()))
+    }
+
+    pub fn set_length(&self, length: u64) -> Result<()> {
+        self.record_result(self.handle.set_length(length).map_err(map_io_error("truncate", &self.path)))
+    }
+
+    pub fn sync_data(&self) -> Result<()> {
+        if !self.is_sync_enabled {
+            return Ok(());
+        }
+        self.record_result(self.handle.sync_data().map_err(map_io_error("sync", &self.path)))
+    }
+
+    pub fn describe_damage(&self, cause: FormatError) -> StoreError {
+        Damage { path: self.path.clone(), cause, lost: LostData::Contents }.into()
+    }
+
+    fn record_result<T>(&self, result: Result<T>) -> Result<T> {
+        result
+            .inspect_err(|error| _ = self.has_media_error.fetch_or(error.is_media_error(), Ordering::SeqCst))
+    }
+}

@@ -1,0 +1,322 @@
+//! An append-only log of keyed frames, such as header segments, epoch summaries or raw bodies.
+//!
+//! A later frame supersedes an earlier one with the same key. A log is normally one file. A file that had a
+//! media error, or whose confirmed frames are not all reachable, is never written again, because it may hold
+//! the only copy of them. The log continues in a file of the next generation, and reads from all of them.
+
+mod log_file;
+
+use std::collections::BTreeMap;
+use std::ops::DerefMut;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use parking_lot::{Mutex, RwLock};
+use rangemap::RangeSet;
+
+use self::log_file::{FIRST_FRAME_OFFSET, FrameLocation, Scan, write_file_header};
+use crate::directory::Directory;
+use crate::error::{Result, StoreError, catch_damage};
+use crate::file::File;
+use crate::file_id::FileId;
+use crate::file_system::OpenMode;
+use crate::format::{FormatError, FrameHeader, Preamble};
+
+#[derive(Default)]
+struct Writer {
+    /// `None` if the next append creates the file of `next_generation`.
+    file: Option<Arc<File>>,
+    next_generation: u32,
+    /// The end of the last valid frame.
+    length: u64,
+    synced_length: u64,
+    /// The frames that the next sync makes durable, in order. They may lie in files of earlier generations.
+    unsynced_frames: Vec<FrameLocation>,
+    /// Bytes beyond `length` may exist.
+    needs_truncation: bool,
+    /// An `fsync` of the unsynced frames may have failed, after which only a new write makes the kernel
+    /// try again.
+    needs_rewrite: bool,
+    needs_directory_sync: bool,
+    /// Whether this process created `file` and no sync of it has succeeded. Such a file is not replaced, so
+    /// that a disk on which every write fails does not fill with generations.
+    is_new: bool,
+}
+
+impl Writer {
+    fn contains_frame(&self, location: &FrameLocation) -> bool {
+        self.file.as_ref().is_some_and(|file| Arc::ptr_eq(file, &location.file))
+    }
+}
+
+pub(crate) struct FrameLog {
+    directory: Arc<Directory>,
+    id: FileId,
+    preamble: Preamble,
+    /// Never locked during I/O, so that reads do not wait for the writer.
+    frames: RwLock<BTreeMap<u64, FrameLocation>>,
+    writer: Mutex<Writer>,
+    is_dirty: AtomicBool,
+    /// Whether loading could not reach all confirmed frames of the last file.
+    pub has_lost_frames: bool,
+}
+
+impl FrameLog {
+    /// Indexes the files without changing them. A log without a file is empty.
+    pub fn load(directory: Arc<Directory>, id: FileId) -> Result<Self> {
+        let mut scans = scan_generations(&directory, &id)?;
+        let (mut frames, mut unsynced_frames) = (BTreeMap::new(), Vec::new());
+        for scan in &scans {
+            frames.extend(scan.frames.iter().map(|location| (location.header.key, location.clone())));
+            let unsynced = scan.frames.iter().filter(|frame| frame.get_end_offset() > scan.synced_length);
+            unsynced_frames.extend(unsynced.cloned());
+        }
+        unsynced_frames.retain(|location| frames[&location.header.key] == *location);
+        let (next_generation, is_dirty) = (scans.len() as u32, !unsynced_frames.is_empty());
+        let scan = scans.pop().unwrap_or_default();
+        let (length, has_lost_frames) = (scan.get_end_offset(), scan.has_lost_frames());
+        let writer = Writer {
+            file: scan.file.filter(|_| !has_lost_frames),
+            next_generation,
+            length,
+            synced_length: scan.synced_length.clamp(FIRST_FRAME_OFFSET, length),
+            unsynced_frames,
+            needs_truncation: scan.file_length != length,
+            needs_rewrite: is_dirty,
+            needs_directory_sync: is_dirty,
+            is_new: false,
+        };
+        Ok(Self {
+            preamble: directory.get_preamble(&id),
+            directory,
+            id,
+            frames: RwLock::new(frames),
+            writer: Mutex::new(writer),
+            is_dirty: AtomicBool::new(is_dirty),
+            has_lost_frames,
+        })
+    }
+
+    pub fn contains_key(&self, key: u64) -> bool {
+        self.frames.read().contains_key(&key)
+    }
+
+    pub fn get_keys(&self) -> RangeSet<u64> {
+        self.frames.read().keys().filter_map(|&key| Some(key..key.checked_add(1)?)).collect()
+    }
+
+    pub fn is_dirty(&self) -> bool {
+        self.is_dirty.load(Ordering::SeqCst)
+    }
+
+    /// Reads a payload into the buffer that `allocate` returns for its length. An absent frame is damage,
+    /// since callers read only what they stored. A damaged frame leaves the index.
+    pub fn read_frame<B>(&self, key: u64, allocate: impl FnOnce(usize) -> B) -> Result<B>
+    where
+        B: DerefMut<Target = [u8]>,
+    {
+        let Some(location) = self.frames.read().get(&key).cloned() else {
+            let file_length = self.directory.get_file_length(&self.id).filter(|&length| length > 0);
+            let cause = file_length.map_or(FormatError::MissingFile, |_| FormatError::MissingFrame);
+            return Err(self.directory.describe_damage(&self.id, cause));
+        };
+        let mut payload = allocate(location.header.payload_bytes as usize);
+        catch_damage(location.read_payload_into(&mut payload))?
+            .inspect_err(|_| self.remove_frame(&location))?;
+        Ok(payload)
+    }
+
+    /// Appends a frame without syncing it, unless `key` is present.
+    pub fn append_frame(&self, key: u64, payload: &[u8]) -> Result<()> {
+        let (byte_count, max_bytes) = (payload.len() as u64, u64::from(u32::MAX));
+        if byte_count > max_bytes {
+            return Err(StoreError::TooLarge { subject: "a frame", byte_count, max_bytes });
+        }
+        let header = FrameHeader::new(key, payload);
+        let mut writer = self.writer.lock();
+        if self.contains_key(key) { Ok(()) } else { self.write_next_frame(&mut writer, header, payload) }
+    }
+
+    /// Makes all frames durable. Frames that a failed `fsync` lost are reported as damage.
+    pub fn sync(&self) -> Result<()> {
+        let mut writer = self.writer.lock();
+        if !self.is_dirty() {
+            return Ok(());
+        }
+        self.prepare_file(&mut writer)?;
+        self.rewrite_unsynced_frames(&mut writer)?;
+        let file = writer.file.clone().expect("prepare_file has set the file");
+        writer.needs_rewrite = true;
+        file.sync_data()?;
+        if writer.needs_directory_sync {
+            self.directory.sync_subdirectory(self.id.kind)?;
+        }
+        write_file_header(&file, &self.preamble, writer.length)?;
+        file.sync_data()?;
+        writer.synced_length = writer.length;
+        writer.unsynced_frames.clear();
+        (writer.needs_rewrite, writer.needs_directory_sync, writer.is_new) = (false, false, false);
+        self.is_dirty.store(false, Ordering::SeqCst);
+        Ok(())
+    }
+
+    /// Adds to the index the confirmed frames that it lacks and that are readable again.
+    pub fn recover_frames(&self) -> Result<()> {
+        let _writer = self.writer.lock();
+        for scan in scan_generations(&self.directory, &self.id)? {
+            for location in scan.frames {
+                if location.get_end_offset() <= scan.synced_length
+                    && !self.contains_key(location.header.key)
+                    && catch_damage(location.read_payload())?.is_ok()
+                {
+                    self.frames.write().insert(location.header.key, location);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether a file was deleted or truncated while it was open. Appends to such a file would
+    /// succeed and still be lost.
+    pub fn is_detached(&self) -> Result<bool> {
+        let mut end_offsets = BTreeMap::new();
+        for location in self.frames.read().values() {
+            let end_offset = end_offsets.entry(location.file.id.generation).or_insert(0);
+            *end_offset = location.get_end_offset().max(*end_offset);
+        }
+        for (generation, end_offset) in end_offsets {
+            let file = self.directory.open_file(&self.id.with_generation(generation), OpenMode::Read);
+            let length = file.and_then(|file| file.map_or(Ok(0), |file| file.get_length()));
+            if catch_damage(length)?.unwrap_or(0) < end_offset {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Repairs damaged frame headers from the index. Reads do not use them, but the next load would end the
+    /// file at the first one. The frames from an unreadable header on are copied to the next generation.
+    pub fn repair_frame_headers(&self) -> Result<()> {
+        if !self.directory.is_writable() {
+            return Ok(());
+        }
+        let mut writer = self.writer.lock();
+        let mut locations: Vec<_> = self.frames.read().values().cloned().collect();
+        locations.sort_by_key(|location| (location.file.id.generation, location.offset));
+        let mut unreadable_generation = None;
+        for location @ FrameLocation { file, offset, header } in &locations {
+            match catch_damage(FrameLocation::read_header(file, &self.preamble, *offset))? {
+                Ok(_) => {}
+                Err(damage) if damage.cause.is_permanent() => {
+                    tracing::warn!(path = %damage.path.display(), offset, "restoring a damaged frame header");
+                    file.write_bytes(*offset, &header.encode(&self.preamble))?;
+                    file.sync_data().inspect_err(|_| writer.needs_rewrite = true)?;
+                }
+                Err(_) => unreadable_generation = Some(file.id.generation),
+            }
+            if unreadable_generation == Some(file.id.generation)
+                && let Ok(payload) = catch_damage(location.read_payload())?
+            {
+                self.write_next_frame(&mut writer, *header, &payload)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn remove_frame(&self, location: &FrameLocation) {
+        let mut frames = self.frames.write();
+        if frames.get(&location.header.key) == Some(location) {
+            frames.remove(&location.header.key);
+        }
+    }
+
+    fn write_next_frame(&self, writer: &mut Writer, header: FrameHeader, payload: &[u8]) -> Result<()> {
+        let location = FrameLocation { file: self.prepare_file(writer)?, offset: writer.length, header };
+        location.write_frame(&self.preamble, payload).inspect_err(|_| writer.needs_truncation = true)?;
+        writer.length = location.get_end_offset();
+        self.directory.record_length(&location.file.id, Some(writer.length));
+        writer.unsynced_frames.push(location.clone());
+        self.is_dirty.store(true, Ordering::SeqCst);
+        self.frames.write().insert(header.key, location);
+        Ok(())
+    }
+
+    /// Returns the file to write to, which ends at `writer.length`.
+    fn prepare_file(&self, writer: &mut Writer) -> Result<Arc<File>> {
+        let Some(file) = writer.file.clone().filter(|file| writer.is_new || !file.has_media_error()) else {
+            let file =
+                Arc::new(self.directory.create_file(&self.id.with_generation(writer.next_generation))?);
+            write_file_header(&file, &self.preamble, FIRST_FRAME_OFFSET)?;
+            *writer = Writer {
+                file: Some(file.clone()),
+                next_generation: writer.next_generation + 1,
+                length: FIRST_FRAME_OFFSET,
+                synced_length: FIRST_FRAME_OFFSET,
+                unsynced_frames: std::mem::take(&mut writer.unsynced_frames),
+                needs_directory_sync: true,
+                is_new: true,
+                ..Writer::default()
+            };
+            return Ok(file);
+        };
+        if writer.needs_truncation {
+            // Synced at once: after a power loss, stale bytes must not follow a new frame.
+            file.set_length(writer.length)?;
+            write_file_header(&file, &self.preamble, writer.synced_length)?;
+            file.sync_data().inspect_err(|_| writer.needs_rewrite = true)?;
+            self.directory.record_length(&file.id, Some(writer.length));
+            writer.needs_truncation = false;
+        }
+        Ok(file)
+    }
+
+    /// Copies the unsynced frames of earlier generations, and writes the others again if that is needed.
+    fn rewrite_unsynced_frames(&self, writer: &mut Writer) -> Result<()> {
+        let mut index = 0;
+        while let Some(location) = writer.unsynced_frames.get(index).cloned() {
+            let is_in_place = writer.contains_frame(&location);
+            if is_in_place && !writer.needs_rewrite {
+                index += 1;
+                continue;
+            }
+            match catch_damage(location.read_payload())? {
+                Ok(payload) if is_in_place => {
+                    location.write_frame(&self.preamble, &payload)?;
+                    index += 1;
+                }
+                Ok(payload) => {
+                    self.write_next_frame(writer, location.header, &payload)?;
+                    writer.unsynced_frames.remove(index);
+                }
+                // The frame may be readable later, so the next sync copies the others to a new generation.
+                Err(damage) if is_in_place && !damage.cause.is_permanent() => {
+                    writer.file = None;
+                    return Err(damage.into());
+                }
+                Err(damage) => {
+                    // A scan would end at this frame, so the file is truncated there.
+                    let end_index = if is_in_place { writer.unsynced_frames.len() } else { index + 1 };
+                    writer.unsynced_frames.drain(index..end_index).for_each(|lost| self.remove_frame(&lost));
+                    if is_in_place {
+                        (writer.length, writer.needs_truncation) = (location.offset, true);
+                    }
+                    return Err(damage.into());
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns the scan of each generation of the log `id`. It also finds files that could not be listed.
+fn scan_generations(directory: &Directory, id: &FileId) -> Result<Vec<Scan>> {
+    let mut scans = Vec::new();
+    loop {
+        let generation = scans.len() as u32;
+        let scan = Scan::read_file(directory, &id.with_generation(generation))?;
+        if scan.is_absent() && generation >= directory.count_generations(id) {
+            return Ok(scans);
+        }
+        scans.push(scan);
+    }
+}

@@ -1,0 +1,51 @@
+//! The calls of [`Store`] for a disk that fails, returns or is mounted late.
+
+use std::io::ErrorKind;
+use std::path::Path;
+
+use super::Store;
+use crate::error::{Result, StoreError, catch_damage, map_io_error};
+use crate::file_id::{FileId, FileKind};
+
+impl Store {
+    /// Returns whether `directory` is an accessible data directory, and not, for example, an empty mount point.
+    pub fn is_data_directory(directory: &Path) -> bool {
+        directory.join(FileId::from(FileKind::Format).name).exists()
+    }
+
+    /// Checks that the path of the data directory still names the directory that was opened.
+    ///
+    /// After [`StoreError::DirectoryDetached`] this store must be dropped: the path names another data directory,
+    /// or the device has failed and can be mounted again only once its descriptors are closed. After any other
+    /// error the directory may return.
+    pub fn check_directory(&self) -> Result<()> {
+        let (root, file_system) = (&self.directory.root, &self.directory.file_system);
+        file_system.check_path().map_err(|error| {
+            let is_replaced = error.kind() == ErrorKind::NotFound && Self::is_data_directory(root);
+            match is_replaced || file_system.check_device().is_err() {
+                true => StoreError::DirectoryDetached { directory: root.clone() },
+                false => map_io_error("access", root)(error),
+            }
+        })
+    }
+
+    /// Reads the files again that were unreadable or missing, and holds again whatever is intact.
+    pub fn recover_files(&self) -> Result<()> {
+        let faults = &self.directory.faults;
+        for id in faults.list_files() {
+            let recover: fn(&Self, u64) -> Result<()> = match id.kind {
+                FileKind::Slice => |store, epoch| store.slices.recover_file(epoch),
+                FileKind::Repair => |store, epoch| store.repairs.recover_file(epoch),
+                FileKind::Manifest => |store, epoch| store.manifests.recover_file(&store.directory, epoch),
+                FileKind::ManifestDraft => |store, epoch| store.drafts.recover_file(&store.directory, epoch),
+                FileKind::RawLog => |store, epoch| store.raw.recover_log(epoch),
+                FileKind::HeaderPack => |store, pack| store.headers.recover_pack(pack),
+                _ => continue,
+            };
+            // A read that fails again inserts the file again.
+            faults.remove_file(&id);
+            _ = catch_damage(recover(self, id.index)).inspect_err(|_| faults.insert_file(&id))?;
+        }
+        Ok(())
+    }
+}
