@@ -16,15 +16,17 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 
 use anyhow::Result;
+use cistern_node::fork::ForkError;
+use cistern_node::import::ImportError;
 use cistern_node::{NodeError, NodeHooks};
 use clap::{ArgAction, ArgMatches, CommandFactory, FromArgMatches, Parser, Subcommand};
 
 use crate::client::ClientOptions;
-use crate::commands::{coverage, import, init, node, rebuild, sign, status, verify};
+use crate::commands::{clear_fork, coverage, import, init, node, rebuild, sign, status, verify};
 pub use crate::genesis::{GenesisParser, set_genesis_parser};
 
 const EXIT_CODES_HELP: &str = "Data goes to standard output; logs and progress go to standard error.\n\
-    Exit codes: 0 done, 1 error, 2 usage, 3 history unavailable or not ready at the timeout.";
+    Exit codes: 0 done, 1 error, 2 usage or halted by a fork, 3 history unavailable or not ready at the timeout.";
 
 /// Stores a ledger's history as fountain-coded slices, and rebuilds it from peers that may lie
 #[derive(Debug, Parser)]
@@ -59,6 +61,8 @@ enum Command {
     Coverage(coverage::CoverageOptions),
     /// Check a stopped node's data, or that the network has saved an archive
     Verify(verify::VerifyOptions),
+    /// Let a node that halted on a certified fork start again, on the chain that it holds
+    ClearFork(options::StoreSelection),
     /// Compute and sign the manifests of sealed epochs as a validator, and hand them to a node
     SignManifests(sign::SignOptions),
     /// Write a genesis file and validator keys for a new network
@@ -94,12 +98,24 @@ pub fn run(arguments: impl IntoIterator<Item = OsString>, hooks: NodeHooks) -> E
         return ExitCode::from(error.exit_code() as u8);
     }
     let _ = writeln!(io::stderr(), "error: {error:#}");
-    if error.is::<UsageError>() || matches!(error.downcast_ref(), Some(NodeError::InvalidConfig(_))) {
+    if needs_operator(&error) {
         ExitCode::from(2)
     } else if error.is::<Unavailable>() {
         ExitCode::from(3)
     } else {
         ExitCode::FAILURE
+    }
+}
+
+/// Returns whether a service manager must not restart the command. After `ForkError::Recorded` it may, since
+/// that start is refused.
+fn needs_operator(error: &anyhow::Error) -> bool {
+    match (error.downcast_ref(), error.downcast_ref()) {
+        (Some(NodeError::Fork(cause)), _) | (_, Some(ImportError::Halted(cause))) => {
+            !matches!(cause, ForkError::Recorded { .. })
+        }
+        (Some(NodeError::InvalidConfig(_)), _) => true,
+        _ => error.is::<UsageError>() || error.is::<ForkError>(),
     }
 }
 
@@ -120,6 +136,7 @@ fn run_command(matches: &ArgMatches, hooks: NodeHooks) -> Result<()> {
         Command::Status(options) => status::show_status(&options),
         Command::Coverage(options) => coverage::show_coverage(&options),
         Command::Verify(options) => verify::verify_data(options, &progress_bars),
+        Command::ClearFork(selection) => clear_fork::clear_fork(selection),
         Command::SignManifests(options) => sign::sign_manifests(&options),
         Command::InitNetwork(options) => init::init_network(&options),
         Command::Completions { shell } => {

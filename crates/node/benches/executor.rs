@@ -131,8 +131,7 @@ fn start_executor(
         Executor::start(genesis.clone(), store.clone(), pool.clone(), options, move |report| match report {
             Report::Outcome(Outcome::ChainChanged { .. } | Outcome::InventoryChanged(_)) => {}
             Report::Outcome(outcome) => sender.send(outcome).unwrap(),
-            Report::StoreDetached(error) => panic!("{error}"),
-            Report::Fatal(cause) => panic!("{cause}"),
+            report => panic!("{report:?}"),
         });
     (executor, outcomes)
 }

@@ -116,7 +116,7 @@ impl Driver {
             })
             .await;
         };
-        let Components { transport, executor, commands, store, .. } = self.node;
+        let Components { transport, executor, commands, store, mut reports, .. } = self.node;
         // Waiting handles and streams learn of the stop now, and not after the disk is synced.
         drop((commands, self.streams));
         transport.shutdown().await;
@@ -125,7 +125,10 @@ impl Driver {
             drop((executor, store));
         })
         .await?;
-        result
+        result?;
+        // The last jobs and the final sync of the output can fail too.
+        std::iter::from_fn(|| reports.try_recv().ok())
+            .try_for_each(|report| extract_outcome(report).map(drop))
     }
 
     /// Moves the timer only to an earlier time, or once it has fired: an early wake-up is harmless, and most
@@ -162,10 +165,9 @@ impl Driver {
     fn handle_batch(&mut self, batch: Batch) -> Flow {
         self.now = read_clocks(self.node.clock_offset_ms);
         for report in batch.reports {
-            match report {
-                Report::Outcome(outcome) => self.handle_outcome(outcome),
-                Report::StoreDetached(error) => return ControlFlow::Break(Err(error.into())),
-                Report::Fatal(cause) => return ControlFlow::Break(Err(NodeError::Fatal(cause))),
+            match extract_outcome(report) {
+                Ok(outcome) => self.handle_outcome(outcome),
+                Err(error) => return ControlFlow::Break(Err(error)),
             }
         }
         for event in batch.events {
@@ -303,5 +305,14 @@ impl Driver {
         }
         self.traffic_bytes_at_idle_check = traffic_bytes;
         self.next_idle_check = self.now.monotonic + IDLE_CHECK_INTERVAL;
+    }
+}
+
+fn extract_outcome(report: Report) -> Result<Outcome, NodeError> {
+    match report {
+        Report::Outcome(outcome) => Ok(outcome),
+        Report::Fatal(cause) => Err(NodeError::Fatal(cause)),
+        Report::StoreDetached(error) => Err(error.into()),
+        Report::Halted(cause) => Err(cause.into()),
     }
 }

@@ -28,6 +28,7 @@ pub use self::input::ImportInput;
 pub use self::pipe::PipeRelay;
 pub use self::spool::Spool;
 use self::writer::RunWriter;
+use crate::fork::{self, Fork, ForkError};
 
 /// Each thread holds one body and one slice in memory. More than this outrun any disk that holds an archive.
 const MAX_THREAD_COUNT: usize = 8;
@@ -93,6 +94,10 @@ pub enum ImportError {
     #[error("cannot start a worker thread: {0}")]
     Thread(io::Error),
     #[error(transparent)]
+    Fork(Box<Fork>),
+    #[error(transparent)]
+    Halted(#[from] ForkError),
+    #[error(transparent)]
     Coding(#[from] CodingError),
     #[error(transparent)]
     Layout(#[from] LayoutError),
@@ -131,12 +136,16 @@ pub fn import_blocks(
     let lengths: Vec<Option<u64>> = inputs.iter().map(ImportInput::read_length).collect::<Result<_, _>>()?;
     let progress = ImportProgress { total_bytes: lengths.into_iter().sum(), ..Default::default() };
     let store = Store::open_with(&data_directory, &genesis, StoreOptions { slice_id, ..Default::default() })?;
+    fork::prepare_directory(&store)?;
 
     // A quarter of the limit is left for the threads, and for the gaps between bodies of different sizes.
     let spool = Spool::new(data_directory, (memory_limit_bytes / 4 * 3).saturating_sub(FIXED_MEMORY_BYTES));
     let mut reader = ArchiveReader::new(&genesis, &store, inputs, spool);
     let writer = RunWriter::new(&genesis, &store, progress, on_progress);
-    let result = write_runs(&mut reader, &writer);
+    let result = write_runs(&mut reader, &writer).map_err(|error| match error {
+        ImportError::Fork(fork) => fork.record_evidence(&store).into(),
+        error => error,
+    });
     let sync_result = store.sync();
     result?;
     sync_result?;

@@ -7,6 +7,7 @@ mod clock;
 mod config;
 mod driver;
 pub mod executor;
+pub mod fork;
 mod handle;
 mod hooks;
 pub mod import;

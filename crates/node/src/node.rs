@@ -14,6 +14,7 @@ use crate::clock::read_clocks;
 use crate::config::NodeConfig;
 use crate::driver::{Components, Driver};
 use crate::executor::{Executor, ExecutorOptions, OutputError, load_stored_state, open_output};
+use crate::fork::{self, ForkError};
 use crate::handle::NodeHandle;
 use crate::hooks::NodeHooks;
 use crate::transport::SocketLimits;
@@ -42,7 +43,10 @@ pub enum NodeError {
         /// The operating system's error.
         cause: io::Error,
     },
-    /// The node cannot continue: certified headers conflict, or the output was closed.
+    /// The validators certified a fork.
+    #[error(transparent)]
+    Fork(#[from] ForkError),
+    /// The node cannot continue, for example because its output was closed or is invalid.
     #[error("{0}")]
     Fatal(String),
     /// One of the node's tasks panicked, or its runtime shut down.
@@ -95,6 +99,7 @@ fn create_components(config: NodeConfig, hooks: NodeHooks) -> Result<Components,
     let socket_limits = SocketLimits::acquire();
     let store_options = StoreOptions { slice_id: config.slice_id, ..Default::default() };
     let store = Arc::new(Store::open_with(&config.data_directory, &config.genesis, store_options)?);
+    fork::prepare_directory(&store)?;
     let mut stored = load_stored_state(&store)?;
     stored.slice = config.slice_id.or(stored.slice);
     let secret_key = hooks.secret_key.unwrap_or_else(|| store.get_identity_key());

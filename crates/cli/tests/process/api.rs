@@ -77,28 +77,6 @@ fn repeated_record_with_a_false_certificate_is_refused() {
 }
 
 #[test]
-fn certified_fork_of_held_blocks_halts_the_node() {
-    // The chains have one genesis, and differ in their timestamps.
-    let (workspace, fork) = (Workspace::new(20), TestChain::new(0, 130));
-    for heights in [9..10, 0..20, 10..30] {
-        let mut node = start_node(&workspace);
-        assert_eq!(node.post_blocks(workspace.chain.encode_records(0..20)).0, 200);
-        // The node may exit before it responds.
-        let (mut stream, records) =
-            (TcpStream::connect(node.api_address).unwrap(), fork.encode_records(heights));
-        write!(
-            stream,
-            "POST /v1/blocks HTTP/1.1\r\nHost: localhost\r\nContent-Length: {}\r\n\r\n",
-            records.len()
-        )
-        .unwrap();
-        stream.write_all(&records).unwrap();
-        assert_eq!(node.wait_for_exit(), Some(1));
-        assert!(node.read_log().contains("conflicting certified headers"));
-    }
-}
-
-#[test]
 fn submission_over_the_request_limit_is_refused() {
     let workspace = Workspace::new(0);
     let node =

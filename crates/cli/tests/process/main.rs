@@ -5,6 +5,7 @@ mod compatibility;
 mod config;
 mod coverage;
 mod failures;
+mod fork;
 mod init;
 mod limits;
 mod manuals;

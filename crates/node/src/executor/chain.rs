@@ -9,7 +9,9 @@ use cistern_ledger::{BodyError, ChainError, HeaderBatch, VerifiedBody, VerifiedH
 use cistern_protocol::{JobError, LocalError};
 use cistern_store::StoreError;
 
+use super::Report;
 use super::context::Context;
+use crate::fork::Fork;
 
 /// Why blocks were not stored.
 #[derive(Debug, thiserror::Error)]
@@ -28,8 +30,7 @@ impl From<BlockError> for JobError {
     fn from(error: BlockError) -> Self {
         let message = error.to_string();
         match error {
-            BlockError::Chain(ChainError::Conflict { .. })
-            | BlockError::Store(StoreError::HeaderConflict { .. }) => Self::Conflict(message),
+            BlockError::Chain(ChainError::Conflict { .. }) => Self::Conflict(message),
             BlockError::Chain(error) if error.is_proven_lie() => Self::Lie(message),
             BlockError::Malformed(_) | BlockError::Body(_) => Self::Lie(message),
             BlockError::Chain(_) | BlockError::Store(_) => Self::Local(LocalError(message)),
@@ -38,7 +39,7 @@ impl From<BlockError> for JobError {
 }
 
 /// Returns the headers of `batch` that the store lacks, starting at its first damaged header if the batch
-/// reaches back that far.
+/// reaches back that far. A fork that the current validators certified halts the node.
 pub(super) fn verify_headers(context: &Context, batch: &HeaderBatch) -> Result<VerifiedHeaders, BlockError> {
     let intact_next_height = context.get_intact_next_height();
     let cursor = if batch.first_height <= intact_next_height {
@@ -49,7 +50,22 @@ pub(super) fn verify_headers(context: &Context, batch: &HeaderBatch) -> Result<V
     let last_height = batch.get_heights().end.saturating_sub(1);
     let held_id =
         if last_height < cursor.next_height { context.store.read_block_id(last_height)? } else { None };
-    Ok(verify_batch(&*context.genesis.ledger, &cursor, batch, |_| held_id)?)
+    let ledger = &*context.genesis.ledger;
+    let result = verify_batch(ledger, &cursor, batch, |_| held_id);
+    // The cursor before a damaged header knows neither the later headers nor the current validators.
+    let is_restoring = cursor.next_height < context.store.get_next_height();
+    let is_conflict = matches!(result, Err(ChainError::Conflict { .. }));
+    match (is_restoring || is_conflict).then(|| Fork::find(ledger, &context.store, batch)).flatten() {
+        Some(fork) if fork.is_certified => {
+            context.send_report(Report::Halted(fork.record_evidence(&context.store)));
+            Err(fork.conflict.into())
+        }
+        None if !is_conflict => Ok(result?),
+        _ => Err(BlockError::Malformed(format!(
+            "heights {:?} differ from the held chain, and the current validators did not certify them",
+            batch.get_heights()
+        ))),
+    }
 }
 
 pub(super) fn append_headers(context: &Context, first_height: u64, payload: &[u8]) -> Result<(), BlockError> {

@@ -16,6 +16,7 @@ use super::group::RecordGroup;
 use super::input::{BodyReader, InputScanner, RecordLocation};
 use super::{ImportError, ImportInput, RecordFault, Spool};
 use crate::executor::slices::encode_bodies;
+use crate::fork::Fork;
 
 /// A block whose header is in the store.
 #[derive(Debug)]
@@ -162,7 +163,15 @@ impl<'a> ArchiveReader<'a> {
             self.uncertified.extend(blocks);
             self.store_certified_headers()?;
         } else {
-            group.records.into_iter().try_for_each(|(prefix, location)| self.add_record(prefix, location))?;
+            let batch = group.build_certified_batch();
+            let result = group
+                .records
+                .into_iter()
+                .try_for_each(|(prefix, location)| self.add_record(prefix, location));
+            result.map_err(|error| match batch.and_then(|batch| Fork::find(ledger, self.store, &batch)) {
+                Some(fork) if fork.is_certified => ImportError::Fork(fork.into()),
+                _ => error,
+            })?;
         }
         scan_result.map(|()| true)
     }

@@ -3,7 +3,7 @@
 //! The last certificate of a group proves all of it, and is the only one that the store needs. The others are
 //! checked only so that a damaged input is reported, and for that a batch on all cores suffices.
 
-use cistern_ledger::{CHECKPOINT_INTERVAL, ChainVerifier, Ledger, RecordPrefix};
+use cistern_ledger::{CHECKPOINT_INTERVAL, ChainVerifier, HeaderBatch, Ledger, RecordPrefix};
 use rayon::prelude::*;
 
 use super::input::RecordLocation;
@@ -23,6 +23,17 @@ pub(super) struct RecordGroup {
 }
 
 impl RecordGroup {
+    /// Packs the last certified record and its ancestors in the group.
+    pub(super) fn build_certified_batch(&self) -> Option<HeaderBatch> {
+        let last_index = self.records.iter().rposition(|(prefix, _)| prefix.certificate.is_some())?;
+        let mut chains = self.records[..=last_index]
+            .chunk_by(|parent, child| child.0.header.parent_id == parent.0.header.id);
+        let prefixes = chains.next_back()?.iter().map(|(prefix, _)| prefix);
+        let certificates =
+            prefixes.clone().filter_map(|prefix| Some((prefix.header.height, prefix.certificate.clone()?)));
+        HeaderBatch::from_headers(prefixes.map(|prefix| &prefix.header), certificates.collect()).ok()
+    }
+
     pub(super) fn push_record(
         &mut self,
         ledger: &dyn Ledger,

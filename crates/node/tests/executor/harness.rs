@@ -136,6 +136,7 @@ impl Harness {
         match report {
             Report::StoreDetached(error) => panic!("{error}"),
             Report::Fatal(cause) => self.fatal_errors.push(cause),
+            Report::Halted(cause) => self.fatal_errors.push(cause.to_string()),
             Report::Outcome(Outcome::InventoryChanged(inventory)) => self.inventory = inventory,
             Report::Outcome(Outcome::ChainChanged { tip, sealed }) => {
                 self.next_height = tip.map_or(0, |tip| tip.height + 1);

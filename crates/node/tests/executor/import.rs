@@ -197,10 +197,12 @@ fn gap_fork_and_foreign_chain_are_refused() {
     importer.import_range(0..20).unwrap();
     let message = importer.import_range(21..40).unwrap_err().to_string();
     assert!(message.contains("the next height is 20"), "{message}");
-    let result = importer.import_streams(&[Chain::generate(0, 1).encode_stream(0..40)]);
+    let result = importer.import_streams(&[Chain::generate(0, 1).encode_stream(1..9)]);
     assert!(
         matches!(result, Err(ImportError::Record { cause, .. }) if matches!(*cause, RecordFault::Mismatch { .. }))
     );
+    let result = importer.import_streams(&[Chain::generate(0, 1).encode_stream(0..40)]);
+    assert!(matches!(result, Err(ImportError::Halted(_))), "{result:?}");
     assert_eq!(importer.open_store().get_raw_heights(), RangeSet::from_iter(Some(0..20)));
 }
 

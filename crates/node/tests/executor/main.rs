@@ -3,6 +3,7 @@
 mod blocks;
 mod chain;
 mod decoding;
+mod fork;
 mod harness;
 mod import;
 mod output;

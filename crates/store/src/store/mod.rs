@@ -135,6 +135,11 @@ impl Store {
         })
     }
 
+    /// Returns the path of the data directory.
+    pub fn get_directory_path(&self) -> &Path {
+        &self.directory.root
+    }
+
     /// Returns the damage that opening found and recovered from.
     pub fn get_startup_damage(&self) -> &[Damage] {
         &self.startup_damage

@@ -35,7 +35,7 @@ pub enum SubmitError {
         /// The height of the last record.
         height: u64,
     },
-    /// A certified record conflicts with a stored header. The executor also reports [`Report::Fatal`].
+    /// A certified record conflicts with a stored header. The executor also reports `Report::Halted`.
     #[error("{0}")]
     Conflict(String),
     /// The records may be correct, and can be submitted again.
@@ -90,10 +90,6 @@ pub(super) fn submit_blocks(
         Ok(heights) => confirm_heights(heights),
         Err(SubmitError::Gap { first_height, .. }) => {
             Err(SubmitError::Gap { first_height, next_height: confirm_heights(first_height..first_height)? })
-        }
-        Err(SubmitError::Conflict(cause)) => {
-            context.report_fatal(cause.clone());
-            Err(SubmitError::Conflict(cause))
         }
         Err(error) => Err(error),
     }

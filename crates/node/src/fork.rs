@@ -1,0 +1,164 @@
+//! Detects certified forks, and keeps a data directory halted until an operator clears the evidence.
+//!
+//! ```text
+//! fork-evidence.reserve        disk space for the evidence, allocated at each start
+//! fork-evidence                text; while this name exists, the directory is halted
+//! fork-evidence.<unix ms>      cleared evidence
+//! ```
+//!
+//! Crash behavior: the reserve is renamed before it is written, so a full disk or a crash can lose the text,
+//! but not the halt. See `journal/fork-halt.md`.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use cistern_ledger::{BlockId, CHECKPOINT_INTERVAL, ChainError, HeaderBatch, Ledger};
+use cistern_store::Store;
+
+use crate::clock::read_clocks;
+
+const EVIDENCE_FILE_NAME: &str = "fork-evidence";
+const RESERVE_FILE_NAME: &str = "fork-evidence.reserve";
+/// Enough for two certificates of 150 validators.
+const RESERVE_BYTES: usize = 32 << 10;
+
+/// Why a data directory is out of service. A restart does not resolve it.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages document the variants")]
+pub enum ForkError {
+    #[error(
+        "{conflict}; the evidence is in {}, and the node stays halted until `cistern clear-fork`",
+        path.display()
+    )]
+    Recorded { conflict: Box<ChainError>, path: PathBuf },
+    #[error("{conflict}; cannot record this in {}: {cause}; do not restart the node", path.display())]
+    Unrecorded { conflict: Box<ChainError>, path: PathBuf, cause: io::Error },
+    #[error(
+        "the node halted on conflicting certified headers, and {} has the evidence; once the validators have \
+         resolved the fork, run `cistern clear-fork` to keep the held chain, or use a new data directory",
+        path.display()
+    )]
+    Uncleared { path: PathBuf },
+}
+
+/// Received headers that differ from the held chain.
+#[derive(Debug, thiserror::Error)]
+#[error("{conflict}")]
+pub struct Fork {
+    pub(crate) conflict: ChainError,
+    /// Whether the validators of the held tip certified the received headers. Retired keys may have leaked.
+    pub(crate) is_certified: bool,
+    /// The record prefixes of both chains in hexadecimal, from the conflict to the next certificate.
+    evidence: String,
+}
+
+impl Fork {
+    /// Compares the unverified `batch` with the ids that `store` holds, which include some of damaged headers.
+    pub(crate) fn find(ledger: &dyn Ledger, store: &Store, batch: &HeaderBatch) -> Option<Self> {
+        let headers = batch.expand_headers(ledger).ok()?;
+        let tip_cursor = store.get_cursor();
+        let last_height = batch.get_heights().end.min(tip_cursor.next_height).checked_sub(1)?;
+        let parent = batch.first_height.checked_sub(1).map(|height| (height, batch.parent_id));
+        let received_ids = parent.into_iter().chain(headers.iter().map(|header| (header.height, header.id)));
+        let (height, held_id, received_id) = received_ids.rev().find_map(|(height, received_id)| {
+            let held_id = match store.find_epoch(height) {
+                Some(epoch) if epoch.last_height == height => epoch.last_block_id,
+                // An id commits to all ancestors, and damage starts and ends at checkpoints.
+                _ if height == last_height || height.is_multiple_of(CHECKPOINT_INTERVAL) => {
+                    read_held_id(store, height)?
+                }
+                _ => return None,
+            };
+            (held_id != received_id).then_some((height, held_id, received_id))
+        })?;
+        let (certified_height, certificate) = batch.certificates.iter().find(|entry| entry.0 >= height)?;
+        let header = headers.iter().find(|header| header.height == *certified_height)?;
+        let held_batch = store.read_header_batch(height..height + 1).ok().flatten();
+        let batches = held_batch.iter().map(|batch| ("held", batch)).chain([("received", batch)]);
+        Some(Self {
+            conflict: ChainError::Conflict { height, held_id, received_id },
+            is_certified: ledger.verify_certificate(&tip_cursor.validators, header, certificate).is_ok(),
+            evidence: batches.map(|(label, batch)| format_prefixes(ledger, label, batch, height)).collect(),
+        })
+    }
+
+    /// Halts the data directory of `store` durably. The evidence of an earlier fork is kept.
+    pub(crate) fn record_evidence(&self, store: &Store) -> ForkError {
+        let (directory, conflict) = (store.get_directory_path(), Box::new(self.conflict.clone()));
+        let path = directory.join(EVIDENCE_FILE_NAME);
+        if path.exists() {
+            return ForkError::Recorded { conflict, path };
+        }
+        match write_evidence(directory, &format!("{conflict}\n{}", self.evidence)) {
+            Ok(()) => ForkError::Recorded { conflict, path },
+            Err(cause) => {
+                tracing::error!("fork evidence:\n{}", self.evidence);
+                ForkError::Unrecorded { conflict, path, cause }
+            }
+        }
+    }
+}
+
+/// Fails if `data_directory` holds evidence that no operator has cleared, readable or not.
+pub fn check_not_halted(data_directory: &Path) -> Result<(), ForkError> {
+    let path = data_directory.join(EVIDENCE_FILE_NAME);
+    if path.try_exists().unwrap_or(true) { Err(ForkError::Uncleared { path }) } else { Ok(()) }
+}
+
+/// Like [`check_not_halted`], and reserves the disk space that a later halt needs.
+pub(crate) fn prepare_directory(store: &Store) -> Result<(), ForkError> {
+    check_not_halted(store.get_directory_path())?;
+    let path = store.get_directory_path().join(RESERVE_FILE_NAME);
+    // A node must still start and serve on a disk that is already full.
+    if !path.metadata().is_ok_and(|metadata| metadata.len() == RESERVE_BYTES as u64)
+        && let Err(error) = fs::write(&path, [b'\n'; RESERVE_BYTES])
+    {
+        tracing::warn!("cannot write {}: {error}", path.display());
+    }
+    Ok(())
+}
+
+/// Ends the halt of `store`'s directory. Returns the new path of the evidence, or `None` if there was no halt.
+pub fn clear_evidence(store: &Store) -> io::Result<Option<PathBuf>> {
+    let path = store.get_directory_path().join(EVIDENCE_FILE_NAME);
+    if !path.try_exists()? {
+        return Ok(None);
+    }
+    let cleared_path = path.with_extension(read_clocks(0).unix_ms.to_string());
+    fs::rename(path, &cleared_path)?;
+    File::open(store.get_directory_path())?.sync_all()?;
+    Ok(Some(cleared_path))
+}
+
+fn write_evidence(directory: &Path, text: &str) -> io::Result<()> {
+    let reserve_path = directory.join(RESERVE_FILE_NAME);
+    let mut file = File::options().write(true).create(true).truncate(false).open(&reserve_path)?;
+    fs::rename(reserve_path, directory.join(EVIDENCE_FILE_NAME))?;
+    File::open(directory)?.sync_all()?;
+    file.write_all(text.as_bytes())?;
+    file.set_len(text.len() as u64)?;
+    file.sync_all()
+}
+
+/// The id of a damaged header is still known if its child is intact.
+fn read_held_id(store: &Store, height: u64) -> Option<BlockId> {
+    let read_from_child = |_| Some(store.read_headers(height + 1..height + 2).ok()?[0].parent_id);
+    store.read_block_id(height).unwrap_or_else(read_from_child)
+}
+
+/// Returns one line for each header of `batch` from `first_height` through the next certified one.
+fn format_prefixes(ledger: &dyn Ledger, label: &str, batch: &HeaderBatch, first_height: u64) -> String {
+    let mut lines = String::new();
+    for header in batch.expand_headers(ledger).iter().flatten().filter(|header| header.height >= first_height)
+    {
+        let certificate = batch.certificates.iter().find(|entry| entry.0 == header.height);
+        let mut prefix = Vec::new();
+        ledger.write_record_prefix(header, certificate.map(|entry| &entry.1), &mut prefix);
+        lines += &format!("{label} {} {}\n", header.height, hex::encode(prefix));
+        if certificate.is_some() {
+            break;
+        }
+    }
+    lines
+}

@@ -1,0 +1,56 @@
+//! Forks that reach a node with damaged headers.
+
+use std::num::NonZeroU64;
+use std::ops::Range;
+
+use cistern_ledger::{ChainParameters, rotating};
+use cistern_protocol::{JobError, Request};
+
+use crate::chain::{BLOCK_COUNT, Chain};
+use crate::harness::Harness;
+
+/// The validators change every 300 blocks, and the bodies differ from `fork_height` on.
+fn generate_chain(fork_height: u64) -> Chain {
+    let interval = NonZeroU64::new(300).unwrap();
+    let mut builder = rotating::ChainBuilder::new(&ChainParameters::default(), interval).unwrap();
+    let genesis = builder.get_genesis().clone();
+    let append_block = |height| {
+        builder.append_block(
+            (height + 1) * 5000,
+            vec![u8::from(height >= fork_height)].into(),
+            height % 100 == 99,
+        )
+    };
+    Chain { genesis, records: (0..BLOCK_COUNT).map(append_block).collect(), epochs: Vec::new() }
+}
+
+/// Offers `heights` of a fork to a node that lost the headers 257 to 512.
+fn offer_fork(chain: &Chain, fork_height: u64, heights: Range<u64>) -> (Harness, Result<(), JobError>) {
+    let mut harness = Harness::with_headers(chain);
+    harness.damage_file("headers");
+    harness.serve_request(Request::Headers { heights: 0..BLOCK_COUNT }).unwrap_err();
+    assert_eq!(harness.next_height, 257);
+    let result = harness.append_headers(heights.start, generate_chain(fork_height).encode_headers(heights));
+    (harness, result)
+}
+
+#[test]
+fn retired_validators_cannot_halt_a_node_that_lost_a_segment() {
+    let chain = generate_chain(u64::MAX);
+    for (fork_height, heights) in [(50, 0..100), (200, 257..513), (280, 257..513), (280, 257..600)] {
+        let (mut harness, result) = offer_fork(&chain, fork_height, heights.clone());
+        assert!(matches!(result, Err(JobError::Lie(_))), "heights {heights:?}: {result:?}");
+        assert_eq!(harness.fatal_errors, [""; 0]);
+        harness.append_headers(257, chain.encode_headers(257..513)).unwrap();
+        assert_eq!(harness.next_height, BLOCK_COUNT);
+    }
+}
+
+#[test]
+fn current_validators_halt_a_node_that_lost_a_segment() {
+    for heights in [257..BLOCK_COUNT, 940..BLOCK_COUNT] {
+        let (harness, result) = offer_fork(&generate_chain(u64::MAX), 950, heights);
+        assert!(matches!(result, Err(JobError::Conflict(_))), "{result:?}");
+        cistern_node::fork::check_not_halted(harness.directory.path()).unwrap_err();
+    }
+}
