@@ -20,13 +20,6 @@ pub(crate) fn read_bytes(source: impl Read, max_size: ByteSize) -> io::Result<Ve
     Ok(bytes)
 }
 
-/// Reads UTF-8, or UTF-16 with a byte order mark.
 pub(crate) fn read_text_file(path: &Path, max_size: ByteSize) -> io::Result<String> {
-    let bytes = read_bytes(File::open(path)?, max_size)?;
-    match encoding_rs::UTF_8.decode(&bytes) {
-        (text, _, false) => Ok(text.into_owned()),
-        (_, encoding, true) => {
-            Err(io::Error::new(io::ErrorKind::InvalidData, format!("it is not {} text", encoding.name())))
-        }
-    }
+    io::read_to_string(&read_bytes(File::open(path)?, max_size)?[..])
 }

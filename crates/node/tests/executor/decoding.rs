@@ -267,3 +267,20 @@ fn requests_with_extreme_numbers_are_refused() {
         }
     }
 }
+
+#[test]
+fn stalled_consumer_does_not_keep_a_closed_epoch_in_memory() {
+    let chain = Chain::generate_with_large_symbols();
+    let mut harness = Harness::with_headers(&chain);
+    harness.decode_epoch(&chain, 0, None);
+    let (sink, receiver) = create_channel_sink();
+    harness.executor.add_stream(StreamId(1), sink);
+    let heights = chain.epochs[0].get_heights();
+    harness.executor.run_job(Job::Deliver { stream: StreamId(1), heights, origin: BlockOrigin::Decoder(0) });
+    receiver.recv_blocking().unwrap();
+
+    harness.run_job(Job::CloseDecoder(0));
+    harness.pool.release_idle();
+    let mapped_bytes = harness.pool.get_mapped_bytes() as u64;
+    assert!(mapped_bytes < chain.epochs[0].body_bytes, "the pool still maps {mapped_bytes} bytes");
+}

@@ -75,6 +75,7 @@ impl FileSystem for FaultyFileSystem {
 pub struct Harness {
     pub executor: Executor,
     pub store: Arc<Store>,
+    pub pool: BufferPool,
     pub file_system: Arc<FaultyFileSystem>,
     reports: mpsc::Receiver<Report>,
     pub next_height: u64,
@@ -101,12 +102,13 @@ impl Harness {
             ExecutorOptions { decode_budget_bytes, scratch_directory: scratch_directory.path().into() };
         let (sender, reports) = mpsc::channel();
         let send_report = move |report| _ = sender.send(report);
-        let executor =
-            Executor::start(genesis.clone(), store.clone(), BufferPool::new(), options, send_report);
+        let pool = BufferPool::with_epoch_bytes(genesis.coding.epoch_bytes);
+        let executor = Executor::start(genesis.clone(), store.clone(), pool.clone(), options, send_report);
         let (epochs, inventory, offers, fatal_errors) = Default::default();
         Self {
             executor,
             store,
+            pool,
             file_system,
             reports,
             next_height: 0,

@@ -3,4 +3,5 @@
 mod harness;
 mod lifecycle;
 mod manifests;
+mod restore;
 mod sync;

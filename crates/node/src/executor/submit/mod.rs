@@ -6,7 +6,7 @@ mod next_height;
 use std::io::{self, Read, Seek};
 use std::ops::Range;
 
-use cistern_ledger::{ChainError, ChainVerifier, HeaderBatch};
+use cistern_ledger::{ChainError, ChainVerifier, HeaderBatch, VerifiedHeaders};
 use cistern_protocol::{JobError, LocalError, SliceOffers};
 use cistern_store::Store;
 
@@ -117,10 +117,12 @@ fn store_group(
     let headers = verify_headers(context, &batch)?;
     let held_count =
         records.partition_point(|record| record.prefix.header.height < headers.get_heights().start);
-    verify_repeats(context, &records[..held_count])?;
+    let repeats = verify_repeats(context, &records[..held_count])?;
     // The bodies are read twice, because peers must not get a header whose body then turns out to be false.
     records.iter().try_for_each(|record| input.read_body(record).map(drop))?;
-    store.append_headers(&headers).map_err(BlockError::from)?;
+    for headers in repeats.iter().chain([&headers]) {
+        store.append_headers(headers).map_err(BlockError::from)?;
+    }
 
     // The network may have lost these epochs since they were marked, so a prune needs a new proof.
     let heights = batch.get_heights();
@@ -134,15 +136,17 @@ fn store_group(
     Ok(heights)
 }
 
-/// Checks the certificates of `records`, whose headers are stored. They are not kept, but a 200 must not tell the
-/// ledger that a false one is valid.
-fn verify_repeats(context: &Context, records: &[LocatedRecord]) -> Result<(), BlockError> {
-    let Some(first) = records.first() else { return Ok(()) };
+/// Verifies `records`, whose headers are stored, for the sake of their certificates.
+fn verify_repeats(
+    context: &Context,
+    records: &[LocatedRecord],
+) -> Result<Option<VerifiedHeaders>, BlockError> {
+    let Some(first) = records.first() else { return Ok(None) };
     let mut verifier = ChainVerifier::new(context.store.read_cursor(first.prefix.header.height)?);
     for LocatedRecord { prefix, .. } in records {
         verifier.push_header(&*context.genesis.ledger, prefix.header.clone(), prefix.certificate.clone())?;
     }
-    Ok(())
+    Ok(Some(verifier.take_verified()))
 }
 
 /// A failed sync in another thread drops unsynced bodies, so they are looked up again afterwards. An epoch that is
