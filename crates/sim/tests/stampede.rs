@@ -6,6 +6,7 @@ use cistern_protocol::{Protocol, ServingPolicy};
 use cistern_scenario::spec::Scenario;
 use cistern_sim::report::SimulationReport;
 use cistern_sim::{Counter, Options, run_simulation};
+use rayon::prelude::*;
 
 const NETWORK: &str = r#"
 timeout_s = 120
@@ -34,7 +35,15 @@ fn write_joiners(name: &str, count: usize, state: &str, keys: &str) -> String {
 }
 
 fn run_network(tables: &[String], configure_protocol: Option<fn(&mut Protocol)>) -> SimulationReport {
-    let scenario = Scenario::parse(&(NETWORK.to_owned() + &tables.concat())).unwrap();
+    run_seeded_network(0, tables, configure_protocol)
+}
+
+fn run_seeded_network(
+    seed: u64,
+    tables: &[String],
+    configure_protocol: Option<fn(&mut Protocol)>,
+) -> SimulationReport {
+    let scenario = Scenario { seed, ..Scenario::parse(&(NETWORK.to_owned() + &tables.concat())).unwrap() };
     let options = Options { tick_ms: Some(5.0), configure_protocol, ..Options::default() };
     let report = run_simulation(&scenario, &options).unwrap();
     assert!(report.has_passed(), "{report}");
@@ -86,18 +95,15 @@ fn returning_nodes_get_a_larger_share() {
         write_joiners("newcomer", 20, "'empty'", "uplink_mbit = 1"),
         write_joiners("returning", 3, "{ behind = '6 MB' }", "uplink_mbit = 1"),
     ];
-    let weighted = run_network(&tables, None);
-    let equal = run_network(
-        &tables,
-        Some(|protocol| {
-            protocol.set_serving_policy(ServingPolicy {
-                established_weight: NonZeroU64::MIN,
-                ..Default::default()
-            })
-        }),
-    );
-    assert!(
-        get_slowest_time_s(&weighted, "returning") < 0.8 * get_slowest_time_s(&equal, "returning"),
-        "{weighted}\n{equal}"
-    );
+    let set_equal_weights: fn(&mut Protocol) = |protocol| {
+        protocol
+            .set_serving_policy(ServingPolicy { established_weight: NonZeroU64::MIN, ..Default::default() })
+    };
+    // The ratio for one seed is between 0.66 and 0.90, so the limit applies to the sum over 8 seeds.
+    let [weighted_s, equal_s] = [None, Some(set_equal_weights)].map(|configure_protocol| {
+        let reports =
+            (0..8).into_par_iter().map(|seed| run_seeded_network(seed, &tables, configure_protocol));
+        reports.map(|report| get_slowest_time_s(&report, "returning")).sum::<f64>()
+    });
+    assert!(weighted_s < 0.8 * equal_s, "weighted_s {weighted_s}, equal_s {equal_s}");
 }
