@@ -17,7 +17,7 @@ use cistern_protocol::peering::{PeeringConfig, Scope};
 use crate::executor::OutputConfig;
 use crate::hooks::ConnectionHook;
 use crate::node::NodeError;
-use crate::seeds::is_valid_seed;
+use crate::seeds::{is_valid_seed, iter_literal_scopes};
 use crate::transport::{SocketLimits, Transport, TransportConfig};
 
 /// The least [`NodeConfig::memory_limit_bytes`] that a node accepts.
@@ -179,7 +179,12 @@ impl NodeConfig {
             |count: usize| count * limits.get_max_connection_count().min(default_count) / default_count;
         PeeringConfig {
             advertise: self.advertise,
-            allowed_scopes: self.allowed_scopes.clone(),
+            allowed_scopes: self
+                .allowed_scopes
+                .iter()
+                .copied()
+                .chain(iter_literal_scopes(&self.seeds))
+                .collect(),
             max_outbound_count: scale(defaults.max_outbound_count),
             max_inbound_count: scale(defaults.max_inbound_count),
             max_peers_per_public_subnet: self

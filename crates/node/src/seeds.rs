@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use cistern_protocol::peering::{Scope, SeedResolution, UnresolvedSeed};
 use futures_util::future::join_all;
 use tokio::net::lookup_host;
 use tokio::time::timeout;
@@ -17,19 +18,40 @@ pub(crate) fn is_valid_seed(seed: &str) -> bool {
         || seed.rsplit_once(':').is_some_and(|(host, port)| is_host_name(host) && port.parse::<u16>().is_ok())
 }
 
-/// Returns every address of every seed. A name that does not resolve is logged and skipped.
-pub(crate) async fn resolve_seeds(seeds: Vec<String>) -> Vec<SocketAddr> {
-    join_all(seeds.iter().map(|seed| resolve_seed(seed))).await.concat()
+/// The scopes of the seeds that are IP addresses, which no resolver can change.
+pub(crate) fn iter_literal_scopes(seeds: &[String]) -> impl Iterator<Item = Scope> {
+    seeds.iter().filter_map(|seed| Scope::from_ip(seed.parse::<SocketAddr>().ok()?.ip()))
 }
 
-async fn resolve_seed(seed: &str) -> Vec<SocketAddr> {
-    match timeout(RESOLVE_TIMEOUT, lookup_host(seed)).await.unwrap_or_else(|elapsed| Err(elapsed.into())) {
-        Ok(addresses) => addresses.collect(),
-        Err(error) => {
-            tracing::warn!("cannot resolve the seed {seed}: {error}");
-            Vec::new()
+/// Returns every address of every seed, and the seeds that have none.
+pub(crate) async fn resolve_seeds(seeds: Vec<String>) -> SeedResolution {
+    let results = join_all(seeds.iter().map(|seed| resolve_seed(seed))).await;
+    let mut resolution = SeedResolution::default();
+    for (seed, result) in seeds.into_iter().zip(results) {
+        match result {
+            Ok(addresses) => resolution.addresses.extend(addresses),
+            Err(reason) => resolution.unresolved_seeds.push(UnresolvedSeed { seed, reason }),
         }
     }
+    resolution
+}
+
+async fn resolve_seed(seed: &str) -> Result<Vec<SocketAddr>, String> {
+    if let Ok(address) = seed.parse() {
+        return Ok(vec![address]);
+    }
+    let result =
+        timeout(RESOLVE_TIMEOUT, lookup_host(seed)).await.unwrap_or_else(|elapsed| Err(elapsed.into()));
+    remove_unspecified_addresses(result.map_err(|error| error.to_string())?.collect())
+}
+
+/// A filtering resolver answers with the unspecified address, and a dial to that would reach this host.
+fn remove_unspecified_addresses(mut addresses: Vec<SocketAddr>) -> Result<Vec<SocketAddr>, String> {
+    addresses.retain(|address| !address.ip().to_canonical().is_unspecified());
+    if addresses.is_empty() {
+        return Err("the resolver returned only 0.0.0.0 or ::, as a DNS filter does".to_owned());
+    }
+    Ok(addresses)
 }
 
 #[cfg(test)]
@@ -46,9 +68,16 @@ mod tests {
         }
     }
 
+    #[test]
+    fn unspecified_addresses_are_not_usable() {
+        let addresses = ["0.0.0.0:1", "[::]:1", "192.0.2.1:1"].map(|text| text.parse().unwrap());
+        assert_eq!(remove_unspecified_addresses(addresses.to_vec()).unwrap(), addresses[2..]);
+        assert!(remove_unspecified_addresses(addresses[..2].to_vec()).unwrap_err().contains("0.0.0.0"));
+    }
+
     #[tokio::test]
     async fn resolves_addresses_and_names() {
-        let addresses = resolve_seeds(vec!["[::1]:1".into(), "localhost:2".into()]).await;
+        let addresses = resolve_seeds(vec!["[::1]:1".into(), "localhost:2".into()]).await.addresses;
         assert_eq!(addresses[0], "[::1]:1".parse().unwrap());
         assert!(addresses[1].ip().is_loopback() && addresses[1].port() == 2);
     }

@@ -12,6 +12,7 @@ use rangemap::RangeSet;
 use crate::context::Context;
 use crate::ids::ConnectionId;
 use crate::message::{Announcement, Control, MAX_ANNOUNCED_RANGES};
+use crate::readiness::get_clock_report_interval;
 use crate::transfer::Peer;
 
 /// With a third of peers lying, all of this many are liars for one node in 500,000.
@@ -47,6 +48,7 @@ pub(crate) struct Announcer {
     subscriptions: VecDeque<ConnectionId>,
     round_at: Option<Duration>,
     paused_until: Duration,
+    next_clock_report_at: Duration,
 }
 
 impl Announcer {
@@ -178,7 +180,21 @@ impl Announcer {
         self.round_at.map(|round_at| round_at.max(self.paused_until))
     }
 
+    /// Repeats the announcement to the peers that have had none recently, since they need this node's clock.
+    fn report_clock(&mut self, context: &mut Context) {
+        let (now, interval) =
+            (context.get_time(), get_clock_report_interval(context.config.block_interval_ms));
+        if now >= self.next_clock_report_at {
+            self.next_clock_report_at = now + interval / 4;
+            let due = self.sent.iter().filter(|(_, sent)| now >= sent.sent_at + interval);
+            for connection in Vec::from_iter(due.map(|(&connection, _)| connection)) {
+                self.send_announcement(context, connection);
+            }
+        }
+    }
+
     pub(crate) fn poll(&mut self, context: &mut Context) {
+        self.report_clock(context);
         let now = context.get_time();
         if self.get_next_timeout().is_none_or(|timeout| now < timeout) {
             return;

@@ -7,12 +7,13 @@ use std::ops::Range;
 use crate::ids::{ConnectionId, PeerKey, RequestId, StreamId};
 use crate::job::{Job, Outcome};
 use crate::message::{Control, Message, Request};
+use crate::peering::SeedResolution;
 
 /// Something that happened outside the state machine.
 #[derive(Debug)]
 pub enum Event {
     /// The operator's seed names resolved to these addresses.
-    SeedsResolved(Vec<SocketAddr>),
+    SeedsResolved(SeedResolution),
     /// A TLS handshake completed.
     Connected {
         /// The new connection.

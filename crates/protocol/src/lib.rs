@@ -2,6 +2,7 @@
 
 mod admission;
 mod announce;
+mod availability;
 mod bodies;
 mod config;
 mod context;

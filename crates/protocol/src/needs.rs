@@ -8,12 +8,13 @@ use rangemap::RangeSet;
 use rustc_hash::FxHashSet;
 
 use crate::admission::{Admission, admit_epochs};
+use crate::availability::UNAVAILABLE_DELAY;
 use crate::bodies::find_offer;
 use crate::context::Context;
 use crate::message::MAX_BODY_BATCH_BYTES;
 use crate::rebuild::{MAX_OPEN_EPOCHS, Rebuild};
 use crate::slices::SliceKeeper;
-use crate::streams::{Streams, UNAVAILABLE_DELAY};
+use crate::streams::Streams;
 
 /// Droplets are preferred to raw bodies once peers offer this many percent of the symbol count.
 const PREFERRED_DROPLET_PERCENT: u64 = 150;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use crate::availability::{FetchState, UnavailableWatch};
 use crate::context::Context;
 use crate::event::Action;
 use crate::ids::StreamId;
@@ -12,33 +13,12 @@ use crate::local::LocalChain;
 use crate::reads::Reads;
 use crate::rebuild::{MAX_OPEN_EPOCHS, Rebuild};
 
-/// How long a block must have had no source before it is reported unavailable.
-pub(crate) const UNAVAILABLE_DELAY: Duration = Duration::from_secs(5);
 /// The typical size of one delivery from memory, which is all that a stuck consumer can keep allocated.
 const CHUNK_BYTES: u64 = 4 << 20;
 /// A consumer that takes longer for one delivery counts as slow until the end of that epoch.
 const SLOW_DELIVERY_TIME: Duration = Duration::from_secs(2);
 /// A stream that needs at most one block, or one part in this many of an epoch's blocks, does not rebuild it.
 const PARTIAL_READ_DIVISOR: u64 = 8;
-
-/// Detects that the block at a cursor has had no source for [`UNAVAILABLE_DELAY`].
-#[derive(Debug, Default)]
-pub(crate) struct UnavailableWatch {
-    /// The block that has no source, and since when.
-    blocked: Option<(u64, Duration)>,
-}
-
-impl UnavailableWatch {
-    /// Records that `height` has had no source for at least `blocked_time`, or that it has one.
-    pub(crate) fn update(&mut self, now: Duration, height: u64, blocked_time: Option<Duration>) {
-        let known_since = self.blocked.filter(|(blocked, _)| *blocked == height).map(|(_, since)| since);
-        self.blocked = blocked_time.map(|time| (height, known_since.unwrap_or(now.saturating_sub(time))));
-    }
-
-    pub(crate) fn get_unavailable_height(&self, now: Duration) -> Option<u64> {
-        self.blocked.filter(|(_, since)| now >= *since + UNAVAILABLE_DELAY).map(|(height, _)| height)
-    }
-}
 
 /// What one stream needs of the sealed epochs.
 #[derive(Debug)]
@@ -131,8 +111,8 @@ impl Streams {
         self.0.get(&StreamId::OUTPUT).map(|stream| stream.heights.clone())
     }
 
-    pub(crate) fn get_unavailable_output_height(&self, now: Duration) -> Option<u64> {
-        self.0.get(&StreamId::OUTPUT)?.watch.get_unavailable_height(now)
+    pub(crate) fn get_unavailable_output_height(&self) -> Option<u64> {
+        self.0.get(&StreamId::OUTPUT)?.watch.get_unavailable_height()
     }
 
     /// The window of each stream that waits for a sealed block, oldest first.
@@ -221,14 +201,15 @@ impl Streams {
     pub(crate) fn report_unavailable(
         &mut self,
         context: &mut Context,
-        get_blocked_time: impl Fn(&Context, u64) -> Option<Duration>,
+        get_fetch_state: impl Fn(&Context, u64) -> FetchState,
     ) {
         let now = context.get_time();
         for (&id, stream) in &mut self.0 {
             let height = stream.heights.start;
             let is_waiting = stream.delivery.is_none() && !stream.heights.is_empty();
-            stream.watch.update(now, height, get_blocked_time(context, height).filter(|_| is_waiting));
-            if stream.watch.get_unavailable_height(now).is_some()
+            let state = if is_waiting { get_fetch_state(context, height) } else { FetchState::Idle };
+            stream.watch.update(now, height, state);
+            if stream.watch.get_unavailable_height().is_some()
                 && stream.reported_height.replace(height) != Some(height)
             {
                 context.actions.push(Action::ReportUnavailable { stream: id, height });

@@ -237,7 +237,7 @@ impl Node {
                 }
                 match action {
                     Action::ResolveSeeds => {
-                        transport.events.push_back(Event::SeedsResolved(process.seeds.clone()))
+                        transport.events.push_back(Event::SeedsResolved(process.seeds.clone().into()))
                     }
                     Action::Dial(address) => transport.dial(&mut context, address),
                     Action::Disconnect(connection) => transport.disconnect(&mut context, connection),

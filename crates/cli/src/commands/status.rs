@@ -66,6 +66,12 @@ fn format_status(node: &NodeStatus) -> String {
     rows.extend(status.coverage.coverage_alarm.clone().map(|alarm| ("coverage alarm", alarm)));
     rows.extend(status.local_error.clone().filter(|_| status.ready).map(|error| ("local error", error)));
     rows.extend(status.tail_alarm.clone().map(|alarm| ("tail alarm", alarm)));
+    rows.extend(
+        peering
+            .unresolved_seeds
+            .iter()
+            .map(|error| ("unresolved seed", format!("{}: {}", error.seed, error.reason))),
+    );
     rows.extend([
         ("history", format_history(status)),
         ("storage", format_storage(node)),

@@ -17,6 +17,7 @@ use super::config::PeeringConfig;
 use super::entry::{Entry, Source};
 use super::message::Query;
 use super::record::{PeerRecord, RecordFilter};
+use super::scopes::AllowedScopes;
 use crate::ids::PeerKey;
 
 const SAVED_FORMAT_VERSION: u8 = 1;
@@ -39,11 +40,7 @@ struct SavedBook {
 pub(super) struct AddressBook {
     entries: BTreeMap<SocketAddr, Entry>,
     seeds: BTreeSet<SocketAddr>,
-    configured_scopes: BTreeSet<Scope>,
-    /// Stored, so that the addresses stay usable after the seeds' names stop resolving.
-    seed_scopes: BTreeSet<Scope>,
-    /// The scopes from which compatible peers have connected. They apply only if the operator named none.
-    inbound_scopes: BTreeSet<Scope>,
+    scopes: AllowedScopes,
     /// The length after the limits were last enforced.
     pruned_length: usize,
     /// Whether the stored form is out of date.
@@ -63,15 +60,11 @@ impl AddressBook {
                 (address, entry)
             })
             .collect();
-        let own_addresses = config.listen.iter().chain(&config.advertise);
-        let own_scopes = own_addresses.filter_map(|address| Scope::from_ip(address.ip()));
         Self {
             pruned_length: entries.len(),
+            scopes: AllowedScopes::new(config, &saved.seed_scopes, collect_reached_scopes(entries.iter())),
             entries,
             seeds: BTreeSet::new(),
-            configured_scopes: own_scopes.chain(config.allowed_scopes.iter().copied()).collect(),
-            seed_scopes: saved.seed_scopes,
-            inbound_scopes: BTreeSet::new(),
             is_dirty: false,
         }
     }
@@ -85,7 +78,7 @@ impl AddressBook {
         let entries = entries.into_iter().take(MAX_SAVED_COUNT);
         let saved = SavedBook {
             version: SAVED_FORMAT_VERSION,
-            seed_scopes: self.seed_scopes.clone(),
+            seed_scopes: self.scopes.confirmed.clone(),
             entries: entries.map(|(address, entry)| (address, entry.source, entry.record.clone())).collect(),
         };
         postcard::to_vec(&saved).expect("these fields always serialize")
@@ -119,24 +112,31 @@ impl AddressBook {
                 *entry = Entry::new(None, Source::Seed);
             }
         }
-        self.seed_scopes = seeds.iter().filter_map(|address| Scope::from_ip(address.ip())).collect();
         self.seeds = seeds;
+        self.confirm_seed_scopes();
     }
 
-    /// Notes that a compatible peer connected from `address`. A wildcard listening address has no scope, so
-    /// the first node of a network would else dial nobody, confirm no holder and never prune.
+    /// Whether the latest dial to some current seed completed a handshake.
+    pub(super) fn has_reached_seed(&self) -> bool {
+        self.iter_seed_entries().any(|(_, entry)| entry.source == Source::Reached && entry.failure_count == 0)
+    }
+
+    fn iter_seed_entries(&self) -> impl Iterator<Item = (&SocketAddr, &Entry)> {
+        self.seeds.iter().filter_map(|address| self.entries.get_key_value(address))
+    }
+
+    fn confirm_seed_scopes(&mut self) {
+        self.is_dirty |= self.scopes.confirm_scopes(collect_reached_scopes(self.iter_seed_entries()));
+    }
+
+    /// Notes that a compatible peer connected from `address`.
     pub(super) fn note_inbound_peer(&mut self, address: SocketAddr) {
-        self.inbound_scopes.extend(Scope::from_ip(address.ip()));
+        self.scopes.fallback.extend(Scope::from_ip(address.ip()));
     }
 
     /// Whether the operator's seeds or settings permit a dial to `address`.
     pub(super) fn is_allowed(&self, address: SocketAddr) -> bool {
-        let has_named_scope = !(self.configured_scopes.is_empty() && self.seed_scopes.is_empty());
-        let is_in_scope = Scope::from_ip(address.ip()).is_some_and(|scope| {
-            self.configured_scopes.contains(&scope)
-                || self.seed_scopes.contains(&scope)
-                || (!has_named_scope && self.inbound_scopes.contains(&scope))
-        });
+        let is_in_scope = Scope::from_ip(address.ip()).is_some_and(|scope| self.scopes.contains(scope));
         (is_in_scope && address.port() != 0) || self.seeds.contains(&address)
     }
 
@@ -171,6 +171,9 @@ impl AddressBook {
         entry.is_authentic = true;
         entry.is_attempted = true;
         entry.failure_count = 0;
+        if self.seeds.contains(&address) {
+            self.confirm_seed_scopes();
+        }
     }
 
     /// Adds the records that a peer in `reporter` sent. Call [`Self::enforce_limits`] afterwards.
@@ -298,6 +301,11 @@ impl AddressBook {
         selected.sort_unstable_by_key(|(rank, _)| *rank);
         selected.into_iter().take(query.max_count.into()).map(|(_, record)| record.clone()).collect()
     }
+}
+
+fn collect_reached_scopes<'a>(entries: impl Iterator<Item = (&'a SocketAddr, &'a Entry)>) -> BTreeSet<Scope> {
+    let reached = entries.filter(|(_, entry)| entry.source == Source::Reached);
+    reached.filter_map(|(address, _)| Scope::from_ip(address.ip())).collect()
 }
 
 /// Whether `record` should replace that of `entry`, provided that its signature is valid.

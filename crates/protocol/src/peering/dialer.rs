@@ -8,6 +8,7 @@ use rand::RngExt;
 use rand::seq::IteratorRandom;
 
 use super::budget::TokenBucket;
+use super::connections::Connection;
 use super::entry::Source;
 use super::selection::{Usage, find_candidates, rank_candidates};
 use super::{Peering, add_jitter};
@@ -142,6 +143,13 @@ impl Peering {
         self.iter_attempt_times().any(|started_at| now < started_at + self.get_slow_dial_delay())
     }
 
+    /// Whether an outbound handshake, or a dial that is not a retry after a failure, is in progress.
+    pub(crate) fn has_pending_first_attempt(&self) -> bool {
+        let handshakes = self.iter_outbound_handshakes().map(|connection| connection.info.address);
+        (self.dialer.pending.keys().copied().chain(handshakes))
+            .any(|address| self.book.get(address).is_some_and(|entry| entry.failure_count == 0))
+    }
+
     /// Every seed is tried until it answers once, since it may be the only link to a part of the network.
     fn dial_seeds(&mut self, now: Duration, actions: &mut Actions) {
         let is_urgent = self.is_urgent();
@@ -242,12 +250,13 @@ impl Peering {
 
     /// The start times of the dials and outbound handshakes in progress.
     fn iter_attempt_times(&self) -> impl Iterator<Item = Duration> {
-        let handshakes = self
-            .connections
-            .iter()
-            .filter(|(_, connection)| connection.info.is_outbound && !connection.is_joined);
         let dials = self.dialer.pending.values().map(|(started_at, _)| *started_at);
-        dials.chain(handshakes.map(|(_, connection)| connection.opened_at))
+        dials.chain(self.iter_outbound_handshakes().map(|connection| connection.opened_at))
+    }
+
+    fn iter_outbound_handshakes(&self) -> impl Iterator<Item = &Connection> {
+        let connections = self.connections.iter().map(|(_, connection)| connection);
+        connections.filter(|connection| connection.info.is_outbound && !connection.is_joined)
     }
 
     fn count_free_window(&self, now: Duration) -> usize {

@@ -45,7 +45,7 @@ impl Peering {
             source = self.dialer.finish_dial(address).unwrap_or(source);
             self.finish_dial_back(address, Some(key));
         } else if key != self.key {
-            self.reachability.note_inbound();
+            self.reachability.note_inbound(now);
         }
         if !self.admit_key(now, key, address, is_outbound) {
             return actions.push(Action::Disconnect(id));
@@ -250,7 +250,7 @@ impl Peering {
             entry.record_failure(now, &mut self.random);
         }
         if self.book.get_seeds().contains(&address) {
-            self.last_seed_error = Some(format!("{address}: {cause}"));
+            self.last_seed_error = Some((address, cause.to_owned()));
         }
     }
 }

@@ -98,7 +98,10 @@ impl Peering {
     }
 
     fn resolve_seeds(&mut self, now: Duration, actions: &mut Actions) {
-        let is_urgent = self.is_urgent();
+        // A missing or wrong answer is corrected soon, also while the address book supplies the peers.
+        let is_urgent = self.is_urgent()
+            || !self.unresolved_seeds.is_empty()
+            || (self.last_seed_error.is_some() && !self.book.has_reached_seed());
         let state = &mut self.maintenance;
         let interval = if is_urgent { state.urgent_resolve_interval } else { IDLE_RESOLVE_INTERVAL };
         if state.last_resolve_at.is_none_or(|resolved_at| now >= resolved_at + interval) {

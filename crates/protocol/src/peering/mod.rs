@@ -15,6 +15,7 @@ mod maintenance;
 mod message;
 mod reachability;
 mod record;
+mod scopes;
 mod search;
 mod selection;
 mod status;
@@ -34,7 +35,7 @@ pub use config::PeeringConfig;
 pub use message::*;
 pub use record::{PeerRecord, RecordFilter};
 pub(crate) use search::{HolderSearch, SearchState};
-pub use status::{PeerReport, PeeringStatus};
+pub use status::{PeerReport, PeeringStatus, UnresolvedSeed};
 
 use self::address::canonicalize_address;
 use self::bans::BanList;
@@ -85,6 +86,21 @@ pub(crate) struct Demand {
     pub is_short: bool,
 }
 
+/// The result of resolving the operator's seeds.
+#[derive(Clone, Debug, Default)]
+pub struct SeedResolution {
+    /// The addresses of all seeds that have any.
+    pub addresses: Vec<SocketAddr>,
+    /// The other seeds.
+    pub unresolved_seeds: Vec<UnresolvedSeed>,
+}
+
+impl From<Vec<SocketAddr>> for SeedResolution {
+    fn from(addresses: Vec<SocketAddr>) -> Self {
+        Self { addresses, unresolved_seeds: Vec::new() }
+    }
+}
+
 /// Finds peers, and keeps the set of connections at the size that the node needs.
 #[derive(Debug)]
 pub(crate) struct Peering {
@@ -108,7 +124,8 @@ pub(crate) struct Peering {
     useful_sequence: u64,
     changes: VecDeque<PeerChange>,
     dropped_peers: VecDeque<PeerReport>,
-    last_seed_error: Option<String>,
+    last_seed_error: Option<(SocketAddr, String)>,
+    unresolved_seeds: Vec<UnresolvedSeed>,
     last_mismatch: Option<String>,
 }
 
@@ -140,6 +157,7 @@ impl Peering {
             changes: VecDeque::new(),
             dropped_peers: VecDeque::new(),
             last_seed_error: None,
+            unresolved_seeds: Vec::new(),
             last_mismatch: None,
             config,
         };
@@ -148,10 +166,16 @@ impl Peering {
         peering
     }
 
-    /// An empty list keeps the previous seeds, since it may come from a resolver outage.
-    pub(crate) fn handle_seeds(&mut self, _now: Now, seeds: Vec<SocketAddr>) {
-        if !seeds.is_empty() {
-            self.book.set_seeds(seeds.into_iter().map(canonicalize_address).collect());
+    /// A result with no address keeps the previous seeds, since it may come from a resolver outage.
+    pub(crate) fn handle_seeds(&mut self, resolution: SeedResolution) {
+        for error in resolution.unresolved_seeds.iter().filter(|error| !self.unresolved_seeds.contains(error))
+        {
+            tracing::warn!("{error}");
+        }
+        self.unresolved_seeds = resolution.unresolved_seeds;
+        if !resolution.addresses.is_empty() {
+            self.book.set_seeds(resolution.addresses.into_iter().map(canonicalize_address).collect());
+            self.last_seed_error.take_if(|(address, _)| !self.book.get_seeds().contains(address));
             self.dialer.request_round();
         }
     }
@@ -314,7 +338,10 @@ impl Peering {
             dropped_peers: self.dropped_peers.iter().cloned().collect(),
             advertised_address: self.reachability.get_record().map(|record| record.address),
             is_dialable: self.reachability.is_dialable,
-            last_seed_error: self.last_seed_error.clone(),
+            last_seed_error: (self.unresolved_seeds.first().map(ToString::to_string)).or_else(|| {
+                self.last_seed_error.as_ref().map(|(address, cause)| format!("{address}: {cause}"))
+            }),
+            unresolved_seeds: self.unresolved_seeds.clone(),
         }
     }
 

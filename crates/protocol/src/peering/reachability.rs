@@ -18,6 +18,8 @@ use crate::ids::{ConnectionId, Now, PeerKey};
 const FAILED_DIAL_BACK_LIMIT: u32 = 3;
 const MIN_DIAL_BACK_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_DIAL_BACK_INTERVAL: Duration = Duration::from_secs(300);
+/// A dialable node asks for dial-backs again after this long with no inbound connection.
+const DIALABLE_LIFETIME: Duration = Duration::from_secs(900);
 
 /// The least time between two reachability checks for one connection.
 const REACHABILITY_CHECK_INTERVAL: Duration = Duration::from_secs(15);
@@ -75,11 +77,18 @@ impl Reachability {
     }
 
     /// Any inbound connection proves that the node can be dialed, so a claim of success is not needed.
-    pub(super) fn note_inbound(&mut self) {
+    pub(super) fn note_inbound(&mut self, now: Duration) {
+        self.restart_dial_backs(now + DIALABLE_LIFETIME);
         if self.is_dialable.replace(true) == Some(false) {
             self.is_broadcast_due = true;
             self.is_update_due = true;
         }
+    }
+
+    fn restart_dial_backs(&mut self, next_dial_back_at: Duration) {
+        self.failure_count = 0;
+        self.dial_back_peers.clear();
+        (self.dial_back_interval, self.next_dial_back_at) = (MIN_DIAL_BACK_INTERVAL, next_dial_back_at);
     }
 
     pub(super) fn note_observed_ip(&mut self, ip: IpAddr) {
@@ -90,7 +99,7 @@ impl Reachability {
     pub(super) fn handle_dial_back_result(&mut self, id: ConnectionId, is_reached: bool) {
         if self.dial_back_peers.remove(&id) && !is_reached {
             self.failure_count += 1;
-            if self.failure_count >= FAILED_DIAL_BACK_LIMIT && self.is_dialable.is_none() {
+            if self.failure_count >= FAILED_DIAL_BACK_LIMIT && self.is_dialable != Some(false) {
                 tracing::info!(
                     "peers cannot dial this node; it serves only on the connections that it opens"
                 );
@@ -128,8 +137,8 @@ impl Peering {
         let previous = state.record.as_ref().map(|record| (record.address, record.slice, record.sequence));
         if previous.is_none_or(|previous| (previous.0, previous.1) != (address, self.slice)) {
             if previous.is_some_and(|previous| previous.0 != address) {
-                (state.is_dialable, state.failure_count) = (None, 0);
-                (state.dial_back_interval, state.next_dial_back_at) = (MIN_DIAL_BACK_INTERVAL, now.monotonic);
+                state.is_dialable = None;
+                state.restart_dial_backs(now.monotonic);
             }
             let sequence = previous.map_or(now.unix_ms, |previous| now.unix_ms.max(previous.2 + 1));
             state.record = Some(PeerRecord::sign(&self.config.signing_key, address, self.slice, sequence));
@@ -148,8 +157,7 @@ impl Peering {
     pub(super) fn check_dialability(&mut self, now: Duration, actions: &mut Actions) {
         let state = &mut self.reachability;
         let outbound = self.connections.iter_joined().filter(|(_, connection)| connection.info.is_outbound);
-        if state.is_dialable != Some(true)
-            && now >= state.next_dial_back_at
+        if now >= state.next_dial_back_at
             && let Some(record) = &state.record
             && let Some((id, _)) = outbound.choose(&mut self.random)
         {

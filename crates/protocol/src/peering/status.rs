@@ -25,8 +25,21 @@ pub struct PeeringStatus {
     pub advertised_address: Option<SocketAddr>,
     /// Whether peers can dial this node; `None` until that is known.
     pub is_dialable: Option<bool>,
-    /// Why the latest attempt to connect to a seed failed, until one succeeds.
+    /// Why the latest attempt to resolve or connect to a seed failed, until one succeeds.
     pub last_seed_error: Option<String>,
+    /// The seeds whose latest resolution gave no usable address.
+    #[serde(default)]
+    pub unresolved_seeds: Vec<UnresolvedSeed>,
+}
+
+/// A seed name that has no usable address.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("cannot resolve the seed {seed}: {reason}")]
+pub struct UnresolvedSeed {
+    /// The seed as the operator wrote it.
+    pub seed: String,
+    /// The resolver's error, or the unusable address.
+    pub reason: String,
 }
 
 /// A peer, and why its connection ended.

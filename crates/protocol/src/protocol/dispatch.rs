@@ -23,7 +23,7 @@ impl Protocol {
                 context.peering.note_activity(now, connection);
                 return context.requests.record_progress(now.monotonic, connection, id, received_bytes);
             }
-            Event::SeedsResolved(addresses) => context.peering.handle_seeds(now, addresses),
+            Event::SeedsResolved(resolution) => context.peering.handle_seeds(resolution),
             Event::Connected { connection, key, address, is_outbound } => {
                 context.peering.handle_connected(
                     now,

@@ -12,6 +12,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 
 pub use self::offers::SliceOffers;
 use crate::announce::Announcer;
+use crate::availability::{FetchState, UnavailableWatch, has_potential_source, is_claimed};
 use crate::bodies::BodyFetcher;
 use crate::config::{Config, StoredState};
 use crate::context::Context;
@@ -32,7 +33,7 @@ use crate::repair_lists::{RepairLists, request_repair_lists};
 use crate::serving::{ServeQueue, ServingPolicy};
 use crate::slice_backlog::SliceBacklog;
 use crate::slices::{SliceKeeper, draw_slice_id};
-use crate::streams::{Streams, UnavailableWatch};
+use crate::streams::Streams;
 use crate::transfer::{Peers, Requests};
 
 /// The time between deadline checks is half a typical latency, within these bounds.
@@ -226,31 +227,53 @@ impl Protocol {
     fn watch_unavailable_blocks(&mut self) {
         let (rebuild, bodies, needs) = (&self.rebuild, &self.bodies, &self.needs);
         let deferred_epochs = self.manifests.join.get_deferred_epochs();
-        // For how long a certified block has had no source, as far as is known.
-        let get_blocked_time = |context: &Context, height: u64| {
-            let local = &context.local;
+        let get_fetch_state = |context: &Context, height: u64| {
+            let (local, now) = (&context.local, context.get_time());
+            let epoch = local.find_epoch(height);
+            let coded_index = needs.coded_epochs.iter().position(|&coded_epoch| coded_epoch == epoch);
             if height >= local.get_next_height().min(local.sync_heights.end)
                 || local.get_inventory().raw_heights.contains(&height)
+                || context.slice_backlog.contains(epoch)
+                || rebuild.is_complete(epoch)
+                || (coded_index.is_none() && deferred_epochs.contains(&epoch))
             {
-                return None;
+                return FetchState::Idle;
             }
-            let epoch = local.find_epoch(height);
-            if context.slice_backlog.contains(epoch)
-                || bodies.is_fetching(&(height..height + 1))
+            if bodies.is_fetching(&(height..height + 1))
                 || needs.read_ranges.iter().any(|heights| heights.start == height)
             {
-                None
-            } else if needs.coded_epochs.contains(&epoch) {
-                rebuild.get_stall_time(context.get_time(), epoch)
-            } else if deferred_epochs.contains(&epoch) {
-                None
-            } else {
-                Some(Duration::ZERO)
+                return FetchState::Active;
+            }
+            // A rebuild that shares its memory with earlier epochs may be unable to finish before them.
+            let has_memory = coded_index.is_some_and(|index| {
+                let epochs = needs.coded_epochs[..=index].iter().filter_map(|&epoch| local.get_epoch(epoch));
+                index == 0
+                    || epochs.map(|epoch| epoch.body_bytes).sum::<u64>() <= context.config.decode_budget_bytes
+            });
+            let is_raw = epoch == local.get_epoch_count()
+                || (coded_index.is_none() && needs.raw_epochs.contains(&epoch));
+            let is_requested = (has_memory || is_raw) && context.get_local_error(now).is_none();
+            // The search for another epoch's holders also shows whether this block has any.
+            let is_searched = is_requested || (rebuild.has_stalled_epoch() && !is_claimed(context, height));
+            let has_unused_offer = context.peers.iter().any(|(_, peer)| {
+                peer.announcement.raw_heights.contains(&height)
+                    && peer.is_responsive(now)
+                    && !peer.is_suspect()
+            });
+            let stall_time =
+                if has_memory { rebuild.get_stall_time(now, epoch) } else { Some(Duration::MAX) };
+            match stall_time {
+                _ if !is_searched => FetchState::Idle,
+                Some(stall_time) if !has_unused_offer => FetchState::Stalled {
+                    stall_time,
+                    has_potential_source: has_potential_source(context, height),
+                },
+                _ => FetchState::Active,
             }
         };
         let height = self.context.local.get_first_missing_height();
-        self.missing_watch.update(self.context.get_time(), height, get_blocked_time(&self.context, height));
-        self.streams.report_unavailable(&mut self.context, get_blocked_time);
+        self.missing_watch.update(self.context.get_time(), height, get_fetch_state(&self.context, height));
+        self.streams.report_unavailable(&mut self.context, get_fetch_state);
     }
 
     fn get_peer_need(&self) -> PeerNeed {
@@ -273,9 +296,7 @@ impl Protocol {
         } else if !self.manifests.join.get_deferred_epochs().is_empty() {
             // The join finds its own holders, and a search for a newer tip would replace them.
             PeerNeed::Following
-        } else if self.missing_watch.get_unavailable_height(context.get_time()).is_some()
-            || self.is_tip_stale()
-        {
+        } else if self.missing_watch.is_stalled() || self.is_tip_stale() {
             PeerNeed::Searching
         } else {
             PeerNeed::Following

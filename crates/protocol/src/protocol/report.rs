@@ -22,8 +22,8 @@ impl Protocol {
         let first_missing_height = local.get_first_missing_height();
         let next_delivered_height = (self.streams.get_output_heights())
             .map_or(first_missing_height, |heights| heights.start.min(local.get_next_height()));
-        let unavailable_height = (self.streams.get_unavailable_output_height(now.monotonic))
-            .or(self.missing_watch.get_unavailable_height(now.monotonic));
+        let unavailable_height =
+            (self.streams.get_unavailable_output_height()).or(self.missing_watch.get_unavailable_height());
         let not_ready_reason = self.check_readiness(now, next_delivered_height.checked_sub(1)).err();
         let missing_slices = local.get_missing_slices();
         let raw_epochs = local.get_complete_raw_epochs().iter();

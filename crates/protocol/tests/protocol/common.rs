@@ -85,3 +85,8 @@ pub fn list_peer_handshake_events(index: u8, is_outbound: bool) -> Vec<Event> {
         },
     ]
 }
+
+pub fn receive_announcement(peer_index: u8, announcement: Announcement) -> Event {
+    let message = Message::Control(Control::Announce(Box::new(announcement)));
+    Event::Received { connection: ConnectionId(peer_index.into()), message }
+}

@@ -1,8 +1,10 @@
 //! The state machine against scripted peers and executors, in virtual time.
 
 mod audit;
+mod availability;
 mod common;
 mod history;
 mod join;
 mod memory;
+mod readiness;
 mod slice_writes;

@@ -48,9 +48,38 @@ fn only_allowed_scopes_are_stored() {
     assert_eq!(book.len(), 0);
 
     book.set_seeds([parse_address("192.168.0.1:1")].into());
+    book.insert_reported(records.clone(), create_subnet(1));
+    assert_eq!(book.len(), 1, "a seed that has completed no handshake must add no scope");
+
+    book.insert_confirmed(parse_address("192.168.0.1:1"), None, Source::Reached);
     book.insert_reported(records, create_subnet(1));
     assert!(book.iter().all(|(address, _)| Scope::from_ip(address.ip()) == Some(Scope::Private)));
     assert_eq!(book.len(), 4);
+}
+
+#[test]
+fn scope_of_a_reached_local_seed_lasts_only_until_the_name_resolves_correctly() {
+    let mut book = AddressBook::load(&[], &PeeringConfig { listen: None, ..create_config() });
+    let [public_seed, private_seed] = ["192.0.2.1:1", "10.0.0.1:1"].map(parse_address);
+    for (seed, expected) in
+        [(public_seed, [true, false]), (private_seed, [true, true]), (public_seed, [true, false])]
+    {
+        book.set_seeds([seed].into());
+        if book.get(seed).unwrap().source == Source::Seed {
+            book.insert_confirmed(seed, None, Source::Reached);
+        }
+        assert_eq!(["192.0.2.2:1", "10.0.0.2:1"].map(|text| book.is_allowed(parse_address(text))), expected);
+    }
+}
+
+#[test]
+fn stored_scopes_from_a_wrong_seed_address_are_ignored() {
+    for stored_scopes in [vec![], vec![Scope::Private]] {
+        let entries = vec![(create_address(1), Source::Reached, None::<PeerRecord>)];
+        let saved = postcard::to_vec(&(1u8, stored_scopes, entries)).unwrap();
+        let book = AddressBook::load(&saved, &PeeringConfig { listen: None, ..create_config() });
+        assert!(book.is_allowed(create_address(2)) && !book.is_allowed(parse_address("10.0.0.1:1")));
+    }
 }
 
 #[test]

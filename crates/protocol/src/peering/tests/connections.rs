@@ -196,6 +196,10 @@ fn node_learns_its_address_and_whether_it_is_dialable() {
         let status = get_status(&network, index);
         assert_eq!((status.is_dialable, status.connected_peer_count), (Some(accepts_inbound), 8));
         assert_eq!(status.advertised_address, accepts_inbound.then_some(create_address(8)));
+
+        network.nodes[index].accepts_inbound = !accepts_inbound;
+        network.run_for_s(1000);
+        assert_eq!(get_status(&network, index).is_dialable, Some(!accepts_inbound));
     }
 }
 

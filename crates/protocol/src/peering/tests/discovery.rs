@@ -202,3 +202,23 @@ fn saved_book_replaces_a_seed_that_is_gone() {
     network.run_for_s(2);
     assert_eq!(network.nodes[second_run].peering.get_outbound_count(), 10);
 }
+
+#[test]
+fn wrong_seed_address_does_not_disable_the_book_and_is_resolved_again() {
+    for wrong_address in ["0.0.0.0:7000", "127.0.0.1:7000", "192.168.1.1:7000"] {
+        let mut network = create_settled_network(30);
+        let mut saved_book = Vec::new();
+        for seed in [create_address(0), wrong_address.parse().unwrap(), wrong_address.parse().unwrap()] {
+            let address = create_address(network.nodes.len());
+            let index =
+                network.add_custom_node(address, vec![seed], &saved_book, |config| config.listen = None);
+            network.run_for_s(10);
+            assert!(network.nodes[index].peering.get_outbound_count() >= 10, "{seed}");
+            saved_book.clone_from(&network.nodes[index].saved_book);
+        }
+        assert!(network.nodes[32].peering.get_status().last_seed_error.is_some());
+        network.nodes[32].seeds = vec![create_address(0)];
+        network.run_for_s(40);
+        assert_eq!(network.nodes[32].peering.get_status().last_seed_error, None);
+    }
+}

@@ -174,10 +174,9 @@ impl Network {
     }
 
     fn execute_action(&mut self, index: usize, action: Action) {
-        let now = self.get_now();
         let node = &mut self.nodes[index];
         match action {
-            Action::ResolveSeeds => node.peering.handle_seeds(now, node.seeds.clone()),
+            Action::ResolveSeeds => node.peering.handle_seeds(node.seeds.clone().into()),
             Action::Run(Job::SaveAddressBook(bytes)) => node.saved_book = bytes,
             Action::Dial(address) => {
                 node.dialed.push(address);

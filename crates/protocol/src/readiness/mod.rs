@@ -5,13 +5,15 @@
 //! delays readiness, so the latest of three is used: the local clock, the median of the peers' clocks, and
 //! the newest certified timestamp.
 
-use std::collections::BTreeMap;
-use std::net::IpAddr;
+mod clocks;
+
 use std::time::Duration;
 
+pub(crate) use self::clocks::get_clock_report_interval;
+use self::clocks::{PeerClocks, Sample, SampleWindow, compute_origin_unix_ms};
 use crate::context::Context;
 use crate::ids::Now;
-use crate::peering::{PeerInfo, Scope, Subnet};
+use crate::peering::PeerInfo;
 use crate::transfer::Peer;
 
 /// A ready node is at most this many blocks behind the true tip.
@@ -20,38 +22,18 @@ const MAX_LAG_BLOCKS: u64 = 20;
 /// The error, in block intervals, up to which a clock counts as correct.
 const CLOCK_ALLOWANCE_BLOCKS: u64 = 5;
 
-/// Samples outlive their connections, because a third of liars is often a majority of ten peers.
-const MAX_SAMPLE_COUNT: usize = 256;
-
-/// Bounds the drift of the monotonic clock that a sample accumulates: 0.4 s at 100 ppm.
-const MAX_SAMPLE_AGE: Duration = Duration::from_secs(3600);
-
-/// The longest wait, from the first clock sample, for the other peers of a node that has just started.
+/// The longest wait, from the first clock sample, for the other peers of a node that has just started or reconnected.
 const FIRST_PEERS_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// The owner of one clock sample.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Voter {
-    Subnet(Subnet),
-    /// A loopback or private host, since a whole local network is often one subnet.
-    Host(IpAddr),
-}
-
-#[derive(Clone, Copy, Debug)]
-struct ClockSample {
-    origin_unix_ms: i128,
-    observed_at: Duration,
-    is_outbound: bool,
-}
-
 /// The clock evidence that a node has collected.
-///
-/// Each clock is stored as its reading at monotonic time zero, which no jump of the local clock changes.
 #[derive(Debug)]
 pub(crate) struct Readiness {
     block_interval_ms: u64,
-    samples: BTreeMap<Voter, ClockSample>,
-    certified_origin_unix_ms: Option<i128>,
+    peer_clocks: PeerClocks,
+    /// The timestamps of the latest tips.
+    certified: SampleWindow,
+    /// Whether the latest of them was ahead of the local clock and of the peers' median when it arrived.
+    is_tip_in_future: bool,
     /// Until this time, the median may be that of the few peers that answered first. Liars can always be those.
     first_peers_deadline: Option<Duration>,
 }
@@ -60,40 +42,25 @@ impl Readiness {
     pub(crate) fn new(block_interval_ms: u64) -> Self {
         Self {
             block_interval_ms: block_interval_ms.max(1),
-            samples: BTreeMap::new(),
-            certified_origin_unix_ms: None,
+            peer_clocks: PeerClocks::new(block_interval_ms),
+            certified: SampleWindow::default(),
+            is_tip_in_future: false,
             first_peers_deadline: None,
         }
     }
 
     pub(crate) fn observe_peer_clock(&mut self, now: Now, peer: &PeerInfo, clock_unix_ms: u64) {
-        let voter = match Scope::from_ip(peer.address.ip()) {
-            Some(Scope::Public) => Voter::Subnet(peer.subnet),
-            _ => Voter::Host(peer.address.ip()),
-        };
-        let is_outbound =
-            peer.is_outbound || self.samples.get(&voter).is_some_and(|sample| sample.is_outbound);
-        let origin_unix_ms = compute_origin_unix_ms(now, clock_unix_ms);
-        self.samples.insert(voter, ClockSample { origin_unix_ms, observed_at: now.monotonic, is_outbound });
-        if self.samples.len() > MAX_SAMPLE_COUNT {
-            // Anyone can connect, so inbound peers do not displace the peers that this node chose.
-            let evicted = self
-                .samples
-                .iter()
-                .min_by_key(|(_, sample)| (sample.is_outbound && sample.is_current(now), sample.observed_at));
-            let evicted = *evicted.expect("the map is not empty").0;
-            self.samples.remove(&evicted);
+        if self.peer_clocks.iter_origins(now).next().is_none() {
+            self.first_peers_deadline = Some(now.monotonic + FIRST_PEERS_TIMEOUT);
         }
+        self.peer_clocks.observe_clock(now, peer, clock_unix_ms);
     }
 
     /// Keeps a node that has just started from being ready until its first peers have announced their tips, and
     /// it has fetched those. One honest peer among them then corrects a slow clock by a certified timestamp.
     pub(crate) fn poll(&mut self, context: &Context) {
         let now = context.get_time();
-        if self.samples.is_empty() {
-            return;
-        }
-        let deadline = self.first_peers_deadline.get_or_insert(now + FIRST_PEERS_TIMEOUT);
+        let Some(deadline) = &mut self.first_peers_deadline else { return };
         let max_next_height = context.local.get_next_height() + MAX_LAG_BLOCKS - CLOCK_ALLOWANCE_BLOCKS;
         let is_pending =
             |peer: &Peer| peer.announcement.clock_unix_ms == 0 || peer.get_next_height() > max_next_height;
@@ -105,9 +72,17 @@ impl Readiness {
         }
     }
 
+    /// A future timestamp counts only until the next tip, which shows whether the other clocks are still behind.
     pub(crate) fn observe_certified_timestamp(&mut self, now: Now, timestamp_ms: u64) {
-        let origin_unix_ms = Some(compute_origin_unix_ms(now, timestamp_ms));
-        self.certified_origin_unix_ms = self.certified_origin_unix_ms.max(origin_unix_ms);
+        if self.certified.0.back().is_some_and(|latest| latest.unix_ms >= timestamp_ms) {
+            return;
+        }
+        let sample = Sample { unix_ms: timestamp_ms, observed_at: now };
+        self.certified.push(sample, self.is_tip_in_future);
+        let is_behind =
+            |origin_unix_ms| origin_unix_ms + self.get_allowance_ms() < sample.get_origin_unix_ms();
+        self.is_tip_in_future = is_behind(compute_origin_unix_ms(now, now.unix_ms))
+            && self.peer_clocks.compute_median_origin(now).is_none_or(is_behind);
     }
 
     /// Returns the reason if the node is not ready.
@@ -134,8 +109,9 @@ impl Readiness {
         let compute_age_ms =
             |origin_unix_ms: i128| origin_unix_ms - compute_origin_unix_ms(now, timestamp_ms);
         let local_age_ms = i128::from(now.unix_ms) - i128::from(timestamp_ms);
-        let peer_age_ms = self.compute_peer_median(now).map(compute_age_ms);
-        let certified_age_ms = self.certified_origin_unix_ms.map(compute_age_ms);
+        let peer_age_ms = self.peer_clocks.compute_median_origin(now).map(compute_age_ms);
+        let certified_age_ms =
+            self.certified.0.iter().map(Sample::get_origin_unix_ms).max().map(compute_age_ms);
         let age_ms =
             peer_age_ms.max(certified_age_ms).map_or(local_age_ms, |age_ms| age_ms.max(local_age_ms));
         let interval_ms = i128::from(self.block_interval_ms);
@@ -151,7 +127,7 @@ impl Readiness {
             };
         }
 
-        let allowance_ms = i128::from(CLOCK_ALLOWANCE_BLOCKS) * interval_ms;
+        let allowance_ms = self.get_allowance_ms();
         let clock_note = match peer_age_ms.map(|peer_age_ms| local_age_ms - peer_age_ms) {
             Some(skew_ms) if skew_ms.abs() > allowance_ms => {
                 let direction = if skew_ms > 0 { "ahead of" } else { "behind" };
@@ -172,24 +148,9 @@ impl Readiness {
         Err(format!("delivered block {height} is {age} old, over the limit of {max_age}{clock_note}"))
     }
 
-    /// Of two middle samples this takes the later one, which is the safe direction.
-    fn compute_peer_median(&self, now: Now) -> Option<i128> {
-        let samples = self.samples.values().filter(|sample| sample.is_current(now));
-        let mut origins: Vec<i128> = samples.map(|sample| sample.origin_unix_ms).collect();
-        let middle = origins.len() / 2;
-        (!origins.is_empty()).then(|| *origins.select_nth_unstable(middle).1)
+    fn get_allowance_ms(&self) -> i128 {
+        i128::from(CLOCK_ALLOWANCE_BLOCKS) * i128::from(self.block_interval_ms)
     }
-}
-
-impl ClockSample {
-    fn is_current(&self, now: Now) -> bool {
-        now.monotonic <= self.observed_at + MAX_SAMPLE_AGE
-    }
-}
-
-/// Returns what a clock that reads `unix_ms` at `now` read at monotonic time zero.
-fn compute_origin_unix_ms(now: Now, unix_ms: u64) -> i128 {
-    i128::from(unix_ms) - now.monotonic.as_millis() as i128
 }
 
 fn format_seconds(duration_ms: i128) -> String {
@@ -202,6 +163,7 @@ mod tests {
 
     use super::*;
     use crate::ids::PeerKey;
+    use crate::peering::Subnet;
 
     const INTERVAL_MS: u64 = 1000;
     const TRUE_TIME_MS: u64 = 1_000_000_000;
@@ -226,7 +188,7 @@ mod tests {
         let mut readiness = Readiness::new(INTERVAL_MS);
         (0..6).for_each(|subnet| observe_clock(&mut readiness, subnet, 1, true, TRUE_TIME_MS));
         (0..300).for_each(|host| observe_clock(&mut readiness, 6 + host % 3, host, true, liar_clock_unix_ms));
-        readiness
+        Readiness { first_peers_deadline: None, ..readiness }
     }
 
     fn check_age(readiness: &Readiness, now: Now, age_ms: u64) -> Result<(), String> {
@@ -287,7 +249,7 @@ mod tests {
     fn inbound_flood_is_bounded_and_keeps_outbound_samples() {
         let mut readiness = create_readiness(TRUE_TIME_MS);
         (100..1000).for_each(|subnet| observe_clock(&mut readiness, subnet, 1, false, TRUE_TIME_MS));
-        assert_eq!(readiness.samples.len(), MAX_SAMPLE_COUNT);
-        assert_eq!(readiness.samples.values().filter(|sample| sample.is_outbound).count(), 9);
+        assert_eq!(readiness.peer_clocks.votes.len(), clocks::MAX_VOTE_COUNT);
+        assert_eq!(readiness.peer_clocks.votes.values().filter(|vote| vote.is_outbound).count(), 9);
     }
 }

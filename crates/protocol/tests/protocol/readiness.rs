@@ -1,0 +1,159 @@
+//! Readiness returns after a clock fault has ended, and no clock fault makes a stale tip ready.
+
+use std::time::Duration;
+
+use crate::common::*;
+use cistern_protocol::*;
+use rangemap::RangeSet;
+
+const INTERVAL_MS: u64 = 5000;
+const HOUR_MS: u64 = 3_600_000;
+
+/// A node that holds every block up to its tip, and one peer with a correct clock.
+struct Follower {
+    node: Protocol,
+    /// The node's clocks.
+    now: Now,
+    true_unix_ms: u64,
+    height: u64,
+}
+
+impl Follower {
+    fn new(clock_lag_ms: u64) -> Self {
+        let true_unix_ms = 100 * HOUR_MS;
+        let now = Now { monotonic: Duration::ZERO, unix_ms: true_unix_ms - clock_lag_ms };
+        let config = Config { block_interval_ms: INTERVAL_MS, ..create_config() };
+        let mut node = Protocol::new(now, config, StoredState::default());
+        list_handshake_events(true).into_iter().for_each(|event| node.handle_event(now, event));
+        let mut follower = Self { node, now, true_unix_ms, height: 0 };
+        follower.follow_chain(10);
+        assert!(follower.is_ready());
+        follower
+    }
+
+    fn advance_time(&mut self, duration_ms: u64) {
+        self.true_unix_ms += duration_ms;
+        self.now.unix_ms += duration_ms;
+        self.now.monotonic += Duration::from_millis(duration_ms);
+    }
+
+    fn receive_clock(&mut self, peer_index: u8, clock_unix_ms: u64) {
+        let announcement = Announcement { clock_unix_ms, ..Announcement::default() };
+        self.node.handle_event(self.now, receive_announcement(peer_index, announcement));
+    }
+
+    fn receive_block(&mut self, timestamp_ms: u64) {
+        self.height += 1;
+        let tip = Some(Tip { height: self.height, id: BLOCK_ID, timestamp_ms });
+        let inventory =
+            Inventory { raw_heights: RangeSet::from_iter([0..self.height + 1; 1]), ..Inventory::default() };
+        for outcome in
+            [Outcome::ChainChanged { tip, sealed: Vec::new() }, Outcome::InventoryChanged(inventory)]
+        {
+            self.node.handle_event(self.now, Event::Outcome(outcome));
+        }
+    }
+
+    fn follow_chain(&mut self, block_count: u64) {
+        for _ in 0..block_count {
+            self.advance_time(INTERVAL_MS);
+            self.receive_clock(1, self.true_unix_ms);
+            self.receive_block(self.true_unix_ms);
+        }
+    }
+
+    /// Adds the clock samples of 20 other hosts, which then disconnect.
+    fn add_former_peers(&mut self) {
+        for index in 2..22 {
+            for mut event in list_peer_handshake_events(index, true) {
+                if let Event::Connected { address, .. } = &mut event {
+                    address.set_ip([127, 0, 0, index].into());
+                }
+                self.node.handle_event(self.now, event);
+            }
+            self.receive_clock(index, self.true_unix_ms);
+            self.node.handle_event(self.now, Event::Disconnected(ConnectionId(index.into())));
+        }
+    }
+
+    fn is_ready(&self) -> bool {
+        self.node.get_status(self.now).ready
+    }
+
+    fn assert_ready_until_tip_is_stale(&mut self) {
+        assert_eq!(self.node.get_status(self.now).not_ready_reason, None);
+        self.advance_time(16 * INTERVAL_MS);
+        assert!(!self.is_ready());
+    }
+}
+
+#[test]
+fn fast_monotonic_clock_does_not_end_readiness() {
+    let mut follower = Follower::new(0);
+    follower.add_former_peers();
+    for index in 0..1000 {
+        follower.now.monotonic += Duration::from_millis(INTERVAL_MS / 10);
+        follower.follow_chain(1);
+        assert!(follower.is_ready(), "{index}");
+    }
+    follower.assert_ready_until_tip_is_stale();
+}
+
+#[test]
+fn readiness_returns_after_a_jump_of_the_monotonic_clock() {
+    let mut follower = Follower::new(0);
+    follower.add_former_peers();
+    follower.now.monotonic += Duration::from_secs(600);
+    follower.follow_chain(5);
+    follower.assert_ready_until_tip_is_stale();
+}
+
+#[test]
+fn readiness_returns_with_the_first_current_block_after_future_timestamps() {
+    let mut follower = Follower::new(0);
+    (1..=100).for_each(|index| follower.receive_block(follower.true_unix_ms + index * INTERVAL_MS));
+    follower.advance_time(100 * INTERVAL_MS);
+    follower.follow_chain(1);
+    follower.assert_ready_until_tip_is_stale();
+}
+
+#[test]
+fn readiness_returns_after_one_future_clock_of_the_only_peer() {
+    let mut follower = Follower::new(0);
+    follower.receive_clock(1, u64::MAX);
+    follower.follow_chain(20);
+    follower.assert_ready_until_tip_is_stale();
+}
+
+#[test]
+fn messages_that_were_buffered_during_a_pause_do_not_make_a_slow_node_ready() {
+    for (clock_lag_ms, step_ms, block_count) in [(HOUR_MS, 0, 10), (0, HOUR_MS, 2)] {
+        let mut follower = Follower::new(clock_lag_ms);
+        let pause_unix_ms = follower.true_unix_ms;
+        follower.advance_time(100 * INTERVAL_MS);
+        follower.now.unix_ms -= step_ms;
+        for index in 1..=block_count {
+            follower.receive_clock(1, pause_unix_ms + index * INTERVAL_MS);
+            follower.receive_block(pause_unix_ms + index * INTERVAL_MS);
+            assert!(!follower.is_ready());
+        }
+        follower.advance_time(INTERVAL_MS);
+        assert!(!follower.is_ready());
+    }
+}
+
+#[test]
+fn clock_is_announced_periodically_while_the_holdings_do_not_change() {
+    let mut follower = Follower::new(0);
+    let mut announced_unix_ms = 0;
+    for _ in 0..100 {
+        follower.advance_time(INTERVAL_MS);
+        follower.receive_clock(1, follower.true_unix_ms);
+        while let Some(action) = follower.node.poll_action(follower.now) {
+            if let Action::Send { message: Message::Control(Control::Announce(sent)), .. } = action {
+                announced_unix_ms = sent.clock_unix_ms;
+            }
+        }
+        assert!(follower.now.unix_ms - announced_unix_ms <= 15 * INTERVAL_MS);
+    }
+}
