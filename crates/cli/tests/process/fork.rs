@@ -117,7 +117,13 @@ fn halt_persists_when_no_byte_can_be_written() {
     command.arg(node_command.get_program()).args(node_command.get_args()).env_remove("RUST_LOG");
     let mut node = RunningNode::start(command);
     node.set_soft_limit(Resource::Fsize, Some(0));
-    let _stream = send_records(&node, &fork.encode_records(9..10));
+    workspace.write_file("input", fork.encode_records(0..40));
+    run_expecting(
+        &mut workspace.create_command("import input --genesis genesis.toml --data-dir peer"),
+        0,
+        "",
+    );
+    let _peer = start_node(&workspace, &format!("--data-dir peer --peer {}", node.listen_address));
     assert_eq!(node.wait_for_exit(), Some(2));
     assert_halted_until_cleared(&workspace);
 }
