@@ -53,11 +53,11 @@ pub(crate) struct NodeOptions {
     #[arg(long, num_args = 0..=1, require_equals = true, default_missing_value = "true", value_name = "BOOL")]
     full_rebuild: Option<bool>,
 
-    /// Write the block stream to a file, which is continued after its last valid record, or to `-`
+    /// Write the block stream to a file, which is verified, repaired and continued, or to `-`
     #[arg(long, value_name = "FILE")]
     output: Option<PathBuf>,
 
-    /// The first height to write to `-` or to an empty file [default: 0]
+    /// The first height that the output must hold [default: 0, or the start of a file that this node wrote]
     #[arg(long, value_name = "HEIGHT")]
     pub(crate) from_height: Option<u64>,
 

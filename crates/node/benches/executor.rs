@@ -169,7 +169,10 @@ fn measure_rebuild(archive: &Archive) {
         let config =
             OutputConfig { target: OutputTarget::Path(directory.path().join(target)), from_height: None };
         let (executor, outcomes) = start_executor(&archive.genesis, &store, &pool);
-        executor.add_stream(StreamId::OUTPUT, open_output(&config, &archive.genesis, &store).unwrap().0);
+        executor.add_stream(
+            StreamId::OUTPUT,
+            open_output(&config, u64::MAX, &archive.genesis, &store).unwrap().0,
+        );
         measure_run(&format!("rebuild to {target}"), archive.byte_count, || {
             run_rebuild(&executor, &outcomes, &store, epochs);
             executor.shutdown();
@@ -190,6 +193,7 @@ fn run_rebuild(
     let wait_for_counts = |pending_counts: &mut [usize; 2], limits: [usize; 2]| {
         while pending_counts[0] > limits[0] || pending_counts[1] > limits[1] {
             match outcomes.recv().unwrap() {
+                Outcome::OutputChecked(_) => {}
                 Outcome::Decoded { .. } | Outcome::DecoderOpened { result: Ok(_), .. } => {
                     pending_counts[0] -= 1
                 }
@@ -232,16 +236,27 @@ fn measure_resume(archive: &Archive) {
         OutputConfig { target: OutputTarget::Path(directory.path().join("output")), from_height: None };
     let epochs = plan_droplets(archive, &store, &pool);
     let (executor, outcomes) = start_executor(&archive.genesis, &store, &pool);
-    executor.add_stream(StreamId::OUTPUT, open_output(&config, &archive.genesis, &store).unwrap().0);
+    executor
+        .add_stream(StreamId::OUTPUT, open_output(&config, u64::MAX, &archive.genesis, &store).unwrap().0);
     run_rebuild(&executor, &outcomes, &store, epochs);
     executor.shutdown();
-    let new_store = Store::open(directory.path().join("new"), &archive.genesis).unwrap();
-    for (name, store) in
-        [("resume from a checkpoint", &*store), ("resume with no checkpoint", &new_store)].repeat(RUN_COUNT)
+    drop(executor);
+    for (name, is_modified) in
+        [("resume from a checkpoint", false), ("resume a modified file", true)].repeat(RUN_COUNT)
     {
+        if is_modified {
+            let file = std::fs::File::open(directory.path().join("output")).unwrap();
+            file.set_modified(std::time::SystemTime::now()).unwrap();
+        }
+        let (executor, outcomes) = start_executor(&archive.genesis, &store, &pool);
         measure_run(name, archive.byte_count, || {
-            assert_eq!(open_output(&config, &archive.genesis, store).unwrap().1, BLOCK_COUNT - 1);
+            let (sink, _) = open_output(&config, u64::MAX, &archive.genesis, &store).unwrap();
+            executor.add_stream(StreamId::OUTPUT, sink);
+            outcomes.iter().find(
+                |outcome| matches!(outcome, Outcome::OutputChecked(needs) if needs.unverified_bytes == 0),
+            );
         });
+        executor.shutdown();
     }
 }
 

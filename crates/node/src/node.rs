@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use cistern_code::{BufferPool, CodingError};
-use cistern_protocol::{Event, Protocol, StreamId};
+use cistern_protocol::{Event, Outcome, Protocol, StreamId};
 use cistern_store::{Store, StoreError, StoreOptions};
 use tokio::sync::mpsc;
 use tokio::task::{JoinError, JoinHandle, coop, spawn_blocking};
@@ -106,8 +106,11 @@ fn create_components(config: NodeConfig, hooks: NodeHooks) -> Result<Components,
     let pool = BufferPool::with_epoch_bytes(config.genesis.coding.epoch_bytes);
     let transport = config.bind_transport(secret_key, socket_limits, hooks.connection_hook, pool.clone())?;
     let listen_address = transport.get_listen_address();
-    let output =
-        config.output.as_ref().map(|output| open_output(output, &config.genesis, &store)).transpose()?;
+    let output = config
+        .output
+        .as_ref()
+        .map(|output| open_output(output, config.get_sync_heights().end, &config.genesis, &store))
+        .transpose()?;
 
     let decode_budget_bytes = config.get_decode_budget_bytes();
     let options = ExecutorOptions { decode_budget_bytes, scratch_directory: config.data_directory.clone() };
@@ -119,10 +122,11 @@ fn create_components(config: NodeConfig, hooks: NodeHooks) -> Result<Components,
     let protocol_config = config.create_protocol_config(secret_key, listen_address, socket_limits);
     let now = read_clocks(hooks.clock_offset_ms);
     let mut protocol = Protocol::new(now, protocol_config, stored);
-    if let Some((sink, first_height)) = output {
-        let heights = first_height..config.get_sync_heights().end.max(first_height);
+    if let Some((sink, needs)) = output {
+        let heights = needs.heights.clone();
         executor.add_stream(StreamId::OUTPUT, sink);
         protocol.handle_event(now, Event::StreamOpened { stream: StreamId::OUTPUT, heights });
+        protocol.handle_event(now, Event::Outcome(Outcome::OutputChecked(needs)));
     }
 
     let max_stream_count = config.get_max_stream_count();

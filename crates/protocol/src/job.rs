@@ -180,6 +180,8 @@ pub enum Outcome {
     SliceStored { epoch: u64, result: Result<(), LocalError> },
     /// Answers [`Job::Deliver`]. All blocks below `next_height` were written, also if `result` is an error.
     Delivered { stream: StreamId, next_height: u64, result: Result<(), LocalError> },
+    /// The output file has new needs. During a delivery, this precedes [`Outcome::Delivered`].
+    OutputChecked(OutputNeeds),
     /// Answers [`Job::Read`].
     Read(ReadOutcome),
     /// Answers [`Job::LoadSymbolSize`] with the symbol size in bytes.
@@ -238,4 +240,13 @@ pub enum JobError {
     Conflict(String),
     /// The response may be correct.
     Local(LocalError),
+}
+
+/// What the node's own output needs next.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct OutputNeeds {
+    /// The blocks to deliver. All earlier ones are verified in the output. It is empty while a file is scanned.
+    pub heights: Range<u64>,
+    /// The bytes of an existing file that await verification or repair.
+    pub unverified_bytes: u64,
 }

@@ -37,7 +37,9 @@ pub use durability::challenge::ChallengeProgress;
 pub use durability::coverage;
 pub use event::{Action, Event};
 pub use ids::{ConnectionId, Now, PeerKey, RequestId, StreamId};
-pub use job::{BlockOrigin, Inventory, Job, JobError, LocalError, OpenedDecoder, Outcome, Sample};
+pub use job::{
+    BlockOrigin, Inventory, Job, JobError, LocalError, OpenedDecoder, Outcome, OutputNeeds, Sample,
+};
 pub use manifests::{CopyId, MAX_SLICE_REDRAW_COUNT, ManifestJob, ManifestOutcome, ManifestSignature};
 pub use message::*;
 pub use protocol::{Protocol, SliceOffers};

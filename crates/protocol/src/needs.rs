@@ -49,7 +49,9 @@ impl Needs {
         slices: &SliceKeeper,
         deferred_epochs: &RangeSet<u64>,
     ) {
-        let store_epochs = iter_store_epochs(context, rebuild, deferred_epochs);
+        // An epoch that the output turns out to need would be fetched twice.
+        let store_epochs = iter_store_epochs(context, rebuild, deferred_epochs)
+            .filter(|&epoch| !streams.is_epoch_unscanned(&context.local, epoch));
         let Admission { whole_epochs, read_ranges } =
             admit_epochs(context, streams, rebuild, slices, store_epochs);
         (self.coded_epochs, self.raw_epochs, self.read_ranges) = (Vec::new(), Vec::new(), read_ranges);

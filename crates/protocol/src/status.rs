@@ -62,6 +62,9 @@ pub struct Status {
     pub remaining_bytes: u64,
     /// The bytes that passed verification since the node started.
     pub verified_bytes: u64,
+    /// The bytes of an existing output file that await verification or repair.
+    #[serde(default)]
+    pub unverified_output_bytes: u64,
     /// The latest fault of this host, while it lasts.
     pub local_error: Option<String>,
     /// Audit and repair.

@@ -8,7 +8,7 @@ use crate::availability::{FetchState, UnavailableWatch};
 use crate::context::Context;
 use crate::event::Action;
 use crate::ids::StreamId;
-use crate::job::{BlockOrigin, Job, LocalError};
+use crate::job::{BlockOrigin, Job, LocalError, OutputNeeds};
 use crate::local::LocalChain;
 use crate::reads::Reads;
 use crate::rebuild::{MAX_OPEN_EPOCHS, Rebuild};
@@ -41,6 +41,7 @@ struct Stream {
     heights: Range<u64>,
     /// The start time and the origin of the delivery under way.
     delivery: Option<(Duration, BlockOrigin)>,
+    unverified_bytes: u64,
     slow_epoch: Option<u64>,
     unreadable_epoch: Option<u64>,
     retry_at: Duration,
@@ -109,6 +110,24 @@ impl Streams {
     /// The heights that the node's own output still needs, if it has one.
     pub(crate) fn get_output_heights(&self) -> Option<Range<u64>> {
         self.0.get(&StreamId::OUTPUT).map(|stream| stream.heights.clone())
+    }
+
+    pub(crate) fn set_output_needs(&mut self, needs: OutputNeeds) {
+        if let Some(stream) = self.0.get_mut(&StreamId::OUTPUT) {
+            (stream.heights, stream.unverified_bytes) = (needs.heights, needs.unverified_bytes);
+        }
+    }
+
+    pub(crate) fn get_unverified_output_bytes(&self) -> u64 {
+        self.0.get(&StreamId::OUTPUT).map_or(0, |stream| stream.unverified_bytes)
+    }
+
+    /// Whether the scan of the output file has yet to show if it needs `epoch`.
+    pub(crate) fn is_epoch_unscanned(&self, local: &LocalChain, epoch: u64) -> bool {
+        self.get_unverified_output_bytes() > 0
+            && self
+                .get_output_heights()
+                .is_some_and(|heights| heights.is_empty() && epoch >= local.find_epoch(heights.start))
     }
 
     pub(crate) fn get_unavailable_output_height(&self) -> Option<u64> {

@@ -91,7 +91,11 @@ fn describe_progress(status: &Status) -> Progress {
         format_height(status.delivered_height),
         format_height(status.header_height),
     );
-    if status.remaining_bytes == 0 || status.unavailable_height.is_some() || status.local_error.is_some() {
+    if status.remaining_bytes == 0
+        || status.unverified_output_bytes > 0
+        || status.unavailable_height.is_some()
+        || status.local_error.is_some()
+    {
         detail = format!("{detail}; {}", explain_not_ready(status));
     }
     Progress {
@@ -143,16 +147,19 @@ impl Monitor {
     }
 
     fn has_reached_goal(&self, status: &Status) -> bool {
-        let has_all_slices = status.missing_slice_count == 0;
+        let is_complete = status.missing_slice_count == 0 && status.unverified_output_bytes == 0;
         match self.until_height {
-            None => status.ready && has_all_slices,
-            Some(_) => status.delivered_height.min(status.held_height) >= self.until_height && has_all_slices,
+            None => status.ready && is_complete,
+            Some(_) => status.delivered_height.min(status.held_height) >= self.until_height && is_complete,
         }
     }
 
     /// New blocks keep arriving on a live chain, so they count only if they can bring the goal closer.
     fn has_progressed(&self, status: &Status) -> bool {
         let previous = &self.previous_status;
+        if status.unverified_output_bytes < previous.unverified_output_bytes {
+            return true;
+        }
         if self.until_height.is_none() && is_following_tip(previous) && is_following_tip(status) {
             return false;
         }

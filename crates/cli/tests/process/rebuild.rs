@@ -2,7 +2,7 @@
 
 use rustix::process::Signal;
 
-use crate::support::{RunningNode, Workspace, run_expecting};
+use crate::support::{RunningNode, TestChain, Workspace, run_expecting};
 
 const BLOCK_COUNT: u64 = 150;
 
@@ -92,4 +92,63 @@ fn signal_stops_a_rebuild_whose_consumer_does_not_read() {
     std::io::Read::read_exact(&mut reader, &mut [0]).unwrap();
     assert_eq!(rebuild.stop(Signal::TERM), Some(1));
     assert!(rebuild.read_log().contains("the same command resumes it"));
+}
+
+#[test]
+fn records_past_the_certified_tip_keep_the_output_incomplete() {
+    let workspace = Workspace::new(BLOCK_COUNT + 5);
+    let (seed, content) = (start_seed(&workspace), workspace.chain.encode_records(0..BLOCK_COUNT + 5));
+    workspace.write_file("out", &content);
+    let arguments = format!("node --data-dir data --output out --peer {}", seed.listen_address);
+    let node = RunningNode::start(workspace.create_node_command(&arguments));
+    let status =
+        node.wait_for_status(|status| status["delivered_height"] == 149 && status["held_height"] == 149);
+    assert!(
+        status["not_ready_reason"].to_string().contains("from height 150 on, are not verified"),
+        "{status}"
+    );
+    drop(node);
+    for flags in ["", "--until-height 20"] {
+        run_rebuild(&workspace, &seed, &format!("--output out --timeout-s 1 {flags}"), 3, "are not verified");
+    }
+    assert!(workspace.read_file("out") == content);
+}
+
+#[test]
+fn false_body_is_kept_without_peers_and_repaired_with_them() {
+    let workspace = Workspace::new(BLOCK_COUNT);
+    let stream = workspace.chain.encode_records(0..BLOCK_COUNT);
+    workspace.write_file("out", &stream);
+    run_expecting(&mut workspace.create_command("import --genesis genesis.toml --data-dir data out"), 0, "");
+    let mut content = stream.clone();
+    [100_000, 300_000, stream.len() - 1].iter().for_each(|&offset| content[offset] ^= 1);
+    workspace.write_file("out", &content);
+    let arguments = "rebuild --data-dir data --output out --until-height 149 --timeout-s 1";
+    run_expecting(&mut workspace.create_node_command(arguments), 3, "");
+    assert!(workspace.read_file("out") == content);
+    run_rebuild(&workspace, &start_seed(&workspace), "--output out --timeout-s 60", 0, "");
+    assert!(workspace.read_file("out") == stream);
+}
+
+#[test]
+fn file_of_another_chain_or_without_the_requested_heights_is_refused() {
+    let workspace = Workspace::new(BLOCK_COUNT);
+    let seed = start_seed(&workspace);
+    for content in [TestChain::new(0, 100).encode_records(0..100), workspace.chain.encode_records(50..100)] {
+        workspace.write_file("out", &content);
+        run_rebuild(&workspace, &seed, "--output out --until-height 20 --timeout-s 60", 1, "left unchanged");
+        assert!(workspace.read_file("out") == content);
+    }
+}
+
+#[test]
+fn standard_output_that_appends_to_a_file_continues_it() {
+    let workspace = Workspace::new(BLOCK_COUNT);
+    let seed = start_seed(&workspace);
+    workspace.write_file("out", &workspace.chain.encode_records(0..20)[..500_000]);
+    let file = std::fs::File::options().append(true).open(workspace.get_path("out")).unwrap();
+    let arguments =
+        format!("rebuild --data-dir data --peer {} --output - --timeout-s 60", seed.listen_address);
+    run_expecting(workspace.create_node_command(&arguments).stdout(file), 0, "");
+    workspace.chain.assert_stream(&workspace.read_file("out"), 0..BLOCK_COUNT);
 }

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 
 use super::context::{Context, HostError};
 use super::decoding::DecodedSymbols;
-use super::output::{OutputPiece, OutputRecord, Sink, SinkError};
+use super::output::{OutputPiece, OutputRecord, ScanState, Sink, SinkError};
 use super::worker::Worker;
 
 /// How many headers are read at a time.
@@ -28,6 +28,9 @@ const MAX_COPIED_BYTES: usize = 4 << 20;
 
 /// How long a shutdown waits for a consumer that does not read.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// How often the scan of an output file looks for the headers that it awaits.
+const HEADER_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Where a delivery takes the bodies from.
 pub(super) enum BodySource {
@@ -44,7 +47,8 @@ pub(super) struct Stream {
     sink: Mutex<Sink>,
     /// Ends a write that waits for a channel's receiver.
     interrupt_sink: Box<dyn Fn() + Send + Sync>,
-    may_block_forever: bool,
+    /// A write to any other sink may block forever.
+    is_regular_file: bool,
     is_closed: AtomicBool,
 }
 
@@ -54,10 +58,36 @@ impl Stream {
             id,
             worker: Worker::new("output", 1),
             interrupt_sink: sink.create_interrupter(),
-            may_block_forever: !sink.is_regular_file(),
+            is_regular_file: sink.is_regular_file(),
             sink: Mutex::new(sink),
             is_closed: AtomicBool::new(false),
         }
+    }
+
+    /// Verifies the existing records of an output file as their headers arrive, and reports what it needs then.
+    pub(super) fn start_scan(self: Arc<Self>, context: &Arc<Context>) {
+        if !self.is_regular_file {
+            return;
+        }
+        let stream = Arc::clone(&self);
+        context.spawn_task(&self.worker, move |context| {
+            let is_open = || !stream.is_closed.load(Ordering::Relaxed);
+            let (mut sink, mut state) = (stream.sink.lock(), ScanState::Running);
+            while state != ScanState::Finished && is_open() {
+                let header_count = context.get_intact_next_height();
+                state = match sink.scan_records(context) {
+                    Ok(state) => state,
+                    Err(error) => return context.report_fatal(error.to_string()),
+                };
+                report_needs(context, &sink);
+                while state == ScanState::AwaitingHeaders
+                    && context.get_intact_next_height() == header_count
+                    && is_open()
+                {
+                    std::thread::sleep(HEADER_POLL_INTERVAL);
+                }
+            }
+        });
     }
 
     pub(super) fn deliver_blocks(
@@ -80,6 +110,11 @@ impl Stream {
                 }
             };
             let result = context.finish_job(result);
+            let mut sink = stream.sink.lock();
+            if next_height > heights.start {
+                sink.queue_checkpoint(context);
+            }
+            let next_height = report_needs(context, &sink).unwrap_or(next_height);
             context.report_outcome(Outcome::Delivered { stream: stream.id, next_height, result });
         });
     }
@@ -95,10 +130,12 @@ impl Stream {
         let (sender, receiver) = mpsc::channel();
         let stream = Arc::clone(&self);
         context.spawn_task(&self.worker, move |context| {
-            stream.sink.lock().finish(context);
+            if let Err(error) = stream.sink.lock().finish(context) {
+                context.report_fatal(error.to_string());
+            }
             _ = sender.send(());
         });
-        if !self.may_block_forever || receiver.recv_timeout(CLOSE_TIMEOUT).is_ok() {
+        if self.is_regular_file || receiver.recv_timeout(CLOSE_TIMEOUT).is_ok() {
             self.worker.join();
         }
     }
@@ -130,7 +167,7 @@ impl Stream {
                 context.genesis.ledger.write_record_prefix(header, certificate.as_ref(), &mut prefix);
                 let mut pieces = vec![Bytes::from(prefix).into()];
                 pieces.extend(source.read_body_pieces(context, header.height, sink.can_splice())?);
-                batch.push(OutputRecord { id: header.id, pieces });
+                batch.push(OutputRecord { pieces });
                 batch_bytes += header.body_length;
                 if batch_bytes < BATCH_BYTES && header.height + 1 < heights.end {
                     continue;
@@ -138,7 +175,7 @@ impl Stream {
                 if self.is_closed.load(Ordering::Relaxed) {
                     return Err(SinkError::Closed);
                 }
-                sink.write_records(context, std::mem::take(&mut batch), next_height)?;
+                sink.write_records(std::mem::take(&mut batch), next_height)?;
                 batch_bytes = 0;
             }
         }
@@ -167,6 +204,14 @@ fn copy_bodies(
         bodies.push_back(body);
     }
     Ok(bodies)
+}
+
+/// Reports the needs of an output file, and returns the first height among them.
+fn report_needs(context: &Context, sink: &Sink) -> Option<u64> {
+    let needs = sink.get_file_needs()?;
+    let next_height = needs.heights.start;
+    context.report_outcome(Outcome::OutputChecked(needs));
+    Some(next_height)
 }
 
 impl BodySource {

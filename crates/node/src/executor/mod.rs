@@ -157,9 +157,12 @@ impl Executor {
         });
     }
 
-    /// Names `sink` for later `Job::Deliver` jobs.
+    /// Names `sink` for later `Job::Deliver` jobs. An output file takes only the heights that its latest
+    /// [`Outcome::OutputChecked`] names.
     pub fn add_stream(&self, stream: StreamId, sink: Sink) {
-        self.streams.lock().insert(stream, Arc::new(Stream::new(stream, sink)));
+        let new_stream = Arc::new(Stream::new(stream, sink));
+        self.streams.lock().insert(stream, new_stream.clone());
+        new_stream.start_scan(&self.context);
     }
 
     /// Closes a stream's sink. A delivery that is under way ends early.

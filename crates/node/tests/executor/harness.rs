@@ -13,8 +13,8 @@ use cistern_code::{BufferPool, DropletId, EpochSummary};
 use cistern_ledger::Genesis;
 use cistern_node::executor::{Executor, ExecutorOptions, Report, SubmitError};
 use cistern_protocol::{
-    BlockOrigin, ConnectionId, Inventory, Job, JobError, LocalError, Outcome, Refusal, Request, RequestId,
-    SliceOffers, StreamId,
+    BlockOrigin, ConnectionId, Inventory, Job, JobError, LocalError, Outcome, OutputNeeds, Refusal, Request,
+    RequestId, SliceOffers, StreamId,
 };
 use cistern_store::file_system::{FileHandle, FileSystem, OpenMode, OsFileSystem};
 use cistern_store::{Store, StoreOptions};
@@ -83,6 +83,7 @@ pub struct Harness {
     pub inventory: Inventory,
     /// What peers offer at the next submission.
     pub offers: SliceOffers,
+    pub output_needs: Option<OutputNeeds>,
     pub fatal_errors: Vec<String>,
     pub directory: TempDir,
     pub scratch_directory: TempDir,
@@ -98,12 +99,9 @@ impl Harness {
         let store_options = StoreOptions { file_system: file_system.clone(), ..Default::default() };
         let store = Arc::new(Store::open_with(&directory, genesis, store_options).unwrap());
         let scratch_directory = TempDir::new().unwrap();
-        let options =
-            ExecutorOptions { decode_budget_bytes, scratch_directory: scratch_directory.path().into() };
-        let (sender, reports) = mpsc::channel();
-        let send_report = move |report| _ = sender.send(report);
         let pool = BufferPool::with_epoch_bytes(genesis.coding.epoch_bytes);
-        let executor = Executor::start(genesis.clone(), store.clone(), pool.clone(), options, send_report);
+        let (executor, reports) =
+            start_executor(genesis, &store, &pool, decode_budget_bytes, &scratch_directory);
         let (epochs, inventory, offers, fatal_errors) = Default::default();
         Self {
             executor,
@@ -115,6 +113,7 @@ impl Harness {
             epochs,
             inventory,
             offers,
+            output_needs: None,
             fatal_errors,
             directory,
             scratch_directory,
@@ -133,12 +132,25 @@ impl Harness {
         harness
     }
 
+    /// Replaces the executor by a new one on the same store, and returns the fatal errors of the old one.
+    pub fn restart_executor(&mut self, genesis: &Genesis) -> Vec<String> {
+        self.executor.shutdown();
+        while let Ok(report) = self.reports.try_recv() {
+            self.apply_report(report);
+        }
+        (self.executor, self.reports) =
+            start_executor(genesis, &self.store, &self.pool, u64::MAX, &self.scratch_directory);
+        self.output_needs = None;
+        std::mem::take(&mut self.fatal_errors)
+    }
+
     /// Returns the outcome of a job, and applies any other report.
     fn apply_report(&mut self, report: Report) -> Option<Outcome> {
         match report {
             Report::StoreDetached(error) => panic!("{error}"),
             Report::Fatal(cause) => self.fatal_errors.push(cause),
             Report::Halted(cause) => self.fatal_errors.push(cause.to_string()),
+            Report::Outcome(Outcome::OutputChecked(needs)) => self.output_needs = Some(needs),
             Report::Outcome(Outcome::InventoryChanged(inventory)) => self.inventory = inventory,
             Report::Outcome(Outcome::ChainChanged { tip, sealed }) => {
                 self.next_height = tip.map_or(0, |tip| tip.height + 1);
@@ -267,4 +279,18 @@ impl Drop for Harness {
 fn list_files(directory: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
     paths.flat_map(|path| if path.is_dir() { list_files(&path) } else { vec![path] }).collect()
+}
+
+fn start_executor(
+    genesis: &Genesis,
+    store: &Arc<Store>,
+    pool: &BufferPool,
+    decode_budget_bytes: u64,
+    scratch_directory: &TempDir,
+) -> (Executor, mpsc::Receiver<Report>) {
+    let options = ExecutorOptions { decode_budget_bytes, scratch_directory: scratch_directory.path().into() };
+    let (sender, reports) = mpsc::channel();
+    let send_report = move |report| _ = sender.send(report);
+    let executor = Executor::start(genesis.clone(), store.clone(), pool.clone(), options, send_report);
+    (executor, reports)
 }

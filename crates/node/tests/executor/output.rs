@@ -14,16 +14,16 @@ use crate::chain::{BLOCK_COUNT, Chain};
 use crate::harness::Harness;
 
 /// Makes `path` the output of `harness`, and returns its first height.
-pub fn add_output(
+fn add_output(
     harness: &Harness,
     chain: &Chain,
     path: &Path,
     from_height: Option<u64>,
 ) -> Result<u64, OutputError> {
     let config = OutputConfig { target: OutputTarget::Path(path.into()), from_height };
-    let (sink, first_height) = open_output(&config, &chain.genesis, &harness.store)?;
+    let (sink, needs) = open_output(&config, u64::MAX, &chain.genesis, &harness.store)?;
     harness.executor.add_stream(StreamId::OUTPUT, sink);
-    Ok(first_height)
+    Ok(needs.heights.start)
 }
 
 /// Makes a new FIFO the output, and runs `consume` with its path on another thread.

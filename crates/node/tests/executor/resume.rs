@@ -1,148 +1,266 @@
-//! Continuing an output file.
+//! Verifying, repairing and continuing an output file.
 
-use std::fs;
-use std::path::{Path, PathBuf};
+use std::fs::{self, File};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::time::SystemTime;
 
-use cistern_protocol::{BlockOrigin, StreamId};
+use cistern_node::executor::{OutputConfig, OutputTarget, open_output};
+use cistern_protocol::{BlockOrigin, OutputNeeds, StreamId};
 use tempfile::TempDir;
 
 use crate::chain::{BLOCK_COUNT, Chain};
 use crate::harness::Harness;
-use crate::output::add_output;
 
-fn create_output_path() -> (TempDir, PathBuf) {
-    let directory = TempDir::new().unwrap();
-    let path = directory.path().join("output.blocks");
-    (directory, path)
+struct OutputFixture {
+    chain: Chain,
+    harness: Harness,
+    path: PathBuf,
+    from_height: Option<u64>,
+    end_height: u64,
+    _directory: TempDir,
 }
 
-/// Returns the height at which `path` continues, and leaves it unlocked.
-fn find_next_height(
-    harness: &Harness,
-    chain: &Chain,
-    path: &Path,
-    from_height: Option<u64>,
-) -> Result<u64, String> {
-    let result = add_output(harness, chain, path, from_height);
-    harness.executor.remove_stream(StreamId::OUTPUT);
-    result.map_err(|error| error.to_string())
+impl OutputFixture {
+    fn new(chain: Chain, create_harness: impl FnOnce(&Chain) -> Harness) -> Self {
+        let (harness, directory) = (create_harness(&chain), TempDir::new().unwrap());
+        let path = directory.path().join("output.blocks");
+        Self { chain, harness, path, from_height: None, end_height: u64::MAX, _directory: directory }
+    }
+
+    fn with_blocks() -> Self {
+        Self::new(Chain::new(), Harness::with_blocks)
+    }
+
+    /// Creates a fixture whose node has written the first 61 blocks to the file.
+    fn with_own_file() -> Self {
+        let mut fixture = Self::with_blocks();
+        fixture.complete_file(61).unwrap();
+        fixture
+    }
+
+    fn get_offset(&self, height: u64) -> usize {
+        self.chain.encode_stream(0..height).len()
+    }
+
+    /// Returns the needs before the scan.
+    fn open_file(&mut self) -> Result<OutputNeeds, String> {
+        let config =
+            OutputConfig { target: OutputTarget::Path(self.path.clone()), from_height: self.from_height };
+        let (sink, needs) = open_output(&config, self.end_height, &self.chain.genesis, &self.harness.store)
+            .map_err(|error| error.to_string())?;
+        self.harness.executor.add_stream(StreamId::OUTPUT, sink);
+        Ok(needs)
+    }
+
+    /// Delivers what the open file needs below `end_height`, restarts the executor, and returns the deliveries.
+    fn deliver_needs(&mut self, end_height: u64) -> Result<Vec<Range<u64>>, String> {
+        let is_scanned = |needs: &OutputNeeds| !needs.heights.is_empty() || needs.unverified_bytes == 0;
+        let (harness, mut deliveries) = (&mut self.harness, Vec::new());
+        harness.wait_until(|harness| {
+            harness.output_needs.as_ref().is_some_and(is_scanned) || !harness.fatal_errors.is_empty()
+        });
+        while let Some(OutputNeeds { heights, .. }) = &harness.output_needs
+            && let heights = (heights.start..heights.end.min(end_height))
+            && !heights.is_empty()
+            && harness.fatal_errors.is_empty()
+        {
+            _ = harness.deliver_blocks(heights.clone(), BlockOrigin::Raw);
+            deliveries.push(heights);
+        }
+        harness.restart_executor(&self.chain.genesis).into_iter().next().map_or(Ok(deliveries), Err)
+    }
+
+    fn complete_file(&mut self, end_height: u64) -> Result<Vec<Range<u64>>, String> {
+        self.open_file()?;
+        self.deliver_needs(end_height)
+    }
+
+    /// Returns the delivered heights.
+    #[track_caller]
+    fn assert_completed(&mut self, content: &[u8], heights: Range<u64>) -> Vec<u64> {
+        fs::write(&self.path, content).unwrap();
+        let deliveries = self.complete_file(heights.end).unwrap();
+        self.chain.assert_stream(&fs::read(&self.path).unwrap(), heights);
+        deliveries.into_iter().flatten().collect()
+    }
+
+    /// The second attempt shows that a refusal does not make the file the node's own.
+    #[track_caller]
+    fn assert_refused(&mut self, content: &[u8], expected_cause: &str) {
+        fs::write(&self.path, content).unwrap();
+        for _ in 0..2 {
+            let message = self.complete_file(BLOCK_COUNT).unwrap_err();
+            assert!(message.contains(expected_cause), "{message}");
+            assert!(fs::read(&self.path).unwrap() == content, "the file changed: {message}");
+        }
+    }
 }
 
 #[test]
-fn torn_or_zero_filled_tail_is_cut_off_at_any_offset() {
-    let (chain, (_directory, path)) = (Chain::new(), create_output_path());
-    let harness = Harness::with_headers(&chain);
-    let stream = chain.encode_stream(0..61);
-    // Height 0 starts the file, 3 is empty, 9 has a certificate, and 59 is empty and has one.
-    for height in [0, 3, 9, 59] {
-        let (start, end) = (chain.encode_stream(0..height).len(), chain.encode_stream(0..height + 1).len());
-        for cut_offset in (start..end.min(start + 300)).step_by(7).chain([end - 3]) {
+fn own_torn_or_zero_filled_tail_is_continued_at_any_offset() {
+    let mut fixture = OutputFixture::with_own_file();
+    let stream = fixture.chain.encode_stream(0..21);
+    // Height 0 starts the file, 3 is empty, and 9 has a certificate.
+    for height in [0, 3, 9] {
+        let (start, end) = (fixture.get_offset(height), fixture.get_offset(height + 1));
+        for cut_offset in (start.max(60)..end.min(start + 320)).step_by(13).chain([end - 3]) {
             for zero_count in [0, 100_000] {
-                let damaged = [&stream[..cut_offset], &vec![0; zero_count][..]].concat();
-                if damaged.starts_with(&stream[..end]) {
-                    continue;
-                }
-                fs::write(&path, &damaged).unwrap();
-                let next_height = find_next_height(&harness, &chain, &path, None).unwrap();
-                let kept = fs::read(&path).unwrap();
-                // Zeros after a whole header are the valid record of an empty block with no certificate.
-                assert!(next_height == height || height == 59 && next_height == 60, "offset {cut_offset}");
-                chain.assert_stream(&kept, 0..next_height);
+                fixture.assert_completed(&[&stream[..cut_offset], &vec![0; zero_count]].concat(), 0..21);
             }
         }
     }
+    fixture.end_height = 5;
+    fixture.assert_completed(&stream[..fixture.get_offset(9) + 500], 0..9);
 }
 
 #[test]
-fn records_before_the_checkpoint_are_not_read_and_those_after_it_are_verified() {
-    let (chain, (_directory, path)) = (Chain::new(), create_output_path());
-    let mut harness = Harness::with_blocks(&chain);
-    add_output(&harness, &chain, &path, None).unwrap();
-    assert_eq!(harness.deliver_blocks(0..300, BlockOrigin::Raw), (300, Ok(())));
-    harness.executor.shutdown();
-    let mut bytes = fs::read(&path).unwrap();
-    chain.assert_stream(&bytes, 0..300);
-
-    bytes[1_000_000..2_000_000].fill(0);
-    let mut later_bytes = chain.encode_stream(300..400);
-    later_bytes[chain.encode_stream(300..350).len() + 200] ^= 1;
-    fs::write(&path, [bytes, later_bytes].concat()).unwrap();
-    assert_eq!(find_next_height(&harness, &chain, &path, None), Ok(350));
-
-    // A file that is shorter than its checkpoint is scanned from the start.
-    fs::write(&path, &chain.encode_stream(0..101)[..chain.encode_stream(0..100).len() + 50]).unwrap();
-    assert_eq!(find_next_height(&harness, &chain, &path, None), Ok(100));
-}
-
-#[test]
-fn file_that_is_ahead_of_a_new_data_directory_is_continued() {
-    for (chain, first_height) in [(Chain::new(), 0), (Chain::new(), 120), (Chain::generate_rotating(), 0)] {
-        let (_directory, path) = create_output_path();
-        let stream = chain.encode_stream(first_height..406);
-        fs::write(&path, &stream[..stream.len() - 1]).unwrap();
-        let mut harness = Harness::new(&chain.genesis);
-        assert_eq!(add_output(&harness, &chain, &path, None).unwrap(), 405);
-        harness.submit_blocks(chain.encode_stream(0..BLOCK_COUNT)).unwrap();
-        assert_eq!(harness.deliver_blocks(405..BLOCK_COUNT, BlockOrigin::Raw), (BLOCK_COUNT, Ok(())));
-        chain.assert_stream(&fs::read(&path).unwrap(), first_height..BLOCK_COUNT);
+fn own_file_with_unwritten_pages_is_repaired() {
+    let mut fixture = OutputFixture::with_own_file();
+    let stream = fs::read(&fixture.path).unwrap();
+    for length in [stream.len(), 400_100] {
+        let mut content = stream[..length].to_vec();
+        content[100_000..400_000].fill(0);
+        fixture.assert_completed(&content, 0..61);
     }
 }
 
 #[test]
-fn foreign_file_is_refused_and_unchanged() {
-    let (chain, other_chain, fork) = (Chain::new(), Chain::generate(1, 0), Chain::generate(0, 1));
-    let foreign_contents = [
-        b"notes\n".to_vec(),
-        b"a long text file\n".repeat(1000),
-        vec![0; 5000],
-        [&b"MAGIC"[..], &[0; 5000]].concat(),
-        other_chain.encode_stream(0..20),
-        other_chain.encode_stream(5..20),
-    ];
-    for harness in [Harness::new(&chain.genesis), Harness::with_headers(&chain)] {
-        let fork_stream = (harness.next_height > 0).then(|| fork.encode_stream(0..20));
-        for (index, contents) in foreign_contents.iter().chain(&fork_stream).enumerate() {
-            let (_directory, path) = create_output_path();
-            fs::write(&path, contents).unwrap();
-            let message = find_next_height(&harness, &chain, &path, None).unwrap_err();
-            assert!(message.contains("not a block stream of this chain"), "contents {index}: {message}");
-            assert!(fs::read(&path).unwrap() == *contents, "contents {index} changed");
+fn torn_record_of_another_writer_is_completed_and_its_zeros_are_refused() {
+    let mut fixture = OutputFixture::with_blocks();
+    let (stream, offset) = (fixture.chain.encode_stream(0..20), fixture.get_offset(12));
+    fixture.assert_refused(&[&stream[..offset], &[0; 5000]].concat(), &format!("truncate --size {offset}"));
+    fixture.end_height = 5;
+    fixture.assert_refused(&stream[..offset + 200], "above until-height");
+    fixture.end_height = u64::MAX;
+    for torn_bytes in [1, 50, 200] {
+        fixture.path.set_extension(torn_bytes.to_string());
+        fixture.assert_completed(&stream[..offset + torn_bytes], 0..20);
+    }
+}
+
+#[test]
+fn flipped_bits_are_repaired_in_place_with_only_their_blocks() {
+    let mut fixture = OutputFixture::with_blocks();
+    let stream = fixture.chain.encode_stream(0..300);
+    let mut content = stream.clone();
+    // A body, a height, a body length, a body hash, a signature, and the last body.
+    let damage = [(1, 500), (20, 0), (30, 17), (40, 60), (256, 120), (299, 400)];
+    damage.iter().for_each(|&(height, index)| content[fixture.get_offset(height) + index] ^= 1);
+    assert_eq!(fixture.assert_completed(&content, 0..300), damage.map(|(height, _)| height));
+    assert!(fs::read(&fixture.path).unwrap() == stream);
+}
+
+#[test]
+fn checkpoint_is_trusted_only_while_the_file_is_unchanged() {
+    let mut fixture = OutputFixture::with_own_file();
+    assert_eq!(fixture.open_file().unwrap().heights, 60..60);
+    fixture.deliver_needs(61).unwrap();
+
+    let file = File::options().write(true).open(&fixture.path).unwrap();
+    let modification_time = file.metadata().unwrap().modified().unwrap();
+    // File times can be as coarse as the kernel's timer tick.
+    std::thread::sleep(std::time::Duration::from_millis(20));
+    file.write_all_at(b"forged", fixture.get_offset(1) as u64 + 500).unwrap();
+    file.set_modified(modification_time).unwrap();
+    // A stop before the repair must not forget it.
+    assert_eq!(fixture.complete_file(0).unwrap(), []);
+    assert_eq!(fixture.complete_file(61).unwrap(), Vec::from_iter(Some(1..2)));
+    fixture.chain.assert_stream(&fs::read(&fixture.path).unwrap(), 0..61);
+}
+
+#[test]
+fn file_that_is_ahead_of_a_new_data_directory_waits_for_the_headers() {
+    for (chain, first_height) in [(Chain::new(), 0), (Chain::new(), 120), (Chain::generate_rotating(), 0)] {
+        let mut fixture = OutputFixture::new(chain, |chain| Harness::new(&chain.genesis));
+        let stream = fixture.chain.encode_stream(first_height..406);
+        fs::write(&fixture.path, &stream[..stream.len() - 1]).unwrap();
+        fixture.from_height = Some(first_height);
+        assert_eq!(fixture.open_file().unwrap().unverified_bytes, stream.len() as u64 - 1);
+        fixture.harness.submit_blocks(fixture.chain.encode_stream(0..BLOCK_COUNT)).unwrap();
+        assert_eq!(fixture.deliver_needs(BLOCK_COUNT).unwrap(), [405..406, 406..BLOCK_COUNT]);
+        fixture.chain.assert_stream(&fs::read(&fixture.path).unwrap(), first_height..BLOCK_COUNT);
+    }
+}
+
+#[test]
+fn foreign_content_is_refused_also_in_place_of_an_own_file() {
+    let (other_chain, fork) = (Chain::generate(1, 0), Chain::generate(0, 1));
+    for mut fixture in [OutputFixture::with_blocks(), OutputFixture::with_own_file()] {
+        for content in [
+            b"notes\n".to_vec(),
+            b"a long text file\n".repeat(1000),
+            vec![0; 3],
+            vec![0; 5000],
+            [&[0; 200_000][..], b"MAGIC"].concat(),
+            [&b"MAGIC"[..], &[0; 5000]].concat(),
+            other_chain.encode_stream(0..20),
+            other_chain.encode_stream(5..20),
+            fork.encode_stream(0..20),
+            [fixture.chain.encode_stream(0..10), fork.encode_stream(10..15)].concat(),
+            [fixture.chain.encode_stream(0..11), fork.encode_stream(11..12)].concat(),
+            [fixture.chain.encode_stream(0..10), fixture.chain.encode_stream(11..20)].concat(),
+            [fixture.chain.encode_stream(0..10), fixture.chain.encode_stream(5..20)].concat(),
+            [fixture.chain.encode_stream(0..10), b"notes\n".to_vec()].concat(),
+        ] {
+            fixture.assert_refused(&content, "left unchanged");
         }
     }
 }
 
 #[test]
-fn fork_that_shows_only_after_the_header_sync_is_fatal_and_unchanged() {
-    let (chain, (_directory, path)) = (Chain::new(), create_output_path());
-    let contents = [Chain::generate(0, 1).encode_stream(0..20), b"torn".to_vec()].concat();
-    fs::write(&path, &contents).unwrap();
-    let mut harness = Harness::new(&chain.genesis);
-    assert_eq!(add_output(&harness, &chain, &path, None).unwrap(), 20);
-    harness.submit_blocks(chain.encode_stream(0..40)).unwrap();
-    assert!(matches!(harness.deliver_blocks(20..40, BlockOrigin::Raw), (20, Err(_))));
-    assert!(harness.fatal_errors[0].contains("not a block stream of this chain"));
-    assert!(fs::read(&path).unwrap() == contents);
-}
-
-#[test]
-fn from_height_must_lie_within_the_file() {
-    let (chain, (_directory, path)) = (Chain::new(), create_output_path());
-    let harness = Harness::with_headers(&chain);
-    assert_eq!(find_next_height(&harness, &chain, &path, Some(10)), Ok(10));
-    fs::write(&path, chain.encode_stream(10..20)).unwrap();
-    for from_height in [None, Some(10), Some(20)] {
-        assert_eq!(find_next_height(&harness, &chain, &path, from_height), Ok(20));
-    }
-    for from_height in [9, 21] {
-        let message = find_next_height(&harness, &chain, &path, Some(from_height)).unwrap_err();
-        assert!(message.contains("starts at height 10 and continues at 20"), "{message}");
+fn missing_checkpoint_certificate_and_false_extra_certificate_are_refused() {
+    let mut fixture = OutputFixture::with_blocks();
+    for (height, certificate) in [(256, None), (5, fixture.chain.records[9].certificate.clone())] {
+        fixture.chain.records[height].certificate = certificate;
+        let cause =
+            format!("offset {} has an invalid or missing certificate", fixture.get_offset(height as u64));
+        fixture.assert_refused(&fixture.chain.encode_stream(0..300), &cause);
     }
 }
 
 #[test]
-fn second_writer_is_refused() {
-    let (chain, (_directory, path)) = (Chain::new(), create_output_path());
-    let harnesses = [Harness::new(&chain.genesis), Harness::new(&chain.genesis)];
-    add_output(&harnesses[0], &chain, &path, None).unwrap();
-    assert!(find_next_height(&harnesses[1], &chain, &path, None).unwrap_err().contains("another process"));
+fn file_must_hold_the_requested_heights() {
+    let mut fixture = OutputFixture::with_blocks();
+    let stream = fixture.chain.encode_stream(10..20);
+    for from_height in [None, Some(9), Some(21)] {
+        fixture.from_height = from_height;
+        fixture.assert_refused(&stream, "starts at height 10");
+    }
+    for from_height in [Some(10), Some(20), None] {
+        fixture.from_height = from_height;
+        fixture.assert_completed(&stream, 10..30);
+    }
+    fixture.end_height = 10;
+    fixture.assert_refused(&stream, "starts at height 10");
+}
+
+#[test]
+fn second_writer_is_refused_also_through_a_symbolic_link() {
+    let mut fixture = OutputFixture::new(Chain::new(), Harness::with_headers);
+    fixture.open_file().unwrap();
+    std::os::unix::fs::symlink(&fixture.path, fixture.path.with_extension("link")).unwrap();
+    fixture.path.set_extension("link");
+    assert!(fixture.open_file().unwrap_err().contains("another process"));
+}
+
+#[test]
+fn change_by_another_program_stops_the_node() {
+    let mut fixture = OutputFixture::with_blocks();
+    let changes: [fn(&PathBuf) -> std::io::Result<()>; 3] = [
+        |path| fs::write(path, "notes"),
+        |path| File::open(path)?.set_modified(SystemTime::UNIX_EPOCH),
+        |path| fs::remove_file(path).and_then(|()| fs::write(path, "")),
+    ];
+    // With an `end_height` of 0, only the shutdown can notice.
+    for (change_file, end_height) in changes.into_iter().flat_map(|change| [(change, 0), (change, 10)]) {
+        fs::write(&fixture.path, "").unwrap();
+        fixture.open_file().unwrap();
+        fixture.harness.wait_until(|harness| harness.output_needs.is_some());
+        change_file(&fixture.path).unwrap();
+        let content = fs::read(&fixture.path).unwrap();
+        assert!(fixture.deliver_needs(end_height).unwrap_err().contains("another program changed"));
+        assert_eq!(fs::read(&fixture.path).unwrap(), content);
+    }
 }

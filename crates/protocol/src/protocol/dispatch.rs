@@ -225,6 +225,10 @@ impl Protocol {
                 self.announcer.refresh(context);
                 self.are_needs_outdated = true;
             }
+            Outcome::OutputChecked(needs) => {
+                self.streams.set_output_needs(needs);
+                self.are_needs_outdated = true;
+            }
             Outcome::Delivered { stream, next_height, result } => {
                 self.streams.handle_delivered(context, stream, next_height, result);
                 self.are_needs_outdated = true;

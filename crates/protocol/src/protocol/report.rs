@@ -24,7 +24,15 @@ impl Protocol {
             .map_or(first_missing_height, |heights| heights.start.min(local.get_next_height()));
         let unavailable_height =
             (self.streams.get_unavailable_output_height()).or(self.missing_watch.get_unavailable_height());
-        let not_ready_reason = self.check_readiness(now, next_delivered_height.checked_sub(1)).err();
+        let unverified_output_bytes = self.streams.get_unverified_output_bytes();
+        let not_ready_reason = match unverified_output_bytes {
+            0 => self.check_readiness(now, next_delivered_height.checked_sub(1)).err(),
+            byte_count => Some(format!(
+                "{byte_count} bytes of the output file, from height {next_delivered_height} on, are not verified \
+                 against the {} certified headers",
+                local.get_next_height()
+            )),
+        };
         let missing_slices = local.get_missing_slices();
         let raw_epochs = local.get_complete_raw_epochs().iter();
         let count_epochs = |epochs: Range<u64>| epochs.end - epochs.start;
@@ -68,6 +76,7 @@ impl Protocol {
             sealed_bytes: local.get_bytes_before(epoch_count),
             remaining_bytes: self.count_remaining_bytes(),
             verified_bytes: self.context.verified_bytes,
+            unverified_output_bytes,
             local_error: self.context.get_local_error(now.monotonic).map(ToString::to_string),
             coverage: self.coverage.get_status(&self.context),
             peering: self.context.peering.get_status(),

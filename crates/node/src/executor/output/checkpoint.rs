@@ -1,114 +1,110 @@
-//! Records how much of the output file is durable, so that a restart reads only what follows.
+//! Records how much of an output file is verified and durable, so that a restart reads only what follows.
 
 use std::fs::File;
-use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
+use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant};
 
-use cistern_ledger::BlockId;
-use cistern_store::{Store, StoreError};
+use cistern_store::Store;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::executor::context::Context;
 use crate::executor::worker::Worker;
 
-const CHECKPOINT_BLOB: &str = "output-checkpoint";
+const CHECKPOINT_BLOB: &str = "verified-output";
 
-/// A checkpoint is due after this many bytes, or after [`CHECKPOINT_PERIOD`].
-const CHECKPOINT_BYTES: u64 = 256 << 20;
-const CHECKPOINT_PERIOD: Duration = Duration::from_secs(30);
-
-/// Where a record starts in the output file.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct RecordLocation {
+/// The start of a record in the output file.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Position {
     pub(super) offset: u64,
-    pub(super) id: BlockId,
+    pub(super) height: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The metadata that every write to a file changes. Times are in seconds and nanoseconds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct FileVersion {
+    pub(super) length: u64,
+    pub(super) modification_time: (i64, i64),
+    /// No program can restore it, but `chmod` and `link` change it too.
+    change_time: (i64, i64),
+}
+
+impl FileVersion {
+    pub(super) fn read(file: &File) -> io::Result<Self> {
+        let metadata = file.metadata()?;
+        Ok(Self {
+            length: metadata.len(),
+            modification_time: (metadata.mtime(), metadata.mtime_nsec()),
+            change_time: (metadata.ctime(), metadata.ctime_nsec()),
+        })
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Checkpoint {
-    canonical_path: Vec<u8>,
-    /// This record and all before it are durable. With `None`, the node has only started the file.
-    pub(super) last_record: Option<RecordLocation>,
+    pub(super) canonical_path: std::ffi::OsString,
+    pub(super) first_height: u64,
+    /// False while the first scan of the file is incomplete.
+    pub(super) is_own_file: bool,
+    /// While the file has `version`, the records before this position need no verification. The record at this
+    /// position is verified again, because its id ties them to the store's chain.
+    pub(super) resume_position: Position,
+    pub(super) version: FileVersion,
 }
 
 impl Checkpoint {
-    pub(super) fn new(canonical_path: &Path) -> Self {
-        Self { canonical_path: canonical_path.as_os_str().as_bytes().to_vec(), last_record: None }
-    }
-
     /// Returns `None` also for a damaged checkpoint: without one, resuming is only slower.
-    pub(super) fn load(store: &Store, canonical_path: &Path) -> Option<Self> {
-        let checkpoint: Self = postcard::from_bytes(&store.read_blob(CHECKPOINT_BLOB).ok()??).ok()?;
-        (checkpoint.canonical_path == canonical_path.as_os_str().as_bytes()).then_some(checkpoint)
-    }
-
-    pub(super) fn save(&self, store: &Store) -> Result<(), StoreError> {
-        store.write_blob(
-            CHECKPOINT_BLOB,
-            &postcard::to_vec(self).expect("a Checkpoint has no unserializable field"),
-        )
+    pub(super) fn load(store: &Store) -> Option<Self> {
+        postcard::from_bytes(&store.read_blob(CHECKPOINT_BLOB).ok()??).ok()
     }
 }
 
 /// Syncs the output file on a thread of its own, so that the writer never waits for the disk.
 pub(super) struct Checkpointer {
-    file: Arc<File>,
-    checkpoint: Checkpoint,
+    state: Arc<SyncState>,
     worker: Worker,
-    /// Cleared while a sync runs. It stays cleared after a failed sync, because a later one can succeed
-    /// although the kernel has dropped the pages that it could not write.
-    is_available: Arc<AtomicBool>,
-    started_offset: u64,
-    started_at: Instant,
+}
+
+struct SyncState {
+    file: Arc<File>,
+    pending_checkpoint: Mutex<Option<Checkpoint>>,
+    /// After a failed sync, a later one can succeed although the kernel has dropped the unwritten pages.
+    has_failed: AtomicBool,
 }
 
 impl Checkpointer {
-    pub(super) fn new(file: Arc<File>, canonical_path: &Path, offset: u64) -> Self {
-        Self {
-            file,
-            checkpoint: Checkpoint::new(canonical_path),
-            worker: Worker::new("output-sync", 1),
-            is_available: Arc::new(AtomicBool::new(true)),
-            started_offset: offset,
-            started_at: Instant::now(),
+    pub(super) fn new(file: Arc<File>) -> Self {
+        let state =
+            SyncState { file, pending_checkpoint: Mutex::default(), has_failed: AtomicBool::default() };
+        Self { state: Arc::new(state), worker: Worker::new("output-sync", 1) }
+    }
+
+    /// Syncs the file and then saves `checkpoint`, unless a newer one is queued before the sync starts.
+    pub(super) fn queue_checkpoint(&self, context: &Arc<Context>, checkpoint: Checkpoint) {
+        if self.state.pending_checkpoint.lock().replace(checkpoint).is_none() {
+            let state = self.state.clone();
+            context.spawn_task(&self.worker, move |context| state.save_checkpoint(context));
         }
     }
 
-    /// Notes that the record at `location` was written in full.
-    pub(super) fn note_record(&mut self, context: &Arc<Context>, location: RecordLocation) {
-        self.checkpoint.last_record = Some(location);
-        let is_due = location.offset - self.started_offset >= CHECKPOINT_BYTES
-            || self.started_at.elapsed() >= CHECKPOINT_PERIOD;
-        if is_due && self.is_available.swap(false, Ordering::AcqRel) {
-            (self.started_offset, self.started_at) = (location.offset, Instant::now());
-            let (file, checkpoint, is_available) =
-                (self.file.clone(), self.checkpoint.clone(), self.is_available.clone());
-            context.spawn_task(&self.worker, move |context| {
-                is_available.store(sync_file(context, &file, &checkpoint), Ordering::Release);
-            });
-        }
-    }
-
-    /// Syncs all records that were written, and waits for it.
-    pub(super) fn finish(&self, context: &Context) {
+    /// Waits for the queued checkpoint.
+    pub(super) fn finish(&self) {
         self.worker.join();
-        if self.checkpoint.last_record.is_some() && self.is_available.load(Ordering::Acquire) {
-            sync_file(context, &self.file, &self.checkpoint);
-        }
     }
 }
 
-/// Returns whether the file is durable.
-fn sync_file(context: &Context, file: &File, checkpoint: &Checkpoint) -> bool {
-    let result = file.sync_data();
-    match &result {
-        Ok(()) => {
-            context.finish_background_task("saving the output checkpoint", checkpoint.save(&context.store))
+impl SyncState {
+    fn save_checkpoint(&self, context: &Context) {
+        let checkpoint = self.pending_checkpoint.lock().take().expect("each task has a pending checkpoint");
+        if let Err(error) = self.file.sync_all() {
+            self.has_failed.store(true, Ordering::Relaxed);
+            context.report_fatal(format!("cannot sync the output file: {error}"));
+        } else if !self.has_failed.load(Ordering::Relaxed) {
+            let bytes = postcard::to_vec(&checkpoint).expect("a Checkpoint has no unserializable field");
+            let result = context.store.write_blob(CHECKPOINT_BLOB, &bytes);
+            context.finish_background_task("saving the output checkpoint", result);
         }
-        Err(error) => context.report_fatal(format!("cannot sync the output file: {error}")),
     }
-    result.is_ok()
 }

@@ -3,33 +3,52 @@
 mod channel;
 mod checkpoint;
 mod descriptor;
-mod resume;
+mod file;
+mod reader;
+mod scan;
 mod splice;
 mod writev;
 
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::AsFd;
+use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use cistern_ledger::{BlockId, Genesis};
+use cistern_ledger::Genesis;
+use cistern_protocol::OutputNeeds;
 use cistern_store::{Store, StoreError};
 
 pub use self::channel::BlockReceiver;
 use self::channel::ChannelSink;
 use self::descriptor::DescriptorSink;
 pub(crate) use self::descriptor::enlarge_pipe;
+use self::file::FileSink;
+pub(super) use self::scan::ScanState;
 pub(super) use self::splice::OutputPiece;
 use super::context::{Context, HostError};
+
+/// Opening it gives a readable descriptor for a standard output that is redirected to a file.
+const STANDARD_OUTPUT_PATH: &str = "/proc/self/fd/1";
 
 /// Where the node writes its block stream.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum OutputTarget {
     /// The process's standard output.
     StandardOutput,
-    /// A regular file, which is continued after its last valid record, or a FIFO or device.
+    /// A regular file, which is verified and continued, or a FIFO or character device.
     Path(PathBuf),
+}
+
+impl OutputTarget {
+    fn describe_fault(&self, cause: OutputFault) -> OutputError {
+        let name = match self {
+            Self::StandardOutput => "-".to_owned(),
+            Self::Path(path) => path.display().to_string(),
+        };
+        OutputError { name, cause }
+    }
 }
 
 /// The node's own output.
@@ -37,11 +56,11 @@ pub enum OutputTarget {
 pub struct OutputConfig {
     /// Where the blocks go.
     pub target: OutputTarget,
-    /// The first height of an output that holds no record yet. The default is 0.
+    /// The first height that the output must hold. The default is 0, or the start of a file that this node wrote.
     pub from_height: Option<u64>,
 }
 
-/// Why the output cannot be used. An existing file is unchanged.
+/// Why the output cannot be used.
 #[derive(Debug, thiserror::Error)]
 #[error("output {name}: {cause}")]
 pub struct OutputError {
@@ -57,17 +76,33 @@ enum OutputFault {
     Store(#[from] StoreError),
     #[error("another process is writing to the file")]
     Locked,
-    #[error("the file is not a block stream of this chain ({0}); it was left unchanged")]
-    Foreign(String),
+    #[error("the reader closed the pipe at height {height}: {error}")]
+    PipeClosed { height: u64, error: io::Error },
+    #[error("it is a block device; to overwrite it, redirect the standard output to it")]
+    BlockDevice,
+    #[error("another program changed, moved or deleted the file; the next start verifies it again")]
+    Modified,
+    #[error("the file is not a block stream of this chain; it was left unchanged; name another file")]
+    Foreign,
     #[error(
-        "the file starts at height {first_height} and continues at {next_height}, not at from-height {from_height}"
+        "the file is not a block stream of this chain from height {from_height}: it starts at height \
+         {first_height}; it was left unchanged; set from-height to continue it, or name another file"
     )]
-    HeightMismatch { from_height: u64, first_height: u64, next_height: u64 },
+    LateStart { from_height: u64, first_height: u64 },
+    #[error(
+        "the file starts at height {first_height} and continues at {next_height}, not at from-height \
+         {from_height}; it was left unchanged; lower from-height, or name another file"
+    )]
+    EarlyEnd { from_height: u64, first_height: u64, next_height: u64 },
+    #[error(
+        "the record for height {height} at offset {offset} {reason}; the file was left unchanged; name another \
+         file, or keep a copy and run `truncate --size {offset}` on it to fetch the rest again"
+    )]
+    InvalidRecord { offset: u64, height: u64, reason: &'static str },
 }
 
-/// One record as the buffers that make it up. None of them is empty.
+/// One record as its prefix followed by the pieces of its body. No piece is empty.
 pub(super) struct OutputRecord {
-    pub(super) id: BlockId,
     pub(super) pieces: Vec<OutputPiece>,
 }
 
@@ -87,33 +122,83 @@ impl From<HostError> for SinkError {
     }
 }
 
+impl From<OutputError> for SinkError {
+    fn from(error: OutputError) -> Self {
+        Self::Fatal(error.to_string())
+    }
+}
+
 /// The destination of one block stream.
 pub struct Sink(SinkKind);
 
 enum SinkKind {
     Channel(ChannelSink),
-    Descriptor(Box<DescriptorSink>),
+    Descriptor(OutputTarget, DescriptorSink),
+    File(OutputTarget, Box<FileSink>),
 }
 
 impl Sink {
     /// Writes consecutive `records`, and advances `next_height` past each one that was written in full.
     pub(super) fn write_records(
         &mut self,
-        context: &Arc<Context>,
         records: Vec<OutputRecord>,
         next_height: &mut u64,
     ) -> Result<(), SinkError> {
         match &mut self.0 {
             SinkKind::Channel(sink) => sink.write_records(records, next_height),
-            SinkKind::Descriptor(sink) => sink.write_records(context, records, next_height),
+            SinkKind::Descriptor(target, sink) => {
+                sink.write_records(records, |_| *next_height += 1).map_err(|error| match error.kind() {
+                    io::ErrorKind::BrokenPipe | io::ErrorKind::ConnectionReset => {
+                        target.describe_fault(OutputFault::PipeClosed { height: *next_height, error }).into()
+                    }
+                    _ => HostError::Output(error).into(),
+                })
+            }
+            SinkKind::File(target, sink) => {
+                sink.write_records(records, next_height).map_err(|cause| match cause {
+                    OutputFault::Io(error) => HostError::Output(error).into(),
+                    cause => target.describe_fault(cause).into(),
+                })
+            }
+        }
+    }
+
+    /// Returns the blocks that an output file needs next. Other sinks take their heights in order.
+    pub(super) fn get_file_needs(&self) -> Option<OutputNeeds> {
+        let SinkKind::File(_, sink) = &self.0 else { return None };
+        Some(sink.get_needs())
+    }
+
+    /// Verifies the next records of an output file. No delivery may start before this has finished.
+    pub(super) fn scan_records(&mut self, context: &Arc<Context>) -> Result<ScanState, OutputError> {
+        let SinkKind::File(target, sink) = &mut self.0 else { return Ok(ScanState::Finished) };
+        match sink.scan_records(context) {
+            Err(OutputFault::Store(StoreError::Damaged(_))) => {
+                context.publish_changes();
+                Ok(ScanState::AwaitingHeaders)
+            }
+            result => result.map_err(|cause| target.describe_fault(cause)),
+        }
+    }
+
+    /// Starts to make an output file durable.
+    pub(super) fn queue_checkpoint(&mut self, context: &Arc<Context>) {
+        if let SinkKind::File(_, sink) = &mut self.0 {
+            sink.queue_checkpoint(context);
         }
     }
 
     /// Makes an output file durable.
-    pub(super) fn finish(&mut self, context: &Arc<Context>) {
-        if let SinkKind::Descriptor(sink) = &mut self.0 {
-            sink.finish(context);
-        }
+    pub(super) fn finish(&mut self, context: &Arc<Context>) -> Result<(), OutputError> {
+        let SinkKind::File(target, sink) = &mut self.0 else { return Ok(()) };
+        let result = sink.finish(context).and_then(|()| {
+            if *target == OutputTarget::StandardOutput {
+                // The next command that shares the redirection would otherwise overwrite the records.
+                rustix::fs::seek(io::stdout(), rustix::fs::SeekFrom::End(0)).map_err(io::Error::from)?;
+            }
+            Ok(())
+        });
+        result.map_err(|cause| target.describe_fault(cause))
     }
 
     pub(super) fn is_channel(&self) -> bool {
@@ -121,11 +206,11 @@ impl Sink {
     }
 
     pub(super) fn can_splice(&self) -> bool {
-        matches!(&self.0, SinkKind::Descriptor(sink) if sink.can_splice())
+        matches!(&self.0, SinkKind::Descriptor(_, sink) if sink.can_splice())
     }
 
     pub(super) fn is_regular_file(&self) -> bool {
-        matches!(&self.0, SinkKind::Descriptor(sink) if sink.is_regular_file())
+        matches!(&self.0, SinkKind::File(..))
     }
 
     /// Returns a function that closes a channel from another thread. A write to a descriptor cannot be
@@ -136,7 +221,7 @@ impl Sink {
                 let sink = sink.clone();
                 Box::new(move || sink.close())
             }
-            SinkKind::Descriptor(_) => Box::new(|| {}),
+            SinkKind::Descriptor(..) | SinkKind::File(..) => Box::new(|| {}),
         }
     }
 }
@@ -147,47 +232,52 @@ pub fn create_channel_sink() -> (Sink, BlockReceiver) {
     (Sink(SinkKind::Channel(sink)), receiver)
 }
 
-/// Opens the node's output and returns it with the first height to deliver. It blocks on the disk, and on a
-/// FIFO until that has a reader.
+/// Opens the node's output for the blocks below `end_height`, and returns it with its first needs. It blocks on
+/// the disk, and on a FIFO until that has a reader.
 pub fn open_output(
     config: &OutputConfig,
+    end_height: u64,
     genesis: &Genesis,
     store: &Store,
-) -> Result<(Sink, u64), OutputError> {
-    let name = match &config.target {
-        OutputTarget::StandardOutput => "-".to_owned(),
-        OutputTarget::Path(path) => path.display().to_string(),
-    };
-    let sink =
-        open_descriptor(config, genesis, store, name.clone()).map_err(|cause| OutputError { name, cause })?;
-    let first_height = sink.get_next_height();
-    Ok((Sink(SinkKind::Descriptor(Box::new(sink))), first_height))
+) -> Result<(Sink, OutputNeeds), OutputError> {
+    let sink = Sink(
+        open_sink(config, end_height, genesis, store).map_err(|cause| config.target.describe_fault(cause))?,
+    );
+    let from_height = config.from_height.unwrap_or(0);
+    let heights = from_height..end_height.max(from_height);
+    let needs = sink.get_file_needs().unwrap_or(OutputNeeds { heights, unverified_bytes: 0 });
+    Ok((sink, needs))
 }
 
-fn open_descriptor(
+fn open_sink(
     config: &OutputConfig,
+    end_height: u64,
     genesis: &Genesis,
     store: &Store,
-    name: String,
-) -> Result<DescriptorSink, OutputFault> {
-    let file = match &config.target {
-        // `Stdout` would search every write for line ends.
-        OutputTarget::StandardOutput => io::stdout().as_fd().try_clone_to_owned()?.into(),
-        OutputTarget::Path(path) if is_special_file(path) => File::options().write(true).open(path)?,
-        OutputTarget::Path(path) => {
-            let file = File::options().read(true).append(true).create(true).open(path)?;
-            file.try_lock().map_err(|error| match error {
-                fs::TryLockError::WouldBlock => OutputFault::Locked,
-                fs::TryLockError::Error(error) => error.into(),
-            })?;
-            let path = path.canonicalize()?;
-            let position = resume::find_position(&file, &path, config.from_height, &*genesis.ledger, store)?;
-            return DescriptorSink::continue_file(file, name, path, position, store);
-        }
+) -> Result<SinkKind, OutputFault> {
+    let open_file =
+        |path: &Path| File::options().read(true).write(true).create(true).truncate(false).open(path);
+    let continue_file = |file, path| {
+        let sink = FileSink::new(file, path, config.from_height, end_height, genesis, store)?;
+        Ok(SinkKind::File(config.target.clone(), Box::new(sink)))
     };
-    Ok(DescriptorSink::new(file, name, config.from_height.unwrap_or(0)))
-}
-
-fn is_special_file(path: &Path) -> bool {
-    fs::metadata(path).is_ok_and(|metadata| !metadata.is_file())
+    let file = match &config.target {
+        OutputTarget::StandardOutput => {
+            // `Stdout` would search every write for line ends.
+            let file = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+            let (metadata, path) = (file.metadata()?, Path::new(STANDARD_OUTPUT_PATH));
+            match metadata.is_file().then(|| open_file(path)) {
+                None => file,
+                // Another user's shell created it, and it has nothing to verify.
+                Some(Err(_)) if metadata.len() == 0 => file,
+                Some(result) => return continue_file(result?, path),
+            }
+        }
+        OutputTarget::Path(path) => match fs::metadata(path) {
+            Ok(metadata) if metadata.file_type().is_block_device() => return Err(OutputFault::BlockDevice),
+            Ok(metadata) if !metadata.is_file() => File::options().write(true).open(path)?,
+            _ => return continue_file(open_file(path)?, path),
+        },
+    };
+    Ok(SinkKind::Descriptor(config.target.clone(), DescriptorSink::new(Arc::new(file))))
 }

@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::io::{self, IoSlice};
 
 use bytes::Buf;
-use cistern_ledger::BlockId;
 
 use super::{OutputPiece, OutputRecord};
 
@@ -20,7 +19,7 @@ pub(super) struct RecordWriter {
 }
 
 impl RecordWriter {
-    /// Calls `on_written` with the id and the length of each record that was written in full. After an error,
+    /// Calls `on_written` with the length of each record that was written in full. After an error,
     /// the next call must start with the first record that was not.
     ///
     /// `write_slices` writes a prefix of its slices, and is told whether their pieces are frozen.
@@ -28,27 +27,27 @@ impl RecordWriter {
         &mut self,
         write_slices: impl FnMut(&[IoSlice], bool) -> io::Result<usize>,
         records: Vec<OutputRecord>,
-        mut on_written: impl FnMut(BlockId, u64),
+        mut on_written: impl FnMut(u64),
     ) -> io::Result<()> {
         let mut pieces = VecDeque::new();
-        // For each record: its id, its length, and the number of pieces up to its end.
+        // For each record: its length, and the number of pieces up to its end.
         let mut extents = Vec::with_capacity(records.len());
         for record in records {
             let record_bytes = record.pieces.iter().map(|piece| piece.bytes.len() as u64).sum();
             let (record_pieces, record_bytes) =
                 self.remainder.take().unwrap_or((record.pieces, record_bytes));
             pieces.extend(record_pieces);
-            extents.push((record.id, record_bytes, pieces.len()));
+            extents.push((record_bytes, pieces.len()));
         }
         let piece_count = pieces.len();
         let result = write_pieces(write_slices, &mut pieces);
         let written_count = piece_count - pieces.len();
-        for (id, record_bytes, end_count) in extents {
+        for (record_bytes, end_count) in extents {
             if end_count > written_count {
                 self.remainder = Some((pieces.drain(..end_count - written_count).collect(), record_bytes));
                 break;
             }
-            on_written(id, record_bytes);
+            on_written(record_bytes);
         }
         result
     }
@@ -87,10 +86,8 @@ mod tests {
     use super::*;
 
     fn create_records(texts: &[[&'static str; 2]]) -> Vec<OutputRecord> {
-        let create_record = |pieces: &[_; 2]| OutputRecord {
-            id: BlockId::default(),
-            pieces: pieces.map(|text| Bytes::from(text).into()).into(),
-        };
+        let create_record =
+            |pieces: &[_; 2]| OutputRecord { pieces: pieces.map(|text| Bytes::from(text).into()).into() };
         texts.iter().map(create_record).collect()
     }
 
@@ -106,7 +103,7 @@ mod tests {
                 .write_records(
                     |slices, _| free_space.write_vectored(slices),
                     create_records(&texts),
-                    |_, length| lengths.push(length),
+                    |length| lengths.push(length),
                 )
                 .unwrap_err();
 
@@ -118,7 +115,7 @@ mod tests {
                 .write_records(
                     |slices, _| output.write_vectored(slices),
                     records,
-                    |_, length| lengths.push(length),
+                    |length| lengths.push(length),
                 )
                 .unwrap();
             assert_eq!(

@@ -1,0 +1,219 @@
+//! A sink for a regular file. It scans the existing records, then repairs the damaged ones, and then appends.
+
+use std::fs::{self, File};
+use std::io::{self, Seek, SeekFrom};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
+use std::sync::Arc;
+
+use cistern_ledger::{ChainCursor, Genesis};
+use cistern_protocol::OutputNeeds;
+use cistern_store::Store;
+
+use super::checkpoint::{Checkpoint, Checkpointer, FileVersion, Position};
+use super::descriptor::DescriptorSink;
+use super::reader::RecordReader;
+use super::scan::{ScanState, Scanner};
+use super::{OutputFault, OutputRecord};
+use crate::executor::context::Context;
+
+pub(super) struct FileSink {
+    file: Arc<File>,
+    appender: DescriptorSink,
+    /// After the scan, its position is where the next record is appended.
+    scanner: Scanner,
+    is_scanned: bool,
+    /// The file must not end before this height.
+    from_height: u64,
+    /// Its version is that after this node's last write.
+    checkpoint: Checkpoint,
+    checkpointer: Checkpointer,
+}
+
+impl FileSink {
+    /// Locks `file`, which is open for reading and writing at `path`, and refuses it if its start is foreign.
+    pub(super) fn new(
+        file: File,
+        path: &Path,
+        from_height: Option<u64>,
+        end_height: u64,
+        genesis: &Genesis,
+        store: &Store,
+    ) -> Result<Self, OutputFault> {
+        file.try_lock().map_err(|error| match error {
+            fs::TryLockError::WouldBlock => OutputFault::Locked,
+            fs::TryLockError::Error(error) => error.into(),
+        })?;
+        // A standard output that is an unlinked file has no canonical path.
+        let canonical_path = path.canonicalize().unwrap_or_else(|_| path.into()).into_os_string();
+        let saved = Checkpoint::load(store).filter(|saved| saved.canonical_path == canonical_path);
+        let (version, file) = (FileVersion::read(&file)?, Arc::new(file));
+        let is_own_file = saved.as_ref().is_some_and(|saved| saved.is_own_file);
+        let saved_height =
+            saved.as_ref().filter(|_| is_own_file && version.length > 0).map(|saved| saved.first_height);
+        let from_height = from_height.or(saved_height.filter(|&height| height < end_height)).unwrap_or(0);
+
+        let reader =
+            RecordReader { file: file.clone(), file_bytes: version.length, ledger: genesis.ledger.clone() };
+        let first_height = read_first_height(&reader, from_height, is_own_file)?;
+        let position = (saved.filter(|saved| saved.version == version))
+            .map_or(Position { offset: 0, height: first_height }, |saved| saved.resume_position);
+        let scanner = Scanner {
+            content_bytes: if is_own_file { reader.find_content_end()? } else { version.length },
+            reader,
+            is_own_file,
+            end_height,
+            position,
+            last_record: position,
+            repairs: Default::default(),
+        };
+        Ok(Self {
+            appender: DescriptorSink::new(file.clone()),
+            checkpointer: Checkpointer::new(file.clone()),
+            file,
+            scanner,
+            is_scanned: false,
+            from_height,
+            checkpoint: Checkpoint {
+                canonical_path,
+                first_height,
+                is_own_file,
+                resume_position: position,
+                version,
+            },
+        })
+    }
+
+    pub(super) fn get_needs(&self) -> OutputNeeds {
+        let Scanner { position, end_height, ref repairs, ref reader, .. } = self.scanner;
+        let repair_bytes: u64 = repairs.iter().map(|repair| repair.record_bytes).sum();
+        let height = repairs.front().map_or(position.height, |repair| repair.position.height);
+        let (end_height, unscanned_bytes) = if !self.is_scanned {
+            // The last record counts until the scan has accepted the whole file.
+            (height, reader.file_bytes - self.scanner.last_record.offset)
+        } else if repairs.is_empty() {
+            (end_height.max(height), 0)
+        } else {
+            (height + 1, 0)
+        };
+        OutputNeeds { heights: height..end_height, unverified_bytes: repair_bytes + unscanned_bytes }
+    }
+
+    pub(super) fn scan_records(&mut self, context: &Arc<Context>) -> Result<ScanState, OutputFault> {
+        let state = self.scanner.scan_records(context)?;
+        if state != ScanState::Finished {
+            return Ok(state);
+        }
+        let next_height = self.scanner.position.height;
+        if next_height < self.from_height {
+            let (from_height, first_height) = (self.from_height, self.checkpoint.first_height);
+            return Err(OutputFault::EarlyEnd { from_height, first_height, next_height });
+        }
+        self.modify_file(Self::remove_torn_tail)?;
+        (self.is_scanned, self.checkpoint.is_own_file) = (true, true);
+        self.queue_checkpoint(context);
+        Ok(state)
+    }
+
+    /// `records` must start at the first needed height.
+    pub(super) fn write_records(
+        &mut self,
+        records: Vec<OutputRecord>,
+        next_height: &mut u64,
+    ) -> Result<(), OutputFault> {
+        assert!(
+            self.is_scanned && *next_height == self.get_needs().heights.start,
+            "unrequested height {next_height}"
+        );
+        self.modify_file(|sink| {
+            if sink.scanner.repairs.is_empty() {
+                return sink.append_records(records, next_height);
+            }
+            sink.repair_record(&records[0]).map(|()| *next_height += 1)
+        })
+    }
+
+    pub(super) fn queue_checkpoint(&mut self, context: &Arc<Context>) {
+        let Scanner { last_record, repairs, .. } = &self.scanner;
+        self.checkpoint.resume_position = repairs.front().map_or(*last_record, |repair| repair.position);
+        self.checkpointer.queue_checkpoint(context, self.checkpoint.clone());
+    }
+
+    /// Removes the part of a record that a failed write left, and waits until the file is durable.
+    pub(super) fn finish(&mut self, context: &Arc<Context>) -> Result<(), OutputFault> {
+        let result = self.modify_file(|sink| if sink.is_scanned { sink.remove_torn_tail() } else { Ok(()) });
+        if result.is_ok() {
+            self.queue_checkpoint(context);
+        }
+        self.checkpointer.finish();
+        result
+    }
+
+    fn remove_torn_tail(&mut self) -> io::Result<()> {
+        let offset = self.scanner.position.offset;
+        if let excess_bytes @ 1.. = self.checkpoint.version.length.saturating_sub(offset) {
+            tracing::warn!("removing a torn tail of {excess_bytes} bytes from the output file");
+            self.file.set_len(offset)?;
+        }
+        self.file.seek(SeekFrom::Start(offset)).map(drop)
+    }
+
+    fn append_records(&mut self, records: Vec<OutputRecord>, next_height: &mut u64) -> io::Result<()> {
+        let Scanner { position, last_record, .. } = &mut self.scanner;
+        let was_empty = position.offset == 0;
+        self.appender.write_records(records, |record_bytes| {
+            *next_height += 1;
+            *last_record = *position;
+            *position = Position { offset: position.offset + record_bytes, height: *next_height };
+        })?;
+        // Only its first record tells this file from a foreign one after a power loss.
+        if was_empty { self.file.sync_data() } else { Ok(()) }
+    }
+
+    fn repair_record(&mut self, record: &OutputRecord) -> io::Result<()> {
+        let repair = &self.scanner.repairs[0];
+        let Position { mut offset, height } = repair.position;
+        tracing::warn!(
+            "rewriting the torn or damaged record of height {height} at offset {offset} of the output file"
+        );
+        let body_pieces = record.pieces[1..].iter().map(|piece| &piece.bytes[..]);
+        for bytes in std::iter::once(&repair.prefix[..]).chain(body_pieces) {
+            self.file.write_all_at(bytes, offset)?;
+            offset += bytes.len() as u64;
+        }
+        self.scanner.repairs.pop_front();
+        Ok(())
+    }
+
+    /// Runs `modify`, unless another program has changed or replaced the file since the last call.
+    fn modify_file(&mut self, modify: impl FnOnce(&mut Self) -> io::Result<()>) -> Result<(), OutputFault> {
+        let (actual, expected) = (FileVersion::read(&self.file)?, self.checkpoint.version);
+        let inode = self.file.metadata()?.ino();
+        if (actual.length, actual.modification_time) != (expected.length, expected.modification_time)
+            || !fs::metadata(&self.checkpoint.canonical_path).is_ok_and(|metadata| metadata.ino() == inode)
+        {
+            return Err(OutputFault::Modified);
+        }
+        let result = modify(self);
+        self.checkpoint.version = FileVersion::read(&self.file)?;
+        Ok(result?)
+    }
+}
+
+/// Returns the height of the file's first record, which must not be above `from_height`.
+fn read_first_height(reader: &RecordReader, from_height: u64, is_own_file: bool) -> Result<u64, OutputFault> {
+    let header = match reader.read_prefix(0)? {
+        _ if reader.file_bytes == 0 => return Ok(from_height),
+        Some(prefix) if prefix.byte_count as u64 <= reader.file_bytes => prefix.header,
+        // The scan compares a torn first prefix with the true one.
+        Some(_) if is_own_file && reader.find_content_end()? > 0 => return Ok(from_height),
+        _ => return Err(OutputFault::Foreign),
+    };
+    match header.height {
+        0 if header.parent_id != ChainCursor::new(&*reader.ledger).parent_id => Err(OutputFault::Foreign),
+        first_height if first_height > from_height => {
+            Err(OutputFault::LateStart { from_height, first_height })
+        }
+        first_height => Ok(first_height),
+    }
+}

@@ -1,0 +1,220 @@
+//! Verifies an existing output file against the stored headers, and plans its repair. It never writes, so a
+//! file that it refuses is unchanged. See `journal/output-resume.md`.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use cistern_ledger::{CHECKPOINT_INTERVAL, ChainCursor, ChainVerifier, Header, RecordPrefix};
+use rayon::prelude::*;
+
+use super::OutputFault;
+use super::checkpoint::Position;
+use super::reader::{RecordReader, get_record_bytes};
+use crate::executor::context::Context;
+
+/// This much is read sequentially, and then verified in parallel.
+const BATCH_BYTES: u64 = 4 << 20;
+/// Bounds the memory of the planned repairs.
+const MAX_REPAIR_COUNT: usize = 4096;
+
+/// A record to overwrite once its block is delivered.
+pub(super) struct Repair {
+    pub(super) position: Position,
+    /// Fixed in advance, because a record with another certificate would not fit.
+    pub(super) prefix: Vec<u8>,
+    pub(super) record_bytes: u64,
+}
+
+impl Repair {
+    fn get_end(&self) -> Position {
+        Position { offset: self.position.offset + self.record_bytes, height: self.position.height + 1 }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(in crate::executor) enum ScanState {
+    Running,
+    /// The next step needs a header that the store lacks.
+    AwaitingHeaders,
+    /// The file continues at the scanner's position. Any bytes after it are a torn tail that this node wrote.
+    Finished,
+}
+
+enum RepairPlan {
+    Found(Vec<Repair>),
+    NeedsHeaders,
+    Impossible,
+}
+
+pub(super) struct Scanner {
+    pub(super) reader: RecordReader,
+    /// Whether this node has written to the file before, so that its zeros may stem from a power loss.
+    pub(super) is_own_file: bool,
+    /// The file's length, less the trailing zeros of an own file.
+    pub(super) content_bytes: u64,
+    /// No block is delivered from this height on.
+    pub(super) end_height: u64,
+    /// Each record before this position is valid or in `repairs`.
+    pub(super) position: Position,
+    pub(super) last_record: Position,
+    pub(super) repairs: VecDeque<Repair>,
+}
+
+impl Scanner {
+    /// Advances past one batch of valid records, or one damaged region.
+    pub(super) fn scan_records(&mut self, context: &Context) -> Result<ScanState, OutputFault> {
+        let Position { offset, height } = self.position;
+        if offset >= self.content_bytes {
+            return Ok(ScanState::Finished);
+        }
+        let end_height = context.get_intact_next_height().min(height.saturating_add(CHECKPOINT_INTERVAL));
+        if height >= end_height {
+            return Ok(ScanState::AwaitingHeaders);
+        }
+        let (cursor, headers) =
+            (context.store.read_cursor(height)?, context.store.read_headers(height..end_height)?);
+        self.skip_valid_records(cursor.clone(), &headers)?;
+        if self.position.height > height {
+            return Ok(ScanState::Running);
+        }
+        self.handle_invalid_record(context, cursor, &headers[0])
+    }
+
+    fn skip_valid_records(&mut self, mut cursor: ChainCursor, headers: &[Header]) -> Result<(), OutputFault> {
+        let (ledger, mut offset, mut records) = (&*self.reader.ledger, self.position.offset, Vec::new());
+        for header in headers {
+            let prefix = self.reader.read_prefix(offset)?.filter(|prefix| prefix.header == *header);
+            let Some(prefix) = prefix.filter(|_| offset - self.position.offset < BATCH_BYTES) else { break };
+            let body = self.reader.read_bytes(offset + prefix.byte_count as u64, header.body_length)?;
+            offset += get_record_bytes(&prefix);
+            records.push((offset, cursor.clone(), prefix, body));
+            cursor.advance(ledger, header);
+        }
+        let invalid_index = records.par_iter().position_first(|(end_offset, cursor, prefix, body)| {
+            *end_offset > self.reader.file_bytes
+                || ledger.verify_body(&prefix.header, body).is_err()
+                || !self.is_valid_prefix(cursor.clone(), prefix)
+        });
+        for &(offset, ..) in &records[..invalid_index.unwrap_or(records.len())] {
+            self.last_record = self.position;
+            self.position = Position { offset, height: self.position.height + 1 };
+        }
+        Ok(())
+    }
+
+    /// Accepts any valid certificate, and none where the chain rules require none.
+    fn is_valid_prefix(&self, cursor: ChainCursor, prefix: &RecordPrefix) -> bool {
+        let RecordPrefix { header, certificate, .. } = prefix.clone();
+        ChainVerifier::new(cursor).push_header(&*self.reader.ledger, header, certificate).is_ok()
+    }
+
+    fn handle_invalid_record(
+        &mut self,
+        context: &Context,
+        cursor: ChainCursor,
+        header: &Header,
+    ) -> Result<ScanState, OutputFault> {
+        let Position { offset, height } = self.position;
+        let prefix = self.reader.read_prefix(offset)?;
+        let true_prefix = prefix.as_ref().filter(|prefix| prefix.header == *header);
+        let is_whole = |prefix: &RecordPrefix| offset + prefix.byte_count as u64 <= self.reader.file_bytes;
+        let plan = match true_prefix.filter(|prefix| is_whole(prefix) && self.is_valid_prefix(cursor, prefix))
+        {
+            Some(prefix) => RepairPlan::Found(vec![Repair {
+                position: self.position,
+                prefix: self.reader.read_bytes(offset, prefix.byte_count as u64)?,
+                record_bytes: get_record_bytes(prefix),
+            }]),
+            None => self.plan_prefix_repair(context, prefix.as_ref(), header)?,
+        };
+        let (reason, end_offset) = match plan {
+            RepairPlan::NeedsHeaders => return Ok(ScanState::AwaitingHeaders),
+            RepairPlan::Impossible => match true_prefix {
+                Some(prefix) => ("has an invalid or missing certificate", offset + get_record_bytes(prefix)),
+                None => ("is not the block of the certified chain", offset),
+            },
+            RepairPlan::Found(repairs) => {
+                let last_repair = repairs.last().expect("a plan has at least one repair");
+                let end = last_repair.get_end();
+                if end.height > self.end_height {
+                    ("is damaged, and its repair needs blocks above until-height", end.offset)
+                } else if self.repairs.len() + repairs.len() > MAX_REPAIR_COUNT {
+                    // The advice to truncate must name the first damaged record.
+                    let Position { offset, height } = self.repairs[0].position;
+                    let reason = "is the first of too many damaged ones";
+                    return Err(OutputFault::InvalidRecord { offset, height, reason });
+                } else {
+                    (self.last_record, self.position) = (last_repair.position, end);
+                    self.repairs.extend(repairs);
+                    return Ok(ScanState::Running);
+                }
+            }
+        };
+        if self.is_own_file && end_offset > self.content_bytes {
+            return Ok(ScanState::Finished);
+        }
+        Err(OutputFault::InvalidRecord { offset, height, reason })
+    }
+
+    /// `prefix` is what the file has in place of a valid prefix of `header`.
+    fn plan_prefix_repair(
+        &self,
+        context: &Context,
+        prefix: Option<&RecordPrefix>,
+        header: &Header,
+    ) -> Result<RepairPlan, OutputFault> {
+        let plan = self.fit_records(context, true)?;
+        if let Some(prefix) = prefix.filter(|prefix| prefix.header.height == header.height) {
+            let end_offset = self.position.offset + get_record_bytes(prefix);
+            let child = self.reader.read_prefix(end_offset)?;
+            // The record is well-formed, so it has a false certificate or is a block of another chain.
+            if end_offset == self.reader.file_bytes
+                || child.is_some_and(|child| child.header.parent_id == prefix.header.id)
+            {
+                let has_same_length =
+                    matches!(&plan, RepairPlan::Found(repairs) if repairs[0].get_end().offset == end_offset);
+                return Ok(if has_same_length && prefix.header == *header {
+                    plan
+                } else {
+                    RepairPlan::Impossible
+                });
+            }
+        }
+        Ok(match (plan, self.fit_records(context, false)?) {
+            (plan @ RepairPlan::Found(_), _) | (plan, RepairPlan::Impossible) | (_, plan) => plan,
+        })
+    }
+
+    /// Lays true records over the damaged region, with all stored certificates or only the required ones. They fit
+    /// if they end at a true header, or cover the end of the file and contradict none of its prefixes.
+    fn fit_records(&self, context: &Context, has_all_certificates: bool) -> Result<RepairPlan, OutputFault> {
+        let (ledger, mut position) = (&*self.reader.ledger, self.position);
+        let max_end_height = position.height + MAX_REPAIR_COUNT as u64;
+        let heights = position.height..max_end_height.min(context.get_intact_next_height());
+        let certificates = BTreeMap::from_iter(context.store.read_certificates(heights.clone())?);
+        let (mut repairs, mut is_consistent) = (Vec::new(), true);
+        for header in context.store.read_headers(heights)? {
+            let has_header =
+                self.reader.read_prefix(position.offset)?.is_some_and(|prefix| prefix.header == header);
+            if has_header && !repairs.is_empty() {
+                return Ok(RepairPlan::Found(repairs));
+            }
+            let is_required =
+                header.height.is_multiple_of(CHECKPOINT_INTERVAL) || ledger.get_handover(&header).is_some();
+            let certificate =
+                certificates.get(&header.height).filter(|_| has_all_certificates || is_required);
+            let mut prefix = Vec::new();
+            ledger.write_record_prefix(&header, certificate, &mut prefix);
+            let actual_bytes = self.reader.read_bytes(position.offset, prefix.len() as u64)?;
+            let is_intact_or_lost =
+                |(actual, expected): (&u8, &u8)| actual == expected || self.is_own_file && *actual == 0;
+            is_consistent &= has_header || actual_bytes.iter().zip(&prefix).all(is_intact_or_lost);
+            let repair = Repair { position, record_bytes: prefix.len() as u64 + header.body_length, prefix };
+            position = repair.get_end();
+            repairs.push(repair);
+            if position.offset >= self.content_bytes {
+                return Ok(if is_consistent { RepairPlan::Found(repairs) } else { RepairPlan::Impossible });
+            }
+        }
+        Ok(if position.height < max_end_height { RepairPlan::NeedsHeaders } else { RepairPlan::Impossible })
+    }
+}
