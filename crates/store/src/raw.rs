@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cistern_code::{Buffer, BufferPool};
-use cistern_ledger::VerifiedBody;
+use cistern_ledger::{Ledger, VerifiedBody};
 use parking_lot::{Mutex, RwLock};
 use rangemap::RangeSet;
 
@@ -142,16 +142,23 @@ impl RawStore {
         self.logs.scrub_structure(epoch).map_err(|error| self.record_damage(error, epoch))
     }
 
-    /// Holds the bodies of `epoch` again that were unreadable and no longer are.
-    pub fn recover_log(&self, epoch: u64) -> Result<()> {
+    /// Holds the bodies of `epoch` again that are no longer unreadable, or that follow a damaged frame header.
+    pub fn recover_log(&self, epoch: u64, ledger: &dyn Ledger) -> Result<()> {
         let _guard = self.removal_lock.read();
         let heights = self.headers.get_epoch_heights(epoch);
         let heights = heights.start..heights.end.min(self.headers.get_next_height());
-        if self.held_heights.read().gaps(&heights).next().is_some() {
-            let keys = self.logs.recover_log(epoch)?;
-            self.held_heights.write().extend(keys);
+        if self.held_heights.read().gaps(&heights).next().is_none() {
+            return Ok(());
         }
-        Ok(())
+        self.logs.recover_log(epoch)?;
+        let log = self.logs.get_log(epoch)?;
+        let result = log.salvage_frames(&heights, |height, body| {
+            let headers = self.headers.read_headers(height..height + 1);
+            headers.is_ok_and(|headers| ledger.verify_body(&headers[0], body).is_ok())
+        });
+        self.held_heights.write().extend(log.get_keys());
+        self.logs.track_log(epoch, log);
+        result
     }
 
     pub fn describe_damage(&self, height: u64, cause: FormatError) -> StoreError {

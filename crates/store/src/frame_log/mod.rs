@@ -5,6 +5,7 @@
 //! the only copy of them. The log continues in a file of the next generation, and reads from all of them.
 
 mod log_file;
+mod salvage;
 
 use std::collections::BTreeMap;
 use std::ops::DerefMut;
@@ -72,6 +73,9 @@ impl FrameLog {
             unsynced_frames.extend(unsynced.cloned());
         }
         unsynced_frames.retain(|location| frames[&location.header.key] == *location);
+        if scans.iter().any(Scan::has_lost_frames) {
+            directory.faults.insert_file(&id);
+        }
         let (next_generation, is_dirty) = (scans.len() as u32, !unsynced_frames.is_empty());
         let scan = scans.pop().unwrap_or_default();
         let (length, has_lost_frames) = (scan.get_end_offset(), scan.has_lost_frames());
@@ -116,6 +120,9 @@ impl FrameLog {
         B: DerefMut<Target = [u8]>,
     {
         let Some(location) = self.frames.read().get(&key).cloned() else {
+            if self.has_lost_frames {
+                self.directory.faults.insert_file(&self.id);
+            }
             let file_length = self.directory.get_file_length(&self.id).filter(|&length| length > 0);
             let cause = file_length.map_or(FormatError::MissingFile, |_| FormatError::MissingFrame);
             return Err(self.directory.describe_damage(&self.id, cause));

@@ -114,7 +114,7 @@ impl Store {
         for damage in &startup_damage {
             tracing::warn!("{damage}");
         }
-        Ok(Self {
+        let store = Self {
             genesis: genesis.clone(),
             repairs: SliceStore::open(
                 directory.clone(),
@@ -132,7 +132,10 @@ impl Store {
             slice_id_lock: RwLock::default(),
             startup_damage,
             _directory_lock: directory_lock,
-        })
+        };
+        // A store must open read-only and on a full disk too. A running node repeats this call.
+        _ = store.recover_files();
+        Ok(store)
     }
 
     /// Returns the path of the data directory.

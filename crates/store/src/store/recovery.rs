@@ -31,6 +31,7 @@ impl Store {
 
     /// Reads the files again that were unreadable or missing, and holds again whatever is intact.
     pub fn recover_files(&self) -> Result<()> {
+        self.directory.check_writable()?;
         let faults = &self.directory.faults;
         for id in faults.list_files() {
             let recover: fn(&Self, u64) -> Result<()> = match id.kind {
@@ -38,7 +39,7 @@ impl Store {
                 FileKind::Repair => |store, epoch| store.repairs.recover_file(epoch),
                 FileKind::Manifest => |store, epoch| store.manifests.recover_file(&store.directory, epoch),
                 FileKind::ManifestDraft => |store, epoch| store.drafts.recover_file(&store.directory, epoch),
-                FileKind::RawLog => |store, epoch| store.raw.recover_log(epoch),
+                FileKind::RawLog => |store, epoch| store.raw.recover_log(epoch, &*store.genesis.ledger),
                 FileKind::HeaderPack => |store, pack| store.headers.recover_pack(pack),
                 _ => continue,
             };

@@ -14,7 +14,7 @@ use crate::chain::{Chain, ROOT, assert_droplets_match, build_options, build_para
 use crate::memory_file_system::{Faults, MemoryFileSystem};
 use crate::workload::{Promises, Workload};
 
-fn read_tree(path: &Path) -> BTreeMap<PathBuf, Option<Vec<u8>>> {
+pub fn read_tree(path: &Path) -> BTreeMap<PathBuf, Option<Vec<u8>>> {
     let children =
         fs::read_dir(path).into_iter().flatten().flat_map(|entry| read_tree(&entry.unwrap().path()));
     children.chain([(path.to_owned(), fs::read(path).ok())]).collect()

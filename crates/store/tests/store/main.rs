@@ -8,6 +8,8 @@ mod directories;
 mod faults;
 mod formats;
 mod headers;
+mod media_errors;
 mod memory_file_system;
+mod mounts;
 mod slices;
 mod workload;

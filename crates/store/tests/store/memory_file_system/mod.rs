@@ -26,6 +26,14 @@ pub struct Faults {
     pub evicts_failed_pages: bool,
     /// Whether opening a file fails with `EMFILE`.
     pub lacks_descriptors: bool,
+    /// An inode, and its bytes whose reads fail with `EIO`.
+    pub unreadable_range: Option<(usize, Range<u64>)>,
+    /// An inode whose `fsync` fails with `EIO`.
+    pub unsyncable_inode: Option<usize>,
+    /// A file or directory, by its path within the data directory, whose opening fails with `EIO`.
+    pub inaccessible_name: Option<String>,
+    /// Whether every open and read fails with `EIO`.
+    pub is_device_absent: bool,
 }
 
 #[derive(Default)]
@@ -38,7 +46,17 @@ struct State {
     descriptor_count: usize,
 }
 
+fn inject_media_error(is_failing: bool) -> io::Result<()> {
+    if is_failing { Err(rustix::io::Errno::IO.into()) } else { Ok(()) }
+}
+
 impl State {
+    fn check_access(&self, path: &Path) -> io::Result<()> {
+        let is_inaccessible =
+            self.faults.inaccessible_name.as_ref().is_some_and(|name| Path::new(ROOT).join(name) == path);
+        inject_media_error(is_inaccessible || self.faults.is_device_absent)
+    }
+
     fn begin_write(&mut self) -> io::Result<()> {
         self.write_count += 1;
         if self.faults.failing_writes.contains(&(self.write_count - 1)) {
@@ -114,6 +132,10 @@ impl MemoryFileSystem {
         state.disk.inodes[inode] = Inode::new(data);
     }
 
+    pub fn find_inode(&self, name: &str) -> usize {
+        self.state.lock().find_inode(&Path::new(ROOT).join(name)).unwrap()
+    }
+
     pub fn delete_file(&self, name: &str) {
         self.remove_file(&Path::new(ROOT).join(name)).unwrap();
     }
@@ -132,6 +154,7 @@ impl MemoryFileSystem {
 impl FileSystem for MemoryFileSystem {
     fn open_file(&self, path: &Path, mode: OpenMode) -> io::Result<Box<dyn FileHandle>> {
         let mut state = self.state.lock();
+        state.check_access(path)?;
         if state.faults.lacks_descriptors {
             return Err(io::Error::other("too many open files"));
         }
@@ -178,6 +201,7 @@ impl FileSystem for MemoryFileSystem {
 
     fn list_directory(&self, directory: &Path, on_entry: &mut dyn FnMut(&str, u64)) -> io::Result<()> {
         let state = self.state.lock();
+        state.check_access(directory)?;
         for path in state.disk.entries.keys().filter(|path| path.parent() == Some(directory)) {
             let length = state.find_inode(path).map_or(0, |inode| state.disk.inodes[inode].visible.len());
             on_entry(path.file_name().unwrap().to_str().unwrap(), length as u64);
@@ -188,6 +212,7 @@ impl FileSystem for MemoryFileSystem {
     fn sync_directory(&self, path: &Path) -> io::Result<()> {
         let mut state = self.begin_sync();
         state.begin_write()?;
+        state.check_access(path)?;
         let path = if path.ends_with("..") { path.ancestors().nth(2).unwrap() } else { path };
         state.disk.sync_directory(&PathBuf::from(path));
         Ok(())
@@ -200,6 +225,10 @@ impl FileSystem for MemoryFileSystem {
     fn pin_directory(self: Arc<Self>, _: &Path) -> io::Result<Arc<dyn FileSystem>> {
         Ok(self)
     }
+
+    fn check_device(&self) -> io::Result<()> {
+        inject_media_error(self.state.lock().faults.is_device_absent)
+    }
 }
 
 struct MemoryFile {
@@ -211,6 +240,10 @@ impl FileHandle for MemoryFile {
     fn read_bytes(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let mut state = self.file_system.state.lock();
         state.read_count += 1;
+        let is_unreadable = state.faults.unreadable_range.as_ref().is_some_and(|(inode, range)| {
+            *inode == self.inode && offset < range.end && range.start < offset + buffer.len() as u64
+        });
+        inject_media_error(is_unreadable || state.faults.is_device_absent)?;
         let source =
             state.disk.inodes[self.inode].visible.get(offset as usize..offset as usize + buffer.len());
         buffer.copy_from_slice(source.ok_or(io::ErrorKind::UnexpectedEof)?);
@@ -244,6 +277,7 @@ impl FileHandle for MemoryFile {
     fn sync_data(&self) -> io::Result<()> {
         let mut state = self.file_system.begin_sync();
         let (result, is_evicted) = (state.begin_write(), state.faults.evicts_failed_pages);
+        let result = result.and(inject_media_error(state.faults.unsyncable_inode == Some(self.inode)));
         let inode = &mut state.disk.inodes[self.inode];
         match result {
             Ok(()) => inode.sync_data(),

@@ -1,0 +1,47 @@
+//! Recovers the frames that follow a damaged frame header.
+
+use std::ops::Range;
+
+use super::log_file::FrameLocation;
+use super::{FrameLog, scan_generations};
+use crate::error::{Result, catch_damage};
+use crate::format::{FRAME_HEADER_BYTES, FrameHeader};
+
+/// The unit in which a read fails.
+const PAGE_BYTES: u64 = 4096;
+
+impl FrameLog {
+    /// Searches the unreachable bytes of each file for frames with absent `keys`, and appends them again. A
+    /// payload can imitate a frame, so `is_authentic` must verify each one independently of its checksum.
+    pub fn salvage_frames(&self, keys: &Range<u64>, is_authentic: impl Fn(u64, &[u8]) -> bool) -> Result<()> {
+        for scan in scan_generations(&self.directory, &self.id)? {
+            let Some(file) = scan.file.as_ref().filter(|_| scan.has_lost_frames()) else { continue };
+            // `bytes` end at `offset`, and keep enough of the previous page for a header that spans two.
+            let (mut offset, mut bytes) = (scan.get_end_offset(), Vec::new());
+            while offset < scan.file_length {
+                let end_offset = (offset + 1).next_multiple_of(PAGE_BYTES).min(scan.file_length);
+                let mut page = vec![0; (end_offset - offset) as usize];
+                bytes.drain(..bytes.len().saturating_sub(FRAME_HEADER_BYTES - 1));
+                match catch_damage(file.read_bytes(offset, &mut page))? {
+                    Ok(()) => bytes.extend(page),
+                    Err(_) => bytes.clear(),
+                }
+                offset = end_offset;
+                for (offset, window) in (offset - bytes.len() as u64..).zip(bytes.windows(FRAME_HEADER_BYTES))
+                {
+                    if window.first_chunk().is_some_and(|&key| keys.contains(&u64::from_le_bytes(key)))
+                        && let Ok(header) = FrameHeader::parse(window, &self.preamble)
+                        && let location = (FrameLocation { file: file.clone(), offset, header })
+                        && location.get_end_offset() <= scan.file_length
+                        && !self.contains_key(header.key)
+                        && let Ok(payload) = catch_damage(location.read_payload())?
+                        && is_authentic(header.key, &payload)
+                    {
+                        self.append_frame(header.key, &payload)?;
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,95 @@
+//! A path that stops naming the open directory. A rename has the same effect on it as a mount or an unmount.
+
+use std::fs;
+use std::path::Path;
+
+use cistern_code::DropletId;
+use cistern_store::format::FormatError;
+use cistern_store::{Store, StoreError, StoreOptions};
+
+use crate::chain::Chain;
+use crate::directories::read_tree;
+
+fn write_slices(store: &Store, chain: &Chain, epochs: impl IntoIterator<Item = u64>) {
+    for epoch in epochs {
+        let droplets = chain.encode_droplets(epoch, DropletId::list_slice(store.get_slice_id()));
+        store.write_slice(epoch, &droplets).unwrap();
+    }
+}
+
+fn open_store(path: &Path, chain: &Chain, slice_id: Option<u32>) -> Store {
+    let store =
+        Store::open_with(path, &chain.genesis, StoreOptions { slice_id, ..Default::default() }).unwrap();
+    store.append_headers(&chain.verify_headers(0..chain.records.len() as u64)).unwrap();
+    store
+}
+
+#[test]
+fn directory_that_appears_at_the_path_is_detected_and_left_unchanged() {
+    let (chain, parent) = (Chain::new(8, 2), tempfile::tempdir().unwrap());
+    let [path, volume, hidden] = ["data", "volume", "hidden"].map(|name| parent.path().join(name));
+    write_slices(&open_store(&volume, &chain, Some(5)), &chain, 0..4);
+    let store = open_store(&path, &chain, Some(6));
+    fs::rename(&path, hidden).unwrap();
+    fs::rename(volume, &path).unwrap();
+    let expected = read_tree(&path);
+    write_slices(&store, &chain, 0..4);
+    chain.write_bodies(&store, 0..8);
+    store.write_blob("peers", b"1").unwrap();
+    assert!(matches!(store.check_directory(), Err(StoreError::DirectoryDetached { .. })));
+    drop(store);
+    assert!(read_tree(&path) == expected);
+}
+
+#[test]
+fn directory_or_subdirectory_that_disappears_and_returns_keeps_its_data() {
+    let (chain, parent) = (Chain::new(8, 2), tempfile::tempdir().unwrap());
+    let [path, hidden] = ["data", "hidden"].map(|name| parent.path().join(name));
+    let store = open_store(&path, &chain, None);
+    write_slices(&store, &chain, 0..4);
+    chain.write_bodies(&store, 0..8);
+    store.sync().unwrap();
+    let expected = store.check_integrity().unwrap();
+    for mount_point in ["", "slices", "raw", "headers"].map(|name| path.join(name)) {
+        fs::rename(&mount_point, &hidden).unwrap();
+        fs::create_dir(&mount_point).unwrap();
+        assert!(matches!(store.check_directory(), Ok(()) | Err(StoreError::Io { .. })));
+        (0..4).for_each(|epoch| _ = store.scrub_epoch(epoch));
+        store.recover_files().unwrap();
+        fs::rename(&hidden, &mount_point).unwrap();
+        store.check_directory().unwrap();
+        store.recover_files().unwrap();
+        assert_eq!(store.check_integrity().unwrap(), expected, "{}", mount_point.display());
+    }
+}
+
+#[test]
+fn slices_of_another_id_are_reported_and_kept_until_they_are_replaced() {
+    // The open compares a sample of the slices, which contains epoch 0 and not epoch 7.
+    for foreign_epoch in [0, 7] {
+        let (chain, parent) = (Chain::new(40, 2), tempfile::tempdir().unwrap());
+        let [path, other_path] = ["data", "other"].map(|name| parent.path().join(name));
+        write_slices(&open_store(&path, &chain, Some(5)), &chain, 0..20);
+        write_slices(&open_store(&other_path, &chain, Some(6)), &chain, [foreign_epoch]);
+        let slice_name = format!("slices/{foreign_epoch:010}.slice");
+        for name in ["state", &slice_name] {
+            fs::copy(other_path.join(name), path.join(name)).unwrap();
+        }
+        let report = Store::open_read_only(&path, &chain.genesis).unwrap().check_integrity().unwrap();
+        let causes = Vec::from_iter(report.damage.iter().map(|damage| damage.cause));
+        assert_eq!(
+            (causes, report.slice_count),
+            (vec![FormatError::ForeignSlice { found: 6, expected: 5 }], 19)
+        );
+
+        let store = open_store(&path, &chain, None);
+        store.prune_epoch(foreign_epoch).unwrap_err();
+        assert!(store.get_slice_id() == 5 && !store.get_slice_epochs().contains(&foreign_epoch));
+        assert_eq!(
+            fs::read(path.join(&slice_name)).unwrap(),
+            fs::read(other_path.join(&slice_name)).unwrap()
+        );
+        write_slices(&store, &chain, [foreign_epoch]);
+        assert_eq!(store.check_integrity().unwrap().slice_count, 20);
+    }
+}
