@@ -25,7 +25,7 @@ mod xor;
 
 pub use buffer::{Buffer, BufferPool};
 pub use builder::{DropletSampler, ProvenBody, SymbolBuilder};
-pub use decoder::Decoder;
+pub use decoder::{Decoder, KnownSymbol, SpillStorage, SpilledPayload};
 pub use droplet::{
     DegreeClass, DropletId, SLICE_DROPLET_COUNT, SPARSE_SLOT_COUNT, SliceId, SourceId, SymbolIndex,
     VerifiedDroplet,

@@ -1,7 +1,6 @@
 //! XOR of many sources in one pass over the target, compiled for each SIMD level and selected at run time.
 
 use fearless_simd::{Level, dispatch};
-use std::ops::Deref;
 
 /// Bytes held in registers while the sources are folded in: 4 AVX-512 or 8 AVX2 registers.
 pub(crate) const BLOCK_BYTES: usize = 256;
@@ -14,16 +13,6 @@ pub(crate) const GROUP_SIZE: usize = 8;
 /// If a source is shorter than `target`.
 pub fn xor_into(target: &mut [u8], sources: &[&[u8]]) {
     sources.chunks(GROUP_SIZE).for_each(|group| xor_group(target, group, true));
-}
-
-/// Like [`xor_into`], but dereferences each source just before its pass, which lets a scratch file bound
-/// its resident pages.
-pub(crate) fn xor_buffers_into(target: &mut [u8], sources: &[&impl Deref<Target = [u8]>]) {
-    for group in sources.chunks(GROUP_SIZE) {
-        let slices: smallvec::SmallVec<[&[u8]; GROUP_SIZE]> =
-            group.iter().map(|source| &source[..]).collect();
-        xor_group(target, &slices, true);
-    }
 }
 
 /// Overwrites `target` with the XOR of `sources`, without reading it.

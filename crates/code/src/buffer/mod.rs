@@ -1,15 +1,13 @@
-//! Pooled payload buffers, carved from large memory mappings. See `journal/fast-path.md`.
+//! Pooled payload buffers, carved from large anonymous memory mappings. See `journal/fast-path.md`.
 #![expect(unsafe_code, reason = "buffers are disjoint ranges of shared mappings")]
 
 mod slab;
 
-use memmap2::MmapRaw;
 use parking_lot::Mutex;
 use slab::{HUGE_PAGE_BYTES, Slab};
-use std::fs::File;
 use std::ops::{Deref, DerefMut, Range};
 use std::sync::Arc;
-use std::{fmt, io, slice};
+use std::{fmt, slice};
 
 const MAX_SLAB_BYTES: usize = 32 << 20;
 /// The last slab of a partition is partly unused, so an epoch spans many.
@@ -52,19 +50,6 @@ impl BufferPool {
         Self { partition: Some(partition), ..self.clone() }
     }
 
-    /// Creates a pool whose buffers are pages of `file`, of which about 8 MiB are resident at a time.
-    /// Buffers beyond the file's length come from anonymous memory.
-    ///
-    /// `file` must be writable, unlinked so that nothing else modifies it, and preallocated: a write to a
-    /// sparse file on a full disk raises SIGBUS. Size it with [`get_capacity`](Self::get_capacity).
-    pub fn from_scratch_file(file: File) -> io::Result<Self> {
-        let mapping = MmapRaw::map_raw(&file)?;
-        // Readahead would create folios of 2 MiB, each of which one small access makes resident.
-        mapping.advise(memmap2::Advice::Random)?;
-        let slab = Arc::new(Slab::from_file_mapping(mapping));
-        Ok(Self { slabs: Arc::new(Mutex::new(vec![slab])), ..Self::default() })
-    }
-
     /// Returns the bytes that a buffer of `byte_count` bytes occupies: at most 3.2% more.
     pub fn get_capacity(byte_count: usize) -> usize {
         if byte_count < MIN_POOLED_BYTES {
@@ -94,9 +79,8 @@ impl BufferPool {
     /// A frozen slab is unmapped only now, so that the kernel gives its replacement the same physical pages
     /// unless a pipe still holds them. Any others may be cold, or not yet backed by a hypervisor.
     fn claim_slab<'a>(&self, slabs: &'a mut Vec<Arc<Slab>>, capacity: usize) -> &'a Arc<Slab> {
-        let is_claimable = |slab: &mut Arc<Slab>| {
-            Arc::get_mut(slab).is_some_and(|slab| !slab.is_file_backed && slab.get_usable_bytes() >= capacity)
-        };
+        let is_claimable =
+            |slab: &mut Arc<Slab>| Arc::get_mut(slab).is_some_and(|slab| slab.get_usable_bytes() >= capacity);
         let index = slabs.iter_mut().position(is_claimable).unwrap_or_else(|| {
             slabs.push(Arc::new(Slab::map_anonymous(capacity.max(self.slab_bytes))));
             slabs.len() - 1
@@ -116,11 +100,11 @@ impl BufferPool {
         buffer
     }
 
-    /// Returns the pages that no buffer uses to the operating system, and unmaps the resident pages of a
-    /// scratch file. Reusing them costs page faults, so call this when idle, not per epoch.
+    /// Returns the pages that no buffer uses to the operating system. Reusing them costs page faults, so call
+    /// this when idle, not per epoch.
     pub fn release_idle(&self) {
         let mut slabs = self.slabs.lock();
-        slabs.retain(|slab| slab.is_file_backed || Arc::strong_count(slab) > 1);
+        slabs.retain(|slab| Arc::strong_count(slab) > 1);
         slabs.iter().for_each(|slab| slab.release_pages());
     }
 
@@ -180,9 +164,7 @@ impl Deref for Buffer {
             Storage::Pooled(slab, range) => {
                 // SAFETY: this buffer alone owns `range`, which is at least `byte_count` long and lies in a
                 // mapping that `slab` keeps alive. Mapped pages are always initialized.
-                unsafe {
-                    slice::from_raw_parts(slab.get_pointer(range.start, self.byte_count), self.byte_count)
-                }
+                unsafe { slice::from_raw_parts(slab.get_pointer(range.start), self.byte_count) }
             }
         }
     }
@@ -194,9 +176,7 @@ impl DerefMut for Buffer {
             Storage::Heap(bytes) => &mut bytes[..self.byte_count],
             Storage::Pooled(slab, range) => {
                 // SAFETY: as in `deref`, and `&mut self` excludes other references to the range.
-                unsafe {
-                    slice::from_raw_parts_mut(slab.get_pointer(range.start, self.byte_count), self.byte_count)
-                }
+                unsafe { slice::from_raw_parts_mut(slab.get_pointer(range.start), self.byte_count) }
             }
         }
     }

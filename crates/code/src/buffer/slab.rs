@@ -5,41 +5,25 @@ use parking_lot::Mutex;
 use rangemap::RangeSet;
 use std::alloc::{Layout, handle_alloc_error};
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 pub(super) const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// A multiple of the page size of every supported platform.
 const RELEASE_ALIGNMENT: usize = 64 << 10;
-/// The pages of a scratch file are unmapped each time this many of its bytes were accessed.
-const MAX_ACCESSED_FILE_BYTES: usize = 8 << 20;
 
 /// Each byte of `usable_range` is either in `free_ranges` or owned by exactly one buffer.
 pub(super) struct Slab {
     mapping: MmapRaw,
     usable_range: Range<usize>,
     free_ranges: Mutex<RangeSet<usize>>,
-    pub(super) is_file_backed: bool,
     /// The only partition that allocates from the slab. It changes only while no buffer exists.
     pub(super) partition: Option<u64>,
-    /// The bytes of a scratch file that were accessed since its pages were last unmapped.
-    accessed_bytes: AtomicUsize,
     /// Whether no range may be allocated any more. It is set while a buffer still owns the range that must
     /// not be reused, so the lock of `free_ranges` orders it before any allocation of that range.
     is_frozen: AtomicBool,
 }
 
 impl Slab {
-    fn new(mapping: MmapRaw, usable_range: Range<usize>, is_file_backed: bool) -> Self {
-        let free_ranges = Mutex::new(std::iter::once(usable_range.clone()).collect());
-        let (partition, accessed_bytes, is_frozen) = Default::default();
-        Self { mapping, usable_range, free_ranges, is_file_backed, partition, accessed_bytes, is_frozen }
-    }
-
-    pub(super) fn from_file_mapping(mapping: MmapRaw) -> Self {
-        let usable_range = 0..mapping.len();
-        Self::new(mapping, usable_range, true)
-    }
-
     /// Maps `byte_count` bytes that start at a huge page. Linux aligns a mapping by itself only since 6.7.
     pub(super) fn map_anonymous(byte_count: usize) -> Self {
         let mapping = MmapMut::map_anon(byte_count + HUGE_PAGE_BYTES).unwrap_or_else(|_| {
@@ -49,7 +33,9 @@ impl Slab {
         // A kernel without transparent huge pages refuses the advice; the mapping works all the same.
         #[cfg(target_os = "linux")]
         let _ = mapping.advise_range(memmap2::Advice::HugePage, start, byte_count);
-        Self::new(mapping.into(), start..start + byte_count, false)
+        let usable_range = start..start + byte_count;
+        let free_ranges = Mutex::new(std::iter::once(usable_range.clone()).collect());
+        Self { mapping: mapping.into(), usable_range, free_ranges, partition: None, is_frozen: false.into() }
     }
 
     pub(super) fn get_usable_bytes(&self) -> usize {
@@ -76,39 +62,25 @@ impl Slab {
         self.is_frozen.load(Ordering::Relaxed)
     }
 
-    /// Returns the address of `offset`, for an access to `byte_count` bytes. Counting the accesses bounds the
-    /// resident pages of a scratch file, provided that each one soon follows its call.
-    pub(super) fn get_pointer(&self, offset: usize, byte_count: usize) -> *mut u8 {
-        if self.is_file_backed
-            && self.accessed_bytes.fetch_add(byte_count, Ordering::Relaxed) >= MAX_ACCESSED_FILE_BYTES
-        {
-            self.accessed_bytes.store(byte_count, Ordering::Relaxed);
-            self.release_pages();
-        }
+    pub(super) fn get_pointer(&self, offset: usize) -> *mut u8 {
         self.mapping.as_mut_ptr().wrapping_add(offset)
     }
 
     pub(super) fn release_pages(&self) {
         let free_ranges = self.free_ranges.lock();
-        let release_range = |range: &Range<usize>| {
+        for range in free_ranges.iter() {
             // `usable_range` starts at a page, so an offset from there has the alignment of its address.
             let base = self.usable_range.start;
             let start = (range.start - base).next_multiple_of(RELEASE_ALIGNMENT);
             let byte_count =
                 ((range.end - base) / RELEASE_ALIGNMENT * RELEASE_ALIGNMENT).saturating_sub(start);
             if byte_count > 0 {
-                // SAFETY: the pages of a shared file mapping keep their contents. For an anonymous mapping
-                // the range is page-aligned and free, and the lock keeps it free. A failure only leaves the
-                // pages resident.
+                // SAFETY: the range is page-aligned and free, and the lock keeps it free. A failure only leaves
+                // the pages resident.
                 let _ = unsafe {
                     self.mapping.unchecked_advise_range(UncheckedAdvice::DontNeed, base + start, byte_count)
                 };
             }
-        };
-        if self.is_file_backed {
-            release_range(&self.usable_range);
-        } else {
-            free_ranges.iter().for_each(release_range);
         }
     }
 }

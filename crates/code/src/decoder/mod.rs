@@ -1,10 +1,11 @@
 //! The verified peeling decoder of one epoch.
 
 mod reduction;
+mod spill;
 mod stall;
 
 use crate::solve::Search;
-use crate::xor::{GROUP_SIZE, is_zero, xor_buffers_into};
+use crate::xor::{GROUP_SIZE, is_zero, xor_into};
 use crate::{
     Buffer, BufferPool, DecodeEvent, DropletGraph, DropletId, DropletIndex, PeelGraph, SliceEncoder,
     SourceId, SymbolIndex, SymbolVerifier, VerifiedSymbol,
@@ -12,29 +13,38 @@ use crate::{
 use cistern_ledger::LazyBytes;
 use reduction::Reduction;
 use smallvec::SmallVec;
+use spill::Payload;
+pub use spill::{KnownSymbol, SpillStorage, SpilledPayload};
 use std::collections::VecDeque;
+use std::io;
 use std::sync::Arc;
 
 /// An unverified payload.
-struct PendingDroplet {
+struct PendingDroplet<P = Buffer> {
     id: DropletId,
     source: SourceId,
-    payload: Buffer,
+    payload: P,
     /// The neighbors that have not been XORed out of `payload`.
     neighbors: Vec<SymbolIndex>,
 }
 
-impl PendingDroplet {
-    /// XORs the known neighbors out of the payload.
-    fn reduce_payload(&mut self, symbols: &[Option<VerifiedSymbol>]) {
-        let mut known = SmallVec::<[&VerifiedSymbol; 8]>::new();
-        self.neighbors.retain(|&index| {
-            let symbol = symbols[usize::from(index)].as_ref();
-            known.extend(symbol);
-            symbol.is_none()
-        });
-        xor_buffers_into(&mut self.payload, &known);
+/// XORs the known `neighbors` out of `payload`, and removes them from the list.
+fn reduce_payload(
+    payload: &mut [u8],
+    neighbors: &mut Vec<SymbolIndex>,
+    symbols: &[Option<KnownSymbol>],
+    pool: &BufferPool,
+) -> io::Result<()> {
+    let mut resident = SmallVec::<[&[u8]; GROUP_SIZE]>::new();
+    for symbol in neighbors.iter().filter_map(|&index| symbols[usize::from(index)].as_ref()) {
+        match symbol.get_resident() {
+            Some(symbol) => resident.push(symbol),
+            None => xor_into(payload, &[&symbol.load_symbol(pool)?]),
+        }
     }
+    xor_into(payload, &resident);
+    neighbors.retain(|&index| symbols[usize::from(index)].is_none());
+    Ok(())
 }
 
 /// Decodes one epoch from droplets that may be wrong.
@@ -45,17 +55,22 @@ pub struct Decoder {
     graph: DropletGraph,
     verifier: Arc<dyn SymbolVerifier>,
     pool: BufferPool,
-    symbols: Vec<Option<VerifiedSymbol>>,
+    symbols: Vec<Option<KnownSymbol>>,
     /// Holds only the droplets that were retained, with the indices of `retained`.
     peel_graph: PeelGraph,
-    retained: Vec<Option<PendingDroplet>>,
+    retained: Vec<Option<PendingDroplet<Payload>>>,
     ripple: VecDeque<DropletIndex>,
     encoder: Option<SliceEncoder>,
     search: Search,
+    spill_storage: Option<Arc<dyn SpillStorage>>,
+    /// The symbols and retained droplets that are in memory, and their limit.
+    resident_count: usize,
+    max_resident_count: usize,
+    failure: Option<io::Error>,
 }
 
 impl Decoder {
-    /// Creates a decoder with no known symbols. `pool` supplies the working buffers of [`solve`](Self::solve).
+    /// Creates a decoder with no known symbols. `pool` supplies its buffers.
     pub fn new(graph: DropletGraph, verifier: Arc<dyn SymbolVerifier>, pool: &BufferPool) -> Self {
         let symbol_count = graph.get_symbol_count();
         Self {
@@ -68,17 +83,32 @@ impl Decoder {
             ripple: VecDeque::new(),
             encoder: None,
             search: Search::default(),
+            spill_storage: None,
+            resident_count: 0,
+            max_resident_count: usize::MAX,
+            failure: None,
         }
     }
 
-    /// Replaces the pool that supplies the working buffers of [`solve`](Self::solve).
-    pub fn set_pool(&mut self, pool: &BufferPool) {
-        self.pool = pool.clone();
+    /// Keeps at most `max_resident_count` payloads in memory, and the others in `storage`. Retained droplets
+    /// leave memory before symbols do.
+    pub fn set_spill_storage(&mut self, storage: Arc<dyn SpillStorage>, max_resident_count: usize) {
+        (self.spill_storage, self.max_resident_count) = (Some(storage), max_resident_count);
+    }
+
+    /// Returns the first error of the spill storage. The events up to it are valid; later calls do nothing.
+    pub fn get_failure(&self) -> Option<&io::Error> {
+        self.failure.as_ref()
     }
 
     /// Feeds `encoder` the known symbols, and from now on each new one while it is still in cache.
     pub fn set_encoder(&mut self, mut encoder: SliceEncoder) {
-        self.symbols.iter().flatten().for_each(|symbol| encoder.add_symbol(symbol));
+        self.run_step(|decoder, _| {
+            for symbol in decoder.symbols.iter().flatten() {
+                encoder.add_symbol(&symbol.load_symbol(&decoder.pool)?);
+            }
+            Ok(())
+        });
         self.encoder = Some(encoder);
     }
 
@@ -94,51 +124,52 @@ impl Decoder {
         if payload.len() != self.verifier.get_symbol_bytes() {
             return vec![self.reject_droplet(id, source)];
         }
-        let droplet = PendingDroplet { id, source, payload, neighbors: self.graph.get_neighbors(id) };
-        if droplet.neighbors.iter().filter(|&&symbol| !self.peel_graph.is_known(symbol)).nth(1).is_some() {
-            self.peel_graph.add_droplet(&droplet.neighbors);
-            self.retained.push(Some(droplet));
-            return vec![DecodeEvent::Retained { droplet: id, source }];
-        }
-        let mut events = vec![self.check_droplet(droplet)];
-        self.peel_ripple(&mut events);
-        events
+        let neighbors = self.graph.get_neighbors(id);
+        self.run_step(|decoder, events| {
+            if neighbors.iter().filter(|&&symbol| !decoder.peel_graph.is_known(symbol)).nth(1).is_none() {
+                return decoder.check_droplet(PendingDroplet { id, source, payload, neighbors }, events);
+            }
+            decoder.peel_graph.add_droplet(&neighbors);
+            decoder.retained.push(Some(PendingDroplet {
+                id,
+                source,
+                payload: Payload::Resident(payload),
+                neighbors,
+            }));
+            decoder.resident_count += 1;
+            events.push(DecodeEvent::Retained { droplet: id, source });
+            decoder.spill_droplet()
+        })
     }
 
-    /// Like [`add_droplet`](Self::add_droplet) for a copy of `payload` from `pool`. If the droplet resolves a
+    /// Like [`add_droplet`](Self::add_droplet) for a copy of `payload`. If the droplet resolves a
     /// symbol, the copy is made in the same pass as the XOR and the hash.
-    pub fn add_droplet_copy(
-        &mut self,
-        id: DropletId,
-        source: SourceId,
-        payload: &[u8],
-        pool: &BufferPool,
-    ) -> Vec<DecodeEvent> {
+    pub fn add_droplet_copy(&mut self, id: DropletId, source: SourceId, payload: &[u8]) -> Vec<DecodeEvent> {
         let neighbors = self.graph.get_neighbors(id);
         let mut unknown = neighbors.iter().filter(|&&symbol| !self.peel_graph.is_known(symbol));
         let is_single_pass =
-            neighbors.len() <= GROUP_SIZE && payload.len() == self.verifier.get_symbol_bytes();
+            self.can_reduce_in_one_pass(&neighbors) && payload.len() == self.verifier.get_symbol_bytes();
         let (true, Some(&index), None) = (is_single_pass, unknown.next(), unknown.next()) else {
-            return self.add_droplet(id, source, pool.take_copy(payload));
+            return self.add_droplet(id, source, self.pool.take_copy(payload));
         };
         self.search.record_delivery(source);
-        let droplet = PendingDroplet { id, source, payload: pool.take(payload.len()), neighbors };
-        let mut events = vec![self.check_singleton(index, droplet, Some(payload))];
-        self.peel_ripple(&mut events);
-        events
+        let droplet = PendingDroplet { id, source, payload: self.pool.take(payload.len()), neighbors };
+        self.run_step(|decoder, events| decoder.check_singleton(index, droplet, Some(payload), events))
     }
 
     /// Adds a symbol obtained elsewhere, such as from raw bodies or a cache. The events cover the retained
     /// droplets that it made verifiable, not `symbol` itself.
     pub fn add_symbol(&mut self, symbol: VerifiedSymbol) -> Vec<DecodeEvent> {
-        let mut events = Vec::new();
-        self.insert_symbol(symbol);
-        self.peel_ripple(&mut events);
-        events
+        self.run_step(|decoder, _| decoder.insert_symbol(symbol))
+    }
+
+    /// Returns the symbol `index` if it is known and in memory, as all are without a spill storage.
+    pub fn get_symbol(&self, index: SymbolIndex) -> Option<&VerifiedSymbol> {
+        self.get_known_symbol(index)?.get_resident()
     }
 
     /// Returns the symbol `index` if it is known.
-    pub fn get_symbol(&self, index: SymbolIndex) -> Option<&VerifiedSymbol> {
+    pub fn get_known_symbol(&self, index: SymbolIndex) -> Option<&KnownSymbol> {
         self.symbols.get(usize::from(index))?.as_ref()
     }
 
@@ -157,20 +188,42 @@ impl Decoder {
         self.retained.iter().flatten().count()
     }
 
-    /// Judges a droplet that has at most one unknown neighbor.
-    fn check_droplet(&mut self, mut droplet: PendingDroplet) -> DecodeEvent {
-        let (id, source) = (droplet.id, droplet.source);
-        let Some(&index) = droplet.neighbors.iter().find(|&&symbol| !self.peel_graph.is_known(symbol)) else {
-            droplet.reduce_payload(&self.symbols);
-            return match is_zero(&droplet.payload) {
-                true => DecodeEvent::Redundant { droplet: id, source },
-                false => self.reject_droplet(id, source),
-            };
-        };
-        if droplet.neighbors.len() > GROUP_SIZE {
-            droplet.reduce_payload(&self.symbols);
+    /// Runs `step` and peels, unless the decoder has failed. Returns the events.
+    fn run_step(
+        &mut self,
+        step: impl FnOnce(&mut Self, &mut Vec<DecodeEvent>) -> io::Result<()>,
+    ) -> Vec<DecodeEvent> {
+        let mut events = Vec::new();
+        if self.failure.is_none() {
+            self.failure = step(self, &mut events).and_then(|()| self.peel_ripple(&mut events)).err();
         }
-        self.check_singleton(index, droplet, None)
+        events
+    }
+
+    /// Judges a droplet that has at most one unknown neighbor.
+    fn check_droplet(
+        &mut self,
+        mut droplet: PendingDroplet,
+        events: &mut Vec<DecodeEvent>,
+    ) -> io::Result<()> {
+        let unknown = droplet.neighbors.iter().copied().find(|&symbol| !self.peel_graph.is_known(symbol));
+        if unknown.is_none() || !self.can_reduce_in_one_pass(&droplet.neighbors) {
+            reduce_payload(&mut droplet.payload, &mut droplet.neighbors, &self.symbols, &self.pool)?;
+        }
+        let (id, source) = (droplet.id, droplet.source);
+        match unknown {
+            Some(index) => self.check_singleton(index, droplet, None, events)?,
+            None if is_zero(&droplet.payload) => events.push(DecodeEvent::Redundant { droplet: id, source }),
+            None => events.push(self.reject_droplet(id, source)),
+        }
+        Ok(())
+    }
+
+    fn can_reduce_in_one_pass(&self, neighbors: &[SymbolIndex]) -> bool {
+        neighbors.len() <= GROUP_SIZE
+            && neighbors
+                .iter()
+                .all(|&index| !self.peel_graph.is_known(index) || self.get_symbol(index).is_some())
     }
 
     /// Judges a droplet whose only unknown neighbor is `index`. Its bytes are `original`, if that is given.
@@ -179,13 +232,17 @@ impl Decoder {
         index: SymbolIndex,
         droplet: PendingDroplet,
         original: Option<&[u8]>,
-    ) -> DecodeEvent {
+        events: &mut Vec<DecodeEvent>,
+    ) -> io::Result<()> {
         let (id, source) = (droplet.id, droplet.source);
-        let Some(symbol) = self.resolve_symbol(index, droplet, original) else {
-            return self.reject_droplet(id, source);
-        };
-        self.insert_symbol(symbol);
-        DecodeEvent::Resolved { symbol: index, origin: Some((id, source)) }
+        events.push(match self.resolve_symbol(index, droplet, original) {
+            Some(symbol) => {
+                self.insert_symbol(symbol)?;
+                DecodeEvent::Resolved { symbol: index, origin: Some((id, source)) }
+            }
+            None => self.reject_droplet(id, source),
+        });
+        Ok(())
     }
 
     /// Reduces `droplet` to the symbol `index`, verifies it and adds it to the encoder, all in one pass.
@@ -196,8 +253,10 @@ impl Decoder {
         original: Option<&[u8]>,
     ) -> Option<VerifiedSymbol> {
         let PendingDroplet { mut payload, neighbors, .. } = droplet;
-        let sources: SmallVec<[&[u8]; GROUP_SIZE]> =
-            neighbors.iter().filter_map(|&neighbor| self.symbols[usize::from(neighbor)].as_deref()).collect();
+        let sources: SmallVec<[&[u8]; GROUP_SIZE]> = neighbors
+            .iter()
+            .filter_map(|&neighbor| Some(&self.symbols[usize::from(neighbor)].as_ref()?.get_resident()?[..]))
+            .collect();
         let mut accumulators = (self.encoder.as_mut())
             .map_or_else(SmallVec::new, |encoder| encoder.list_accumulators(index, payload.len()));
         let mut reduction = Reduction::new(&mut payload, original, &sources, &mut accumulators);
@@ -220,20 +279,55 @@ impl Decoder {
         DecodeEvent::Rejected { droplet, source }
     }
 
-    fn insert_symbol(&mut self, symbol: VerifiedSymbol) {
+    fn insert_symbol(&mut self, symbol: VerifiedSymbol) -> io::Result<()> {
+        let index = symbol.get_index();
+        if self.peel_graph.is_known(index) {
+            return Ok(());
+        }
         if let Some(encoder) = &mut self.encoder {
             encoder.add_symbol(&symbol);
         }
-        let index = symbol.get_index();
+        self.resident_count += 1;
+        self.spill_droplet()?;
+        self.symbols[usize::from(index)] = Some(match self.get_overflow_storage() {
+            Some(storage) => {
+                self.resident_count -= 1;
+                KnownSymbol::spill_symbol(&symbol, storage)?
+            }
+            None => symbol.into(),
+        });
         self.peel_graph.mark_known(index, |droplet| self.ripple.push_back(droplet));
-        self.symbols[usize::from(index)] = Some(symbol);
+        Ok(())
     }
 
-    fn peel_ripple(&mut self, events: &mut Vec<DecodeEvent>) {
-        while let Some(index) = self.ripple.pop_front() {
-            if let Some(droplet) = self.retained[index as usize].take() {
-                events.push(self.check_droplet(droplet));
+    /// Returns the spill storage if too many payloads are in memory.
+    fn get_overflow_storage(&self) -> Option<Arc<dyn SpillStorage>> {
+        self.spill_storage.as_ref().filter(|_| self.resident_count > self.max_resident_count).cloned()
+    }
+
+    /// Spills the newest resident droplet if too many payloads are in memory.
+    fn spill_droplet(&mut self) -> io::Result<()> {
+        let Some(storage) = self.get_overflow_storage() else { return Ok(()) };
+        for droplet in self.retained.iter_mut().rev().flatten() {
+            if let Payload::Resident(buffer) = &droplet.payload {
+                droplet.payload = Payload::Spilled(storage.write_payload(buffer)?);
+                self.resident_count -= 1;
+                break;
             }
         }
+        Ok(())
+    }
+
+    fn peel_ripple(&mut self, events: &mut Vec<DecodeEvent>) -> io::Result<()> {
+        while let Some(index) = self.ripple.pop_front() {
+            if let Some(PendingDroplet { id, source, payload, neighbors }) =
+                self.retained[index as usize].take()
+            {
+                self.resident_count -= usize::from(matches!(payload, Payload::Resident(_)));
+                let payload = payload.into_buffer(&self.pool)?;
+                self.check_droplet(PendingDroplet { id, source, payload, neighbors }, events)?;
+            }
+        }
+        Ok(())
     }
 }

@@ -1,12 +1,13 @@
 //! The payload side of decoding past a stalled peel. [`crate::solve`] decides what to test.
 
-use super::Decoder;
+use super::{Decoder, Payload, reduce_payload};
 use crate::solve::{Candidate, Combination, Fingerprint, Round, Step, fingerprint_payloads};
-use crate::xor::xor_buffers_into;
+use crate::xor::xor_into;
 use crate::{
     DecodeEvent, DropletId, Offer, SLICE_DROPLET_COUNT, SolveResult, SourceId, SymbolIndex, VerifiedSymbol,
 };
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 
 impl Decoder {
     /// Continues past a stalled peel, by testing combinations of droplets whose XOR is one unknown symbol.
@@ -21,35 +22,43 @@ impl Decoder {
     ///
     /// A failed combination rejects no droplet. A wrong droplet is rejected once peeling reaches it.
     pub fn solve(&mut self, offers: &[Offer]) -> SolveResult {
-        let candidates = self.list_candidates(offers);
-        self.search.record_withholding(self.find_withholding_sources(&candidates));
-        let mut round = self.search.start_round(candidates, offers, self.symbols.len());
-        let mut result = SolveResult { needed: self.search.plan_fetch(&round), events: Vec::new() };
-        // Each liar that peeling rejects leaves a gap in the plan. Continuing with the retained droplets lets
-        // one later fetch fill the gaps of many.
-        while result.needed.is_empty() && self.run_round(&mut round, &mut result) && !self.is_complete() {
-            let work = round.work;
-            round = self.search.start_round(self.list_candidates(offers), offers, self.symbols.len());
-            round.work = work;
+        let mut result = SolveResult::default();
+        if self.failure.is_none() {
+            self.failure = self.run_search(offers, &mut result).err();
         }
         result
     }
 
+    fn run_search(&mut self, offers: &[Offer], result: &mut SolveResult) -> io::Result<()> {
+        let candidates = self.list_candidates(offers);
+        self.search.record_withholding(self.find_withholding_sources(&candidates));
+        let mut round = self.search.start_round(candidates, offers, self.symbols.len());
+        result.needed = self.search.plan_fetch(&round);
+        // Each liar that peeling rejects leaves a gap in the plan. Continuing with the retained droplets lets
+        // one later fetch fill the gaps of many.
+        while result.needed.is_empty() && self.run_round(&mut round, result)? && !self.is_complete() {
+            let work = round.work;
+            round = self.search.start_round(self.list_candidates(offers), offers, self.symbols.len());
+            round.work = work;
+        }
+        Ok(())
+    }
+
     /// Tests combinations until some verify, and returns whether any did.
-    fn run_round(&mut self, round: &mut Round, result: &mut SolveResult) -> bool {
+    fn run_round(&mut self, round: &mut Round, result: &mut SolveResult) -> io::Result<bool> {
         let event_count = result.events.len();
         while result.events.len() == event_count {
             match self.search.choose_step(round) {
-                Step::Exhausted => return false,
+                Step::Exhausted => return Ok(false),
                 Step::Fetch(needed) => {
                     // After progress the plan is out of date, and a new one replaces the narrower request.
                     result.needed = if event_count > 0 { self.search.plan_fetch(round) } else { needed };
-                    return false;
+                    return Ok(false);
                 }
-                Step::Fingerprint => round.fingerprints = self.compute_fingerprints(&round.candidates),
+                Step::Fingerprint => round.fingerprints = self.compute_fingerprints(&round.candidates)?,
                 Step::Test(combinations) => {
                     for combination in &combinations {
-                        if self.test_combination(combination, &round.candidates, &mut result.events)
+                        if self.test_combination(combination, &round.candidates, &mut result.events)?
                             == Some(false)
                         {
                             self.search.record_failure(&round.candidates, combination);
@@ -58,7 +67,7 @@ impl Decoder {
                 }
             }
         }
-        true
+        Ok(true)
     }
 
     /// Returns the retained and the offered droplets that have unknown neighbors, each once.
@@ -97,15 +106,34 @@ impl Decoder {
     }
 
     /// Returns the fingerprint of each retained candidate, with its known neighbors XORed out.
-    fn compute_fingerprints(&mut self, candidates: &[Candidate]) -> BTreeMap<usize, Fingerprint> {
-        self.retained.iter_mut().flatten().for_each(|droplet| droplet.reduce_payload(&self.symbols));
+    fn compute_fingerprints(&mut self, candidates: &[Candidate]) -> io::Result<BTreeMap<usize, Fingerprint>> {
+        (0..self.retained.len()).try_for_each(|index| self.reduce_retained(index))?;
         let get_payload =
-            |candidate: &Candidate| Some(&self.retained[candidate.retained_index?].as_ref()?.payload);
-        let payloads = candidates
-            .iter()
-            .enumerate()
-            .filter_map(|(index, candidate)| Some((index, get_payload(candidate)?)));
-        fingerprint_payloads(&payloads.collect())
+            |index: usize| Some(&self.retained[candidates[index].retained_index?].as_ref()?.payload);
+        let indices = Vec::from_iter((0..candidates.len()).filter(|&index| get_payload(index).is_some()));
+        fingerprint_payloads(&indices, |index, inspect| {
+            get_payload(index).expect("`indices` are retained").inspect_bytes(&self.pool, inspect)
+        })
+    }
+
+    /// XORs the known neighbors out of the droplet `index`, if it is still retained.
+    fn reduce_retained(&mut self, index: usize) -> io::Result<()> {
+        let Some(droplet) = &mut self.retained[index] else { return Ok(()) };
+        if !droplet.neighbors.iter().any(|&symbol| self.peel_graph.is_known(symbol)) {
+            return Ok(());
+        }
+        let mut reduce =
+            |payload: &mut [u8]| reduce_payload(payload, &mut droplet.neighbors, &self.symbols, &self.pool);
+        match &mut droplet.payload {
+            Payload::Resident(buffer) => reduce(buffer)?,
+            Payload::Spilled(payload) => {
+                let mut buffer = payload.read_payload(&self.pool)?;
+                reduce(&mut buffer)?;
+                *payload =
+                    self.spill_storage.clone().expect("it holds the payload").write_payload(&buffer)?;
+            }
+        }
+        Ok(())
     }
 
     /// Returns whether the XOR of the retained members is the combination's symbol, and peels if it is.
@@ -115,31 +143,32 @@ impl Decoder {
         combination: &Combination,
         candidates: &[Candidate],
         events: &mut Vec<DecodeEvent>,
-    ) -> Option<bool> {
+    ) -> io::Result<Option<bool>> {
         let members = || combination.members.iter().map(|&member| &candidates[member]);
         if self.peel_graph.is_known(combination.symbol)
             || members().any(|member| self.search.is_liar(member.source))
         {
-            return None;
+            return Ok(None);
         }
         // A member that peeling has accepted meanwhile has only known neighbors, and so reduces to zero.
         let retained_indices = || members().filter_map(|member| member.retained_index);
-        for index in retained_indices() {
-            if let Some(droplet) = &mut self.retained[index] {
-                droplet.reduce_payload(&self.symbols);
-            }
-        }
-        let payloads: Vec<_> =
-            retained_indices().filter_map(|index| Some(&self.retained[index].as_ref()?.payload)).collect();
+        retained_indices().try_for_each(|index| self.reduce_retained(index))?;
         let mut sum = self.pool.take(self.verifier.get_symbol_bytes());
         sum.fill(0);
-        xor_buffers_into(&mut sum, &payloads);
+        let mut resident: Vec<&[u8]> = Vec::new();
+        for droplet in retained_indices().filter_map(|index| self.retained[index].as_ref()) {
+            match &droplet.payload {
+                Payload::Resident(buffer) => resident.push(buffer),
+                Payload::Spilled(payload) => xor_into(&mut sum, &[&payload.read_payload(&self.pool)?]),
+            }
+        }
+        xor_into(&mut sum, &resident);
         let Ok(symbol) = VerifiedSymbol::verify(&*self.verifier, combination.symbol, sum) else {
-            return Some(false);
+            return Ok(Some(false));
         };
+        self.insert_symbol(symbol)?;
         events.push(DecodeEvent::Resolved { symbol: combination.symbol, origin: None });
-        self.insert_symbol(symbol);
-        self.peel_ripple(events);
-        Some(true)
+        self.peel_ripple(events)?;
+        Ok(Some(true))
     }
 }

@@ -7,10 +7,10 @@
 
 use super::Candidate;
 use super::basis::Basis;
-use crate::Buffer;
 use polyval::Polyval;
 use polyval::universal_hash::UniversalHash;
 use std::collections::BTreeMap;
+use std::io;
 
 const WORD_COUNT: usize = 4;
 const FINGERPRINT_BITS: usize = WORD_COUNT * u128::BITS as usize;
@@ -18,12 +18,15 @@ const FINGERPRINT_BITS: usize = WORD_COUNT * u128::BITS as usize;
 /// A GF(2)-linear hash of a payload: the fingerprint of an XOR is the XOR of the fingerprints.
 pub(crate) type Fingerprint = [u128; WORD_COUNT];
 
-/// Fingerprints `payloads` with POLYVAL. The keys are a hash of the payloads, so no sender can choose an
-/// error that the fingerprint misses.
-pub(crate) fn fingerprint_payloads(payloads: &BTreeMap<usize, &Buffer>) -> BTreeMap<usize, Fingerprint> {
+/// Fingerprints the payloads of `candidates` with POLYVAL. `read_payload` passes one of them to a callback. The
+/// keys are a hash of the payloads, so no sender can choose an error that the fingerprint misses.
+pub(crate) fn fingerprint_payloads(
+    candidates: &[usize],
+    read_payload: impl Fn(usize, &mut dyn FnMut(&[u8])) -> io::Result<()>,
+) -> io::Result<BTreeMap<usize, Fingerprint>> {
     let mut hasher = blake3::Hasher::new();
-    for payload in payloads.values() {
-        hasher.update(payload);
+    for &candidate in candidates {
+        read_payload(candidate, &mut |payload| _ = hasher.update(payload))?;
     }
     let mut keys = [[0; polyval::KEY_SIZE]; WORD_COUNT];
     hasher.finalize_xof().fill(keys.as_flattened_mut());
@@ -32,10 +35,13 @@ pub(crate) fn fingerprint_payloads(payloads: &BTreeMap<usize, &Buffer>) -> BTree
         polyval.update_padded(payload);
         u128::from_le_bytes(polyval.finalize().into())
     };
-    payloads
-        .iter()
-        .map(|(&candidate, payload)| (candidate, keys.map(|key| compute_word(key, payload))))
-        .collect()
+    let mut fingerprints = BTreeMap::new();
+    for &candidate in candidates {
+        read_payload(candidate, &mut |payload| {
+            fingerprints.insert(candidate, keys.map(|key| compute_word(key, payload)));
+        })?;
+    }
+    Ok(fingerprints)
 }
 
 /// Returns the fingerprinted candidates that occur in satisfied checks, most frequent first.

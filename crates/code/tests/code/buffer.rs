@@ -1,25 +1,17 @@
 use cistern_code::{Buffer, BufferPool, SymbolIndex, SymbolVerifier, VerifiedSymbol};
 use proptest::prelude::*;
 use proptest::sample::Index;
-use std::io::Read;
 
 const MIB: usize = 1 << 20;
-
-fn create_scratch_pool(byte_count: usize) -> (BufferPool, std::fs::File) {
-    let file = tempfile::tempfile().unwrap();
-    file.set_len(byte_count as u64).unwrap();
-    (BufferPool::from_scratch_file(file.try_clone().unwrap()).unwrap(), file)
-}
 
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(32))]
 
     #[test]
     fn live_buffers_keep_their_contents(
-        is_file_backed: bool,
         operations in prop::collection::vec((0..400_000_usize, any::<Option<Index>>(), any::<bool>()), 1..60),
     ) {
-        let pool = if is_file_backed { create_scratch_pool(MIB).0 } else { BufferPool::new() };
+        let pool = BufferPool::new();
         let mut buffers: Vec<(u8, Buffer)> = Vec::new();
         for (tag, (byte_count, dropped, releases)) in (1..).zip(operations) {
             let mut buffer = pool.take(byte_count);
@@ -59,15 +51,6 @@ fn memory_is_reused_across_symbol_sizes_and_released() {
     assert_eq!(pool.get_mapped_bytes(), 0);
 }
 
-#[test]
-fn scratch_buffers_are_pages_of_the_file() {
-    let (pool, mut file) = create_scratch_pool(MIB);
-    let _buffer = pool.take_copy(&[9; 100_000]);
-    let mut contents = [0; 100_000];
-    file.read_exact(&mut contents).unwrap();
-    assert!(contents.iter().all(|&byte| byte == 9));
-}
-
 struct LengthVerifier(usize);
 
 impl SymbolVerifier for LengthVerifier {
@@ -94,7 +77,6 @@ fn frozen_range_is_not_reused_and_only_partitions_freeze() {
 
     assert!(!create_symbol(pool.take(MIB)).freeze_pages());
     assert!(!create_symbol(vec![0; MIB].into()).freeze_pages());
-    assert!(!create_symbol(create_scratch_pool(MIB).0.take(MIB)).freeze_pages());
 }
 
 #[test]

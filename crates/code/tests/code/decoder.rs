@@ -36,7 +36,7 @@ proptest! {
             }
             let events = match rng.random() {
                 true => decoder.add_droplet(droplet, source, payload.into()),
-                false => decoder.add_droplet_copy(droplet, source, &payload, &BufferPool::new()),
+                false => decoder.add_droplet_copy(droplet, source, &payload),
             };
             for event in events {
                 let (origin, verdict) = match event {

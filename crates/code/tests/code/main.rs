@@ -12,4 +12,5 @@ mod manifest;
 mod planner;
 mod selection;
 mod solver;
+mod spill;
 mod vectors;

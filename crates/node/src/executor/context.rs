@@ -23,10 +23,8 @@ pub(super) enum HostError {
     Layout(#[from] LayoutError),
     #[error(transparent)]
     Encode(#[from] MissingSymbolsError),
-    #[error(
-        "cannot create the scratch file of {byte_count} bytes that decoding within the memory limit needs: {cause}"
-    )]
-    Scratch { byte_count: u64, cause: io::Error },
+    #[error("{0}")]
+    Scratch(io::Error),
     #[error("a stalled epoch needs {droplet_count} unverified droplets, and its scratch file holds {limit}")]
     ScratchFull { droplet_count: usize, limit: usize },
     #[error("the raw body at height {height} is not stored")]

@@ -1,13 +1,14 @@
 //! The open decoders, each pinned to one worker so that its jobs keep their order and its cache stays warm.
 
+use std::io;
 use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::sync::Arc;
 use std::thread::available_parallelism;
 
 use cistern_code::{
-    Buffer, BufferPool, DecodeEvent, Decoder, DropletId, EpochLayout, Offer, SliceEncoder, SliceId,
-    SolveResult, SourceId, SymbolBuilder, SymbolIndex, VerifiedDroplet, VerifiedSymbol,
+    Buffer, BufferPool, DecodeEvent, Decoder, DropletId, EpochLayout, KnownSymbol, Offer, SliceEncoder,
+    SliceId, SolveResult, SourceId, SymbolBuilder, SymbolIndex, VerifiedDroplet, VerifiedSymbol,
 };
 use cistern_protocol::OpenedDecoder;
 use parking_lot::Mutex;
@@ -15,11 +16,14 @@ use rustc_hash::FxHashMap;
 
 use super::context::{Context, HostError};
 use super::output::OutputPiece;
-use super::scratch::ScratchSpace;
+use super::scratch::ScratchFile;
 use super::worker::Worker;
 
 /// With two, a long `solve` does not stop every epoch. Four decode faster than one I/O thread receives.
 const WORKER_COUNT_LIMITS: (usize, usize) = (2, 4);
+
+/// The payloads beyond one for each symbol that a decoder holds in memory.
+const EXTRA_RESIDENT_COUNT: usize = 8;
 
 /// The open decoders of one worker, by epoch.
 pub(super) type DecoderTable = FxHashMap<u64, EpochDecoder>;
@@ -55,14 +59,24 @@ pub(super) struct EpochDecoder {
     decoder: Decoder,
     /// The slice of the encoder that `decoder` feeds.
     slice: Option<SliceId>,
-    scratch: ScratchSpace,
+    scratch: Arc<ScratchFile>,
+    /// Keeps the decoder within the size of its epoch, which is the memory that the protocol reserves.
+    max_resident_count: usize,
 }
 
 impl EpochDecoder {
     pub(super) fn open(context: &Context, epoch: u64, slice: Option<SliceId>) -> Result<Self, HostError> {
         let layout = context.load_layout(epoch)?;
-        let scratch = ScratchSpace::new(context, epoch, &layout)?;
-        let mut decoder = Decoder::new(layout.get_graph().clone(), layout.clone(), &context.pool);
+        let (symbol_count, symbol_bytes) =
+            (usize::from(layout.get_symbol_count()), layout.get_symbol_bytes());
+        let is_oversized = (symbol_count * symbol_bytes) as u64 > context.options.decode_budget_bytes;
+        let max_resident_count = if is_oversized { 0 } else { symbol_count + EXTRA_RESIDENT_COUNT };
+        let scratch = Arc::new(ScratchFile::new(context.options.scratch_directory.clone(), symbol_bytes));
+        scratch.check_space(symbol_count.saturating_sub(max_resident_count)).map_err(HostError::Scratch)?;
+        // The partition holds only this epoch, so that an output pipe can take whole slabs by reference.
+        let pool = context.pool.select_partition(epoch);
+        let mut decoder = Decoder::new(layout.get_graph().clone(), layout.clone(), &pool);
+        decoder.set_spill_storage(scratch.clone(), max_resident_count);
         if let Some(slice) = slice {
             decoder.set_encoder(SliceEncoder::new(
                 layout.get_graph(),
@@ -70,33 +84,37 @@ impl EpochDecoder {
                 &context.pool,
             ));
         }
-        Ok(Self { layout, decoder, slice, scratch })
+        Ok(Self { layout, decoder, slice, scratch, max_resident_count })
     }
 
     /// Adds the symbols that the stored raw bodies fill.
     pub(super) fn add_raw_symbols(&mut self, context: &Context, epoch: u64) -> Result<(), HostError> {
-        let epoch_pool = context.pool.select_partition(epoch);
-        let mut builder =
-            SymbolBuilder::new(self.layout.clone(), self.scratch.select_symbol_pool(&epoch_pool));
+        let mut builder = SymbolBuilder::new(self.layout.clone(), &context.pool.select_partition(epoch));
         let raw_heights = context.store.get_raw_heights();
         for height in self.layout.get_heights().filter(|height| raw_heights.contains(height)) {
             builder.add_body(height, &context.read_body(height)?, |symbol| {
                 _ = self.decoder.add_symbol(symbol)
             })?;
         }
-        Ok(())
+        self.check_scratch()
+    }
+
+    /// Fails if the decoder has lost a payload in its scratch file.
+    pub(super) fn check_scratch(&self) -> Result<(), HostError> {
+        let failure = self.decoder.get_failure().map(|error| io::Error::new(error.kind(), error.to_string()));
+        failure.map_or(Ok(()), |error| Err(HostError::Scratch(error)))
     }
 
     pub(super) fn describe_state(&self) -> OpenedDecoder {
         let symbols = 0..self.layout.get_symbol_count();
         OpenedDecoder {
             symbol_bytes: self.layout.get_symbol_bytes() as u64,
-            known_symbols: symbols.filter(|&index| self.decoder.get_symbol(index).is_some()).collect(),
+            known_symbols: symbols.filter(|&index| self.get_symbol(index).is_some()).collect(),
         }
     }
 
-    pub(super) fn get_symbol(&self, index: SymbolIndex) -> Option<&VerifiedSymbol> {
-        self.decoder.get_symbol(index)
+    pub(super) fn get_symbol(&self, index: SymbolIndex) -> Option<&KnownSymbol> {
+        self.decoder.get_known_symbol(index)
     }
 
     /// Returns whether every body is verified and no slice write will record that.
@@ -110,16 +128,26 @@ impl EpochDecoder {
         source: SourceId,
         payload: Buffer,
     ) -> Vec<DecodeEvent> {
-        let known_count = usize::from(self.layout.get_symbol_count()) - self.decoder.get_unknown_count();
-        let pool = self.scratch.select_payload_pool(known_count + self.decoder.get_retained_count());
-        self.decoder.add_droplet_copy(droplet, source, &payload, pool)
+        // Receiving straight into the partition would put its page faults on the I/O thread, which is the
+        // bottleneck (`journal/fast-path.md`).
+        self.decoder.add_droplet_copy(droplet, source, &payload)
     }
 
-    /// Fails unless the scratch file has room for every droplet that the solver may ask for.
+    /// Fails unless the scratch file has room for the droplets that the solver asks for.
     pub(super) fn solve(&mut self, offers: &[Offer]) -> Result<SolveResult, HostError> {
-        self.decoder.set_pool(self.scratch.open_pool()?);
         let result = self.decoder.solve(offers);
-        self.scratch.check_capacity(self.decoder.get_retained_count() + result.needed.len())?;
+        self.check_scratch()?;
+        let symbol_count = usize::from(self.layout.get_symbol_count());
+        // A plan has up to one droplet for each symbol, and a failing search adds a few hundred.
+        let (droplet_count, limit) =
+            (self.decoder.get_retained_count() + result.needed.len(), symbol_count * 3 / 2);
+        if droplet_count > limit {
+            return Err(HostError::ScratchFull { droplet_count, limit });
+        }
+        let payload_count = droplet_count + symbol_count - self.decoder.get_unknown_count();
+        self.scratch
+            .check_space(payload_count.saturating_sub(self.max_resident_count))
+            .map_err(HostError::Scratch)?;
         Ok(result)
     }
 
@@ -150,9 +178,8 @@ impl EpochDecoder {
     }
 
     fn share_symbols(&self, indices: Range<SymbolIndex>) -> DecodedSymbols {
-        let symbols =
-            indices.filter_map(|index| Some((index, self.decoder.get_symbol(index)?.clone()))).collect();
-        DecodedSymbols { layout: self.layout.clone(), symbols }
+        let symbols = indices.filter_map(|index| Some((index, self.get_symbol(index)?.clone()))).collect();
+        DecodedSymbols { layout: self.layout.clone(), symbols, last_symbol: Mutex::default() }
     }
 }
 
@@ -178,12 +205,15 @@ impl SliceSource {
 /// Verified symbols of one epoch, which stay valid after its decoder is closed.
 pub(super) struct DecodedSymbols {
     layout: Arc<EpochLayout>,
-    symbols: FxHashMap<SymbolIndex, VerifiedSymbol>,
+    symbols: FxHashMap<SymbolIndex, KnownSymbol>,
+    /// Lets consecutive small bodies share one read of a spilled symbol.
+    last_symbol: Mutex<Option<VerifiedSymbol>>,
 }
 
 impl DecodedSymbols {
     pub(super) fn new(layout: Arc<EpochLayout>, symbols: impl Iterator<Item = VerifiedSymbol>) -> Self {
-        Self { layout, symbols: symbols.map(|symbol| (symbol.get_index(), symbol)).collect() }
+        let symbols = symbols.map(|symbol| (symbol.get_index(), symbol.into())).collect();
+        Self { layout, symbols, last_symbol: Mutex::default() }
     }
 
     pub(super) fn encode_droplets(
@@ -192,7 +222,9 @@ impl DecodedSymbols {
         pool: &BufferPool,
     ) -> Result<Vec<VerifiedDroplet>, HostError> {
         let mut encoder = SliceEncoder::new(self.layout.get_graph(), droplets, pool);
-        self.symbols.values().for_each(|symbol| encoder.add_symbol(symbol));
+        for symbol in self.symbols.values() {
+            encoder.add_symbol(&symbol.load_symbol(pool).map_err(HostError::Scratch)?);
+        }
         Ok(encoder.finish()?)
     }
 
@@ -201,15 +233,20 @@ impl DecodedSymbols {
         &self,
         height: u64,
         can_splice: bool,
+        pool: &BufferPool,
     ) -> Result<Vec<OutputPiece>, HostError> {
-        let pieces = self.layout.get_heights().contains(&height).then(|| {
-            (self.layout.list_pieces(height))
-                .map(|piece| {
-                    let symbol = self.symbols.get(&piece.symbol)?;
-                    Some(OutputPiece::from_symbol(symbol, piece.data_range, can_splice))
-                })
-                .collect()
+        if !self.layout.get_heights().contains(&height) {
+            return Err(HostError::UndecodedBody { height });
+        }
+        let mut last_symbol = self.last_symbol.lock();
+        let pieces = self.layout.list_pieces(height).map(|piece| {
+            let known = self.symbols.get(&piece.symbol).ok_or(HostError::UndecodedBody { height })?;
+            let symbol = match last_symbol.take().filter(|symbol| symbol.get_index() == piece.symbol) {
+                Some(symbol) => symbol,
+                None => known.load_symbol(pool).map_err(HostError::Scratch)?,
+            };
+            Ok(OutputPiece::from_symbol(last_symbol.insert(symbol), piece.data_range, can_splice))
         });
-        pieces.flatten().ok_or(HostError::UndecodedBody { height })
+        pieces.collect()
     }
 }

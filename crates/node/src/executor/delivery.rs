@@ -192,7 +192,7 @@ fn copy_bodies(
 ) -> Result<VecDeque<Buffer>, HostError> {
     let (mut bodies, mut total_bytes) = (VecDeque::new(), 0);
     for height in heights {
-        let pieces = symbols.get_body_pieces(height, false)?;
+        let pieces = symbols.get_body_pieces(height, false, &context.pool)?;
         let body_bytes = pieces.iter().map(|piece| piece.bytes.len()).sum();
         total_bytes += body_bytes;
         if total_bytes > MAX_COPIED_BYTES && !bodies.is_empty() {
@@ -222,7 +222,7 @@ impl BodySource {
         can_splice: bool,
     ) -> Result<Vec<OutputPiece>, HostError> {
         let body = match self {
-            Self::Symbols(symbols) => return symbols.get_body_pieces(height, can_splice),
+            Self::Symbols(symbols) => return symbols.get_body_pieces(height, can_splice, &context.pool),
             Self::Copies(bodies) => bodies.pop_front().ok_or(HostError::UndecodedBody { height })?,
             Self::Store => context.read_body(height)?,
         };

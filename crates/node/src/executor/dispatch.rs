@@ -40,10 +40,13 @@ impl Executor {
                 self.open_decoder(epoch, slice, uses_raw_bodies)
             }
             Job::Decode { epoch, droplet, source, payload } => {
-                self.spawn_decoder_job(epoch, move |_, decoders| {
+                self.spawn_decoder_job(epoch, move |context, decoders| {
                     let events = decoders
                         .get_mut(&epoch)
                         .map(|decoder| decoder.add_droplet(droplet, source.0, payload));
+                    if let Some(Err(error)) = decoders.get(&epoch).map(EpochDecoder::check_scratch) {
+                        context.report_outcome(Outcome::DecoderFailed(epoch, LocalError(error.to_string())));
+                    }
                     Outcome::Decoded { epoch, droplet, source, events: events.unwrap_or_default() }
                 })
             }

@@ -1,85 +1,140 @@
-//! Moves a decoder's payloads to slabs of their epoch, or to a file if they exceed its share of the memory.
+//! The file that holds the payloads of a decoder beyond its share of the memory (`journal/buffers.md`).
+//!
+//! It is accessed only by `pread` and `pwrite`, so every fault is an error and never a signal. It has no name, so
+//! no crash leaves it behind. Its checksums are in memory.
 
+use std::fs::File;
 use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
 
-use cistern_code::{BufferPool, EpochLayout};
-use rustix::fs::{FallocateFlags, fallocate};
+use cistern_code::{Buffer, BufferPool, SpillStorage, SpilledPayload};
+use crc_fast::crc32_iscsi as compute_checksum;
+use parking_lot::Mutex;
 
-use super::context::{Context, HostError};
+/// Slots are aligned to pages, so that a write never needs a read of its neighbor.
+const SLOT_ALIGNMENT_BYTES: usize = 4096;
 
-/// The payloads beyond one for each symbol that a decoder holds in memory.
-const EXTRA_RESIDENT_COUNT: usize = 8;
-
-/// Keeps the memory of one decoder within the size of its epoch, which is what the protocol reserves.
-pub(super) struct ScratchSpace {
-    /// Holds only this epoch, so that an output pipe can take whole slabs by reference.
-    partition: BufferPool,
-    /// A payload goes to the scratch file if the decoder already holds this many.
-    max_resident_count: usize,
-    /// The unverified droplets that fit beside all symbols.
-    max_retained_count: usize,
-    pool: Option<BufferPool>,
+/// An array of slots of one size. The file is created at its first use.
+pub(super) struct ScratchFile {
     directory: PathBuf,
-    file_bytes: u64,
+    file: OnceLock<File>,
+    slot_bytes: u64,
+    slots: Mutex<Slots>,
 }
 
-impl ScratchSpace {
-    /// Fails if the epoch exceeds the decode budget and its scratch file cannot be created.
-    pub(super) fn new(context: &Context, epoch: u64, layout: &EpochLayout) -> Result<Self, HostError> {
-        let symbol_count = usize::from(layout.get_symbol_count());
-        let epoch_bytes = (symbol_count * layout.get_symbol_bytes()) as u64;
-        let is_oversized = epoch_bytes > context.options.decode_budget_bytes;
-        // A plan has up to one droplet for each symbol, and a failing search adds a few hundred.
-        let max_retained_count = symbol_count * 3 / 2;
-        let file_buffer_count = max_retained_count + if is_oversized { symbol_count + 1 } else { 0 };
-        let mut scratch = Self {
-            partition: context.pool.select_partition(epoch),
-            max_resident_count: if is_oversized { 0 } else { symbol_count + EXTRA_RESIDENT_COUNT },
-            max_retained_count,
-            pool: None,
-            directory: context.options.scratch_directory.clone(),
-            file_bytes: (file_buffer_count * BufferPool::get_capacity(layout.get_symbol_bytes())) as u64,
-        };
-        if is_oversized {
-            scratch.open_pool()?;
+#[derive(Default)]
+struct Slots {
+    total_count: u64,
+    free_indices: Vec<u64>,
+}
+
+struct Slot {
+    scratch: Arc<ScratchFile>,
+    index: u64,
+    byte_count: usize,
+    checksum: u32,
+}
+
+impl ScratchFile {
+    pub(super) fn new(directory: PathBuf, payload_bytes: usize) -> Self {
+        let slot_bytes = payload_bytes.next_multiple_of(SLOT_ALIGNMENT_BYTES) as u64;
+        Self { directory, file: OnceLock::new(), slot_bytes, slots: Mutex::default() }
+    }
+
+    /// Checks that the disk has room for a file of `slot_count` payloads, so that no download starts in vain.
+    /// It reserves nothing, which a copy-on-write file system could not do.
+    pub(super) fn check_space(&self, slot_count: usize) -> io::Result<()> {
+        let needed_bytes =
+            (slot_count as u64).saturating_sub(self.slots.lock().total_count) * self.slot_bytes;
+        if needed_bytes == 0 {
+            return Ok(());
         }
-        Ok(scratch)
+        self.access_file(|file| {
+            let statistics = rustix::fs::fstatvfs(file)?;
+            let free_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
+            // Some FUSE file systems report no size.
+            if statistics.f_blocks > 0 && free_bytes < needed_bytes {
+                let message = format!("it needs {needed_bytes} more bytes, and {free_bytes} are free");
+                return Err(io::Error::new(io::ErrorKind::StorageFull, message));
+            }
+            Ok(())
+        })
     }
 
-    /// Returns the pool in which to build symbols: `resident_pool`, unless the epoch exceeds the budget.
-    pub(super) fn select_symbol_pool<'a>(&'a self, resident_pool: &'a BufferPool) -> &'a BufferPool {
-        self.pool.as_ref().filter(|_| self.max_resident_count == 0).unwrap_or(resident_pool)
-    }
-
-    /// Returns the pool for the next payload of a decoder that holds `held_count` symbols and droplets. Only the
-    /// solver asks for more droplets than there are unknown symbols, and it runs only with an open scratch file.
-    ///
-    /// Receiving straight into the partition would put its page faults on the I/O thread, which is the
-    /// bottleneck (`journal/fast-path.md`).
-    pub(super) fn select_payload_pool(&self, held_count: usize) -> &BufferPool {
-        self.pool.as_ref().filter(|_| held_count >= self.max_resident_count).unwrap_or(&self.partition)
-    }
-
-    /// Returns the pool for buffers that the memory budget does not cover, and first creates its file.
-    pub(super) fn open_pool(&mut self) -> Result<&BufferPool, HostError> {
-        let pool = self.pool.take().map_or_else(|| self.create_pool(), Ok)?;
-        Ok(self.pool.insert(pool))
-    }
-
-    /// Checks that `droplet_count` unverified droplets fit.
-    pub(super) fn check_capacity(&self, droplet_count: usize) -> Result<(), HostError> {
-        let limit = self.max_retained_count;
-        if droplet_count <= limit { Ok(()) } else { Err(HostError::ScratchFull { droplet_count, limit }) }
-    }
-
-    /// The file has no name, so no crash leaves it behind.
-    fn create_pool(&self) -> Result<BufferPool, HostError> {
-        let map_file = || -> io::Result<BufferPool> {
-            let file = tempfile::tempfile_in(&self.directory)?;
-            fallocate(&file, FallocateFlags::empty(), 0, self.file_bytes)?;
-            BufferPool::from_scratch_file(file)
+    fn access_file(&self, access: impl FnOnce(&File) -> io::Result<()>) -> io::Result<()> {
+        let file = match self.file.get() {
+            Some(file) => Ok(file),
+            None => tempfile::tempfile_in(&self.directory).map(|file| self.file.get_or_init(|| file)),
         };
-        map_file().map_err(|cause| HostError::Scratch { byte_count: self.file_bytes, cause })
+        file.and_then(access).map_err(|error| {
+            let message = format!("cannot use the scratch file in {}: {error}", self.directory.display());
+            io::Error::new(error.kind(), message)
+        })
+    }
+}
+
+impl SpillStorage for ScratchFile {
+    fn write_payload(self: Arc<Self>, payload: &[u8]) -> io::Result<Arc<dyn SpilledPayload>> {
+        let index = {
+            let mut slots = self.slots.lock();
+            let index = slots.free_indices.pop().unwrap_or(slots.total_count);
+            slots.total_count = slots.total_count.max(index + 1);
+            index
+        };
+        let slot = Slot {
+            scratch: self.clone(),
+            index,
+            byte_count: payload.len(),
+            checksum: compute_checksum(payload),
+        };
+        self.access_file(|file| file.write_all_at(payload, index * self.slot_bytes))?;
+        Ok(Arc::new(slot))
+    }
+}
+
+impl SpilledPayload for Slot {
+    fn read_payload(&self, pool: &BufferPool) -> io::Result<Buffer> {
+        let mut payload = pool.take(self.byte_count);
+        self.scratch.access_file(|file| {
+            file.read_exact_at(&mut payload, self.index * self.scratch.slot_bytes)?;
+            match compute_checksum(&payload) == self.checksum {
+                true => Ok(()),
+                false => Err(io::Error::new(io::ErrorKind::InvalidData, "checksum mismatch")),
+            }
+        })?;
+        Ok(payload)
+    }
+}
+
+impl Drop for Slot {
+    fn drop(&mut self) {
+        self.scratch.slots.lock().free_indices.push(self.index);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn changed_or_truncated_file_is_an_error() {
+        let (scratch, pool) = (Arc::new(ScratchFile::new(std::env::temp_dir(), 5000)), BufferPool::new());
+        let slots = [1, 2].map(|byte| scratch.clone().write_payload(&[byte; 5000]).unwrap());
+        let file = scratch.file.get().unwrap();
+        file.write_all_at(&[0], 10).unwrap();
+        assert_eq!(slots[0].read_payload(&pool).unwrap_err().kind(), io::ErrorKind::InvalidData);
+        assert_eq!(slots[1].read_payload(&pool).unwrap()[..], [2; 5000]);
+        file.set_len(0).unwrap();
+        assert_eq!(slots[1].read_payload(&pool).unwrap_err().kind(), io::ErrorKind::UnexpectedEof);
+    }
+
+    #[test]
+    fn slots_are_reused_and_missing_space_is_an_error() {
+        let scratch = Arc::new(ScratchFile::new(std::env::temp_dir(), 1 << 30));
+        (0..3).for_each(|_| drop(scratch.clone().write_payload(&[1; 100]).unwrap()));
+        assert_eq!(scratch.file.get().unwrap().metadata().unwrap().len(), 100);
+        assert_eq!(scratch.check_space(1 << 30).unwrap_err().kind(), io::ErrorKind::StorageFull);
     }
 }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use cistern_code::{Buffer, VerifiedSymbol};
+use cistern_code::{Buffer, KnownSymbol};
 use cistern_protocol::{
     MAX_BODIES_PER_REQUEST, MAX_BODY_BATCH_BYTES, MAX_HEADER_PAYLOAD_BYTES, MAX_HEADERS_PER_REQUEST, Refusal,
     Request, encode_repair_list,
@@ -42,11 +42,12 @@ pub(super) fn serve_request(context: &Context, request: Request) -> Result<Buffe
 /// Copies a symbol, so that a slow client does not keep the memory of a closed decoder allocated.
 ///
 /// A symbol that was offered is missing if its decoder has closed since. `Unavailable` would make this node a suspect.
-pub(super) fn copy_symbol(context: &Context, symbol: Option<&VerifiedSymbol>) -> Result<Buffer, Refusal> {
+pub(super) fn copy_symbol(context: &Context, symbol: Option<&KnownSymbol>) -> Result<Buffer, Refusal> {
     let symbol = symbol.ok_or(Refusal::Busy { retry_after_ms: 0 })?;
-    let mut payload = context.pool.take(symbol.len());
-    payload.copy_from_slice(symbol);
-    Ok(payload)
+    let symbol = symbol
+        .load_symbol(&context.pool)
+        .map_err(|_| Refusal::Busy { retry_after_ms: LOCAL_FAULT_RETRY_MS })?;
+    Ok(context.pool.take_copy(&symbol))
 }
 
 fn read_response(context: &Context, request: Request) -> ReadResult {

@@ -108,7 +108,7 @@ fn slice_is_encoded_again_after_a_full_disk_and_after_a_redraw() {
 }
 
 #[test]
-fn solver_requests_nothing_until_its_scratch_file_exists_and_has_room() {
+fn solver_needs_a_scratch_file_only_for_droplets_beyond_its_memory() {
     let mut harness = Harness::with_headers(&Chain::new());
     harness.run_job(Job::OpenDecoder { epoch: 0, slice: None, uses_raw_bodies: false });
     let create_offer = |droplet: DropletId| Offer { droplet, source: droplet.slice.into(), suspicion: 0 };
@@ -119,8 +119,6 @@ fn solver_requests_nothing_until_its_scratch_file_exists_and_has_room() {
         outcome => panic!("unexpected {outcome:?}"),
     };
     std::fs::remove_dir(harness.scratch_directory.path()).unwrap();
-    assert!(solve(&mut harness).unwrap_err().0.starts_with("cannot create the scratch file of"));
-    std::fs::create_dir(harness.scratch_directory.path()).unwrap();
     assert!(!solve(&mut harness).unwrap().needed.is_empty());
 
     let Outcome::SymbolSizeLoaded { result: Ok(symbol_bytes), .. } = harness.run_job(Job::LoadSymbolSize(0))
@@ -128,10 +126,19 @@ fn solver_requests_nothing_until_its_scratch_file_exists_and_has_room() {
         panic!("epoch 0 is sealed")
     };
     // The same dense droplet adds no rank, so the solver still needs a whole plan.
-    for source in (1000..1600).map(ConnectionId) {
-        let (droplet, payload) = (DropletId { slice: 0, slot: 11 }, vec![0; symbol_bytes as usize].into());
-        harness.run_job(Job::Decode { epoch: 0, droplet, source, payload });
-    }
+    let add_droplets = |harness: &mut Harness, sources: std::ops::Range<u64>| {
+        let outcomes = sources.map(ConnectionId).map(|source| {
+            let (droplet, payload) =
+                (DropletId { slice: 0, slot: 11 }, vec![0; symbol_bytes as usize].into());
+            harness.run_job(Job::Decode { epoch: 0, droplet, source, payload })
+        });
+        outcomes.for_each(|outcome| assert!(matches!(outcome, Outcome::Decoded { .. }), "{outcome:?}"));
+    };
+    add_droplets(&mut harness, 1000..1100);
+    assert!(solve(&mut harness).unwrap_err().0.starts_with("cannot use the scratch file in"));
+    std::fs::create_dir(harness.scratch_directory.path()).unwrap();
+    solve(&mut harness).unwrap();
+    add_droplets(&mut harness, 1100..2600);
     assert!(solve(&mut harness).unwrap_err().0.contains("unverified droplets, and its scratch file holds"));
 }
 

@@ -164,3 +164,40 @@ fn a_decoder_starts_again_when_it_retains_too_many_droplets_of_former_peers() {
     assert_eq!(count_decoder_starts(2048), 1);
     assert_eq!(count_decoder_starts(2049), 2);
 }
+
+#[test]
+fn a_solver_that_fails_locally_is_retried_with_backoff_and_reports_no_unavailable_history() {
+    let mut node =
+        create_protocol(Config { is_full_rebuild: true, ..create_config() }, 1, Inventory::default());
+    let mut events = list_handshake_events(true);
+    let (mut solve_count, mut status) = (0, None);
+    for elapsed in (0..).map(|step| STEP * step).take_while(|elapsed| elapsed.as_secs() < 120) {
+        let now = get_clocks(elapsed);
+        if elapsed.subsec_nanos() == 0 {
+            let announcement = Announcement { slice_epochs: create_set(0..1), ..Announcement::default() };
+            events.push(receive_control(Control::Announce(Box::new(announcement))));
+        }
+        events.drain(..).for_each(|event| node.handle_event(now, event));
+        while let Some(action) = node.poll_action(now) {
+            events.extend(match action {
+                Action::Run(Job::OpenDecoder { epoch, .. }) => {
+                    let result = Ok(OpenedDecoder { symbol_bytes: 1, known_symbols: Vec::new() });
+                    Some(Event::Outcome(Outcome::DecoderOpened { epoch, result }))
+                }
+                Action::Run(Job::Solve { epoch, .. }) => {
+                    solve_count += 1;
+                    Some(Event::Outcome(Outcome::Solved {
+                        epoch,
+                        result: Err(LocalError("disk full".into())),
+                    }))
+                }
+                Action::Run(Job::CloseDecoder(epoch)) => Some(Event::Outcome(Outcome::DecoderClosed(epoch))),
+                Action::Request { id, .. } => refuse_request(id, Refusal::Unavailable),
+                _ => None,
+            });
+        }
+        assert_eq!(status.insert(node.get_status(now)).unavailable_height, None, "after {elapsed:?}");
+    }
+    assert!((3..10).contains(&solve_count), "{solve_count} calls of the solver");
+    assert_eq!(status.unwrap().local_error.as_deref(), Some("disk full"));
+}
