@@ -9,6 +9,8 @@ mod logging;
 mod options;
 mod progress;
 mod runner;
+mod signals;
+mod stderr;
 mod units;
 
 use std::ffi::OsString;
@@ -86,18 +88,25 @@ struct Unavailable(String);
 
 /// Runs one `cistern` command. The first of `arguments` is the program's name.
 ///
-/// It must not be called from within a tokio runtime. `hooks` apply to the commands that run a node.
+/// It installs signal handlers, and must not be called from within a tokio runtime. `hooks` apply to the commands
+/// that run a node.
 pub fn run(arguments: impl IntoIterator<Item = OsString>, hooks: NodeHooks) -> ExitCode {
     let result = Arguments::command().try_get_matches_from(arguments).map_err(Into::into);
-    let Err(error) = result.and_then(|matches| run_command(&matches, hooks)) else {
-        return ExitCode::SUCCESS;
-    };
+    let exit_code = result
+        .and_then(|matches| run_command(&matches, hooks))
+        .map_or_else(report_error, |()| ExitCode::SUCCESS);
+    stderr::flush_queue();
+    exit_code
+}
+
+fn report_error(error: anyhow::Error) -> ExitCode {
     // If standard error is closed, the exit code is the only report.
     if let Some(error) = error.downcast_ref::<clap::Error>() {
         let _ = error.print();
         return ExitCode::from(error.exit_code() as u8);
     }
-    let _ = writeln!(io::stderr(), "error: {error:#}");
+    let line = format!("error: {error:#}\n");
+    stderr::queue_task(move || _ = io::stderr().write_all(line.as_bytes()));
     if needs_operator(&error) {
         ExitCode::from(2)
     } else if error.is::<Unavailable>() {
@@ -122,6 +131,7 @@ fn needs_operator(error: &anyhow::Error) -> bool {
 fn run_command(matches: &ArgMatches, hooks: NodeHooks) -> Result<()> {
     let arguments = Arguments::from_arg_matches(matches)?;
     let (_, command_matches) = matches.subcommand().expect("clap requires a subcommand");
+    signals::install_handlers()?;
     let progress_bars = logging::start_logging(arguments.verbose);
     match arguments.command {
         Command::Node(options) => node::run_node(options.merge_config_file(command_matches)?, hooks),

@@ -3,8 +3,9 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use indicatif::{HumanDuration, MultiProgress, ProgressBar, ProgressStyle};
+use indicatif::{HumanDuration, MultiProgress, ProgressBar, ProgressDrawTarget, ProgressStyle};
 
+use crate::stderr;
 use crate::units::format_bytes;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
@@ -25,7 +26,8 @@ pub(crate) struct Progress {
 
 /// Shows the progress of one transfer, and clears the bar when dropped.
 pub(crate) struct ProgressReporter {
-    bar: ProgressBar,
+    /// `None` unless standard error is a terminal. Its methods and its drop may block, so they run as queued tasks.
+    bar: Option<ProgressBar>,
     /// Instants and `processed_bytes` within `RATE_WINDOW`, oldest first. It is never empty.
     samples: VecDeque<(Instant, u64)>,
     next_sample_time: Instant,
@@ -35,9 +37,15 @@ pub(crate) struct ProgressReporter {
 impl ProgressReporter {
     pub(crate) fn new(progress_bars: &MultiProgress) -> Self {
         let style = ProgressStyle::with_template("{wide_bar}\n{msg}").expect("the template is valid");
+        let bar =
+            (!ProgressDrawTarget::stderr().is_hidden()).then(|| ProgressBar::hidden().with_style(style));
+        if let Some(bar) = bar.clone() {
+            let progress_bars = progress_bars.clone();
+            stderr::queue_task(move || _ = progress_bars.add(bar));
+        }
         let now = Instant::now();
         Self {
-            bar: progress_bars.add(ProgressBar::new(0).with_style(style)),
+            bar,
             samples: VecDeque::from([(now, 0)]),
             next_sample_time: now,
             next_log_time: now + LOG_INTERVAL,
@@ -53,12 +61,14 @@ impl ProgressReporter {
         self.next_sample_time = now + SAMPLE_INTERVAL;
         let progress = get_progress();
         let line = format_progress(&progress, self.measure_bytes_per_s(now, progress.processed_bytes));
-        if !self.bar.is_hidden() {
-            let remaining_bytes = progress.remaining_bytes.unwrap_or(progress.total_bytes);
-            // A bar of length 0 is drawn full.
-            self.bar.set_length(progress.total_bytes.max(1));
-            self.bar.set_position(progress.total_bytes.saturating_sub(remaining_bytes));
-            self.bar.set_message(line);
+        if let Some(bar) = self.bar.clone().filter(|_| !stderr::is_queue_full()) {
+            stderr::queue_task(move || {
+                let remaining_bytes = progress.remaining_bytes.unwrap_or(progress.total_bytes);
+                // A bar of length 0 is drawn full.
+                bar.set_length(progress.total_bytes.max(1));
+                bar.set_position(progress.total_bytes.saturating_sub(remaining_bytes));
+                bar.set_message(line);
+            });
         } else if now >= self.next_log_time {
             self.next_log_time = now + LOG_INTERVAL;
             tracing::info!("{line}");
@@ -76,7 +86,9 @@ impl ProgressReporter {
 
 impl Drop for ProgressReporter {
     fn drop(&mut self) {
-        self.bar.finish_and_clear();
+        if let Some(bar) = self.bar.take() {
+            stderr::queue_task(move || bar.finish_and_clear());
+        }
     }
 }
 

@@ -7,9 +7,9 @@ use anyhow::{Context, Result, anyhow, bail};
 use cistern_node::api::{ApiConfig, serve_api};
 use cistern_node::{Node, NodeConfig, NodeHandle, NodeHooks};
 use tokio::net::TcpListener;
-use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::options::DEFAULT_API_ADDRESS;
+use crate::signals::StopSignals;
 
 /// A free port on loopback.
 pub(crate) const EPHEMERAL_API_ADDRESS: SocketAddr =
@@ -81,23 +81,5 @@ async fn bind_api(address: Option<SocketAddr>) -> Result<TcpListener> {
             Ok(listener)
         }
         result => result.with_context(|| format!("cannot serve the API on {first_address} (see --api)")),
-    }
-}
-
-struct StopSignals {
-    interrupt: Signal,
-    terminate: Signal,
-}
-
-impl StopSignals {
-    fn install() -> io::Result<Self> {
-        Ok(Self { interrupt: signal(SignalKind::interrupt())?, terminate: signal(SignalKind::terminate())? })
-    }
-
-    async fn receive(&mut self) -> &'static str {
-        tokio::select! {
-            _ = self.interrupt.recv() => "SIGINT",
-            _ = self.terminate.recv() => "SIGTERM",
-        }
     }
 }

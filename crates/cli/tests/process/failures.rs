@@ -139,6 +139,36 @@ fn unreachable_seed_is_named() {
 }
 
 #[test]
+fn unresolved_seed_is_in_the_status_also_while_another_seed_is_connected() {
+    let workspace = Workspace::new(10);
+    let seed = start_node_with_blocks(&workspace);
+    // The resolver rejects an empty label without a query.
+    let arguments = format!("node --data-dir new --peer seed..invalid:1 --peer {}", seed.listen_address);
+    let node = RunningNode::start(workspace.create_node_command(&arguments));
+    let status = node.wait_for_status(|status| status["connected_peer_count"] == 1);
+    assert_eq!(status["unresolved_seeds"][0]["seed"], "seed..invalid:1");
+    assert!(status["last_seed_error"].as_str().unwrap().contains("cannot resolve the seed seed..invalid:1"));
+}
+
+#[test]
+fn repeated_warning_is_rate_limited() {
+    let workspace = Workspace::new(10);
+    let node = start_node_with_blocks(&workspace);
+    for index in 1..=14 {
+        workspace.write_genesis("other.toml", &TestChain::new(index, 0));
+        let arguments =
+            format!("node --data-dir {index} --genesis other.toml --peer {}", node.listen_address);
+        let _peer = RunningNode::start(workspace.create_node_command(&arguments));
+        node.wait_for_status(|status| {
+            status["dropped_peers"].to_string().contains(&format!("test-{index} "))
+        });
+    }
+    let line_count =
+        wait_until(|| Some(node.read_log().matches("refused a peer").count()).filter(|count| *count >= 10));
+    assert!(line_count < 14, "{line_count}");
+}
+
+#[test]
 fn unreachable_api_is_named() {
     let (_socket, address) = reserve_closed_port();
     run_expecting(&mut create_command(&format!("status --api {address}")), 1, &address.to_string());

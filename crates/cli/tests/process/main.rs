@@ -14,6 +14,7 @@ mod rebuild;
 mod reference;
 mod resources;
 mod sign;
+mod signals;
 mod status_page;
 mod storage;
 mod support;

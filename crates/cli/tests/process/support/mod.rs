@@ -5,4 +5,4 @@ mod http;
 mod process;
 
 pub use chain::{TestChain, Workspace};
-pub use process::{RunningNode, create_command, run_expecting, wait_until};
+pub use process::{Process, RunningNode, create_command, run_expecting, wait_until};

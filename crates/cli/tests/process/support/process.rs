@@ -40,12 +40,27 @@ pub fn wait_until<T>(mut poll: impl FnMut() -> Option<T>) -> T {
 }
 
 /// Kills the process when dropped, and prints its log if the test has failed.
-struct Process {
-    child: Child,
+pub struct Process {
+    pub child: Child,
     log_file: NamedTempFile,
 }
 
 impl Process {
+    /// Standard error goes to `terminal`, or else to the log file.
+    pub fn spawn(mut command: Command, terminal: Option<fs::File>) -> Self {
+        let log_file = NamedTempFile::new().unwrap();
+        let child = command.stderr(terminal.unwrap_or_else(|| log_file.reopen().unwrap())).spawn().unwrap();
+        Self { child, log_file }
+    }
+
+    pub fn send_signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.child), signal).unwrap();
+    }
+
+    pub fn wait_for_exit(&mut self) -> Option<i32> {
+        wait_until(|| self.child.try_wait().unwrap()).code()
+    }
+
     fn read_log(&self) -> String {
         fs::read_to_string(self.log_file.path()).unwrap()
     }
@@ -78,10 +93,8 @@ pub struct RunningNode {
 }
 
 impl RunningNode {
-    pub fn start(mut command: Command) -> Self {
-        let log_file = NamedTempFile::new().unwrap();
-        let child = command.stderr(log_file.reopen().unwrap()).spawn().unwrap();
-        let mut process = Process { child, log_file };
+    pub fn start(command: Command) -> Self {
+        let mut process = Process::spawn(command, None);
         let listen_address = wait_until(|| process.find_logged_address("listen="));
         let api_address = wait_until(|| process.find_logged_address("api="));
         Self { listen_address, api_address, process }
@@ -105,11 +118,11 @@ impl RunningNode {
 
     /// Sends `signal` and returns the exit code.
     pub fn stop(&mut self, signal: Signal) -> Option<i32> {
-        kill_process(Pid::from_child(&self.process.child), signal).unwrap();
+        self.process.send_signal(signal);
         self.wait_for_exit()
     }
 
     pub fn wait_for_exit(&mut self) -> Option<i32> {
-        wait_until(|| self.process.child.try_wait().unwrap()).code()
+        self.process.wait_for_exit()
     }
 }
