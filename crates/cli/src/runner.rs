@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
 use cistern_node::api::{ApiConfig, serve_api};
@@ -16,6 +17,7 @@ pub(crate) const EPHEMERAL_API_ADDRESS: SocketAddr =
     SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
 
 /// Everything that starts a node.
+#[derive(Clone)]
 pub(crate) struct NodeRunner {
     pub(crate) config: NodeConfig,
     pub(crate) hooks: NodeHooks,
@@ -33,6 +35,20 @@ impl NodeRunner {
         // A DNS lookup or the opening of a FIFO may still block a pool thread.
         runtime.shutdown_background();
         result
+    }
+
+    /// Waits until the path of the data directory names one, so that no new directory is created in an empty
+    /// mount point. Returns `false` if SIGINT or SIGTERM came first.
+    pub(crate) fn wait_for_directory(&self) -> Result<bool> {
+        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+            let mut signals = StopSignals::install()?;
+            while !cistern_store::Store::is_data_directory(&self.config.data_directory) {
+                if tokio::time::timeout(Duration::from_secs(1), signals.receive()).await.is_ok() {
+                    return Ok(false);
+                }
+            }
+            Ok(true)
+        })
     }
 
     async fn supervise_node<T>(self, task: impl AsyncFnOnce(NodeHandle) -> Result<T>) -> Result<Option<T>> {

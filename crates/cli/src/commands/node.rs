@@ -4,7 +4,8 @@ use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use cistern_node::{NodeHandle, NodeHooks};
+use cistern_node::{NodeError, NodeHandle, NodeHooks};
+use cistern_store::StoreError;
 
 use crate::options::{DEFAULT_LISTEN_ADDRESS, NodeOptions};
 use crate::runner::NodeRunner;
@@ -20,7 +21,18 @@ pub(crate) fn run_node(mut options: NodeOptions, hooks: NodeHooks) -> Result<()>
     let config = options.create_node_config()?;
     let runner =
         NodeRunner { config, hooks, api_address: options.api, api_config: options.create_api_config() };
-    runner.run_until(log_health)?;
+    while let Err(error) = runner.clone().run_until(log_health) {
+        let is_detached =
+            matches!(error.downcast_ref(), Some(NodeError::Store(StoreError::DirectoryDetached { .. })));
+        // A reopened node would repeat blocks within one output stream.
+        if !is_detached || runner.config.output.is_some() {
+            return Err(error);
+        }
+        tracing::warn!("{error}; the node reopens it once it is available");
+        if !runner.wait_for_directory()? {
+            break;
+        }
+    }
     Ok(())
 }
 

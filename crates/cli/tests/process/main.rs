@@ -4,6 +4,7 @@ mod api;
 mod compatibility;
 mod config;
 mod coverage;
+mod disks;
 mod failures;
 mod fork;
 mod init;
