@@ -2,6 +2,7 @@
 
 mod bodies;
 mod chain;
+mod compatibility;
 mod concurrency;
 mod damage;
 mod directories;
