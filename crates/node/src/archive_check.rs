@@ -161,6 +161,7 @@ impl<'a> Challenger<'a> {
             let next_best = ChallengeProgress {
                 claimed_slice_count: best.claimed_slice_count.max(progress.claimed_slice_count),
                 confirmed_slice_count: best.confirmed_slice_count.max(progress.confirmed_slice_count),
+                required_slice_count: best.required_slice_count.max(progress.required_slice_count),
             };
             if next_best != best {
                 (best, progress_at) = (next_best, now.monotonic);

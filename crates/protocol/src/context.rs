@@ -7,6 +7,7 @@ use rand::RngExt;
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use crate::config::Config;
+use crate::durability::{Proofs, SavedProof};
 use crate::event::{Action, Actions};
 use crate::ids::{ConnectionId, Now, RequestId};
 use crate::job::{JobError, LocalError};
@@ -32,6 +33,7 @@ pub(crate) struct Context {
     pub(crate) requests: Requests,
     pub(crate) repair_lists: RepairLists,
     pub(crate) slice_backlog: SliceBacklog,
+    pub(crate) proofs: Proofs,
     pub(crate) actions: Actions,
     pub(crate) rng: Xoshiro256PlusPlus,
     pub(crate) verified_bytes: u64,
@@ -44,6 +46,11 @@ impl Context {
     /// The monotonic time.
     pub(crate) fn get_time(&self) -> Duration {
         self.now.monotonic
+    }
+
+    /// The proof that `epoch` is saved, unless there is none or it has expired.
+    pub(crate) fn get_proof(&self, epoch: u64) -> Option<SavedProof> {
+        self.proofs.get(self.get_time(), epoch)
     }
 
     pub(crate) fn create_graph(&self, summary: &EpochSummary) -> DropletGraph {

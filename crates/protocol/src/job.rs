@@ -12,6 +12,7 @@ use std::ops::Range;
 use cistern_code::{Buffer, DecodeEvent, DropletId, EpochSummary, Offer, SliceId, SolveResult, SymbolIndex};
 use rangemap::RangeSet;
 
+use crate::durability::SavedProof;
 use crate::ids::{ConnectionId, RequestId, StreamId};
 use crate::manifests::{ManifestJob, ManifestOutcome};
 use crate::message::{Refusal, Request, Tip};
@@ -109,7 +110,9 @@ pub enum Job {
         droplets: Vec<DropletId>,
     },
     /// Delete the raw bodies of an epoch whose slice is durable. Gives [`Outcome::Pruned`].
-    Prune(u64),
+    Prune(SavedProof),
+    /// Store the raw bodies that this epoch lacks, from its complete decoder. Gives [`Outcome::DecodedBodiesStored`].
+    StoreDecodedBodies(u64),
     /// Read the data for a peer's request. Gives [`Outcome::Served`].
     Serve {
         /// The client.
@@ -190,6 +193,8 @@ pub enum Outcome {
     SamplesChecked { epoch: u64, result: Result<Vec<(ConnectionId, bool)>, LocalError> },
     /// Answers [`Job::StoreRepairDroplets`] with the number that fit.
     RepairDropletsStored { epoch: u64, result: Result<usize, LocalError> },
+    /// Answers [`Job::StoreDecodedBodies`].
+    DecodedBodiesStored { epoch: u64, result: Result<(), LocalError> },
     /// Answers [`Job::Prune`].
     Pruned { epoch: u64, result: Result<(), LocalError> },
     /// Answers [`Job::Manifest`].
@@ -214,7 +219,7 @@ pub struct Inventory {
     pub slice_epochs: RangeSet<u64>,
     /// The heights whose raw body is stored.
     pub raw_heights: RangeSet<u64>,
-    /// The epochs that this node has found to be saved.
+    /// The epochs that this node has once found to be saved. The mark permits no deletion.
     pub saved_epochs: RangeSet<u64>,
     /// The epochs of which this node has checked every body itself.
     pub verified_epochs: RangeSet<u64>,

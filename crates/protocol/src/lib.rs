@@ -33,8 +33,10 @@ pub mod wire;
 
 pub use config::{Config, StoredState};
 pub use demand::PeerPolicy;
-pub use durability::challenge::ChallengeProgress;
-pub use durability::coverage;
+pub use durability::{
+    ChallengeProgress, Holder, MAX_RETAINED_EPOCH_COUNT, Response, SavedProof, SavedRule, Tally, Verdict,
+    count_required_slices, coverage,
+};
 pub use event::{Action, Event};
 pub use ids::{ConnectionId, Now, PeerKey, RequestId, StreamId};
 pub use job::{

@@ -68,10 +68,8 @@ impl LocalChain {
         self.complete_raw_epochs.clear();
         self.raw_epochs.clear();
         for heights in self.inventory.raw_heights.iter() {
-            let count_starting_below =
-                |height| self.epochs.partition_point(|epoch| epoch.first_height < height) as u64;
-            let overlapping = self.find_epoch(heights.start)..count_starting_below(heights.end);
-            let contained = count_starting_below(heights.start)..self.find_epoch(heights.end);
+            let overlapping = self.find_epoch(heights.start)..self.count_epochs_starting_below(heights.end);
+            let contained = self.find_contained_epochs(heights);
             if !overlapping.is_empty() {
                 self.raw_epochs.insert(overlapping);
             }
@@ -79,6 +77,15 @@ impl LocalChain {
                 self.complete_raw_epochs.insert(contained);
             }
         }
+    }
+
+    fn count_epochs_starting_below(&self, height: u64) -> u64 {
+        self.epochs.partition_point(|epoch| epoch.first_height < height) as u64
+    }
+
+    /// The sealed epochs that lie wholly within `heights`.
+    pub(crate) fn find_contained_epochs(&self, heights: &Range<u64>) -> Range<u64> {
+        self.count_epochs_starting_below(heights.start)..self.find_epoch(heights.end)
     }
 
     pub(crate) fn get_tip(&self) -> Option<Tip> {

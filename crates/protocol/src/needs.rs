@@ -1,5 +1,6 @@
 //! Which sealed epochs the node needs next, and whether to fetch each raw or as droplets.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -48,6 +49,7 @@ impl Needs {
         rebuild: &Rebuild,
         slices: &SliceKeeper,
         deferred_epochs: &RangeSet<u64>,
+        retained_epochs: &BTreeSet<u64>,
     ) {
         // An epoch that the output turns out to need would be fetched twice.
         let store_epochs = iter_store_epochs(context, rebuild, deferred_epochs)
@@ -64,7 +66,8 @@ impl Needs {
             let is_raw_preferred = is_raw_trusted
                 && !rebuild.has_fetch(epoch)
                 && !is_prunable
-                && is_raw_preferred(context, epoch);
+                && (is_raw_preferred(context, epoch)
+                    || retained_epochs.contains(&epoch) && is_offered_raw(context, epoch));
             if !is_raw_preferred {
                 self.coded_epochs.push(epoch);
             }
@@ -136,7 +139,7 @@ fn iter_store_epochs(
             has_enough_droplets(context, epoch)
                 || (!rebuild.is_complete(epoch) && is_raw_preferred(context, epoch))
         };
-        local.has_slice(epoch) && !local.is_saved(epoch) && can_complete()
+        local.has_slice(epoch) && context.get_proof(epoch).is_none() && can_complete()
     });
     missing_slices.chain(partial_epochs.take(MAX_OPEN_EPOCHS)).filter(|&epoch| !local.has_all_bodies(epoch))
 }

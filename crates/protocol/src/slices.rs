@@ -1,4 +1,4 @@
-//! The node's own slice: drawing its id, storing it for each epoch, and pruning raw bodies afterwards.
+//! The node's own slice: drawing its id, and storing it for each epoch.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -10,9 +10,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 
 use crate::context::Context;
 use crate::job::{BlockOrigin, Job, LocalError};
-use crate::needs::has_enough_droplets;
 use crate::rebuild::Rebuild;
-use crate::streams::Streams;
 
 /// How many random ids the final draw considers.
 const CANDIDATE_COUNT: usize = 64;
@@ -32,7 +30,6 @@ pub(crate) struct SliceKeeper {
     storing_epochs: BTreeSet<u64>,
     /// Whether the last write failed. Decoders then stay open, or each retry would fetch the epoch again.
     has_write_failed: bool,
-    pruning_epoch: Option<u64>,
     retry_at: Duration,
 }
 
@@ -42,7 +39,6 @@ impl SliceKeeper {
             is_id_fixed,
             storing_epochs: BTreeSet::new(),
             has_write_failed: false,
-            pruning_epoch: None,
             retry_at: Duration::ZERO,
         }
     }
@@ -78,28 +74,13 @@ impl SliceKeeper {
         self.storing_epochs.remove(&epoch);
         context.slice_backlog.remove(epoch);
         self.has_write_failed = result.is_err();
-        self.handle_result(context, result);
-    }
-
-    pub(crate) fn handle_pruned(&mut self, context: &mut Context, result: Result<(), LocalError>) {
-        self.pruning_epoch = None;
-        self.handle_result(context, result);
-    }
-
-    fn handle_result(&mut self, context: &mut Context, result: Result<(), LocalError>) {
         if let Err(error) = result {
             self.retry_at = context.record_local_error(error);
         }
     }
 
     /// `is_joining` keeps the current id, whose slice the node is copying from other holders.
-    pub(crate) fn poll(
-        &mut self,
-        context: &mut Context,
-        rebuild: &Rebuild,
-        streams: &Streams,
-        is_joining: bool,
-    ) {
+    pub(crate) fn poll(&mut self, context: &mut Context, rebuild: &Rebuild, is_joining: bool) {
         if context.get_time() < self.retry_at {
             return;
         }
@@ -116,8 +97,8 @@ impl SliceKeeper {
             self.fix_slice();
         }
         for epoch in rebuild.iter_complete_epochs() {
-            // A decoder can close before the write if it has encoded the slice already. Raw bodies of a
-            // rebuilt epoch are pruned only while its decoder is open.
+            // A decoder can close before the write if it has encoded the slice already. A partial raw
+            // epoch is completed only while its decoder is open.
             if self.store_slice(context, epoch, BlockOrigin::Decoder(epoch))
                 && !self.has_write_failed
                 && rebuild.get_encoded_slice(epoch) == Some(context.slice)
@@ -131,12 +112,6 @@ impl SliceKeeper {
             && let Some(epoch) = find_unencoded_raw_epoch(context)
         {
             self.store_slice(context, epoch, BlockOrigin::Raw);
-        }
-        if self.pruning_epoch.is_none()
-            && let Some(epoch) = find_prunable_epoch(context, rebuild, streams)
-        {
-            self.pruning_epoch = Some(epoch);
-            context.actions.run_job(Job::Prune(epoch));
         }
     }
 
@@ -171,19 +146,6 @@ fn find_unencoded_raw_epoch(context: &Context) -> Option<u64> {
         .flat_map(|epochs| slice_epochs.gaps(epochs))
         .flatten()
         .next()
-}
-
-/// An epoch whose slice is durable and whose raw bodies the network does not depend on: it is saved, or the
-/// node never had all of them and has just rebuilt it from droplets. If its raw bodies took part in that,
-/// the rebuild does not show that the droplets suffice, so enough of them must be on offer too.
-fn find_prunable_epoch(context: &Context, rebuild: &Rebuild, streams: &Streams) -> Option<u64> {
-    let local = &context.local;
-    let saved_epochs = (local.get_raw_epochs().intersection(&local.get_inventory().saved_epochs).flatten())
-        .filter(|epoch| !streams.is_epoch_awaited(local, *epoch));
-    let rebuilt_epochs = local.iter_partial_raw_epochs().filter(|&epoch| {
-        rebuild.is_complete(epoch) && (!rebuild.has_raw_symbols(epoch) || has_enough_droplets(context, epoch))
-    });
-    saved_epochs.chain(rebuilt_epochs).find(|&epoch| local.has_slice(epoch))
 }
 
 #[cfg(test)]

@@ -7,7 +7,8 @@ mod logarithm;
 
 use bound::{PRODUCT_MIX, RankBound, SliceMix, count_survivors};
 use cistern_code::{DropletGraph, DropletId, LossSearch, PeelGraph, SliceId};
-use cistern_ledger::{BlockId, ChainId};
+use cistern_ledger::{BlockId, ChainId, CodingParameters};
+use cistern_protocol::{MAX_SLICE_REDRAW_COUNT, count_required_slices};
 use clap::Parser;
 use codeword::Codewords;
 use draws::Draws;
@@ -27,8 +28,10 @@ const SAVED_SLICE_COUNT: usize = 200;
 enum Command {
     /// The bound by network size.
     Sizes,
-    /// The bound for nodes with random slice ids, by `min_saved_slices`.
+    /// The bound for nodes with random slice ids, with fixed thresholds and with the product's rule.
     Nodes,
+    /// The bound at the product's threshold, however the duplicates are distributed.
+    Duplicates,
     /// The bound for other slice mixes.
     Mixes,
     /// The bound for other values of `symbol_count` and `slice_count`.
@@ -85,15 +88,43 @@ fn print_sizes() {
     }
 }
 
+fn get_required_count(duplicate_count: usize) -> usize {
+    count_required_slices(&CodingParameters::default(), duplicate_count as u32) as usize
+}
+
 fn print_nodes() {
     let bound = RankBound::new(SYMBOL_COUNT, PRODUCT_MIX);
-    let draws = Draws::new(1000, ID_COUNT);
-    println!("| Nodes | Any draw | Saved at 200 slices | at 210 | at 220 |");
-    for node_count in [200, 220, 225, 235, 240, 250, 260, 280, 285, 290, 295, 300, 400, 1000] {
-        let terms = draws.bound_nodes(&bound, node_count);
-        let bounds = [0, 200, 210, 220]
-            .map(|minimum| format_bound(sum_logarithms(terms.iter().copied().skip(minimum))));
-        println!("| {node_count} | {} |", bounds.join(" | "));
+    // Each draw of a slice join hits a given held id with probability at most 1 / ID_COUNT.
+    for id_count in [ID_COUNT, ID_COUNT / (1 + MAX_SLICE_REDRAW_COUNT as usize)] {
+        let draws = Draws::new(1000, id_count);
+        println!("| Nodes among {id_count} ids | Saved at 200 slices | at 220 | By the product's rule |");
+        for node_count in [220, 235, 250, 260, 290, 320, 360, 400, 440, 480, 520, 600, 1000] {
+            let terms = draws.bound_nodes(&bound, node_count);
+            let rules: [fn(usize) -> usize; 3] = [|_| 200, |_| 220, get_required_count];
+            let bounds = rules.map(|get_minimum| {
+                let saved_counts = (0..terms.len()).filter(|&count| count >= get_minimum(node_count - count));
+                format_bound(sum_logarithms(saved_counts.map(|count| terms[count])))
+            });
+            println!("| {node_count} | {} |", bounds.join(" | "));
+        }
+    }
+}
+
+/// The bound at the fewest slices that are saved with `duplicate_count` duplicates, which all survive.
+fn bound_duplicates(bound: &RankBound, duplicate_count: usize) -> f64 {
+    let slice_count = get_required_count(duplicate_count);
+    bound.bound_distinct_slices(slice_count, count_survivors(slice_count + duplicate_count) - duplicate_count)
+}
+
+fn print_duplicates() {
+    let bound = RankBound::new(SYMBOL_COUNT, PRODUCT_MIX);
+    println!("| Duplicates | Required slices | Bound |");
+    for count in (0..=100).step_by(20) {
+        println!(
+            "| {count} | {} | {} |",
+            get_required_count(count),
+            format_bound(bound_duplicates(&bound, count))
+        );
     }
 }
 
@@ -223,10 +254,27 @@ fn main() {
     match Command::parse() {
         Command::Sizes => print_sizes(),
         Command::Nodes => print_nodes(),
+        Command::Duplicates => print_duplicates(),
         Command::Mixes => print_mixes(),
         Command::Parameters => print_parameters(),
         Command::Codewords { graph_count } => print_codewords(graph_count),
         Command::Grind { graph_count } => print_grind(graph_count),
         Command::StoppingSets { graph_count } => print_stopping_sets(graph_count),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn default_rule_holds_the_bound_with_any_duplicates_below_300_slices() {
+        let bound = RankBound::new(SYMBOL_COUNT, PRODUCT_MIX);
+        for duplicate_count in 0..=100 {
+            assert!(
+                bound_duplicates(&bound, duplicate_count) < MAX_FAILURE_PROBABILITY.ln(),
+                "{duplicate_count}"
+            );
+        }
     }
 }

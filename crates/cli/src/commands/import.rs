@@ -83,4 +83,8 @@ fn log_summary(summary: &ImportSummary) {
         format_bytes(summary.progress.processed_bytes),
         format_bytes(summary.stored_bytes),
     );
+    tracing::warn!(
+        "the history is not saved by an import, which keeps only one slice of each epoch; \
+         keep the input files until `cistern verify --archive` exits with 0"
+    );
 }

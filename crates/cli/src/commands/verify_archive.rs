@@ -83,14 +83,15 @@ fn describe_verdict(verdict: ArchiveVerdict, min_count: u32) -> Result<String, U
             Ok(text)
         }
         ArchiveVerdict::Unsaved { epoch, progress, seed_error } => {
+            let required_count = progress.required_slice_count;
             let mut found = format!("peers claim {}", progress.claimed_slice_count);
-            if progress.claimed_slice_count >= min_count {
+            if progress.claimed_slice_count >= required_count {
                 found += &format!(", of which {} passed a challenge", progress.confirmed_slice_count);
             } else if let Some(error) = seed_error {
                 found += &format!(" ({})", super::status::escape_control_characters(&error));
             }
             Err(Unavailable(format!(
-                "not saved: epoch {} (heights {} to {}) needs {min_count} distinct slices, and {found}. Keep the archive",
+                "not saved: epoch {} (heights {} to {}) needs {required_count} distinct slices, and {found}. Keep the archive",
                 epoch.index, epoch.first_height, epoch.last_height
             )))
         }

@@ -10,6 +10,7 @@ use cistern_code::{
     Buffer, BufferPool, DecodeEvent, Decoder, DropletId, EpochLayout, KnownSymbol, Offer, SliceEncoder,
     SliceId, SolveResult, SourceId, SymbolBuilder, SymbolIndex, VerifiedDroplet, VerifiedSymbol,
 };
+use cistern_ledger::VerifiedBody;
 use cistern_protocol::OpenedDecoder;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -226,6 +227,21 @@ impl DecodedSymbols {
             encoder.add_symbol(&symbol.load_symbol(pool).map_err(HostError::Scratch)?);
         }
         Ok(encoder.finish()?)
+    }
+
+    /// Stores the bodies of the epoch that are not held raw.
+    pub(super) fn store_missing_bodies(&self, context: &Context) -> Result<(), HostError> {
+        for heights in context.store.get_raw_heights().gaps(&self.layout.get_heights()) {
+            for header in context.store.read_headers(heights)? {
+                let pieces = self.get_body_pieces(header.height, false, &context.pool)?;
+                let bytes = Vec::from_iter(pieces.iter().map(|piece| &piece.bytes[..])).concat();
+                let body = VerifiedBody::verify(&*context.genesis.ledger, &header, bytes.into());
+                context
+                    .store
+                    .write_body(&body.map_err(|_| HostError::UndecodedBody { height: header.height })?)?;
+            }
+        }
+        Ok(())
     }
 
     /// Returns the body at `height` in pieces that share the memory of the symbols.

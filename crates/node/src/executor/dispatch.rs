@@ -8,7 +8,7 @@ use cistern_protocol::{BlockOrigin, Job, JobError, LocalError, Outcome, Request,
 
 use super::chain::{self, BlockError};
 use super::context::{ADDRESS_BOOK_BLOB, Context, HostError};
-use super::decoding::{DecoderTable, EpochDecoder};
+use super::decoding::{DecodedSymbols, DecoderTable, EpochDecoder};
 use super::delivery::BodySource;
 use super::reads::SymbolCache;
 use super::worker::Worker;
@@ -81,9 +81,13 @@ impl Executor {
                     context.store.mark_epochs_saved(epochs),
                 );
             }),
-            Job::Prune(epoch) => self.spawn_job(&self.slice_worker, move |context| Outcome::Pruned {
-                epoch,
-                result: context.finish_job(slices::prune_epoch(&context.store, epoch)),
+            Job::Prune(proof) => self.spawn_job(&self.slice_worker, move |context| Outcome::Pruned {
+                epoch: proof.get_epoch(),
+                result: context.finish_job(slices::prune_epoch(&context.store, proof)),
+            }),
+            Job::StoreDecodedBodies(epoch) => self.spawn_symbol_job(epoch, move |context, symbols| {
+                let result = symbols.and_then(|symbols| symbols.store_missing_bodies(context));
+                Outcome::DecodedBodiesStored { epoch, result: context.finish_job(result) }
             }),
             Job::Serve { connection, id, request: Request::Droplet { epoch, droplet } }
                 if let Some(symbol) = droplet.get_symbol() =>
@@ -170,17 +174,23 @@ impl Executor {
     }
 
     fn store_repair_droplets(&self, epoch: u64, droplets: Vec<DropletId>) {
+        self.spawn_symbol_job(epoch, move |context, symbols| {
+            let result =
+                symbols.and_then(|symbols| slices::store_repair_droplets(context, epoch, droplets, &symbols));
+            Outcome::RepairDropletsStored { epoch, result: context.finish_job(result) }
+        });
+    }
+
+    /// Runs `job` on the slice worker, with the symbols that the decoder of `epoch` has now.
+    fn spawn_symbol_job(
+        &self,
+        epoch: u64,
+        job: impl FnOnce(&Context, Result<DecodedSymbols, HostError>) -> Outcome + Send + 'static,
+    ) {
         let slice_worker = Arc::clone(&self.slice_worker);
         self.decode_workers.spawn_task(&self.context, epoch, move |context, decoders| {
             let symbols = get_decoder(decoders, epoch).map(|decoder| decoder.share_all_symbols());
-            context.spawn_task(&slice_worker, move |context| {
-                let result = symbols
-                    .and_then(|symbols| slices::store_repair_droplets(context, epoch, droplets, &symbols));
-                context.report_outcome(Outcome::RepairDropletsStored {
-                    epoch,
-                    result: context.finish_job(result),
-                });
-            });
+            context.spawn_task(&slice_worker, move |context| context.report_outcome(job(context, symbols)));
         });
     }
 

@@ -6,7 +6,7 @@ use cistern_code::{
     BufferPool, DropletId, DropletSampler, EpochLayout, LayoutError, SliceEncoder, SliceId, SymbolBuilder,
     VerifiedDroplet, hash_droplets,
 };
-use cistern_protocol::{ConnectionId, Sample};
+use cistern_protocol::{ConnectionId, Sample, SavedProof};
 use cistern_store::{Store, StoreError};
 
 use super::context::{Context, HostError};
@@ -66,7 +66,8 @@ pub(super) fn write_slice(
 }
 
 /// Deletes an epoch's raw bodies. If it has all of them, the node has verified it, even if it copied its slice.
-pub(super) fn prune_epoch(store: &Store, epoch: u64) -> Result<(), StoreError> {
+pub(super) fn prune_epoch(store: &Store, proof: SavedProof) -> Result<(), StoreError> {
+    let epoch = proof.get_epoch();
     if store
         .get_epoch(epoch)
         .is_some_and(|summary| store.get_raw_heights().gaps(&summary.get_heights()).next().is_none())

@@ -5,10 +5,19 @@ use std::thread;
 
 use cistern_code::{DecodeEvent, DropletId, Offer};
 use cistern_node::executor::create_channel_sink;
-use cistern_protocol::{BlockOrigin, ConnectionId, Job, Outcome, Refusal, Request, Sample, StreamId};
+use cistern_protocol::{
+    BlockOrigin, ConnectionId, Holder, Job, Outcome, Refusal, Request, Response, Sample, SavedRule, StreamId,
+};
 
 use crate::chain::{BLOCK_COUNT, Chain};
 use crate::harness::{Harness, SOURCE};
+
+fn create_prune_job() -> Job {
+    let coding = cistern_ledger::CodingParameters { min_saved_slices: 1, ..Default::default() };
+    let rule = SavedRule { coding, max_holders_per_subnet: 1, listen_ip: None };
+    let holder = Holder { slice: 0, ip: [127, 0, 0, 1].into(), response: Response::Verified };
+    Job::Prune(rule.prove_saved(0, &[holder]).unwrap())
+}
 
 #[test]
 fn decoded_epoch_is_delivered_and_encoded_in_memory_and_in_a_scratch_file() {
@@ -161,7 +170,7 @@ fn jobs_that_cannot_run_still_get_their_outcome() {
     let create_job = |epoch| Job::Decode { epoch, droplet, source: SOURCE, payload: vec![1; 10].into() };
     assert!(matches!(harness.run_job(create_job(99)), Outcome::Decoded { events, .. } if events.is_empty()));
     assert!(matches!(harness.run_job(Job::Solve { epoch: 99, offers: Vec::new() }), Outcome::Solved { .. }));
-    assert!(matches!(harness.run_job(Job::Prune(0)), Outcome::Pruned { result: Err(_), .. }));
+    assert!(matches!(harness.run_job(create_prune_job()), Outcome::Pruned { result: Err(_), .. }));
     assert!(matches!(harness.deliver_blocks(0..5, BlockOrigin::Raw), (0, Err(_))));
 
     harness.run_job(Job::OpenDecoder { epoch: 0, slice: Some(1), uses_raw_bodies: true });
@@ -204,7 +213,7 @@ fn raw_epoch_is_encoded_sampled_and_pruned() {
 
     harness.executor.run_job(Job::MarkSaved(0..1));
     harness.wait_until(|harness| harness.inventory.saved_epochs.contains(&0));
-    assert!(matches!(harness.run_job(Job::Prune(0)), Outcome::Pruned { result: Ok(()), .. }));
+    assert!(matches!(harness.run_job(create_prune_job()), Outcome::Pruned { result: Ok(()), .. }));
     assert_eq!(harness.inventory.raw_heights.first(), Some(&(chain.epochs[1].first_height..BLOCK_COUNT)));
 }
 

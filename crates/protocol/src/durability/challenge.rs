@@ -3,16 +3,18 @@
 //! A claim counts for nothing. A holder counts once this node has dialed it and has compared a random range
 //! of a random droplet with the raw epoch.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
 use cistern_code::{Buffer, DropletId, SLICE_DROPLET_COUNT, SliceId};
 use rand::RngExt;
 
+use super::coverage::get_checked_holder_count;
+use super::evidence::{Holder, SavedRule, Tally, Verdict, count_required_slices};
+use super::holders::{VerifiedHolders, describe_claim, is_dialable, list_holders, record_holders};
 use crate::context::Context;
-use crate::durability::evidence::{Holder, count_distinct_slices, has_enough_holders};
-use crate::ids::{ConnectionId, RequestId};
+use crate::ids::{ConnectionId, PeerKey, RequestId};
 use crate::job::{Job, LocalError, Sample};
 use crate::message::Request;
 use crate::transfer::{PendingRequest, Requester};
@@ -23,14 +25,18 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const CHALLENGE_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long samples wait for those of slower holders. Each check reads the whole raw epoch.
 const SAMPLE_BATCH_DELAY: Duration = Duration::from_secs(2);
+/// The most holders of duplicate slices that one poll disconnects.
+const MAX_REPLACED_COUNT: usize = 4;
 
-/// The distinct slices of one epoch that a challenge has found, within the cap for each subnet.
+/// The distinct slices of one epoch that a challenge has found, within the caps for each address group.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ChallengeProgress {
     /// Those that connected peers announce.
     pub claimed_slice_count: u32,
     /// Those of which a dialable holder sent a correct sample. None is asked while too few are claimed.
     pub confirmed_slice_count: u32,
+    /// Those that save the epoch, given the duplicates among its holders.
+    pub required_slice_count: u32,
 }
 
 #[derive(Debug)]
@@ -39,14 +45,14 @@ struct Challenge {
     started_at: Duration,
     symbol_bytes: Option<u64>,
     /// The holders that were asked. One that refuses is removed, and so asked again.
-    challenged: BTreeMap<ConnectionId, (RequestId, Holder)>,
+    challenged: BTreeMap<ConnectionId, (RequestId, PeerKey, Holder)>,
     /// The droplet and byte range that each slice is asked for. If each request drew its own, a peer with a
     /// small part of a slice could refuse or reconnect until it is asked for that part.
     sample_locations: BTreeMap<SliceId, (DropletId, Range<u64>)>,
     outstanding_count: usize,
     samples: Vec<Sample>,
     checked_at: Duration,
-    confirmed: Vec<Holder>,
+    confirmed: VerifiedHolders,
 }
 
 #[derive(Debug, Default)]
@@ -71,21 +77,25 @@ impl Saver {
     }
 
     pub(crate) fn get_progress(&self, context: &Context) -> ChallengeProgress {
-        let epoch = self.find_unsaved_epoch(context);
-        let confirmed = self.challenge.iter().flat_map(|challenge| &challenge.confirmed);
+        let tally = self.find_unsaved_epoch(context).map(|epoch| self.count_holders(context, epoch));
+        let Tally { verified_count, claimed_count, duplicate_count } = tally.unwrap_or_default();
         ChallengeProgress {
-            claimed_slice_count: epoch.map_or(0, |epoch| count_claimed_slices(context, epoch)),
-            confirmed_slice_count: count_distinct_slices(context, confirmed),
+            claimed_slice_count: claimed_count,
+            confirmed_slice_count: verified_count,
+            required_slice_count: count_required_slices(&context.config.coding, duplicate_count),
         }
     }
 
-    /// The raw epochs whose slice is stored and that are not saved.
+    fn count_holders(&self, context: &Context, epoch: u64) -> Tally {
+        let no_holders = VerifiedHolders::new();
+        let confirmed = self.challenge.as_ref().map_or(&no_holders, |challenge| &challenge.confirmed);
+        SavedRule::new(&context.config).count_holders(&list_holders(context, epoch, confirmed))
+    }
+
+    /// The raw epochs whose slice is stored and that have no proof.
     fn iter_unsaved_epochs(context: &Context) -> impl Iterator<Item = u64> {
-        let local = &context.local;
-        (local.get_complete_raw_epochs().iter())
-            .flat_map(|epochs| local.get_inventory().saved_epochs.gaps(epochs))
-            .flatten()
-            .filter(|&epoch| local.has_slice(epoch))
+        (context.local.get_complete_raw_epochs().iter().cloned().flatten())
+            .filter(|&epoch| context.local.has_slice(epoch) && context.get_proof(epoch).is_none())
     }
 
     /// The epoch for which holders are needed, if any.
@@ -103,7 +113,7 @@ impl Saver {
         let source = pending.connection;
         // A response to an earlier challenge may be for another slice than the one that it would confirm.
         let Some(challenge) = (self.challenge.as_mut())
-            .filter(|challenge| challenge.challenged.get(&source).is_some_and(|(id, _)| *id == pending.id))
+            .filter(|challenge| challenge.challenged.get(&source).is_some_and(|(id, ..)| *id == pending.id))
         else {
             return;
         };
@@ -130,14 +140,15 @@ impl Saver {
         let Some((challenge, verdicts)) = self.end_job(context, result) else { return };
         for (source, is_correct) in verdicts {
             if is_correct {
-                challenge.confirmed.extend(challenge.challenged.get(&source).map(|(_, holder)| holder));
+                challenge
+                    .confirmed
+                    .extend(challenge.challenged.get(&source).map(|&(_, key, holder)| (key, holder)));
             } else {
                 context
                     .ban_sender(source, format!("sent a false droplet sample (epoch {})", challenge.epoch));
             }
         }
-        if has_enough_holders(context, challenge.confirmed.iter()) {
-            context.actions.run_job(Job::MarkSaved(challenge.epoch..challenge.epoch + 1));
+        if record_holders(context, challenge.epoch, &challenge.confirmed) {
             self.challenge = None;
             self.poll_at = context.get_time() + POLL_INTERVAL;
         }
@@ -154,7 +165,8 @@ impl Saver {
             Ok(value) => Some((self.challenge.as_mut()?, value)),
             Err(error) => {
                 // An epoch that was found saved meanwhile may have been pruned under the job.
-                if self.challenge.take().is_some_and(|challenge| !context.local.is_saved(challenge.epoch)) {
+                if self.challenge.take().is_some_and(|challenge| context.get_proof(challenge.epoch).is_none())
+                {
                     self.poll_at = context.record_local_error(error);
                 }
                 None
@@ -169,7 +181,7 @@ impl Saver {
         }
         self.poll_at = now + POLL_INTERVAL;
         self.challenge.take_if(|challenge| {
-            now > challenge.started_at + CHALLENGE_TIMEOUT || context.local.is_saved(challenge.epoch)
+            now > challenge.started_at + CHALLENGE_TIMEOUT || context.get_proof(challenge.epoch).is_some()
         });
         let Some(challenge) = &mut self.challenge else { return self.start_challenge(context) };
         challenge.request_samples(context);
@@ -187,8 +199,8 @@ impl Saver {
     fn start_challenge(&mut self, context: &mut Context) {
         let Some(epoch) = self.find_unsaved_epoch(context) else { return };
         self.next_epoch = epoch + 1;
-        if count_claimed_slices(context, epoch) < context.config.coding.min_saved_slices {
-            return;
+        if self.count_holders(context, epoch).get_verdict(&context.config.coding) == Verdict::NotSaved {
+            return replace_duplicates(context, epoch);
         }
         self.is_job_running = true;
         context.actions.run_job(Job::LoadSymbolSize(epoch));
@@ -201,16 +213,25 @@ impl Saver {
             outstanding_count: 0,
             samples: Vec::new(),
             checked_at: context.get_time(),
-            confirmed: Vec::new(),
+            confirmed: VerifiedHolders::new(),
         });
     }
 }
 
-fn count_claimed_slices(context: &Context, epoch: u64) -> u32 {
-    let claims: Vec<Holder> = (context.peers.iter().filter(|(_, peer)| peer.has_slice(epoch)))
-        .map(|(_, peer)| Holder { slice: peer.announcement.slice, subnet: peer.info.subnet })
-        .collect();
-    count_distinct_slices(context, claims.iter())
+/// Makes room for untried peers if the connections are full, so that liars with one slice id cannot prevent pruning.
+fn replace_duplicates(context: &mut Context, epoch: u64) {
+    let is_full = context.peering.get_outbound_count() >= get_checked_holder_count(&context.config.coding);
+    if !is_full || !context.peering.has_untried_address() {
+        return;
+    }
+    let mut slices = BTreeSet::new();
+    let duplicates = context.peers.iter().filter(|(_, peer)| {
+        peer.info.is_outbound && peer.has_slice(epoch) && !slices.insert(peer.announcement.slice)
+    });
+    let connections: Vec<_> = duplicates.map(|(connection, _)| connection).take(MAX_REPLACED_COUNT).collect();
+    for connection in connections {
+        context.peering.drop_peer(context.now, connection, "holds a duplicate slice", &mut context.actions);
+    }
 }
 
 impl Challenge {
@@ -221,14 +242,17 @@ impl Challenge {
                 peer.has_slice(self.epoch)
                     && peer.is_responsive(context.get_time())
                     && !self.challenged.contains_key(connection)
+                    && !self.confirmed.contains_key(&peer.info.key)
             })
-            .map(|(connection, peer)| (connection, peer.info.key, peer.announcement.slice))
+            .map(|(connection, peer)| {
+                (connection, peer.info.key, describe_claim(context, peer), is_dialable(context, peer))
+            })
             .collect();
-        for (connection, key, slice) in claimants {
-            let Some(holder) = Holder::from_dialable_peer(context, connection, slice) else {
+        for (connection, key, holder @ Holder { slice, .. }, is_dialable) in claimants {
+            if !is_dialable {
                 context.peering.request_dial(context.now, key);
                 continue;
-            };
+            }
             let sample_bytes = SAMPLE_BYTES.min(symbol_bytes);
             let (droplet, range) = self.sample_locations.entry(slice).or_insert_with(|| {
                 let droplet = DropletId { slice, slot: context.rng.random_range(0..SLICE_DROPLET_COUNT) };
@@ -238,7 +262,7 @@ impl Challenge {
             let request =
                 Request::DropletRange { epoch: self.epoch, droplet: *droplet, range: range.clone() };
             let id = context.send_request(connection, Requester::Saving, request, sample_bytes);
-            self.challenged.insert(connection, (id, holder));
+            self.challenged.insert(connection, (id, key, holder));
             self.outstanding_count += 1;
         }
     }

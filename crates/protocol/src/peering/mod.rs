@@ -260,6 +260,10 @@ impl Peering {
         self.connections.find_joined(key).is_some_and(|(_, connection)| connection.is_dialable)
     }
 
+    pub(crate) fn is_banned(&self, key: PeerKey) -> bool {
+        self.bans.contains(key)
+    }
+
     /// The number of banned keys that connected from `ip`.
     pub(crate) fn get_lie_count(&self, ip: IpAddr) -> u32 {
         self.bans.get_lie_count(ip)

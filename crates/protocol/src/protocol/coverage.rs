@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::Protocol;
 use crate::demand::PeerNeed;
-use crate::durability::challenge::ChallengeProgress;
+use crate::durability::ChallengeProgress;
 use crate::durability::coverage::CoverageSnapshot;
 
 impl Protocol {

@@ -180,7 +180,7 @@ impl Protocol {
                 self.rebuild.handle_failure(pending, is_unavailable)
             }
             Requester::Manifests => self.manifests.release_claim(pending),
-            Requester::Coverage => self.coverage.handle_failure(&self.context, pending, is_unavailable),
+            Requester::Coverage => self.coverage.handle_failure(pending, is_unavailable),
             Requester::RepairLists => self.context.repair_lists.handle_failure(pending, is_unavailable),
             Requester::Saving => self.saver.handle_response(pending, None),
         }
@@ -197,9 +197,7 @@ impl Protocol {
                 (Requester::Bodies, Lateness::Overdue) => self.bodies.release_claim(pending.id),
                 (Requester::Manifests, Lateness::Overdue) => self.manifests.release_claim(pending),
                 (Requester::Rebuild, Lateness::Overdue) => self.rebuild.handle_overdue(pending),
-                (Requester::Coverage, Lateness::Overdue) => {
-                    self.coverage.handle_failure(context, pending, true)
-                }
+                (Requester::Coverage, Lateness::Overdue) => self.coverage.handle_overdue(pending),
                 _ => {}
             }
         }
@@ -265,7 +263,8 @@ impl Protocol {
             Outcome::DecoderClosed(epoch) => self.rebuild.handle_closed(epoch),
             Outcome::Read(outcome) => self.reads.handle_outcome(context, outcome),
             Outcome::SliceStored { epoch, result } => self.slices.handle_stored(context, epoch, result),
-            Outcome::Pruned { result, .. } => self.slices.handle_pruned(context, result),
+            Outcome::Pruned { epoch, result } => self.pruner.handle_pruned(context, epoch, result),
+            Outcome::DecodedBodiesStored { result, .. } => self.pruner.handle_result(context, result),
             Outcome::SymbolSizeLoaded { result, .. } => self.saver.handle_symbol_size(context, result),
             Outcome::SamplesChecked { result, .. } => self.saver.handle_checked(context, result),
             Outcome::Manifest(outcome) => self.manifests.handle_outcome(context, outcome),

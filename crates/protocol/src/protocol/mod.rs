@@ -17,8 +17,8 @@ use crate::bodies::BodyFetcher;
 use crate::config::{Config, StoredState};
 use crate::context::Context;
 use crate::demand::{PeerDemand, PeerNeed};
-use crate::durability::challenge::Saver;
 use crate::durability::coverage::Coverage;
+use crate::durability::{Proofs, Pruner, Retention, Saver};
 use crate::event::{Action, Actions};
 use crate::headers::HeaderSync;
 use crate::ids::Now;
@@ -58,6 +58,8 @@ pub struct Protocol {
     readiness: Readiness,
     reads: Reads,
     rebuild: Rebuild,
+    pruner: Pruner,
+    retention: Retention,
     saver: Saver,
     serving: ServeQueue,
     slices: SliceKeeper,
@@ -92,6 +94,7 @@ impl Protocol {
             requests: Requests::new(now.monotonic),
             repair_lists: RepairLists::default(),
             slice_backlog: SliceBacklog::default(),
+            proofs: Proofs::default(),
             actions: Actions::default(),
             rng,
             verified_bytes: 0,
@@ -110,6 +113,8 @@ impl Protocol {
             readiness,
             reads: Reads::default(),
             rebuild: Rebuild::default(),
+            pruner: Pruner::default(),
+            retention: Retention::default(),
             saver: Saver::default(),
             serving: ServeQueue::new(),
             slices: SliceKeeper::new(stored.slice.is_some()),
@@ -186,8 +191,20 @@ impl Protocol {
         if is_review_due {
             self.streams.mark_slow_consumers(context);
             let deferred_epochs = self.manifests.join.get_deferred_epochs();
-            self.needs.update(context, &self.streams, &self.rebuild, &self.slices, deferred_epochs);
+            self.retention.review_epochs(context, self.coverage.get_audited_epoch_count());
+            let retained_epochs = self.retention.get_epochs();
+            self.needs.update(
+                context,
+                &self.streams,
+                &self.rebuild,
+                &self.slices,
+                deferred_epochs,
+                retained_epochs,
+            );
             self.coverage.review_needs(context, &self.rebuild, &mut self.needs);
+            if self.needs.coded_epochs.is_empty() && self.needs.raw_epochs.is_empty() {
+                self.needs.raw_epochs.extend(retained_epochs.first());
+            }
             let epochs =
                 self.needs.coded_epochs.iter().copied().filter(|&epoch| self.rebuild.has_fetch(epoch));
             request_repair_lists(context, &Vec::from_iter(epochs.chain(self.coverage.get_epoch())));
@@ -200,7 +217,8 @@ impl Protocol {
         }
         self.streams.deliver_blocks(context, &self.rebuild, &self.reads);
         let is_joining = self.manifests.join.owns_slice_id(context);
-        self.slices.poll(context, &self.rebuild, &self.streams, is_joining);
+        self.slices.poll(context, &self.rebuild, is_joining);
+        self.pruner.poll(context, &self.rebuild, &self.streams);
         if context.slice != slice {
             self.announcer.refresh(context);
         }
@@ -281,7 +299,7 @@ impl Protocol {
         // Part of a raw epoch stays on disk until enough holders are connected to replace it by droplets.
         let find_partial_epoch = || {
             let local = &context.local;
-            local.iter_partial_raw_epochs().find(|&epoch| local.has_slice(epoch) && !local.is_saved(epoch))
+            local.iter_partial_raw_epochs().find(|&epoch| local.has_slice(epoch))
         };
         if let Some(&epoch) = self.needs.coded_epochs.first().or(self.needs.raw_epochs.first()) {
             PeerNeed::Rebuilding {

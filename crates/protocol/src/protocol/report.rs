@@ -87,7 +87,7 @@ impl Protocol {
         (unsaved_epoch_count >= TAIL_ALARM_EPOCH_COUNT).then(|| {
             format!(
                 "{unsaved_epoch_count} sealed epochs are kept raw, because the node has not found dialable holders \
-                 of {} distinct slices; its disk use grows at the full rate of the chain",
+                 of {} distinct slices, and one more for each duplicate; its disk use grows at the full rate of the chain",
                 self.context.config.coding.min_saved_slices
             )
         })

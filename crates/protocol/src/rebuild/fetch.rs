@@ -15,7 +15,6 @@ use super::policy::Reservations;
 use super::ripple::Ripple;
 use super::stall::Stall;
 use crate::context::Context;
-use crate::durability::evidence::Holder;
 use crate::ids::{ConnectionId, RequestId};
 use crate::job::Job;
 use crate::message::Request;
@@ -44,7 +43,6 @@ pub(super) struct EpochFetch {
     pub(super) symbol_count: u16,
     /// Whether the executor has created the decoder.
     pub(super) is_open: bool,
-    pub(super) has_raw_symbols: bool,
     /// The slice that the decoder encodes as the symbols pass.
     pub(super) encoded_slice: Option<SliceId>,
     pub(super) ripple: Ripple,
@@ -61,8 +59,8 @@ pub(super) struct EpochFetch {
     pub(super) claim_counts: Vec<u8>,
     /// Droplets that the decoder keeps until they can be verified.
     pub(super) retained: FxHashSet<Source>,
-    /// The dialable peers from which a droplet of their slice of this epoch was verified.
-    pub(super) verified_holders: BTreeMap<ConnectionId, Holder>,
+    /// The droplets that were verified.
+    pub(super) verified_sources: Vec<Source>,
     pub(super) stall: Stall,
     pub(super) explorer: Explorer,
     pub(super) reservations: Reservations,
@@ -79,7 +77,6 @@ impl EpochFetch {
             symbol_bytes: summary.body_bytes.div_ceil(symbol_count.into()),
             symbol_count,
             is_open: false,
-            has_raw_symbols: false,
             encoded_slice: (!context.local.has_slice(summary.index)).then_some(context.slice),
             ripple: Ripple::new(graph, symbol_count, context.rng.random()),
             holders: BTreeMap::new(),
@@ -89,7 +86,7 @@ impl EpochFetch {
             attempts: BTreeMap::new(),
             claim_counts: vec![0; symbol_count.into()],
             retained: FxHashSet::default(),
-            verified_holders: BTreeMap::new(),
+            verified_sources: Vec::new(),
             stall: Stall::default(),
             explorer: Explorer::default(),
             reservations: Reservations::default(),
@@ -262,16 +259,9 @@ impl EpochFetch {
     }
 
     fn credit_source(&mut self, context: &mut Context, source: Source, byte_count: u64) {
-        let (connection, droplet) = source;
         self.retained.remove(&source);
-        context.credit_peer(connection, byte_count);
-        // One stored symbol would pass as the plain copy, or as a repair droplet, which its holder chooses.
-        if (1..SLICE_DROPLET_COUNT).contains(&droplet.slot)
-            && !self.verified_holders.contains_key(&connection)
-            && let Some(holder) = Holder::from_dialable_peer(context, connection, droplet.slice)
-        {
-            self.verified_holders.insert(connection, holder);
-        }
+        context.credit_peer(source.0, byte_count);
+        self.verified_sources.push(source);
     }
 
     /// Cancels the requests for one symbol, or all requests.

@@ -20,9 +20,9 @@ use cistern_code::{Buffer, DecodeEvent, DropletId, SliceId, SolveResult};
 use self::fetch::{EpochFetch, Source};
 pub use self::policy::{Planner, RatedOffer, RebuildPolicy};
 use crate::context::Context;
-use crate::durability::evidence::has_enough_holders;
+use crate::durability::record_rebuild;
 use crate::ids::ConnectionId;
-use crate::job::{Job, LocalError, OpenedDecoder};
+use crate::job::{LocalError, OpenedDecoder};
 use crate::message::Request;
 use crate::transfer::PendingRequest;
 
@@ -72,11 +72,6 @@ impl Rebuild {
     /// Whether every symbol of the epoch is verified and in its decoder.
     pub(crate) fn is_complete(&self, epoch: u64) -> bool {
         self.fetches.get(&epoch).is_some_and(EpochFetch::is_complete)
-    }
-
-    /// Whether the epoch's decoder started with symbols from the node's raw bodies.
-    pub(crate) fn has_raw_symbols(&self, epoch: u64) -> bool {
-        self.fetches.get(&epoch).is_some_and(|fetch| fetch.has_raw_symbols)
     }
 
     /// The slice that the epoch's decoder encodes as the symbols pass.
@@ -161,7 +156,6 @@ impl Rebuild {
         match (result, self.fetches.get_mut(&epoch)) {
             (Ok(decoder), Some(fetch)) => {
                 (fetch.symbol_bytes, fetch.is_open) = (decoder.symbol_bytes, true);
-                fetch.has_raw_symbols = !decoder.known_symbols.is_empty();
                 decoder.known_symbols.into_iter().for_each(|symbol| fetch.ripple.mark_known(symbol));
             }
             (Ok(_), None) => {}
@@ -227,10 +221,7 @@ impl Rebuild {
         if fetch.is_complete() {
             fetch.stall = Default::default();
             fetch.cancel_requests(context, None);
-            if !context.local.is_saved(epoch) && has_enough_holders(context, fetch.verified_holders.values())
-            {
-                context.actions.run_job(Job::MarkSaved(epoch..epoch + 1));
-            }
+            record_rebuild(context, epoch, &fetch.verified_sources);
         }
         if fetch.is_complete() {
             self.failure_delay = Duration::ZERO;

@@ -100,7 +100,7 @@ impl PendingRequest {
     }
 
     /// Whether the response has started, has not stopped for most of its age, and may be limited by the link.
-    fn is_receiving(&self, now: Duration) -> bool {
+    pub(crate) fn is_receiving(&self, now: Duration) -> bool {
         self.received_bytes > 0
             && now.saturating_sub(self.progress_at) <= self.progress_at - self.sent_at
             && !self.is_overtaken(now)

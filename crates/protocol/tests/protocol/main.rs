@@ -3,6 +3,7 @@
 mod audit;
 mod availability;
 mod common;
+mod durability;
 mod history;
 mod join;
 mod memory;

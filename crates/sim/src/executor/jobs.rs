@@ -149,9 +149,16 @@ impl Executor {
                 let result = result.map(|()| context.store.add_repair_droplets(chain, epoch, droplets));
                 Outcome::RepairDropletsStored { epoch, result }
             }
-            Job::Prune(epoch) => Outcome::Pruned {
-                epoch,
-                result: disk.and_then(|()| prune_epoch(context, epoch, self.rebuilt_epochs.contains(&epoch))),
+            Job::StoreDecodedBodies(epoch) => {
+                let heights = chain.summaries[epoch as usize].get_heights();
+                let result =
+                    disk.and_then(|()| self.find_bodies(context, &heights, BlockOrigin::Decoder(epoch)));
+                let result = result.map(|()| context.store.inventory.raw_heights.insert(heights));
+                Outcome::DecodedBodiesStored { epoch, result }
+            }
+            Job::Prune(proof) => Outcome::Pruned {
+                epoch: proof.get_epoch(),
+                result: disk.and_then(|()| prune_epoch(context, proof.get_epoch())),
             },
             Job::Serve { connection, id, request } => {
                 let result = match disk {
@@ -222,7 +229,6 @@ impl Executor {
             context.counters[counter] += symbol_bytes;
         }
         if self.decoders.get(&epoch).is_some_and(Decoder::is_complete) {
-            self.rebuilt_epochs.insert(epoch..epoch + 1);
             context.store.inventory.verified_epochs.insert(epoch..epoch + 1);
         }
     }
@@ -267,7 +273,7 @@ pub fn store_slice(context: &mut JobContext, epoch: u64, slice: SliceId) {
     store.repair_droplets.remove(&epoch);
 }
 
-fn prune_epoch(context: &mut JobContext, epoch: u64, is_rebuilt: bool) -> Result<(), LocalError> {
+fn prune_epoch(context: &mut JobContext, epoch: u64) -> Result<(), LocalError> {
     if context.store.has_bodies(&context.world.chain.summaries[epoch as usize].get_heights()) {
         context.store.inventory.verified_epochs.insert(epoch..epoch + 1);
     }
@@ -275,11 +281,7 @@ fn prune_epoch(context: &mut JobContext, epoch: u64, is_rebuilt: bool) -> Result
     if !inventory.slice_epochs.contains(&epoch) {
         return Err(LocalError(format!("epoch {epoch} has no slice")));
     }
-    if !is_rebuilt && !inventory.saved_epochs.contains(&epoch) {
-        context
-            .observer
-            .record_finding(ViolationKind::LostData, format!("pruned epoch {epoch}, which is not saved"));
-    }
+    context.observer.unchecked_saved_epochs.push(epoch);
     inventory.raw_heights.remove(context.world.chain.summaries[epoch as usize].get_heights());
     Ok(())
 }

@@ -12,7 +12,6 @@ use cistern_protocol::{BlockOrigin, Inventory, Job, ManifestJob, Outcome};
 use cistern_scenario::random::SeededRng;
 use enum_map::{Enum, EnumMap};
 use rand::RngExt;
-use rangemap::RangeSet;
 
 pub use self::jobs::{JobContext, store_slice};
 use crate::chain::Chain;
@@ -44,8 +43,6 @@ pub struct Executor {
     decoders: BTreeMap<u64, Decoder>,
     copies: CopyTable,
     cached_symbols: BTreeSet<(u64, SymbolIndex)>,
-    /// The epochs that came from droplets, and so need no raw copy.
-    rebuilt_epochs: RangeSet<u64>,
     /// What the protocol last heard of the store.
     published_header_count: u64,
     published_inventory: Inventory,
@@ -60,7 +57,6 @@ impl Executor {
             decoders: BTreeMap::new(),
             copies: CopyTable::default(),
             cached_symbols: BTreeSet::new(),
-            rebuilt_epochs: RangeSet::new(),
             published_header_count: store.get_intact_count(),
             published_inventory: store.inventory.clone(),
         }
@@ -126,9 +122,9 @@ fn estimate_cost(chain: &Chain, job: &Job) -> (Worker, u64) {
         Job::OpenDecoder { .. } | Job::CloseDecoder(_) | Job::Read(_) => (Worker::Decode, 0),
         Job::Decode { payload, .. } => (Worker::Decode, payload.len() as u64 / DECODE_BYTES_PER_NS),
         Job::Solve { .. } => (Worker::Decode, 10 * MILLISECOND_NS),
-        Job::StoreSlice { origin: BlockOrigin::Decoder(_), .. } | Job::StoreRepairDroplets { .. } => {
-            (Worker::Decode, SYNC_NS)
-        }
+        Job::StoreSlice { origin: BlockOrigin::Decoder(_), .. }
+        | Job::StoreRepairDroplets { .. }
+        | Job::StoreDecodedBodies(_) => (Worker::Decode, SYNC_NS),
         Job::StoreSlice { epoch, .. } | Job::CheckSamples { epoch, .. } => {
             (Worker::Slice, get_epoch_bytes(epoch) / DECODE_BYTES_PER_NS + SYNC_NS)
         }

@@ -3,21 +3,22 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use cistern_code::{DecodeEvent, DegreeClass, DropletGraph, DropletId, SLICE_DROPLET_COUNT};
+use cistern_code::{DecodeEvent, DegreeClass, DropletGraph, DropletId, SLICE_DROPLET_COUNT, SliceId};
 use rand::seq::IteratorRandom;
 
-use super::estimate::{LiveHolder, SliceCounts};
+use super::estimate::{LiveHolder, Tallies};
 use super::policy::get_audit_target_count;
-use super::report::AuditSummary;
+use super::report::{AuditResult, AuditSummary};
 use super::sampling::{HolderIndex, SampleGraph};
 use crate::context::Context;
-use crate::durability::evidence::{Holder, HolderTally};
+use crate::durability::evidence::{Holder, Quota, Response, SavedRule, Verdict};
+use crate::durability::holders::{describe_claim, is_dialable};
+use crate::durability::overlaps::sum_overlaps;
 use crate::ids::{ConnectionId, PeerKey, RequestId};
 use crate::message::Request;
-use crate::peering::Subnet;
 use crate::transfer::{Lateness, Requester};
 
-/// The requests that may be on time at once. It keeps the queue in front of new blocks short.
+/// The requests that may be on time or arriving at once. It keeps the queue in front of new blocks short.
 const MAX_ACTIVE_REQUEST_COUNT: usize = 8;
 /// The audit ends once no holder has appeared or answered for this long.
 const QUIET_TIME: Duration = Duration::from_secs(5);
@@ -30,15 +31,16 @@ const AUDIT_TIMEOUT: Duration = Duration::from_mins(15);
 const LIMIT_PER_TARGET_SLICE: usize = 4;
 /// Bounds the requests in a network that is too small for the peel to reach every holder.
 const MAX_REQUESTS_PER_CANDIDATE: usize = 3;
-/// A holder is no longer asked after this many `Busy` refusals.
+/// A holder is no longer asked after this many requests that were refused as busy or cancelled as late.
 const MAX_BUSY_COUNT: u8 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Verdict {
+enum SampleState {
+    /// It was not asked, was busy or was late. A slow local link makes every holder late.
     Pending,
     /// Its sample verified, and no other request failed.
     Passed,
-    /// It lied, refused as unavailable, or did not answer in time.
+    /// It lied or refused as unavailable.
     Failed,
 }
 
@@ -48,8 +50,8 @@ struct Candidate {
     holder: Holder,
     /// How it counts if it passes.
     live: LiveHolder,
-    verdict: Verdict,
-    /// The soliton droplet that decides the verdict. It is drawn once, or a holder with a part of its slice could
+    state: SampleState,
+    /// The soliton droplet that decides the state. It is drawn once, or a holder with a part of its slice could
     /// refuse as busy until it is asked for that part.
     sample: Option<DropletId>,
     busy_count: u8,
@@ -62,11 +64,9 @@ pub(super) struct Audit {
     epoch_count: u64,
     graph: SampleGraph,
     candidates: Vec<Candidate>,
-    /// The holders that have passed. Candidates that would add nothing are skipped.
-    tally: HolderTally,
+    /// The slices of the holders that have passed. Other candidates with those are skipped.
+    passed_slices: BTreeSet<SliceId>,
     keys: BTreeSet<PeerKey>,
-    /// A subnet has no more candidates than it may count, or a holder that fails could try again under a new key.
-    subnet_counts: BTreeMap<Subnet, u32>,
     requests: BTreeMap<RequestId, HolderIndex>,
     /// The requests that were not refused as busy.
     request_count: usize,
@@ -88,9 +88,8 @@ impl Audit {
             epoch_count: context.local.get_epoch_count(),
             graph: SampleGraph::new(graph),
             candidates: Vec::new(),
-            tally: HolderTally::new(context),
+            passed_slices: BTreeSet::new(),
             keys: BTreeSet::new(),
-            subnet_counts: BTreeMap::new(),
             requests: BTreeMap::new(),
             request_count: 0,
             received_bytes: 0,
@@ -108,12 +107,12 @@ impl Audit {
     }
 
     /// Ends a request with no data. Unless `is_failure`, the holder was busy or has left.
-    pub(super) fn handle_failure(&mut self, context: &Context, id: RequestId, is_failure: bool) {
+    pub(super) fn handle_failure(&mut self, id: RequestId, is_failure: bool) {
         let Some(index) = self.requests.remove(&id) else { return };
         let candidate = &mut self.candidates[index];
         (candidate.is_in_use, self.is_selection_due) = (false, true);
         if is_failure {
-            self.fail_candidate(context, index);
+            self.fail_candidate(index);
         } else {
             candidate.busy_count += 1;
             self.request_count -= 1;
@@ -139,7 +138,7 @@ impl Audit {
             }
             Some(&DecodeEvent::Redundant { droplet, .. }) => droplet,
             Some(DecodeEvent::Rejected { droplet, .. }) => {
-                self.fail_candidate(context, index);
+                self.fail_candidate(index);
                 return context.ban_droplet_sender(source, self.epoch, *droplet);
             }
             _ => return,
@@ -147,57 +146,59 @@ impl Audit {
         if droplet.slot >= SLICE_DROPLET_COUNT {
             candidate.live.repair_droplets = context.repair_lists.get_droplets(self.epoch, source).to_vec();
         } else if candidate.sample == Some(droplet) {
-            candidate.verdict = Verdict::Passed;
-            self.tally.add_holder(&candidate.holder);
+            candidate.state = SampleState::Passed;
+            self.passed_slices.insert(candidate.holder.slice);
             self.has_reached_target = self.has_enough_slices(context);
         }
     }
 
-    fn fail_candidate(&mut self, context: &Context, index: HolderIndex) {
-        if std::mem::replace(&mut self.candidates[index].verdict, Verdict::Failed) == Verdict::Passed {
-            self.tally = self.count_holders(context).0;
+    fn fail_candidate(&mut self, index: HolderIndex) {
+        let candidate = &mut self.candidates[index];
+        if std::mem::replace(&mut candidate.state, SampleState::Failed) == SampleState::Passed {
+            self.passed_slices.remove(&candidate.holder.slice);
         }
     }
 
     fn has_enough_slices(&self, context: &Context) -> bool {
-        let target_count = get_audit_target_count(&context.config.coding);
-        let count_lowest = || {
-            let counts = SliceCounts::new(self.count_holders(context).1.into_iter(), self.epoch_count);
-            counts.find_lowest(Some(0..self.epoch_count)).map_or(0, |(_, count)| count)
-        };
-        self.tally.get_slice_count() >= target_count && count_lowest() >= target_count
+        let coding = &context.config.coding;
+        let target_count = get_audit_target_count(coding);
+        self.passed_slices.len() >= target_count as usize
+            && self.count_holders(context).0.iter().all(|(_, tally)| {
+                tally.verified_count >= target_count && tally.get_verdict(coding) == Verdict::Saved
+            })
     }
 
     /// Adds the peers that have become candidates, and checks whether the other claimants can be dialed.
     pub(super) fn add_candidates(&mut self, context: &mut Context) {
-        let claimants: Vec<_> = (context.peers.iter())
+        let (dialable, undialed): (Vec<_>, Vec<_>) = (context.peers.iter())
             .filter(|(_, peer)| peer.has_slice(self.epoch) && !self.keys.contains(&peer.info.key))
-            .map(|(connection, peer)| (connection, peer.info.key, peer.announcement.clone()))
-            .collect();
-        let max_subnet_count = context.config.max_holders_per_subnet;
-        for (connection, key, announcement) in claimants {
-            let Some(holder) = Holder::from_dialable_peer(context, connection, announcement.slice) else {
-                context.peering.request_dial(context.now, key);
-                continue;
-            };
-            let subnet_count = self.subnet_counts.entry(holder.subnet).or_default();
-            if *subnet_count >= max_subnet_count || self.candidates.len() >= get_size_limit(context) {
+            .partition(|(_, peer)| is_dialable(context, peer));
+        undialed.iter().for_each(|(_, peer)| context.peering.request_dial(context.now, peer.info.key));
+        let claims: Vec<Holder> = dialable.iter().map(|(_, peer)| describe_claim(context, peer)).collect();
+        // A group has no more candidates than it may count, or a holder that fails could try again under a new key.
+        let mut quota = Quota::new(SavedRule::new(&context.config));
+        if !claims.is_empty() {
+            let holders = self.candidates.iter().map(|candidate| &candidate.holder);
+            quota.fit_host_cap(holders.clone().chain(&claims));
+            holders.for_each(|holder| _ = quota.admit_holder(holder));
+        }
+        for ((connection, peer), holder) in dialable.into_iter().zip(claims) {
+            if self.candidates.len() >= get_size_limit(context) || !quota.admit_holder(&holder) {
                 continue;
             }
-            *subnet_count += 1;
-            self.keys.insert(key);
+            self.keys.insert(peer.info.key);
             self.graph.add_holder(holder.slice);
             let live = LiveHolder {
                 slice: holder.slice,
-                epochs: announcement.slice_epochs,
+                epochs: peer.announcement.slice_epochs.clone(),
                 repair_droplets: Vec::new(),
             };
-            let verdict = Verdict::Pending;
+            let state = SampleState::Pending;
             self.candidates.push(Candidate {
                 connection,
                 holder,
                 live,
-                verdict,
+                state,
                 sample: None,
                 busy_count: 0,
                 is_in_use: false,
@@ -214,10 +215,7 @@ impl Audit {
         if !self.is_selection_due {
             return;
         }
-        let is_on_time = |id: &&RequestId| {
-            context.requests.get(**id).is_some_and(|pending| pending.lateness == Lateness::OnTime)
-        };
-        let active_count = self.requests.keys().filter(is_on_time).count();
+        let active_count = self.count_live_requests(context, Lateness::OnTime);
         let max_request_count =
             get_size_limit(context).min(MAX_REQUESTS_PER_CANDIDATE * self.candidates.len());
         for active_count in active_count..MAX_ACTIVE_REQUEST_COUNT {
@@ -242,25 +240,25 @@ impl Audit {
     fn select_droplet(&self, context: &mut Context, active_count: usize) -> Option<(HolderIndex, DropletId)> {
         let (now, peers, rng) = (context.get_time(), &context.peers, &mut context.rng);
         let is_available = |index: HolderIndex| {
-            let Candidate { connection, verdict, busy_count, is_in_use, .. } = self.candidates[index];
+            let Candidate { connection, state, busy_count, is_in_use, .. } = self.candidates[index];
             !is_in_use
-                && verdict != Verdict::Failed
+                && state != SampleState::Failed
                 && busy_count < MAX_BUSY_COUNT
                 && peers.get(connection).is_some_and(|peer| peer.is_responsive(now))
         };
-        let iter_available = |verdict| {
+        let iter_available = |state| {
             let candidates = self.candidates.iter().enumerate();
-            candidates.filter(move |(index, candidate)| candidate.verdict == verdict && is_available(*index))
+            candidates.filter(move |(index, candidate)| candidate.state == state && is_available(*index))
         };
-        let pending: Vec<HolderIndex> = iter_available(Verdict::Pending)
-            .filter(|(_, candidate)| self.tally.would_count(&candidate.holder))
+        let pending: Vec<HolderIndex> = iter_available(SampleState::Pending)
+            .filter(|(_, candidate)| !self.passed_slices.contains(&candidate.holder.slice))
             .map(|(index, _)| index)
             .collect();
         let sample = pending.iter().find_map(|&index| {
             Some((index, self.candidates[index].sample.or_else(|| self.graph.draw_sample(index, rng))?))
         });
         let draw_repair_sample = || {
-            let mut unchecked = iter_available(Verdict::Passed)
+            let mut unchecked = iter_available(SampleState::Passed)
                 .filter(|(_, candidate)| candidate.live.repair_droplets.is_empty());
             unchecked.find_map(|(index, candidate)| {
                 let droplets = context.repair_lists.get_droplets(self.epoch, candidate.connection).iter();
@@ -278,19 +276,37 @@ impl Audit {
         })
     }
 
-    fn count_holders(&self, context: &Context) -> (HolderTally, Vec<&LiveHolder>) {
-        let mut tally = HolderTally::new(context);
-        let passed = self.candidates.iter().filter(|candidate| candidate.verdict == Verdict::Passed);
-        let holders =
-            passed.filter(|candidate| tally.add_holder(&candidate.holder)).map(|candidate| &candidate.live);
-        let holders = holders.collect();
-        (tally, holders)
+    /// Counts the requests whose response is arriving, or whose lateness is at most `max_lateness`.
+    fn count_live_requests(&self, context: &Context, max_lateness: Lateness) -> usize {
+        (self.requests.keys().filter_map(|&id| context.requests.get(id)))
+            .filter(|pending| pending.lateness <= max_lateness || pending.is_receiving(context.get_time()))
+            .count()
     }
 
-    pub(super) fn is_finished(&self, now: Duration) -> bool {
+    /// Returns the tally of each epoch, and the verified holders that count.
+    fn count_holders(&self, context: &Context) -> (Tallies, Vec<&LiveHolder>) {
+        let candidates = self.candidates.iter().filter(|candidate| candidate.state != SampleState::Failed);
+        let describe_candidate = |candidate: &Candidate| {
+            let peer = context.peers.get(candidate.connection);
+            let response = match candidate.state {
+                SampleState::Passed => Response::Verified,
+                _ => peer.map_or(Response::Unresponsive, |peer| describe_claim(context, peer).response),
+            };
+            Holder { response, ..candidate.holder }
+        };
+        let holders: Vec<Holder> = candidates.clone().map(describe_candidate).collect();
+        let terms = candidates.zip(SavedRule::new(&context.config).list_contributions(&holders));
+        let counted = terms.clone().filter(|(_, tally)| tally.verified_count > 0);
+        let terms = terms.map(|(candidate, tally)| (&candidate.live.epochs, tally));
+        (sum_overlaps(terms, self.epoch_count), counted.map(|(candidate, _)| &candidate.live).collect())
+    }
+
+    pub(super) fn is_finished(&self, context: &Context) -> bool {
+        let now = context.get_time();
         let is_exhausted = now >= self.last_growth.0 + GROWTH_TIME && !self.is_selection_due;
         let is_quiet = (is_exhausted || now >= self.progress_at + QUIET_TIME)
-            && !self.candidates.iter().any(|candidate| candidate.is_in_use);
+            && self.candidates.iter().filter(|candidate| candidate.is_in_use).count() == self.requests.len()
+            && self.count_live_requests(context, Lateness::Lagging) == 0;
         self.has_reached_target || is_quiet || now >= self.started_at + AUDIT_TIMEOUT
     }
 
@@ -298,8 +314,9 @@ impl Audit {
         self.requests.keys().for_each(|&id| context.requests.cancel(id, &mut context.actions));
     }
 
-    pub(super) fn summarize(&self, context: &Context) -> (AuditSummary, Vec<LiveHolder>) {
-        let holders: Vec<LiveHolder> = self.count_holders(context).1.into_iter().cloned().collect();
+    pub(super) fn summarize(&self, context: &Context) -> AuditResult {
+        let (tallies, holders) = self.count_holders(context);
+        let holders: Vec<LiveHolder> = holders.into_iter().cloned().collect();
         let count_candidates = |predicate: &dyn Fn(&Candidate) -> bool| {
             self.candidates.iter().filter(|candidate| predicate(candidate)).count() as u32
         };
@@ -309,15 +326,15 @@ impl Audit {
             finished_unix_ms: context.now.unix_ms,
             has_reached_target: self.has_reached_target,
             claimed_holder_count: self.candidates.len() as u32,
-            failed_holder_count: count_candidates(&|candidate| candidate.verdict == Verdict::Failed),
+            failed_holder_count: count_candidates(&|candidate| candidate.state == SampleState::Failed),
             busy_holder_count: count_candidates(&|candidate| {
-                candidate.verdict == Verdict::Pending && candidate.busy_count > 0
+                candidate.state == SampleState::Pending && (candidate.busy_count > 0 || candidate.is_in_use)
             }),
             live_slice_count: holders.len() as u32,
             repair_droplet_count: holders.iter().map(|holder| holder.repair_droplets.len() as u32).sum(),
             downloaded_bytes: self.received_bytes,
         };
-        (summary, holders)
+        AuditResult { summary, holders, tallies }
     }
 }
 

@@ -24,10 +24,12 @@ pub use report::{
 
 use self::audit::Audit;
 use self::decoder::PartialDecoder;
-use self::estimate::SliceCounts;
+use self::estimate::{Tallies, find_lowest};
 use self::repair::Repairer;
 use self::report::AuditResult;
-use self::schedule::{AuditSchedule, iter_unconfirmed_epochs};
+use self::schedule::{AuditKind, AuditSchedule, iter_unconfirmed_epochs};
+use super::evidence::{Tally, Verdict, count_required_slices};
+use super::overlaps::select_epochs;
 use crate::context::Context;
 use crate::ids::ConnectionId;
 use crate::job::{Job, LocalError};
@@ -38,12 +40,17 @@ use crate::transfer::PendingRequest;
 /// At most one audit or repair runs at a time, and it has `decoder` and the requests of `Requester::Coverage`.
 pub(crate) struct Coverage {
     audit: Option<Audit>,
+    /// The kind of `audit`. A census opens no decoder.
+    audit_kind: AuditKind,
     decoder: PartialDecoder,
     schedule: AuditSchedule,
     /// An audit that the operator asked for, with its epoch if one was named.
     requested_audit: Option<Option<u64>>,
     audit_count: u64,
     result: Option<Arc<AuditResult>>,
+    /// The low tallies of the latest audit or census, and its kind.
+    alarm: Option<(Tallies, AuditKind)>,
+    audited_epoch_count: u64,
     repairer: Repairer,
 }
 
@@ -51,11 +58,14 @@ impl Coverage {
     pub(crate) fn new(context: &mut Context) -> Self {
         Self {
             audit: None,
+            audit_kind: AuditKind::Sampling,
             decoder: PartialDecoder::default(),
             schedule: AuditSchedule::new(context),
             requested_audit: None,
             audit_count: 0,
             result: None,
+            alarm: None,
+            audited_epoch_count: 0,
             repairer: Repairer::default(),
         }
     }
@@ -67,6 +77,11 @@ impl Coverage {
     /// The epoch whose holders an audit or a repair needs.
     pub(crate) fn get_epoch(&self) -> Option<u64> {
         self.audit.as_ref().map(|audit| audit.epoch).or_else(|| self.repairer.get_epoch())
+    }
+
+    /// The number of epochs for which an audit has sought holders.
+    pub(crate) fn get_audited_epoch_count(&self) -> u64 {
+        self.audited_epoch_count
     }
 
     /// Whether the only epoch that the node rebuilds is one that it repairs.
@@ -109,10 +124,17 @@ impl Coverage {
     }
 
     /// Ends a request with no data. Unless `is_failure`, the holder was busy or has left.
-    pub(crate) fn handle_failure(&mut self, context: &Context, pending: &PendingRequest, is_failure: bool) {
+    pub(crate) fn handle_failure(&mut self, pending: &PendingRequest, is_failure: bool) {
         if let Some(audit) = &mut self.audit {
-            audit.handle_failure(context, pending.id, is_failure);
+            audit.handle_failure(pending.id, is_failure);
         } else if let Some(fetch) = self.repairer.get_fetch_mut() {
+            fetch.handle_failure(pending);
+        }
+    }
+
+    /// A repair asks another holder. An audit still accepts the response.
+    pub(crate) fn handle_overdue(&mut self, pending: &PendingRequest) {
+        if let Some(fetch) = self.repairer.get_fetch_mut() {
             fetch.handle_failure(pending);
         }
     }
@@ -146,14 +168,15 @@ impl Coverage {
             self.end_audit(context);
             self.repairer.end_repair(context, &mut self.decoder);
         } else if needs.raw_epochs.is_empty()
+            && self.audit.is_none()
             && self.decoder.is_idle()
             && !self.repairer.is_repairing()
             && context.local.get_missing_slices().is_empty()
         {
-            if self.schedule.poll_due(context) || self.requested_audit.is_some() {
-                self.start_audit(context, rebuild);
-            } else {
-                self.repairer.start_repair(context, rebuild, &mut self.decoder);
+            let due_kind = self.schedule.poll_due(context);
+            match self.requested_audit.map(|_| AuditKind::Sampling).or(due_kind) {
+                Some(kind) => self.start_audit(context, rebuild, kind),
+                None => self.repairer.start_repair(context, rebuild, &mut self.decoder),
             }
         }
         needs.coded_epochs.extend(self.repairer.get_rebuilt_epoch());
@@ -168,15 +191,14 @@ impl Coverage {
         if let Some(symbol_bytes) = self.decoder.get_symbol_bytes().filter(|_| !audit.has_reached_target) {
             audit.request_droplets(context, symbol_bytes);
         }
-        if audit.is_finished(context.get_time()) {
-            let (summary, holders) = audit.summarize(context);
-            let slice_counts = SliceCounts::new(holders.iter(), summary.epoch_count);
+        if audit.is_finished(context) {
+            let result = audit.summarize(context);
             self.end_audit(context);
-            self.apply_result(context, AuditResult { summary, holders, slice_counts });
+            self.apply_result(context, result);
         }
     }
 
-    fn start_audit(&mut self, context: &mut Context, rebuild: &Rebuild) {
+    fn start_audit(&mut self, context: &mut Context, rebuild: &Rebuild, kind: AuditKind) {
         if context.local.get_epoch_count() == 0 {
             return;
         }
@@ -188,8 +210,10 @@ impl Coverage {
         let Some(graph) = context.local.get_epoch(epoch).map(|summary| context.create_graph(summary)) else {
             return;
         };
-        self.decoder.open(context, epoch);
-        self.audit = Some(Audit::new(context, epoch, graph));
+        if kind == AuditKind::Sampling {
+            self.decoder.open(context, epoch);
+        }
+        (self.audit, self.audit_kind) = (Some(Audit::new(context, epoch, graph)), kind);
     }
 
     /// Draws uniformly, except that half of the audits check an epoch with an alarming estimate.
@@ -197,7 +221,11 @@ impl Coverage {
         let alarm_count = get_alarm_slice_count(&context.config.coding);
         let audited_count = self.result.as_ref().map_or(0, |result| result.summary.live_slice_count);
         match self.find_lowest_epoch(context) {
-            Some((epoch, count)) if count < alarm_count.min(audited_count) && context.rng.random() => epoch,
+            Some((epoch, tally))
+                if tally.verified_count < alarm_count.min(audited_count) && context.rng.random() =>
+            {
+                epoch
+            }
             _ => context.rng.random_range(0..context.local.get_epoch_count()),
         }
     }
@@ -205,22 +233,46 @@ impl Coverage {
     fn end_audit(&mut self, context: &mut Context) {
         let Some(audit) = self.audit.take() else { return };
         audit.cancel_requests(context);
-        self.decoder.close(context);
-        self.audit_count += 1;
-        self.schedule.record_end(context);
+        if self.audit_kind == AuditKind::Sampling {
+            self.decoder.close(context);
+            self.audit_count += 1;
+        }
+        self.schedule.record_end(context, self.audit_kind, audit.is_finished(context));
     }
 
     fn apply_result(&mut self, context: &mut Context, result: AuditResult) {
-        let AuditSummary { epoch, live_slice_count, busy_holder_count, .. } = result.summary;
+        let AuditSummary { epoch, epoch_count, live_slice_count, busy_holder_count, .. } = result.summary;
+        let (coding, kind) = (context.config.coding, self.audit_kind);
+        let select_verdict =
+            |verdict| select_epochs(&result.tallies, |tally| tally.get_verdict(&coding) == verdict);
+        let is_unknown = select_verdict(Verdict::Unknown).contains(&epoch);
+        self.schedule.has_enough_claims = is_unknown;
         // A third of the peers cannot cause this, but a crowd of newcomers can, and repair would add to it.
-        if busy_holder_count > live_slice_count {
-            return tracing::info!(epoch, busy_holder_count, "discarded an audit: most holders were busy");
+        if is_unknown && busy_holder_count > live_slice_count {
+            return tracing::info!(
+                epoch,
+                busy_holder_count,
+                "discarded an audit: most holders did not answer"
+            );
         }
-        tracing::info!(epoch, live_slice_count, "audited an epoch");
-        mark_saved_epochs(context, &result.slice_counts);
-        self.repairer.plan_repairs(context, &result);
+        if kind == AuditKind::Sampling || !is_unknown {
+            self.audited_epoch_count = epoch_count;
+        }
         let had_alarm = self.describe_alarm(context).is_some();
-        self.result = Some(Arc::new(result));
+        let low_tallies = result.tallies.clone().into_iter().filter(|(_, tally)| match kind {
+            AuditKind::Sampling => is_coverage_low(&coding, tally),
+            AuditKind::Census => tally.get_verdict(&coding) == Verdict::NotSaved,
+        });
+        self.alarm = Some((low_tallies.collect(), kind));
+        if kind == AuditKind::Sampling {
+            tracing::info!(epoch, live_slice_count, "audited an epoch");
+            let unconfirmed_epochs: RangeSet<u64> = iter_unconfirmed_epochs(context).collect();
+            for epochs in &select_verdict(Verdict::Saved) & &unconfirmed_epochs {
+                context.actions.run_job(Job::MarkSaved(epochs));
+            }
+            self.repairer.plan_repairs(context, &result);
+            self.result = Some(Arc::new(result));
+        }
         match self.describe_alarm(context) {
             Some(alarm) => tracing::warn!("coverage alarm: {alarm}"),
             None if had_alarm => tracing::info!("the coverage alarm has ended"),
@@ -228,32 +280,39 @@ impl Coverage {
         }
     }
 
-    /// The least covered epoch that is not held raw, and its count. A raw epoch is not at risk.
-    fn find_lowest_epoch(&self, context: &Context) -> Option<(u64, u32)> {
-        let sealed_epochs = 0..context.local.get_epoch_count();
-        self.result.as_ref()?.slice_counts.find_lowest(context.local.get_raw_epochs().gaps(&sealed_epochs))
+    fn find_lowest_epoch(&self, context: &Context) -> Option<(u64, Tally)> {
+        find_lowest_coded(context, &self.result.as_ref()?.tallies)
     }
 
     fn describe_alarm(&self, context: &Context) -> Option<String> {
-        let coding = &context.config.coding;
-        let (alarm_count, min_count) = (get_alarm_slice_count(coding), coding.min_saved_slices);
-        let (epoch, count) = self.find_lowest_epoch(context).filter(|(_, count)| *count < alarm_count)?;
-        let comparison = match count < min_count {
-            true => format!("fewer than the {min_count} that the 60% guarantee needs"),
-            false => format!("fewer than {alarm_count}; the 60% guarantee needs {min_count}"),
+        let (coding, (tallies, kind)) = (&context.config.coding, self.alarm.as_ref()?);
+        let (epoch, tally) = find_lowest_coded(context, tallies)?;
+        let Tally { verified_count, claimed_count, duplicate_count } = tally;
+        let required_count = count_required_slices(coding, duplicate_count);
+        let count = match kind {
+            AuditKind::Sampling => {
+                format!("{verified_count} verified distinct slices of {claimed_count} claimed")
+            }
+            AuditKind::Census => format!("{claimed_count} distinct slices on other nodes"),
         };
-        Some(format!("epoch {epoch} has {count} verified distinct slices, {comparison}"))
+        let comparison = match tally.get_verdict(coding) {
+            Verdict::NotSaved => format!("fewer than the {required_count} that the 60% guarantee needs"),
+            _ => format!(
+                "fewer than {}; the 60% guarantee needs {required_count}",
+                get_alarm_slice_count(coding)
+            ),
+        };
+        Some(format!("epoch {epoch} has {count}, {comparison}"))
     }
 
     pub(crate) fn get_status(&self, context: &Context) -> CoverageStatus {
-        let live_slice_count = self.find_lowest_epoch(context).map(|(_, count)| count);
-        let min_count = i64::from(context.config.coding.min_saved_slices);
+        let tally = self.find_lowest_epoch(context).map(|(_, tally)| tally);
         let repair_epochs = context.local.get_inventory().repair_epochs.iter();
         CoverageStatus {
             audit_count: self.audit_count,
             is_auditing: self.audit.is_some() || self.requested_audit.is_some(),
-            live_slice_count,
-            coverage_margin: live_slice_count.map(|count| i64::from(count) - min_count),
+            live_slice_count: tally.map(|tally| tally.verified_count),
+            coverage_margin: tally.and_then(|tally| get_known_margin(&context.config.coding, &tally)),
             coverage_alarm: self.describe_alarm(context),
             repair_epoch_count: repair_epochs.map(|epochs| epochs.end - epochs.start).sum(),
         }
@@ -264,9 +323,8 @@ impl Coverage {
     }
 }
 
-fn mark_saved_epochs(context: &mut Context, slice_counts: &SliceCounts) {
-    let min_count = context.config.coding.min_saved_slices;
-    let unconfirmed_epochs: RangeSet<u64> = iter_unconfirmed_epochs(context).collect();
-    let epochs = &slice_counts.select_epochs(|count| count >= min_count) & &unconfirmed_epochs;
-    epochs.into_iter().for_each(|epochs| context.actions.run_job(Job::MarkSaved(epochs)));
+/// The least covered epoch of `tallies` that is not wholly raw here. A raw epoch is not at risk.
+fn find_lowest_coded(context: &Context, tallies: &Tallies) -> Option<(u64, Tally)> {
+    let local = &context.local;
+    find_lowest(tallies, local.get_complete_raw_epochs().gaps(&(0..local.get_epoch_count())))
 }

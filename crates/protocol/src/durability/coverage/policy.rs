@@ -9,6 +9,8 @@ use cistern_ledger::CodingParameters;
 use rand::Rng;
 use rand::seq::SliceRandom;
 
+use crate::durability::evidence::{Tally, Verdict};
+
 /// The repair droplets that one node mints for an epoch. With its slice they fill the storage cap.
 pub const MAX_REPAIR_DROPLET_COUNT: usize = 3;
 /// The degrees of repair droplets. Each neighbor must be fetched, and a lower degree adds less rank
@@ -41,6 +43,16 @@ impl Default for CoverageConfig {
 /// The number of live distinct slices below which nodes raise the alarm and start to repair.
 pub fn get_alarm_slice_count(coding: &CodingParameters) -> u32 {
     scale_min_saved_slices(coding, ALARM_PERCENT)
+}
+
+/// Whether `tally` raises the alarm. Holders that did not answer are no reason for one.
+pub(super) fn is_coverage_low(coding: &CodingParameters, tally: &Tally) -> bool {
+    tally.claimed_count < get_alarm_slice_count(coding) || tally.get_verdict(coding) == Verdict::NotSaved
+}
+
+/// The margin of `tally`, unless it is negative only for lack of answers.
+pub(super) fn get_known_margin(coding: &CodingParameters, tally: &Tally) -> Option<i64> {
+    (tally.get_verdict(coding) != Verdict::Unknown).then(|| tally.get_margin(coding))
 }
 
 /// The number of live distinct slices at which an audit stops, since more would change no decision.

@@ -8,9 +8,10 @@ use rangemap::RangeSet;
 
 use super::decoder::PartialDecoder;
 use super::fetch::{FetchProgress, SymbolFetch, list_offers};
-use super::policy::{compute_repair_probability, get_alarm_slice_count, select_repair_droplets};
+use super::policy::{compute_repair_probability, is_coverage_low, select_repair_droplets};
 use super::report::AuditResult;
 use crate::context::Context;
+use crate::durability::overlaps::select_epochs;
 use crate::job::{Job, LocalError};
 use crate::rebuild::Rebuild;
 
@@ -74,8 +75,8 @@ impl Repairer {
         if !context.config.coverage.is_repair_enabled || !context.rng.random_bool(probability) {
             return;
         }
-        let (local, alarm_count) = (&context.local, get_alarm_slice_count(coding));
-        let low_epochs = result.slice_counts.select_epochs(|count| count < alarm_count);
+        let local = &context.local;
+        let low_epochs = select_epochs(&result.tallies, |tally| is_coverage_low(coding, tally));
         self.queue = &low_epochs & &local.get_inventory().slice_epochs;
         let excluded = local.get_inventory().repair_epochs.union(local.get_raw_epochs());
         excluded.for_each(|range| self.queue.remove(range));

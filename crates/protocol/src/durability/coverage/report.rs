@@ -6,8 +6,8 @@ use std::sync::Arc;
 use cistern_code::{DropletGraph, DropletId};
 use serde::{Deserialize, Serialize};
 
-use super::estimate::{LiveHolder, SliceCounts};
-use super::policy::{count_rarest_symbol_holders, get_alarm_slice_count};
+use super::estimate::{LiveHolder, Tallies, find_lowest};
+use super::policy::{count_rarest_symbol_holders, get_alarm_slice_count, get_known_margin};
 use crate::context::Context;
 
 /// A report on more epochs than this has one row for several of them.
@@ -22,7 +22,7 @@ pub struct CoverageStatus {
     pub is_auditing: bool,
     /// The fewest live distinct slices of an epoch that the node does not hold raw; `None` before an audit.
     pub live_slice_count: Option<u32>,
-    /// `live_slice_count` minus `min_saved_slices`. The 60% guarantee needs it to be at least 0.
+    /// `live_slice_count` minus the slices that the 60% guarantee needs; `None` while the verdict is unknown.
     pub coverage_margin: Option<i64>,
     /// Why coverage is low, while it is.
     pub coverage_alarm: Option<String>,
@@ -43,9 +43,9 @@ pub struct AuditSummary {
     pub has_reached_target: bool,
     /// The dialable peers that announced the epoch.
     pub claimed_holder_count: u32,
-    /// Those that lied, refused or timed out.
+    /// Those that lied or refused.
     pub failed_holder_count: u32,
-    /// Those that were not sampled because they were busy or left.
+    /// Those that were not sampled because they were busy, were late or left.
     pub busy_holder_count: u32,
     /// The distinct slices of those that passed, within the cap for each subnet.
     pub live_slice_count: u32,
@@ -72,7 +72,7 @@ pub struct CoverageRow {
     pub live_slice_count: Option<u32>,
     /// The fewest of their holders that have any droplet of one symbol.
     pub rarest_symbol_holder_count: Option<u32>,
-    /// `live_slice_count` minus `min_saved_slices`.
+    /// `live_slice_count` minus the slices that the 60% guarantee needs; `None` while the verdict is unknown.
     pub margin: Option<i64>,
 }
 
@@ -97,7 +97,7 @@ pub struct CoverageReport {
 pub(super) struct AuditResult {
     pub(super) summary: AuditSummary,
     pub(super) holders: Vec<LiveHolder>,
-    pub(super) slice_counts: SliceCounts,
+    pub(super) tallies: Tallies,
 }
 
 /// The inputs of a [`CoverageReport`], which is too slow to compute on an I/O thread.
@@ -123,7 +123,7 @@ impl CoverageSnapshot {
         let create_row = |first_epoch: u64| {
             let epochs = first_epoch..end_epoch.min(first_epoch + epochs_per_row);
             let lowest =
-                result.as_ref().and_then(|result| result.slice_counts.find_lowest(Some(epochs.clone())));
+                result.as_ref().and_then(|result| find_lowest(&result.tallies, Some(epochs.clone())));
             let epoch = lowest.map_or(first_epoch, |(epoch, _)| epoch);
             let row = CoverageRow {
                 first_epoch,
@@ -131,9 +131,9 @@ impl CoverageSnapshot {
                 epoch,
                 is_sampled: result.as_ref().is_some_and(|result| result.summary.epoch == epoch),
                 is_raw: context.local.has_all_bodies(epoch),
-                live_slice_count: lowest.map(|(_, count)| count),
+                live_slice_count: lowest.map(|(_, tally)| tally.verified_count),
                 rarest_symbol_holder_count: None,
-                margin: lowest.map(|(_, count)| i64::from(count) - i64::from(coding.min_saved_slices)),
+                margin: lowest.and_then(|(_, tally)| get_known_margin(coding, &tally)),
             };
             (row, lowest.and(context.local.get_epoch(epoch)).map(|summary| context.create_graph(summary)))
         };

@@ -1,7 +1,8 @@
 //! When the next audit starts.
 //!
 //! Besides the periodic audits, a node audits early while it has *unconfirmed* epochs: it holds their slice, got
-//! it without their raw bodies, and does not know yet that the network has saved them.
+//! it without their raw bodies, and does not know yet that the network has saved them. If the known peers claim too few
+//! slices for that, it runs one *census* instead: an audit that dials the holders and requests nothing.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -25,8 +26,18 @@ const EARLY_SPREAD_BYTES_PER_S: f64 = 2e6;
 /// false claims can cause.
 const EARLY_BACKOFF_FACTOR: f64 = 4.0;
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum AuditKind {
+    Sampling,
+    Census,
+}
+
 #[derive(Debug)]
 pub(super) struct AuditSchedule {
+    /// `Duration::MAX` once an audit of either kind has covered the unconfirmed epochs.
+    census_at: Option<Duration>,
+    /// Whether the latest audit or census met enough claims to confirm its epoch.
+    pub(super) has_enough_claims: bool,
     periodic_at: Duration,
     early_at: Option<Duration>,
     /// The audits that have ended since the node last had no unconfirmed epoch.
@@ -36,32 +47,46 @@ pub(super) struct AuditSchedule {
 impl AuditSchedule {
     pub(super) fn new(context: &mut Context) -> Self {
         let periodic_at = draw_periodic_time(context, FIRST_DELAY_FACTORS);
-        Self { periodic_at, early_at: None, attempt_count: 0 }
+        Self { census_at: None, has_enough_claims: false, periodic_at, early_at: None, attempt_count: 0 }
     }
 
-    /// Returns whether an audit is due. The node must have all its slices and fetch no history.
-    pub(super) fn poll_due(&mut self, context: &mut Context) -> bool {
+    /// Returns the audit that is due. The node must have all its slices and fetch no history.
+    pub(super) fn poll_due(&mut self, context: &mut Context) -> Option<AuditKind> {
         let now = context.get_time();
         if iter_unconfirmed_epochs(context).next().is_none() {
-            (self.early_at, self.attempt_count) = (None, 0);
-        } else if self.early_at.is_none_or(|early_at| now >= early_at && !can_confirm_epochs(context)) {
-            self.early_at = Some(draw_early_time(context, self.attempt_count));
+            (self.early_at, self.census_at, self.attempt_count) = (None, None, 0);
+        } else {
+            if self.early_at.is_none_or(|early_at| {
+                now >= early_at && !self.has_enough_claims && !can_confirm_epochs(context)
+            }) {
+                self.early_at = Some(draw_early_time(context, self.attempt_count));
+            }
+            if self.census_at.is_none_or(|census_at| now >= census_at && can_confirm_epochs(context)) {
+                self.census_at = Some(now + MIN_EARLY_DELAY);
+            }
         }
-        now >= self.periodic_at || self.early_at.is_some_and(|early_at| now >= early_at)
+        if now >= self.periodic_at || self.early_at.is_some_and(|early_at| now >= early_at) {
+            return Some(AuditKind::Sampling);
+        }
+        self.census_at.filter(|&census_at| now >= census_at).map(|_| AuditKind::Census)
     }
 
-    pub(super) fn record_end(&mut self, context: &mut Context) {
+    pub(super) fn record_end(&mut self, context: &mut Context, kind: AuditKind, is_finished: bool) {
+        self.census_at = is_finished.then_some(Duration::MAX);
+        if kind == AuditKind::Census {
+            return;
+        }
         self.periodic_at = draw_periodic_time(context, DELAY_FACTORS);
         (self.early_at, self.attempt_count) = (None, self.attempt_count.saturating_add(1));
     }
 }
 
-/// An estimate must delete nothing, so epochs with raw bodies are left to the challenge in `saving.rs`.
+/// Whole raw epochs are left to the challenge.
 pub(super) fn iter_unconfirmed_epochs(context: &Context) -> impl Iterator<Item = Range<u64>> {
     let (local, inventory) = (&context.local, context.local.get_inventory());
     let unsaved: RangeSet<u64> =
         inventory.slice_epochs.iter().flat_map(|epochs| inventory.saved_epochs.gaps(epochs)).collect();
-    unsaved.into_iter().flat_map(|epochs| local.get_raw_epochs().gaps(&epochs).collect::<Vec<_>>())
+    unsaved.into_iter().flat_map(|epochs| local.get_complete_raw_epochs().gaps(&epochs).collect::<Vec<_>>())
 }
 
 /// Whether known peers claim enough distinct slices. In a smaller network an early audit would confirm nothing.

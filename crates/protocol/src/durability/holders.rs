@@ -1,0 +1,60 @@
+//! Turns connected peers and verified responses into the [`Holder`]s that the rule judges.
+
+use std::collections::BTreeMap;
+
+use cistern_code::{DropletId, SLICE_DROPLET_COUNT};
+
+use super::evidence::{Holder, Response, SavedRule};
+use crate::context::Context;
+use crate::ids::{ConnectionId, PeerKey};
+use crate::job::Job;
+use crate::transfer::Peer;
+
+/// The holders that sent a correct sample of one epoch.
+pub(super) type VerifiedHolders = BTreeMap<PeerKey, Holder>;
+
+pub(super) fn is_dialable(context: &Context, peer: &Peer) -> bool {
+    peer.info.is_outbound || context.peering.is_dialable(peer.info.key)
+}
+
+/// The holder that `peer` claims to be.
+pub(super) fn describe_claim(context: &Context, peer: &Peer) -> Holder {
+    let is_responsive = is_dialable(context, peer) && !peer.is_suspect();
+    let response = if is_responsive { Response::Claimed } else { Response::Unresponsive };
+    Holder { slice: peer.announcement.slice, ip: peer.info.address.ip(), response }
+}
+
+/// Lists those of `verified` that are not banned, and the other connected peers that announce `epoch`.
+pub(super) fn list_holders(context: &Context, epoch: u64, verified: &VerifiedHolders) -> Vec<Holder> {
+    let claims = (context.peers.iter())
+        .filter(|(_, peer)| peer.has_slice(epoch) && !verified.contains_key(&peer.info.key))
+        .map(|(_, peer)| describe_claim(context, peer));
+    let unbanned = verified.iter().filter(|(key, _)| !context.peering.is_banned(**key));
+    unbanned.map(|(_, holder)| Holder { response: Response::Verified, ..*holder }).chain(claims).collect()
+}
+
+/// Returns whether `verified` prove that `epoch` is saved, and if so records the proof.
+pub(super) fn record_holders(context: &mut Context, epoch: u64, verified: &VerifiedHolders) -> bool {
+    let holders = list_holders(context, epoch, verified);
+    let Some(proof) = SavedRule::new(&context.config).prove_saved(epoch, &holders) else { return false };
+    // Bodies that arrive later may restore an epoch that was lost meanwhile, and need a new proof.
+    if context.local.get_raw_epochs().contains(&epoch) {
+        context.proofs.insert(context.now.monotonic, proof);
+    }
+    if !context.local.is_saved(epoch) {
+        context.actions.run_job(Job::MarkSaved(epoch..epoch + 1));
+    }
+    true
+}
+
+/// Takes the verified droplets of a complete rebuild of `epoch` as evidence. A rebuild can take hours, so only
+/// senders that are still connected count.
+pub(crate) fn record_rebuild(context: &mut Context, epoch: u64, sources: &[(ConnectionId, DropletId)]) {
+    // One stored symbol would pass as the plain copy, or as a repair droplet, which its holder chooses.
+    let samples = sources.iter().filter(|(_, droplet)| (1..SLICE_DROPLET_COUNT).contains(&droplet.slot));
+    let verified = samples.filter_map(|&(connection, droplet)| {
+        let peer = context.peers.get(connection).filter(|peer| is_dialable(context, peer))?;
+        Some((peer.info.key, Holder { slice: droplet.slice, ..describe_claim(context, peer) }))
+    });
+    record_holders(context, epoch, &verified.collect());
+}

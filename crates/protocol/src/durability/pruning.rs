@@ -1,0 +1,79 @@
+//! Deleting raw epochs that have a proof, and completing partial ones that have none.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::evidence::SavedProof;
+use crate::context::Context;
+use crate::job::{Job, LocalError};
+use crate::rebuild::Rebuild;
+use crate::streams::Streams;
+
+/// Holders leave, so an older proof deletes nothing. Neither does the stored mark of a saved epoch.
+const PROOF_LIFETIME: Duration = Duration::from_secs(60);
+
+/// The recent proofs by epoch, each with the time at which it expires.
+#[derive(Debug, Default)]
+pub(crate) struct Proofs(BTreeMap<u64, (SavedProof, Duration)>);
+
+impl Proofs {
+    pub(super) fn insert(&mut self, now: Duration, proof: SavedProof) {
+        self.0.insert(proof.get_epoch(), (proof, now + PROOF_LIFETIME));
+    }
+
+    pub(crate) fn get(&self, now: Duration, epoch: u64) -> Option<SavedProof> {
+        self.0.get(&epoch).filter(|(_, expires_at)| now < *expires_at).map(|&(proof, _)| proof)
+    }
+}
+
+/// Runs one job at a time, so that no epoch is pruned while it is being completed.
+#[derive(Debug, Default)]
+pub(crate) struct Pruner {
+    is_job_running: bool,
+    retry_at: Duration,
+}
+
+impl Pruner {
+    /// Consumes the proof, so that it cannot delete bodies that are stored later.
+    pub(crate) fn handle_pruned(
+        &mut self,
+        context: &mut Context,
+        epoch: u64,
+        result: Result<(), LocalError>,
+    ) {
+        context.proofs.0.remove(&epoch);
+        self.handle_result(context, result);
+    }
+
+    /// Takes the result of a [`Job::Prune`] or a [`Job::StoreDecodedBodies`].
+    pub(crate) fn handle_result(&mut self, context: &mut Context, result: Result<(), LocalError>) {
+        self.is_job_running = false;
+        if let Err(error) = result {
+            self.retry_at = context.record_local_error(error);
+        }
+    }
+
+    pub(crate) fn poll(&mut self, context: &mut Context, rebuild: &Rebuild, streams: &Streams) {
+        let (now, local) = (context.get_time(), &context.local);
+        if self.is_job_running || now < self.retry_at {
+            return;
+        }
+        let is_prunable = |&epoch: &u64| {
+            local.get_raw_epochs().contains(&epoch)
+                && local.has_slice(epoch)
+                && (rebuild.is_complete(epoch) || !streams.is_epoch_awaited(local, epoch))
+        };
+        let mut prunable_epochs = context.proofs.0.keys().copied().filter(is_prunable);
+        let proof = prunable_epochs.find_map(|epoch| context.get_proof(epoch));
+        // A part may be all that damage has left of the only raw copy, and only a whole epoch can check samples.
+        let find_partial_epoch = || {
+            (local.iter_partial_raw_epochs())
+                .find(|&epoch| rebuild.is_complete(epoch) && context.get_proof(epoch).is_none())
+        };
+        if let Some(job) = proof.map(Job::Prune).or_else(|| find_partial_epoch().map(Job::StoreDecodedBodies))
+        {
+            self.is_job_running = true;
+            context.actions.run_job(job);
+        }
+    }
+}

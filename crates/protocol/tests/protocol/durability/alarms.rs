@@ -1,0 +1,64 @@
+//! When the coverage alarm is raised.
+
+use std::time::Duration;
+
+use super::network::Behavior::*;
+use super::network::*;
+
+fn create_importer() -> Network {
+    Network::new(1, create_inventory(0..0))
+}
+
+#[test]
+fn the_only_holder_of_an_imported_history_raises_the_alarm_until_it_is_saved() {
+    let mut network = create_importer();
+    let alarm = network.run_for(12).get_status().coverage.coverage_alarm;
+    assert!(alarm.is_some_and(|alarm| alarm.starts_with("epoch 0 has 0 distinct slices on other nodes")));
+    network.protocol.request_audit(None);
+    let status = network.add_holders(0..10, Honest).run_for(10).get_status();
+    assert_eq!((status.coverage.coverage_alarm, status.saved_height), (None, Some(1)));
+}
+
+#[test]
+fn equal_hosts_in_one_private_subnet_raise_no_alarm() {
+    let mut network = create_importer();
+    for slice in 0..12 {
+        network.add_peer(slice.into(), Honest, Some([10, 0, 0, slice % 4].into()), true, false);
+    }
+    network.protocol.request_audit(None);
+    let status = network.run_for(20).get_status();
+    assert_eq!((status.coverage.coverage_alarm, status.saved_height), (None, Some(1)));
+}
+
+#[test]
+fn late_responses_count_in_an_audit() {
+    let mut network = create_importer();
+    network.protocol.request_audit(None);
+    network.add_holders(0..5, Honest).add_holders(5..10, Late(Duration::from_secs(4)));
+    let status = network.run_for(30).get_status();
+    assert_eq!((status.coverage.coverage_alarm, status.saved_height), (None, Some(1)));
+}
+
+#[test]
+fn holders_that_do_not_answer_neither_raise_the_alarm_nor_save_an_epoch() {
+    for behavior in [Busy, Silent] {
+        let mut network = create_importer();
+        network.protocol.request_audit(None);
+        let status = network.add_holders(0..5, Honest).add_holders(5..9, behavior).run_for(19).get_status();
+        let coverage = status.coverage;
+        assert!(coverage.live_slice_count.is_some(), "{coverage:?}");
+        assert_eq!(
+            (coverage.coverage_alarm, coverage.coverage_margin, status.saved_height),
+            (None, None, None)
+        );
+    }
+}
+
+#[test]
+fn false_droplets_in_an_audit_raise_the_alarm() {
+    let mut network = create_importer();
+    network.protocol.request_audit(None);
+    let status = network.add_holders(0..5, Honest).add_holders(5..10, Corrupt).run_for(15).get_status();
+    assert!(status.coverage.coverage_alarm.is_some() && status.saved_height.is_none(), "{status:?}");
+    assert_eq!(status.coverage.coverage_margin, Some(-1));
+}

@@ -1,0 +1,7 @@
+//! The rule for "saved", and what a node keeps, deletes and reports by it.
+
+mod alarms;
+mod network;
+mod pruning;
+mod retention;
+mod rule;

@@ -1,0 +1,247 @@
+//! One state machine with scripted peers, and an executor that tracks only what is stored.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+use std::ops::Range;
+use std::time::Duration;
+
+use cistern_code::{DecodeEvent, DropletGraph, SolveResult, SymbolIndex};
+use cistern_protocol::*;
+use rangemap::RangeSet;
+
+use crate::common::*;
+
+pub const MIN_SAVED_SLICES: u32 = 6;
+pub const BLOCKS_PER_EPOCH: u64 = 2;
+pub const SYMBOL_BYTES: u64 = 1024;
+const SYMBOL_COUNT: u16 = 16;
+
+/// How a peer answers a request. A correct payload has only zeros.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Behavior {
+    Honest,
+    Corrupt,
+    Busy,
+    Silent,
+    /// It answers correctly after this delay.
+    Late(Duration),
+    /// It serves droplets, and refuses bodies.
+    WithholdsBodies,
+}
+
+pub struct Network {
+    pub protocol: Protocol,
+    pub inventory: Inventory,
+    pub behaviors: BTreeMap<ConnectionId, Behavior>,
+    pub requests: Vec<Request>,
+    pub pruned_epochs: Vec<u64>,
+    /// The number of later prunes that fail.
+    pub prune_failure_count: u32,
+    pub events: Vec<Event>,
+    epoch_count: u64,
+    elapsed: Duration,
+    delayed_events: Vec<(Duration, Event)>,
+    known_symbols: BTreeMap<u64, BTreeSet<SymbolIndex>>,
+}
+
+pub fn create_set(range: Range<u64>) -> RangeSet<u64> {
+    RangeSet::from_iter(Some(range).filter(|range| !range.is_empty()))
+}
+
+/// The slice of epoch 0, and the bodies of `raw_heights`.
+pub fn create_inventory(raw_heights: Range<u64>) -> Inventory {
+    Inventory { slice_epochs: create_set(0..1), raw_heights: create_set(raw_heights), ..Inventory::default() }
+}
+
+impl Network {
+    pub fn new(epoch_count: u64, inventory: Inventory) -> Self {
+        Self::with_config(epoch_count, inventory, |_| {})
+    }
+
+    pub fn with_config(
+        epoch_count: u64,
+        inventory: Inventory,
+        change_config: impl FnOnce(&mut Config),
+    ) -> Self {
+        let mut config = create_config();
+        (config.coding.symbol_count, config.coding.min_saved_slices) = (SYMBOL_COUNT, MIN_SAVED_SLICES);
+        config.coding.epoch_bytes = SYMBOL_BYTES * u64::from(SYMBOL_COUNT);
+        change_config(&mut config);
+        let mut stored = create_stored_state(epoch_count * BLOCKS_PER_EPOCH, inventory.clone());
+        stored.epochs.truncate(epoch_count as usize);
+        for epoch in &mut stored.epochs {
+            epoch.first_height *= BLOCKS_PER_EPOCH;
+            epoch.last_height = epoch.first_height + BLOCKS_PER_EPOCH - 1;
+            epoch.body_bytes = config.coding.epoch_bytes;
+        }
+        Self {
+            protocol: Protocol::new(get_clocks(Duration::ZERO), config, stored),
+            inventory,
+            behaviors: BTreeMap::new(),
+            requests: Vec::new(),
+            pruned_epochs: Vec::new(),
+            prune_failure_count: 0,
+            events: Vec::new(),
+            epoch_count,
+            elapsed: Duration::ZERO,
+            delayed_events: Vec::new(),
+            known_symbols: BTreeMap::new(),
+        }
+    }
+
+    /// Connects a holder of `slice` of all epochs. With no `ip` it has a loopback subnet of its own.
+    pub fn add_peer(
+        &mut self,
+        slice: u32,
+        behavior: Behavior,
+        ip: Option<IpAddr>,
+        is_outbound: bool,
+        offers_raw: bool,
+    ) -> ConnectionId {
+        let index = self.behaviors.len() as u8 + 1;
+        let (connection, mut events) =
+            (ConnectionId(index.into()), list_peer_handshake_events(index, is_outbound));
+        if let Event::Connected { address, .. } = &mut events[0] {
+            address.set_ip(ip.unwrap_or([127, 1, index, 1].into()));
+        }
+        let announcement = Announcement {
+            slice,
+            slice_epochs: create_set(0..self.epoch_count),
+            raw_heights: create_set(0..u64::from(offers_raw) * self.epoch_count * BLOCKS_PER_EPOCH),
+            ..Announcement::default()
+        };
+        let message = Message::Control(Control::Announce(Box::new(announcement)));
+        self.events.extend(events.into_iter().chain([Event::Received { connection, message }]));
+        self.behaviors.insert(connection, behavior);
+        connection
+    }
+
+    pub fn add_holders(&mut self, slices: Range<u32>, behavior: Behavior) -> &mut Self {
+        slices.for_each(|slice| _ = self.add_peer(slice, behavior, None, true, false));
+        self
+    }
+
+    pub fn add_raw_holders(&mut self, slices: Range<u32>, behavior: Behavior) -> &mut Self {
+        slices.for_each(|slice| _ = self.add_peer(slice, behavior, None, true, true));
+        self
+    }
+
+    pub fn get_status(&self) -> Status {
+        self.protocol.get_status(get_clocks(self.elapsed))
+    }
+
+    pub fn publish_inventory(&mut self) {
+        self.events.push(Event::Outcome(Outcome::InventoryChanged(self.inventory.clone())));
+    }
+
+    pub fn run_for(&mut self, duration_s: u64) -> &mut Self {
+        let end = self.elapsed + Duration::from_secs(duration_s);
+        while self.elapsed < end {
+            let now = get_clocks(self.elapsed);
+            let due_events = self.delayed_events.extract_if(.., |(due_at, _)| *due_at <= now.monotonic);
+            for event in self.events.drain(..).chain(due_events.map(|(_, event)| event)) {
+                self.protocol.handle_event(now, event);
+            }
+            while let Some(action) = self.protocol.poll_action(now) {
+                match action {
+                    Action::Request { connection, id, request, .. } => {
+                        self.answer_request(connection, id, request)
+                    }
+                    Action::Run(job) => {
+                        let outcome = self.execute_job(job);
+                        self.publish_inventory();
+                        self.events.extend(outcome.map(Event::Outcome));
+                    }
+                    _ => {}
+                }
+            }
+            self.elapsed += STEP;
+        }
+        self
+    }
+
+    fn answer_request(&mut self, connection: ConnectionId, id: RequestId, request: Request) {
+        let create_data = |byte| Message::Data { id, payload: vec![byte; SYMBOL_BYTES as usize].into() };
+        let create_refusal = |refusal| Message::Control(Control::Refuse { id, refusal });
+        let (delay, message) = match (self.behaviors[&connection], &request) {
+            (Behavior::Silent, _) => (Duration::from_hours(1), create_data(0)),
+            (Behavior::Late(delay), _) => (delay, create_data(0)),
+            (Behavior::Corrupt, _) => (STEP, create_data(1)),
+            (Behavior::Busy, _) => (STEP, create_refusal(Refusal::Busy { retry_after_ms: 0 })),
+            (Behavior::WithholdsBodies, Request::Bodies { .. }) => {
+                (STEP, create_refusal(Refusal::Unavailable))
+            }
+            (Behavior::Honest | Behavior::WithholdsBodies, _) => (STEP, create_data(0)),
+        };
+        self.delayed_events.push((self.elapsed + delay, Event::Received { connection, message }));
+        self.requests.push(request);
+    }
+
+    fn execute_job(&mut self, job: Job) -> Option<Outcome> {
+        let get_heights = |epoch| epoch * BLOCKS_PER_EPOCH..(epoch + 1) * BLOCKS_PER_EPOCH;
+        Some(match job {
+            Job::LoadSymbolSize(epoch) => Outcome::SymbolSizeLoaded { epoch, result: Ok(SYMBOL_BYTES) },
+            Job::CheckSamples { epoch, samples } => {
+                let verdicts = samples.iter().map(|sample| (sample.source, sample.payload[0] == 0));
+                Outcome::SamplesChecked { epoch, result: Ok(verdicts.collect()) }
+            }
+            Job::MarkSaved(epochs) => {
+                self.inventory.saved_epochs.insert(epochs);
+                return None;
+            }
+            Job::Prune(proof) if self.prune_failure_count > 0 => {
+                self.prune_failure_count -= 1;
+                Outcome::Pruned { epoch: proof.get_epoch(), result: Err(LocalError("disk error".into())) }
+            }
+            Job::Prune(proof) => {
+                self.pruned_epochs.push(proof.get_epoch());
+                self.inventory.raw_heights.remove(get_heights(proof.get_epoch()));
+                Outcome::Pruned { epoch: proof.get_epoch(), result: Ok(()) }
+            }
+            Job::StoreDecodedBodies(epoch) => {
+                assert_eq!(self.known_symbols[&epoch].len(), usize::from(SYMBOL_COUNT));
+                self.inventory.raw_heights.insert(get_heights(epoch));
+                Outcome::DecodedBodiesStored { epoch, result: Ok(()) }
+            }
+            Job::LoadBodyLengths(heights) => Outcome::BodyLengthsLoaded {
+                first_height: heights.start,
+                result: Ok(vec![1; heights.count()]),
+            },
+            Job::StoreBodies { source, heights, .. } => {
+                self.inventory.raw_heights.insert(heights.clone());
+                Outcome::BodiesStored { source, heights, result: Ok(()) }
+            }
+            Job::StoreSlice { epoch, .. } => {
+                self.inventory.slice_epochs.insert(epoch..epoch + 1);
+                Outcome::SliceStored { epoch, result: Ok(()) }
+            }
+            job => return self.execute_decoder_job(job),
+        })
+    }
+
+    fn execute_decoder_job(&mut self, job: Job) -> Option<Outcome> {
+        Some(match job {
+            Job::OpenDecoder { epoch, .. } => {
+                self.known_symbols.insert(epoch, BTreeSet::new());
+                let decoder = OpenedDecoder { symbol_bytes: SYMBOL_BYTES, known_symbols: Vec::new() };
+                Outcome::DecoderOpened { epoch, result: Ok(decoder) }
+            }
+            Job::Decode { epoch, droplet, source, payload } => {
+                let known_symbols = self.known_symbols.get_mut(&epoch)?;
+                let graph = DropletGraph::new(create_config().chain_id, BLOCK_ID, SYMBOL_COUNT);
+                let mut symbols = graph.get_neighbors(droplet).into_iter();
+                let event = if payload[0] != 0 {
+                    DecodeEvent::Rejected { droplet, source: source.0 }
+                } else if let Some(symbol) = symbols.find(|&symbol| known_symbols.insert(symbol)) {
+                    DecodeEvent::Resolved { symbol, origin: Some((droplet, source.0)) }
+                } else {
+                    DecodeEvent::Redundant { droplet, source: source.0 }
+                };
+                Outcome::Decoded { epoch, droplet, source, events: vec![event] }
+            }
+            Job::Solve { epoch, .. } => Outcome::Solved { epoch, result: Ok(SolveResult::default()) },
+            Job::CloseDecoder(epoch) => Outcome::DecoderClosed(epoch),
+            _ => return None,
+        })
+    }
+}

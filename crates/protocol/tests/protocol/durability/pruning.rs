@@ -1,0 +1,150 @@
+//! When stored raw bodies are deleted.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use cistern_protocol::*;
+
+use super::network::Behavior::*;
+use super::network::*;
+
+fn create_raw_holder() -> Network {
+    Network::new(1, create_inventory(0..2))
+}
+
+#[track_caller]
+fn assert_unsaved(network: &Network) {
+    assert_eq!(network.inventory.raw_heights, create_set(0..2));
+    assert_eq!((network.pruned_epochs.len(), network.get_status().saved_height), (0, None));
+}
+
+#[test]
+fn the_last_required_holder_makes_a_node_prune() {
+    let mut network = create_raw_holder();
+    assert_unsaved(network.add_holders(0..5, Honest).run_for(5));
+    assert!(network.requests.is_empty(), "{:?}", network.requests);
+    network.add_holders(5..6, Honest).run_for(1);
+    assert_eq!((&network.pruned_epochs[..], network.get_status().saved_height), (&[0][..], Some(1)));
+    assert_eq!(network.run_for(5).requests.len(), 6);
+}
+
+#[test]
+fn samples_are_256_bytes_at_random_locations() {
+    let mut network = create_raw_holder();
+    let (mut slots, mut offsets) = (BTreeSet::new(), BTreeSet::new());
+    for request in &network.add_holders(0..12, Honest).run_for(2).requests {
+        let Request::DropletRange { droplet, range, .. } = request else { panic!("{request:?}") };
+        assert!(range.end == range.start + 256 && range.end <= SYMBOL_BYTES, "{range:?}");
+        slots.insert(droplet.slot);
+        offsets.insert(range.start);
+    }
+    assert!(slots.len() > 4 && offsets.len() > 8, "{slots:?} {offsets:?}");
+}
+
+#[test]
+fn a_false_or_missing_sample_does_not_count() {
+    for behavior in [Corrupt, Busy, Silent] {
+        assert_unsaved(create_raw_holder().add_holders(0..5, Honest).add_holders(5..9, behavior).run_for(10));
+    }
+}
+
+#[test]
+fn liars_do_not_delay_pruning_if_the_honest_holders_suffice() {
+    for behavior in [Corrupt, Busy, Silent] {
+        let mut network = create_raw_holder();
+        assert_eq!(
+            network.add_holders(0..6, Honest).add_holders(6..9, behavior).run_for(4).pruned_epochs,
+            [0]
+        );
+    }
+}
+
+#[test]
+fn a_holder_that_cannot_be_dialed_does_not_count() {
+    for raw_heights in [0..2, 0..1] {
+        let mut network = Network::with_config(1, create_inventory(raw_heights), |config| {
+            config.coding.min_saved_slices = 1;
+        });
+        (0..6).for_each(|slice| _ = network.add_peer(slice, Honest, None, false, false));
+        assert_unsaved(network.run_for(10));
+    }
+}
+
+#[test]
+fn a_duplicate_slice_requires_another_distinct_one_while_its_holder_responds() {
+    let mut network = create_raw_holder();
+    assert_unsaved(network.add_holders(0..6, Honest).add_holders(0..1, Honest).run_for(5));
+    assert_eq!(network.add_holders(6..7, Honest).run_for(2).pruned_epochs, [0]);
+
+    let mut network = create_raw_holder();
+    network.add_peer(0, Honest, None, false, false);
+    assert_eq!(network.add_holders(0..6, Honest).run_for(2).pruned_epochs, [0]);
+}
+
+#[test]
+fn a_sample_counts_only_within_its_challenge() {
+    for (delay_s, expected_count) in [(2, 1), (35, 0)] {
+        let mut network = create_raw_holder();
+        network.add_holders(0..5, Honest).add_holders(5..7, Busy).run_for(5);
+        network.events.push(Event::Disconnected(ConnectionId(1)));
+        network.run_for(delay_s).behaviors.insert(ConnectionId(6), Honest);
+        assert_eq!(network.run_for(15).pruned_epochs.len(), expected_count);
+    }
+}
+
+#[test]
+fn a_slow_holder_completes_a_challenge() {
+    let mut network = create_raw_holder();
+    network.add_holders(0..5, Honest).add_holders(5..6, Late(Duration::from_secs(6)));
+    assert_unsaved(network.run_for(5));
+    assert_eq!(network.run_for(3).pruned_epochs, [0]);
+}
+
+#[test]
+fn the_stored_mark_of_a_saved_epoch_deletes_nothing() {
+    for raw_heights in [0..2, 0..1] {
+        let mut network =
+            Network::new(1, Inventory { saved_epochs: create_set(0..1), ..create_inventory(raw_heights) });
+        assert_eq!(network.add_holders(0..5, Honest).run_for(10).inventory.raw_heights, create_set(0..2));
+        assert_eq!(network.add_holders(5..6, Honest).run_for(2).pruned_epochs, [0]);
+    }
+}
+
+#[test]
+fn a_proof_does_not_delete_bodies_that_are_stored_after_it() {
+    // The first proof comes from a challenge, and the second from a rebuild.
+    for inventory in [create_inventory(0..2), Inventory::default()] {
+        let mut network = Network::with_config(1, inventory, |config| config.coding.min_saved_slices = 2);
+        assert_eq!(network.add_holders(0..6, Honest).run_for(3).get_status().saved_height, Some(1));
+        network.events.extend((1..=6).map(|index| Event::Disconnected(ConnectionId(index))));
+        network.inventory.raw_heights.insert(0..2);
+        network.publish_inventory();
+        assert_eq!(network.run_for(10).inventory.raw_heights, create_set(0..2));
+    }
+}
+
+#[test]
+fn a_failed_prune_is_repeated_after_a_delay() {
+    let mut network = create_raw_holder();
+    network.prune_failure_count = 3;
+    assert!(network.add_holders(0..6, Honest).run_for(3).pruned_epochs.is_empty());
+    assert_eq!(network.run_for(3).pruned_epochs, [0]);
+}
+
+#[test]
+fn a_damaged_raw_copy_is_restored_and_not_deleted() {
+    assert_unsaved(Network::new(1, create_inventory(0..1)).add_holders(0..5, Honest).run_for(10));
+}
+
+#[test]
+fn an_epoch_without_holders_does_not_block_later_ones() {
+    let inventory = Inventory { slice_epochs: create_set(0..3), ..create_inventory(0..6) };
+    let mut network = Network::new(3, inventory);
+    for event in &mut network.add_holders(0..6, Honest).events {
+        if let Event::Received { message: Message::Control(Control::Announce(announcement)), .. } = event {
+            announcement.slice_epochs.remove(0..2);
+        }
+    }
+    assert_eq!(network.run_for(5).pruned_epochs, [2]);
+    assert_eq!(network.inventory.saved_epochs, create_set(2..3));
+}

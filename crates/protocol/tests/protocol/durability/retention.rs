@@ -1,0 +1,62 @@
+//! Which epochs a joiner keeps raw.
+
+use cistern_protocol::*;
+
+use super::network::Behavior::*;
+use super::network::*;
+
+#[test]
+fn a_joiner_keeps_an_epoch_raw_although_one_host_offers_enough_droplets() {
+    // The second node has copied its slice.
+    for inventory in [Inventory::default(), create_inventory(0..0)] {
+        let mut network = Network::new(1, inventory);
+        (3..10)
+            .for_each(|slice| _ = network.add_peer(slice, Honest, Some([127, 9, 0, 1].into()), true, false));
+        network.add_raw_holders(0..3, Honest).run_for(2);
+        assert_eq!(network.inventory.raw_heights, create_set(0..2));
+        assert_eq!(network.requests, [Request::Bodies { heights: 0..2 }]);
+        assert!(network.run_for(20).pruned_epochs.is_empty());
+    }
+}
+
+#[test]
+fn a_single_raw_copy_is_fetched_once_the_epoch_is_found_unsaved() {
+    let mut network = Network::new(1, Inventory::default());
+    network.add_holders(0..4, Honest).add_raw_holders(4..5, Honest);
+    assert!(network.run_for(4).inventory.raw_heights.is_empty());
+    assert_eq!(network.run_for(15).inventory.raw_heights, create_set(0..2));
+    assert_eq!(network.get_status().coverage.coverage_alarm, None);
+}
+
+#[test]
+fn false_claims_of_slices_do_not_keep_a_joiner_from_fetching_a_raw_copy() {
+    let mut network = Network::new(1, create_inventory(0..0));
+    network.add_holders(0..4, Honest).add_raw_holders(4..5, Honest).add_holders(5..7, Busy);
+    assert_eq!(network.run_for(30).inventory.raw_heights, create_set(0..2));
+}
+
+#[test]
+fn liars_that_offer_raw_copies_make_a_joiner_store_no_saved_epoch() {
+    for (liar_count, behavior) in [(5, Honest), (8, WithholdsBodies)] {
+        let mut network = Network::new(3, Inventory::default());
+        network.add_raw_holders(0..liar_count, behavior).add_holders(liar_count..10, Honest).run_for(30);
+        assert_eq!(network.get_status().saved_height, Some(5));
+        assert!(network.inventory.raw_heights.is_empty() && network.pruned_epochs.is_empty());
+    }
+}
+
+#[test]
+fn past_the_budget_a_joiner_keeps_a_random_part_and_raises_the_alarm() {
+    let [first, second] = [1, 2].map(|seed| {
+        let mut network =
+            Network::with_config(20, Inventory::default(), |config| config.random_seed = [seed; 32]);
+        let status = network.add_raw_holders(0..5, Honest).run_for(40).get_status();
+        assert_eq!(
+            (status.slice_epoch_count, status.unsaved_epoch_count),
+            (20, MAX_RETAINED_EPOCH_COUNT as u64)
+        );
+        assert!(status.coverage.coverage_alarm.is_some());
+        network.inventory.raw_heights
+    });
+    assert_ne!(first, second);
+}

@@ -1,0 +1,112 @@
+//! The pure functions that judge an epoch's holders.
+
+use std::net::IpAddr;
+
+use cistern_ledger::CodingParameters;
+use cistern_protocol::Response::*;
+use cistern_protocol::*;
+
+fn create_rule() -> SavedRule {
+    let listen_ip = Some([127, 0, 0, 1].into());
+    SavedRule { coding: CodingParameters::default(), max_holders_per_subnet: 1, listen_ip }
+}
+
+/// Judges holders that each have a subnet of their own. A group is a range of slice ids and their response.
+fn judge_groups(groups: &[(std::ops::Range<u32>, Response)]) -> Verdict {
+    let claims = groups.iter().flat_map(|(slices, response)| slices.clone().map(|slice| (slice, *response)));
+    let create_holder = |((slice, response), index): (_, u16)| {
+        let [high, low] = index.to_be_bytes();
+        Holder { slice, ip: [127, high, low, 1].into(), response }
+    };
+    let (rule, holders) = (create_rule(), Vec::from_iter(claims.zip(1..).map(create_holder)));
+    let verdict = rule.count_holders(&holders).get_verdict(&rule.coding);
+    let proven_epoch = rule.prove_saved(7, &holders).map(|proof| proof.get_epoch());
+    assert_eq!(proven_epoch, (verdict == Verdict::Saved).then_some(7));
+    verdict
+}
+
+/// How many of the holders of distinct slices at `ips` count, whether they are verified or only claim.
+fn count_addresses<Ip: Into<IpAddr>>(rule: SavedRule, ips: impl Iterator<Item = Ip> + Clone) -> u32 {
+    let [verified, claimed] = [Verified, Claimed].map(|response| {
+        let holders = ips.clone().zip(0..).map(|(ip, slice)| Holder { slice, ip: ip.into(), response });
+        rule.count_holders(&Vec::from_iter(holders))
+    });
+    assert_eq!(
+        (verified.claimed_count, claimed.claimed_count),
+        (verified.verified_count, verified.verified_count)
+    );
+    verified.verified_count
+}
+
+#[test]
+fn only_verified_holders_save_an_epoch_and_only_missing_claims_refute_it() {
+    assert_eq!(judge_groups(&[(0..200, Verified)]), Verdict::Saved);
+    assert_eq!(judge_groups(&[(0..199, Verified)]), Verdict::NotSaved);
+    for response in [Claimed, Unresponsive] {
+        assert_eq!(judge_groups(&[(0..199, Verified), (199..200, response)]), Verdict::Unknown);
+        assert_eq!(judge_groups(&[(0..199, Verified), (0..199, response)]), Verdict::NotSaved);
+    }
+}
+
+#[test]
+fn each_responsive_duplicate_requires_another_slice_up_to_300() {
+    for response in [Verified, Claimed] {
+        assert_eq!(judge_groups(&[(0..25, response), (0..224, Verified)]), Verdict::NotSaved);
+        assert_eq!(judge_groups(&[(0..25, response), (0..225, Verified)]), Verdict::Saved);
+    }
+    assert_eq!(judge_groups(&[(0..25, Unresponsive), (0..200, Verified)]), Verdict::Saved);
+    assert_eq!(judge_groups(&[(0..299, Verified), (0..299, Verified)]), Verdict::NotSaved);
+    assert_eq!(judge_groups(&[(0..300, Verified), (0..300, Verified)]), Verdict::Saved);
+}
+
+#[test]
+fn duplicates_never_require_more_ids_than_exist() {
+    for (slice_count, min_saved_slices, expected) in [(1024, 1000, 1024), (1024, 1025, 1025), (200, 150, 150)]
+    {
+        let coding = CodingParameters { slice_count, min_saved_slices, ..CodingParameters::default() };
+        assert_eq!(count_required_slices(&coding, 500), expected);
+    }
+}
+
+#[test]
+fn public_addresses_are_capped_by_subnet_and_by_allocation() {
+    let rule = create_rule();
+    assert_eq!(count_addresses(rule, (0..250).map(|index| [198, 18, 0, index])), 1);
+    assert_eq!(count_addresses(rule, (0..250).map(|index| [198, 18, index, 1])), 8);
+    assert_eq!(count_addresses(rule, (0..250).map(|index| [198, 18 + index % 2, index, 1])), 16);
+    assert_eq!(count_addresses(rule, (0..250).map(|index| [0x2001, 0xdb8, 0, index, 0, 0, 0, 1])), 1);
+    assert_eq!(count_addresses(rule, (0..250).map(|index| [0x2001, 0xdb8, index, 0, 0, 0, 0, 1])), 8);
+    assert_eq!(count_addresses(rule, (0..250).map(|index| [0x3fff, index, 0, 0, 0, 0, 0, 1])), 250);
+    let rule = SavedRule { max_holders_per_subnet: 3, ..rule };
+    assert_eq!(count_addresses(rule, (0..250).map(|index| [198, 18, index, 1])), 24);
+}
+
+#[test]
+fn only_the_own_loopback_subnet_counts_by_host() {
+    assert_eq!(count_addresses(create_rule(), (0..250).map(|index| [127, 0, 0, index])), 250);
+    assert_eq!(count_addresses(create_rule(), (0..250).map(|index| [127, 0, 1, index])), 1);
+}
+
+#[test]
+fn a_private_host_counts_no_more_holders_than_a_typical_one() {
+    for (host_sizes, expected) in [
+        (&[60; 8][..], 480),
+        (&[300], 1),
+        (&[150, 150], 2),
+        (&[200, 100, 70], 210),
+        (&[300, 1, 1, 1, 1], 5),
+        (&[90, 90, 90, 90, 2, 1, 1, 1], 13),
+    ] {
+        let ips = host_sizes.iter().zip(1..).flat_map(|(&size, host)| vec![[10_u8, 0, 0, host]; size]);
+        assert_eq!(count_addresses(create_rule(), ips), expected, "{host_sizes:?}");
+    }
+}
+
+#[test]
+fn claims_of_other_hosts_do_not_raise_the_cap_of_a_verified_host() {
+    let holders = (0..600).map(|slice| {
+        let host = (slice / 200) as u8;
+        Holder { slice, ip: [10, 0, 0, host].into(), response: if host == 0 { Verified } else { Claimed } }
+    });
+    assert_eq!(create_rule().count_holders(&Vec::from_iter(holders)).verified_count, 1);
+}
