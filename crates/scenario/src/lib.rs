@@ -4,6 +4,8 @@
 pub mod chain;
 pub mod checks;
 pub mod liar;
+pub mod limit;
+pub mod link_log;
 pub mod outcome;
 pub mod plan;
 pub mod profile;
@@ -13,3 +15,4 @@ pub mod report;
 pub mod selection;
 pub mod shared;
 pub mod spec;
+pub mod text_file;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::chain::TrueChain;
 use crate::plan::NodePlan;
 use crate::report::CoverageObservation;
 
@@ -36,7 +37,25 @@ pub struct FinishedNode<'a> {
     pub coverage: CoverageObservation,
 }
 
-impl FinishedNode<'_> {
+impl<'a> FinishedNode<'a> {
+    /// Returns what a limit assumes of a node before the run: it lacks what `plan` states, and follows `chain`.
+    pub fn predict(plan: &'a NodePlan, chain: &TrueChain) -> Self {
+        Self {
+            plan,
+            lacked_heights: plan.held_block_count..chain.get_block_count(),
+            ready: None,
+            not_ready_reason: None,
+            steady_bytes_per_s: None,
+            totals: Totals { downloaded_bytes: u64::MAX, ..Totals::default() },
+            is_left_down: false,
+            coded_directory_bytes: 0,
+            checked_droplet_count: 0,
+            honest_banned_count: 0,
+            liar_banned_count: 0,
+            coverage: CoverageObservation::default(),
+        }
+    }
+
     /// Returns whether the node is a joiner that should have become ready, and did not.
     pub fn has_missed_readiness(&self) -> bool {
         let NodePlan { group, profile, .. } = self.plan;

@@ -72,3 +72,8 @@ impl NodeProfile {
         self.is_shaped() || self.clock_offset_s != 0.0 || !self.is_minting || !self.behaviors.is_empty()
     }
 }
+
+/// Converts a link rate. `None` is an unlimited rate.
+pub fn get_bytes_per_s(rate_mbit: Option<f64>) -> f64 {
+    rate_mbit.map_or(f64::INFINITY, |rate_mbit| rate_mbit * 1e6 / 8.0)
+}

@@ -15,8 +15,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::spec::{Action, EventSpec};
 
-const DEFAULT_THROTTLE_MBIT: f64 = 1.0;
-
 /// A value that has its own file in a [`SharedDirectory`].
 pub trait SharedState: Serialize + DeserializeOwned {
     /// The name of the file.
@@ -83,6 +81,13 @@ pub struct RunProgress {
     pub joiners: BTreeMap<IpAddr, f64>,
 }
 
+impl RunProgress {
+    /// Returns whether a joiner still lacks history, or none is listed, as in a run on several machines.
+    pub fn has_unfinished_joiner(&self) -> bool {
+        self.joiners.is_empty() || self.joiners.values().any(|&progress| progress < 1.0)
+    }
+}
+
 impl SharedState for RunProgress {
     const FILE_NAME: &str = "progress.json";
 }
@@ -100,7 +105,7 @@ pub struct LinkFaults {
 impl LinkFaults {
     /// Adds the fault of an active event that selected the nodes at `addresses`, if it is a link fault.
     pub fn add_event(&mut self, spec: &EventSpec, addresses: impl Iterator<Item = IpAddr>) {
-        let rate_mbit = spec.rate_mbit.unwrap_or(DEFAULT_THROTTLE_MBIT);
+        let rate_mbit = spec.get_throttle_mbit();
         match spec.action {
             Action::Throttle => self.throttles_mbit.extend(addresses.map(|address| (address, rate_mbit))),
             Action::Isolate => self.partitions.extend(addresses.map(|address| [address].into())),

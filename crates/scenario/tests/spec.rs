@@ -60,3 +60,9 @@ fn invalid_scenarios_name_the_cause() {
         assert!(message.contains(expected_message), "{suffix}: {message}");
     }
 }
+
+#[test]
+fn an_endless_file_is_refused() {
+    let message = format!("{:#}", Scenario::read_file("/dev/zero".as_ref()).unwrap_err());
+    assert!(message.contains("longer than 1048576 bytes"), "{message}");
+}

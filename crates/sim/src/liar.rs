@@ -1,21 +1,24 @@
 //! Runs the testnet's liars on symbolic payloads and in virtual time.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use cistern_code::Buffer;
 use cistern_scenario::liar::LiarEnvironment;
+use cistern_scenario::link_log::{LinkLog, LinkRecord};
 use cistern_scenario::shared::{AddressList, CodingState, RunProgress};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
 use crate::payload::{CONTENT_BYTES, Payload};
 
 /// A liar sees a payload as its content followed by its real length.
 const COMPACT_BYTES: usize = CONTENT_BYTES + size_of::<u64>();
 
-/// What the testnet's runner would publish. It changes only while no node runs.
+/// What the testnet's runner would publish. Only `link_log`, which holds sums, changes while nodes run.
 pub struct SimulatedEnvironment {
     addresses: Arc<AddressList>,
+    pub link_log: Mutex<LinkLog>,
     pub unix_ms: AtomicU64,
     pub progress: RwLock<Arc<RunProgress>>,
     pub coding_state: RwLock<Arc<CodingState>>,
@@ -25,6 +28,7 @@ impl SimulatedEnvironment {
     pub fn new(addresses: AddressList) -> Self {
         Self {
             addresses: Arc::new(addresses),
+            link_log: Mutex::default(),
             unix_ms: AtomicU64::new(0),
             progress: RwLock::default(),
             coding_state: RwLock::default(),
@@ -51,6 +55,10 @@ impl LiarEnvironment for SimulatedEnvironment {
 
     fn get_wire_bytes(&self, payload: &[u8]) -> u64 {
         payload.last_chunk().copied().map_or(0, u64::from_le_bytes)
+    }
+
+    fn record_link(&self, address: SocketAddr, record: LinkRecord) {
+        self.link_log.lock().add_record(address, record);
     }
 
     fn fork_headers(&self, payload: &mut Vec<u8>) {

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::fs;
 use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
@@ -91,7 +91,7 @@ fn run_command(arguments: Arguments) -> Result<bool> {
     pool.install(|| match arguments.command {
         Command::Run(arguments) => run_scenario_file(arguments),
         Command::Model { scenario, costs } => {
-            let report = run_churn_model(&read_scenario(&scenario)?, costs)?;
+            let report = run_churn_model(&Scenario::read_file(&scenario)?, costs)?;
             println!("{report}");
             Ok(report.has_passed())
         }
@@ -110,13 +110,8 @@ fn run_command(arguments: Arguments) -> Result<bool> {
     })
 }
 
-fn read_scenario(path: &Path) -> Result<Scenario> {
-    let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-    Scenario::parse(&text).with_context(|| format!("invalid scenario {}", path.display()))
-}
-
 fn run_scenario_file(arguments: RunArguments) -> Result<bool> {
-    let mut scenario = read_scenario(&arguments.scenario)?;
+    let mut scenario = Scenario::read_file(&arguments.scenario)?;
     scenario.seed = arguments.seed.unwrap_or(scenario.seed);
     let report = run_simulation(&scenario, &arguments.options)?;
     println!("{report}");

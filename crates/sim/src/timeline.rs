@@ -2,6 +2,8 @@
 
 use std::net::SocketAddr;
 
+use cistern_scenario::liar::LiarEnvironment;
+use cistern_scenario::link_log::{LinkRecord, Outage};
 use cistern_scenario::plan::DEFAULT_SEED_PEERS;
 use cistern_scenario::random::derive_rng;
 use cistern_scenario::selection::select_nodes;
@@ -11,7 +13,7 @@ use rand::seq::IndexedRandom;
 
 use crate::node::Node;
 use crate::store::Store;
-use crate::time::{NEVER_NS, TimerQueue, convert_to_ns};
+use crate::time::{NEVER_NS, TimerQueue, convert_to_ns, convert_to_s};
 use crate::world::{NodeIndex, World, get_address};
 
 /// An event that has been applied and not undone.
@@ -116,8 +118,12 @@ impl<'a> Timeline<'a> {
                 node.store = Store::create_empty(&world.plans[index], &mut node.rng);
             }
         }
-        let always_restarts = matches!(spec.action, Action::Restart | Action::Wipe | Action::Damage);
-        let duration_s = spec.duration_s.or(always_restarts.then_some(0.0));
+        if let Some(outage) = Outage::from_event(spec, convert_to_s(now_ns - world.start_ns)) {
+            for &index in &selected {
+                world.environment.record_link(get_address(index), LinkRecord::Outage(outage));
+            }
+        }
+        let duration_s = spec.get_duration_s();
         let end_ns =
             duration_s.map_or(NEVER_NS, |duration_s| now_ns - world.start_ns + convert_to_ns(duration_s));
         self.active_events.push(ActiveEvent { spec, nodes: selected, end_ns: end_ns.min(NEVER_NS) });

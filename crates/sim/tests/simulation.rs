@@ -72,6 +72,7 @@ fn the_slower_of_the_uplinks_and_the_downlink_bounds_a_rebuild() {
         let group = &report.summary.groups["newcomer"];
         let limit_s = group.limit_s.unwrap();
         assert!((12.8..13.0).contains(&limit_s), "{report}");
+        assert!((12.8..13.0).contains(&group.honest_supply_limit_s.unwrap()), "{report}");
         assert!((limit_s..2.0 * limit_s).contains(&group.ready_s.max), "{report}");
     }
 }

@@ -17,7 +17,8 @@ use crate::shaping::Shaper;
 
 /// Runs `cistern` with `arguments` until it stops. A liar that reidentifies starts again after each ban.
 pub fn run_node(arguments: &[OsString], profile: &NodeProfile) -> io::Result<ExitCode> {
-    let liar = if profile.behaviors.is_empty() {
+    // An undialable node passes its messages through a liar without behaviors, which logs what it sends.
+    let liar = if profile.behaviors.is_empty() && profile.inbound {
         None
     } else {
         Some(Liar::new(profile, Arc::new(ProcessEnvironment::open(&profile.shared_directory)?)))

@@ -13,7 +13,7 @@ use cistern_testnet::runner::hosts::{
 };
 use clap::{Args, Subcommand};
 
-use crate::{publish_report, read_scenario};
+use crate::publish_report;
 
 #[derive(Subcommand)]
 pub enum HostCommand {
@@ -99,7 +99,7 @@ pub struct NetworkArguments {
 
 impl NetworkArguments {
     fn read_files(&self) -> Result<(Scenario, HostList)> {
-        let mut scenario = read_scenario(&self.scenario)?;
+        let mut scenario = Scenario::read_file(&self.scenario)?;
         scenario.seed = self.seed.unwrap_or(scenario.seed);
         Ok((scenario, HostList::read_file(&self.hosts)?))
     }

@@ -3,6 +3,7 @@
 pub mod checker;
 pub mod hooks;
 mod liar;
+mod link_log_file;
 mod minting;
 pub mod node_process;
 pub mod runner;

@@ -4,7 +4,7 @@ mod host_commands;
 
 use std::fmt::Display;
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
@@ -80,11 +80,11 @@ fn run_command(command: Command) -> Result<ExitCode> {
     let (mut scenario, arguments, mode) = match command {
         Command::Demo(arguments) => (Scenario::parse(DEMO_SCENARIO)?, arguments, RunMode::ToEnd),
         Command::Up(arguments) => {
-            (read_scenario(&arguments.scenario)?, arguments.run, RunMode::UntilInterrupted)
+            (Scenario::read_file(&arguments.scenario)?, arguments.run, RunMode::UntilInterrupted)
         }
         Command::Run { arguments, host } => {
             host_run = host.read_options()?;
-            (read_scenario(&arguments.scenario)?, arguments.run, RunMode::ToEnd)
+            (Scenario::read_file(&arguments.scenario)?, arguments.run, RunMode::ToEnd)
         }
         Command::Host(command) => return run_host_command(command),
         Command::NodeProcess { launch_path } => return run_node_process(&launch_path),
@@ -120,9 +120,4 @@ fn publish_report(
         fs::write(&path, json).with_context(|| format!("cannot write the report to {}", path.display()))?;
     }
     Ok(if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
-}
-
-fn read_scenario(path: &Path) -> Result<Scenario> {
-    let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-    Scenario::parse(&text).with_context(|| format!("invalid scenario {}", path.display()))
 }

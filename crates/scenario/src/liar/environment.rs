@@ -1,7 +1,9 @@
 //! What a liar knows about its run, which real processes and the simulator supply differently.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
+use crate::link_log::LinkRecord;
 use crate::shared::{AddressList, CodingState, RunProgress};
 
 /// The clock, the published state and the payload encoding of a run.
@@ -20,6 +22,9 @@ pub trait LiarEnvironment: Send + Sync {
 
     /// Returns the length on the wire of a true payload.
     fn get_wire_bytes(&self, payload: &[u8]) -> u64;
+
+    /// Adds `record` to the link log of the node at `address`.
+    fn record_link(&self, address: SocketAddr, record: LinkRecord);
 
     /// Changes a header batch into one of an uncertified fork.
     fn fork_headers(&self, payload: &mut Vec<u8>);

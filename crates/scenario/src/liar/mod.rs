@@ -19,7 +19,7 @@ mod tests;
 mod tip;
 mod trigger;
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -45,6 +45,7 @@ pub struct Liar {
     pub identity: Identity,
     /// In the scenario's order, which is the order in which they change a message.
     behaviors: Vec<(Lie, Behavior)>,
+    address: SocketAddr,
     group_seed: u64,
     rng: Mutex<SeededRng>,
     environment: Arc<dyn LiarEnvironment>,
@@ -66,6 +67,7 @@ impl Liar {
         Arc::new(Self {
             identity: Identity::new(profile.seed),
             behaviors,
+            address: profile.address,
             group_seed: profile.group_seed,
             rng: Mutex::new(rng),
             graphs: EpochGraphs::new(environment.clone()),

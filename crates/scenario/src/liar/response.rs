@@ -30,6 +30,10 @@ pub(super) struct Response {
 }
 
 impl Response {
+    pub(super) fn delivers_payload(&self, expected: &[u8]) -> bool {
+        self.copy_count > 0 && self.timing != Timing::Truncate && self.result.as_deref() == Ok(expected)
+    }
+
     pub(super) fn into_delivery(self) -> Delivery {
         let Self { id, result, copy_count, timing, .. } = self;
         let create_message = |result: Result<Vec<u8>, Refusal>| match result {

@@ -16,6 +16,7 @@ use super::lie::Lie;
 use super::response::{MIN_STALL_TIME, Response};
 use super::trigger::Target;
 use super::{Liar, tip};
+use crate::link_log::LinkRecord;
 use crate::random::SeededRng;
 use crate::spec::{Behavior, PeerLieMode};
 
@@ -58,7 +59,13 @@ impl Session {
     pub fn handle_inbound(&mut self, message: &Message) -> Vec<Delivery> {
         let (mut greedy_timing, mut false_offer) = (Timing::Immediate, None);
         match message {
-            Message::Data { id, .. } => _ = self.greedy.record_response(*id),
+            Message::Data { id, payload } => {
+                if self.greedy.record_response(*id)
+                    && self.liar.environment.get_progress().has_unfinished_joiner()
+                {
+                    self.record_link(LinkRecord::GreedyPayload(self.target.ip, payload.len() as u64));
+                }
+            }
             Message::Control(Control::Refuse { id, .. }) if self.greedy.record_response(*id) => {
                 greedy_timing = Timing::Delay(GREEDY_RETRY_DELAY);
             }
@@ -115,10 +122,10 @@ impl Session {
         }
     }
 
-    fn answer_request(&mut self, id: RequestId, result: Result<Buffer, Refusal>) -> Delivery {
+    fn answer_request(&mut self, id: RequestId, true_result: Result<Buffer, Refusal>) -> Delivery {
         let request = self.requests.remove(&id).expect("the node answers only requests that the hook saw");
         let lies = self.draw_lies(Some(&request));
-        let result = result.map(|payload| payload.to_vec());
+        let result = true_result.as_ref().map(|payload| payload.to_vec()).map_err(|refusal| *refusal);
         if let Ok(payload) = &result {
             self.target.served_bytes += self.liar.environment.get_wire_bytes(payload);
             if self.liar.behaviors.iter().any(|(lie, _)| matches!(lie, Lie::Mislabel | Lie::Duplicate)) {
@@ -127,7 +134,21 @@ impl Session {
         }
         let mut response = Response { id, request, result, copy_count: 1, timing: Timing::Immediate };
         lies.into_iter().for_each(|lie| self.falsify_response(lie, &mut response));
+        if let Ok(payload) = true_result
+            && response.delivers_payload(&payload)
+        {
+            self.record_link(LinkRecord::TruePayload(
+                self.target.ip,
+                self.liar.environment.get_wire_bytes(&payload),
+            ));
+        }
         response.into_delivery()
+    }
+
+    fn record_link(&self, record: LinkRecord) {
+        if self.liar.environment.get_progress().start_unix_ms.is_some() {
+            self.liar.environment.record_link(self.liar.address, record);
+        }
     }
 
     fn answer_query(&mut self, mut records: Vec<PeerRecord>) -> Delivery {

@@ -1,7 +1,6 @@
 //! The result of a run, as JSON and as text.
 
 mod churn;
-mod limit;
 mod measurement;
 mod reads;
 mod summary;
@@ -9,7 +8,6 @@ mod summary;
 use std::collections::BTreeMap;
 
 pub use churn::{AlarmReport, ChurnReport, CoverageObservation};
-pub use limit::compute_supply_time_s;
 pub use measurement::measure_groups;
 pub use reads::{ReadSample, ReadsReport};
 use serde::{Deserialize, Serialize};
@@ -75,8 +73,13 @@ pub struct GroupReport {
     pub count: usize,
     /// The number of nodes that were ready by the timeout.
     pub ready_count: usize,
-    /// The least time to ready that the links allow; `None` if the honest nodes hold too little.
+    /// The least time to ready that the group's downlinks allow, and the sources if they serve all joiners; `None` if
+    /// that is never.
     pub limit_s: Option<f64>,
+    /// As `limit_s`, if the sources serve this group first.
+    pub group_limit_s: Option<f64>,
+    /// As `limit_s`, with the honest stored nodes as the only sources, and with no relay and no growth.
+    pub honest_supply_limit_s: Option<f64>,
     /// From each node's first start; the timeout for a node that was never ready.
     pub ready_s: Percentiles,
     /// The p99 of `ready_s`, scaled from the span of the ledger that the joiners lacked to 14 TB; `None`

@@ -87,16 +87,29 @@ impl GroupReport {
             let ready_s = self.ready_s;
             let times =
                 format!("p50 {:.2} s, p99 {:.2} s, max {:.2} s", ready_s.p50, ready_s.p99, ready_s.max);
-            write_row("time to ready", times + &format_hours(self.hours_for_14_tb))?;
+            write_row("time to ready", times)?;
             let limit = match self.limit_s {
-                None => "honest nodes hold too little".to_owned(),
+                None => "never: the sources hold or carry too little".to_owned(),
                 Some(0.0) => "none: the links are unlimited".to_owned(),
-                Some(limit_s) => {
-                    let hours = format_hours(self.limit_hours_for_14_tb);
-                    format!("{limit_s:.2} s{hours}; p99 / limit = {:.2}", ready_s.p99 / limit_s)
-                }
+                Some(limit_s) => format!("{limit_s:.2} s{}", format_hours(self.limit_hours_for_14_tb)),
             };
             write_row("link limit", limit)?;
+            if let Some(limit_s) = self.limit_s.filter(|&limit_s| limit_s > 0.0) {
+                let [group_s, honest_s] = [self.group_limit_s, self.honest_supply_limit_s]
+                    .map(|time_s| time_s.unwrap_or(f64::INFINITY));
+                write_row(
+                    "",
+                    format!("{group_s:.2} s if served first; {honest_s:.2} s from honest stored nodes alone"),
+                )?;
+                write_row(
+                    "ratio",
+                    format!(
+                        "p99 / limit = {:.2}{}",
+                        ready_s.p99 / limit_s,
+                        format_hours(self.hours_for_14_tb)
+                    ),
+                )?;
+            }
         }
         if let Some(ratio) = self.download_ratio {
             write_row("download ratio", format!("p50 {:.3}, max {:.3}", ratio.p50, ratio.max))?;

@@ -25,6 +25,19 @@ pub struct EventSpec {
     pub rate_mbit: Option<f64>,
 }
 
+impl EventSpec {
+    /// Returns the time until the action is undone; `None` if it never is.
+    pub fn get_duration_s(&self) -> Option<f64> {
+        self.duration_s
+            .or(matches!(self.action, Action::Restart | Action::Wipe | Action::Damage).then_some(0.0))
+    }
+
+    /// Returns `rate_mbit` or its default.
+    pub fn get_throttle_mbit(&self) -> f64 {
+        self.rate_mbit.unwrap_or(1.0)
+    }
+}
+
 /// What an event does to a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "snake_case")]

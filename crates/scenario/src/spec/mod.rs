@@ -6,6 +6,9 @@ mod distribution;
 mod event;
 mod validation;
 
+use std::path::Path;
+
+use anyhow::Context;
 pub use behavior::*;
 use bytesize::ByteSize;
 pub use churn::{ChurnSpec, ChurnStep, Replacement};
@@ -13,6 +16,8 @@ use cistern_ledger::CodingParameters;
 pub use distribution::{Distribution, Quantity};
 pub use event::*;
 use serde::Deserialize;
+
+use crate::text_file::read_text_file;
 
 /// The reason why a scenario was refused.
 #[derive(Debug, thiserror::Error)]
@@ -51,6 +56,11 @@ pub struct Scenario {
 }
 
 impl Scenario {
+    /// Reads and [parses](Self::parse) the file at `path`.
+    pub fn read_file(path: &Path) -> anyhow::Result<Self> {
+        Self::parse(&read_text_file(path)?).with_context(|| format!("invalid scenario {}", path.display()))
+    }
+
     /// Parses and validates a scenario file, and adds the groups and events of its `[churn]`.
     pub fn parse(text: &str) -> Result<Self, ScenarioError> {
         let mut scenario: Self = toml::from_str(text)?;

@@ -8,7 +8,9 @@ use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
 use cistern_scenario::checks::{Violation, ViolationKind};
+use cistern_scenario::limit::FinishedRun;
 use cistern_scenario::outcome::{FinishedNode, ReadyObservation, Totals};
+use cistern_scenario::profile::get_bytes_per_s;
 use cistern_scenario::report::{ChurnReport, Percentiles, Report, measure_groups};
 use cistern_scenario::spec::Scenario;
 use enum_map::EnumMap;
@@ -21,7 +23,6 @@ use crate::counters::{Counter, Counters};
 use crate::node::Node;
 pub use crate::observer::Milestone;
 use crate::time::convert_to_s;
-use crate::transport::get_bytes_per_s;
 use crate::world::World;
 
 /// The result of a simulation.
@@ -112,7 +113,15 @@ pub(crate) fn build_report(
                 .describe("ready, although its group has expect_ready = false".into());
             Violation { node: node.plan.name.clone(), finding }
         });
-    let mut groups = measure_groups(scenario, blocks, &finished);
+    let (run_s, link_log) = (convert_to_s(now_ns - world.start_ns), &world.environment.link_log.lock());
+    let run = FinishedRun {
+        chain: blocks,
+        plans: &Vec::from_iter(&world.plans),
+        nodes: &finished,
+        link_log,
+        run_s,
+    };
+    let mut groups = measure_groups(scenario, run);
     groups.values_mut().for_each(|group| (group.cpu_s_per_gb, group.storage_fraction) = (None, None));
     let summary = Report {
         violations: unexpected.collect(),
@@ -127,10 +136,10 @@ pub(crate) fn build_report(
         checked_droplet_count: 0,
         setup_s: 0.0,
         connect_s: convert_to_s(world.start_ns),
-        run_s: convert_to_s(now_ns - world.start_ns),
+        run_s,
         check_s: 0.0,
         reads: None,
-        churn: ChurnReport::compute(scenario, &finished, convert_to_s(now_ns - world.start_ns)),
+        churn: ChurnReport::compute(scenario, &finished, run_s),
         groups,
     };
     let profiles = (scenario.groups.iter().zip(series.into_groups())).map(|(group, (members, series))| {

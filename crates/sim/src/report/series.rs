@@ -2,13 +2,13 @@
 
 use std::ops::Range;
 
+use cistern_scenario::profile::get_bytes_per_s;
 use cistern_scenario::spec::Scenario;
 use serde::Serialize;
 
 use crate::counters::{Counter, Counters};
 use crate::node::Node;
 use crate::time::{SECOND_NS, convert_to_s};
-use crate::transport::get_bytes_per_s;
 use crate::world::{NodeIndex, World};
 
 /// The state of a group at the end of one second. Rates and counts are means over its nodes.

@@ -14,6 +14,7 @@ use std::sync::Arc;
 
 use cistern_protocol::{ConnectionId, Event, PeerKey};
 use cistern_scenario::liar::Liar;
+use cistern_scenario::profile::get_bytes_per_s;
 use rustc_hash::FxHashMap;
 
 use self::endpoint::Endpoint;
@@ -26,7 +27,6 @@ use crate::counters::{Counter, Counters};
 use crate::time::TimerQueue;
 use crate::world::{NodeIndex, World, get_address};
 
-const BYTES_PER_S_PER_MBIT: f64 = 125_000.0;
 /// A packet's rank has the sender's index above this many bits of sequence number.
 const SEQUENCE_BITS: u32 = 48;
 
@@ -201,9 +201,4 @@ impl Transport {
         self.events.push_back(Event::Disconnected(connection));
         Some(endpoint)
     }
-}
-
-/// `None` is an unlimited rate.
-pub fn get_bytes_per_s(rate_mbit: Option<f64>) -> f64 {
-    rate_mbit.map_or(f64::INFINITY, |rate_mbit| rate_mbit * BYTES_PER_S_PER_MBIT)
 }

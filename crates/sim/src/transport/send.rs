@@ -1,7 +1,8 @@
 //! The path of a message from the protocol, through a liar's session if there is one, to the uplink.
 
 use cistern_protocol::{ConnectionId, Control, Event, Message, Request, RequestId, wire};
-use cistern_scenario::liar::{Delivery, Timing};
+use cistern_scenario::liar::{Delivery, LiarEnvironment, Timing};
+use cistern_scenario::link_log::LinkRecord;
 
 use super::endpoint::{PROGRESS_INTERVAL_NS, QueuedPayload, RECORD_OVERHEAD_BYTES};
 use super::packet::{Frame, Segment};
@@ -9,6 +10,7 @@ use super::{Context, Timer, Transport};
 use crate::counters::Counter;
 use crate::liar::{compact_payload, expand_payload};
 use crate::payload::Payload;
+use crate::world::get_address;
 
 /// A part takes the uplink for this long, within [`PART_BYTES_LIMITS`].
 const PART_DURATION_S: f64 = 0.008;
@@ -40,6 +42,14 @@ impl Transport {
         match &mut message {
             Message::Data { id, payload } => {
                 let symbolic = Payload::from_buffer(payload);
+                let (plans, peer) = (&context.world.plans, endpoint.remote.node);
+                if endpoint.session.is_none()
+                    && !plans[self.node].profile.inbound
+                    && plans[peer].group.is_joiner()
+                {
+                    let record = LinkRecord::TruePayload(get_address(peer).ip(), symbolic.byte_count);
+                    context.world.environment.record_link(get_address(self.node), record);
+                }
                 (original, *payload) = (Some((*id, symbolic)), compact_payload(symbolic));
             }
             Message::Control(Control::Cancel { .. }) => context.counters[Counter::CancelCount] += 1,

@@ -3,18 +3,22 @@
 mod delivery;
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use cistern_scenario::chain::get_unix_ms;
 use cistern_scenario::liar::{LiarEnvironment, fork_headers};
+use cistern_scenario::link_log::LinkRecord;
 use cistern_scenario::shared::{AddressList, CodingState, RunProgress, SharedDirectory};
 
 pub use self::delivery::wrap_session;
+use crate::link_log_file::LinkLogFile;
 use crate::shared_cache::SharedCache;
 
 /// The environment of a node process: the wall clock, and the files that the runner publishes.
 pub struct ProcessEnvironment {
     addresses: Arc<AddressList>,
+    link_log: LinkLogFile,
     progress: SharedCache<RunProgress>,
     coding_state: SharedCache<CodingState>,
 }
@@ -26,6 +30,7 @@ impl ProcessEnvironment {
         addresses.liars.sort_unstable();
         Ok(Self {
             addresses: Arc::new(addresses),
+            link_log: LinkLogFile::open(directory)?,
             progress: SharedCache::new(directory.clone()),
             coding_state: SharedCache::new(directory.clone()),
         })
@@ -51,6 +56,12 @@ impl LiarEnvironment for ProcessEnvironment {
 
     fn get_wire_bytes(&self, payload: &[u8]) -> u64 {
         payload.len() as u64
+    }
+
+    fn record_link(&self, address: SocketAddr, record: LinkRecord) {
+        if let Err(error) = self.link_log.append_record(address, record) {
+            tracing::warn!("cannot append to the link log: {error}");
+        }
     }
 
     fn fork_headers(&self, payload: &mut Vec<u8>) {

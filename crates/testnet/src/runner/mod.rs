@@ -31,7 +31,7 @@ use std::{fs, path};
 use anyhow::{Context, Result, ensure};
 use cistern_scenario::chain::TrueChain;
 use cistern_scenario::checks::ViolationLog;
-use cistern_scenario::outcome::FinishedNode;
+use cistern_scenario::limit::FinishedRun;
 use cistern_scenario::plan::NODES_DIRECTORY_NAME;
 use cistern_scenario::report::{ChurnReport, Report, measure_groups};
 use cistern_scenario::shared::{LinkFaults, RunProgress, SharedDirectory};
@@ -45,6 +45,7 @@ use self::cores::CoreAllocator;
 use self::network::Network;
 use self::node::Node;
 use self::session::{Session, SessionSummary};
+use crate::link_log_file::LinkLogFile;
 
 /// When a run ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -132,8 +133,10 @@ fn run_in_directory(scenario: &Scenario, options: &RunOptions, directory: &Path)
     let check_start_time = Instant::now();
     let nodes = outcome::finish_network(&network, &digests, scenario.timeout_s)?;
     let check_s = check_start_time.elapsed().as_secs_f64();
-    let mut report =
-        build_report(scenario, &network.chain, &network.violations, &nodes, setup_s, summary, check_s);
+    let (plans, link_log) =
+        (&Vec::from_iter(network.list_plans()), &LinkLogFile::open(&shared_directory)?.read_log()?);
+    let run = FinishedRun { chain: &network.chain, plans, nodes: &nodes, link_log, run_s: summary.run_s };
+    let mut report = build_report(scenario, run, &network.violations, setup_s, summary, check_s);
     if options.mode == RunMode::UntilInterrupted {
         // A joiner has not failed if the interrupt precedes its timeout.
         for plan in network.list_plans() {
@@ -147,13 +150,13 @@ fn run_in_directory(scenario: &Scenario, options: &RunOptions, directory: &Path)
 
 fn build_report(
     scenario: &Scenario,
-    chain: &TrueChain,
+    run: FinishedRun,
     violations: &ViolationLog,
-    nodes: &[FinishedNode],
     setup_s: f64,
     summary: SessionSummary,
     check_s: f64,
 ) -> Report {
+    let FinishedRun { chain, nodes, .. } = run;
     let never_ready = nodes.iter().filter(|node| node.has_missed_readiness()).map(|node| {
         (node.plan.name.clone(), node.not_ready_reason.clone().unwrap_or("no reason sampled".into()))
     });
@@ -174,6 +177,6 @@ fn build_report(
         check_s,
         reads: summary.reads,
         churn: ChurnReport::compute(scenario, nodes, summary.run_s),
-        groups: measure_groups(scenario, chain, nodes),
+        groups: measure_groups(scenario, run),
     }
 }

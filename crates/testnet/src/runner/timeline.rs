@@ -6,6 +6,7 @@ use std::path::Path;
 use std::time::Instant;
 
 use anyhow::Result;
+use cistern_scenario::link_log::{LinkRecord, Outage};
 use cistern_scenario::random::derive_rng;
 use cistern_scenario::selection::select_nodes;
 use cistern_scenario::shared::{LinkFaults, SharedDirectory};
@@ -16,6 +17,7 @@ use rand::{Rng, RngExt};
 use super::network::Network;
 use super::node::Node;
 use crate::checker::list_files;
+use crate::link_log_file::LinkLogFile;
 
 const DAMAGED_BYTE_COUNT: usize = 8;
 
@@ -109,8 +111,13 @@ impl<'a> Timeline<'a> {
             }
             node.state.lock().is_directory_modified |= matches!(spec.action, Action::Wipe | Action::Damage);
         }
-        let always_restarts = matches!(spec.action, Action::Restart | Action::Wipe | Action::Damage);
-        let end_s = spec.duration_s.or(always_restarts.then_some(0.0)).map(|duration_s| now_s + duration_s);
+        if let Some(outage) = Outage::from_event(spec, now_s) {
+            let link_log = LinkLogFile::open(self.shared_directory)?;
+            for node in &nodes {
+                link_log.append_record(node.plan.profile.address, LinkRecord::Outage(outage))?;
+            }
+        }
+        let end_s = spec.get_duration_s().map(|duration_s| now_s + duration_s);
         self.active_events.push(ActiveEvent { spec, nodes, end_s });
         self.publish_link_faults()
     }

@@ -16,6 +16,7 @@ use ed25519_dalek::SigningKey;
 
 use super::delivery::{Delivery, Timing};
 use super::*;
+use crate::link_log::{LinkLog, LinkRecord};
 use crate::shared::{AddressList, CodingState, RunProgress, SharedDirectory};
 use crate::spec::BehaviorSpec;
 
@@ -38,6 +39,7 @@ fn create_graph() -> DropletGraph {
 /// The published state of a run with four epochs, which all have the same graph.
 struct Environment {
     addresses: Arc<AddressList>,
+    link_log: Mutex<LinkLog>,
     coding: Arc<CodingState>,
     progress: Mutex<Arc<RunProgress>>,
 }
@@ -61,6 +63,10 @@ impl LiarEnvironment for Environment {
 
     fn get_wire_bytes(&self, payload: &[u8]) -> u64 {
         payload.len() as u64
+    }
+
+    fn record_link(&self, address: SocketAddr, record: LinkRecord) {
+        self.link_log.lock().add_record(address, record);
     }
 
     fn fork_headers(&self, payload: &mut Vec<u8>) {
@@ -94,6 +100,7 @@ impl Run {
             addresses: addresses.into(),
             coding: coding.into(),
             progress: Mutex::default(),
+            link_log: Mutex::default(),
         }));
         run.publish_progress(0, 0.0);
         run

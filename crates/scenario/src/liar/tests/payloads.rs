@@ -141,3 +141,25 @@ fn duplicate_repeats_a_response_or_an_earlier_payload() {
     }
     assert_eq!(message_counts, [1, 2].into());
 }
+
+#[test]
+fn only_complete_true_payloads_are_logged() {
+    for (behavior, expected_bytes) in [
+        ("kind = 'corrupt'", 0),
+        ("kind = 'stall', mode = 'silence'", 0),
+        ("kind = 'stall', mode = 'truncate'", 0),
+        ("kind = 'withhold', mode = 'false_holdings'", 0),
+        ("kind = 'stall', mode = 'drip'", PAYLOAD.len() as u64),
+        ("kind = 'corrupt', after_s = 5", PAYLOAD.len() as u64),
+    ] {
+        let run = Run::new();
+        serve_request(
+            &mut run.start_session(1, &format!("{{ {behavior} }}")),
+            create_request(0, 0, 0),
+            &PAYLOAD,
+        );
+        let link_log = run.0.link_log.lock();
+        let true_bytes: u64 = link_log.0.values().flat_map(|history| history.true_bytes.values()).sum();
+        assert_eq!(true_bytes, expected_bytes, "{behavior}");
+    }
+}

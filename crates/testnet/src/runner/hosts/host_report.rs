@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
 use std::ops::Range;
 
+use cistern_scenario::link_log::LinkLog;
 use cistern_scenario::outcome::{FinishedNode, ReadyObservation, Totals};
 use cistern_scenario::plan::NodePlan;
 use serde::{Deserialize, Serialize};
@@ -23,6 +24,8 @@ pub struct HostReport {
     pub(super) block_count: u64,
     /// The honest nodes by name.
     pub(super) nodes: BTreeMap<String, NodeRecord>,
+    #[serde(default)]
+    pub(super) link_log: LinkLog,
     pub(super) checkpoint: Checkpoint,
 }
 

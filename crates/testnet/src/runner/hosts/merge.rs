@@ -7,6 +7,8 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use cistern_scenario::chain::TrueChain;
 use cistern_scenario::checks::{ViolationKind, ViolationLog};
+use cistern_scenario::limit::FinishedRun;
+use cistern_scenario::link_log::LinkLog;
 use cistern_scenario::outcome::FinishedNode;
 use cistern_scenario::plan::NodePlan;
 use cistern_scenario::report::{Percentiles, Report};
@@ -109,7 +111,10 @@ pub fn merge_reports(
         reads: None,
     };
     let (setup_s, check_s) = (get_max(|report| report.setup_s), get_max(|report| report.check_s));
-    let report = build_report(scenario, &chain, &violations, &nodes, setup_s, summary, check_s);
+    let link_log = &LinkLog(reports.iter().flat_map(|report| report.link_log.0.clone()).collect());
+    let all_plans: Vec<_> = plans.iter().map(|(_, plan)| plan).collect();
+    let run = FinishedRun { chain: &chain, plans: &all_plans, nodes: &nodes, link_log, run_s: summary.run_s };
+    let report = build_report(scenario, run, &violations, setup_s, summary, check_s);
 
     let host_count = hosts.get_addresses().len();
     let resumed_reports = reports_by_host.values().filter(|report| report.checkpoint.resume_count > 0);

@@ -1,6 +1,5 @@
 //! Assigns the nodes of a scenario to machines and ports.
 
-use std::fs;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::path::Path;
 
@@ -9,6 +8,7 @@ use cistern_scenario::chain::TrueChain;
 use cistern_scenario::plan::{NodePlan, list_addresses, sample_plans};
 use cistern_scenario::shared::{AddressList, SharedDirectory};
 use cistern_scenario::spec::Scenario;
+use cistern_scenario::text_file::read_text_file;
 
 /// A node has two consecutive ports, for peers and for the API. All are below the ephemeral range.
 const FIRST_PEER_PORT: u16 = 7600;
@@ -23,7 +23,7 @@ pub struct HostList(Vec<IpAddr>);
 impl HostList {
     /// Reads a file with one host name or IP address on each line.
     pub fn read_file(path: &Path) -> Result<Self> {
-        let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let text = read_text_file(path)?;
         let mut addresses = Vec::new();
         for name in text.split_whitespace() {
             let resolved = (name, 0).to_socket_addrs().ok().and_then(|addresses| addresses.min());

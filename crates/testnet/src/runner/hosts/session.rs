@@ -15,6 +15,7 @@ use super::HostOptions;
 use super::checkpoint::Checkpoint;
 use super::host_report::HostReport;
 use crate::checker::DropletDigests;
+use crate::link_log_file::LinkLogFile;
 use crate::runner::api::ApiClient;
 use crate::runner::network::Network;
 use crate::runner::outcome::finish_network;
@@ -109,6 +110,7 @@ impl<'a> HostSession<'a> {
             host_cpu_fraction: summary.host_cpu_fraction,
             block_count,
             nodes: nodes.iter().map(|node| (node.plan.name.clone(), node.into())).collect(),
+            link_log: LinkLogFile::open(self.session.shared_directory)?.read_log()?,
             checkpoint: self.save_checkpoint()?,
         })
     }
