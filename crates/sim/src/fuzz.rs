@@ -16,7 +16,7 @@ use crate::world::Options;
 const HEAL_TIMEOUT_S: f64 = 300.0;
 /// The slowest link carries this and the tail in under half of `HEAL_TIMEOUT_S`.
 const MAX_HISTORY_KB: u64 = 45_000;
-const BEHAVIOR_KINDS: [&str; 10] = [
+pub(crate) const BEHAVIOR_KINDS: [&str; 10] = [
     "corrupt",
     "collude",
     "mislabel",
@@ -68,6 +68,10 @@ impl FuzzCase {
     }
 }
 
+pub(crate) fn choose_value<T: Copy>(rng: &mut SeededRng, values: &[T]) -> T {
+    *values.choose(rng).expect("`values` is not empty")
+}
+
 struct Generator {
     rng: SeededRng,
     text: String,
@@ -77,7 +81,7 @@ struct Generator {
 
 impl Generator {
     fn choose<T: Copy>(&mut self, values: &[T]) -> T {
-        *values.choose(&mut self.rng).expect("`values` is not empty")
+        choose_value(&mut self.rng, values)
     }
 
     fn write_scenario(&mut self, seed: u64) -> std::fmt::Result {

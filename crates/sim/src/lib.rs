@@ -19,6 +19,7 @@ mod reads;
 pub mod report;
 mod simulation;
 mod store;
+pub mod sweep;
 mod time;
 mod timeline;
 mod transport;

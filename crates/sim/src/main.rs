@@ -1,23 +1,21 @@
 //! The `cistern-sim` command.
 
-use std::cell::Cell;
-use std::fs;
+use std::fmt::Display;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::{fs, thread};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use cistern_scenario::spec::Scenario;
 use cistern_sim::churn_model::{ModelCosts, run_churn_model};
 use cistern_sim::fuzz::FuzzCase;
+use cistern_sim::sweep::{SeedResult, SweepCase, SweepReport};
 use cistern_sim::{Options, run_simulation};
 use clap::{Args, Parser, Subcommand};
+use parking_lot::Mutex;
 use rayon::prelude::*;
-
-thread_local! {
-    /// The fuzz seed that this thread runs, for the panic message.
-    static CURRENT_SEED: Cell<u64> = const { Cell::new(0) };
-}
+use serde::Serialize;
 
 /// Runs the Cistern protocol of many nodes in virtual time, replayably from a seed
 #[derive(Parser)]
@@ -48,8 +46,33 @@ enum Command {
         #[arg(long, value_name = "A..B", value_parser = parse_seeds)]
         seeds: Range<u64>,
     },
+    /// Rebuild on random networks, and print time over limit; exit with 1 on a violation or a timeout
+    Sweep(SweepArguments),
     /// Print the scenario of a fuzz seed, and the options with which `run` replays it
-    Generate { seed: u64 },
+    Generate {
+        seed: u64,
+        /// Print the scenario of a sweep seed instead
+        #[arg(long)]
+        sweep: bool,
+    },
+}
+
+#[derive(Args)]
+struct SweepArguments {
+    /// The seeds, without the end
+    #[arg(long, value_name = "A..B", value_parser = parse_seeds)]
+    seeds: Range<u64>,
+
+    /// Skip the seeds whose estimated cost, in simulated gigabytes, is above this
+    #[arg(long, value_name = "GB")]
+    max_cost: Option<f64>,
+
+    /// Write the report to this file as JSON
+    #[arg(long, value_name = "FILE")]
+    report: Option<PathBuf>,
+
+    #[command(flatten)]
+    options: Options,
 }
 
 #[derive(Args)]
@@ -71,7 +94,9 @@ struct RunArguments {
 
 fn parse_seeds(text: &str) -> Result<Range<u64>> {
     let (start, end) = text.split_once("..").context("expected a range such as 0..100")?;
-    Ok(start.parse()?..end.parse()?)
+    let seeds: Range<u64> = start.parse()?..end.parse()?;
+    ensure!(!seeds.is_empty(), "the range has no seed; its end is excluded");
+    Ok(seeds)
 }
 
 fn main() -> ExitCode {
@@ -96,7 +121,12 @@ fn run_command(arguments: Arguments) -> Result<bool> {
             Ok(report.has_passed())
         }
         Command::Fuzz { seeds } => Ok(run_fuzz_seeds(seeds)),
-        Command::Generate { seed } => {
+        Command::Sweep(arguments) => run_sweep(arguments),
+        Command::Generate { seed, sweep: true } => {
+            print!("{}", SweepCase::generate(seed)?.scenario_text);
+            Ok(true)
+        }
+        Command::Generate { seed, sweep: false } => {
             let FuzzCase { scenario_text, options } = FuzzCase::generate(seed);
             let Options { disk_error_rate, max_job_delay_ms, heal_timeout_s, .. } = options;
             let heal_flag =
@@ -114,26 +144,67 @@ fn run_scenario_file(arguments: RunArguments) -> Result<bool> {
     let mut scenario = Scenario::read_file(&arguments.scenario)?;
     scenario.seed = arguments.seed.unwrap_or(scenario.seed);
     let report = run_simulation(&scenario, &arguments.options)?;
-    println!("{report}");
-    if let Some(path) = arguments.report {
-        let json = serde_json::to_string_pretty(&report)? + "\n";
-        fs::write(&path, json).with_context(|| format!("cannot write the report to {}", path.display()))?;
-    }
+    publish_report(&report, arguments.report)?;
     Ok(report.has_passed())
 }
 
+fn publish_report(report: &(impl Display + Serialize), path: Option<PathBuf>) -> Result<()> {
+    println!("{report}");
+    let Some(path) = path else { return Ok(()) };
+    let json = serde_json::to_string_pretty(report)? + "\n";
+    fs::write(&path, json).with_context(|| format!("cannot write the report to {}", path.display()))
+}
+
+fn run_sweep(arguments: SweepArguments) -> Result<bool> {
+    let generate_case = |seed| SweepCase::generate(seed).with_context(|| format!("seed {seed}"));
+    let mut cases: Vec<_> = arguments.seeds.into_par_iter().map(generate_case).collect::<Result<_>>()?;
+    let skipped =
+        cases.extract_if(.., |case| arguments.max_cost.is_some_and(|max_cost| case.cost > max_cost));
+    let skipped_seeds = skipped.map(|case| case.seed).collect();
+    // The costliest seeds start first, so that all threads finish together.
+    cases.sort_by(|left, right| right.cost.total_cmp(&left.cost));
+    let results = run_seeds(cases.iter().map(|case| (case.seed, case)), |case| {
+        let result =
+            SeedResult::measure(case, &arguments.options).with_context(|| format!("seed {}", case.seed));
+        result.inspect(|result| println!("{result}"))
+    });
+    let report = SweepReport::new(results.into_iter().collect::<Result<_>>()?, skipped_seeds);
+    println!();
+    publish_report(&report, arguments.report)?;
+    Ok(report.has_passed())
+}
+
+/// Runs each input in a thread pool of its own, so that no seed waits inside another. The threads are named
+/// after the seed, since a release build aborts at a panic, whose message has that name.
+fn run_seeds<I: Send, O: Send>(
+    inputs: impl Iterator<Item = (u64, I)> + Send,
+    run_input: impl Fn(I) -> O + Sync,
+) -> Vec<O> {
+    let thread_count = rayon::current_num_threads();
+    let seed_thread_count = (thread_count / inputs.size_hint().0.max(1)).max(1);
+    let (inputs, outputs) = (Mutex::new(inputs), Mutex::new(Vec::new()));
+    let run_worker = || {
+        for (seed, input) in std::iter::from_fn(|| inputs.lock().next()) {
+            let builder = rayon::ThreadPoolBuilder::new().num_threads(seed_thread_count);
+            let pool = builder
+                .thread_name(move |_| format!("seed {seed}"))
+                .build()
+                .expect("a thread can be started");
+            let output = pool.install(|| run_input(input));
+            outputs.lock().push(output);
+        }
+    };
+    thread::scope(|scope| (0..thread_count).for_each(|_| drop(scope.spawn(run_worker))));
+    outputs.into_inner()
+}
+
 fn run_fuzz_seeds(seeds: Range<u64>) -> bool {
-    // A release build aborts at a panic, so the message itself must name the seed.
-    std::panic::set_hook(Box::new(|panic| eprintln!("seed {}: {panic}", CURRENT_SEED.get())));
     let run_seed = |seed| {
-        // A thread that waits inside one seed may run another.
-        let outer_seed = CURRENT_SEED.replace(seed);
         let report =
             FuzzCase::generate(seed).run_checks().inspect_err(|error| println!("seed {seed}: {error:#}"));
-        CURRENT_SEED.set(outer_seed);
         Some(report.ok()?.healing?.is_recoverable)
     };
-    let results: Vec<Option<bool>> = seeds.par_bridge().map(run_seed).collect();
+    let results: Vec<Option<bool>> = run_seeds(seeds.map(|seed| (seed, seed)), run_seed);
     let count_results = |expected| results.iter().filter(|result| **result == expected).count();
     println!(
         "{} seeds, {} failed; {} destroyed too much data to require progress",

@@ -58,8 +58,8 @@ pub struct SupplyModel<'a> {
     joiners: Vec<&'a FinishedNode<'a>>,
     /// Each node with the uplink that greedy peers leave it, sorted by slice id.
     sources: Vec<(&'a NodePlan, Capacity)>,
-    /// When each honest stored node can follow the chain, and the bytes that it did download.
-    followers: Vec<(Capacity, f64)>,
+    /// Each honest stored node with the rate at which it needs new blocks.
+    followers: Vec<(&'a FinishedNode<'a>, Capacity)>,
     /// The relay that submitters and liars carry.
     outside_relay_bytes_per_s: f64,
 }
@@ -89,10 +89,10 @@ impl<'a> SupplyModel<'a> {
         let mut sources: Vec<_> = run.plans.iter().map(create_source).collect();
         sources.sort_by_key(|(plan, _)| plan.slice_id);
 
-        let create_follower = |node: &&FinishedNode| {
+        let create_follower = |&node: &&'a FinishedNode| {
             let capacity =
                 Capacity::new(growth_bytes_per_s, get_start_s(node.plan), run.get_outages(node.plan));
-            (capacity, node.totals.downloaded_bytes as f64)
+            (node, capacity)
         };
         let (liars, stored_ips) =
             (run.plans.iter().filter(|plan| !plan.group.is_honest()), collect_ips(&stored));
@@ -166,8 +166,16 @@ impl<'a> SupplyModel<'a> {
             let coded_bytes = sum_demands(|demand| demand.coded_bytes);
             let slice_bytes = sum_demands(|demand| demand.spanned_epoch_bytes) * self.sizes.slice_fraction;
             let raw_bytes = sum_demands(|demand| demand.raw_bytes);
-            let relay_bytes = self.compute_relay_bytes(first_start_s, last_start_s + elapsed_s);
-            let droplets = Load { coded_bytes, slice_bytes, raw_bytes: 0.0, relay_bytes: 0.0 };
+            let end_s = last_start_s + elapsed_s;
+            let compute_relay =
+                |is_undialable_only| self.compute_relay_bytes(first_start_s, end_s, is_undialable_only);
+            let droplets = Load {
+                coded_bytes,
+                slice_bytes,
+                raw_bytes: 0.0,
+                relay_bytes: 0.0,
+                is_undialable_only: false,
+            };
             let loads = [
                 Load {
                     coded_bytes: whole_bytes,
@@ -176,7 +184,8 @@ impl<'a> SupplyModel<'a> {
                 },
                 droplets,
                 Load { raw_bytes, ..droplets },
-                Load { raw_bytes, relay_bytes, ..droplets },
+                Load { raw_bytes, relay_bytes: compute_relay(false), ..droplets },
+                Load { raw_bytes, relay_bytes: compute_relay(true), is_undialable_only: true, ..droplets },
             ];
             find_least_time_s(|time_s| {
                 loads.iter().all(|load| self.can_carry(cut, load, first_start_s, last_start_s + time_s))
@@ -184,11 +193,13 @@ impl<'a> SupplyModel<'a> {
         })
     }
 
-    /// Returns the new blocks that honest uplinks carry to honest stored nodes.
-    fn compute_relay_bytes(&self, start_s: f64, end_s: f64) -> f64 {
-        let followers = self.followers.iter();
-        let bytes: f64 =
-            followers.map(|(capacity, max_bytes)| capacity.get_bytes(start_s, end_s).min(*max_bytes)).sum();
+    /// Returns the new blocks that honest uplinks carry to honest stored nodes, each up to what it did download.
+    fn compute_relay_bytes(&self, start_s: f64, end_s: f64, is_undialable_only: bool) -> f64 {
+        let followers =
+            self.followers.iter().filter(|(node, _)| !(is_undialable_only && node.plan.group.inbound));
+        let bytes: f64 = followers
+            .map(|(node, rate)| rate.get_bytes(start_s, end_s).min(node.totals.downloaded_bytes as f64))
+            .sum();
         (bytes - self.outside_relay_bytes_per_s * (end_s - start_s)).max(0.0)
     }
 
@@ -200,7 +211,8 @@ impl<'a> SupplyModel<'a> {
                 (slice_id, unsent_slice_bytes) = (plan.slice_id, load.slice_bytes);
             }
             let uplink_bytes = uplink.get_bytes(start_s, end_s);
-            let relay_bytes = if plan.group.is_honest() { uplink_bytes.min(load.relay_bytes) } else { 0.0 };
+            let can_relay = plan.group.is_honest() && (plan.group.inbound || !load.is_undialable_only);
+            let relay_bytes = if can_relay { uplink_bytes.min(load.relay_bytes) } else { 0.0 };
             let mut joiner_bytes = max_bytes.min(uplink_bytes - relay_bytes);
             if !(cut.has_forwarding && plan.group.is_joiner()) {
                 let has_old_tail = plan.group.is_joiner() && plan.held_block_count > 0;
@@ -223,6 +235,8 @@ struct Load {
     slice_bytes: f64,
     raw_bytes: f64,
     relay_bytes: f64,
+    /// Whether `relay_bytes` go to undialable nodes, which cannot connect to each other.
+    is_undialable_only: bool,
 }
 
 /// Returns the rate that greedy peers take from each honest node: what they did take, and at most an equal

@@ -112,6 +112,8 @@ pub struct GroupReport {
 #[expect(missing_docs, reason = "the names are the percentiles")]
 pub struct Percentiles {
     pub p50: f64,
+    #[serde(default)]
+    pub p90: f64,
     pub p99: f64,
     pub max: f64,
 }
@@ -123,7 +125,7 @@ impl Percentiles {
         values.sort_by(f64::total_cmp);
         let max = *values.last()?;
         let get_percentile = |percent: usize| values[(values.len() * percent).div_ceil(100) - 1];
-        Some(Self { p50: get_percentile(50), p99: get_percentile(99), max })
+        Some(Self { p50: get_percentile(50), p90: get_percentile(90), p99: get_percentile(99), max })
     }
 }
 
@@ -133,9 +135,9 @@ mod tests {
 
     #[test]
     fn percentiles_use_the_nearest_rank() {
-        let expected = Percentiles { p50: 100.0, p99: 198.0, max: 200.0 };
+        let expected = Percentiles { p50: 100.0, p90: 180.0, p99: 198.0, max: 200.0 };
         assert_eq!(Percentiles::compute((1..=200).rev().map(f64::from)), Some(expected));
-        assert_eq!(Percentiles::compute([3.0]), Some(Percentiles { p50: 3.0, p99: 3.0, max: 3.0 }));
+        assert_eq!(Percentiles::compute([3.0]), Some(Percentiles { p50: 3.0, p90: 3.0, p99: 3.0, max: 3.0 }));
         assert_eq!(Percentiles::compute([]), None);
     }
 }

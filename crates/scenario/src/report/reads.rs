@@ -89,7 +89,7 @@ impl Display for ReadsReport {
             ("first reads", " s", self.first_latency_s),
             ("download ratio", "", self.first_download_ratio),
         ] {
-            if let Some(Percentiles { p50, p99, max }) = percentiles {
+            if let Some(Percentiles { p50, p99, max, .. }) = percentiles {
                 writeln!(
                     formatter,
                     "  {label:<16}p50 {p50:.2}{unit}, p99 {p99:.2}{unit}, max {max:.2}{unit}"
@@ -121,7 +121,7 @@ mod tests {
         };
         let samples = [(0, 1, 0), (2, 5, 150), (3, 4, 160), (6, 7, 900)].map(create_sample);
         let report = ReadsReport::measure(&TrueChain::generate(0, &spec).unwrap(), samples.into());
-        assert_eq!(report.first_download_ratio, Some(Percentiles { p50: 1.5, p99: 1.5, max: 1.5 }));
+        assert_eq!(report.first_download_ratio, Some(Percentiles { p50: 1.5, p90: 1.5, p99: 1.5, max: 1.5 }));
         assert_eq!(report.mean_download_ratio, Some(3.0));
     }
 }
