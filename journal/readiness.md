@@ -4,7 +4,8 @@
 
 A node may report ready only within 20 blocks of the true tip. Liars cannot forge a tip, but all of a node's peers can show a stale
 one, and so can honest peers behind a partition. No count of agreeing peers proves that a tip is recent; only time does. The
-choice of clock rests on the arguments below and on the tests in `crates/protocol/src/readiness.rs`.
+choice of clock rests on the arguments below and on the tests in `crates/protocol/src/readiness/` and
+`crates/protocol/tests/protocol/readiness.rs`.
 
 ## Options for the current time
 
@@ -44,7 +45,24 @@ The first three versions of the scenario passed on the faulty code. Honest nodes
 passed, supplied the true tip too soon. The stale tip was also a block of the generated history, which is dated years ago and so
 looked old even to the slow clock.
 
+## Recovery from a clock fault
+
+The certified estimate was the maximum over the life of the process. With 5 s blocks, a jump of the monotonic clock by 600 s
+made every later block "600.0 s old", and 100 future timestamps made it "500.0 s old", until a restart. A monotonic clock that
+is 100 ppm fast reaches the limit of 75 s in nine days. The samples of former peers had the same error for an hour.
+
+| Option | Result |
+| --- | --- |
+| Only the latest reading of each clock | Rejected by argument: after a pause, buffered messages are all stale, and a node with a slow clock would be ready. |
+| Advance samples by the wall clock | Rejected by argument: a backward step would move every peer's clock with it. |
+| Not ready while the tip is in the future | Rejected by argument: timestamps never decrease, so one wrong one would stop the whole network. |
+| **The maximum of the last 4 readings; a future timestamp counts until the next tip; an old peer sample is unusable if the two local clocks disagree about its age** | Ready within 5 blocks of the jump, at the first current block after the burst, and for 1,000 blocks with a monotonic clock 10% fast. Not ready on buffered messages. No violation on 200 fuzz seeds. |
+
+Peers announced only when they had something to offer, so the node that a ledger feeds could get no new samples. Every peer now
+gets an announcement about every 8 block intervals.
+
 ## Limits
 
 A false ready needs a slow local clock, lying peers in the majority, and no honest peer heard within the first 3 s or within a
-second of its dial. Lying peers in the majority can delay readiness until honest ones outnumber them.
+second of its dial. A delay of more than 5 intervals on most connections that outlasts the window is indistinguishable from
+slow clocks at those peers. Lying peers in the majority can delay readiness until honest ones outnumber them.

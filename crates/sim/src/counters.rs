@@ -37,6 +37,8 @@ pub enum Counter {
     BusyCount,
     /// `Unavailable` refusals received.
     UnavailableCount,
+    /// Blocks that the node reported as unavailable to a consumer.
+    UnavailableBlockCount,
     /// Dials started.
     DialCount,
     /// Connections that ended.

@@ -19,7 +19,7 @@ use rand::{RngExt, SeedableRng};
 use rangemap::RangeSet;
 use rustc_hash::FxHasher;
 
-use crate::counters::Counters;
+use crate::counters::{Counter, Counters};
 use crate::executor::{Executor, JobContext};
 use crate::observer::Observer;
 use crate::store::Store;
@@ -252,7 +252,7 @@ impl Node {
                     }
                     Action::Run(job) => process.executor.queue_job(&world.chain, now_ns, max_delay_ns, job),
                     // The node's own output waits for an unavailable block.
-                    Action::ReportUnavailable { .. } => {}
+                    Action::ReportUnavailable { .. } => context.counters[Counter::UnavailableBlockCount] += 1,
                     Action::Halt(cause) => observer.record_finding(ViolationKind::UnexpectedExit, cause),
                 }
             }

@@ -1,7 +1,7 @@
 //! A rebuild that honest peers can supply ends soon, whatever an overload or the other peers did before.
 
 use cistern_scenario::spec::Scenario;
-use cistern_sim::{Options, run_simulation};
+use cistern_sim::{Counter, Options, run_simulation};
 use rayon::prelude::*;
 
 /// Two epochs of 256 KiB droplets, which 11 slices can supply and about 15 can peel. The link needs 2.7 s.
@@ -50,6 +50,7 @@ fn assert_ready_within(tables: &[String], max_ready_s: f64) {
         let report = run_simulation(&scenario, &Options::default()).unwrap();
         assert!(report.has_passed(), "{report}");
         assert!(report.summary.groups["newcomer"].ready_s.max < max_ready_s, "{report}");
+        assert_eq!(report.profiles["newcomer"].counters[Counter::UnavailableBlockCount], 0.0, "{report}");
     });
 }
 

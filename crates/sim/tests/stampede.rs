@@ -107,3 +107,14 @@ fn returning_nodes_get_a_larger_share() {
     });
     assert!(weighted_s < 0.8 * equal_s, "weighted_s {weighted_s}, equal_s {equal_s}");
 }
+
+#[test]
+fn overloaded_holders_make_no_block_unavailable() {
+    let throttle =
+        "[[event]]\nat_s = 0.1\naction = 'throttle'\ngroup = 'honest'\nrate_mbit = 0.1\nduration_s = 30\n";
+    let report = run_network(
+        &[write_joiners("newcomer", 20, "'empty'", "uplink_mbit = 1"), throttle.to_owned()],
+        None,
+    );
+    assert_eq!(report.profiles["newcomer"].counters[Counter::UnavailableBlockCount], 0.0, "{report}");
+}

@@ -43,6 +43,8 @@ pub(super) struct AddressBook {
     scopes: AllowedScopes,
     /// The length after the limits were last enforced.
     pruned_length: usize,
+    /// A higher sequence number is future-dated, and ranks below the others: its signer's clock may have been fast.
+    pub max_current_sequence: u64,
     /// Whether the stored form is out of date.
     pub is_dirty: bool,
 }
@@ -65,6 +67,7 @@ impl AddressBook {
             scopes: AllowedScopes::new(config, &saved.seed_scopes, collect_reached_scopes(entries.iter())),
             entries,
             seeds: BTreeSet::new(),
+            max_current_sequence: u64::MAX,
             is_dirty: false,
         }
     }
@@ -197,7 +200,7 @@ impl AddressBook {
                 }
                 Some(entry)
                     if replacement_count < MAX_REPLACEMENTS_PER_RESPONSE
-                        && is_replacement(entry, &record) =>
+                        && is_replacement(entry, &record, self.max_current_sequence) =>
                 {
                     replacement_count += 1;
                     if record.has_valid_signature() {
@@ -309,11 +312,12 @@ fn collect_reached_scopes<'a>(entries: impl Iterator<Item = (&'a SocketAddr, &'a
 }
 
 /// Whether `record` should replace that of `entry`, provided that its signature is valid.
-fn is_replacement(entry: &Entry, record: &PeerRecord) -> bool {
+fn is_replacement(entry: &Entry, record: &PeerRecord, max_current_sequence: u64) -> bool {
+    let get_rank = |record: &PeerRecord| (record.sequence <= max_current_sequence, record.sequence);
     match &entry.record {
         Some(old) if old == record => false,
         Some(_) if !entry.is_authentic => true,
-        Some(old) => old.key == record.key && old.sequence < record.sequence,
+        Some(old) => old.key == record.key && get_rank(old) < get_rank(record),
         None => false,
     }
 }

@@ -21,6 +21,8 @@ const PING_TIMEOUT: Duration = Duration::from_secs(20);
 const TRIM_DELAY: Duration = Duration::from_secs(10);
 
 const MAX_SAVE_INTERVAL: Duration = Duration::from_secs(600);
+/// An unchanged book is saved again after this long, since the last write may have failed.
+const REPEATED_SAVE_INTERVAL: Duration = Duration::from_secs(3600);
 const MAX_URGENT_RESOLVE_INTERVAL: Duration = Duration::from_secs(30);
 const IDLE_RESOLVE_INTERVAL: Duration = Duration::from_secs(1800);
 
@@ -32,6 +34,7 @@ pub(super) struct Maintenance {
     /// No surplus connection is closed before this time.
     pub retain_until: Duration,
     next_save_at: Duration,
+    repeat_save_at: Duration,
     save_interval: Duration,
     last_resolve_at: Option<Duration>,
     urgent_resolve_interval: Duration,
@@ -45,6 +48,7 @@ impl Maintenance {
             surplus_since: None,
             retain_until: now,
             next_save_at: now,
+            repeat_save_at: Duration::MAX,
             save_interval: MIN_TICK_INTERVAL,
             last_resolve_at: None,
             urgent_resolve_interval: MIN_TICK_INTERVAL,
@@ -114,7 +118,8 @@ impl Peering {
 
     fn save_book(&mut self, now: Duration, actions: &mut Actions) {
         let state = &mut self.maintenance;
-        if self.book.is_dirty && now >= state.next_save_at {
+        if (self.book.is_dirty && now >= state.next_save_at) || now >= state.repeat_save_at {
+            state.repeat_save_at = now + REPEATED_SAVE_INTERVAL;
             self.book.is_dirty = false;
             state.save_interval = (state.save_interval * 4).min(MAX_SAVE_INTERVAL);
             state.next_save_at = now + state.save_interval;

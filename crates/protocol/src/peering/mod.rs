@@ -53,6 +53,9 @@ use crate::message::Control;
 /// Further changes of a peer's record on one connection are ignored, since each may add an address.
 const MAX_RECORD_UPDATE_COUNT: u8 = 16;
 
+/// A record's sequence number is its signer's Unix time, which may be this far ahead of the local clock.
+const MAX_SEQUENCE_SKEW_MS: u64 = 600_000;
+
 /// Peers see outputs of this generator as filter salts, so it must be cryptographic.
 type Random = rand::rngs::StdRng;
 
@@ -291,6 +294,7 @@ impl Peering {
 
     /// Does the work that is due. If there is none, this is a few comparisons.
     pub(crate) fn poll(&mut self, now: Now, actions: &mut Actions) {
+        self.book.max_current_sequence = now.unix_ms.saturating_add(MAX_SEQUENCE_SKEW_MS);
         if self.reachability.is_update_due {
             self.update_own_record(now, actions);
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use ed25519_dalek::SigningKey;
 
 use super::network::{Network, RTT, create_address, create_secret};
-use crate::peering::{Demand, MAX_RECORDS_PER_MESSAGE, PeerRecord, PeeringMessage};
+use crate::peering::{Demand, MAX_RECORDS_PER_MESSAGE, PeerRecord, PeeringMessage, Subnet};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -221,4 +221,24 @@ fn wrong_seed_address_does_not_disable_the_book_and_is_resolved_again() {
         network.run_for_s(40);
         assert_eq!(network.nodes[32].peering.get_status().last_seed_error, None);
     }
+}
+
+#[test]
+fn unchanged_book_is_saved_again_after_a_failed_write() {
+    let mut network = create_settled_network(2);
+    network.run_for_s(2000);
+    network.nodes[0].saved_book.clear();
+    network.run_for_s(3700);
+    assert!(!network.nodes[0].saved_book.is_empty());
+}
+
+#[test]
+fn future_dated_record_does_not_outrank_a_current_one() {
+    let mut network = create_settled_network(2);
+    let (key, address) = (SigningKey::from_bytes(&create_secret(9)), create_address(9));
+    let [current, future] = [0, 86_400_000]
+        .map(|skew_ms| PeerRecord::sign(&key, address, 0, network.get_now().unix_ms + skew_ms));
+    let book = &mut network.nodes[0].peering.book;
+    book.insert_reported([future.clone(), current.clone(), future], Subnet::from_ip(address.ip()));
+    assert_eq!(book.get(address).unwrap().record, Some(current));
 }
