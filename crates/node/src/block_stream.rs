@@ -42,6 +42,14 @@ pub enum StreamError {
     Stopped(#[from] NodeStopped),
 }
 
+/// What a read of one block will cost.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct BodyInfo {
+    pub(crate) byte_count: u64,
+    /// Whether the body is stored raw, so that no peer is needed.
+    pub(crate) is_stored: bool,
+}
+
 /// The arguments of [`crate::NodeHandle::open_stream`].
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct StreamRequest {

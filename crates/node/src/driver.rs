@@ -234,8 +234,8 @@ impl Driver {
                 let offers = self.node.protocol.list_slice_offers();
                 self.node.executor.submit_blocks(records, offers, move |result| _ = reply.send(result));
             }
-            Command::LoadBodyLength(height, reply) => {
-                self.node.executor.load_body_length(height, move |length| _ = reply.send(length));
+            Command::LoadBodyInfo(height, reply) => {
+                self.node.executor.load_body_info(height, move |result| _ = reply.send(result));
             }
             Command::SubmitManifest(submission, reply) => {
                 self.node.executor.submit_manifest(submission, move |result| _ = reply.send(result));

@@ -12,7 +12,7 @@ use cistern_protocol::{LocalError, Status, StreamId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::block_stream::{BlockStream, StreamError, StreamRequest};
+use crate::block_stream::{BlockStream, BodyInfo, StreamError, StreamRequest};
 use crate::executor::SubmitError;
 use crate::manifests::{ManifestProgress, ManifestSubmission, SubmitManifestError};
 
@@ -48,7 +48,7 @@ pub(crate) enum Command {
     TakeCoverageSnapshot(Range<u64>, oneshot::Sender<CoverageSnapshot>),
     RequestAudit(Option<u64>, oneshot::Sender<()>),
     SubmitBlocks(Box<dyn RecordSource>, oneshot::Sender<Result<u64, SubmitError>>),
-    LoadBodyLength(u64, oneshot::Sender<Result<u64, StreamError>>),
+    LoadBodyInfo(u64, oneshot::Sender<Result<BodyInfo, StreamError>>),
     SubmitManifest(ManifestSubmission, oneshot::Sender<Result<bool, SubmitManifestError>>),
     GetManifestProgress(u64, oneshot::Sender<ManifestProgress>),
     OpenStream(StreamRequest, oneshot::Sender<Result<BlockStream, StreamError>>),
@@ -100,8 +100,8 @@ impl NodeHandle {
         self.submit_source(Box::new(Cursor::new(records))).await
     }
 
-    pub(crate) async fn load_body_length(&self, height: u64) -> Result<u64, StreamError> {
-        self.call_driver(|reply| Command::LoadBodyLength(height, reply)).await?
+    pub(crate) async fn load_body_info(&self, height: u64) -> Result<BodyInfo, StreamError> {
+        self.call_driver(|reply| Command::LoadBodyInfo(height, reply)).await?
     }
 
     pub(crate) async fn submit_source(&self, records: Box<dyn RecordSource>) -> Result<u64, SubmitError> {

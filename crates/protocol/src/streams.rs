@@ -140,10 +140,14 @@ impl Streams {
     }
 
     /// The consumers, other than the output, that are slow or are in the middle of a long run of sealed blocks.
+    /// One that waits for a rebuild holds nothing, and must not take the memory that it waits for.
     pub(crate) fn count_buffering_consumers(&self, local: &LocalChain) -> u64 {
         let is_buffering = |stream: &Stream| {
-            stream.slow_epoch == Some(local.find_epoch(stream.heights.start))
-                || stream.get_window(local, false).is_some_and(|window| !window.whole_epochs.is_empty())
+            (stream.slow_epoch == Some(local.find_epoch(stream.heights.start))
+                && (stream.delivery.is_some() || stream.unreadable_epoch != stream.slow_epoch))
+                || stream
+                    .get_window(local, false)
+                    .is_some_and(|window| !window.whole_epochs.is_empty() && !window.needs_rebuild)
         };
         self.0.iter().filter(|(id, stream)| **id != StreamId::OUTPUT && is_buffering(stream)).count() as u64
     }

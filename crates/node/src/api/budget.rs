@@ -9,6 +9,7 @@ use tokio::time::sleep;
 const CONTENTION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Bytes are reserved in whole units, so the number of units also bounds the number of holders.
+#[derive(Clone)]
 pub(super) struct Budget {
     units: Arc<Semaphore>,
     unit_count: u32,

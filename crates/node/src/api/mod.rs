@@ -35,8 +35,10 @@ pub const DEFAULT_MAX_REQUEST_BYTES: u64 = 256 << 20;
 
 /// The size of a connection's buffers, and so the bound on a request's line and headers.
 const BUFFER_BYTES: usize = 32 << 10;
-/// Responses of one block hold at most one part in this many of the memory limit.
-const READ_MEMORY_DIVISOR: u64 = 16;
+/// Reads of one block reserve at most one part in this many of the memory limit. Fetched blocks are mostly in the
+/// cache of historic reads, which has a budget already.
+const STORED_READ_MEMORY_DIVISOR: u64 = 32;
+const FETCHED_READ_MEMORY_DIVISOR: u64 = 16;
 
 /// The settings of the API.
 #[derive(Clone, Debug)]
@@ -57,7 +59,9 @@ impl Default for ApiConfig {
 struct Limits {
     max_request_bytes: u64,
     body_receiver: BodyReceiver,
-    read_budget: Budget,
+    /// Separate budgets, so that a read from the disk never waits for one from peers.
+    stored_read_budget: Budget,
+    fetched_read_budget: Budget,
     /// Notified when the limit on open streams refuses one.
     stream_refused: Notify,
     /// One submitted manifest is in memory at a time.
@@ -79,10 +83,12 @@ pub async fn serve_api(listener: TcpListener, node: NodeHandle, config: ApiConfi
 
 fn create_router(node: NodeHandle, max_request_bytes: u64) -> Router {
     let max_body_bytes = max_request_bytes.max(manifests::BODY_LIMIT.max_bytes);
+    let create_read_budget = |divisor| Budget::new(node.memory_limit_bytes / divisor, MAX_READ_COUNT as u32);
     let limits = Limits {
         max_request_bytes,
         body_receiver: BodyReceiver::new(node.data_directory.clone(), max_body_bytes),
-        read_budget: Budget::new(node.memory_limit_bytes / READ_MEMORY_DIVISOR, MAX_READ_COUNT as u32),
+        stored_read_budget: create_read_budget(STORED_READ_MEMORY_DIVISOR),
+        fetched_read_budget: create_read_budget(FETCHED_READ_MEMORY_DIVISOR),
         stream_refused: Notify::new(),
         manifest_lock: Mutex::default(),
         coverage_lock: Mutex::default(),

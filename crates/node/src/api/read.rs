@@ -14,16 +14,19 @@ use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
+use super::budget::Budget;
 use super::connections::Connection;
 use super::error::{ApiError, check_range_order};
 use super::{BUFFER_BYTES, Limits};
-use crate::block_stream::StreamError;
+use crate::block_stream::{BodyInfo, StreamError};
 use crate::handle::NodeHandle;
 
 /// While other reads wait for memory, a record stays in memory for its client for this long.
-const MIN_RECORD_HOLD_TIME: Duration = Duration::from_millis(100);
+const MIN_RECORD_HOLD_TIME: Duration = Duration::from_millis(50);
+/// A record leaves memory if its client takes nothing for this long.
+const READ_STALL_TIME: Duration = Duration::from_millis(250);
 /// A stream whose client has read nothing for this long is aborted when the limit on open streams refuses another.
 const STREAM_STALL_TIME: Duration = Duration::from_secs(10);
 /// The time that such streams get to close, and between the checks of a read that waits for its header.
@@ -58,15 +61,25 @@ struct LoadedRecord {
     height: u64,
     pieces: Vec<Bytes>,
     body_bytes: usize,
+    budget: Budget,
     _reservation: OwnedSemaphorePermit,
 }
 
 impl LoadedRecord {
     async fn load(node: NodeHandle, limits: Arc<Limits>, height: u64) -> Result<Self, StreamError> {
-        let body_length = node.load_body_length(height).await?;
-        let reservation = limits.read_budget.reserve_bytes(body_length).await;
+        let BodyInfo { byte_count, is_stored } = node.load_body_info(height).await?;
+        let budget = if is_stored { &limits.stored_read_budget } else { &limits.fetched_read_budget }.clone();
+        let reservation = budget.reserve_bytes(byte_count).await;
         let pieces = node.open_stream(height, Some(height), false).await?.try_collect().await?;
-        Ok(Self { node, limits, height, pieces, body_bytes: body_length as usize, _reservation: reservation })
+        Ok(Self {
+            node,
+            limits,
+            height,
+            pieces,
+            body_bytes: byte_count as usize,
+            budget,
+            _reservation: reservation,
+        })
     }
 
     fn count_bytes(&self) -> usize {
@@ -84,8 +97,8 @@ impl LoadedRecord {
         bytes.into()
     }
 
-    /// If other reads need the memory while the client is slow, the record is dropped, and loaded again when the
-    /// client continues.
+    /// If the client stalls or other reads need the memory, the record is dropped, and loaded again when the client
+    /// continues.
     async fn send_bytes(
         mut self,
         sender: mpsc::Sender<Bytes>,
@@ -98,8 +111,11 @@ impl LoadedRecord {
         loop {
             tokio::select! {
                 biased;
-                result = self.send_suffix(&sender, &connection, &mut remaining_bytes) => return result,
-                () = limits.read_budget.wait_for_contention(MIN_RECORD_HOLD_TIME) => {}
+                result = self.send_suffix(&sender, &connection, &mut remaining_bytes) => result?,
+                () = self.budget.wait_for_contention(MIN_RECORD_HOLD_TIME) => {}
+            }
+            if remaining_bytes == 0 {
+                return Ok(());
             }
             drop(self);
             drop(sender.reserve().await?);
@@ -107,16 +123,18 @@ impl LoadedRecord {
         }
     }
 
-    /// Sends the last `remaining_bytes` of the record, and counts them down.
+    /// Sends the last `remaining_bytes` of the record, and counts them down, until the client stalls.
     async fn send_suffix(
         &self,
         sender: &mpsc::Sender<Bytes>,
         connection: &Connection,
         remaining_bytes: &mut usize,
     ) -> Result<(), BoxError> {
-        while *remaining_bytes > 0 {
+        while *remaining_bytes > 0
+            && let Ok(slot) = timeout(READ_STALL_TIME, sender.reserve()).await
+        {
             let byte_count = BUFFER_BYTES.min(*remaining_bytes);
-            sender.reserve().await?.send(self.copy_bytes(self.count_bytes() - *remaining_bytes, byte_count));
+            slot?.send(self.copy_bytes(self.count_bytes() - *remaining_bytes, byte_count));
             *remaining_bytes -= byte_count;
             connection.record_activity();
         }
@@ -180,10 +198,10 @@ pub(super) async fn stream_blocks(
     let guard = connection.create_reader_guard()?;
     if until == Some(from) {
         if !follow {
-            node.load_body_length(from).await?;
+            node.load_body_info(from).await?;
         }
         let body = spawn_body(async move |sender| {
-            while let Err(StreamError::AboveTip { .. }) = node.load_body_length(from).await {
+            while let Err(StreamError::AboveTip { .. }) = node.load_body_info(from).await {
                 sleep(POLL_INTERVAL).await;
             }
             let record = LoadedRecord::load(node, limits, from).await?;

@@ -23,7 +23,7 @@ const BODY_READ_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_FULL_BODY_COUNT: u64 = 2;
 const MAX_FILE_COUNT: u32 = 64;
 /// Each write to a file takes two thread switches.
-const WRITE_BYTES: usize = 192 << 10;
+const WRITE_BYTES: usize = 128 << 10;
 /// While the budget is exhausted, a body that has used it for this long is refused.
 const MIN_HOLD_TIME: Duration = Duration::from_secs(2);
 
@@ -158,7 +158,7 @@ struct BodyReader<'a> {
 impl BodyReader<'_> {
     /// Returns fewer than `min_bytes` only at the end of the body. Only a filled buffer counts as activity.
     async fn read_buffer(&mut self, min_bytes: usize) -> Result<Vec<u8>, ApiError> {
-        let mut buffer = Vec::new();
+        let mut buffer = Vec::with_capacity(min_bytes + BUFFER_BYTES);
         while buffer.len() < min_bytes {
             let piece = timeout(BODY_READ_TIMEOUT, self.pieces.try_next()).await.map_err(|_| {
                 let cause = format!("no byte of the request body arrived for {BODY_READ_TIMEOUT:?}");

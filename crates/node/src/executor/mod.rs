@@ -52,7 +52,7 @@ pub use self::output::{
 use self::reads::SymbolCache;
 pub use self::submit::SubmitError;
 use self::worker::Worker;
-use crate::block_stream::StreamError;
+use crate::block_stream::{BodyInfo, StreamError};
 
 /// These workers mostly wait for the disk, so their number does not depend on the cores.
 const MAX_DISK_THREAD_COUNT: usize = 4;
@@ -141,11 +141,11 @@ impl Executor {
         });
     }
 
-    /// Calls `reply` with the length of the body at `height`.
-    pub(crate) fn load_body_length(
+    /// Calls `reply` with the length and the location of the body at `height`.
+    pub(crate) fn load_body_info(
         &self,
         height: u64,
-        reply: impl FnOnce(Result<u64, StreamError>) + Send + 'static,
+        reply: impl FnOnce(Result<BodyInfo, StreamError>) + Send + 'static,
     ) {
         self.context.spawn_task(&self.serve_worker, move |context| {
             let next_height = context.store.get_next_height();
@@ -153,7 +153,9 @@ impl Executor {
                 return reply(Err(StreamError::AboveTip { height, next_height }));
             }
             let lengths = context.finish_job(chain::load_body_lengths(context, height..height + 1));
-            reply(lengths.map(|lengths| lengths[0]).map_err(|_| StreamError::Unavailable { height }));
+            let is_stored = context.store.get_raw_heights().contains(&height);
+            let info = lengths.map(|lengths| BodyInfo { byte_count: lengths[0], is_stored });
+            reply(info.map_err(|_| StreamError::Unavailable { height }));
         });
     }
 
