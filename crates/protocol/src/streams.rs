@@ -240,3 +240,31 @@ impl Streams {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use cistern_code::EpochSummary;
+    use cistern_ledger::BlockId;
+
+    use super::*;
+    use crate::message::Tip;
+
+    #[test]
+    fn consumer_that_waits_for_a_rebuild_reserves_no_memory() {
+        let id = BlockId::default();
+        let epoch = EpochSummary {
+            index: 0,
+            first_height: 0,
+            last_height: 99,
+            body_bytes: 1 << 28,
+            last_block_id: id,
+        };
+        let tip = Tip { height: 99, id, timestamp_ms: 0 };
+        let local = LocalChain::new(Some(tip), vec![epoch], Default::default(), 0..u64::MAX);
+        let mut streams = Streams::default();
+        streams.open(StreamId(1), 0..100);
+        assert_eq!(streams.count_buffering_consumers(&local), 1);
+        streams.mark_unreadable(&local, 0);
+        assert_eq!(streams.count_buffering_consumers(&local), 0);
+    }
+}

@@ -62,8 +62,8 @@ struct Limits {
     /// Separate budgets, so that a read from the disk never waits for one from peers.
     stored_read_budget: Budget,
     fetched_read_budget: Budget,
-    /// Notified when the limit on open streams refuses one.
-    stream_refused: Notify,
+    /// Aborts the stalled streams when the limit on streams refuses one, or when a read waits for long.
+    stream_contention: Notify,
     /// One submitted manifest is in memory at a time.
     manifest_lock: Mutex<()>,
     /// One coverage report is computed at a time.
@@ -89,7 +89,7 @@ fn create_router(node: NodeHandle, max_request_bytes: u64) -> Router {
         body_receiver: BodyReceiver::new(node.data_directory.clone(), max_body_bytes),
         stored_read_budget: create_read_budget(STORED_READ_MEMORY_DIVISOR),
         fetched_read_budget: create_read_budget(FETCHED_READ_MEMORY_DIVISOR),
-        stream_refused: Notify::new(),
+        stream_contention: Notify::new(),
         manifest_lock: Mutex::default(),
         coverage_lock: Mutex::default(),
     };

@@ -27,7 +27,7 @@ use crate::handle::NodeHandle;
 const MIN_RECORD_HOLD_TIME: Duration = Duration::from_millis(50);
 /// A record leaves memory if its client takes nothing for this long.
 const READ_STALL_TIME: Duration = Duration::from_millis(250);
-/// A stream whose client has read nothing for this long is aborted when the limit on open streams refuses another.
+/// A stream whose client has read nothing for this long is aborted when another request needs its resources.
 const STREAM_STALL_TIME: Duration = Duration::from_secs(10);
 /// The time that such streams get to close, and between the checks of a read that waits for its header.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -70,7 +70,14 @@ impl LoadedRecord {
         let BodyInfo { byte_count, is_stored } = node.load_body_info(height).await?;
         let budget = if is_stored { &limits.stored_read_budget } else { &limits.fetched_read_budget }.clone();
         let reservation = budget.reserve_bytes(byte_count).await;
-        let pieces = node.open_stream(height, Some(height), false).await?.try_collect().await?;
+        let mut collect = node.open_stream(height, Some(height), false).await?.try_collect();
+        let pieces = loop {
+            match timeout(STREAM_STALL_TIME, &mut collect).await {
+                Ok(pieces) => break pieces?,
+                // Under a low limit, stalled streams can hold the memory that the rebuild of its epoch needs.
+                Err(_) => limits.stream_contention.notify_waiters(),
+            }
+        };
         Ok(Self {
             node,
             limits,
@@ -212,7 +219,7 @@ pub(super) async fn stream_blocks(
     }
     let mut pieces = match node.open_stream(from, until, follow).await {
         Err(StreamError::LimitReached { .. }) => {
-            limits.stream_refused.notify_waiters();
+            limits.stream_contention.notify_waiters();
             sleep(POLL_INTERVAL).await;
             node.open_stream(from, until, follow).await?
         }
@@ -223,12 +230,12 @@ pub(super) async fn stream_blocks(
         while let Some(piece) = pieces.try_next().await? {
             let wait_for_replacement = async {
                 sleep(STREAM_STALL_TIME).await;
-                limits.stream_refused.notified().await;
+                limits.stream_contention.notified().await;
             };
             tokio::select! {
                 biased;
                 result = sender.send(piece) => result?,
-                () = wait_for_replacement => return Err("a new stream replaces this stalled one".into()),
+                () = wait_for_replacement => return Err("the client does not read, and another request needs its resources".into()),
             }
         }
         Ok(())

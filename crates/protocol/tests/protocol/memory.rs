@@ -27,7 +27,7 @@ impl ScriptedNode {
         Self { node: create_protocol(config, 8, inventory), elapsed, opened_epochs, closed_epochs }
     }
 
-    /// Applies `event`, and runs for 20 steps. It answers only the jobs that open an epoch.
+    /// Applies `event`, and runs for 20 steps. It answers only `OpenDecoder`.
     fn run_after(&mut self, event: Event, known_count: u16) {
         let mut events = vec![event];
         for _ in 0..20 {
@@ -41,11 +41,6 @@ impl ScriptedNode {
                         let known_symbols = (0..known_count).collect();
                         let result = Ok(OpenedDecoder { symbol_bytes: EPOCH_BYTES / 1024, known_symbols });
                         events.push(Event::Outcome(Outcome::DecoderOpened { epoch, result }));
-                    }
-                    Action::Run(Job::Read(ReadJob::Open(epoch))) => {
-                        let block_symbols = Vec::from_iter(Some(0..1024));
-                        let result = Ok(SymbolMap { symbol_bytes: EPOCH_BYTES / 1024, block_symbols });
-                        events.push(Event::Outcome(Outcome::Read(ReadOutcome::Opened { epoch, result })));
                     }
                     Action::Run(Job::CloseDecoder(epoch)) => self.closed_epochs.push(epoch),
                     _ => {}
@@ -86,16 +81,4 @@ fn stalled_consumers_take_the_memory_of_the_lookahead() {
         node.run_after(Event::StreamOpened { stream: StreamId(index), heights: 0..1 }, 1024);
     }
     assert_eq!(node.closed_epochs, [1]);
-}
-
-#[test]
-fn consumers_that_wait_for_a_rebuild_do_not_take_its_memory() {
-    let mut node = ScriptedNode::new(2 * EPOCH_BYTES, 0..8);
-    node.run_after(Event::StreamOpened { stream: StreamId::OUTPUT, heights: 0..1 }, 1024);
-    node.run_after(Event::StreamOpened { stream: StreamId(1), heights: 5..6 }, 0);
-    // With no peer, its partial read fails meanwhile.
-    while node.elapsed < Duration::from_secs(20) {
-        node.run_after(Event::StreamClosed(StreamId(2)), 0);
-    }
-    assert_eq!(node.opened_epochs, [0, 5]);
 }
