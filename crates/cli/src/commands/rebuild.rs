@@ -129,7 +129,7 @@ impl Monitor {
         }
     }
 
-    fn check_done(&mut self, status: &Status, now: Duration) -> Result<bool, Unavailable> {
+    fn check_done(&mut self, status: &Status, now: Duration) -> Result<bool> {
         if self.has_progressed(status) {
             self.last_progress_time = now;
         }
@@ -143,7 +143,11 @@ impl Monitor {
             let is_at_end = self.until_height.is_some() || status.delivered_height == status.header_height;
             return Ok(is_at_end || is_expired || ready_duration >= TIP_WAIT_TIMEOUT);
         }
-        if is_expired { Err(Unavailable(self.explain_failure(status))) } else { Ok(false) }
+        match &status.local_error {
+            _ if !is_expired => Ok(false),
+            Some(error) => bail!("a fault of this host lasted until the timeout: {error}"),
+            None => bail!(Unavailable(self.explain_failure(status))),
+        }
     }
 
     fn has_reached_goal(&self, status: &Status) -> bool {
@@ -243,7 +247,17 @@ mod tests {
     #[test]
     fn timeout_names_the_first_missing_height() {
         let error = Monitor::new(None, Some(SECOND)).check_done(&create_status(7, 100), SECOND).unwrap_err();
-        assert!(error.0.starts_with("timed out after 1 s; the first missing height is 8;"), "{error}");
+        assert!(
+            error.to_string().starts_with("timed out after 1 s; the first missing height is 8;"),
+            "{error}"
+        );
+    }
+
+    #[test]
+    fn timeout_during_a_local_fault_is_not_unavailable_history() {
+        let status = Status { local_error: Some("disk full".into()), ..create_status(7, 100) };
+        let error = Monitor::new(None, Some(SECOND)).check_done(&status, SECOND).unwrap_err();
+        assert!(!error.is::<Unavailable>() && error.to_string().contains("disk full"), "{error}");
     }
 
     #[test]
@@ -261,7 +275,7 @@ mod tests {
         let create_stalled = |tip| Status { unavailable_height: Some(8), ..create_status(7, tip) };
         assert!(!monitor.check_done(&create_stalled(100), Duration::ZERO).unwrap());
         let error = monitor.check_done(&create_stalled(220), STALL_TIMEOUT).unwrap_err();
-        assert!(error.0.contains("the first unavailable height is 8"), "{error}");
+        assert!(error.to_string().contains("the first unavailable height is 8"), "{error}");
     }
 
     #[test]
