@@ -17,9 +17,16 @@ validators before that segment, so retired keys could stop it.
 | Whose certificate | The validators at the fork | Keys that leak after a handover could halt every node until an operator acts. |
 | | The validators of the held tip | Chosen. Any other fork is a lie. |
 
-## Limits
+## Replacing lost headers
 
-Headers that refill damaged segments are compared with the ids that remain: the parent of the next intact header, and
-the last block of each sealed epoch. That decides one lost segment exactly. Of several adjacent ones, retired validators
-can forge the headers after the last such id in a batch, as they can for a newcomer. Refilling from the newest segment
-backward would close this, and needs a change to header sync.
+The first fix only compared each batch with the ids that remain: the parent of the next intact header, and the last block
+of each sealed epoch. That decides one lost segment. Of several adjacent ones, retired validators could still get the
+first stored, and the true headers after it then looked like a fork.
+
+| Option | Result |
+| --- | --- |
+| Refill from the newest segment backward | Not built. A segment stores the validators at its start, which only the earlier segments give. |
+| Refuse a batch that reaches no known id | Not built. An epoch can be longer than any batch, and the node would never recover. |
+| Keep such batches in memory until a later one reaches a known id, or a certificate of the current validators | Chosen. It holds at most an epoch of headers. A contradiction discards them and bans nobody. |
+
+A node that loses its tip as well knows no later validators, and is a newcomer again.

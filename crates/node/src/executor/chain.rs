@@ -18,6 +18,10 @@ use crate::fork::Fork;
 pub(super) enum BlockError {
     #[error("{0}")]
     Malformed(String),
+    #[error("the headers replace damaged ones, and are not stored until later headers confirm them")]
+    Unconfirmed,
+    #[error("the unconfirmed replacements of damaged headers were discarded: {0}")]
+    Contradicted(ChainError),
     #[error(transparent)]
     Chain(#[from] ChainError),
     #[error(transparent)]
@@ -33,7 +37,7 @@ impl From<BlockError> for JobError {
             BlockError::Chain(ChainError::Conflict { .. }) => Self::Conflict(message),
             BlockError::Chain(error) if error.is_proven_lie() => Self::Lie(message),
             BlockError::Malformed(_) | BlockError::Body(_) => Self::Lie(message),
-            BlockError::Chain(_) | BlockError::Store(_) => Self::Local(LocalError(message)),
+            _ => Self::Local(LocalError(message)),
         }
     }
 }
@@ -42,25 +46,41 @@ impl From<BlockError> for JobError {
 /// reaches back that far. A fork that the current validators certified halts the node.
 pub(super) fn verify_headers(context: &Context, batch: &HeaderBatch) -> Result<VerifiedHeaders, BlockError> {
     let intact_next_height = context.get_intact_next_height();
-    let cursor = if batch.first_height <= intact_next_height {
-        context.store.read_cursor(intact_next_height)?
-    } else {
-        context.store.get_cursor()
+    let pending_cursor = context.pending_headers.get_end_cursor(intact_next_height);
+    if pending_cursor.is_none() || batch.first_height <= intact_next_height {
+        context.pending_headers.clear();
+    }
+    let (cursor, follows_pending) = match pending_cursor {
+        _ if batch.first_height <= intact_next_height => {
+            (context.store.read_cursor(intact_next_height)?, false)
+        }
+        Some(cursor) if batch.first_height <= cursor.next_height => (cursor, true),
+        _ => (context.store.get_cursor(), false),
     };
     let last_height = batch.get_heights().end.saturating_sub(1);
-    let held_id =
-        if last_height < cursor.next_height { context.store.read_block_id(last_height)? } else { None };
+    let is_held = last_height < cursor.next_height && !follows_pending;
+    let held_id = if is_held { context.store.read_block_id(last_height)? } else { None };
     let ledger = &*context.genesis.ledger;
     let result = verify_batch(ledger, &cursor, batch, |_| held_id);
     // The cursor before a damaged header knows neither the later headers nor the current validators.
     let is_restoring = cursor.next_height < context.store.get_next_height();
     let is_conflict = matches!(result, Err(ChainError::Conflict { .. }));
-    match (is_restoring || is_conflict).then(|| Fork::find(ledger, &context.store, batch)).flatten() {
-        Some(fork) if fork.is_certified => {
+    let fork = (is_restoring || is_conflict).then(|| Fork::find(ledger, &context.store, batch)).flatten();
+    if follows_pending && (fork.is_some() || result.is_err()) {
+        context.pending_headers.clear();
+    }
+    match (fork, result) {
+        (Some(fork), _) if fork.is_certified => {
             context.send_report(Report::Halted(fork.record_evidence(&context.store)));
             Err(fork.conflict.into())
         }
-        None if !is_conflict => Ok(result?),
+        (None, Ok(headers)) if is_restoring => context
+            .pending_headers
+            .confirm_headers(ledger, &context.store, headers)?
+            .ok_or(BlockError::Unconfirmed),
+        // Either this sender or an earlier one lied.
+        (None, Err(error)) if follows_pending => Err(BlockError::Contradicted(error)),
+        (None, result) if !is_conflict => Ok(result?),
         _ => Err(BlockError::Malformed(format!(
             "heights {:?} differ from the held chain, and the current validators did not certify them",
             batch.get_heights()
@@ -81,8 +101,10 @@ pub(super) fn append_headers(context: &Context, first_height: u64, payload: &[u8
         }
         .into());
     }
-    context.store.append_headers(&verify_headers(context, &batch)?)?;
-    Ok(())
+    match verify_headers(context, &batch) {
+        Err(BlockError::Unconfirmed) => Ok(()),
+        headers => Ok(context.store.append_headers(&headers?).map(drop)?),
+    }
 }
 
 pub(super) fn load_body_lengths(context: &Context, heights: Range<u64>) -> Result<Vec<u64>, StoreError> {

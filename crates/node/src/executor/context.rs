@@ -9,6 +9,7 @@ use cistern_protocol::{Inventory, LocalError, Outcome, StoredState, Tip};
 use cistern_store::{Store, StoreError};
 use parking_lot::Mutex;
 
+use super::restoration::PendingHeaders;
 use super::worker::Worker;
 use super::{ExecutorOptions, Report};
 
@@ -49,6 +50,7 @@ struct Published {
 pub(super) struct Context {
     pub(super) genesis: Genesis,
     pub(super) store: Arc<Store>,
+    pub(super) pending_headers: PendingHeaders,
     pub(super) pool: BufferPool,
     pub(super) options: ExecutorOptions,
     report: Box<dyn Fn(Report) + Send + Sync>,
@@ -70,7 +72,7 @@ impl Context {
             epoch_count: store.get_epoch_count(),
             inventory: get_inventory(&store),
         });
-        Self { genesis, store, pool, options, report, published }
+        Self { genesis, store, pending_headers: PendingHeaders::default(), pool, options, report, published }
     }
 
     pub(super) fn send_report(&self, report: Report) {
@@ -123,10 +125,17 @@ impl Context {
     /// Reports how the store differs from the last report.
     ///
     /// The reported chain ends before the first damaged header. The protocol therefore fetches the damaged
-    /// range like any new headers, and the tip returns once that range is restored.
+    /// range like any new headers, and the tip returns once that range is restored. Pending headers count, so
+    /// that the fetch continues, but with a timestamp that cannot make the node ready.
     pub(super) fn publish_changes(&self) {
         let mut published = self.published.lock();
         let mut next_height = self.get_intact_next_height();
+        if let Some(cursor) = self.pending_headers.get_end_cursor(next_height) {
+            next_height = cursor.next_height;
+            if next_height != published.next_height {
+                self.publish_chain(&mut published, &ChainCursor { parent_timestamp_ms: Some(0), ..cursor });
+            }
+        }
         while next_height != published.next_height {
             match self.store.read_cursor(next_height) {
                 Ok(cursor) => self.publish_chain(&mut published, &cursor),

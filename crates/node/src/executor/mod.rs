@@ -23,6 +23,7 @@ mod maintenance;
 mod manifests;
 mod output;
 mod reads;
+mod restoration;
 mod scratch;
 mod serve;
 pub(crate) mod slices;

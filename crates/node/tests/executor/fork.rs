@@ -54,3 +54,25 @@ fn current_validators_halt_a_node_that_lost_a_segment() {
         cistern_node::fork::check_not_halted(harness.directory.path()).unwrap_err();
     }
 }
+
+#[test]
+fn retired_validators_cannot_replace_the_first_of_several_lost_segments() {
+    let chain = generate_chain(u64::MAX);
+    let mut harness = Harness::with_headers(&chain);
+    harness.store.sync().unwrap();
+    std::fs::write(harness.directory.path().join("headers/0000000000.pack"), "").unwrap();
+    harness.store.check_integrity().unwrap();
+    harness.serve_request(Request::Headers { heights: 0..BLOCK_COUNT }).unwrap_err();
+    assert_eq!(harness.next_height, 0);
+
+    harness.append_headers(0, generate_chain(100).encode_headers(0..257)).unwrap();
+    harness.store.read_headers(200..201).unwrap_err();
+    let result = harness.append_headers(257, chain.encode_headers(257..BLOCK_COUNT));
+    assert!(matches!(result, Err(JobError::Local(_))), "{result:?}");
+    for heights in [0..257, 257..513, 513..769] {
+        assert_eq!(harness.next_height, heights.start);
+        harness.append_headers(heights.start, chain.encode_headers(heights)).unwrap();
+    }
+    assert_eq!((harness.next_height, harness.fatal_errors.len()), (BLOCK_COUNT, 0));
+    assert_eq!(harness.store.check_integrity().unwrap().header_count, BLOCK_COUNT);
+}

@@ -127,7 +127,11 @@ impl Scanner {
             None => self.plan_prefix_repair(context, prefix.as_ref(), header)?,
         };
         let (reason, end_offset) = match plan {
-            RepairPlan::NeedsHeaders => return Ok(ScanState::AwaitingHeaders),
+            RepairPlan::NeedsHeaders => {
+                let reason = "is damaged, and no repair fits the headers received so far";
+                tracing::warn!("output: {}", OutputFault::InvalidRecord { offset, height, reason });
+                return Ok(ScanState::AwaitingHeaders);
+            }
             RepairPlan::Impossible => match true_prefix {
                 Some(prefix) => ("has an invalid or missing certificate", offset + get_record_bytes(prefix)),
                 None => ("is not the block of the certified chain", offset),
