@@ -2,44 +2,46 @@
 
 ## Problem
 
-An output file can hold 14 TB, and a restart must continue it without reading it again. A kill leaves a torn
-record. A power loss can leave zeros in anything that was not synced. The data directory may be new, or its
-headers may end before the file does. A file that is not this chain's output must never be truncated.
+An output file can hold 14 TB, so a restart should not read it again. A kill leaves a torn record, and a power loss can
+leave zeros in anything unsynced. The data directory may be new, and anyone may have edited or replaced the file.
 
-## Options
+## What to verify
 
 | Option | Result |
 | --- | --- |
-| Compute offsets from stored headers | Not built. A record has a certificate only if the store held one at the time, certificates vary in size, and a new directory has no headers. |
+| Compute offsets from stored headers | Not built. Certificates vary in size and presence, and a new directory has no headers. |
 | Search backward for the last header | Not built. A body is opaque and may contain a valid record. |
-| Follow the record prefixes, and verify the last 1 GiB | 216 to 218 ms for 3.2 GB. It takes one read per block, and trusts earlier bodies. Used when there is no checkpoint. |
-| A checkpoint in the data directory | 0.6 to 0.8 ms for the same file after a clean stop. Chosen. |
+| Follow the prefixes, and verify the last 1 GiB | 216 to 218 ms for 3.2 GB. Released, and wrong: `rebuild` exited 0 over false bodies, forged tails and other chains. |
+| Trust a checkpoint whose last record is still in place | 0.6 to 0.8 ms. Released, and wrong after any edit before that record. |
+| Trust a checkpoint only while length, mtime and ctime match; else verify all against the stored headers | 1.6 to 4.4 ms, or else 0.97, 1.17 and 3.35 GB/s. Chosen. |
 
-Measured with `cargo bench -p cistern-node --bench executor -- resume` on 2 cores, file cached, three runs.
+The command is `cargo bench -p cistern-node --bench executor -- resume`, with the file cached. The last row used 1.1 GB,
+the dev profile and a loaded host.
 
-A checkpoint names the offset and the id of a record up to which the file is synced. A thread of its own syncs
-after 256 MiB or 30 s, and at shutdown. Records after the checkpoint are verified in full, certificates
-included: an empty body or a body of zeros passes its hash although zeros have replaced the signatures.
+The scan runs in the background as headers arrive, and is checkpointed at a stop. Slices ahead of it wait, or their
+epochs might be fetched twice. File times cannot tell the node's last write from a later edit, so a crash before the next
+checkpoint costs a full scan. A checkpoint therefore follows each delivery, where it used to follow 256 MiB or 30 s.
 
-The syncs were expected to slow a rebuild to a file. On this shared VM the effect could not be separated from
-the noise: three alternating pairs gave 0.52, 1.12 and 0.50 GB/s with them, and 2.68, 0.56 and 0.70 GB/s
-without. CPU time varied from 0.6 to 3.5 s/GB over all runs to a file. It needs a quiet machine.
+Syncs were expected to slow a rebuild. On a shared VM the effect was below the noise: 0.52, 1.12 and 0.50 GB/s with one
+for each 256 MiB, and 2.68, 0.56 and 0.70 GB/s with none.
 
-## Whose file it is
+## What to do with damage
 
-Opening only reads. The file is truncated when the store has the header before the position at which it
-continues, and the ids match; that id commits to every earlier record. With a new directory this happens at
-the first delivery, and a mismatch then stops the node with the file unchanged. Verifying certificates alone
-would not do: it misses a fork, and the validators of a later height may not be known yet.
+| Option | Result |
+| --- | --- |
+| Cut at the first invalid record | Released, and wrong: one flipped bit cut 1.4 GB to 6 MB, with no peer. |
+| Repair each record as the scan meets it | Not built. A later refusal would leave a changed file. |
+| Plan all repairs, then overwrite each record when its block is delivered | Chosen. |
 
-## Failed writes
+A damaged prefix hides its record's length. The plan lays true records over the damage, with all stored certificates or
+only the required ones, and accepts them if they end at a true header. A file with other certificates there is refused.
+A power loss could zero the start of a new file, which would then look foreign, so the first batch is synced at once.
 
-After a full disk, the unwritten part of the torn record is kept and written first. Truncating and writing the
-record again does not work for standard output, and skipping the written bytes of a new encoding is wrong if
-the store has dropped the record's certificate in between.
+After a full disk, the unwritten part of the torn record is kept and written first: a pipe cannot be rewound, and a new
+encoding may have another certificate.
 
 ## Limits
 
-- Damage before the checkpoint, or before the last 1 GiB of a file with no checkpoint, is not found.
-- If validators changed between the store's last header and the checkpoint, the records from the next
-  certificate on are delivered again.
+- Decay that changes no file time is not found before the checkpoint.
+- The scan cannot know that header sync has ended. On a chain that does not grow, unrepairable damage in the last 4,096
+  records can end in a warning and the timeout, and not in a refusal.
