@@ -70,9 +70,7 @@ exceeded the limit in 4 of 14 runs on starved cores. The margin is now 56 MiB, w
 
 ## Stalled peels
 
-A decoder holds at most 8 payloads more than its epoch has symbols. Further ones, and the solver's sums, go to a mapped
-scratch file. Mapped pages count as resident, and one dense XOR touches hundreds of buffers, so the file's slab counts
-accesses and unmaps its pages every 8 MiB.
+A decoder holds at most 8 payloads more than its epoch has symbols. Further ones go to a scratch file (`buffers.md`).
 
 ## Wrong guesses
 

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use rustix::io::Errno;
@@ -22,11 +23,12 @@ pub(crate) struct ReadFaults {
     file_system: Arc<dyn FileSystem>,
     /// The kind and index of each file that was unreadable or missing, and has not been replaced since.
     files: Mutex<BTreeSet<(FileKind, u64)>>,
+    has_device_failed: AtomicBool,
 }
 
 impl ReadFaults {
     pub fn new(file_system: Arc<dyn FileSystem>) -> Self {
-        Self { file_system, files: Mutex::default() }
+        Self { file_system, files: Mutex::default(), has_device_failed: false.into() }
     }
 
     /// Runs `read`, an access to the file `id`. A repeated media error on a working disk is damage. So is a
@@ -40,7 +42,7 @@ impl ReadFaults {
         read().or_else(|error| if is_media_error(&error) { read() } else { Err(error) }).map_err(|error| {
             let cause = if error.kind() == io::ErrorKind::UnexpectedEof {
                 FormatError::Truncated
-            } else if is_media_error(&error) && self.file_system.check_device().is_ok() {
+            } else if is_media_error(&error) && self.check_device().is_ok() {
                 self.insert_file(id);
                 FormatError::Unreadable
             } else {
@@ -48,6 +50,17 @@ impl ReadFaults {
             };
             Damage { path: path.to_owned(), cause, lost: LostData::Contents }.into()
         })
+    }
+
+    /// Fails while a failure of the whole device, which a read has met, lasts. Otherwise it does no I/O.
+    pub fn recheck_device(&self) -> io::Result<()> {
+        if self.has_device_failed.load(Ordering::SeqCst) { self.check_device() } else { Ok(()) }
+    }
+
+    fn check_device(&self) -> io::Result<()> {
+        let result = self.file_system.check_device();
+        self.has_device_failed.store(result.is_err(), Ordering::SeqCst);
+        result
     }
 
     pub fn insert_file(&self, id: &FileId) {

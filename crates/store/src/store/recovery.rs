@@ -13,7 +13,7 @@ impl Store {
         directory.join(FileId::from(FileKind::Format).name).exists()
     }
 
-    /// Checks that the path of the data directory still names the directory that was opened.
+    /// Checks that the path of the data directory still names the directory that was opened, on a working disk.
     ///
     /// After [`StoreError::DirectoryDetached`] this store must be dropped: the path names another data directory,
     /// or the device has failed and can be mounted again only once its descriptors are closed. After any other
@@ -26,7 +26,8 @@ impl Store {
                 true => StoreError::DirectoryDetached { directory: root.clone() },
                 false => map_io_error("access", root)(error),
             }
-        })
+        })?;
+        self.directory.faults.recheck_device().map_err(map_io_error("access", root))
     }
 
     /// Reads the files again that were unreadable or missing, and holds again whatever is intact.

@@ -121,6 +121,9 @@ fn failure_of_the_whole_device_is_not_damage() {
     }
     assert!(matches!(store.read_body(514, &BufferPool::new()), Err(StoreError::Io { .. })));
     assert_eq!(describe_holdings(&store), expected);
+    store.check_directory().unwrap_err();
+    file_system.set_faults(Faults::default());
+    store.check_directory().unwrap();
 }
 
 #[test]

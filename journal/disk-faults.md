@@ -1,0 +1,36 @@
+# Late mounts, dropouts and bad sectors
+
+## Problem
+
+The store of 0.1.0 opened every file by path, and treated `EIO` as a fault to retry. A disk mounted after the start was
+overwritten with another slice id, `ENOENT` during an unmount counted as damage, and one bad sector prevented every start
+or was never repaired. A flipped bit in a frame header made the next append truncate confirmed bodies.
+
+## Mounts
+
+| Option | Result |
+| --- | --- |
+| Compare the path's inode before each write | Not built: a mount between the check and the write still overwrites. |
+| `openat` from one descriptor | Chosen. It is safe by itself, but the node would fill a hidden directory, so the path is also compared each second. |
+| Exit when the path changes | Only with `--output`. A service manager would restart the node into the empty mount point. |
+| Close everything, wait for a `format` file, reopen | Chosen. After a forced shutdown of ext4 on a loop device and a lazy unmount, the node returned with all 400 raw blocks and 3 slices, on the same device and on a new one. |
+
+## `EIO`
+
+One error cannot tell a bad sector from a loose cable, so the store does not decide. It fetches the data again, deletes
+nothing, and reads the file again every 10 s; whichever succeeds first wins. Only a failed `fsync` of the directory marks
+the whole device as failed, because the page cache can answer any read.
+
+| Option for a log | Result |
+| --- | --- |
+| Rename it aside and copy what is readable | Not built: it needs an epoch of free space, and a rename fails if the inode is what is unreadable. |
+| Continue in a new file, and index both | Chosen. No copy and no rename. |
+| Correct single bits of a frame header | Not built: it does not help with a sector. |
+| Search for later frame headers | Only for raw bodies, each verified against its block header, since a body can imitate a frame. |
+
+## Wrong guesses
+
+- The first retry forgot a header pack that was unreadable at the start, since no read had yet found a hole in it. The
+  test that fails each file in turn found this.
+- With a dead device, `local_error` appeared only for 5 s after each scrub. The store now remembers the failure, and
+  probes the device until it ends.
