@@ -1,13 +1,14 @@
 //! Directories that the store of release 0.1.0 wrote, with the file kinds that the command's fixture lacks: epoch
 //! pages, raw markers, drafts and repair droplets. They are never rewritten.
 
-use std::process::Command;
+use std::fs;
 
 use cistern_code::{DropletId, Manifest};
 use cistern_store::Store;
 use tempfile::TempDir;
 
 use crate::chain::{Chain, SLICE_ID, assert_droplets_match, build_parameters};
+use crate::directories::read_tree;
 use crate::workload::{BLOCK_COUNT, Promises, Workload};
 
 const REPAIR_DROPLET: DropletId = DropletId { slice: SLICE_ID, slot: 12 };
@@ -25,8 +26,11 @@ fn create_draft() -> Manifest {
 
 fn open_fixture(name: &str, chain: &Chain) -> (TempDir, Store) {
     let directory = tempfile::tempdir().unwrap();
-    let source = format!("{}/tests/fixtures/0.1.0/{name}/.", env!("CARGO_MANIFEST_DIR"));
-    assert!(Command::new("cp").args(["-r", &source]).arg(directory.path()).status().unwrap().success());
+    let source = format!("{}/tests/fixtures/0.1.0/{name}", env!("CARGO_MANIFEST_DIR"));
+    for (path, contents) in read_tree(source.as_ref()) {
+        let target = directory.path().join(path.strip_prefix(&source).unwrap());
+        contents.map_or_else(|| fs::create_dir_all(&target), |bytes| fs::write(&target, bytes)).unwrap();
+    }
     let store = Store::open(&directory, &chain.genesis).unwrap();
     assert_eq!(store.check_integrity().unwrap().damage, []);
     (directory, store)
