@@ -4,17 +4,19 @@
 
 mod capacity;
 mod demand;
+mod greedy;
 mod honest_supply;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::net::{IpAddr, SocketAddr};
+use std::collections::BTreeSet;
+use std::net::IpAddr;
 
 use self::capacity::Capacity;
 use self::demand::Demand;
 pub(crate) use self::demand::LedgerSizes;
 pub(crate) use self::honest_supply::compute_honest_supply_time_s;
+use crate::chain::TrueChain;
 use crate::link_log::{LinkLog, Outage};
 use crate::outcome::FinishedNode;
 use crate::plan::{NodePlan, SUBMITTER_COUNT};
@@ -28,7 +30,7 @@ const RELATIVE_PRECISION: f64 = 1e-4;
 #[derive(Clone, Copy)]
 pub struct FinishedRun<'a> {
     /// The true ledger.
-    pub chain: &'a crate::chain::TrueChain,
+    pub chain: &'a TrueChain,
     /// Every node, liars included.
     pub plans: &'a [&'a NodePlan],
     /// The honest nodes.
@@ -80,7 +82,7 @@ impl<'a> SupplyModel<'a> {
         let growth_bytes_per_s = sizes.get_growth_bytes_per_s();
         let (joiners, stored): (Vec<_>, Vec<_>) =
             run.nodes.iter().partition(|node| node.plan.group.is_joiner());
-        let greedy_rates = compute_greedy_rates(&run, &joiners);
+        let greedy_rates = greedy::compute_greedy_rates(&run, &joiners, growth_bytes_per_s);
         let create_source = |&plan: &&'a NodePlan| {
             let greedy_bytes_per_s = greedy_rates.get(&plan.profile.address).unwrap_or(&0.0);
             let bytes_per_s = get_bytes_per_s(plan.profile.uplink_mbit) - greedy_bytes_per_s;
@@ -237,30 +239,6 @@ struct Load {
     relay_bytes: f64,
     /// Whether `relay_bytes` go to undialable nodes, which cannot connect to each other.
     is_undialable_only: bool,
-}
-
-/// Returns the rate that greedy peers take from each honest node: what they did take, and at most an equal
-/// share for each among all joiners and the node's greedy clients.
-fn compute_greedy_rates(run: &FinishedRun, joiners: &[&FinishedNode]) -> BTreeMap<SocketAddr, f64> {
-    let get_end_s = |node: &&FinishedNode| {
-        node.ready.map_or(run.run_s, |ready| get_start_s(node.plan) + ready.elapsed.as_secs_f64())
-    };
-    let end_s = joiners.iter().map(get_end_s).fold(TIME_BOUNDS_S.0, f64::max);
-    let mut taken_bytes = BTreeMap::<IpAddr, Vec<u64>>::new();
-    for (&server, &bytes) in run.link_log.0.values().flat_map(|history| &history.greedy_bytes) {
-        taken_bytes.entry(server).or_default().push(bytes);
-    }
-    // Where the nodes of one machine share an IP address, the first is charged.
-    let get_rate = |plan: &&NodePlan| {
-        let taken = taken_bytes.remove(&plan.profile.address.ip())?;
-        let share_bytes_per_s =
-            get_bytes_per_s(plan.profile.uplink_mbit) / (taken.len() + joiners.len()) as f64;
-        Some((
-            plan.profile.address,
-            taken.iter().map(|&bytes| share_bytes_per_s.min(bytes as f64 / end_s)).sum(),
-        ))
-    };
-    run.plans.iter().filter(|plan| plan.group.is_honest()).filter_map(get_rate).collect()
 }
 
 fn get_start_s(plan: &NodePlan) -> f64 {

@@ -1,9 +1,9 @@
 //! Limits that can be computed by hand. History is 100 MB, a slice holds a tenth, and 8 Mbit/s are 1 MB/s.
 
+use std::net::SocketAddr;
 use std::path::Path;
 
 use super::*;
-use crate::chain::TrueChain;
 use crate::link_log::LinkRecord::{self, GreedyPayload, TruePayload};
 use crate::plan::sample_plans;
 use crate::shared::SharedDirectory;
