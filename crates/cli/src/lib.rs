@@ -24,7 +24,9 @@ use cistern_node::{NodeError, NodeHooks};
 use clap::{ArgAction, ArgMatches, CommandFactory, FromArgMatches, Parser, Subcommand};
 
 use crate::client::ClientOptions;
-use crate::commands::{clear_fork, coverage, import, init, node, rebuild, sign, status, verify};
+use crate::commands::{
+    clear_fork, coverage, import, init, node, rebuild, sign, status, verify, verify_proof,
+};
 pub use crate::genesis::{GenesisParser, set_genesis_parser};
 
 const EXIT_CODES_HELP: &str = "Data goes to standard output; logs and progress go to standard error.\n\
@@ -54,6 +56,9 @@ enum Command {
     Get {
         /// The block's height
         height: u64,
+        /// Write the record as a proof, which `cistern verify-proof` checks
+        #[arg(long)]
+        proof: bool,
         #[command(flatten)]
         client: ClientOptions,
     },
@@ -65,6 +70,8 @@ enum Command {
     Verify(verify::VerifyOptions),
     /// Let a node that halted on a certified fork start again, on the chain that it holds
     ClearFork(options::StoreSelection),
+    /// Check the proof of a block offline, with only the genesis file
+    VerifyProof(verify_proof::ProofOptions),
     /// Compute and sign the manifests of sealed epochs as a validator, and hand them to a node
     SignManifests(sign::SignOptions),
     /// Write a genesis file and validator keys for a new network
@@ -140,13 +147,15 @@ fn run_command(matches: &ArgMatches, hooks: NodeHooks) -> Result<()> {
             rebuild::run_rebuild(options, hooks, &progress_bars)
         }
         Command::Import(options) => import::run_import(options, &progress_bars),
-        Command::Get { height, client } => {
-            commands::write_output(&client.fetch_block(&format!("/v1/blocks/{height}"))?)
+        Command::Get { height, proof, client } => {
+            let suffix = if proof { "/proof" } else { "" };
+            commands::write_output(&client.fetch_block(&format!("/v1/blocks/{height}{suffix}"))?)
         }
         Command::Status(options) => status::show_status(&options),
         Command::Coverage(options) => coverage::show_coverage(&options),
         Command::Verify(options) => verify::verify_data(options, &progress_bars),
         Command::ClearFork(selection) => clear_fork::clear_fork(selection),
+        Command::VerifyProof(options) => verify_proof::verify_proof_file(&options),
         Command::SignManifests(options) => sign::sign_manifests(&options),
         Command::InitNetwork(options) => init::init_network(&options),
         Command::Completions { shell } => {

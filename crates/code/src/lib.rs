@@ -5,6 +5,7 @@
 mod buffer;
 mod builder;
 mod bulk;
+pub mod certificates;
 mod decoder;
 mod droplet;
 mod encoder;
@@ -41,7 +42,9 @@ pub use manifest::{
     SLICE_HASH_BYTES, SliceVerifier, VerifiedManifest, compute_slice_hashes, hash_droplets,
 };
 pub use packing::get_max_symbol_bytes;
-pub use parameters::{CodingError, ManifestSizeError, check_manifest_size, validate_coding};
+pub use parameters::{
+    CodingError, ManifestSizeError, check_manifest_size, get_certificate_budget, validate_coding,
+};
 pub use peel::{DropletIndex, PeelGraph, Plan, PlanStep};
 pub use symbol::{SymbolVerifier, VerifiedSymbol};
 pub use xor::xor_into;

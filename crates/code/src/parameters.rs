@@ -7,6 +7,7 @@ use cistern_ledger::{CodingParameters, Genesis};
 const STORAGE_CAP_PER_MILLE: u64 = 15;
 /// A symbol is held in memory and sent in one frame.
 const MAX_SYMBOL_BYTES: u64 = 256 << 20;
+const DISK_BLOCK_BYTES: u64 = 4096;
 
 /// The coding parameters of a genesis cannot keep Cistern's guarantees.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -93,15 +94,27 @@ pub struct ManifestSizeError {
 
 /// Returns the most disk space that one manifest takes, or an error if a node cannot keep one for each epoch.
 pub fn check_manifest_size(genesis: &Genesis) -> Result<u64, ManifestSizeError> {
-    const DISK_BLOCK_BYTES: u64 = 4096;
-    let CodingParameters { epoch_bytes, slice_count, .. } = genesis.coding;
     // A record prefix can hold a certificate of all validators, and so bounds a manifest's signatures.
-    let byte_count = u64::from(slice_count) * SLICE_HASH_BYTES as u64
+    let byte_count = u64::from(genesis.coding.slice_count) * SLICE_HASH_BYTES as u64
         + genesis.ledger.get_max_prefix_bytes()
         + DISK_BLOCK_BYTES;
+    let limit = count_spare_bytes(genesis).min(MAX_MANIFEST_BYTES);
+    if byte_count <= limit { Ok(byte_count) } else { Err(ManifestSizeError { byte_count, limit }) }
+}
+
+/// Returns the bytes that the storage cap leaves for the optional certificates of one interval, whose blocks have
+/// `body_bytes` and whose stored headers take `header_bytes`. Coding less than a disk block would free no space.
+pub fn get_certificate_budget(genesis: &Genesis, body_bytes: u64, header_bytes: u64) -> u64 {
+    let spare_bytes = count_spare_bytes(genesis) - check_manifest_size(genesis).unwrap_or(0);
+    let share_bytes =
+        u128::from(spare_bytes) * u128::from(body_bytes) / u128::from(genesis.coding.epoch_bytes);
+    (share_bytes as u64).saturating_sub(header_bytes).max(DISK_BLOCK_BYTES)
+}
+
+/// Returns what the storage cap of the smallest epoch leaves beside its slice.
+fn count_spare_bytes(genesis: &Genesis) -> u64 {
+    let epoch_bytes = genesis.coding.epoch_bytes;
     let slice_bytes =
         u64::from(SLICE_DROPLET_COUNT) * get_max_symbol_bytes(genesis, epoch_bytes) + DISK_BLOCK_BYTES;
-    let limit =
-        (epoch_bytes / 1000 * STORAGE_CAP_PER_MILLE).saturating_sub(slice_bytes).min(MAX_MANIFEST_BYTES);
-    if byte_count <= limit { Ok(byte_count) } else { Err(ManifestSizeError { byte_count, limit }) }
+    (epoch_bytes / 1000 * STORAGE_CAP_PER_MILLE).saturating_sub(slice_bytes)
 }

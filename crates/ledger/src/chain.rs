@@ -74,6 +74,21 @@ pub struct VerifiedCertificate {
 }
 
 impl VerifiedCertificate {
+    /// Checks `certificate` against `header` and `validators`, which must be those in force at its height.
+    pub fn verify(
+        ledger: &dyn Ledger,
+        validators: &ValidatorState,
+        header: &Header,
+        certificate: Certificate,
+    ) -> Result<Self, ChainError> {
+        let height = header.height;
+        (ledger.verify_certificate(validators, header, &certificate))
+            .map_err(|reason| ChainError::InvalidCertificate { height, reason })?;
+        let mut cursor = ChainCursor { validators: validators.clone(), ..ChainCursor::new(ledger) };
+        cursor.advance(ledger, header);
+        Ok(Self { height, certificate, is_handover: ledger.get_handover(header).is_some(), cursor })
+    }
+
     /// Returns whether every batch and block stream that contains the header needs this certificate.
     pub fn is_required(&self) -> bool {
         self.is_handover || self.height.is_multiple_of(CHECKPOINT_INTERVAL)
@@ -174,23 +189,20 @@ impl ChainVerifier {
                 block_interval_ms,
             });
         }
-        let is_handover = ledger.get_handover(&header).is_some();
-        match &certificate {
-            Some(certificate) => ledger
-                .verify_certificate(&self.cursor.validators, &header, certificate)
-                .map_err(|reason| ChainError::InvalidCertificate { height, reason })?,
+        match certificate {
+            Some(certificate) => {
+                let verified =
+                    VerifiedCertificate::verify(ledger, &self.cursor.validators, &header, certificate)?;
+                self.certificates.push(verified);
+            }
             // Without its own certificate, a handover would let the incoming set certify itself.
-            None if is_handover || height.is_multiple_of(CHECKPOINT_INTERVAL) => {
+            None if ledger.get_handover(&header).is_some() || height.is_multiple_of(CHECKPOINT_INTERVAL) => {
                 return Err(ChainError::MissingCertificate { height });
             }
             None => {}
         }
         self.cursor.advance(ledger, &header);
         self.headers.push(header);
-        if let Some(certificate) = certificate {
-            let cursor = self.cursor.clone();
-            self.certificates.push(VerifiedCertificate { height, certificate, is_handover, cursor });
-        }
         Ok(())
     }
 

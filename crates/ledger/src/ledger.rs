@@ -80,20 +80,6 @@ pub trait Ledger: Debug + Send + Sync {
         certificate: &Certificate,
     ) -> Result<(), QuorumError>;
 
-    /// Returns whether all `certificates` appear valid. Overriding it only gains speed.
-    ///
-    /// An override may differ from [`verify_certificate`](Self::verify_certificate) on a signature that its
-    /// signer has crafted, so the result must not decide what is stored, sent or blamed.
-    fn screen_certificates(
-        &self,
-        validators: &ValidatorState,
-        certificates: &[(&Header, &Certificate)],
-    ) -> bool {
-        certificates
-            .iter()
-            .all(|(header, certificate)| self.verify_certificate(validators, header, certificate).is_ok())
-    }
-
     /// Checks the length and the hash of `body` against `header`.
     fn verify_body(&self, header: &Header, body: &[u8]) -> Result<(), BodyError>;
 

@@ -8,8 +8,7 @@ use bytes::Bytes;
 use ed25519_dalek::{Signature, Signer, SigningKey, Verifier, VerifyingKey, ed25519::SignatureBytes};
 
 use crate::{
-    BlockId, Certificate, ChainId, FormatError, Header, Parsed, QuorumError, RecordPrefix,
-    ValidatorSignature, signature_batch::SignatureBatch,
+    BlockId, Certificate, ChainId, FormatError, Header, Parsed, QuorumError, RecordPrefix, ValidatorSignature,
 };
 
 const BLOCK_DOMAIN: &[u8] = b"cistern/block/v1";
@@ -136,18 +135,6 @@ impl ValidatorSet {
         let message = build_message(BLOCK_DOMAIN, self.chain_id, &block_id.0);
         self.list_quorum_signatures(certificate)?
             .try_for_each(|(index, signature)| self.verify_signature(index, &message, signature))
-    }
-
-    pub(crate) fn screen_certificates(&self, certificates: &[(&Header, &Certificate)]) -> bool {
-        let mut batch = SignatureBatch::new(&self.keys);
-        for (header, certificate) in certificates {
-            let Ok(signatures) = self.list_quorum_signatures(certificate) else { return false };
-            let message = build_message(BLOCK_DOMAIN, self.chain_id, &header.id.0);
-            for (index, signature) in signatures {
-                batch.add_signature(index.into(), &message, Signature::from_bytes(signature));
-            }
-        }
-        batch.is_valid()
     }
 
     /// Returns each signer's index and unverified signature, if the signers form a quorum.

@@ -106,27 +106,3 @@ fn block_signature_is_not_a_manifest_signature() {
     let result = ledger.verify_manifest_signature(validators, &record.header.id.0, &signature);
     assert_eq!(result, Err(QuorumError::InvalidSignature { validator_index: 0 }));
 }
-
-#[test]
-fn screening_accepts_valid_certificates_and_refuses_any_changed_byte() {
-    let mut builder = create_reference_builder();
-    let records: Vec<_> = (0..5).map(|index| builder.append_block(index << 20, Bytes::new(), true)).collect();
-    let valid: Vec<Vec<u8>> =
-        records.iter().map(|record| record.certificate.clone().unwrap().0.into()).collect();
-    let screen_bytes = |encodings: Vec<Vec<u8>>| {
-        let certificates: Vec<_> = encodings.into_iter().map(|bytes| Certificate(bytes.into())).collect();
-        let pairs: Vec<_> = records.iter().map(|record| &record.header).zip(&certificates).collect();
-        builder.get_genesis().ledger.screen_certificates(&builder.get_cursor().validators, &pairs)
-    };
-    assert!(screen_bytes(valid.clone()) && screen_bytes(Vec::new()));
-    for offset in 0..valid[0].len() {
-        let mut changed = valid.clone();
-        changed[offset % 5][offset] ^= 1 << (offset % 8);
-        assert!(!screen_bytes(changed), "offset {offset}");
-    }
-    // Two signatures of one key exchange their scalars, which leaves the unweighted sum of the equations unchanged.
-    let mut exchanged = valid;
-    let [first, second, ..] = &mut exchanged[..] else { unreachable!() };
-    first[36..68].swap_with_slice(&mut second[36..68]);
-    assert!(!screen_bytes(exchanged));
-}

@@ -2,6 +2,8 @@
 //!
 //! Each epoch gets the challenge that a node runs before it prunes, with the archive in place of raw bodies.
 
+mod certificates;
+
 use std::future::poll_fn;
 use std::io;
 use std::ops::Range;
@@ -53,6 +55,11 @@ pub enum ArchiveVerdict {
         /// Why no seed answered, if none did.
         seed_error: Option<String>,
     },
+    /// Every sealed epoch is saved, but not every certificate in them.
+    UnsavedCertificate {
+        /// The first block whose certificate is not saved.
+        height: u64,
+    },
 }
 
 /// Why a check has no verdict.
@@ -100,6 +107,11 @@ pub fn check_archive(
         }
         report_saved(&epoch);
         (epoch_count, next_height) = (epoch.index + 1, epoch.last_height + 1);
+    }
+    if let Some(height) =
+        runtime.block_on(challenger.find_unsaved_certificate(&store, next_height, stall_timeout))
+    {
+        return Ok(ArchiveVerdict::UnsavedCertificate { height });
     }
     Ok(ArchiveVerdict::Saved {
         epoch_count,

@@ -243,6 +243,9 @@ impl Driver {
             Command::GetManifestProgress(from_epoch, reply) => {
                 _ = reply.send(ManifestProgress::new(&self.node.store, from_epoch))
             }
+            Command::ReadProofPrefix(height, reply) => {
+                self.node.executor.read_proof_prefix(height, move |result| _ = reply.send(result));
+            }
             Command::OpenStream(request, reply) => _ = reply.send(self.open_stream(request)),
             Command::CloseStream(stream) => self.close_stream(stream, Ok(())),
             Command::Shutdown => return ControlFlow::Break(Ok(())),

@@ -51,6 +51,7 @@ pub(crate) enum Command {
     LoadBodyInfo(u64, oneshot::Sender<Result<BodyInfo, StreamError>>),
     SubmitManifest(ManifestSubmission, oneshot::Sender<Result<bool, SubmitManifestError>>),
     GetManifestProgress(u64, oneshot::Sender<ManifestProgress>),
+    ReadProofPrefix(u64, oneshot::Sender<Result<Vec<u8>, LocalError>>),
     OpenStream(StreamRequest, oneshot::Sender<Result<BlockStream, StreamError>>),
     CloseStream(StreamId),
     Shutdown,
@@ -119,6 +120,12 @@ impl NodeHandle {
     /// Returns which epochs have manifests, and where a validator that starts at `from_epoch` continues.
     pub async fn get_manifest_progress(&self, from_epoch: u64) -> Result<ManifestProgress, NodeStopped> {
         self.call_driver(|reply| Command::GetManifestProgress(from_epoch, reply)).await
+    }
+
+    /// Returns the bytes that, followed by the record of `height`, pass [`cistern_ledger::verify_proof`].
+    pub async fn read_proof_prefix(&self, height: u64) -> Result<Vec<u8>, LocalError> {
+        let result = self.call_driver(|reply| Command::ReadProofPrefix(height, reply)).await;
+        result.map_err(|stopped| LocalError(stopped.to_string()))?
     }
 
     /// Opens a block stream from `from_height` through `until_height`. Unless `should_follow` is set, it also

@@ -71,6 +71,7 @@ impl Announcer {
             manifest_epochs: limit_ranges(&inventory.manifest_epochs),
             repair_epochs: merge_excess_ranges(&inventory.repair_epochs),
             is_established: 2 * self.initial_slice_count >= context.local.get_epoch_count().max(1),
+            certificate_weight: context.local.certificates.total_weight,
             ..Announcement::default()
         };
         if next == self.current {
@@ -89,6 +90,14 @@ impl Announcer {
         }
         self.current = next;
         self.schedule_round(context.get_time());
+    }
+
+    /// Takes a change of the certificates alone. It waits for a tick, so that a new header's certificate is announced
+    /// with that header.
+    pub(crate) fn refresh_certificates(&mut self, context: &Context) {
+        if self.current.certificate_weight != context.local.certificates.total_weight {
+            self.refresh(context);
+        }
     }
 
     pub(crate) fn handle_joined(&mut self, context: &mut Context, connection: ConnectionId) {
@@ -168,6 +177,7 @@ impl Announcer {
     fn has_blocks_for(&self, peer: &Peer) -> bool {
         let last_heights = self.current.raw_heights.last();
         self.current.tip.is_some_and(|tip| tip.height >= peer.get_next_height())
+            || self.current.certificate_weight > peer.announcement.certificate_weight
             || last_heights
                 .is_some_and(|heights| peer.announcement.raw_heights.gaps(heights).next().is_some())
     }

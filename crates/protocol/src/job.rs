@@ -12,6 +12,7 @@ use std::ops::Range;
 use cistern_code::{Buffer, DecodeEvent, DropletId, EpochSummary, Offer, SliceId, SolveResult, SymbolIndex};
 use rangemap::RangeSet;
 
+use crate::certificates::{CertificateJob, CertificateOutcome};
 use crate::durability::SavedProof;
 use crate::ids::{ConnectionId, RequestId, StreamId};
 use crate::manifests::{ManifestJob, ManifestOutcome};
@@ -122,6 +123,8 @@ pub enum Job {
         /// The data requested.
         request: Request,
     },
+    /// Work on certificates. Most of these give [`Outcome::Certificate`].
+    Certificate(CertificateJob),
     /// Work on a manifest or a slice copy. Gives [`Outcome::Manifest`].
     Manifest(ManifestJob),
     /// Replace the stored address book. It has no outcome.
@@ -197,6 +200,8 @@ pub enum Outcome {
     DecodedBodiesStored { epoch: u64, result: Result<(), LocalError> },
     /// Answers [`Job::Prune`].
     Pruned { epoch: u64, result: Result<(), LocalError> },
+    /// Answers [`Job::Certificate`].
+    Certificate(CertificateOutcome),
     /// Answers [`Job::Manifest`].
     Manifest(ManifestOutcome),
     /// Answers [`Job::Serve`].

@@ -4,6 +4,7 @@ mod admission;
 mod announce;
 mod availability;
 mod bodies;
+mod certificates;
 mod config;
 mod context;
 mod demand;
@@ -31,6 +32,9 @@ mod streams;
 mod transfer;
 pub mod wire;
 
+pub use certificates::{
+    CertificateJob, CertificateOutcome, CertificateStatus, IntervalClaim, IntervalReport, ShardSet,
+};
 pub use config::{Config, StoredState};
 pub use demand::PeerPolicy;
 pub use durability::{

@@ -5,6 +5,7 @@ use std::ops::Range;
 use cistern_code::EpochSummary;
 use rangemap::RangeSet;
 
+use crate::certificates::LocalCertificates;
 use crate::job::Inventory;
 use crate::message::Tip;
 
@@ -21,6 +22,7 @@ pub(crate) struct LocalChain {
     raw_epochs: RangeSet<u64>,
     /// The heights whose epochs the node fetches for its store.
     pub(crate) sync_heights: Range<u64>,
+    pub(crate) certificates: LocalCertificates,
 }
 
 impl LocalChain {
@@ -38,6 +40,7 @@ impl LocalChain {
             complete_raw_epochs: RangeSet::new(),
             raw_epochs: RangeSet::new(),
             sync_heights,
+            certificates: LocalCertificates::default(),
         };
         chain.set_tip(tip, epochs);
         chain

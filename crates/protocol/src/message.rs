@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use cistern_code::certificates::HeightMask;
 use cistern_code::{Buffer, DropletId, SliceId};
 use cistern_ledger::BlockId;
 use rangemap::RangeSet;
@@ -22,6 +23,18 @@ pub const MAX_BODIES_PER_REQUEST: u64 = 1024;
 
 /// The largest total length of the bodies in a request that names more than one.
 pub const MAX_BODY_BATCH_BYTES: u64 = 256 << 10;
+
+/// The largest number of intervals that a [`Request::CertificateIndex`] may name.
+pub const MAX_INTERVALS_PER_INDEX: u64 = 1 << 18;
+
+/// The largest number of intervals that a [`Request::CertificateShards`] may name.
+pub const MAX_INTERVALS_PER_SURVEY: u64 = 16;
+
+/// The payload limit of a response to [`Request::CertificateIndex`] or [`Request::Certificates`].
+pub const MAX_CERTIFICATE_PAYLOAD_BYTES: u64 = 4 << 20;
+
+/// The payload limit of a response to [`Request::CertificateShards`], of which a node holds hundreds at a time.
+pub const MAX_SHARD_PAYLOAD_BYTES: u64 = 256 << 10;
 
 /// The largest number of ranges in each set of an [`Announcement`].
 pub const MAX_ANNOUNCED_RANGES: usize = 256;
@@ -138,6 +151,25 @@ pub enum Request {
         /// The epoch's index.
         epoch: u64,
     },
+    /// An encoded [`IntervalClaim`](crate::IntervalClaim) for each interval, up to the server's tip.
+    CertificateIndex {
+        /// At most [`MAX_INTERVALS_PER_INDEX`] intervals.
+        intervals: Range<u64>,
+    },
+    /// The encoded (height, certificate) pairs that the server holds raw and that fit the payload limit.
+    Certificates {
+        /// The interval of the heights.
+        interval: u64,
+        /// The heights requested.
+        heights: HeightMask,
+    },
+    /// The server's raw heights and shards of the first interval, and of further ones while the response is small.
+    CertificateShards {
+        /// At most [`MAX_INTERVALS_PER_SURVEY`] intervals.
+        intervals: Range<u64>,
+        /// Asks also for each interval's first raw certificate from this offset on.
+        sample_offset: Option<u8>,
+    },
 }
 
 /// Why a request gets no data. No refusal is a lie.
@@ -179,6 +211,8 @@ pub struct Announcement {
     pub repair_epochs: RangeSet<u64>,
     /// Whether the sender started with its slice of at least half of the epochs, and so asks for a larger share.
     pub is_established: bool,
+    /// The sum of `IntervalSummary::compute_weight` over the sender's intervals.
+    pub certificate_weight: u64,
 }
 
 /// The newest header of a chain.

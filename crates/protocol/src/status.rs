@@ -3,6 +3,7 @@
 use cistern_code::SliceId;
 use serde::{Deserialize, Serialize};
 
+use crate::certificates::CertificateStatus;
 use crate::durability::coverage::CoverageStatus;
 use crate::peering::PeeringStatus;
 
@@ -67,6 +68,9 @@ pub struct Status {
     pub unverified_output_bytes: u64,
     /// The latest fault of this host, while it lasts.
     pub local_error: Option<String>,
+    /// Optional certificates.
+    #[serde(flatten)]
+    pub certificates: CertificateStatus,
     /// Audit and repair.
     #[serde(flatten)]
     pub coverage: CoverageStatus,

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use crate::availability::{FetchState, UnavailableWatch};
+use crate::certificates::Certificates;
 use crate::context::Context;
 use crate::event::Action;
 use crate::ids::StreamId;
@@ -130,6 +131,11 @@ impl Streams {
                 .is_some_and(|heights| heights.is_empty() && epoch >= local.find_epoch(heights.start))
     }
 
+    /// The heights that each stream still needs.
+    pub(crate) fn iter_heights(&self) -> impl Iterator<Item = Range<u64>> {
+        self.0.values().map(|stream| stream.heights.clone())
+    }
+
     pub(crate) fn get_unavailable_output_height(&self) -> Option<u64> {
         self.0.get(&StreamId::OUTPUT)?.watch.get_unavailable_height()
     }
@@ -195,7 +201,13 @@ impl Streams {
     }
 
     /// Starts a delivery for each idle stream whose next blocks are at hand.
-    pub(crate) fn deliver_blocks(&mut self, context: &mut Context, rebuild: &Rebuild, reads: &Reads) {
+    pub(crate) fn deliver_blocks(
+        &mut self,
+        context: &mut Context,
+        rebuild: &Rebuild,
+        reads: &Reads,
+        certificates: &mut Certificates,
+    ) {
         for (&id, stream) in &mut self.0 {
             if stream.delivery.is_some() || context.get_time() < stream.retry_at {
                 continue;
@@ -215,6 +227,7 @@ impl Streams {
             } else {
                 continue;
             };
+            let Some(heights) = certificates.limit_delivery(context, heights) else { continue };
             stream.delivery = Some((context.get_time(), origin));
             context.actions.run_job(Job::Deliver { stream: id, heights, origin });
         }

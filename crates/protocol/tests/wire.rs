@@ -71,7 +71,7 @@ fn create_vectors() -> Vec<(Control, &'static str)> {
     vec![
         (Control::Peering(PeeringMessage::Hello(Box::new(hello))), HELLO_BODY),
         (Control::Peering(PeeringMessage::Goodbye("x".into())), "00 01 0178"),
-        (Control::Announce(Box::new(announcement)), "01 01 00 05 02 0002 0409 00 00 00 00 00"),
+        (Control::Announce(Box::new(announcement)), "01 01 00 05 02 0002 0409 00 00 00 00 00 00"),
         (create_request(Request::Headers { heights: 0..256 }), "02 07 00 00 8002"),
         (create_request(Request::Bodies { heights: 1..2 }), "02 07 01 01 02"),
         (create_request(Request::Droplet { epoch: 2, droplet }), "02 07 02 02 ac02 0b"),
@@ -82,6 +82,15 @@ fn create_vectors() -> Vec<(Control, &'static str)> {
         (create_request(Request::RepairList { epoch: 2 }), "02 07 06 02"),
         (create_request(Request::Manifest { epoch: 2 }), "02 07 04 02"),
         (create_request(Request::DropletHashes { epoch: 2, slice: 300 }), "02 07 05 02 ac02"),
+        (create_request(Request::CertificateIndex { intervals: 1..2 }), "02 07 07 01 02"),
+        (
+            create_request(Request::Certificates { interval: 1, heights: [257, 511].into_iter().collect() }),
+            "02 07 08 01 0200000000000000000000000000000000000000000000000000000000000080",
+        ),
+        (
+            create_request(Request::CertificateShards { intervals: 1..2, sample_offset: Some(9) }),
+            "02 07 09 01 02 0109",
+        ),
         (Control::Cancel { id: ID }, "03 07"),
         (Control::Refuse { id: ID, refusal: Refusal::Unavailable }, "04 07 01"),
         (Control::Refuse { id: ID, refusal: Refusal::Cancelled }, "04 07 02"),
@@ -128,6 +137,7 @@ fn create_hash_vectors() -> Vec<(Control, String)> {
         is_subscribed: true,
         manifest_epochs: Some(3..4).into_iter().collect(),
         repair_epochs: Some(5..6).into_iter().collect(),
+        certificate_weight: 300,
         ..Announcement::default()
     };
     let hash = "aa".repeat(32);
@@ -135,7 +145,7 @@ fn create_hash_vectors() -> Vec<(Control, String)> {
         (Control::Signature(Box::new(signature)), format!("05 02 09 {hash} 03 01bb")),
         (
             Control::Announce(Box::new(announcement)),
-            format!("01 00 01 09 {hash} ac02 00 00 010102 01 010304 010506 00"),
+            format!("01 00 01 09 {hash} ac02 00 00 010102 01 010304 010506 00 ac02"),
         ),
     ]
 }

@@ -136,6 +136,9 @@ impl Store {
             .then(|| chain.encode_bodies(heights))
             .filter(|payload| heights.end - heights.start == 1 || payload.byte_count <= MAX_BODY_BATCH_BYTES),
             &Request::Droplet { epoch, droplet } => Some(find_epoch(epoch, droplet)?.encode_droplet(droplet)),
+            Request::CertificateIndex { .. }
+            | Request::Certificates { .. }
+            | Request::CertificateShards { .. } => None,
             &Request::Manifest { epoch } => {
                 self.inventory.manifest_epochs.contains(&epoch).then(|| encode_manifest(chain, epoch))
             }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use cistern_code::{DropletId, SliceId};
-use cistern_ledger::BlockId;
+use cistern_ledger::{BlockId, ChainError};
 
 use crate::format::FormatError;
 use crate::read_faults::is_media_error;
@@ -90,6 +90,8 @@ pub enum StoreError {
     HeaderConflict { height: u64, stored: BlockId, offered: BlockId },
     #[error("the body for height {height} is that of block {offered}, but block {stored} is stored")]
     MismatchedBody { height: u64, stored: BlockId, offered: BlockId },
+    #[error("{cause}")]
+    InvalidCertificate { height: u64, cause: ChainError },
     #[error("no header is stored for height {height}; the next height is {next_height}")]
     UnknownHeight { height: u64, next_height: u64 },
     #[error("epoch {epoch} is not sealed; the stored headers seal {epoch_count} epochs")]

@@ -8,6 +8,8 @@
 //! headers/<pack>.pack        closed header segments                          frame log
 //! headers/epochs             epoch summaries                                 frame log
 //! headers/tip                the open header segment                         record
+//! headers/<n>.certificates   the optional certificates of interval n         record
+//! headers/certificate-summaries   a cache of what those files hold           record
 //! raw/<epoch>.log            raw bodies                                      frame log
 //! raw/<epoch>.complete       the log holds the whole epoch durably           empty
 //! slices/<epoch>.slice       droplets                                        slice file
@@ -39,10 +41,12 @@ pub(crate) enum FileKind {
     Manifest = 10,
     ManifestDraft = 11,
     Repair = 12,
+    Certificates = 13,
+    CertificateSummaries = 14,
 }
 
 impl FileKind {
-    pub const ALL: [Self; 13] = [
+    pub const ALL: [Self; 15] = [
         Self::Format,
         Self::Identity,
         Self::State,
@@ -56,6 +60,8 @@ impl FileKind {
         Self::Manifest,
         Self::ManifestDraft,
         Self::Repair,
+        Self::Certificates,
+        Self::CertificateSummaries,
     ];
 
     /// Returns the subdirectory, and the file name or, after a dot, the extension of numbered files.
@@ -74,6 +80,8 @@ impl FileKind {
             Self::Manifest => ("slices", ".manifest"),
             Self::ManifestDraft => ("slices", ".draft"),
             Self::Repair => ("slices", ".repair"),
+            Self::Certificates => ("headers", ".certificates"),
+            Self::CertificateSummaries => ("headers", "certificate-summaries"),
         }
     }
 

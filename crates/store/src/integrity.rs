@@ -1,7 +1,7 @@
 //! A full check of a store's contents.
 
 use cistern_code::BufferPool;
-use cistern_ledger::{ChainCursor, Header, verify_batch};
+use cistern_ledger::{CHECKPOINT_INTERVAL, ChainCursor, Header, verify_batch};
 use rangemap::RangeSet;
 
 use crate::error::{Damage, LostData, Result, catch_damage};
@@ -29,8 +29,9 @@ impl IntegrityReport {
         let result = catch_damage(result)?;
         // Every segment of a hole reports the whole hole.
         let is_repeat = |damage: &Damage| {
-            matches!(damage.lost, LostData::Headers(_))
-                && self.damage.iter().any(|other| other.lost == damage.lost)
+            self.damage.contains(damage)
+                || matches!(damage.lost, LostData::Headers(_))
+                    && self.damage.iter().any(|other| other.lost == damage.lost)
         };
         if let Err(damage) = &result
             && !is_repeat(damage)
@@ -43,7 +44,7 @@ impl IntegrityReport {
 
 impl Store {
     /// Reads everything: verifies the header chain with its certificates, each raw body against its header,
-    /// and each droplet against its checksums. A writable store drops what fails a checksum, like any read.
+    /// and droplets and optional certificates against their checksums. A writable store drops what fails a checksum.
     pub fn check_integrity(&self) -> Result<IntegrityReport> {
         let mut report = IntegrityReport { damage: self.get_startup_damage().to_vec(), ..Default::default() };
         let pool = BufferPool::new();
@@ -57,6 +58,9 @@ impl Store {
                 report.body_count +=
                     u64::from(report.collect_damage(self.verify_body(header, &pool))? == Some(true));
             }
+        }
+        for interval in 0..self.get_next_height().div_ceil(CHECKPOINT_INTERVAL) {
+            report.collect_damage(self.read_interval(interval))?;
         }
         for epoch in self.get_slice_epochs().into_iter().flatten() {
             report.slice_count += u64::from(report.collect_damage(self.scrub_slice(epoch))? == Some(true));

@@ -3,6 +3,7 @@
 //! [`Store`] is the entry point. Each on-disk format is drawn in the module that implements it, and
 //! `docs/storage.md` gives the overview.
 
+mod certificates;
 mod directory;
 mod error;
 mod file;
@@ -23,6 +24,7 @@ mod slice_file;
 mod slices;
 mod store;
 
+pub use certificates::IntervalRecord;
 pub use error::{Damage, LostData, StoreError};
 pub use integrity::IntegrityReport;
 pub use options::{AccessMode, StoreOptions};

@@ -10,6 +10,7 @@ pub(crate) mod sign;
 pub(crate) mod status;
 pub(crate) mod verify;
 mod verify_archive;
+pub(crate) mod verify_proof;
 
 use std::io::{self, Write};
 

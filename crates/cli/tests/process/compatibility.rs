@@ -113,3 +113,29 @@ fn data_directory_of_every_release_opens_whole() {
     assert!(!paths.is_empty());
     paths.iter().for_each(|path| check_fixture(path));
 }
+
+#[test]
+fn directory_without_certificates_regains_them_from_an_import_or_from_a_peer() {
+    let workspace = create_workspace();
+    for name in ["imported", "follower"] {
+        copy_entries(&Path::new(FIXTURES_PATH).join("0.1.0"), &["data"], &workspace.get_path(name));
+        // It has an address that belongs to no node of this test.
+        std::fs::remove_file(workspace.get_path(name).join("blobs/address-book")).unwrap();
+    }
+    // The last block of the fixture has the time of its creation.
+    workspace.write_file("chain.blocks", workspace.chain.encode_records(0..BLOCK_COUNT - 1));
+    let read_certificates = |name| {
+        let store = Store::open_read_only(workspace.get_path(name), workspace.chain.get_genesis()).unwrap();
+        store.read_certificates(0..256).unwrap()
+    };
+    assert_eq!(read_certificates("imported").len(), 1);
+    run_command(&workspace, "import --data-dir imported chain.blocks");
+    assert_eq!(read_certificates("imported").len(), 26);
+
+    let seed = RunningNode::start(workspace.create_node_command("node --data-dir imported"));
+    std::fs::remove_file(workspace.get_path("follower/identity.key")).unwrap();
+    let arguments = format!("node --data-dir follower --peer {}", seed.listen_address);
+    let follower = RunningNode::start(workspace.create_node_command(&arguments));
+    follower.wait_for_status(|status| status["raw_certificate_count"] == 26);
+    assert_eq!(read_certificates("follower"), read_certificates("imported"));
+}

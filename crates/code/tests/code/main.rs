@@ -2,6 +2,7 @@
 
 mod adversary;
 mod buffer;
+mod certificates;
 mod decoder;
 mod encoder;
 mod fixture;

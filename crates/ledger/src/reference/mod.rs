@@ -156,14 +156,6 @@ impl Ledger for ReferenceLedger {
         self.validators.verify_certificate(header.id, certificate)
     }
 
-    fn screen_certificates(
-        &self,
-        _validators: &ValidatorState,
-        certificates: &[(&Header, &Certificate)],
-    ) -> bool {
-        self.validators.screen_certificates(certificates)
-    }
-
     fn verify_body(&self, header: &Header, body: &[u8]) -> Result<(), BodyError> {
         BodyError::check_length(header.height, body.len(), header.body_length)?;
         check_body_hash(header, blake3::hash(body).into())

@@ -101,6 +101,7 @@ fn create_router(node: NodeHandle, max_request_bytes: u64) -> Router {
         .route("/v1/ready", get(status::get_readiness))
         .route("/v1/blocks", get(read::stream_blocks).post(submit::submit_blocks))
         .route("/v1/blocks/{height}", get(read::get_block))
+        .route("/v1/blocks/{height}/proof", get(read::get_proof))
         .route("/v1/manifests", get(manifests::get_progress).post(manifests::submit_manifest))
         .fallback(async |uri: Uri| {
             ApiError::new(

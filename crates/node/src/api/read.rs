@@ -1,4 +1,4 @@
-//! `GET /v1/blocks/{height}` and `GET /v1/blocks`.
+//! `GET /v1/blocks/{height}`, its proof, and `GET /v1/blocks`.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -87,6 +87,15 @@ impl LoadedRecord {
             budget,
             _reservation: reservation,
         })
+    }
+
+    fn into_response(self, connection: Connection) -> impl IntoResponse {
+        let byte_count = self.count_bytes();
+        (
+            OCTET_STREAM,
+            [(CONTENT_LENGTH, byte_count)],
+            spawn_body(|sender| self.send_bytes(sender, connection)),
+        )
     }
 
     fn count_bytes(&self) -> usize {
@@ -183,10 +192,22 @@ pub(super) async fn get_block(
 ) -> Result<impl IntoResponse, ApiError> {
     let Path(height) = height?;
     let _guard = connection.create_reader_guard()?;
-    let record = LoadedRecord::load(node, limits, height).await?;
-    let byte_count = record.count_bytes();
-    let body = spawn_body(|sender| record.send_bytes(sender, connection));
-    Ok((OCTET_STREAM, [(CONTENT_LENGTH, byte_count)], body))
+    Ok(LoadedRecord::load(node, limits, height).await?.into_response(connection))
+}
+
+pub(super) async fn get_proof(
+    State(node): State<NodeHandle>,
+    Extension(limits): Extension<Arc<Limits>>,
+    Extension(connection): Extension<Connection>,
+    height: Result<Path<u64>, PathRejection>,
+) -> Result<impl IntoResponse, ApiError> {
+    let _guard = connection.create_reader_guard()?;
+    let mut record = LoadedRecord::load(node, limits, height?.0).await?;
+    let prefix = record.node.read_proof_prefix(record.height).await;
+    record
+        .pieces
+        .insert(0, prefix.map_err(|error| ApiError::new(StatusCode::SERVICE_UNAVAILABLE, error))?.into());
+    Ok(record.into_response(connection))
 }
 
 pub(super) async fn stream_blocks(

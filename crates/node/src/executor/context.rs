@@ -1,11 +1,12 @@
 //! The state that all workers share, and the reports that keep the protocol's view of the store current.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
 use cistern_code::{Buffer, BufferPool, DropletId, EpochLayout, LayoutError, MissingSymbolsError};
-use cistern_ledger::{ChainCursor, Genesis};
-use cistern_protocol::{Inventory, LocalError, Outcome, StoredState, Tip};
+use cistern_ledger::{Certificate, ChainCursor, Genesis};
+use cistern_protocol::{CertificateOutcome, Inventory, LocalError, Outcome, StoredState, Tip};
 use cistern_store::{Store, StoreError};
 use parking_lot::Mutex;
 
@@ -53,6 +54,8 @@ pub(super) struct Context {
     pub(super) pending_headers: PendingHeaders,
     pub(super) pool: BufferPool,
     pub(super) options: ExecutorOptions,
+    /// Certificates that were decoded from shards, by interval and height. The protocol decides which stay.
+    pub(super) recovered_certificates: Mutex<BTreeMap<u64, BTreeMap<u64, Certificate>>>,
     report: Box<dyn Fn(Report) + Send + Sync>,
     /// Locked from taking a snapshot until it is reported, so that snapshots arrive in order.
     published: Mutex<Published>,
@@ -72,7 +75,16 @@ impl Context {
             epoch_count: store.get_epoch_count(),
             inventory: get_inventory(&store),
         });
-        Self { genesis, store, pending_headers: PendingHeaders::default(), pool, options, report, published }
+        Self {
+            genesis,
+            store,
+            pending_headers: PendingHeaders::default(),
+            pool,
+            options,
+            recovered_certificates: Mutex::default(),
+            report,
+            published,
+        }
     }
 
     pub(super) fn send_report(&self, report: Report) {
@@ -129,6 +141,10 @@ impl Context {
     /// that the fetch continues, but with a timestamp that cannot make the node ready.
     pub(super) fn publish_changes(&self) {
         let mut published = self.published.lock();
+        let summaries = self.store.take_changed_intervals();
+        if !summaries.is_empty() {
+            self.report_outcome(Outcome::Certificate(CertificateOutcome::Changed(summaries)));
+        }
         let mut next_height = self.get_intact_next_height();
         if let Some(cursor) = self.pending_headers.get_end_cursor(next_height) {
             next_height = cursor.next_height;

@@ -158,7 +158,7 @@ impl Stream {
         while *next_height < end_height {
             let heights = *next_height..end_height.min(*next_height + HEADERS_PER_READ);
             let headers = context.store.read_headers(heights.clone()).map_err(HostError::from)?;
-            let certificates = context.store.read_certificates(heights.clone()).map_err(HostError::from)?;
+            let certificates = context.read_certificates(heights.clone()).map_err(HostError::from)?;
             let mut certificates = certificates.into_iter().peekable();
             let (mut batch, mut batch_bytes) = (Vec::new(), 0);
             for header in &headers {

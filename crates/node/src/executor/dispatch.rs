@@ -110,6 +110,7 @@ impl Executor {
                     }),
                 }
             }
+            Job::Certificate(job) => self.run_certificate_job(job),
             Job::Manifest(job) => self.run_manifest_job(job),
             Job::SaveAddressBook(bytes) => self.context.spawn_task(&self.state_worker, move |context| {
                 context.finish_background_task(

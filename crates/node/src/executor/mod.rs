@@ -3,6 +3,7 @@
 //! | Worker | Threads | Work |
 //! | --- | --- | --- |
 //! | `chain` | 1 | headers, raw bodies and submitted blocks, in order |
+//! | `certificate` | up to 4 | signature checks, shards and proofs |
 //! | `decode` | 2 to 4 | the decoders; an epoch stays on one thread |
 //! | `read` | 1 | the symbol cache of historic reads, in order |
 //! | `slice` | up to 4 | slice writes and copies, prunes and other passes over a raw epoch |
@@ -13,6 +14,7 @@
 //!
 //! A thread starts with its first task. `journal/executor-threads.md` has the measurements.
 
+pub(crate) mod certificates;
 mod chain;
 mod context;
 mod copies;
@@ -83,6 +85,7 @@ pub struct ExecutorOptions {
 /// The worker threads of one node. Only [`start`](Self::start) and [`shutdown`](Self::shutdown) block.
 pub struct Executor {
     context: Arc<Context>,
+    certificate_worker: Worker,
     chain_worker: Worker,
     decode_workers: DecodeWorkers,
     read_worker: Worker,
@@ -116,6 +119,7 @@ impl Executor {
         });
         Self {
             context,
+            certificate_worker: Worker::new("certificate", MAX_DISK_THREAD_COUNT),
             chain_worker: Worker::new("chain", 1),
             decode_workers: DecodeWorkers::new(),
             read_worker: Worker::new("read", 1),
@@ -186,6 +190,7 @@ impl Executor {
         self.read_worker.join();
         streams.into_values().for_each(|stream| stream.finish(&self.context));
         for worker in [
+            &self.certificate_worker,
             &self.chain_worker,
             &self.slice_worker,
             &self.state_worker,

@@ -9,6 +9,7 @@ use cistern_protocol::{
 };
 use cistern_store::StoreError;
 
+use super::certificates::{encode_certificates, encode_index, encode_shards};
 use super::context::Context;
 
 /// How long a client waits after a local fault of this node, such as `EMFILE`.
@@ -62,6 +63,13 @@ fn read_response(context: &Context, request: Request) -> ReadResult {
         }
         Request::Headers { .. } | Request::Bodies { .. } => Ok(None),
         Request::Droplet { epoch, droplet } => context.store.read_droplet(epoch, droplet, &context.pool),
+        Request::CertificateIndex { intervals } => Ok(Some(encode_index(&context.store, intervals))),
+        Request::Certificates { interval, heights } => {
+            encode_certificates(&context.store, interval, heights).map(Some)
+        }
+        Request::CertificateShards { intervals, sample_offset } => {
+            encode_shards(&context.store, intervals, sample_offset).map(Some)
+        }
         Request::Manifest { epoch } => {
             Ok(context.store.read_manifest(epoch)?.map(|manifest| manifest.encode().into()))
         }

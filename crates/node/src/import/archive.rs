@@ -1,22 +1,27 @@
 //! Reads block streams as runs of certified blocks, each within one epoch.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use cistern_code::{Buffer, BufferPool, DropletId, EpochLayout, EpochSummary, LayoutError, VerifiedDroplet};
 use cistern_ledger::{
-    BlockId, CHECKPOINT_INTERVAL, ChainError, ChainVerifier, Genesis, Header, RecordPrefix, VerifiedBody,
+    BlockId, CHECKPOINT_INTERVAL, Certificate, ChainError, ChainVerifier, Genesis, Header, RecordPrefix,
+    VerifiedBody,
 };
 use cistern_store::{Store, StoreError};
 use rangemap::RangeSet;
+use rayon::prelude::*;
 
 use super::group::RecordGroup;
 use super::input::{BodyReader, InputScanner, RecordLocation};
 use super::{ImportError, ImportInput, RecordFault, Spool};
 use crate::executor::slices::encode_bodies;
 use crate::fork::Fork;
+
+/// Each thread that verifies certificates of stored headers reads their whole segment.
+const MIN_CHUNK_CERTIFICATES: usize = 16;
 
 /// A block whose header is in the store.
 #[derive(Debug)]
@@ -107,6 +112,8 @@ pub struct ArchiveReader<'a> {
     accepted_heights: RangeSet<u64>,
     /// Consecutive headers from the store, to compare repeated records with.
     stored_headers: Vec<Header>,
+    /// The unverified certificates of the current group whose headers were stored before, and their records.
+    repeated_certificates: (Vec<(u64, Certificate)>, BTreeMap<u64, RecordLocation>),
     /// Set when reading has ended, with the error that is still to be yielded.
     end: Option<Option<ImportError>>,
 }
@@ -125,6 +132,7 @@ impl<'a> ArchiveReader<'a> {
             certified: VecDeque::new(),
             accepted_heights: RangeSet::new(),
             stored_headers: Vec::new(),
+            repeated_certificates: Default::default(),
             end: None,
         }
     }
@@ -154,7 +162,7 @@ impl<'a> ArchiveReader<'a> {
                 break Ok(());
             }
         };
-        if let Some(verifier) = group.verify_headers(ledger, &self.verifier) {
+        if let Some((verifier, certificates)) = group.verify_headers(ledger, &self.verifier) {
             self.verifier = verifier;
             let blocks = group
                 .records
@@ -162,18 +170,34 @@ impl<'a> ArchiveReader<'a> {
                 .map(|(prefix, location)| LocatedBlock { header: prefix.header, location });
             self.uncertified.extend(blocks);
             self.store_certified_headers()?;
+            self.store.write_certificates(&certificates)?;
         } else {
             let batch = group.build_certified_batch();
             let result = group
                 .records
                 .into_iter()
                 .try_for_each(|(prefix, location)| self.add_record(prefix, location));
+            self.store_repeated_certificates()?;
             result.map_err(|error| match batch.and_then(|batch| Fork::find(ledger, self.store, &batch)) {
                 Some(fork) if fork.is_certified => ImportError::Fork(fork.into()),
                 _ => error,
             })?;
         }
         scan_result.map(|()| true)
+    }
+
+    fn store_repeated_certificates(&mut self) -> Result<(), ImportError> {
+        let (certificates, locations) = std::mem::take(&mut self.repeated_certificates);
+        let chunk_length =
+            certificates.len().div_ceil(rayon::current_num_threads()).max(MIN_CHUNK_CERTIFICATES);
+        let store = self.store;
+        let chunks = certificates.par_chunks(chunk_length).map(|chunk| store.verify_certificates(chunk));
+        match chunks.collect::<Result<Vec<_>, _>>() {
+            Err(StoreError::InvalidCertificate { height, cause }) => {
+                Err(locations[&height].describe_fault(height, cause))
+            }
+            result => Ok(store.write_certificates(&result?.concat()).map(drop)?),
+        }
     }
 
     fn add_record(&mut self, prefix: RecordPrefix, location: RecordLocation) -> Result<(), ImportError> {
@@ -186,6 +210,9 @@ impl<'a> ArchiveReader<'a> {
                 return Err(location
                     .describe_fault(height, RecordFault::Mismatch { found_id: header.id, expected_id }));
             }
+            let entry = certificate
+                .map(|certificate| ((height, certificate), (height, location.clone_without_body())));
+            self.repeated_certificates.extend(entry);
             self.accept_block(LocatedBlock { header, location });
             return Ok(());
         }

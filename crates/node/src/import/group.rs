@@ -1,17 +1,14 @@
-//! Verifies the headers of consecutive records together. See `journal/import.md`.
-//!
-//! The last certificate of a group proves all of it, and is the only one that the store needs. The others are
-//! checked only so that a damaged input is reported, and for that a batch on all cores suffices.
+//! Verifies the headers of consecutive records together, with their certificates on all cores.
 
-use cistern_ledger::{CHECKPOINT_INTERVAL, ChainVerifier, HeaderBatch, Ledger, RecordPrefix};
+use cistern_ledger::{
+    CHECKPOINT_INTERVAL, ChainVerifier, HeaderBatch, Ledger, RecordPrefix, VerifiedCertificate,
+};
 use rayon::prelude::*;
 
 use super::input::RecordLocation;
 
 /// A group ends at the next certificate once this much of it waits in the spool.
 const MAX_SPOOLED_BYTES: u64 = 64 << 20;
-/// A smaller batch of signatures costs more for each.
-const MIN_BATCH_CERTIFICATES: usize = 8;
 
 /// Consecutive records of one input, all certified by the same validators.
 #[derive(Default)]
@@ -47,26 +44,25 @@ impl RecordGroup {
         self.records.push((prefix, location));
     }
 
-    /// Returns `verifier` after all headers and the last certificate. `None` means that the records must be
-    /// verified one by one: to find a fault or an overlap, or to keep every certificate of an incomplete group.
+    /// Returns `verifier` after all headers and the last certificate, and the other certificates. `None` means
+    /// that the records must be verified one by one: to find a fault, an overlap or the last certificate.
     pub(super) fn verify_headers(
         &self,
         ledger: &dyn Ledger,
         verifier: &ChainVerifier,
-    ) -> Option<ChainVerifier> {
+    ) -> Option<(ChainVerifier, Vec<VerifiedCertificate>)> {
         let ((last, _), others) = self.records.split_last().filter(|_| self.is_complete)?;
         let mut next_verifier = verifier.clone();
         for (prefix, _) in others {
             next_verifier.push_header(ledger, prefix.header.clone(), None).ok()?;
         }
         next_verifier.push_header(ledger, last.header.clone(), last.certificate.clone()).ok()?;
-        let certificates: Vec<_> = others
-            .iter()
-            .filter_map(|(prefix, _)| Some((&prefix.header, prefix.certificate.as_ref()?)))
-            .collect();
-        let batch_length =
-            certificates.len().div_ceil(rayon::current_num_threads()).max(MIN_BATCH_CERTIFICATES);
-        let is_valid = |batch| ledger.screen_certificates(verifier.get_validators(), batch);
-        certificates.par_chunks(batch_length).all(is_valid).then_some(next_verifier)
+        let certificates = others.par_iter().filter_map(|(RecordPrefix { header, certificate, .. }, _)| {
+            Some(
+                VerifiedCertificate::verify(ledger, verifier.get_validators(), header, certificate.clone()?)
+                    .ok(),
+            )
+        });
+        Some((next_verifier, certificates.collect::<Option<_>>()?))
     }
 }

@@ -71,6 +71,10 @@ impl RecordLocation {
         self.spooled_body.is_some()
     }
 
+    pub(super) fn clone_without_body(&self) -> Self {
+        Self { input: self.input.clone(), spooled_body: None, ..*self }
+    }
+
     pub(super) fn describe_fault(&self, height: u64, cause: impl Into<RecordFault>) -> ImportError {
         let (input, cause) = (self.input.get_name(), Box::new(cause.into()));
         ImportError::Record { input, offset: self.offset, height: Some(height), cause }

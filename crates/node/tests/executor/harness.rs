@@ -13,8 +13,8 @@ use cistern_code::{BufferPool, DropletId, EpochSummary};
 use cistern_ledger::Genesis;
 use cistern_node::executor::{Executor, ExecutorOptions, Report, SubmitError};
 use cistern_protocol::{
-    BlockOrigin, ConnectionId, Inventory, Job, JobError, LocalError, Outcome, OutputNeeds, Refusal, Request,
-    RequestId, SliceOffers, StreamId,
+    BlockOrigin, CertificateOutcome, ConnectionId, Inventory, Job, JobError, LocalError, Outcome,
+    OutputNeeds, Refusal, Request, RequestId, SliceOffers, StreamId,
 };
 use cistern_store::file_system::{FileHandle, FileSystem, OpenMode, OsFileSystem};
 use cistern_store::{Store, StoreOptions};
@@ -157,6 +157,7 @@ impl Harness {
                 self.epochs.retain(|epoch| epoch.last_height < self.next_height);
                 self.epochs.extend(sealed);
             }
+            Report::Outcome(Outcome::Certificate(CertificateOutcome::Changed(_))) => {}
             Report::Outcome(outcome) => return Some(outcome),
         }
         None

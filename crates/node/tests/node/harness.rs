@@ -7,9 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use cistern_ledger::reference::ChainBuilder;
-use cistern_ledger::{
-    ChainParameters, CodingParameters, Genesis, Parsed, Record, ValidatorKey, parse_record, write_record,
-};
+use cistern_ledger::{ChainParameters, CodingParameters, Genesis, Record, ValidatorKey, write_record};
 use cistern_node::{BlockStream, Node, NodeConfig, NodeHandle, NodeHooks, NodeStatus, StreamError};
 use futures_util::TryStreamExt;
 use rand::rngs::StdRng;
@@ -105,19 +103,12 @@ impl Network {
         assert_eq!(next_height, Ok(heights.end));
     }
 
-    /// Compares headers and bodies, since a node keeps only some certificates.
-    pub fn assert_records(&self, mut stream: &[u8], heights: Range<u64>) {
-        for height in heights {
-            let Ok(Parsed::Complete(record)) = parse_record(&*self.genesis.ledger, &mut stream) else {
-                panic!("the stream has no record at height {height}");
-            };
-            let expected = &self.records[height as usize];
-            assert!(
-                record.header == expected.header && record.body == expected.body,
-                "height {height} differs"
-            );
-        }
-        assert!(stream.is_empty(), "{} bytes follow the last record", stream.len());
+    #[track_caller]
+    pub fn assert_records(&self, stream: &[u8], heights: Range<u64>) {
+        assert!(
+            stream == self.encode_records(heights.clone()),
+            "the stream is not that of heights {heights:?}"
+        );
     }
 }
 

@@ -13,12 +13,12 @@ use crate::transfer::Peer;
 /// The holders that sent a correct sample of one epoch.
 pub(super) type VerifiedHolders = BTreeMap<PeerKey, Holder>;
 
-pub(super) fn is_dialable(context: &Context, peer: &Peer) -> bool {
+pub(crate) fn is_dialable(context: &Context, peer: &Peer) -> bool {
     peer.info.is_outbound || context.peering.is_dialable(peer.info.key)
 }
 
 /// The holder that `peer` claims to be.
-pub(super) fn describe_claim(context: &Context, peer: &Peer) -> Holder {
+pub(crate) fn describe_claim(context: &Context, peer: &Peer) -> Holder {
     let is_responsive = is_dialable(context, peer) && !peer.is_suspect();
     let response = if is_responsive { Response::Claimed } else { Response::Unresponsive };
     Holder { slice: peer.announcement.slice, ip: peer.info.address.ip(), response }

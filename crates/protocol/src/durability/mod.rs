@@ -13,7 +13,7 @@ mod retention;
 pub use challenge::ChallengeProgress;
 pub(crate) use challenge::Saver;
 pub use evidence::{Holder, Response, SavedProof, SavedRule, Tally, Verdict, count_required_slices};
-pub(crate) use holders::record_rebuild;
+pub(crate) use holders::{describe_claim, is_dialable, record_rebuild};
 pub(crate) use pruning::{Proofs, Pruner};
 pub use retention::MAX_RETAINED_EPOCH_COUNT;
 pub(crate) use retention::Retention;

@@ -1,6 +1,9 @@
 //! The calls of [`Protocol`] that measure how well the network holds history.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
+
+use cistern_code::certificates::HeightMask;
 
 use super::Protocol;
 use crate::demand::PeerNeed;
@@ -34,9 +37,21 @@ impl Protocol {
         self.saver.get_progress(&self.context)
     }
 
+    /// Challenges the holders of the certificates of `heights`, by interval, after that of an archived epoch.
+    pub fn challenge_archived_certificates(&mut self, heights: BTreeMap<u64, HeightMask>) {
+        self.certificates.set_archived_heights(heights);
+        self.is_pass_due = true;
+    }
+
+    /// The first of those heights whose certificate is not known to be saved yet.
+    pub fn find_unsaved_archived_certificate(&self) -> Option<u64> {
+        self.certificates.find_unsaved_archived_height()
+    }
+
     pub(super) fn run_challenge_pass(&mut self, epoch: u64) {
         self.serving.poll(self.context.now, &mut self.context.actions);
         self.saver.poll(&mut self.context);
+        self.certificates.poll(&mut self.context, std::iter::empty(), true);
         self.demand.poll(&mut self.context, PeerNeed::Checking { epoch }, self.rebuild.policy.peers);
         self.context.peering.poll(self.context.now, &mut self.context.actions);
         self.apply_peer_changes();

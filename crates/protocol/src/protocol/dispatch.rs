@@ -158,6 +158,7 @@ impl Protocol {
             (_, Request::Bodies { heights }) => {
                 self.bodies.handle_response(context, id, connection, heights, payload)
             }
+            (Requester::Certificates, _) => self.certificates.handle_response(context, &pending, payload),
             (Requester::Reads, _) => self.reads.handle_response(&pending, Some(payload)),
             (Requester::Manifests, _) => self.manifests.handle_response(context, &pending, payload),
             (_, Request::RepairList { epoch }) => {
@@ -174,6 +175,9 @@ impl Protocol {
         match pending.requester {
             Requester::Headers => self.headers.release_claim(pending.id),
             Requester::Bodies => self.bodies.release_claim(pending.id),
+            Requester::Certificates => {
+                self.certificates.handle_failure(&self.context, pending, is_unavailable)
+            }
             Requester::Reads => self.reads.handle_response(pending, None),
             Requester::Rebuild => {
                 self.rebuild.withdraw_offer(pending);
@@ -194,6 +198,7 @@ impl Protocol {
             match (pending.requester, pending.lateness) {
                 // Headers are small, so a second request costs less than the wait.
                 (Requester::Headers, _) => self.headers.release_claim(pending.id),
+                (Requester::Certificates, _) => self.certificates.handle_lateness(pending),
                 (Requester::Bodies, Lateness::Overdue) => self.bodies.release_claim(pending.id),
                 (Requester::Manifests, Lateness::Overdue) => self.manifests.release_claim(pending),
                 (Requester::Rebuild, Lateness::Overdue) => self.rebuild.handle_overdue(pending),
@@ -268,6 +273,7 @@ impl Protocol {
             Outcome::SymbolSizeLoaded { result, .. } => self.saver.handle_symbol_size(context, result),
             Outcome::SamplesChecked { result, .. } => self.saver.handle_checked(context, result),
             Outcome::Manifest(outcome) => self.manifests.handle_outcome(context, outcome),
+            Outcome::Certificate(outcome) => self.certificates.handle_outcome(context, outcome),
             Outcome::Served { connection, id, result } => {
                 self.serving.handle_served(context.now, connection, id, result, &mut context.actions);
             }

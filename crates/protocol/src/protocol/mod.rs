@@ -14,6 +14,7 @@ pub use self::offers::SliceOffers;
 use crate::announce::Announcer;
 use crate::availability::{FetchState, UnavailableWatch, has_potential_source, is_claimed};
 use crate::bodies::BodyFetcher;
+use crate::certificates::Certificates;
 use crate::config::{Config, StoredState};
 use crate::context::Context;
 use crate::demand::{PeerDemand, PeerNeed};
@@ -51,6 +52,7 @@ pub struct Protocol {
     context: Context,
     announcer: Announcer,
     bodies: BodyFetcher,
+    certificates: Certificates,
     coverage: Coverage,
     demand: PeerDemand,
     headers: HeaderSync,
@@ -107,6 +109,7 @@ impl Protocol {
             coverage: Coverage::new(&mut context),
             context,
             bodies: BodyFetcher::default(),
+            certificates: Certificates::default(),
             demand: PeerDemand::default(),
             headers: HeaderSync::default(),
             manifests: Manifests::default(),
@@ -174,6 +177,7 @@ impl Protocol {
         if is_tick {
             self.last_tick_at = self.context.get_time();
             self.check_deadlines();
+            self.announcer.refresh_certificates(&self.context);
         }
         if let Some(epoch) = self.saver.get_archived_epoch() {
             return self.run_challenge_pass(epoch);
@@ -186,6 +190,7 @@ impl Protocol {
         );
         self.serving.poll(context.now, &mut context.actions);
         self.headers.poll(context, is_tick);
+        self.certificates.poll(context, self.streams.iter_heights(), is_review_due);
         let slice = context.slice;
         self.manifests.poll(context, &mut self.slices, is_review_due);
         if is_review_due {
@@ -215,7 +220,7 @@ impl Protocol {
             self.streams.mark_unreadable(&context.local, epoch);
             self.are_needs_outdated = true;
         }
-        self.streams.deliver_blocks(context, &self.rebuild, &self.reads);
+        self.streams.deliver_blocks(context, &self.rebuild, &self.reads, &mut self.certificates);
         let is_joining = self.manifests.join.owns_slice_id(context);
         self.slices.poll(context, &self.rebuild, is_joining);
         self.pruner.poll(context, &self.rebuild, &self.streams);
@@ -310,6 +315,8 @@ impl Protocol {
         } else if let Some(epoch) =
             self.coverage.get_epoch().or(self.saver.find_unsaved_epoch(context)).or_else(find_partial_epoch)
         {
+            PeerNeed::Checking { epoch }
+        } else if let Some(epoch) = self.certificates.find_surveyed_epoch(context) {
             PeerNeed::Checking { epoch }
         } else if !self.manifests.join.get_deferred_epochs().is_empty() {
             // The join finds its own holders, and a search for a newer tip would replace them.

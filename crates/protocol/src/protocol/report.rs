@@ -78,6 +78,7 @@ impl Protocol {
             verified_bytes: self.context.verified_bytes,
             unverified_output_bytes,
             local_error: self.context.get_local_error(now.monotonic).map(ToString::to_string),
+            certificates: local.certificates.status,
             coverage: self.coverage.get_status(&self.context),
             peering: self.context.peering.get_status(),
         }

@@ -2,7 +2,11 @@
 
 use std::ops::Range;
 
-use crate::message::{MAX_BODIES_PER_REQUEST, MAX_HEADERS_PER_REQUEST, Request};
+use crate::certificates::estimate_response_bytes;
+use crate::message::{
+    MAX_BODIES_PER_REQUEST, MAX_HEADERS_PER_REQUEST, MAX_INTERVALS_PER_INDEX, MAX_INTERVALS_PER_SURVEY,
+    Request,
+};
 
 /// The least that a request is charged, for its job and its read.
 pub(super) const MIN_REQUEST_BYTES: u64 = 1 << 10;
@@ -12,7 +16,7 @@ const ESTIMATED_MANIFEST_BYTES: u64 = 16 << 10;
 /// Classes in the order in which they are served.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Class {
-    /// Headers, bodies, manifests and droplet samples.
+    /// Headers, certificates, bodies, manifests and droplet samples.
     Priority,
     /// Whole droplets.
     Bulk,
@@ -33,6 +37,11 @@ pub(super) fn classify_request(
         Request::Bodies { heights } => {
             count_items(heights, MAX_BODIES_PER_REQUEST).map(|_| (Class::Priority, body_bytes))?
         }
+        Request::CertificateIndex { intervals } => count_items(intervals, MAX_INTERVALS_PER_INDEX)
+            .map(|_| (Class::Priority, estimate_response_bytes(request)))?,
+        Request::CertificateShards { intervals, .. } => count_items(intervals, MAX_INTERVALS_PER_SURVEY)
+            .map(|_| (Class::Priority, estimate_response_bytes(request)))?,
+        Request::Certificates { .. } => (Class::Priority, estimate_response_bytes(request)),
         Request::Droplet { .. } => (Class::Bulk, droplet_bytes),
         Request::Manifest { .. } => (Class::Priority, ESTIMATED_MANIFEST_BYTES),
         Request::DropletHashes { .. } => (Class::Priority, MIN_REQUEST_BYTES),

@@ -9,7 +9,10 @@ use super::link::Link;
 use super::peer::Peers;
 use crate::event::{Action, Actions};
 use crate::ids::{ConnectionId, RequestId};
-use crate::message::{Control, MAX_HEADER_PAYLOAD_BYTES, Refusal, Request};
+use crate::message::{
+    Control, MAX_CERTIFICATE_PAYLOAD_BYTES, MAX_HEADER_PAYLOAD_BYTES, MAX_SHARD_PAYLOAD_BYTES, Refusal,
+    Request,
+};
 
 /// A request lags once both its age and its remaining time exceed this many typical latencies.
 const LAG_FACTOR: f64 = 2.0;
@@ -45,6 +48,7 @@ const OVERTAKEN_FACTOR: f64 = 4.0;
 pub(crate) enum Requester {
     Headers,
     Bodies,
+    Certificates,
     Reads,
     Rebuild,
     Saving,
@@ -220,6 +224,8 @@ impl Requests {
         let max_payload_bytes = match request {
             Request::Headers { .. } => MAX_HEADER_PAYLOAD_BYTES,
             Request::Manifest { .. } => MAX_MANIFEST_BYTES,
+            Request::CertificateIndex { .. } | Request::Certificates { .. } => MAX_CERTIFICATE_PAYLOAD_BYTES,
+            Request::CertificateShards { .. } => MAX_SHARD_PAYLOAD_BYTES,
             _ => byte_count,
         };
         let action = Action::Request { connection, id, request: request.clone(), max_payload_bytes };

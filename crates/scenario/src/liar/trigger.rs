@@ -25,6 +25,11 @@ pub(super) fn get_request_class(request: Option<&Request>) -> RequestClass {
     match request {
         None => RequestClass::Peers,
         Some(Request::Headers { .. } | Request::Manifest { .. }) => RequestClass::Headers,
+        Some(
+            Request::CertificateIndex { .. }
+            | Request::Certificates { .. }
+            | Request::CertificateShards { .. },
+        ) => RequestClass::Headers,
         Some(Request::Bodies { .. }) => RequestClass::Blocks,
         Some(Request::Droplet { .. } | Request::DropletHashes { .. } | Request::RepairList { .. }) => {
             RequestClass::Droplets

@@ -10,6 +10,7 @@
 //! crash loses only a suffix of the headers appended since the last sync. A segment that is damaged later
 //! becomes a hole, which appending its headers again fills.
 
+mod certificates;
 mod read;
 pub(crate) mod segment;
 pub(crate) mod tip;
@@ -20,12 +21,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use cistern_code::EpochSummary;
-use cistern_ledger::{BlockId, Genesis, Ledger, VerifiedHeaders};
+use cistern_code::certificates::get_interval;
+use cistern_ledger::{BlockId, Genesis, VerifiedHeaders};
 use parking_lot::{Mutex, RwLock};
 use rangemap::RangeSet;
 
 use self::segment::{HeaderSegment, get_segment_heights, split_heights};
 use self::tip::{ChainState, HeaderTip, PAGE_EPOCH_COUNT};
+use crate::certificates::CertificateFiles;
 use crate::directory::Directory;
 use crate::error::{Damage, LostData, Result, StoreError, catch_damage};
 use crate::file_id::{FileId, FileKind};
@@ -38,7 +41,8 @@ const MAX_OPEN_PACKS: usize = 32;
 
 pub(crate) struct HeaderStore {
     directory: Arc<Directory>,
-    ledger: Arc<dyn Ledger>,
+    genesis: Genesis,
+    pub certificates: CertificateFiles,
     packs: LogSet,
     epoch_log: LogSet,
     /// Never locked during I/O.
@@ -57,7 +61,8 @@ impl HeaderStore {
     /// Adds the damage that it recovers from to `damage`.
     pub fn open(directory: Arc<Directory>, genesis: &Genesis, damage: &mut Vec<Damage>) -> Result<Self> {
         let mut store = Self {
-            ledger: genesis.ledger.clone(),
+            genesis: genesis.clone(),
+            certificates: CertificateFiles::open(directory.clone(), damage),
             packs: LogSet::new(directory.clone(), FileKind::HeaderPack, MAX_OPEN_PACKS),
             epoch_log: LogSet::new(directory.clone(), FileKind::EpochLog, 1),
             directory,
@@ -100,6 +105,7 @@ impl HeaderStore {
                 damage.extend(catch_damage(store.read_segment(pack * PACK_SEGMENT_COUNT))?.err());
             }
         }
+        store.certificates.mark_changed(get_interval(store.get_next_height().saturating_sub(1)));
         Ok(store)
     }
 
@@ -119,11 +125,15 @@ impl HeaderStore {
         let overlap = heights.start..heights.end.min(next_height);
         self.check_overlap(headers, overlap.end)?;
         self.restore_segments(headers, overlap.clone())?;
+        let certificates = headers.get_certificates();
+        self.write_certificates(
+            &certificates[..certificates.partition_point(|entry| entry.height < overlap.end)],
+        )?;
 
         for (_, part) in split_heights(next_height..heights.end) {
             cursor = segment.extend(headers, part);
             if segment.is_complete() {
-                self.write_segment(&segment)?;
+                self.write_segment(segment)?;
                 segment = HeaderSegment::new(cursor.clone());
             }
         }
@@ -133,6 +143,7 @@ impl HeaderStore {
         let mut state = self.state.write();
         (state.open_segment, state.cursor, state.sealer) = (Arc::new(segment), cursor, sealer);
         state.epochs.extend(&epochs);
+        self.certificates.mark_changed(get_interval(heights.end.saturating_sub(1)));
         Ok(epochs)
     }
 
@@ -179,7 +190,7 @@ impl HeaderStore {
         loop {
             let index = self.get_complete_segment_count();
             let Ok(segment) = catch_damage(self.read_packed_segment(index))? else { return Ok(()) };
-            if self.state.get_mut().replay_segment(&*self.ledger, segment).is_err() {
+            if self.state.get_mut().replay_segment(&*self.genesis.ledger, segment).is_err() {
                 return Ok(());
             }
             let pack = index / PACK_SEGMENT_COUNT;
@@ -218,15 +229,16 @@ impl HeaderStore {
                 checkpoint.map_or(headers.get_start_cursor(), |certificate| &certificate.cursor);
             let mut segment = HeaderSegment::new(start_cursor.clone());
             segment.extend(headers, part.clone());
-            self.write_segment(&segment)?;
+            self.write_segment(segment)?;
             self.damaged_heights.lock().remove(part);
         }
         Ok(())
     }
 
-    fn write_segment(&self, segment: &HeaderSegment) -> Result<()> {
+    fn write_segment(&self, mut segment: HeaderSegment) -> Result<()> {
+        self.move_optional_certificates(&mut segment)?;
         let index = segment.get_index();
-        self.packs.append_frame(index / PACK_SEGMENT_COUNT, index, &format::encode_value(segment))
+        self.packs.append_frame(index / PACK_SEGMENT_COUNT, index, &format::encode_value(&segment))
     }
 
     fn read_packed_segment(&self, index: u64) -> Result<HeaderSegment> {

@@ -87,7 +87,9 @@ impl HeaderStore {
 
     /// Reads only the segment before `next_height`, so it works at the start of a damaged range.
     pub fn read_cursor(&self, next_height: u64) -> Result<ChainCursor> {
-        let Some(height) = next_height.checked_sub(1) else { return Ok(ChainCursor::new(&*self.ledger)) };
+        let Some(height) = next_height.checked_sub(1) else {
+            return Ok(ChainCursor::new(&*self.genesis.ledger));
+        };
         let tip_cursor = self.get_cursor();
         if next_height == tip_cursor.next_height {
             return Ok(tip_cursor);
@@ -96,7 +98,7 @@ impl HeaderStore {
         let segment = self.read_segment(get_segment_index(height))?;
         let mut cursor = segment.get_start_cursor().clone();
         for header in self.expand_segment(&segment)?.iter().take_while(|header| header.height <= height) {
-            cursor.advance(&*self.ledger, header);
+            cursor.advance(&*self.genesis.ledger, header);
         }
         Ok(cursor)
     }
@@ -173,13 +175,13 @@ impl HeaderStore {
         Ok(batch.expect("the expanded headers are linked, and `heights` is a non-empty part of them"))
     }
 
-    fn expand_segment(&self, segment: &HeaderSegment) -> Result<Vec<Header>> {
+    pub(super) fn expand_segment(&self, segment: &HeaderSegment) -> Result<Vec<Header>> {
         segment
-            .expand_headers(&*self.ledger)
+            .expand_headers(&*self.genesis.ledger)
             .map_err(|cause| self.describe_damage(segment.get_index(), cause))
     }
 
-    fn check_heights(&self, heights: &Range<u64>) -> Result<()> {
+    pub(super) fn check_heights(&self, heights: &Range<u64>) -> Result<()> {
         let next_height = self.get_next_height();
         if heights.end > next_height && !heights.is_empty() {
             return Err(StoreError::UnknownHeight { height: heights.end - 1, next_height });

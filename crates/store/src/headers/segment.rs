@@ -11,6 +11,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use cistern_code::certificates::get_interval;
 use cistern_ledger::{
     CHECKPOINT_INTERVAL, Certificate, ChainCursor, Header, HeaderBatch, Ledger, VerifiedHeaders,
 };
@@ -86,8 +87,8 @@ impl HeaderSegment {
         self.get_heights() == get_segment_heights(self.get_index()..self.get_index() + 1)
     }
 
-    /// Appends `heights` of `source`, which continue this segment and end in a certificate. A complete
-    /// segment keeps only its required certificates. Returns the cursor after the last header.
+    /// Appends `heights` of `source`, which continue this segment and end in a certificate. Returns the
+    /// cursor after the last header.
     pub(crate) fn extend(&mut self, source: &VerifiedHeaders, heights: Range<u64>) -> ChainCursor {
         let first_height = source.get_heights().start;
         let headers = &source.get_headers()[(heights.start - first_height) as usize..]
@@ -108,15 +109,27 @@ impl HeaderSegment {
             certificate: Certificate(Bytes::copy_from_slice(&verified.certificate.0)),
             is_required: verified.is_required(),
         }));
-        if self.is_complete() {
-            self.certificates.retain(|stored| stored.is_required);
-        }
         certificates.last().expect("checkpoints and the last verified header are certified").cursor.clone()
     }
 
     pub(crate) fn list_certificates(&self, heights: Range<u64>) -> impl Iterator<Item = (u64, Certificate)> {
         let certificates = self.certificates.iter().filter(move |stored| heights.contains(&stored.height));
         certificates.map(|stored| (stored.height, stored.certificate.clone()))
+    }
+
+    pub(crate) fn list_optional_certificates(
+        &self,
+        interval: u64,
+    ) -> impl Iterator<Item = (u64, Certificate)> {
+        let certificates = self
+            .certificates
+            .iter()
+            .filter(move |stored| !stored.is_required && get_interval(stored.height) == interval);
+        certificates.map(|stored| (stored.height, stored.certificate.clone()))
+    }
+
+    pub(crate) fn remove_optional_certificates(&mut self) {
+        self.certificates.retain(|stored| stored.is_required);
     }
 
     pub(crate) fn to_batch(&self) -> HeaderBatch {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use cistern_code::{Buffer, BufferPool, EpochSummary};
-use cistern_ledger::{BlockId, Certificate, ChainCursor, Header, HeaderBatch, VerifiedBody, VerifiedHeaders};
+use cistern_ledger::{BlockId, ChainCursor, Header, HeaderBatch, VerifiedBody, VerifiedHeaders};
 use rangemap::RangeSet;
 
 use super::{Store, truncate_set};
@@ -12,8 +12,8 @@ use crate::error::{Result, StoreError};
 impl Store {
     /// Appends `headers` without syncing, and returns the epochs that they seal.
     ///
-    /// Headers that are already stored are skipped. Damaged ranges among them are restored, in units of
-    /// the 256 heights that end at a checkpoint.
+    /// Headers that are already stored add only their certificates. Damaged ranges among them are restored,
+    /// in units of the 256 heights that end at a checkpoint.
     pub fn append_headers(&self, headers: &VerifiedHeaders) -> Result<Vec<EpochSummary>> {
         self.directory.check_writable()?;
         self.headers.append_headers(headers)
@@ -49,12 +49,6 @@ impl Store {
     /// Returns the headers of `heights`, which must all be stored.
     pub fn read_headers(&self, heights: Range<u64>) -> Result<Vec<Header>> {
         self.headers.read_headers(heights)
-    }
-
-    /// Returns the held certificates of `heights`, ascending: checkpoints, handovers, and all that were
-    /// appended since the last checkpoint.
-    pub fn read_certificates(&self, heights: Range<u64>) -> Result<Vec<(u64, Certificate)>> {
-        self.headers.read_certificates(heights)
     }
 
     /// Returns the batch from `heights.start` to the last held certificate within `heights` or, if there is
@@ -129,7 +123,7 @@ impl Store {
         let heights = self.headers.get_epoch_heights(epoch);
         let heights = heights.start..heights.end.min(self.get_next_height());
         self.headers.scrub_structure(heights.clone())?;
-        self.headers.read_certificates(heights.clone())?;
+        self.read_certificates(heights.clone())?;
         self.raw.scrub_structure(epoch)?;
         let pool = BufferPool::new();
         heights.into_iter().try_for_each(|height| self.raw.read_body(height, &pool).map(drop))

@@ -143,8 +143,9 @@ impl Store {
     /// Each epoch has its own budget, so that repairs cannot use the space of slices that are still missing.
     fn compute_budget_bytes(&self, epoch: u64) -> Result<u64> {
         let summary = self.headers.get_epoch(epoch)?;
-        let bytes_per_header =
-            self.directory.get_total_bytes(&HEADER_FILE_KINDS).div_ceil(self.get_next_height());
+        let chain_bytes = self.directory.get_total_bytes(&HEADER_FILE_KINDS)
+            + self.headers.certificates.count_permanent_bytes();
+        let bytes_per_header = chain_bytes.div_ceil(self.get_next_height());
         let header_bytes = bytes_per_header * (summary.last_height + 1 - summary.first_height);
         let cap_bytes = summary.body_bytes / 1000 * STORAGE_CAP_PER_MILLE;
         // Validators may sign an epoch long after it was repaired. A manifest that cannot fit is never stored.

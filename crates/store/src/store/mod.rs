@@ -1,6 +1,7 @@
 //! The public interface: opening, node state, sync and usage. Submodules have the calls for chain data.
 
 mod blocks;
+mod certificates;
 mod droplets;
 mod manifests;
 mod recovery;
@@ -30,7 +31,8 @@ use crate::slices::{SliceStore, read_slice_ids};
 const MAX_OPEN_SLICES: usize = 32;
 /// Each repair file holds a fraction of the droplets of a slice, and gets as few of the requests.
 const MAX_OPEN_REPAIRS: usize = 8;
-const HEADER_FILE_KINDS: [FileKind; 3] = [FileKind::HeaderPack, FileKind::EpochLog, FileKind::HeaderTip];
+const HEADER_FILE_KINDS: [FileKind; 4] =
+    [FileKind::HeaderPack, FileKind::CertificateSummaries, FileKind::EpochLog, FileKind::HeaderTip];
 
 /// The data directory of a node. Share it with an `Arc`.
 ///
@@ -155,7 +157,8 @@ impl Store {
     pub fn sync(&self) -> Result<()> {
         self.directory.check_writable()?;
         self.headers.sync()?;
-        self.raw.sync()
+        self.raw.sync()?;
+        self.headers.certificates.save_summaries()
     }
 
     /// Returns the node's ed25519 secret key. It is drawn when `identity.key` is missing or damaged.
@@ -227,7 +230,8 @@ impl Store {
     /// Returns the stored bytes by purpose.
     pub fn get_usage(&self) -> StorageUsage {
         StorageUsage {
-            header_bytes: self.directory.get_total_bytes(&HEADER_FILE_KINDS),
+            header_bytes: self.directory.get_total_bytes(&HEADER_FILE_KINDS)
+                + self.directory.get_total_bytes(&[FileKind::Certificates]),
             raw_bytes: self.directory.get_total_bytes(&[FileKind::RawLog]),
             slice_bytes: self.directory.get_total_bytes(&[FileKind::Slice, FileKind::Repair]),
             total_bytes: self.get_stored_bytes(),

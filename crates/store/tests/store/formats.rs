@@ -19,8 +19,14 @@ fn populate_directory(workload: &Workload) -> MemoryFileSystem {
 /// A change of this hash makes existing directories unreadable, so it needs a new `FORMAT_VERSION`.
 #[test]
 fn encoding_is_pinned() {
-    let mut hasher = blake3::Hasher::new();
+    let (mut hasher, mut certificate_hasher) = (blake3::Hasher::new(), blake3::Hasher::new());
     for (name, data) in populate_directory(&Workload::new()).list_files() {
+        if name.ends_with(".certificates") {
+            // A shard with a random index follows the certificates, and `cistern-code` pins that.
+            let payload = parse_record(&data, &Preamble::parse(&data).unwrap()).unwrap();
+            certificate_hasher.update(name.as_bytes()).update(&payload[..4096]);
+            continue;
+        }
         hasher.update(name.as_bytes());
         match name.as_str() {
             "identity.key" => hasher.update(&data.len().to_le_bytes()),
@@ -32,6 +38,10 @@ fn encoding_is_pinned() {
     assert_eq!(
         hasher.finalize().to_string(),
         "18582f683cfdbe5083e981e08a0e45ac397cf665d76fc96f6a0b4a31733d9f36"
+    );
+    assert_eq!(
+        certificate_hasher.finalize().to_string(),
+        "70c64fe15a29abbc00948b354658b3933d33ae80ee3cd17ad09b9b4c18f1509a"
     );
 }
 

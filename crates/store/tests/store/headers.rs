@@ -33,11 +33,10 @@ fn any_append_size_gives_the_same_files_and_epochs() {
 }
 
 #[test]
-fn checkpoints_handovers_and_the_open_segment_keep_certificates() {
+fn every_appended_certificate_is_kept() {
     let chain = Chain::with_handovers(520);
     let store = chain.open_with_headers(&MemoryFileSystem::default());
-    let expected: Vec<u64> = [0, 99, 199, 256, 299, 399, 499].into_iter().chain(512..520).collect();
-    assert_eq!(list_certified_heights(&store), expected);
+    assert_eq!(list_certified_heights(&store), Vec::from_iter(0..520));
     for next_height in 0..=520 {
         assert_eq!(store.read_cursor(next_height).unwrap(), chain.compute_cursor(next_height));
     }

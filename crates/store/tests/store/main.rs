@@ -1,6 +1,7 @@
 //! Tests of the store through its public interface.
 
 mod bodies;
+mod certificates;
 mod chain;
 mod compatibility;
 mod concurrency;

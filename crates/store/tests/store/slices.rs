@@ -114,8 +114,16 @@ fn measure_directory(path: &Path) -> (u64, u64) {
 }
 
 #[test]
-fn repair_droplets_fill_the_storage_cap_and_never_exceed_it() {
+fn certificates_that_fit_take_precedence_over_repair_droplets() {
     let chain = Chain::with_parameters(&build_parameters(32 << 20, 1024), 3 * 336, 100_000, 1);
+    let store = chain.open_with_headers(&MemoryFileSystem::default());
+    store.write_slice(0, &chain.encode_droplets(0, DropletId::list_slice(SLICE_ID))).unwrap();
+    assert_eq!(store.read_repair_capacity(0).unwrap(), 0);
+}
+
+#[test]
+fn repair_droplets_fill_the_storage_cap_and_never_exceed_it() {
+    let chain = Chain::with_parameters(&build_parameters(32 << 20, 1024), 3 * 336, 100_000, 256);
     let directory = tempfile::tempdir().unwrap();
     let options = StoreOptions { slice_id: Some(SLICE_ID), ..Default::default() };
     let store = Store::open_with(&directory, &chain.genesis, options).unwrap();

@@ -7,9 +7,7 @@ use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use cistern_ledger::reference::ChainBuilder;
-use cistern_ledger::{
-    ChainParameters, CodingParameters, Genesis, Parsed, Record, parse_record, write_record,
-};
+use cistern_ledger::{ChainParameters, CodingParameters, Genesis, Record, write_record};
 use tempfile::TempDir;
 
 use super::create_command;
@@ -74,18 +72,21 @@ impl TestChain {
         stream
     }
 
-    /// Asserts that `stream` is exactly the blocks of `heights`. A node may leave out certificates.
+    /// Returns the record of `height` with a certificate, also if the chain has none there.
+    pub fn encode_certified_record(&self, height: u64) -> Vec<u8> {
+        let (mut record, mut stream) = (self.records[height as usize].clone(), Vec::new());
+        record.certificate = Some(self.builder.certify_header(&record.header));
+        write_record(&*self.get_genesis().ledger, &record, &mut stream);
+        stream
+    }
+
+    /// Asserts that `stream` is exactly the records of `heights`.
     #[track_caller]
-    pub fn assert_stream(&self, mut stream: &[u8], heights: Range<u64>) {
-        let mut found_heights = Vec::new();
-        while !stream.is_empty() {
-            let parsed = parse_record(&*self.get_genesis().ledger, &mut stream).unwrap();
-            let Parsed::Complete(record) = parsed else { panic!("the stream ends in a record") };
-            let expected = &self.records[record.header.height as usize];
-            assert!(record.header == expected.header && record.body == expected.body);
-            found_heights.push(record.header.height);
-        }
-        assert_eq!(found_heights, Vec::from_iter(heights));
+    pub fn assert_stream(&self, stream: &[u8], heights: Range<u64>) {
+        assert!(
+            stream == self.encode_records(heights.clone()),
+            "the stream is not that of heights {heights:?}"
+        );
     }
 }
 

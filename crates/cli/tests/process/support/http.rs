@@ -63,7 +63,11 @@ fn read_json(mut response: Response<Body>) -> (u16, Value) {
 #[track_caller]
 fn check_response(method: &str, target: &str, response: Response<Body>) -> Response<Body> {
     let path = target.split('?').next().unwrap();
-    let path = if path.starts_with("/v1/blocks/") { "/v1/blocks/{height}" } else { path };
+    let path = match path.strip_prefix("/v1/blocks/") {
+        Some(suffix) if suffix.ends_with("/proof") => "/v1/blocks/{height}/proof",
+        Some(_) => "/v1/blocks/{height}",
+        None => path,
+    };
     let (parts, mut body) = response.into_parts();
     let media_type = body.mime_type().unwrap();
     let responses = &DESCRIPTION["paths"][path][method.to_lowercase()]["responses"];

@@ -1,0 +1,92 @@
+//! Certificates pass from node to node, and prove blocks offline.
+
+use std::fs::File;
+
+use crate::support::{RunningNode, TestChain, Workspace, run_expecting, wait_until};
+
+const BLOCK_COUNT: u64 = 530;
+
+fn start_node(workspace: &Workspace, name: &str, seed: Option<&RunningNode>) -> RunningNode {
+    let mut command = workspace.create_node_command(&format!("node --data-dir {name}"));
+    command.args(seed.map(|seed| format!("--peer={}", seed.listen_address)));
+    RunningNode::start(command)
+}
+
+#[test]
+fn posted_certificates_outlive_their_first_node_and_are_rebuilt_exactly() {
+    let workspace = Workspace::new(BLOCK_COUNT);
+    let (first, stream) =
+        (start_node(&workspace, "first", None), workspace.chain.encode_records(0..BLOCK_COUNT));
+    assert_eq!(first.post_blocks(&stream).0, 200);
+    let second = start_node(&workspace, "second", Some(&first));
+    second.wait_for_status(|status| {
+        status["held_height"] == BLOCK_COUNT - 1 && status["raw_certificate_count"] == 53
+    });
+    drop(first);
+    assert!(second.get_bytes("/v1/blocks/9") == workspace.chain.encode_records(9..10));
+    let arguments = format!("rebuild --data-dir third --output out --peer {}", second.listen_address);
+    run_expecting(&mut workspace.create_node_command(&arguments), 0, "");
+    assert!(workspace.read_file("out") == stream);
+}
+
+#[test]
+fn certificate_that_is_posted_after_its_block_reaches_the_peers() {
+    let workspace = Workspace::new(BLOCK_COUNT);
+    let first = start_node(&workspace, "first", None);
+    assert_eq!(first.post_blocks(workspace.chain.encode_records(0..BLOCK_COUNT)).0, 200);
+    let second = start_node(&workspace, "second", Some(&first));
+    second.wait_for_status(|status| status["held_height"] == BLOCK_COUNT - 1);
+    // Each node gets a certificate that the other lacks, in a complete interval and in the last one.
+    let posts = [(&first, 5), (&second, 6), (&first, 520), (&second, 521)];
+    for (node, height) in posts {
+        assert_eq!(node.post_blocks(workspace.chain.encode_certified_record(height)).0, 200);
+    }
+    for node in [&first, &second] {
+        for (_, height) in posts {
+            let expected = workspace.chain.encode_certified_record(height);
+            wait_until(|| (node.get_bytes(&format!("/v1/blocks/{height}")) == expected).then_some(()));
+        }
+    }
+}
+
+#[test]
+fn second_import_refuses_a_false_certificate() {
+    let workspace = Workspace::new(20);
+    let mut record = workspace.chain.encode_certified_record(5);
+    record[100] ^= 1;
+    for (stream, exit_code, cause) in
+        [(workspace.chain.encode_records(0..20), 0, ""), (record, 1, "height 5: invalid certificate")]
+    {
+        workspace.write_file("chain.blocks", stream);
+        let mut command =
+            workspace.create_command("import --genesis genesis.toml --data-dir data chain.blocks");
+        run_expecting(&mut command, exit_code, cause);
+    }
+}
+
+#[test]
+fn proof_verifies_offline_with_its_own_genesis_only() {
+    let workspace = Workspace::new(20);
+    let node = start_node(&workspace, "data", None);
+    assert_eq!(node.post_blocks(workspace.chain.encode_records(0..20)).0, 200);
+    let mut proof = node.get_bytes("/v1/blocks/13/proof");
+    let arguments = format!("get 13 --proof --api {}", node.api_address);
+    assert!(run_expecting(&mut workspace.create_command(&arguments), 0, "") == proof);
+    assert_eq!((node.get_json("/v1/blocks/20/proof").0, node.get_json("/v1/blocks/x/proof").0), (404, 400));
+    drop(node);
+
+    workspace.write_file("proof", &proof);
+    *proof.last_mut().unwrap() ^= 1;
+    workspace.write_file("changed", &proof);
+    workspace.write_genesis("other.toml", &TestChain::new(1, 1));
+    let verify_proof = |arguments: &str, exit_code, cause| {
+        let mut command = workspace.create_command(&format!("verify-proof --genesis {arguments}"));
+        run_expecting(command.stdin(File::open(workspace.get_path("proof")).unwrap()), exit_code, cause)
+    };
+    assert!(verify_proof("genesis.toml --height 13 proof", 0, "").starts_with(b"valid: height 13, block "));
+    assert!(verify_proof("genesis.toml --body -", 0, "") == 14u64.to_le_bytes().repeat(8 << 10));
+    verify_proof("genesis.toml --height 14 proof", 1, "proves height 13; expected height 14");
+    verify_proof("genesis.toml changed", 1, "the body does not match");
+    verify_proof("genesis.toml genesis.toml", 1, "does not start with");
+    verify_proof("other.toml proof", 1, "invalid certificate");
+}

@@ -1,0 +1,54 @@
+//! Checks that the network has saved a certificate of each block that has one in an archive.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use cistern_code::certificates::{HeightMask, get_interval, get_interval_heights};
+use cistern_protocol::{Event, Job, Outcome};
+use cistern_store::Store;
+
+use super::Challenger;
+use crate::clock::read_clocks;
+use crate::executor::certificates::run_store_job;
+
+impl Challenger<'_> {
+    /// Returns the first height below `end_height` whose certificate is in `store` and is not saved.
+    pub(super) async fn find_unsaved_certificate(
+        &mut self,
+        store: &Store,
+        end_height: u64,
+        stall_timeout: Duration,
+    ) -> Option<u64> {
+        self.protocol.challenge_archived_certificates(list_certified_heights(store, end_height));
+        let (mut unsaved_height, mut progress_at) = (0, read_clocks(0).monotonic);
+        loop {
+            while let Some(action) = self.protocol.poll_action(read_clocks(0)) {
+                if let Some(Job::Certificate(job)) = self.run_network_action(action)
+                    && let Some(outcome) = run_store_job(store, job)
+                {
+                    self.protocol.handle_event(read_clocks(0), Event::Outcome(Outcome::Certificate(outcome)));
+                }
+            }
+            let (now, height) = (read_clocks(0), self.protocol.find_unsaved_archived_certificate()?);
+            if height != unsaved_height {
+                (unsaved_height, progress_at) = (height, now.monotonic);
+            } else if now.monotonic >= progress_at + stall_timeout {
+                return Some(height);
+            }
+            for event in self.wait_for_events(now).await {
+                self.protocol.handle_event(read_clocks(0), event);
+            }
+        }
+    }
+}
+
+/// Checkpoints and handovers are left out, since every node has their certificates with its headers.
+fn list_certified_heights(store: &Store, end_height: u64) -> BTreeMap<u64, HeightMask> {
+    let masks = (0..=get_interval(end_height)).map(|interval| {
+        let raw_heights = store.get_interval_summary(interval).raw_heights;
+        let heights = get_interval_heights(interval)
+            .filter(|&height| height < end_height && raw_heights.contains(height));
+        (interval, HeightMask::from_iter(heights))
+    });
+    masks.filter(|(_, heights)| !heights.is_empty()).collect()
+}

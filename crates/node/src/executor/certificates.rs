@@ -1,0 +1,233 @@
+//! Encodes the responses to certificate requests, and verifies and stores those of peers.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use cistern_code::Buffer;
+use cistern_code::certificates::{
+    CertificateBundle, CertificateShard, HeightMask, MAX_BUNDLES_PER_INTERVAL, get_interval,
+    get_interval_heights,
+};
+use cistern_ledger::{Certificate, encode_proof_prefix};
+use cistern_protocol::{
+    CertificateJob, CertificateOutcome, IntervalClaim, IntervalReport, JobError, LocalError,
+    MAX_CERTIFICATE_PAYLOAD_BYTES, Outcome, ShardSet,
+};
+use cistern_store::{Store, StoreError};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::Executor;
+use super::context::Context;
+
+/// A response to `Request::CertificateShards` ends with the interval that reaches this size.
+const SHARD_BATCH_BYTES: usize = 32 << 10;
+
+/// One interval of a response to `Request::CertificateShards`.
+#[derive(Serialize, Deserialize)]
+struct ShardResponse {
+    raw_heights: HeightMask,
+    /// The certificate of the first of `raw_heights` from the requested offset on.
+    sample: Option<Certificate>,
+    shards: Vec<CertificateShard>,
+}
+
+impl Executor {
+    pub(super) fn run_certificate_job(&self, job: CertificateJob) {
+        let cache = &self.context.recovered_certificates;
+        match job {
+            CertificateJob::Cache { interval, certificates } => {
+                cache.lock().entry(interval).or_default().extend(certificates)
+            }
+            CertificateJob::Evict(interval) => _ = cache.lock().remove(&interval),
+            job => self.context.spawn_task(&self.certificate_worker, move |context| {
+                let outcome = run_store_job(&context.store, job);
+                context.publish_changes();
+                outcome.into_iter().for_each(|outcome| context.report_outcome(Outcome::Certificate(outcome)));
+            }),
+        }
+    }
+
+    /// Calls `reply` with the bytes that precede the record of `height` in its proof.
+    pub fn read_proof_prefix(
+        &self,
+        height: u64,
+        reply: impl FnOnce(Result<Vec<u8>, LocalError>) + Send + 'static,
+    ) {
+        self.context.spawn_task(&self.certificate_worker, move |context| {
+            let headers = context.finish_job(context.store.read_proof_headers(height));
+            reply(headers.map(|headers| encode_proof_prefix(&*context.genesis.ledger, &headers)));
+        });
+    }
+}
+
+impl Context {
+    /// Returns the stored and the recovered certificates of `heights`.
+    pub(super) fn read_certificates(
+        &self,
+        heights: Range<u64>,
+    ) -> Result<BTreeMap<u64, Certificate>, StoreError> {
+        let mut certificates = BTreeMap::from_iter(self.store.read_certificates(heights.clone())?);
+        let cache = self.recovered_certificates.lock();
+        for (_, recovered) in cache.range(get_interval(heights.start)..=get_interval(heights.end)) {
+            for (&height, certificate) in recovered.range(heights.clone()) {
+                certificates.entry(height).or_insert_with(|| certificate.clone());
+            }
+        }
+        Ok(certificates)
+    }
+}
+
+/// Runs a job that needs only the store.
+pub(crate) fn run_store_job(store: &Store, job: CertificateJob) -> Option<CertificateOutcome> {
+    Some(match job {
+        CertificateJob::ParseIndex { source, intervals, payload } => CertificateOutcome::IndexParsed {
+            source,
+            first_interval: intervals.start,
+            result: parse_items(&payload, intervals),
+        },
+        CertificateJob::Store { source, interval, payload } => CertificateOutcome::Stored {
+            source,
+            interval,
+            result: store_certificates(store, interval, &payload),
+        },
+        CertificateJob::CheckShards { source, id, intervals, sample_offset, payload } => {
+            let result = parse_items(&payload, intervals.clone()).and_then(|responses| {
+                let responses = intervals.zip(responses);
+                responses
+                    .map(|(interval, response)| check_shards(store, interval, sample_offset, response))
+                    .collect()
+            });
+            CertificateOutcome::ShardsChecked { source, id, result }
+        }
+        CertificateJob::Recover { interval, shard_sets } => {
+            let (mut liars, mut certificates) = (Vec::new(), BTreeMap::new());
+            let result = shard_sets.into_iter().rev().try_for_each(|shard_set| {
+                match recover_bundle(store, interval, &shard_set) {
+                    Ok(bundle) => certificates.extend(bundle.certificates),
+                    Err(JobError::Local(error)) => return Err(error),
+                    Err(_) => liars.extend(shard_set.sources),
+                }
+                Ok(())
+            });
+            CertificateOutcome::Recovered { interval, liars, result: result.map(|()| certificates) }
+        }
+        CertificateJob::Cache { .. } | CertificateJob::Evict(_) => return None,
+    })
+}
+
+pub(super) fn encode_index(store: &Store, intervals: Range<u64>) -> Buffer {
+    let mut payload = Vec::new();
+    for interval in intervals.start..intervals.end.min(get_interval(store.get_next_height()) + 1) {
+        let summary = store.get_interval_summary(interval);
+        let claim = IntervalClaim {
+            weight: summary.compute_weight(interval),
+            has_raw: !summary.raw_heights.is_empty(),
+            has_pruned: !summary.get_pruned_heights().is_empty(),
+        };
+        payload.extend(encode_item(&claim));
+    }
+    payload.into()
+}
+
+pub(super) fn encode_certificates(
+    store: &Store,
+    interval: u64,
+    heights: HeightMask,
+) -> Result<Buffer, StoreError> {
+    let mut payload = Vec::new();
+    for entry in
+        store.read_interval(interval)?.certificates.into_iter().filter(|entry| heights.contains(entry.0))
+    {
+        let item = encode_item(&entry);
+        if (payload.len() + item.len()) as u64 <= MAX_CERTIFICATE_PAYLOAD_BYTES {
+            payload.extend(item);
+        }
+    }
+    Ok(payload.into())
+}
+
+pub(super) fn encode_shards(
+    store: &Store,
+    intervals: Range<u64>,
+    sample_offset: Option<u8>,
+) -> Result<Buffer, StoreError> {
+    let mut payload = Vec::new();
+    for interval in intervals {
+        let mut record = store.read_interval(interval)?;
+        let raw_heights = record.compute_summary().raw_heights;
+        let sample_height = find_sample_height(interval, sample_offset, raw_heights);
+        let sample = sample_height.and_then(|height| record.certificates.remove(&height));
+        payload.extend(encode_item(&ShardResponse { raw_heights, sample, shards: record.shards }));
+        if payload.len() >= SHARD_BATCH_BYTES {
+            break;
+        }
+    }
+    Ok(payload.into())
+}
+
+fn encode_item(item: &impl Serialize) -> Vec<u8> {
+    postcard::to_vec(item).expect("these fields always serialize")
+}
+
+/// Parses a payload of concatenated items, at most one for each of `keys`.
+fn parse_items<Item: DeserializeOwned>(
+    mut payload: &[u8],
+    mut keys: Range<u64>,
+) -> Result<Vec<Item>, JobError> {
+    let mut items = Vec::new();
+    while !payload.is_empty() {
+        let parsed = keys.next().and_then(|_| postcard::take_from_bytes(payload).ok());
+        let (item, rest) =
+            parsed.ok_or_else(|| JobError::Lie("sent a malformed certificate response".into()))?;
+        items.push(item);
+        payload = rest;
+    }
+    Ok(items)
+}
+
+fn find_sample_height(interval: u64, sample_offset: Option<u8>, raw_heights: HeightMask) -> Option<u64> {
+    raw_heights.find_next_height(get_interval_heights(interval).start.saturating_add(sample_offset?.into()))
+}
+
+fn store_certificates(store: &Store, interval: u64, payload: &[u8]) -> Result<bool, JobError> {
+    let mut certificates = BTreeMap::from_iter(parse_items(payload, get_interval_heights(interval))?);
+    // The peer may be ahead of this node.
+    certificates.retain(|&height, _| get_interval(height) == interval && height < store.get_next_height());
+    let verified = store.verify_certificates(&Vec::from_iter(certificates));
+    verified.and_then(|verified| store.write_certificates(&verified)).map_err(classify_error)
+}
+
+fn check_shards(
+    store: &Store,
+    interval: u64,
+    sample_offset: Option<u8>,
+    ShardResponse { raw_heights, sample, shards }: ShardResponse,
+) -> Result<IntervalReport, JobError> {
+    let sample = find_sample_height(interval, sample_offset, raw_heights).zip(sample);
+    let sample = sample.filter(|sample| sample.0 < store.get_next_height());
+    store.verify_certificates(sample.as_slice()).map_err(classify_error)?;
+    let is_credible = sample_offset.is_none() || sample.is_some();
+    let shards = shards.into_iter().take(MAX_BUNDLES_PER_INTERVAL).map(|shard| (shard.compute_root(), shard));
+    Ok(IntervalReport {
+        raw_heights: if is_credible { raw_heights } else { HeightMask::default() },
+        shards: shards.collect(),
+    })
+}
+
+fn recover_bundle(store: &Store, interval: u64, shard_set: &ShardSet) -> Result<CertificateBundle, JobError> {
+    let bundle = CertificateBundle::decode(interval, &shard_set.shards)
+        .map_err(|error| JobError::Lie(error.to_string()))?;
+    let keep_shard = if shard_set.should_prune { Store::prune_certificates } else { Store::adopt_bundle };
+    match keep_shard(store, interval, &bundle) {
+        Ok(()) => Ok(bundle),
+        Err(error) => Err(classify_error(error)),
+    }
+}
+
+fn classify_error(error: StoreError) -> JobError {
+    match error {
+        StoreError::InvalidCertificate { .. } => JobError::Lie(error.to_string()),
+        error => JobError::Local(LocalError(error.to_string())),
+    }
+}

@@ -1,0 +1,315 @@
+//! Keeps every certificate that any node was given. See `docs/certificates.md`.
+//!
+//! A certificate proves itself, but nothing proves that a block has none. Whatever depends on that uses the claims of
+//! *witnesses*, the dialable peers that hold the blocks, of which at most 40% are assumed to lie.
+
+mod coded;
+mod job;
+mod local;
+mod survey;
+mod sync;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use cistern_code::Buffer;
+use cistern_code::certificates::{HeightMask, get_interval, get_interval_heights};
+use rand::seq::IteratorRandom;
+
+use self::coded::CodedCertificates;
+pub use self::job::{CertificateJob, CertificateOutcome, IntervalClaim, IntervalReport, ShardSet};
+pub use self::local::CertificateStatus;
+pub(crate) use self::local::LocalCertificates;
+use self::sync::{CertificateSync, claims_more};
+use crate::context::Context;
+use crate::durability::is_dialable;
+use crate::ids::{ConnectionId, RequestId};
+use crate::job::{Job, JobError};
+use crate::message::Request;
+use crate::transfer::{Lateness, Peer, PendingRequest, Requester};
+
+/// The intervals from a stream's next block on that are recovered for it and not pruned.
+const READ_AHEAD_INTERVAL_COUNT: u64 = 8;
+/// Blocks are delivered without certificates that have not come closer for this long.
+const DELIVERY_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Debug, Default)]
+pub(crate) struct Certificates {
+    sync: CertificateSync,
+    coded: CodedCertificates,
+    /// Since when blocks of each interval have waited for certificates.
+    wait_times: BTreeMap<u64, Duration>,
+    /// The interval of the tip. Its headers come before certificates, so a change restarts the waits.
+    tip_interval: u64,
+    retry_at: Duration,
+    is_poll_due: bool,
+}
+
+impl Certificates {
+    pub(crate) fn set_archived_heights(&mut self, heights: BTreeMap<u64, HeightMask>) {
+        self.coded.archived_heights = heights;
+        self.is_poll_due = true;
+    }
+
+    pub(crate) fn find_unsaved_archived_height(&self) -> Option<u64> {
+        let (&interval, heights) = self.coded.archived_heights.first_key_value()?;
+        heights.find_next_height(get_interval_heights(interval).start)
+    }
+
+    /// An epoch whose holders are needed, if any.
+    pub(crate) fn find_surveyed_epoch(&self, context: &Context) -> Option<u64> {
+        let height = get_interval_heights(self.coded.find_surveyed_interval(context)?).start;
+        Some(context.local.find_epoch(height)).filter(|&epoch| epoch < context.local.get_epoch_count())
+    }
+
+    pub(crate) fn handle_response(
+        &mut self,
+        context: &mut Context,
+        pending: &PendingRequest,
+        payload: Buffer,
+    ) {
+        let (source, id) = (pending.connection, pending.id);
+        let job = match pending.request.clone() {
+            Request::CertificateIndex { intervals } => {
+                CertificateJob::ParseIndex { source, intervals, payload }
+            }
+            Request::Certificates { interval, .. } => CertificateJob::Store { source, interval, payload },
+            Request::CertificateShards { intervals, sample_offset }
+                if self.coded.find_survey(source, id).is_some() =>
+            {
+                CertificateJob::CheckShards { source, id, intervals, sample_offset, payload }
+            }
+            _ => return,
+        };
+        run_job(context, job);
+    }
+
+    /// Stops waiting for a request that is late. Its response is still used.
+    pub(crate) fn handle_lateness(&mut self, pending: &PendingRequest) {
+        self.release_claim(pending, false);
+        if pending.lateness == Lateness::Overdue {
+            self.sync.suspend_source(pending.connection);
+        }
+    }
+
+    pub(crate) fn handle_failure(
+        &mut self,
+        context: &Context,
+        pending: &PendingRequest,
+        is_unavailable: bool,
+    ) {
+        self.release_claim(pending, !is_unavailable);
+        if is_unavailable {
+            self.sync.end_source(context, pending.connection);
+        }
+    }
+
+    fn release_claim(&mut self, pending: &PendingRequest, should_retry: bool) {
+        self.is_poll_due = true;
+        if !matches!(pending.request, Request::CertificateShards { .. }) {
+            self.sync.release_claim(pending.connection, &pending.request);
+        } else if let Some(survey) = self.coded.find_survey(pending.connection, pending.id) {
+            survey.release_claim(pending.connection, should_retry);
+        }
+    }
+
+    pub(crate) fn handle_outcome(&mut self, context: &mut Context, outcome: CertificateOutcome) {
+        self.is_poll_due = true;
+        match outcome {
+            CertificateOutcome::Changed(summaries) => {
+                for (interval, summary) in summaries {
+                    context.local.certificates.set_summary(interval, summary);
+                    self.coded.offered_intervals.remove(interval..interval + 1);
+                }
+            }
+            CertificateOutcome::IndexParsed { source, first_interval, result } => {
+                let mut claims =
+                    Vec::from_iter((first_interval..).zip(self.unwrap_result(context, source, result)));
+                claims.retain(|(interval, claim)| {
+                    claim.weight > context.local.certificates.get_weight(*interval)
+                });
+                let pruned_claims = claims.iter().filter(|(_, claim)| claim.has_pruned);
+                self.coded
+                    .offered_intervals
+                    .extend(pruned_claims.map(|&(interval, _)| interval..interval + 1));
+                self.sync.add_source(source, &claims);
+            }
+            CertificateOutcome::Stored { source, interval, result } => {
+                let has_changed = self.unwrap_result(context, source, result);
+                self.sync.handle_stored(context, source, interval, has_changed);
+                if has_changed {
+                    context.credit_peer(source, 0);
+                    self.wait_times.clear();
+                }
+            }
+            CertificateOutcome::ShardsChecked { source, id, result } => {
+                let reports = self.unwrap_result(context, source, result);
+                if let Some(survey) = self.coded.find_survey(source, id) {
+                    survey.add_response(source, reports);
+                }
+            }
+            CertificateOutcome::Recovered { interval, liars, result } => {
+                self.coded.busy_intervals.remove(&interval);
+                for liar in liars {
+                    context.ban_sender(
+                        liar,
+                        format!("sent a shard of false certificates (interval {interval})"),
+                    );
+                }
+                match result {
+                    Ok(certificates) if certificates.is_empty() => {}
+                    Ok(certificates) => self.coded.cache_certificates(context, interval, certificates),
+                    Err(error) => self.retry_at = context.record_local_error(error),
+                }
+            }
+        }
+    }
+
+    /// Acts on an error, and treats it as an empty response.
+    fn unwrap_result<T: Default>(
+        &mut self,
+        context: &mut Context,
+        source: ConnectionId,
+        result: Result<T, JobError>,
+    ) -> T {
+        result.map_err(|error| self.retry_at = context.handle_job_error(source, error)).unwrap_or_default()
+    }
+
+    /// `stream_heights` are the blocks that each stream still needs.
+    pub(crate) fn poll(
+        &mut self,
+        context: &mut Context,
+        stream_heights: impl Iterator<Item = Range<u64>>,
+        is_review_due: bool,
+    ) {
+        if !(std::mem::take(&mut self.is_poll_due) || is_review_due) {
+            return;
+        }
+        let coded = &mut self.coded;
+        coded.read_intervals =
+            stream_heights.filter(|heights| !heights.is_empty()).map(get_read_intervals).collect();
+        let tip_interval = get_interval(context.local.get_next_height());
+        let has_tip_moved = std::mem::replace(&mut self.tip_interval, tip_interval) != tip_interval;
+        self.wait_times.retain(|interval, _| !has_tip_moved && coded.read_intervals.contains(interval));
+        if coded
+            .offered_intervals
+            .first()
+            .is_some_and(|offered| !do_witnesses_claim_more(context, offered.start, |_| true))
+        {
+            coded.offered_intervals.clear();
+        }
+        if self.retry_at <= context.get_time() {
+            let raw_sources = coded.poll(context);
+            if context.local.get_tip().is_some() {
+                raw_sources
+                    .into_iter()
+                    .for_each(|(source, interval)| self.sync.add_full_fetch(source, interval));
+                self.sync.poll(context);
+            }
+        }
+    }
+
+    /// Returns the prefix of `heights` that waits for no certificate, unless it is empty.
+    pub(crate) fn limit_delivery(&mut self, context: &Context, heights: Range<u64>) -> Option<Range<u64>> {
+        let mut end = heights.start;
+        for interval in get_read_intervals(heights.clone()) {
+            let part = end..heights.end.min(get_interval_heights(interval).end);
+            end = self.find_awaited_height(context, part.clone()).unwrap_or(part.end);
+            if end == heights.start {
+                let now = context.get_time();
+                if now < *self.wait_times.entry(interval).or_insert(now) + DELIVERY_TIMEOUT {
+                    return None;
+                }
+                tracing::warn!(
+                    "delivering heights {part:?} without certificates that the peers do not supply"
+                );
+                return Some(part);
+            } else if end < part.end {
+                break;
+            }
+        }
+        Some(heights.start..end)
+    }
+
+    /// Returns the first of `heights`, which lie in one interval, whose certificate may still arrive.
+    fn find_awaited_height(&self, context: &Context, heights: Range<u64>) -> Option<u64> {
+        let interval = get_interval(heights.start);
+        if self.coded.busy_intervals.contains(&interval) {
+            return Some(heights.start);
+        } else if self.coded.cached_intervals.contains(&interval) {
+            return None;
+        }
+        let (summary, checkpoint) =
+            (context.local.certificates.get_summary(interval), get_interval_heights(interval).start);
+        let mut missing_heights = heights
+            .filter(|&height| height != checkpoint && !summary.raw_heights.contains(height))
+            .peekable();
+        missing_heights.peek()?;
+        let may_exist = self.coded.offered_intervals.contains(&interval)
+            || do_witnesses_claim_more(context, interval, |connection| !self.sync.has_failed(connection));
+        missing_heights.find(|&height| may_exist || summary.coded_heights.contains(height))
+    }
+}
+
+fn get_read_intervals(heights: Range<u64>) -> Range<u64> {
+    let first_interval = get_interval(heights.start);
+    first_interval..(get_interval(heights.end - 1) + 1).min(first_interval + READ_AHEAD_INTERVAL_COUNT)
+}
+
+fn iter_witnesses(context: &Context, interval: u64) -> impl Iterator<Item = (ConnectionId, &Peer)> {
+    let height = get_interval_heights(interval).start;
+    let epoch = context.local.find_epoch(height);
+    context.peers.iter().filter(move |(_, peer)| {
+        (peer.has_slice(epoch) || peer.announcement.raw_heights.contains(&height))
+            && is_dialable(context, peer)
+    })
+}
+
+/// Whether `count` of `total_count` peers are over 40%, and so include an honest one.
+fn exceeds_liar_share(count: usize, total_count: usize) -> bool {
+    5 * count > 2 * total_count
+}
+
+fn do_witnesses_claim_more(
+    context: &Context,
+    interval: u64,
+    is_credible: impl Fn(ConnectionId) -> bool,
+) -> bool {
+    let (mut claim_count, mut witness_count) = (0, 0);
+    for (connection, peer) in iter_witnesses(context, interval) {
+        claim_count += usize::from(claims_more(context, peer) && is_credible(connection));
+        witness_count += 1;
+    }
+    exceeds_liar_share(claim_count, witness_count)
+}
+
+/// Draws up to `count` responsive peers uniformly.
+fn draw_peers(
+    context: &mut Context,
+    count: usize,
+    is_eligible: impl Fn(&Context, ConnectionId, &Peer) -> bool,
+) -> Vec<ConnectionId> {
+    let peers = (context.peers.iter()).filter(|(connection, peer)| {
+        is_eligible(context, *connection, peer) && peer.is_responsive(context.get_time())
+    });
+    Vec::from_iter(peers.map(|entry| entry.0)).into_iter().sample(&mut context.rng, count)
+}
+
+/// The size of the response to a request about certificates if each has three signatures. It is used only for timing.
+pub(crate) fn estimate_response_bytes(request: &Request) -> u64 {
+    match request {
+        Request::CertificateIndex { intervals } => (intervals.end - intervals.start) * 7,
+        Request::CertificateShards { intervals, .. } => (intervals.end - intervals.start) * 1200,
+        _ => 52 << 10,
+    }
+}
+
+fn send_request(context: &mut Context, connection: ConnectionId, request: Request) -> RequestId {
+    let byte_count = estimate_response_bytes(&request);
+    context.send_request(connection, Requester::Certificates, request, byte_count)
+}
+
+fn run_job(context: &mut Context, job: CertificateJob) {
+    context.actions.run_job(Job::Certificate(job));
+}

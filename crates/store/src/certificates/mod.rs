@@ -1,0 +1,160 @@
+//! The files of optional certificates.
+//!
+//! ```text
+//! headers/<interval>.certificates   record: | (height, certificate)* | shard* | budget |
+//! headers/certificate-summaries     record: (interval, file length, summary)*
+//! ```
+//!
+//! Crash behavior: each file is replaced atomically and durably. The summaries only save time: opening reads every
+//! file whose length differs from its entry, and any later read corrects an entry.
+
+mod record;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use cistern_code::certificates::IntervalSummary;
+use parking_lot::Mutex;
+
+pub use self::record::IntervalRecord;
+use crate::directory::Directory;
+use crate::error::{Damage, Result, StoreError};
+use crate::file_id::{FileId, FileKind};
+
+/// The summaries are written once this many files have changed, which bounds the reads at the next open.
+const MAX_UNSAVED_SUMMARY_COUNT: usize = 256;
+
+#[derive(Default)]
+struct Summaries {
+    /// The length and the summary of each file.
+    entries: BTreeMap<u64, (u64, IntervalSummary)>,
+    changed_intervals: BTreeSet<u64>,
+    unsaved_count: usize,
+}
+
+pub(crate) struct CertificateFiles {
+    directory: Arc<Directory>,
+    /// Never locked during I/O.
+    summaries: Mutex<Summaries>,
+    write_lock: Mutex<()>,
+}
+
+impl CertificateFiles {
+    /// Adds the damage that it recovers from to `damage`.
+    pub fn open(directory: Arc<Directory>, damage: &mut Vec<Damage>) -> Self {
+        let saved = directory.read_record(&FileKind::CertificateSummaries.into());
+        let mut entries: BTreeMap<u64, (u64, IntervalSummary)> = saved.ok().flatten().unwrap_or_default();
+        entries.retain(|&interval, entry| directory.get_file_length(&get_file_id(interval)) == Some(entry.0));
+        let mut unknown_intervals = directory.list_indices(FileKind::Certificates);
+        unknown_intervals.retain(|interval| !entries.contains_key(interval));
+        let changed_intervals = entries.keys().copied().collect();
+        let summaries = Mutex::new(Summaries { entries, changed_intervals, unsaved_count: 0 });
+        let files = Self { directory, summaries, write_lock: Mutex::default() };
+        for interval in unknown_intervals {
+            match files.read_record(interval) {
+                Ok(_) => {}
+                Err(StoreError::Damaged(file_damage)) => damage.push(file_damage),
+                Err(error) => tracing::warn!("{error}"),
+            }
+        }
+        files
+    }
+
+    pub fn get_summary(&self, interval: u64) -> IntervalSummary {
+        self.summaries.lock().entries.get(&interval).map(|entry| entry.1).unwrap_or_default()
+    }
+
+    /// Returns the intervals whose summary may have changed since the last call, or all at the first call.
+    pub fn take_changed_intervals(&self) -> BTreeSet<u64> {
+        std::mem::take(&mut self.summaries.lock().changed_intervals)
+    }
+
+    pub fn mark_changed(&self, interval: u64) {
+        self.summaries.lock().changed_intervals.insert(interval);
+    }
+
+    /// Returns the summed file lengths, without the bytes that wait to be pruned.
+    pub fn count_permanent_bytes(&self) -> u64 {
+        let summaries = self.summaries.lock();
+        summaries.entries.values().map(|(length, summary)| length.saturating_sub(summary.excess_bytes)).sum()
+    }
+
+    /// A missing file is an empty record. So is a damaged one after its first error, so that the node fetches its
+    /// contents again.
+    pub fn read_record(&self, interval: u64) -> Result<IntervalRecord> {
+        match self.read_file(interval) {
+            Ok(record) if record.compute_summary() == self.get_summary(interval) => Ok(record),
+            _ => {
+                let _guard = self.write_lock.lock();
+                self.reload_record(interval)
+            }
+        }
+    }
+
+    /// Applies `update` durably, and returns whether it changed the record.
+    pub fn update_record(&self, interval: u64, update: impl FnOnce(&mut IntervalRecord)) -> Result<bool> {
+        let _guard = self.write_lock.lock();
+        let previous = match self.reload_record(interval) {
+            Err(StoreError::Damaged(damage)) if damage.cause.is_permanent() => {
+                tracing::warn!("{damage}");
+                IntervalRecord::default()
+            }
+            result => result?,
+        };
+        let mut record = previous.clone();
+        update(&mut record);
+        if record == previous || record.certificates.is_empty() && record.shards.is_empty() {
+            return Ok(false);
+        }
+        record.encode_excess();
+        self.directory.write_record(&get_file_id(interval), &record)?;
+        self.set_summary(interval, record.compute_summary());
+        Ok(true)
+    }
+
+    pub fn save_summaries(&self) -> Result<()> {
+        if self.summaries.lock().unsaved_count < MAX_UNSAVED_SUMMARY_COUNT {
+            return Ok(());
+        }
+        let _guard = self.write_lock.lock();
+        let entries = self.summaries.lock().entries.clone();
+        self.directory.write_record(&FileKind::CertificateSummaries.into(), &entries)?;
+        self.summaries.lock().unsaved_count = 0;
+        Ok(())
+    }
+
+    fn read_file(&self, interval: u64) -> Result<IntervalRecord> {
+        Ok(self.directory.read_record(&get_file_id(interval))?.unwrap_or_default())
+    }
+
+    /// The caller holds `write_lock`.
+    fn reload_record(&self, interval: u64) -> Result<IntervalRecord> {
+        match self.read_file(interval) {
+            Err(StoreError::Damaged(damage)) if self.directory.is_writable() => {
+                let is_known = self.get_summary(interval) == IntervalSummary::default();
+                if damage.cause.is_permanent() {
+                    self.directory.remove_file(&get_file_id(interval))?;
+                } else if is_known {
+                    return Ok(IntervalRecord::default());
+                }
+                self.set_summary(interval, IntervalSummary::default());
+                Err(damage.into())
+            }
+            result => result.inspect(|record| self.set_summary(interval, record.compute_summary())),
+        }
+    }
+
+    fn set_summary(&self, interval: u64, summary: IntervalSummary) {
+        let entry = (self.directory.get_file_length(&get_file_id(interval)).unwrap_or(0), summary);
+        let mut summaries = self.summaries.lock();
+        if summaries.entries.get(&interval).copied().unwrap_or_default() != entry {
+            summaries.entries.insert(interval, entry);
+            summaries.changed_intervals.insert(interval);
+            summaries.unsaved_count += 1;
+        }
+    }
+}
+
+fn get_file_id(interval: u64) -> FileId {
+    FileId::new(FileKind::Certificates, interval)
+}

@@ -1,0 +1,83 @@
+//! The optional certificates of one interval, and the rules by which they change.
+//!
+//! A raw certificate is removed only for a bundle that the network has saved. A shard is removed only if all of its
+//! heights are held raw or are in such a bundle. A holder that a peer has counted thus never holds less later.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use cistern_code::certificates::{
+    CertificateBundle, CertificateShard, HeightMask, IntervalSummary, MAX_BUNDLES_PER_INTERVAL,
+};
+use cistern_ledger::Certificate;
+use serde::{Deserialize, Serialize};
+
+/// What a node holds of the optional certificates of one interval.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IntervalRecord {
+    /// Verified certificates by height.
+    pub certificates: BTreeMap<u64, Certificate>,
+    /// This node's shards of verified bundles, newest first.
+    pub shards: Vec<CertificateShard>,
+    /// The interval's share of the storage cap. It is unknown until the next checkpoint is stored.
+    pub(crate) budget_bytes: Option<u64>,
+}
+
+impl IntervalRecord {
+    /// Returns the heights that the record holds.
+    pub fn compute_summary(&self) -> IntervalSummary {
+        IntervalSummary {
+            raw_heights: self.certificates.keys().copied().collect(),
+            coded_heights: self.shards.iter().fold(HeightMask::default(), |mask, shard| mask | shard.heights),
+            excess_bytes: self.count_excess_bytes(),
+        }
+    }
+
+    fn count_excess_bytes(&self) -> u64 {
+        /// The encoded height and length.
+        const ENTRY_OVERHEAD_BYTES: u64 = 8;
+        let sizes = self.certificates.values().map(|entry| entry.0.len() as u64 + ENTRY_OVERHEAD_BYTES);
+        sizes.sum::<u64>().saturating_sub(self.budget_bytes.unwrap_or(u64::MAX))
+    }
+
+    /// A block can have several valid certificates, of which the first one stays. Over the budget, nodes must agree
+    /// on a bundle before they can prune, so there the longest wins, and then the least.
+    pub(crate) fn add_certificates(&mut self, certificates: impl IntoIterator<Item = (u64, Certificate)>) {
+        let may_replace = self.count_excess_bytes() > 0;
+        for (height, new) in certificates {
+            let held = self.certificates.entry(height).or_insert_with(|| new.clone());
+            if may_replace && (new.0.len(), Reverse(&new.0)) > (held.0.len(), Reverse(&held.0)) {
+                *held = new;
+            }
+        }
+    }
+
+    /// Keeps a shard of `bundle` if that adds a height.
+    pub(crate) fn adopt_bundle(&mut self, bundle: &CertificateBundle) {
+        let summary = self.compute_summary();
+        let new_heights = bundle.get_heights() - summary.raw_heights - summary.coded_heights;
+        if !new_heights.is_empty() && self.shards.len() < MAX_BUNDLES_PER_INTERVAL {
+            self.shards.insert(0, bundle.create_shard(rand::random()));
+        }
+    }
+
+    /// Replaces all that the saved `bundle` covers by one of its shards.
+    pub(crate) fn prune_certificates(&mut self, bundle: &CertificateBundle) {
+        self.replace_covered_shards(bundle);
+        self.certificates.retain(|height, _| !bundle.certificates.contains_key(height));
+    }
+
+    /// Encodes raw certificates that exceed the budget, so that peers can count this node as their holder.
+    pub(crate) fn encode_excess(&mut self) {
+        if self.count_excess_bytes() > 0 {
+            self.replace_covered_shards(&CertificateBundle::encode(self.certificates.clone()));
+        }
+    }
+
+    fn replace_covered_shards(&mut self, bundle: &CertificateBundle) {
+        let (root, heights) = (bundle.get_root(), bundle.get_heights());
+        let held = self.shards.iter().find(|shard| shard.compute_root() == root).cloned();
+        self.shards.retain(|shard| !(shard.heights - heights).is_empty());
+        self.shards.insert(0, held.unwrap_or_else(|| bundle.create_shard(rand::random())));
+    }
+}

@@ -1,0 +1,89 @@
+//! Optional certificates beside the header chain. The open segment holds those that arrived with its headers, and
+//! they move to their interval's file before the segment is written as complete.
+
+use cistern_code::certificates::{IntervalSummary, get_interval};
+use cistern_code::get_certificate_budget;
+use cistern_ledger::VerifiedCertificate;
+
+use super::HeaderStore;
+use super::segment::HeaderSegment;
+use crate::certificates::IntervalRecord;
+use crate::error::{Result, StoreError};
+use crate::format;
+
+impl HeaderStore {
+    pub fn get_interval_summary(&self, interval: u64) -> IntervalSummary {
+        // Taken first, so that a certificate that moves meanwhile is found in the file.
+        let open_segment = self.state.read().open_segment.clone();
+        let heights = open_segment.list_optional_certificates(interval).map(|entry| entry.0).collect();
+        let summary = self.certificates.get_summary(interval);
+        IntervalSummary { raw_heights: summary.raw_heights | heights, ..summary }
+    }
+
+    pub fn read_interval(&self, interval: u64) -> Result<IntervalRecord> {
+        let open_segment = self.state.read().open_segment.clone();
+        let mut record = self.certificates.read_record(interval)?;
+        record.certificates.extend(open_segment.list_optional_certificates(interval));
+        Ok(record)
+    }
+
+    /// Returns whether any of `certificates` was stored.
+    pub fn write_certificates(&self, certificates: &[VerifiedCertificate]) -> Result<bool> {
+        let open_segment = self.state.read().open_segment.clone();
+        let is_in_segment = |height| open_segment.list_certificates(height..height + 1).next().is_some();
+        let mut entries = Vec::new();
+        for verified in
+            certificates.iter().filter(|entry| !entry.is_required() && !is_in_segment(entry.height))
+        {
+            let (height, offered) = (verified.height, verified.cursor.parent_id);
+            self.check_heights(&(height..height + 1))?;
+            let stored = self.read_cached_id(height)?;
+            if stored != offered {
+                return Err(StoreError::HeaderConflict { height, stored, offered });
+            }
+            entries.push((height, verified.certificate.clone()));
+        }
+        let mut has_changed = false;
+        for entries in entries.chunk_by(|left, right| get_interval(left.0) == get_interval(right.0)) {
+            let interval = get_interval(entries[0].0);
+            has_changed |=
+                self.update_interval(interval, |record| record.add_certificates(entries.to_vec()))?;
+        }
+        Ok(has_changed)
+    }
+
+    /// Applies `update` durably, and returns whether it changed the record.
+    pub fn update_interval(&self, interval: u64, update: impl FnOnce(&mut IntervalRecord)) -> Result<bool> {
+        let mut result = Ok(());
+        let has_changed = self.certificates.update_record(interval, |record| {
+            if record.budget_bytes.is_none() && interval + 1 < self.get_complete_segment_count() {
+                let budget =
+                    self.read_segment(interval + 1).and_then(|segment| self.compute_budget(&segment));
+                result = budget.map(|budget_bytes| record.budget_bytes = Some(budget_bytes));
+            }
+            update(record);
+        })?;
+        result.map(|()| has_changed)
+    }
+
+    /// Moves the optional certificates of the complete `segment` to their file.
+    pub(super) fn move_optional_certificates(&self, segment: &mut HeaderSegment) -> Result<()> {
+        let interval = get_interval(segment.get_heights().start);
+        let certificates = Vec::from_iter(segment.list_optional_certificates(interval));
+        segment.remove_optional_certificates();
+        if certificates.is_empty() && self.certificates.get_summary(interval) == IntervalSummary::default() {
+            return Ok(());
+        }
+        let budget_bytes = self.compute_budget(segment)?;
+        self.certificates.update_record(interval, |record| {
+            record.add_certificates(certificates);
+            record.budget_bytes = Some(budget_bytes);
+        })?;
+        Ok(())
+    }
+
+    fn compute_budget(&self, segment: &HeaderSegment) -> Result<u64> {
+        let body_bytes = self.expand_segment(segment)?.iter().map(|header| header.body_length).sum();
+        Ok(get_certificate_budget(&self.genesis, body_bytes, format::encode_value(segment).len() as u64))
+    }
+}

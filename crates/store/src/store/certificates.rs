@@ -1,0 +1,127 @@
+//! The calls of [`Store`] for certificates and proofs.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use cistern_code::certificates::{CertificateBundle, IntervalSummary, get_interval};
+use cistern_ledger::{CHECKPOINT_INTERVAL, Certificate, Header, VerifiedCertificate};
+
+use super::Store;
+use crate::certificates::IntervalRecord;
+use crate::error::{Result, StoreError};
+
+impl Store {
+    /// Returns the certificates of `heights` that are held raw, ascending.
+    pub fn read_certificates(&self, heights: Range<u64>) -> Result<Vec<(u64, Certificate)>> {
+        let mut certificates = BTreeMap::from_iter(self.headers.read_certificates(heights.clone())?);
+        for interval in get_interval(heights.start)..heights.end.div_ceil(CHECKPOINT_INTERVAL) {
+            let record = self.headers.certificates.read_record(interval)?;
+            certificates.extend(record.certificates.into_iter().filter(|entry| heights.contains(&entry.0)));
+        }
+        Ok(certificates.into_iter().collect())
+    }
+
+    /// Returns the optional certificates and the shards of `interval`.
+    pub fn read_interval(&self, interval: u64) -> Result<IntervalRecord> {
+        self.headers.read_interval(interval)
+    }
+
+    /// Returns which optional certificates of `interval` are held.
+    pub fn get_interval_summary(&self, interval: u64) -> IntervalSummary {
+        self.headers.get_interval_summary(interval)
+    }
+
+    /// Returns the intervals that may have changed since the last call, or all at the first call.
+    pub fn take_changed_intervals(&self) -> Vec<(u64, IntervalSummary)> {
+        let intervals = self.headers.certificates.take_changed_intervals().into_iter();
+        intervals.map(|interval| (interval, self.get_interval_summary(interval))).collect()
+    }
+
+    /// Checks `certificates` against the stored headers, and returns those that differ from the held ones.
+    pub fn verify_certificates(
+        &self,
+        certificates: &[(u64, Certificate)],
+    ) -> Result<Vec<VerifiedCertificate>> {
+        let (ledger, mut verified) = (&*self.genesis.ledger, Vec::new());
+        for run in certificates
+            .chunk_by(|left, right| left.0 < right.0 && get_interval(left.0) == get_interval(right.0))
+        {
+            let heights = run[0].0..run[run.len() - 1].0.saturating_add(1);
+            let mut cursor = self.read_cursor(heights.start)?;
+            // Certificates that cannot be read count as not held.
+            let held = BTreeMap::from_iter(self.read_certificates(heights.clone()).unwrap_or_default());
+            let mut pending = run.iter().filter(|entry| held.get(&entry.0) != Some(&entry.1)).peekable();
+            for header in self.read_headers(heights)? {
+                if let Some((height, certificate)) =
+                    pending.next_if(|entry| entry.0 == header.height).cloned()
+                {
+                    let result =
+                        VerifiedCertificate::verify(ledger, &cursor.validators, &header, certificate);
+                    verified.push(result.map_err(|cause| StoreError::InvalidCertificate { height, cause })?);
+                }
+                cursor.advance(ledger, &header);
+            }
+        }
+        Ok(verified)
+    }
+
+    /// Durably stores `certificates`, whose headers must be stored, and returns whether any was new.
+    pub fn write_certificates(&self, certificates: &[VerifiedCertificate]) -> Result<bool> {
+        self.headers.write_certificates(certificates)
+    }
+
+    /// Verifies the certificates of `bundle`, and keeps one of its shards unless all of its heights are held.
+    pub fn adopt_bundle(&self, interval: u64, bundle: &CertificateBundle) -> Result<()> {
+        self.verify_certificates(&Vec::from_iter(bundle.certificates.clone()))?;
+        self.headers.update_interval(interval, |record| record.adopt_bundle(bundle)).map(drop)
+    }
+
+    /// Verifies the certificates of `bundle`, and replaces the raw certificates of its heights by one of its
+    /// shards. Whether the network has saved the bundle is the caller's decision.
+    pub fn prune_certificates(&self, interval: u64, bundle: &CertificateBundle) -> Result<()> {
+        self.verify_certificates(&Vec::from_iter(bundle.certificates.clone()))?;
+        self.headers.update_interval(interval, |record| record.prune_certificates(bundle)).map(drop)
+    }
+
+    /// Returns the headers that prove the block at `height`, for [`cistern_ledger::encode_proof_prefix`].
+    pub fn read_proof_headers(&self, height: u64) -> Result<Vec<(Header, Option<Certificate>)>> {
+        let next_height = self.get_next_height();
+        if height >= next_height {
+            return Err(StoreError::UnknownHeight { height, next_height });
+        }
+        let mut proof = Vec::new();
+        self.collect_handovers(0..height, &mut proof)?;
+        let heights = height..next_height.min(height.next_multiple_of(CHECKPOINT_INTERVAL) + 1);
+        let (certified_height, certificate) = (self.read_certificates(heights)?.into_iter().next())
+            .expect("checkpoints and the last stored header are certified");
+        proof.extend(self.read_headers(height..certified_height + 1)?.into_iter().map(|header| {
+            let certificate = (header.height == certified_height).then(|| certificate.clone());
+            (header, certificate)
+        }));
+        Ok(proof)
+    }
+
+    /// Bisects `heights`. A range that ends with the validators that it starts with needs no handover.
+    fn collect_handovers(
+        &self,
+        heights: Range<u64>,
+        proof: &mut Vec<(Header, Option<Certificate>)>,
+    ) -> Result<()> {
+        if self.read_cursor(heights.start)?.validators == self.read_cursor(heights.end)?.validators {
+            return Ok(());
+        }
+        if heights.end - heights.start > CHECKPOINT_INTERVAL {
+            let middle = heights.start.midpoint(heights.end);
+            self.collect_handovers(heights.start..middle, proof)?;
+            return self.collect_handovers(middle..heights.end, proof);
+        }
+        let mut certificates = BTreeMap::from_iter(self.headers.read_certificates(heights.clone())?);
+        for header in self.read_headers(heights)? {
+            if self.genesis.ledger.get_handover(&header).is_some() {
+                let certificate = certificates.remove(&header.height);
+                proof.push((header, certificate));
+            }
+        }
+        Ok(())
+    }
+}

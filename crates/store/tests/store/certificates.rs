@@ -1,0 +1,175 @@
+//! Optional certificates and proofs.
+
+use std::collections::BTreeMap;
+use std::num::NonZeroU64;
+
+use bytes::Bytes;
+use cistern_code::certificates::CertificateBundle;
+use cistern_ledger::rotating::ChainBuilder;
+use cistern_ledger::{
+    Certificate, ChainCursor, Record, ValidatorKey, encode_proof_prefix, verify_proof, verify_records,
+    write_record,
+};
+use cistern_store::{Store, StoreError};
+use tempfile::TempDir;
+
+const BLOCK_COUNT: u64 = 601;
+
+/// A chain with a handover after every 100 blocks. Its bodies are so small that certificates exceed the cap.
+struct Fixture {
+    builder: ChainBuilder,
+    records: Vec<Record>,
+    directory: TempDir,
+}
+
+impl Fixture {
+    fn new(certificate_interval: u64) -> (Self, Store) {
+        let mut builder = ChainBuilder::new(&Default::default(), NonZeroU64::new(100).unwrap()).unwrap();
+        let append_block = |height: u64| {
+            builder.append_block(
+                height << 20,
+                vec![height as u8; 9].into(),
+                height.is_multiple_of(certificate_interval),
+            )
+        };
+        let records = Vec::from_iter((0..BLOCK_COUNT).map(append_block));
+        let fixture = Self { builder, records, directory: TempDir::new().unwrap() };
+        let (store, ledger) = (fixture.open_store(), &*fixture.builder.get_genesis().ledger);
+        let headers = verify_records(ledger, &ChainCursor::new(ledger), &fixture.records, |_| None).unwrap();
+        store.append_headers(&headers).unwrap();
+        (fixture, store)
+    }
+
+    fn open_store(&self) -> Store {
+        Store::open(self.directory.path(), self.builder.get_genesis()).unwrap()
+    }
+
+    fn certify_heights(&self, heights: impl Iterator<Item = u64>) -> Vec<(u64, Certificate)> {
+        heights
+            .map(|height| (height, self.builder.certify_header(&self.records[height as usize].header)))
+            .collect()
+    }
+
+    fn read_proof(&self, store: &Store, height: u64) -> Vec<u8> {
+        let ledger = &*self.builder.get_genesis().ledger;
+        let mut proof = encode_proof_prefix(ledger, &store.read_proof_headers(height).unwrap());
+        write_record(ledger, &self.records[height as usize], &mut proof);
+        proof
+    }
+
+    fn verify_proof(&self, proof: impl Into<Bytes>) -> Option<Record> {
+        verify_proof(&*self.builder.get_genesis().ledger, proof.into()).ok()
+    }
+}
+
+fn add_certificates(store: &Store, certificates: &[(u64, Certificate)]) -> bool {
+    store.write_certificates(&store.verify_certificates(certificates).unwrap()).unwrap()
+}
+
+#[test]
+fn certificates_of_stored_headers_are_added_durably() {
+    let (fixture, store) = Fixture::new(50);
+    let expected = fixture.certify_heights(0..BLOCK_COUNT);
+    assert!(add_certificates(&store, &expected) && !add_certificates(&store, &expected));
+    drop(store);
+    let store = fixture.open_store();
+    assert_eq!(store.read_certificates(0..BLOCK_COUNT).unwrap(), expected);
+    let counts = store.take_changed_intervals().into_iter().map(|entry| entry.1.raw_heights.count_heights());
+    assert_eq!(Vec::from_iter(counts), [253, 252, 87]);
+}
+
+#[test]
+fn certificate_of_another_block_or_of_retired_validators_is_refused() {
+    let (fixture, store) = Fixture::new(50);
+    let chain_id = fixture.builder.get_genesis().ledger.get_chain_id();
+    let retired = ValidatorKey::certify_block(
+        &fixture.builder.derive_keys(0),
+        chain_id,
+        fixture.records[101].header.id,
+    );
+    for certificate in [retired, fixture.certify_heights(102..103).remove(0).1] {
+        let entries = [fixture.certify_heights(98..99).remove(0), (101, certificate)];
+        let bundle = CertificateBundle::encode(BTreeMap::from(entries.clone()));
+        let results = [
+            store.verify_certificates(&entries).map(drop),
+            store.adopt_bundle(0, &bundle),
+            store.prune_certificates(0, &bundle),
+        ];
+        assert!(
+            results
+                .iter()
+                .all(|result| matches!(result, Err(StoreError::InvalidCertificate { height: 101, .. })))
+        );
+    }
+    assert!(store.read_interval(0).unwrap().shards.is_empty());
+}
+
+#[test]
+fn certificates_over_the_cap_get_a_shard_and_stay_until_their_own_bundle_is_saved() {
+    let (fixture, store) = Fixture::new(2);
+    let bundle = CertificateBundle::encode(store.read_interval(0).unwrap().certificates);
+    assert!(store.get_interval_summary(0).excess_bytes > 0);
+    assert_eq!(store.read_interval(0).unwrap().shards[0].compute_root(), bundle.get_root());
+
+    let later_certificates = fixture.certify_heights(7..8);
+    add_certificates(&store, &later_certificates);
+    let unpruned_bytes = store.get_stored_bytes();
+    store.prune_certificates(0, &bundle).unwrap();
+    let record = store.read_interval(0).unwrap();
+    assert_eq!(Vec::from_iter(record.certificates), later_certificates);
+    assert_eq!(record.shards[0].compute_root(), bundle.get_root());
+    assert!(store.get_stored_bytes() + 20_000 < unpruned_bytes);
+}
+
+#[test]
+fn damaged_certificate_file_is_reported_and_restored() {
+    let (fixture, store) = Fixture::new(1);
+    let path = fixture.directory.path().join("headers/0000000001.certificates");
+    let mut bytes = std::fs::read(&path).unwrap();
+    bytes[9000] ^= 1;
+    std::fs::write(&path, bytes).unwrap();
+    assert_eq!(store.check_integrity().unwrap().damage[0].path, path);
+    assert!(store.get_interval_summary(1).raw_heights.is_empty());
+    let expected = fixture.certify_heights(0..BLOCK_COUNT);
+    assert!(add_certificates(&store, &expected));
+    assert_eq!(store.read_certificates(0..BLOCK_COUNT).unwrap(), expected);
+}
+
+#[test]
+fn every_block_has_a_proof_across_handovers() {
+    let (fixture, store) = Fixture::new(50);
+    for (height, record) in (0..).zip(&fixture.records) {
+        assert_eq!(fixture.verify_proof(fixture.read_proof(&store, height)).as_ref(), Some(record));
+    }
+    assert!(matches!(store.read_proof_headers(BLOCK_COUNT), Err(StoreError::UnknownHeight { .. })));
+}
+
+#[test]
+fn changed_truncated_or_extended_proof_is_refused() {
+    let (fixture, store) = Fixture::new(50);
+    for height in [247, 250] {
+        let proof = fixture.read_proof(&store, height);
+        for offset in 0..proof.len() {
+            let mut changed = proof.clone();
+            changed[offset] ^= 1 << (offset % 8);
+            assert_eq!(fixture.verify_proof(changed), None, "offset {offset}");
+            assert_eq!(fixture.verify_proof(proof[..offset].to_vec()), None, "length {offset}");
+        }
+        assert_eq!(fixture.verify_proof([&proof[..], &[0]].concat()), None);
+    }
+}
+
+#[test]
+fn proof_without_one_of_its_headers_is_refused() {
+    let (fixture, store) = Fixture::new(50);
+    let (ledger, headers) = (&*fixture.builder.get_genesis().ledger, store.read_proof_headers(347).unwrap());
+    assert_eq!(
+        Vec::from_iter(headers.iter().map(|entry| entry.0.height)),
+        [99, 199, 299, 347, 348, 349, 350]
+    );
+    for index in 0..headers.len() {
+        let mut proof = encode_proof_prefix(ledger, &[&headers[..index], &headers[index + 1..]].concat());
+        write_record(ledger, &fixture.records[347], &mut proof);
+        assert_eq!(fixture.verify_proof(proof), None, "index {index}");
+    }
+}
