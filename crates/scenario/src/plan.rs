@@ -113,10 +113,14 @@ pub fn sample_plans(
             let mut sample = |value: &Option<Distribution<f64>>| value.as_ref().map(|v| v.sample(&mut rng));
             let join_s = group.replacement.as_ref().map(|joined| joined.start_times_s[member_index]);
             let start_s = join_s.or(sample(&group.start_s)).or(group.is_joiner().then_some(0.0));
+            let identity_index = if group.shared_address { member_index } else { 0 };
+            let mut address = get_address(plans.len() - identity_index);
+            // The port after a node's peer port is that of its API.
+            address.set_port(address.port() + 2 * identity_index as u16);
             let profile = NodeProfile {
                 group: group.name.clone(),
                 group_seed,
-                address: get_address(plans.len()),
+                address,
                 uplink_mbit: sample(&group.uplink_mbit),
                 downlink_mbit: sample(&group.downlink_mbit),
                 rtt_ms: group.rtt_ms.sample(&mut rng),

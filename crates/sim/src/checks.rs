@@ -1,48 +1,56 @@
 //! The checks that need the state of the whole network.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use cistern_code::SLICE_DROPLET_COUNT;
-use cistern_scenario::checks::ViolationKind;
+use cistern_scenario::checks::{DurabilityMonitor, Holdings, ViolationKind};
 use rangemap::RangeSet;
 
+use crate::chain::Chain;
 use crate::node::Node;
 use crate::store::Store;
 use crate::world::World;
 
-/// Checks each claim that an epoch is saved.
-#[derive(Default)]
-pub struct SavedEpochs(RangeSet<u64>);
-
-impl SavedEpochs {
-    /// Liars count as holders, since one that has not lied yet is a valid one.
-    pub fn check_claims(&mut self, world: &World, nodes: &mut [Node]) {
-        let min_slice_count = world.chain.blocks.get_genesis().coding.min_saved_slices as usize;
-        for index in 0..nodes.len() {
-            for epoch in std::mem::take(&mut nodes[index].observer.unchecked_saved_epochs) {
-                if self.0.contains(&epoch) {
-                    continue;
-                }
-                let holdings =
-                    nodes.iter().filter(|node| world.plans[node.index].group.inbound).flat_map(|node| {
-                        let former = node.former_slices.iter().map(|(slice, epochs)| (*slice, epochs));
-                        former
-                            .chain(node.store.slice.map(|slice| (slice, &node.store.inventory.slice_epochs)))
-                    });
-                let slices: BTreeSet<_> =
-                    holdings.filter(|(_, epochs)| epochs.contains(&epoch)).map(|(slice, _)| slice).collect();
-                if slices.len() >= min_slice_count {
-                    self.0.insert(epoch..epoch + 1);
-                } else {
-                    let message = format!(
-                        "called epoch {epoch} saved with {} of {min_slice_count} slices",
-                        slices.len()
-                    );
-                    nodes[index].observer.record_finding(ViolationKind::FalseSaved, message);
-                }
-            }
+/// Records every store that has changed, and checks each prune and each claim that an epoch is saved.
+pub fn check_durability(monitor: &mut DurabilityMonitor, world: &World, nodes: &mut [Node], now_ns: u64) {
+    let now = Duration::from_nanos(now_ns);
+    let mut changed_nodes = Vec::new();
+    for node in nodes.iter_mut().filter(|node| node.observer.may_have_new_holdings) {
+        node.observer.may_have_new_holdings = false;
+        monitor.record_holdings(node.index, now, describe_holdings(&world.chain, node));
+        changed_nodes.push(node);
+    }
+    for node in changed_nodes {
+        let mut epochs = std::mem::take(&mut node.observer.unchecked_saved_epochs).into_iter();
+        if let Some(epoch) = epochs.find(|&epoch| !monitor.may_be_saved(epoch))
+            && world.plans[node.index].group.is_honest()
+        {
+            let message = format!("called epoch {epoch} saved, which has too few independent slices");
+            node.observer.record_finding(ViolationKind::FalseSaved, message);
         }
     }
+    for (index, finding) in monitor.check_prunes(&world.chain.blocks, now) {
+        nodes[index].observer.record_finding(finding.kind, finding.message);
+    }
+}
+
+fn describe_holdings(chain: &Chain, node: &Node) -> Holdings {
+    let mut holdings = Holdings {
+        is_responsive: node.is_responsive(),
+        disk_fault_count: node.observer.disk_fault_count,
+        slice: node.store.slice.unwrap_or_default(),
+        slice_epochs: node.store.inventory.slice_epochs.clone(),
+        ..Holdings::default()
+    };
+    for heights in node.store.inventory.raw_heights.iter() {
+        let epochs = chain.count_epochs(heights.start)..chain.count_epochs(heights.end - 1) + 1;
+        let sealed_epochs = epochs.clone().filter_map(|epoch| chain.summaries.get(epoch as usize));
+        let complete_epochs = sealed_epochs.filter(|epoch| node.store.has_bodies(&epoch.get_heights()));
+        holdings.complete_raw_epochs.extend(complete_epochs.map(|epoch| epoch.index..epoch.index + 1));
+        holdings.raw_epochs.insert(epochs);
+    }
+    holdings
 }
 
 /// Returns what an honest node still has to do after the faults were healed at `block_count` blocks.

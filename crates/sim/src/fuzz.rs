@@ -121,7 +121,34 @@ impl Generator {
         if self.rng.random_bool(0.4) {
             self.write_churn(duration_s)?;
         }
+        if self.rng.random_bool(0.2) {
+            self.write_shared_host(honest_count, duration_s)?;
+        }
+        if self.rng.random_bool(0.2) {
+            self.write_reinstalls(honest_count, duration_s)?;
+        }
         Ok(())
+    }
+
+    /// One host runs as many nodes as all independent ones, and leaves.
+    fn write_shared_host(&mut self, identity_count: usize, duration_s: u32) -> std::fmt::Result {
+        self.write_group("identity", identity_count, "\"stored\"")?;
+        let at_s = self.rng.random_range(0..duration_s);
+        writeln!(
+            self.text,
+            "shared_address = true\n\n[[event]]\naction = \"kill\"\ngroup = \"identity\"\nat_s = {at_s}"
+        )
+    }
+
+    /// Wipes one node at a time, evenly over the run.
+    fn write_reinstalls(&mut self, count: usize, duration_s: u32) -> std::fmt::Result {
+        (0..count).try_for_each(|index| {
+            let at_s = f64::from(duration_s) * index as f64 / count as f64;
+            writeln!(
+                self.text,
+                "\n[[event]]\naction = \"wipe\"\ngroup = \"honest\"\ncount = 1\nat_s = {at_s:.2}"
+            )
+        })
     }
 
     /// Returns a number of honest nodes that holds the history.

@@ -16,7 +16,6 @@ use cistern_scenario::liar::hide_slice;
 use cistern_scenario::random::{SeededRng, derive_rng};
 use cistern_scenario::selection::Candidate;
 use rand::{RngExt, SeedableRng};
-use rangemap::RangeSet;
 use rustc_hash::FxHasher;
 
 use crate::counters::{Counter, Counters};
@@ -57,8 +56,6 @@ pub struct Node {
     pub is_paused: bool,
     /// The number of active link faults that list the node.
     pub link_fault_count: usize,
-    /// The slices that a wipe or damage may have destroyed after a peer checked them.
-    pub former_slices: Vec<(SliceId, RangeSet<u64>)>,
     /// Covers the time and kind of every event and action.
     pub trace_hasher: FxHasher,
     pub rng: SeededRng,
@@ -83,7 +80,6 @@ impl Node {
             is_damaged: false,
             is_paused: false,
             link_fault_count: 0,
-            former_slices: Vec::new(),
             trace_hasher: FxHasher::default(),
             rng,
             process: None,
@@ -155,7 +151,8 @@ impl Node {
 
     /// Makes the node run at `now_ns`, after a change from outside.
     pub fn request_batch(&mut self, world: &World, now_ns: u64) {
-        self.store.may_have_changed = true;
+        (self.store.may_have_changed, self.observer.may_have_new_holdings) = (true, true);
+        self.observer.up_since_ns = self.is_up().then(|| self.observer.up_since_ns.unwrap_or(now_ns));
         world.schedule_node(self.index, now_ns);
     }
 
@@ -189,7 +186,27 @@ impl Node {
             let peers = || self.transport.list_peers();
             let has_time_source = has_true_clock(self.index)
                 || 2 * peers().filter(|&peer| has_true_clock(peer)).count() > peers().len();
-            self.observer.check_status(world, now_ns, &status, &self.counters, has_time_source);
+            let recovery_timeout_s = world.plans[self.index].group.recovery_timeout_s;
+            self.observer.check_status(
+                world,
+                now_ns,
+                &status,
+                &self.counters,
+                has_time_source,
+                recovery_timeout_s,
+            );
+        }
+    }
+
+    /// Records how many blocks a node that follows the tip lacks, once the run's clock has started.
+    pub fn record_tip_lag(&mut self, world: &World, now_ns: u64) {
+        if now_ns >= world.start_ns
+            && self.is_up()
+            && self.observer.ready_state.is_some()
+            && let Some(status) = self.get_status(now_ns)
+        {
+            let held_count = status.held_height.map_or(0, |height| height + 1);
+            self.observer.tip_lags.push((world.chain.blocks.get_block_count() - held_count) as u32);
         }
     }
 
@@ -202,6 +219,8 @@ impl Node {
         };
         if now_ns >= process.detect_damage_at_ns {
             store.drop_damaged_data(&mut self.rng);
+            observer.disk_fault_count += 1;
+            observer.may_have_new_holdings = true;
             (process.detect_damage_at_ns, self.is_damaged) = (NEVER_NS, false);
         }
         let outcomes =
@@ -212,6 +231,7 @@ impl Node {
                 Outcome::ChainChanged { .. } | Outcome::InventoryChanged(_) | Outcome::Delivered { .. }
             )
         });
+        observer.may_have_new_holdings |= may_be_ready;
         observer.record_milestones(now_ns, store.header_count, counters);
         transport.events.extend(outcomes.into_iter().map(Event::Outcome));
 
@@ -303,10 +323,12 @@ impl Node {
         if let Some(count) = world.options.max_address_count.filter(|_| !plan.group.is_joiner()) {
             peering.max_address_count = count;
         }
+        let mut coding = genesis.coding;
+        coding.min_saved_slices = plan.group.min_saved_slices.unwrap_or(coding.min_saved_slices);
         Config {
             chain_id: genesis.ledger.get_chain_id(),
             block_interval_ms: genesis.ledger.get_block_interval_ms(),
-            coding: genesis.coding,
+            coding,
             peering,
             sync_heights: 0..u64::MAX,
             has_seeds,

@@ -5,7 +5,9 @@ use std::ops::Range;
 
 use cistern_protocol::coverage::CoverageStatus;
 use cistern_protocol::{Status, StreamId};
-use cistern_scenario::checks::{CoverageSample, Finding, StatusSample, ViolationKind, check_readiness};
+use cistern_scenario::checks::{
+    CoverageSample, Finding, StatusSample, ViolationKind, check_readiness, check_recovery,
+};
 use cistern_scenario::report::CoverageObservation;
 use enum_map::{Enum, EnumMap};
 use serde::Serialize;
@@ -53,6 +55,14 @@ pub struct Observer {
     pub liar_banned_count: usize,
     /// The epochs that the node called saved since the last check of the whole network.
     pub unchecked_saved_epochs: Vec<u64>,
+    /// Whether the store or the process may have changed since that check.
+    pub may_have_new_holdings: bool,
+    /// The number of wipes, and of times that damage was found.
+    pub disk_fault_count: u32,
+    /// Since when the node has run with no event that impairs it.
+    pub up_since_ns: Option<u64>,
+    /// The blocks that the node lacked when each new one was produced, while it was up and had been ready.
+    pub tip_lags: Vec<u32>,
     /// When the block of each read was delivered.
     pub read_deliveries_ns: BTreeMap<StreamId, u64>,
     pub coverage: CoverageObservation,
@@ -120,6 +130,7 @@ impl Observer {
         status: &Status,
         counters: &Counters,
         has_time_source: bool,
+        recovery_timeout_s: Option<f64>,
     ) {
         let ready = status.ready && has_time_source;
         let sample =
@@ -127,6 +138,15 @@ impl Observer {
         let block_count = world.chain.blocks.get_block_count();
         if let Err(finding) = check_readiness(&sample, block_count, block_count) {
             self.record_finding(finding.kind, finding.message);
+        }
+        if let Some(up_since_ns) = self.up_since_ns.filter(|_| !status.ready) {
+            let sample =
+                StatusSample { not_ready_reason: status.not_ready_reason.clone(), ..StatusSample::default() };
+            if let Err(finding) =
+                check_recovery(&sample, convert_to_s(now_ns - up_since_ns), recovery_timeout_s)
+            {
+                self.record_finding(finding.kind, finding.message);
+            }
         }
         if status.ready && self.ready_state.is_none() {
             self.ready_state = Some((*counters, sample.get_delivered_count()));

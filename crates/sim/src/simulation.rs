@@ -8,11 +8,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use anyhow::Result;
+use cistern_scenario::checks::DurabilityMonitor;
 use cistern_scenario::shared::{CodingState, RunProgress};
 use cistern_scenario::spec::Scenario;
 use rayon::prelude::*;
 
-use crate::checks::{SavedEpochs, can_save_epochs, find_missing_progress, is_chain_recoverable};
+use crate::checks::{can_save_epochs, check_durability, find_missing_progress, is_chain_recoverable};
 use crate::counters::Counters;
 use crate::manifests::Validators;
 use crate::node::Node;
@@ -21,7 +22,7 @@ use crate::reads::Reader;
 use crate::report::{SeriesRecorder, SimulationReport, build_report};
 use crate::time::{NEVER_NS, SECOND_NS, STEP_NS, convert_to_ns, get_unix_ms};
 use crate::timeline::{Timeline, start_nodes};
-use crate::world::{NodeIndex, Options, World, get_address};
+use crate::world::{NodeIndex, Options, World};
 
 /// The stored nodes start evenly over this time.
 const START_SPREAD_NS: u64 = SECOND_NS;
@@ -39,7 +40,7 @@ struct Simulation<'a> {
     lookahead_ns: u64,
     producer: Producer,
     validators: Option<Validators>,
-    saved_epochs: SavedEpochs,
+    durability: DurabilityMonitor,
 }
 
 /// Runs and checks `scenario` on the current rayon thread pool.
@@ -78,7 +79,7 @@ impl<'a> Simulation<'a> {
             lookahead_ns: world.get_lookahead_ns(),
             producer: Producer::new(&world, scenario.seed),
             validators: scenario.ledger.manifests.then(|| Validators::new(&world, scenario.seed)),
-            saved_epochs: SavedEpochs::default(),
+            durability: DurabilityMonitor::new(&scenario.ledger, &world.plans),
             world,
         };
         simulation.publish_coding_state();
@@ -176,6 +177,8 @@ impl<'a> Simulation<'a> {
         self.world.environment.unix_ms.store(get_unix_ms(self.now_ns), Ordering::Relaxed);
         while self.now_ns < end_ns {
             while self.now_ns >= self.producer.next_block_ns {
+                let nodes = self.nodes.par_iter_mut().with_min_len(MIN_PARALLEL_NODE_COUNT);
+                nodes.for_each(|node| node.record_tip_lag(&self.world, self.now_ns));
                 if self.producer.append_block(&mut self.world) {
                     self.publish_coding_state();
                 }
@@ -188,7 +191,7 @@ impl<'a> Simulation<'a> {
             }
             self.run_windows(end_ns.min(self.producer.next_block_ns.next_multiple_of(self.world.tick_ns)));
         }
-        self.saved_epochs.check_claims(&self.world, &mut self.nodes);
+        check_durability(&mut self.durability, &self.world, &mut self.nodes, self.now_ns);
         if self.world.options.progress && self.now_ns.is_multiple_of(SECOND_NS) {
             let ready_count = self.nodes.iter().filter(|node| node.observer.ready_state.is_some()).count();
             eprintln!(
@@ -233,7 +236,7 @@ impl<'a> Simulation<'a> {
     /// Tells the liars each joiner's progress, and returns the mean.
     fn publish_progress(&self, joiners: &[NodeIndex]) -> f64 {
         let get_entry = |&index: &NodeIndex| {
-            (get_address(index).ip(), self.nodes[index].observer.get_progress(&self.world))
+            (self.world.get_address(index).ip(), self.nodes[index].observer.get_progress(&self.world))
         };
         let joiners: BTreeMap<_, _> = joiners.iter().map(get_entry).collect();
         let mean = joiners.values().sum::<f64>() / joiners.len().max(1) as f64;

@@ -14,7 +14,7 @@ use rand::seq::IndexedRandom;
 use crate::node::Node;
 use crate::store::Store;
 use crate::time::{NEVER_NS, TimerQueue, convert_to_ns, convert_to_s};
-use crate::world::{NodeIndex, World, get_address};
+use crate::world::{NodeIndex, World};
 
 /// An event that has been applied and not undone.
 struct ActiveEvent<'a> {
@@ -110,11 +110,10 @@ impl<'a> Timeline<'a> {
                 Action::Throttle | Action::Isolate | Action::Partition => node.link_fault_count += 1,
             }
             if matches!(spec.action, Action::Wipe | Action::Damage) {
-                node.former_slices
-                    .extend(node.store.slice.map(|slice| (slice, node.store.inventory.slice_epochs.clone())));
                 node.is_damaged = spec.action == Action::Damage;
             }
             if spec.action == Action::Wipe {
+                node.observer.disk_fault_count += 1;
                 node.store = Store::create_empty(&world.plans[index], &mut node.rng);
             }
         }
@@ -133,7 +132,10 @@ impl<'a> Timeline<'a> {
     fn apply_link_faults(&self, world: &mut World, nodes: &mut [Node], now_ns: u64) {
         world.faults = LinkFaults::default();
         for event in &self.active_events {
-            world.faults.add_event(event.spec, event.nodes.iter().map(|&index| get_address(index).ip()));
+            world.faults.add_event(
+                event.spec,
+                event.nodes.iter().map(|&index| world.plans[index].profile.address.ip()),
+            );
         }
         nodes.iter_mut().for_each(|node| node.apply_faults(world, now_ns));
     }
@@ -166,7 +168,9 @@ pub fn start_nodes(world: &World, nodes: &mut [Node], now_ns: u64, starting: &[N
         let mut seeds: Vec<SocketAddr> = Vec::new();
         for (tiers, count) in [(&honest_candidates, counts.honest), (&lying_candidates, counts.liars)] {
             let drawn = tiers.iter().flat_map(|tier| tier.sample(&mut node.rng, count.saturating_add(1)));
-            seeds.extend(drawn.filter(|&&other| other != index).take(count).map(|&other| get_address(other)));
+            seeds.extend(
+                drawn.filter(|&&other| other != index).take(count).map(|&other| world.get_address(other)),
+            );
         }
         node.start_process(world, now_ns, seeds);
     }

@@ -102,7 +102,7 @@ impl World {
         let plans = sample_plans(
             scenario,
             &chain.blocks,
-            get_address,
+            derive_address,
             Path::new(""),
             &SharedDirectory(PathBuf::new()),
         );
@@ -113,7 +113,7 @@ impl World {
             options: options.clone(),
             chain,
             faults: LinkFaults::default(),
-            environment: Arc::new(SimulatedEnvironment::new(list_addresses(&plans, get_address))),
+            environment: Arc::new(SimulatedEnvironment::new(list_addresses(&plans, derive_address))),
             tick_ns,
             start_ns: NEVER_NS,
             latencies_ns: plans.iter().map(|plan| convert_to_ns(plan.profile.rtt_ms / 2000.0)).collect(),
@@ -123,12 +123,23 @@ impl World {
         })
     }
 
-    /// Returns the node that has the address `ip`.
+    /// Returns the first node that has the address `ip`.
     pub fn find_node(&self, ip: IpAddr) -> Option<NodeIndex> {
         let IpAddr::V4(ipv4) = ip else { return None };
         let [_, high, low, _] = ipv4.octets();
         let index = usize::from(u16::from_be_bytes([high, low]));
-        (index < self.plans.len() && get_address(index).ip() == ip).then_some(index)
+        (index < self.plans.len() && self.get_address(index).ip() == ip).then_some(index)
+    }
+
+    /// Returns the node that listens on `address`. Nodes that share an IP address are consecutive.
+    pub fn find_listener(&self, address: SocketAddr) -> Option<NodeIndex> {
+        (self.find_node(address.ip())?..self.plans.len())
+            .take_while(|&node| self.get_address(node).ip() == address.ip())
+            .find(|&node| self.get_address(node) == address)
+    }
+
+    pub fn get_address(&self, node: NodeIndex) -> SocketAddr {
+        self.plans[node].profile.address
     }
 
     /// Returns the one-way latency, which is a positive multiple of the tick.
@@ -169,8 +180,8 @@ impl World {
     }
 }
 
-/// Returns the listen address of a node. Addresses ascend with the index.
-pub fn get_address(node: NodeIndex) -> SocketAddr {
+/// Returns the listen address of a node that shares none. Addresses ascend with the index.
+fn derive_address(node: NodeIndex) -> SocketAddr {
     let [high, low] = (node as u16).to_be_bytes();
     (Ipv4Addr::new(10, high, low, 1), PEER_PORT).into()
 }

@@ -144,6 +144,7 @@ impl StoredFixture {
         StoredNode {
             directory: self.directory.path().to_owned(),
             required_block_count: self.chain.get_history_block_count(),
+            required_raw_heights: Default::default(),
             old_tail: Default::default(),
             may_be_damaged,
             is_dialable: true,
@@ -186,6 +187,22 @@ fn missing_slice_fails() {
     let fixture = StoredFixture::new();
     fs::remove_file(fixture.get_largest_file()).unwrap();
     assert_eq!(fixture.list_violations(false, Instant::now()), [ViolationKind::LostData]);
+}
+
+#[test]
+fn posted_block_that_is_not_stored_fails() {
+    let fixture = StoredFixture::new();
+    let node = StoredNode {
+        required_raw_heights: std::iter::once(34..36).collect(),
+        ..fixture.describe_node(false)
+    };
+    let now_ms = cistern_scenario::chain::get_unix_ms();
+    (0..2).for_each(|index| fixture.chain.append_live_block(now_ms - (2 - index) * 1000));
+    fixture.store.append_headers(&fixture.chain.verify_headers(36).unwrap()).unwrap();
+    fixture.write_bodies(34..35);
+    assert_eq!(fixture.check_node(node.clone(), Instant::now()), [ViolationKind::LostData]);
+    fixture.write_bodies(35..36);
+    assert_eq!(fixture.check_node(node, Instant::now()), []);
 }
 
 #[test]

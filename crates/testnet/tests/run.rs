@@ -88,11 +88,11 @@ fn wait_until(description: &str, condition: impl Fn() -> bool) {
     }
 }
 
-/// Ends `cistern-testnet up` as Ctrl-C does, checks that it passes, and returns its report.
-fn interrupt_runner(runner: Child, directory: &Path) -> Report {
+/// Ends `cistern-testnet up` as Ctrl-C does, checks its exit code, and returns its report.
+fn interrupt_runner(runner: Child, directory: &Path, expected_code: i32) -> Report {
     kill_process(Pid::from_child(&runner), Signal::INT).unwrap();
     let output = runner.wait_with_output().unwrap();
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
+    assert_eq!(output.status.code(), Some(expected_code), "{}", String::from_utf8_lossy(&output.stdout));
     serde_json::from_slice(&fs::read(directory.join("report.json")).unwrap()).unwrap()
 }
 
@@ -217,7 +217,7 @@ fn node_that_stays_not_ready_fails_its_recovery_timeout() {
 #[test]
 fn interrupt_stops_the_nodes_and_removes_their_data() {
     let directory = TempDir::new().unwrap();
-    let report = interrupt_runner(start_network(directory.path()), directory.path());
+    let report = interrupt_runner(start_network(directory.path()), directory.path(), 0);
     assert_eq!((report.groups["newcomer"].ready_count, report.never_ready.len()), (0, 0));
     assert_eq!(count_processes(directory.path()), 0);
     assert_eq!(directory.path().join("tmp").read_dir().unwrap().count(), 0);
@@ -254,7 +254,22 @@ fn slice_joiners_among_only_liars_store_nothing() {
             fs::read_to_string(&log_path).is_ok_and(|log| log.contains("banned a peer"))
         });
     }
-    let report = interrupt_runner(runner, directory.path());
+    let report = interrupt_runner(runner, directory.path(), 0);
     assert_eq!(report.checked_droplet_count, 0);
     assert!(report.groups["newcomer"].liar_banned_count > 0);
+}
+
+#[test]
+fn nodes_that_prune_with_too_few_slices_fail() {
+    let directory = TempDir::new().unwrap();
+    let scenario = format!("{TAIL_NETWORK}min_saved_slices = 2")
+        .replace("tail_bytes = \"3 MB\"", "tail_bytes = \"7 MB\"\nepoch_bytes = \"6 MB\"");
+    let mut command = create_command("up", &scenario, directory.path());
+    let mut runner = command.args(["--work-dir", "work"]).stdout(Stdio::piped()).spawn().unwrap();
+    let data_directory = directory.path().join("work/nodes/honest.0/data");
+    let mut lines = BufReader::new(runner.stdout.as_mut().unwrap()).lines();
+    assert!(lines.next().unwrap().unwrap().starts_with("genesis "));
+    wait_until("epoch 0 is pruned", || !data_directory.join("raw/0000000000.log").exists());
+    let report = interrupt_runner(runner, directory.path(), 1);
+    assert!(list_violation_kinds(&report).contains(&ViolationKind::UnsafePrune), "{report}");
 }

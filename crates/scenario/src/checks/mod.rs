@@ -1,12 +1,15 @@
 //! Violations, and the checks that need no files.
 
+mod durability;
+mod rebuildability;
 mod status;
 
 use std::fmt;
 
+pub use durability::{DurabilityMonitor, Holdings};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-pub use status::{BannedPeer, CoverageSample, MAX_READY_LAG, StatusSample, check_readiness};
+pub use status::{BannedPeer, CoverageSample, MAX_READY_LAG, StatusSample, check_readiness, check_recovery};
 
 /// The promise that a [`Violation`] breaks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,6 +27,8 @@ pub enum ViolationKind {
     WrongStoredData,
     /// The node lost data although no event touched its directory.
     LostData,
+    /// The node dropped raw blocks of an epoch that is not saved.
+    UnsafePrune,
     /// The data directory exceeds its cap.
     DiskUse,
     /// The peak resident memory exceeds `--memory-limit`.

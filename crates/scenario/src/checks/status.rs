@@ -69,3 +69,17 @@ pub fn check_readiness(status: &StatusSample, count_before: u64, count_after: u6
     }
     Ok(())
 }
+
+/// Checks the `status` of a node that has run for `unimpaired_s` since its last fault, against its group's timeout.
+pub fn check_recovery(
+    status: &StatusSample,
+    unimpaired_s: f64,
+    recovery_timeout_s: Option<f64>,
+) -> Result<(), Finding> {
+    if status.ready || recovery_timeout_s.is_none_or(|timeout_s| unimpaired_s < timeout_s) {
+        return Ok(());
+    }
+    let reason = status.not_ready_reason.as_deref().unwrap_or_default();
+    Err(ViolationKind::NoRecovery
+        .describe(format!("not ready after {unimpaired_s:.1} s unimpaired: {reason:?}")))
+}

@@ -177,6 +177,11 @@ pub struct GroupSpec {
     /// Whether a node accepts inbound connections.
     #[serde(default = "get_true")]
     pub inbound: bool,
+    /// Whether all nodes listen on one IP address, as the identities of one host do.
+    #[serde(default)]
+    pub shared_address: bool,
+    /// The value of `--min-saved-slices`. The checker still requires the ledger's value.
+    pub min_saved_slices: Option<u32>,
     /// The number of cores to which each node is pinned. Default: no pinning.
     pub cores: Option<usize>,
     /// The indices of the first and the last machine that run the nodes. Default: all. One machine ignores it.

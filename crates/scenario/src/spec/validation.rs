@@ -56,6 +56,8 @@ fn validate_ledger(ledger: &LedgerSpec) -> Result<(), String> {
     Ok(())
 }
 
+const MAX_SHARED_ADDRESS_COUNT: usize = 1000;
+
 fn validate_group(scenario: &Scenario, group: &GroupSpec) -> Result<(), String> {
     let is_name_character = |character: char| character.is_ascii_alphanumeric() || "-_".contains(character);
     require!(
@@ -71,6 +73,12 @@ fn validate_group(scenario: &Scenario, group: &GroupSpec) -> Result<(), String> 
         group.select == Selection::Random || !group.is_joiner(),
         "only a group with state = \"stored\" takes select"
     );
+    require!(
+        !group.shared_address || group.count <= MAX_SHARED_ADDRESS_COUNT,
+        "count is {}, but at most {MAX_SHARED_ADDRESS_COUNT} nodes can share an address",
+        group.count
+    );
+    require!(group.min_saved_slices != Some(0), "min_saved_slices is 0");
     require!(group.cores != Some(0), "cores is 0");
     validate_time("recovery_timeout_s", group.recovery_timeout_s)?;
     validate_time("start_s", group.start_s.as_ref().map(Distribution::get_max))?;
@@ -102,6 +110,11 @@ fn validate_event(scenario: &Scenario, event: &EventSpec) -> Result<(), String> 
     validate_positive("rate_mbit", event.rate_mbit)?;
     require!(event.rate_mbit.is_none() || event.action == Action::Throttle, "only throttle takes rate_mbit");
     let group = get_group(scenario, &event.group)?;
+    require!(
+        !group.shared_address || !event.action.is_link_fault(),
+        "a link fault cannot select nodes of group {:?}, which share an address",
+        group.name
+    );
     let count = event.count.unwrap_or(group.count);
     require!(count <= group.count, "count is {count}, but group {:?} has {} nodes", group.name, group.count);
     Ok(())

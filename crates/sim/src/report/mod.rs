@@ -55,6 +55,8 @@ pub struct GroupProfile {
     pub counters: EnumMap<Counter, f64>,
     /// The time since the first start, over the nodes that reached the milestone.
     pub milestones_s: EnumMap<Milestone, Option<Percentiles>>,
+    /// The true tip minus `held_height` just before each new block, over the honest nodes that are up and have been ready.
+    pub tip_lag_blocks: Option<Percentiles>,
     /// The node that took longest to be ready, for `--trace-node`.
     pub slowest_node: Option<String>,
     /// The used fraction of the uplinks over the run, for each quarter of the nodes from the slowest to the fastest.
@@ -197,6 +199,9 @@ fn build_profile(world: &World, nodes: &[Node], is_joiner: bool, series: Vec<Sam
                 nodes.iter().filter_map(|node| node.observer.milestones_ns[milestone]).map(convert_to_s),
             )
         }),
+        tip_lag_blocks: Percentiles::compute(
+            nodes.iter().flat_map(|node| &node.observer.tip_lags).map(|&lag| lag.into()),
+        ),
         uplink_utilization_quartiles: measure_uplink_quartiles(world, nodes, series.len()),
         slowest_node: (nodes.iter())
             .max_by_key(|node| node.observer.milestones_ns[Milestone::Ready].unwrap_or(u64::MAX))

@@ -22,6 +22,9 @@ impl Display for SimulationReport {
             let profile = &self.profiles[name];
             group.write_figures(formatter, name)?;
             write_counters(formatter, profile)?;
+            if let Some(lag) = profile.tip_lag_blocks {
+                writeln!(formatter, "  tip lag blocks  p50 {}, p99 {}, max {}", lag.p50, lag.p99, lag.max)?;
+            }
             if group.is_joiner {
                 write_milestones(formatter, profile)?;
                 write_joiner_series(formatter, profile)?;

@@ -9,7 +9,6 @@ use super::packet::{Body, Socket};
 use super::{Context, Timer, Transport};
 use crate::counters::Counter;
 use crate::time::SECOND_NS;
-use crate::world::get_address;
 
 /// The real transport's limit for the TCP handshake.
 const CONNECT_TIMEOUT_NS: u64 = 5 * SECOND_NS;
@@ -26,7 +25,7 @@ impl Transport {
     pub fn dial(&mut self, context: &mut Context, address: SocketAddr) {
         context.counters[Counter::DialCount] += 1;
         let connection = self.start_handshake(Handshake::Dialing(address));
-        let target = context.world.find_node(address.ip()).filter(|&node| get_address(node) == address);
+        let target = context.world.find_listener(address);
         let (delay_ns, cause) = match target {
             Some(node) => {
                 self.send_packet(context, connection, Socket { node, connection }, Body::Connect);
@@ -59,7 +58,7 @@ impl Transport {
         let (address, is_outbound) = match self.handshakes.remove(&connection).zip(self.key) {
             None => return self.send_packet(context, connection, remote, Body::Reset),
             Some((Handshake::Accepting(_), _)) => {
-                ((get_address(remote.node).ip(), EPHEMERAL_PORT).into(), false)
+                ((context.world.get_address(remote.node).ip(), EPHEMERAL_PORT).into(), false)
             }
             Some((Handshake::Dialing(address), own_key)) => {
                 self.send_packet(context, connection, remote, Body::Finish(own_key));

@@ -25,7 +25,7 @@ use self::packet::{Body, Segment, Socket};
 use self::send::OutboundMessage;
 use crate::counters::{Counter, Counters};
 use crate::time::TimerQueue;
-use crate::world::{NodeIndex, World, get_address};
+use crate::world::{NodeIndex, World};
 
 /// A packet's rank has the sender's index above this many bits of sequence number.
 const SEQUENCE_BITS: u32 = 48;
@@ -121,7 +121,8 @@ impl Transport {
     }
 
     pub fn handle_packet(&mut self, context: &mut Context, packet: Packet, is_paused: bool) {
-        let (own_ip, sender_ip) = (get_address(self.node).ip(), get_address(packet.sender.node).ip());
+        let (own_ip, sender_ip) =
+            (context.world.get_address(self.node).ip(), context.world.get_address(packet.sender.node).ip());
         if is_paused || context.world.faults.is_blocked(own_ip, sender_ip) {
             return self.held_packets.push(packet);
         }

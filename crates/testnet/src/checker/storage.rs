@@ -69,6 +69,8 @@ pub struct StoredNode {
     pub directory: PathBuf,
     /// The number of blocks that the node must still hold, raw or as its slice.
     pub required_block_count: u64,
+    /// The unsaved blocks that the node has acknowledged to the ledger.
+    pub required_raw_heights: RangeSet<u64>,
     /// The part of history that this node started with raw. It has the usual time to prune it, once it has the
     /// epoch's slice.
     pub old_tail: RangeSet<u64>,
@@ -138,6 +140,7 @@ pub fn check_storage(
         let results = [
             check_droplets(&inventory, &true_digests),
             check_retention(&inventory, &epochs, node.required_block_count),
+            check_acknowledgments(&inventory, &node.required_raw_heights),
             check_pruning(&inventory, saved_block_count, &exempt_heights),
             check_disk_use(chain, used_bytes, saved_block_count, &exempt_heights),
         ];
@@ -176,6 +179,12 @@ fn check_retention(
     held_heights.extend(coded_epochs.map(|epoch| epoch.summary.get_heights()));
     let Some(heights) = held_heights.gaps(&(0..required_block_count)).next() else { return Ok(()) };
     Err(ViolationKind::LostData.describe(format!("blocks {heights:?} are held neither raw nor as a slice")))
+}
+
+fn check_acknowledgments(inventory: &Inventory, required_raw_heights: &RangeSet<u64>) -> Result<(), Finding> {
+    let mut gaps = required_raw_heights.iter().flat_map(|heights| inventory.raw_heights.gaps(heights));
+    let Some(heights) = gaps.next() else { return Ok(()) };
+    Err(ViolationKind::LostData.describe(format!("posted blocks {heights:?} are neither raw nor saved")))
 }
 
 fn check_pruning(

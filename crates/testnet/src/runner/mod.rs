@@ -8,6 +8,7 @@ mod address;
 mod api;
 mod cores;
 mod display;
+mod holdings;
 pub mod hosts;
 mod network;
 mod node;
@@ -30,7 +31,7 @@ use std::{fs, path};
 
 use anyhow::{Context, Result, ensure};
 use cistern_scenario::chain::TrueChain;
-use cistern_scenario::checks::ViolationLog;
+use cistern_scenario::checks::{DurabilityMonitor, ViolationLog};
 use cistern_scenario::limit::FinishedRun;
 use cistern_scenario::plan::NODES_DIRECTORY_NAME;
 use cistern_scenario::report::{ChurnReport, Report, measure_groups};
@@ -119,6 +120,7 @@ fn run_in_directory(scenario: &Scenario, options: &RunOptions, directory: &Path)
     pin_thread(cores.get_shared_cores())?;
     let network = Network {
         chain: Arc::new(chain),
+        durability: Some(DurabilityMonitor::new(&scenario.ledger, &plans).into()),
         nodes: plans.into_iter().map(Node::new).collect(),
         remote_plans: Vec::new(),
         violations: Arc::default(),

@@ -13,10 +13,11 @@ use std::{fs, io};
 use anyhow::{Context, Result};
 use cistern_node::import::PipeRelay;
 use cistern_scenario::chain::TrueChain;
-use cistern_scenario::checks::{ViolationKind, ViolationLog};
+use cistern_scenario::checks::{DurabilityMonitor, ViolationKind, ViolationLog};
 use cistern_scenario::outcome::Totals;
 use cistern_scenario::plan::{DEFAULT_SEED_PEERS, NodePlan};
 use cistern_scenario::random::derive_rng;
+use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use rustix::process::Signal;
 
@@ -41,6 +42,8 @@ pub struct Network {
     pub remote_plans: Vec<NodePlan>,
     /// What the checker has found so far.
     pub violations: Arc<ViolationLog>,
+    /// `None` on several machines, none of which can see all holders.
+    pub durability: Option<Mutex<DurabilityMonitor>>,
     /// When the run's clock started.
     pub start_time: OnceLock<Instant>,
     /// The value of `--genesis`.
@@ -207,6 +210,9 @@ impl Network {
         if let Some(coverage) = plan.coverage {
             add_option("--audit-interval-s", coverage.audit_interval.as_secs().to_string().into());
             add_option("--repair", coverage.is_repair_enabled.to_string().into());
+        }
+        if let Some(count) = plan.group.min_saved_slices {
+            add_option("--min-saved-slices", count.to_string().into());
         }
         if let Some(memory_limit) = plan.group.memory_limit {
             add_option("--memory-limit", memory_limit.as_u64().to_string().into());

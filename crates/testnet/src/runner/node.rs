@@ -12,6 +12,7 @@ use cistern_scenario::plan::NodePlan;
 use cistern_scenario::report::CoverageObservation;
 use cistern_scenario::selection::Candidate;
 use parking_lot::Mutex;
+use rangemap::RangeSet;
 
 use super::process::NodeProcess;
 use crate::checker::OutputProgress;
@@ -39,8 +40,10 @@ pub struct NodeState {
     pub last_recovery: Option<Instant>,
     /// The number of active link faults that list the node.
     pub link_fault_count: usize,
-    /// Whether an event has wiped or damaged the data directory.
-    pub is_directory_modified: bool,
+    /// The number of events that have wiped or damaged the data directory. The lock is held during each.
+    pub disk_fault_count: u32,
+    /// The blocks for which `POST /v1/blocks` has answered 200.
+    pub acknowledged_heights: RangeSet<u64>,
     /// Whether a process ended without being stopped.
     pub has_crashed: bool,
     /// The totals of the processes that have ended.

@@ -5,9 +5,9 @@ use std::time::Instant;
 
 use anyhow::Result;
 use cistern_node::DEFAULT_MEMORY_LIMIT_BYTES;
-use cistern_scenario::chain::TrueChain;
 use cistern_scenario::checks::ViolationKind;
 use cistern_scenario::outcome::FinishedNode;
+use rangemap::RangeSet;
 
 use super::network::Network;
 use super::node::Node;
@@ -20,8 +20,7 @@ pub fn finish_network<'a>(
     timeout_s: f64,
 ) -> Result<Vec<FinishedNode<'a>>> {
     let nodes: Vec<&Node> = network.list_honest_nodes().collect();
-    let stored_nodes: Vec<StoredNode> =
-        nodes.iter().map(|node| describe_storage(node, &network.chain)).collect();
+    let stored_nodes: Vec<StoredNode> = nodes.iter().map(|node| describe_storage(network, node)).collect();
     let down_flags: Vec<bool> = nodes.iter().map(|node| node.state.lock().running.is_none()).collect();
     let end_time = Instant::now();
     network.kill_nodes(&network.nodes)?;
@@ -94,14 +93,28 @@ pub fn finish_network<'a>(
     Ok(nodes.iter().zip(storage_results).zip(down_flags).map(finish_node).collect())
 }
 
-fn describe_storage(node: &Node, chain: &TrueChain) -> StoredNode {
-    let is_up = node.is_up();
+/// Returns the blocks that `node` has acknowledged and whose epochs cannot have been saved.
+fn list_unsaved_heights(network: &Network, node: &Node) -> RangeSet<u64> {
+    let mut heights = node.state.lock().acknowledged_heights.clone();
+    for epoch in network.chain.get_epochs().iter().map(|epoch| epoch.summary) {
+        if heights.overlaps(&epoch.get_heights())
+            && network.durability.as_ref().is_none_or(|monitor| monitor.lock().may_be_saved(epoch.index))
+        {
+            heights.remove(epoch.get_heights());
+        }
+    }
+    heights
+}
+
+fn describe_storage(network: &Network, node: &Node) -> StoredNode {
+    let (chain, is_up, unsaved_heights) = (&network.chain, node.is_up(), list_unsaved_heights(network, node));
     let state = node.state.lock();
     StoredNode {
         directory: node.plan.get_data_directory(),
-        required_block_count: if state.is_directory_modified { 0 } else { node.plan.held_block_count },
+        required_block_count: if state.disk_fault_count > 0 { 0 } else { node.plan.held_block_count },
+        required_raw_heights: if state.disk_fault_count > 0 { RangeSet::new() } else { unsaved_heights },
         old_tail: node.plan.get_old_tail(chain),
-        may_be_damaged: state.is_directory_modified,
+        may_be_damaged: state.disk_fault_count > 0,
         is_dialable: node.plan.group.inbound,
         up_since: state.last_recovery.filter(|_| is_up),
     }

@@ -79,7 +79,11 @@ fn submit_range(chain: &TrueChain, client: &ApiClient, target: &Node, height: u6
             chain.write_record(end_height, &mut records);
             end_height += 1;
         }
-        match client.submit_blocks(target.plan.get_api_address(), &records).ok()? {
+        let reply = client.submit_blocks(target.plan.get_api_address(), &records).ok()?;
+        if matches!(reply, SubmitReply::Accepted) {
+            target.state.lock().acknowledged_heights.insert(start_height..end_height);
+        }
+        match reply {
             SubmitReply::Accepted if end_height > height => return Some(end_height),
             SubmitReply::Accepted => start_height = end_height,
             // Only live blocks are ever posted: history has no archive.

@@ -3,7 +3,7 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
-use cistern_scenario::checks::{Finding, MAX_READY_LAG, StatusSample, ViolationKind, check_readiness};
+use cistern_scenario::checks::{MAX_READY_LAG, StatusSample, check_readiness, check_recovery};
 use cistern_scenario::outcome::ReadyObservation;
 
 use super::api::ApiClient;
@@ -79,19 +79,12 @@ pub fn sample_status(network: &Network, client: &ApiClient, node: &Node) {
     };
     let result = check_readiness(&status, count_before, network.chain.get_block_count());
     network.violations.record_result(&node.plan.name, result);
-    network.violations.record_result(&node.plan.name, check_recovery(node, &status));
-    record_status(network, node, start_count, status);
-}
-
-fn check_recovery(node: &Node, status: &StatusSample) -> Result<(), Finding> {
-    let Some(timeout_s) = node.plan.group.recovery_timeout_s else { return Ok(()) };
-    let unimpaired_s = node.state.lock().last_recovery.map_or(0.0, |time| time.elapsed().as_secs_f64());
-    if status.ready || !node.is_up() || unimpaired_s < timeout_s {
-        return Ok(());
+    if node.is_up() {
+        let unimpaired_s = node.state.lock().last_recovery.map_or(0.0, |time| time.elapsed().as_secs_f64());
+        let result = check_recovery(&status, unimpaired_s, node.plan.group.recovery_timeout_s);
+        network.violations.record_result(&node.plan.name, result);
     }
-    let reason = status.not_ready_reason.as_deref().unwrap_or_default();
-    Err(ViolationKind::NoRecovery
-        .describe(format!("not ready after {unimpaired_s:.1} s unimpaired: {reason:?}")))
+    record_status(network, node, start_count, status);
 }
 
 fn record_status(network: &Network, node: &Node, start_count: u32, status: StatusSample) {

@@ -16,6 +16,7 @@ use rand::seq::SliceRandom;
 
 use super::api::ApiClient;
 use super::display::{JoinerSummary, ProgressDisplay};
+use super::holdings::watch_holdings;
 use super::network::Network;
 use super::node::Node;
 use super::producer::{produce_blocks, submit_blocks};
@@ -108,6 +109,7 @@ impl<'a> Session<'a> {
         for submitter_index in 0..SUBMITTER_COUNT {
             scope.spawn(move || submit_blocks(network, seed, submitter_index, stop));
         }
+        scope.spawn(move || watch_holdings(network, stop));
         self.spawn_samplers(scope, stop);
     }
 

@@ -98,18 +98,22 @@ impl<'a> Timeline<'a> {
             network.kill_nodes(nodes.iter().copied())?;
         }
         for node in &nodes {
-            let data_directory = node.plan.get_data_directory();
             match spec.action {
                 Action::Kill | Action::Restart => {}
                 Action::Pause => network.set_paused(node, true)?,
-                Action::Wipe if data_directory.exists() => fs::remove_dir_all(data_directory)?,
-                Action::Wipe => {}
-                Action::Damage => damage_directory(&data_directory, &mut rng)?,
+                Action::Wipe | Action::Damage => {
+                    let (data_directory, mut state) = (node.plan.get_data_directory(), node.state.lock());
+                    state.disk_fault_count += 1;
+                    if spec.action == Action::Damage {
+                        damage_directory(&data_directory, &mut rng)?;
+                    } else if data_directory.exists() {
+                        fs::remove_dir_all(data_directory)?;
+                    }
+                }
                 Action::Throttle | Action::Isolate | Action::Partition => {
                     node.state.lock().link_fault_count += 1
                 }
             }
-            node.state.lock().is_directory_modified |= matches!(spec.action, Action::Wipe | Action::Damage);
         }
         if let Some(outage) = Outage::from_event(spec, now_s) {
             let link_log = LinkLogFile::open(self.shared_directory)?;

@@ -69,6 +69,7 @@ pub fn run_host(
 
     pin_thread(&prepared.shared_cores)?;
     let network = Network {
+        durability: None,
         start_time: Default::default(),
         chain: Arc::new(prepared.chain),
         nodes: prepared.local_plans.into_iter().map(Node::new).collect(),
