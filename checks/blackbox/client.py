@@ -7,11 +7,10 @@ import socket
 import struct
 import time
 from dataclasses import dataclass
-from typing import Literal
 
 import msgspec
 
-from .events import EventWriter, Read, ReadyProbe, ResponseEnd, Status, StatusProbe, Submission
+from .events import EventWriter, Read, ReadyProbe, Requirement, ResponseEnd, Status, StatusProbe, Submission
 from .formats import StreamParser
 from .network import API_PORT, Node
 
@@ -63,18 +62,21 @@ class Client:
     log: EventWriter
     parser: StreamParser
     timeout_s: float
-    requirement: Literal["acknowledged", "unpruned", "recovered"] | None = None
+    requirement: Requirement | None = None
 
     def submit_blocks(self, node: Node, heights: range, stream: bytes, forgery: str | None = None) -> Submission:
         response = send_request(node, "/v1/blocks", self.timeout_s, stream)
         has_height = response.end == "clean" and response.code in (200, 409)
         next_height = json.loads(response.body)["next_height"] if has_height else None
-        event = Submission(node.name, response.start_s, response.code, heights[0], heights[-1], forgery, next_height)
+        certified_heights = self.parser.list_certified_heights(stream)
+        event = Submission(
+            node.name, response.start_s, response.code, heights[0], heights[-1], forgery, next_height, certified_heights
+        )
         self.log.write_event(event)
         return event
 
-    def read_block(self, node: Node, height: int) -> None:
-        self._read_records(node, f"/v1/blocks/{height}", False, height, height, False)
+    def read_block(self, node: Node, height: int) -> Read:
+        return self._read_records(node, f"/v1/blocks/{height}", False, height, height, False)
 
     def read_stream(self, node: Node, from_height: int, until_height: int | None, follow: bool = False) -> Read:
         path = f"/v1/blocks?from={from_height}"

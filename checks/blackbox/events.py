@@ -10,6 +10,8 @@ import msgspec
 
 FaultAction = Literal["start", "kill", "terminate", "pause", "resume", "wipe", "damage", "truncate_output"]
 ResponseEnd = Literal["clean", "aborted", "closed_by_client"]
+# Why a read must succeed.
+Requirement = Literal["acknowledged", "below_next_height", "certified", "restored", "unpruned", "recovered"]
 
 
 class Block(msgspec.Struct, array_like=True):
@@ -26,6 +28,7 @@ class Status(msgspec.Struct):
     header_height: int | None
     delivered_height: int | None
     saved_height: int | None
+    coverage_alarm: str | None
     banned_peer_count: int
     banned_peers: list[dict[str, object]]
 
@@ -37,9 +40,9 @@ class BaseEvent(msgspec.Struct, tag=True, kw_only=True):
 class Setup(BaseEvent):
     """Height h becomes the true tip at `origin_s + h * block_interval_s`, whether or not it is submitted."""
 
+    scenario: str
     origin_s: float
     block_interval_s: float
-    min_saved_slices: int
     epoch_last_heights: list[int]
     imported_block_count: int
 
@@ -52,7 +55,10 @@ class Produced(BaseEvent):
 
 
 class Fault(BaseEvent):
-    """Logged before the action, except for `kill` and `terminate`, which are logged once the process has ended."""
+    """Logged before the action, except for `kill` and `terminate`, which are logged once the process has ended.
+
+    The `detail` of a `start` is the IP address that peers dial.
+    """
 
     node: str
     action: FaultAction
@@ -77,6 +83,7 @@ class Submission(Exchange):
     last_height: int
     forgery: str | None
     next_height: int | None
+    certified_heights: list[int]
 
 
 class Read(Exchange):
@@ -89,11 +96,13 @@ class Read(Exchange):
     end: ResponseEnd
     blocks: list[Block]
     trailing_bytes: int
-    # Set where the scenario has arranged that the read must succeed.
-    requirement: Literal["acknowledged", "unpruned", "recovered"] | None
+    requirement: Requirement | None
 
     def is_complete(self) -> bool:
         return self.code == 200 and self.end == "clean" and self.from_height + len(self.blocks) - 1 == self.until_height
+
+    def is_certified(self) -> bool:
+        return self.is_complete() and all(block.certificate == "valid" for block in self.blocks)
 
 
 class ReadyProbe(Exchange):
@@ -118,6 +127,20 @@ class Rebuild(BaseEvent):
     is_rebuildable: bool
     exit_code: int
     last_log_line: str
+    output: OutputFile
+
+
+class ResumedOutput(BaseEvent):
+    """A `rebuild --output` of heights 0 to `until_height`, on an existing file."""
+
+    description: str
+    is_foreign: bool
+    must_complete: bool
+    exit_code: int
+    is_unchanged: bool
+    until_height: int
+    # The true blocks whose header and body were in the file before, and are not afterwards.
+    lost_heights: list[int]
     output: OutputFile
 
 
@@ -161,6 +184,7 @@ Event = (
     | StatusProbe
     | OutputFile
     | Rebuild
+    | ResumedOutput
     | DirectorySize
     | PeakMemory
     | CommandExit

@@ -21,6 +21,10 @@ DAMAGED_FILE_COUNT = 3
 STARTUP_PROBE_COUNT = 20
 
 
+def flip_bit(content: bytes, offset: int) -> bytes:
+    return content[:offset] + bytes([content[offset] ^ 1]) + content[offset + 1 :]
+
+
 def damage_files(node: Node, generator: random.Random) -> None:
     files = [(path, size_bytes) for path, size_bytes in node.list_files().items() if size_bytes]
     for path, size_bytes in generator.sample(files, min(DAMAGED_FILE_COUNT, len(files))):
@@ -35,6 +39,15 @@ def damage_files(node: Node, generator: random.Random) -> None:
                 file.truncate(offset)
             else:
                 path.unlink()
+
+
+def flip_stored_bit(node: Node, generator: random.Random) -> None:
+    """The largest file of a node that has not pruned holds raw blocks."""
+    path, size_bytes = max(node.list_files().items(), key=lambda entry: entry[1])
+    offset = generator.randrange(size_bytes)
+    node.is_damaged = True
+    node.log_fault("damage", f"flip a bit of {path.relative_to(node.data_directory)} at {offset} of {size_bytes}")
+    path.write_bytes(flip_bit(path.read_bytes(), offset))
 
 
 def truncate_output(node: Node, generator: random.Random) -> None:

@@ -14,6 +14,7 @@ HEADER = struct.Struct("<QQI32s32s")
 SIGNATURE_COUNT = struct.Struct("<H")
 SIGNATURE_ENTRY = struct.Struct("<H64s")
 CHECKPOINT_INTERVAL = 256
+MIN_SAVED_SLICES = 200
 
 
 def encode_certificate(signatures: list[tuple[int, bytes]]) -> bytes:
@@ -72,6 +73,9 @@ class StreamParser:
             certificate = self._classify_certificate(header, stream[entries_offset:body_offset])
             blocks.append(Block(height, compute_digest(header, stream[body_offset:offset]), certificate))
         return blocks, len(stream) - offset
+
+    def list_certified_heights(self, stream: bytes) -> list[int]:
+        return [block.height for block in self.parse_stream(stream)[0] if block.certificate == "valid"]
 
     def _classify_certificate(self, header: bytes, entries: bytes) -> Literal["absent", "valid", "invalid"]:
         if not entries:

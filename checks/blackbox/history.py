@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from typing import TypeVar
 
 from .events import BaseEvent, Event, Exchange, Fault, Produced, Setup, Status, StatusProbe, Submission
+from .formats import MIN_SAVED_SLICES
 
 EventType = TypeVar("EventType", bound=BaseEvent)
 
@@ -85,15 +86,13 @@ class History:
         return max(heights, default=-1)
 
     def get_earliest_saved_s(self, height: int) -> float:
-        """Returns when `min_saved_slices` nodes had first run since the epoch of `height` could be sealed."""
+        """Returns when `MIN_SAVED_SLICES` hosts had first run since the epoch of `height` could be sealed."""
         sealing_height = next((last for last in self.setup.epoch_last_heights if last >= height), -1)
         sealed_s = self.get_first_sent_s(sealing_height)
-        times_s = []
+        host_times_s: defaultdict[str, float] = defaultdict(lambda: math.inf)
         for node, faults in self._faults.items():
             stop_s = max(self.get_last_fault_s(node, action, sealed_s) for action in ("kill", "terminate"))
-            if self.get_last_fault_s(node, "start", sealed_s) > stop_s:
-                times_s.append(sealed_s)
-            else:
-                times_s += [f.end_s for f in faults if f.action == "start" and f.end_s > sealed_s][:1]
-        required_count = self.setup.min_saved_slices
-        return sorted(times_s)[required_count - 1] if len(times_s) >= required_count else math.inf
+            for start in (fault for fault in faults if fault.action == "start" and fault.end_s > stop_s):
+                host_times_s[start.detail] = min(host_times_s[start.detail], max(start.end_s, sealed_s))
+        times_s = sorted(host_times_s.values())
+        return times_s[MIN_SAVED_SLICES - 1] if len(times_s) >= MIN_SAVED_SLICES else math.inf

@@ -14,8 +14,6 @@ from .formats import CHECKPOINT_INTERVAL, HEADER, Genesis, compute_digest, encod
 MAX_BLOCK_BYTES = 500_000
 # Every node stores the blocks after the last epoch raw, so their size decides the disk use of a run.
 MAX_TAIL_BLOCK_BYTES = 6000
-# The last epoch is sealed by the block that is produced this many intervals after the start.
-SEAL_DELAY_BLOCKS = 20
 VALIDATOR_COUNT = 4
 FORGERIES = [
     "changed_body",
@@ -42,7 +40,15 @@ def draw_body_length(generator: random.Random) -> int:
 
 
 class Ledger:
-    def __init__(self, seed: int, block_interval_ms: int, epoch_bytes: int, epoch_count: int, log: EventWriter) -> None:
+    def __init__(
+        self,
+        seed: int,
+        block_interval_ms: int,
+        epoch_bytes: int,
+        epoch_count: int,
+        seal_delay_blocks: int,
+        log: EventWriter,
+    ) -> None:
         self._generator = random.Random(seed)
         self._log = log
         self._lock = threading.Lock()
@@ -58,7 +64,7 @@ class Ledger:
             while sum(self._body_lengths[first_height:]) < epoch_bytes:
                 self._body_lengths.append(draw_body_length(self._generator))
             self.epoch_last_heights.append(len(self._body_lengths) - 1)
-        current_height = self.epoch_last_heights[-1] - SEAL_DELAY_BLOCKS
+        current_height = self.epoch_last_heights[-1] - seal_delay_blocks
         self.origin_ms = int(time.time() * 1000) - current_height * block_interval_ms
 
     def get_tip_height(self) -> int:
@@ -101,6 +107,28 @@ class Ledger:
                 certificate = block.certificate
         return false_header + certificate + false_body
 
+    def forge_branch(self, heights: range, is_certified: bool) -> bytes:
+        """Encodes linked records with false bodies, the first of which is a child of the true chain."""
+        parts = []
+        parent_id = None
+        for height in heights:
+            body = b"forged %d" % height
+            header = self._encode_header(height, body, parent_id)
+            parent_id = blake3(header).digest()
+            parts += [header, self._sign_header(header, self._keys, [0, 1, 2] if is_certified else []), body]
+        return b"".join(parts)
+
+    def find_blocks(self, content: bytes) -> set[int]:
+        """Returns the heights of the true blocks in `content`, also those after a record that cannot be parsed."""
+        heights = set()
+        offset = 0
+        for height, block in enumerate(self._blocks):
+            if (header_offset := content.find(block.header, offset)) >= 0:
+                offset = header_offset + HEADER.size
+                if block.body in content[offset : offset + len(block.certificate) + len(block.body)]:
+                    heights.add(height)
+        return heights
+
     def _get_block(self, height: int) -> TrueBlock:
         with self._lock:
             while len(self._blocks) <= height:
@@ -120,8 +148,9 @@ class Ledger:
             Produced(height, compute_digest(header, body), body_bytes, len(header) + len(certificate) + body_bytes)
         )
 
-    def _encode_header(self, height: int, body: bytes) -> bytes:
-        parent_id = blake3(self._blocks[height - 1].header).digest() if height else self.genesis.compute_chain_id()
+    def _encode_header(self, height: int, body: bytes, parent_id: bytes | None = None) -> bytes:
+        if parent_id is None:
+            parent_id = blake3(self._blocks[height - 1].header).digest() if height else self.genesis.compute_chain_id()
         timestamp_ms = self.origin_ms + height * self.genesis.block_interval_ms
         return HEADER.pack(height, timestamp_ms, len(body), parent_id, blake3(body).digest())
 

@@ -16,12 +16,15 @@ from .events import (
     Read,
     ReadyProbe,
     Rebuild,
+    Recovery,
+    ResumedOutput,
     Submission,
     UnexpectedExit,
 )
 from .history import History
 
 Item = TypeVar("Item")
+Mutations = Iterator[tuple[str, promises.Check, Event]]
 
 
 def find_last(items: list[Item], is_match: Callable[[Item], object]) -> Item:
@@ -31,7 +34,7 @@ def find_last(items: list[Item], is_match: Callable[[Item], object]) -> Item:
     raise ValueError("the log lacks an event to falsify, so the run has not exercised every promise")
 
 
-def generate_mutations(history: History) -> Iterator[tuple[str, promises.Check, Event]]:
+def mutate_random_faults(history: History) -> Mutations:
     reads = history.select_events(Read)
     stream = find_last(reads, lambda read: read.requirement == "recovered" and history.get_min_known_tip(read) > 0)
     first, *others = stream.blocks
@@ -54,8 +57,9 @@ def generate_mutations(history: History) -> Iterator[tuple[str, promises.Check, 
     repeated = replace(forged, forgery="changed_certificate", first_height=0, last_height=0, code=200)
     yield "accepted repeat with a false certificate", promises.check_status_codes, repeated
     later = find_last(submissions, history.get_acknowledgments)
-    yield "forgotten acknowledgment", promises.check_acknowledgments, replace(later, code=409, next_height=0)
     acknowledged = history.get_acknowledgments(later)[-1]
+    forgotten = replace(later, code=409, next_height=acknowledged.last_height)
+    yield "forgotten acknowledgment", promises.check_acknowledgments, forgotten
     lost = replace(stream, node=later.node, start_s=later.start_s, end_s=later.end_s, requirement="acknowledged")
     lost = replace(lost, from_height=acknowledged.first_height, until_height=acknowledged.last_height, code=503)
     if history.get_earliest_saved_s(lost.from_height) > lost.end_s:
@@ -89,14 +93,76 @@ def generate_mutations(history: History) -> Iterator[tuple[str, promises.Check, 
     yield "crash", promises.check_recovery, UnexpectedExit(size.node, 101)
     yield "output starts late", promises.check_order, OutputFile(size.node, others, 0, from_height=first.height)
     command = find_last(history.select_events(CommandExit), lambda command: command.expected_exit_code)
-    yield "no halt at a fork", promises.check_exit_codes, replace(command, exit_code=0)
+    yield "unsaved archive accepted", promises.check_exit_codes, replace(command, exit_code=0)
     peak = find_last(history.select_events(PeakMemory), lambda peak: peak.resident_bytes)
     yield "memory over the limit", promises.check_memory_use, replace(peak, resident_bytes=peak.limit_bytes + 1)
 
 
+def find_required_read(history: History) -> Read:
+    return find_last(history.select_events(Read), lambda read: read.requirement)
+
+
+def mutate_reinstall(history: History) -> Mutations:
+    yield "no raw copy after a reinstall", promises.check_saving, replace(find_required_read(history), end="aborted")
+    probe, status = find_last(list(history.select_statuses()), lambda pair: pair[1].ready)
+    false_status = replace(status, saved_height=history.setup.epoch_last_heights[0])
+    yield "saved by one host's identities", promises.check_saving, replace(probe, status=false_status)
+
+
+def mutate_next_height(history: History) -> Mutations:
+    yield "missing bodies", promises.check_next_heights, replace(find_required_read(history), end="aborted")
+
+
+def mutate_lost_epoch(history: History) -> Mutations:
+    for read in history.select_events(Read):
+        yield f"height {read.from_height} not restored", promises.check_acknowledgments, replace(read, code=503)
+    yield "no alarm", promises.check_recovery, replace(history.select_events(Recovery)[-1], pending=["node0"])
+
+
+def mutate_certificates(history: History) -> Mutations:
+    read = find_required_read(history)
+    uncertified_block = replace(read.blocks[0], certificate="absent")
+    yield "dropped certificate", promises.check_certificates, replace(read, blocks=[uncertified_block])
+
+
+def mutate_output_files(history: History) -> Mutations:
+    complete = find_last(history.select_events(ResumedOutput), lambda resumed: resumed.must_complete)
+    output, forged_block = complete.output, Block(complete.until_height + 1, "0", "absent")
+    for name, false_output in [
+        ("forged tail", replace(output, blocks=[*output.blocks, forged_block])),
+        ("missing first record", replace(output, blocks=output.blocks[1:])),
+        ("torn tail", replace(output, trailing_bytes=1)),
+    ]:
+        yield name, promises.check_complete_outputs, replace(complete, output=false_output)
+    yield "true prefix refused", promises.check_complete_outputs, replace(complete, exit_code=1)
+    yield "truncated archive", promises.check_user_files, replace(complete, lost_heights=[complete.until_height])
+    foreign = find_last(history.select_events(ResumedOutput), lambda resumed: resumed.is_foreign)
+    yield "erased foreign file", promises.check_user_files, replace(foreign, is_unchanged=False)
+
+
+def mutate_fork(history: History) -> Mutations:
+    restart = history.select_events(CommandExit)[-1]
+    yield "no halt at a fork", promises.check_exit_codes, replace(restart, exit_code=0)
+    probe, _ = find_last(list(history.select_statuses()), lambda pair: pair[1].ready)
+    yield "ready after a fork", promises.check_fork_halts, replace(probe, start_s=restart.end_s, end_s=restart.end_s)
+
+
+MUTATIONS_BY_SCENARIO = {
+    "small": mutate_random_faults,
+    "large": mutate_random_faults,
+    "reinstall": mutate_reinstall,
+    "next-height": mutate_next_height,
+    "lost-epoch": mutate_lost_epoch,
+    "certificates": mutate_certificates,
+    "output-files": mutate_output_files,
+    "fork": mutate_fork,
+}
+
+
 def apply_mutations(events: list[Event]) -> dict[str, bool]:
     """Returns for each mutation whether its check has reported the falsified event."""
+    history = History(events)
     return {
         name: any(event is false_event for event, _ in check(History([*events, false_event])))
-        for name, check, false_event in generate_mutations(History(events))
+        for name, check, false_event in MUTATIONS_BY_SCENARIO[history.setup.scenario](history)
     }

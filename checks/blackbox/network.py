@@ -1,4 +1,4 @@
-"""Starts, signals and stops `cistern` processes, each on a loopback address in its own /24."""
+"""Starts, signals and stops `cistern` processes. Each host has a loopback address in its own /24."""
 
 import contextlib
 import random
@@ -48,29 +48,38 @@ def reserve_host_octet(reservation: socket.socket) -> int:
 
 
 def format_peer_arguments(seed_peers: list["Node"]) -> list[str]:
-    return [argument for peer in seed_peers for argument in ("--peer", f"{peer.address}:{PEER_PORT}")]
+    return [argument for peer in seed_peers for argument in ("--peer", peer.get_listen_address())]
 
 
 class Node:
     """One data directory and its current process. One thread at a time may control it."""
 
-    def __init__(self, environment: Environment, index: int, has_output: bool) -> None:
+    def __init__(self, environment: Environment, index: int, has_output: bool, host_index: int | None = None) -> None:
+        """Nodes with the same `host_index` listen for peers on one IP address."""
         self._environment = environment
         self._process: subprocess.Popen[bytes] | None = None
         self.index = index
         self.name = f"node{index}"
         self.address = environment.get_address(index)
+        self._peer_host = environment.get_address(index if host_index is None else host_index)
+        self._peer_port = PEER_PORT if host_index is None else API_PORT + index
         self.data_directory = environment.directory / "data" / self.name
         self.output_path = environment.directory / "data" / f"{self.name}.blocks" if has_output else None
         self.log_path = environment.directory / "logs" / f"{self.name}.log"
         self.state: Literal["stopped", "running", "paused"] = "stopped"
         self.is_damaged = False
 
+    def get_listen_address(self) -> str:
+        return f"{self._peer_host}:{self._peer_port}"
+
+    def is_alive(self) -> bool:
+        return self._process is not None and self._process.poll() is None
+
     def log_fault(self, action: FaultAction, detail: str = "") -> None:
         self._environment.log.write_event(Fault(self.name, action, detail))
 
     def import_archive(self, archive: Path) -> None:
-        self._run_command("import of a file", ["import", "--slice-id", str(self.index), str(archive)], 0)
+        self.run_command("import of a file", ["import", "--slice-id", str(self.index), str(archive)], 0)
 
     def import_pipe(self, stream: bytes, corrupt_stream: bytes, kill_offset_bytes: int) -> None:
         """Imports `stream` after one import that is killed and one that must be refused."""
@@ -79,28 +88,28 @@ class Node:
             assert process.stdin is not None
             process.stdin.write(stream[:kill_offset_bytes])
             process.stdin.flush()
-        self._run_command("import of a corrupt stream", arguments, 1, corrupt_stream)
-        self._run_command("import of a pipe", arguments, 0, stream)
+        self.run_command("import of a corrupt stream", arguments, 1, corrupt_stream)
+        self.run_command("import of a pipe", arguments, 0, stream)
 
     def verify_directory(self) -> None:
-        self._run_command("verify of a directory that was never damaged", ["verify"], 0)
+        self.run_command("verify of a directory that was never damaged", ["verify"], 0)
 
     def verify_unsaved_archive(self, archive: Path, seed_peers: list["Node"]) -> None:
         arguments = ["verify", "--archive", str(archive), "--timeout-s", str(ARCHIVE_CHECK_TIMEOUT_S)]
-        self._run_command("verify --archive with too few holders", arguments + format_peer_arguments(seed_peers), 3)
+        self.run_command("verify --archive with too few holders", arguments + format_peer_arguments(seed_peers), 3)
 
-    def wait_for_halt(self, description: str) -> None:
+    def wait_for_halt(self, description: str, expected_exit_code: int, timeout_s: float = COMMAND_TIMEOUT_S) -> None:
         assert self._process is not None
         with contextlib.suppress(subprocess.TimeoutExpired):
-            self._process.wait(COMMAND_TIMEOUT_S)
+            self._process.wait(timeout_s)
         self._process.kill()
-        self._environment.log.write_event(CommandExit(self.name, description, self._process.wait(), 1))
+        self._environment.log.write_event(CommandExit(self.name, description, self._process.wait(), expected_exit_code))
         self._process = None
         self.state = "stopped"
 
-    def start_process(self, seed_peers: list["Node"]) -> None:
-        self.log_fault("start")
-        self._process = self._spawn_command(["node", *self.get_node_arguments(seed_peers)])
+    def start_process(self, seed_peers: list["Node"], *arguments: str) -> None:
+        self.log_fault("start", self._peer_host)
+        self._process = self._spawn_command(["node", *self.get_node_arguments(seed_peers), *arguments])
         self.state = "running"
 
     def set_paused(self, is_paused: bool) -> None:
@@ -125,12 +134,16 @@ class Node:
             self._environment.log.write_event(self.read_output(self.output_path))
 
     def list_files(self) -> dict[Path, int]:
-        """Returns each file's size in bytes. A running node may remove files meanwhile."""
+        """Returns each file's size in bytes, without the hole that a truncation under a running node leaves.
+
+        A running node may remove files meanwhile.
+        """
         sizes = {}
         for path in sorted(self.data_directory.rglob("*")):
             with contextlib.suppress(FileNotFoundError):
                 if path.is_file():
-                    sizes[path] = path.stat().st_size
+                    metadata = path.stat()
+                    sizes[path] = min(metadata.st_size, metadata.st_blocks * 512)
         return sizes
 
     def read_output(self, path: Path) -> OutputFile:
@@ -140,7 +153,7 @@ class Node:
 
     def get_node_arguments(self, seed_peers: list["Node"]) -> list[str]:
         arguments = ["--slice-id", str(self.index)]
-        arguments += ["--listen", f"{self.address}:{PEER_PORT}", "--api", f"{self.address}:{API_PORT}"]
+        arguments += ["--listen", self.get_listen_address(), "--api", f"{self.address}:{API_PORT}"]
         arguments += format_peer_arguments(seed_peers)
         return arguments + (["--output", str(self.output_path)] if self.output_path else [])
 
@@ -164,18 +177,21 @@ class Node:
         with self.log_path.open("ab") as log_file:
             return subprocess.Popen(command, stdin=stdin, stdout=stdout or log_file, stderr=log_file)
 
-    def _run_command(
-        self, description: str, arguments: list[str], expected_exit_code: int, stream: bytes = b""
-    ) -> None:
+    def run_command(self, description: str, arguments: list[str], expected_exit_code: int, stream: bytes = b"") -> None:
         with self.run_in_background(arguments, stdin=subprocess.PIPE) as process:
             process.communicate(stream, COMMAND_TIMEOUT_S)
         self._environment.log.write_event(CommandExit(self.name, description, process.returncode, expected_exit_code))
 
 
 class Network:
-    def __init__(self, environment: Environment, node_count: int, output_indices: set[int]) -> None:
+    def __init__(self, environment: Environment, node_count: int, output_indices: frozenset[int]) -> None:
         self.environment = environment
         self.nodes = [Node(environment, index, index in output_indices) for index in range(node_count)]
+
+    def add_host(self, identity_count: int) -> list[Node]:
+        host_index = len(self.nodes)
+        self.nodes += [Node(self.environment, host_index + i, False, host_index) for i in range(identity_count)]
+        return self.nodes[host_index:]
 
     def get_running_nodes(self) -> list[Node]:
         return [node for node in self.nodes if node.state == "running"]

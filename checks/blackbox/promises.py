@@ -14,10 +14,11 @@ from .events import (
     ReadyProbe,
     Rebuild,
     Recovery,
+    ResumedOutput,
     Submission,
     UnexpectedExit,
 )
-from .formats import CHECKPOINT_INTERVAL
+from .formats import CHECKPOINT_INTERVAL, MIN_SAVED_SLICES
 from .history import History
 
 Breaches = Iterator[tuple[BaseEvent, str]]
@@ -78,11 +79,14 @@ def check_status_codes(history: History) -> Breaches:
 
 def check_acknowledgments(history: History) -> Breaches:
     for submission in history.select_events(Submission):
-        if submission.code == 409 and submission.next_height is not None:
-            last_height = max((s.last_height for s in history.get_acknowledgments(submission)), default=-1)
-            if submission.next_height <= last_height:
-                yield submission, f"the node asks again for a height that it acknowledged, up to {last_height}"
+        next_height = submission.next_height
+        if next_height is not None and any(
+            s.first_height <= next_height <= s.last_height for s in history.get_acknowledgments(submission)
+        ):
+            yield submission, f"the node asks again for height {next_height}, which it acknowledged"
     for read in history.select_events(Read):
+        if read.requirement == "restored" and not read.is_complete():
+            yield read, "blocks of a lost epoch were posted, and the node alone cannot return them"
         if read.requirement != "acknowledged" or read.is_complete():
             continue
         # A saved epoch may be pruned, and then needs peers.
@@ -90,6 +94,48 @@ def check_acknowledgments(history: History) -> Breaches:
         batches = [(s.first_height, s.last_height) for s in history.get_acknowledgments(read)]
         if (read.from_height, read.until_height) in batches and not may_be_pruned:
             yield read, "the node alone cannot return blocks that it acknowledged"
+
+
+def check_next_heights(history: History) -> Breaches:
+    for read in history.select_events(Read):
+        if read.requirement == "below_next_height" and not read.is_complete():
+            yield read, "the client obeyed next_height, and the node alone cannot return the chain"
+
+
+def check_certificates(history: History) -> Breaches:
+    for read in history.select_events(Read):
+        if read.requirement == "certified" and not read.is_certified():
+            yield read, "the network does not return a certificate that it was given"
+
+
+def check_complete_outputs(history: History) -> Breaches:
+    for resumed in history.select_events(ResumedOutput):
+        blocks = resumed.output.blocks
+        is_true = not resumed.output.trailing_bytes and all(
+            height in history.true_blocks
+            and block.digest == history.true_blocks[height].digest
+            and block.certificate != "invalid"
+            for height, block in enumerate(blocks)
+        )
+        if resumed.exit_code not in ((0,) if resumed.must_complete else (0, 1, 3)):
+            yield resumed, f"exit code {resumed.exit_code}"
+        if not resumed.exit_code and not (is_true and len(blocks) > resumed.until_height):
+            yield resumed, "exit code 0, but the file is not the true chain up to until_height"
+
+
+def check_user_files(history: History) -> Breaches:
+    for resumed in history.select_events(ResumedOutput):
+        if resumed.is_foreign and not resumed.is_unchanged:
+            yield resumed, "a file that is not of this chain was changed"
+        elif resumed.lost_heights:
+            yield resumed, f"{len(resumed.lost_heights)} true blocks were removed from the file"
+
+
+def check_fork_halts(history: History) -> Breaches:
+    for fork in (submission for submission in history.select_events(Submission) if submission.forgery == "fork"):
+        for probe, status in history.select_statuses():
+            if status.ready and probe.node == fork.node and probe.start_s > fork.end_s:
+                yield probe, "ready after a certified fork"
 
 
 def check_readiness(history: History) -> Breaches:
@@ -126,7 +172,7 @@ def check_saving(history: History) -> Breaches:
     get_earliest_saved_s = functools.cache(history.get_earliest_saved_s)
     for probe, status in history.select_statuses():
         if status.saved_height is not None and get_earliest_saved_s(status.saved_height) > probe.end_s:
-            yield probe, f"saved_height is set before {history.setup.min_saved_slices} slices can exist"
+            yield probe, f"saved_height is set before {MIN_SAVED_SLICES} hosts can hold a slice"
     for read in history.select_events(Read):
         if read.requirement == "unpruned" and not read.is_complete():
             yield read, "the node alone cannot return a chain that the network has not saved"
@@ -193,6 +239,11 @@ CHECKS: list[Check] = [
     check_clean_ends,
     check_status_codes,
     check_acknowledgments,
+    check_next_heights,
+    check_certificates,
+    check_complete_outputs,
+    check_user_files,
+    check_fork_halts,
     check_readiness,
     check_reported_heights,
     check_saving,

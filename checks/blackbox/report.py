@@ -10,7 +10,7 @@ from .history import History
 from .mutations import apply_mutations
 from .promises import CHECKS, select_deliveries
 
-MAX_PRINTED_BREACHES = 5
+MAX_PRINTED_BREACHES = 8
 MAX_PRINTED_EVENT_CHARACTERS = 700
 
 
