@@ -1,6 +1,7 @@
 //! Expands the groups of a scenario into nodes with sampled values.
 
 use std::net::{Ipv4Addr, SocketAddr};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -8,7 +9,6 @@ use cistern_code::SliceId;
 use cistern_protocol::coverage::CoverageConfig;
 use rand::seq::SliceRandom;
 use rand::{Rng, RngExt};
-use rangemap::RangeSet;
 
 use crate::chain::TrueChain;
 use crate::profile::NodeProfile;
@@ -50,13 +50,18 @@ pub struct NodePlan {
 }
 
 impl NodePlan {
-    /// Returns the blocks of history that the node starts with raw, since it stopped before they were sealed.
-    pub fn get_old_tail(&self, chain: &TrueChain) -> RangeSet<u64> {
+    /// Returns the heights of the epoch of history that the node starts with partly raw, since it stopped
+    /// before the epoch was sealed.
+    pub fn get_old_tail(&self, chain: &TrueChain) -> Option<Range<u64>> {
         let held_count = self.held_block_count.min(chain.get_history_block_count());
-        Some(chain.get_coded_block_count(held_count)..held_count)
-            .into_iter()
-            .filter(|tail| !tail.is_empty())
-            .collect()
+        if chain.get_coded_block_count(held_count) == held_count {
+            return None;
+        }
+        chain
+            .get_epochs()
+            .iter()
+            .map(|epoch| epoch.summary.get_heights())
+            .find(|heights| heights.contains(&held_count))
     }
 
     /// Returns the value of `--data-dir`.

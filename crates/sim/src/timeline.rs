@@ -119,7 +119,7 @@ impl<'a> Timeline<'a> {
         }
         if let Some(outage) = Outage::from_event(spec, convert_to_s(now_ns - world.start_ns)) {
             for &index in &selected {
-                world.environment.record_link(get_address(index), LinkRecord::Outage(outage));
+                world.environment.record_link(world.get_address(index), LinkRecord::Outage(outage));
             }
         }
         let duration_s = spec.get_duration_s();

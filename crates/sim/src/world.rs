@@ -181,7 +181,7 @@ impl World {
 }
 
 /// Returns the listen address of a node that shares none. Addresses ascend with the index.
-fn derive_address(node: NodeIndex) -> SocketAddr {
+pub fn derive_address(node: NodeIndex) -> SocketAddr {
     let [high, low] = (node as u16).to_be_bytes();
     (Ipv4Addr::new(10, high, low, 1), PEER_PORT).into()
 }

@@ -8,6 +8,7 @@ use std::fmt;
 
 pub use durability::{DurabilityMonitor, Holdings};
 use parking_lot::Mutex;
+pub use rebuildability::must_be_saved;
 use serde::{Deserialize, Serialize};
 pub use status::{BannedPeer, CoverageSample, MAX_READY_LAG, StatusSample, check_readiness, check_recovery};
 

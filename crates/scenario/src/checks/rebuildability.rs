@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use cistern_code::{DropletGraph, DropletId, LossSearch, SliceId};
+use cistern_ledger::CodingParameters;
 use fixedbitset::FixedBitSet;
 
 const MAX_LOST_PERCENT: usize = 40;
@@ -22,6 +23,15 @@ pub struct Holder {
 pub fn count_independent_slices(holders: &[Holder]) -> usize {
     let hosts: BTreeSet<_> = holders.iter().map(|holder| holder.host).collect();
     hosts.len().min(holders.iter().map(|holder| holder.slice).collect::<BTreeSet<_>>().len())
+}
+
+/// Returns whether nodes must find an epoch saved whose honest, dialable holders have `slices`.
+///
+/// Each duplicate may require one more distinct slice, up to half of `min_saved_slices`.
+pub fn must_be_saved(coding: &CodingParameters, slices: impl IntoIterator<Item = SliceId>) -> bool {
+    let (slices, min_count) = (Vec::from_iter(slices), coding.min_saved_slices as usize);
+    let distinct_count = BTreeSet::from_iter(&slices).len();
+    distinct_count >= min_count + (slices.len() - distinct_count).min(min_count / 2)
 }
 
 /// Returns the reliable holders, or `None` if more than 40% of the hosts have none.

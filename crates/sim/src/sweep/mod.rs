@@ -18,7 +18,7 @@ use cistern_scenario::spec::{BehaviorKind, Scenario};
 use self::network::{BLOCK_BYTES, BLOCK_INTERVAL_S, EPOCH_BYTES, Network, Workload};
 pub use self::report::{SeedResult, SweepReport};
 use crate::time::get_unix_ms;
-use crate::world::get_address;
+use crate::world::derive_address;
 
 /// History is long enough for a limit of both this time and this many of the longest round trips.
 const MIN_LIMIT_S: f64 = 60.0;
@@ -101,7 +101,8 @@ impl PlannedRun {
         let scenario = Scenario::parse(&network.write_scenario(workload))?;
         let chain = TrueChain::generate_without_bodies(scenario.seed, &scenario.ledger)?;
         chain.append_live_block(get_unix_ms(0));
-        let plans = sample_plans(&scenario, &chain, get_address, Path::new(""), &SharedDirectory("".into()));
+        let plans =
+            sample_plans(&scenario, &chain, derive_address, Path::new(""), &SharedDirectory("".into()));
         Ok(Self { chain, plans })
     }
 

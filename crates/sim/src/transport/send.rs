@@ -10,7 +10,6 @@ use super::{Context, Timer, Transport};
 use crate::counters::Counter;
 use crate::liar::{compact_payload, expand_payload};
 use crate::payload::Payload;
-use crate::world::get_address;
 
 /// A part takes the uplink for this long, within [`PART_BYTES_LIMITS`].
 const PART_DURATION_S: f64 = 0.008;
@@ -47,8 +46,9 @@ impl Transport {
                     && !plans[self.node].profile.inbound
                     && plans[peer].group.is_joiner()
                 {
-                    let record = LinkRecord::TruePayload(get_address(peer).ip(), symbolic.byte_count);
-                    context.world.environment.record_link(get_address(self.node), record);
+                    let record =
+                        LinkRecord::TruePayload(context.world.get_address(peer).ip(), symbolic.byte_count);
+                    context.world.environment.record_link(context.world.get_address(self.node), record);
                 }
                 (original, *payload) = (Some((*id, symbolic)), compact_payload(symbolic));
             }

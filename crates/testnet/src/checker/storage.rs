@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use cistern_code::{BufferPool, DropletId, MAX_STREAMED_DROPLETS, VerifiedDroplet};
 use cistern_scenario::chain::{EpochEncoder, TrueChain, TrueEpoch, encode_streamed};
-use cistern_scenario::checks::{Finding, ViolationKind};
+use cistern_scenario::checks::{Finding, ViolationKind, must_be_saved};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 use rayon::prelude::*;
@@ -71,8 +71,8 @@ pub struct StoredNode {
     pub required_block_count: u64,
     /// The unsaved blocks that the node has acknowledged to the ledger.
     pub required_raw_heights: RangeSet<u64>,
-    /// The part of history that this node started with raw. It has the usual time to prune it, once it has the
-    /// epoch's slice.
+    /// The part of history that this node may hold raw. It has the usual time to prune an epoch of it, once
+    /// it has the slice and the epoch is saved.
     pub old_tail: RangeSet<u64>,
     /// Whether an event changed the directory, so that detected damage is no violation.
     pub may_be_damaged: bool,
@@ -113,11 +113,10 @@ pub fn check_storage(
                 && has_had_time(node.up_since)
                 && inventory.slice_epochs.contains(&epoch.summary.index)
         });
-        let slice_ids: BTreeSet<_> = holders.map(|(_, inventory)| inventory.slice_id).collect();
         has_had_time(Some(epoch.sealed_at))
-            && slice_ids.len() >= chain.get_genesis().coding.min_saved_slices as usize
+            && must_be_saved(&chain.get_genesis().coding, holders.map(|(_, inventory)| inventory.slice_id))
     };
-    // No node ever gets history raw, so history counts as saved whatever the number of its holders.
+    // Apart from the old tails no node has history raw, so it counts as saved whatever the number of its holders.
     let history_block_count = chain.get_history_block_count();
     let later_epochs = epochs.iter().skip_while(|epoch| epoch.summary.last_height < history_block_count);
     let saved_block_count = later_epochs
@@ -126,22 +125,25 @@ pub fn check_storage(
         .map_or(history_block_count, |epoch| epoch.summary.last_height + 1);
 
     let true_digests = digests.0.lock();
-    let check_node = |(node, inventory): (&StoredNode, Inventory)| {
+    let check_node = |(node, inventory): (&StoredNode, &Inventory)| {
         let saved_block_count =
             if has_had_time(node.up_since) { saved_block_count } else { history_block_count };
         let used_bytes = measure_directory(&node.directory);
         // A node must keep the raw blocks of an epoch until it has its slice, however long its rebuild takes.
         let mut exempt_heights = node.old_tail.clone();
         if has_had_time(node.up_since) {
-            let coded_epochs =
-                epochs.iter().filter(|epoch| inventory.slice_epochs.contains(&epoch.summary.index));
+            let coded_epochs = epochs.iter().filter(|epoch| {
+                node.old_tail.overlaps(&epoch.summary.get_heights())
+                    && inventory.slice_epochs.contains(&epoch.summary.index)
+                    && is_saved(epoch)
+            });
             coded_epochs.for_each(|epoch| exempt_heights.remove(epoch.summary.get_heights()));
         }
         let results = [
-            check_droplets(&inventory, &true_digests),
-            check_retention(&inventory, &epochs, node.required_block_count),
-            check_acknowledgments(&inventory, &node.required_raw_heights),
-            check_pruning(&inventory, saved_block_count, &exempt_heights),
+            check_droplets(inventory, &true_digests),
+            check_retention(inventory, &epochs, node.required_block_count),
+            check_acknowledgments(inventory, &node.required_raw_heights),
+            check_pruning(inventory, saved_block_count, &exempt_heights),
             check_disk_use(chain, used_bytes, saved_block_count, &exempt_heights),
         ];
         StorageResult {
@@ -149,12 +151,13 @@ pub fn check_storage(
             droplet_count: inventory.droplets.len(),
             findings: inventory
                 .findings
-                .into_iter()
+                .iter()
+                .cloned()
                 .chain(results.into_iter().filter_map(Result::err))
                 .collect(),
         }
     };
-    Ok(nodes.iter().zip(inventories).map(check_node).collect())
+    Ok(nodes.iter().zip(&inventories).map(check_node).collect())
 }
 
 fn check_droplets(

@@ -13,12 +13,13 @@ use std::{fs, io};
 use anyhow::{Context, Result};
 use cistern_node::import::PipeRelay;
 use cistern_scenario::chain::TrueChain;
-use cistern_scenario::checks::{DurabilityMonitor, ViolationKind, ViolationLog};
+use cistern_scenario::checks::{DurabilityMonitor, ViolationKind, ViolationLog, must_be_saved};
 use cistern_scenario::outcome::Totals;
 use cistern_scenario::plan::{DEFAULT_SEED_PEERS, NodePlan};
 use cistern_scenario::random::derive_rng;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
+use rangemap::RangeSet;
 use rustix::process::Signal;
 
 use super::node::{Node, RunningProcess};
@@ -68,6 +69,22 @@ impl Network {
     /// Returns the nodes of the group called `name`, and those that `[churn]` adds to it.
     pub fn list_group(&self, name: &str) -> impl Iterator<Item = &Node> {
         self.nodes.iter().filter(move |node| node.plan.group.is_selected_by(name))
+    }
+
+    /// Returns the blocks of history that `node` may hold raw: its old tail, and every other node's unless
+    /// enough holders have run without a fault for history to be saved.
+    pub fn list_old_tails(&self, node: &Node) -> RangeSet<u64> {
+        let is_unimpaired = |node: &&Node| {
+            let (is_up, state) = (node.is_up(), node.state.lock());
+            is_up && state.last_recovery == state.first_start
+        };
+        let plans = self.nodes.iter().filter(is_unimpaired).map(|node| &node.plan).chain(&self.remote_plans);
+        let holders =
+            plans.filter(|plan| plan.group.is_honest() && plan.group.inbound && !plan.group.is_joiner());
+        let is_saved =
+            must_be_saved(&self.chain.get_genesis().coding, holders.filter_map(|plan| plan.slice_id));
+        let sources = self.list_plans().filter(|plan| !is_saved || plan.name == node.plan.name);
+        sources.filter_map(|plan| plan.get_old_tail(&self.chain)).collect()
     }
 
     /// Starts a process for `node`, unless it has one.

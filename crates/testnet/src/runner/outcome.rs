@@ -107,13 +107,14 @@ fn list_unsaved_heights(network: &Network, node: &Node) -> RangeSet<u64> {
 }
 
 fn describe_storage(network: &Network, node: &Node) -> StoredNode {
-    let (chain, is_up, unsaved_heights) = (&network.chain, node.is_up(), list_unsaved_heights(network, node));
+    let (old_tail, is_up, unsaved_heights) =
+        (network.list_old_tails(node), node.is_up(), list_unsaved_heights(network, node));
     let state = node.state.lock();
     StoredNode {
         directory: node.plan.get_data_directory(),
         required_block_count: if state.disk_fault_count > 0 { 0 } else { node.plan.held_block_count },
         required_raw_heights: if state.disk_fault_count > 0 { RangeSet::new() } else { unsaved_heights },
-        old_tail: node.plan.get_old_tail(chain),
+        old_tail,
         may_be_damaged: state.disk_fault_count > 0,
         is_dialable: node.plan.group.inbound,
         up_since: state.last_recovery.filter(|_| is_up),

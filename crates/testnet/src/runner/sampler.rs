@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use cistern_scenario::checks::{MAX_READY_LAG, StatusSample, check_readiness, check_recovery};
 use cistern_scenario::outcome::ReadyObservation;
+use rangemap::RangeSet;
 
 use super::api::ApiClient;
 use super::network::Network;
@@ -34,14 +35,14 @@ pub fn sample_nodes(network: &Network, nodes: &[&Node], stop: &StopFlag) {
             sample_status(network, &client, node);
             *status_time = Instant::now();
             if disk_time.elapsed() >= DISK_PERIOD {
-                // No node may fetch history raw. Its own old tail and later epochs are checked exactly at the end.
-                let used_bytes = measure_directory(&node.plan.get_data_directory());
-                let result = check_disk_use(
-                    &network.chain,
-                    used_bytes,
-                    network.chain.get_history_block_count(),
-                    &node.plan.get_old_tail(&network.chain),
-                );
+                // Old tails and later epochs are checked exactly at the end.
+                let (chain, used_bytes) =
+                    (&network.chain, measure_directory(&node.plan.get_data_directory()));
+                let check_cap = |old_tails| {
+                    check_disk_use(chain, used_bytes, chain.get_history_block_count(), &old_tails)
+                };
+                // Listing the old tails visits every node.
+                let result = check_cap(RangeSet::new()).or_else(|_| check_cap(network.list_old_tails(node)));
                 network.violations.record_result(&node.plan.name, result);
                 *disk_time = Instant::now();
             }
