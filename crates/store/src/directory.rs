@@ -224,7 +224,9 @@ impl Directory {
     pub fn write_record(&self, id: &FileId, value: &impl Serialize) -> Result<()> {
         let bytes = format::encode_record(&self.get_preamble(id), &format::encode_value(value));
         let staged_file = self.stage_file(id, &[&bytes])?;
-        if matches!(id.kind, FileKind::Identity | FileKind::HeaderTip) && self.faults.contains_file(id) {
+        if matches!(id.kind, FileKind::Identity | FileKind::HeaderTip | FileKind::Certificates)
+            && self.faults.contains_file(id)
+        {
             self.preserve_record(id)?;
         }
         staged_file.commit()?;

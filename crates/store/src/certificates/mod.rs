@@ -57,7 +57,34 @@ impl CertificateFiles {
                 Err(error) => tracing::warn!("{error}"),
             }
         }
+        for interval in files.directory.list_indices(FileKind::Certificates) {
+            if let Err(error) = files.merge_preserved_records(interval) {
+                tracing::warn!("{error}");
+            }
+        }
         files
+    }
+
+    /// Adds the contents of the files that were replaced while they were unreadable.
+    fn merge_preserved_records(&self, interval: u64) -> Result<()> {
+        for mut preserved in self.directory.read_preserved_records::<IntervalRecord>(&get_file_id(interval)) {
+            self.update_record(interval, |record| {
+                preserved.certificates.retain(|height, _| !record.certificates.contains_key(height));
+                preserved.shards.retain(|shard| !record.shards.contains(shard));
+                record.certificates.extend(preserved.certificates);
+                record.shards.extend(preserved.shards);
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Holds the file of `interval` again if it is readable.
+    pub fn recover_file(&self, interval: u64) -> Result<()> {
+        let _guard = self.write_lock.lock();
+        self.set_summary(interval, self.read_file(interval)?.compute_summary());
+        // Only under the lock, because a concurrent update relies on the fault to preserve the file.
+        self.directory.faults.remove_file(&get_file_id(interval));
+        Ok(())
     }
 
     pub fn get_summary(&self, interval: u64) -> IntervalSummary {

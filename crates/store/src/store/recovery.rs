@@ -42,6 +42,10 @@ impl Store {
                 FileKind::ManifestDraft => |store, epoch| store.drafts.recover_file(&store.directory, epoch),
                 FileKind::RawLog => |store, epoch| store.raw.recover_log(epoch, &*store.genesis.ledger),
                 FileKind::HeaderPack => |store, pack| store.headers.recover_pack(pack),
+                FileKind::Certificates => {
+                    _ = catch_damage(self.headers.certificates.recover_file(id.index))?;
+                    continue;
+                }
                 _ => continue,
             };
             // A read that fails again inserts the file again.

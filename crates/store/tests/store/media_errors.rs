@@ -172,3 +172,17 @@ fn frame_that_a_body_imitates_is_not_salvaged() {
     assert_eq!(Vec::from_iter(store.get_raw_heights()), [0..3, 4..10]);
     chain.assert_bodies_match(&store);
 }
+
+#[test]
+fn unreadable_certificates_are_not_overwritten() {
+    let (chain, file_system) = (Chain::new(300, 2), MemoryFileSystem::default());
+    let store = chain.open_with_headers(&file_system);
+    let expected = store.read_certificates(0..300).unwrap();
+    let name = file_system.list_files().into_keys().find(|name| name.ends_with(".certificates")).unwrap();
+    file_system.set_faults(create_read_fault(&file_system, &name, 0..u64::MAX));
+    _ = store.read_certificates(0..300);
+    assert!(store.write_certificates(&store.verify_certificates(&expected[5..6]).unwrap()).unwrap());
+    drop(store);
+    file_system.set_faults(Faults::default());
+    assert!(chain.open_store(&file_system).read_certificates(0..300).unwrap() == expected);
+}
