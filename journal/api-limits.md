@@ -37,7 +37,11 @@ POST 8, 9 and 17 ms against 12, 14 and 26; a raw read 2.6, 2.9 and 4.8 ms agains
 ## Failures
 
 - A 503 in the middle of an upload reached the client as a broken pipe. The rest of the body is now read first.
+- Partial uploads could deadlock on space, and the timeout then refused a fast one. One upload may now overflow the
+  budget, and only time spent waiting for the client counts.
 - Reserving 8 MiB for every stream deadlocked beside a paused `--output`: 16 consumers waited for a rebuild whose memory
   they had reserved. A waiting consumer now reserves none.
 - Queues are first come first served. Right after a burst of 400 stalled clients at a limit of 64 MiB, a POST waited 8 s
   and a read 7 s.
+- Beside a paused `--output` at 256 MiB, with 64 MiB epochs, partial reads fail and epochs are rebuilt one at a time. A read
+  behind 120 stalled ones still took over 10 s; the peak was 242 MiB.

@@ -87,6 +87,19 @@ fn stalled_uploads_block_no_other_submission() {
 }
 
 #[test]
+fn concurrent_uploads_that_exceed_the_disk_budget_all_succeed() {
+    let workspace = Workspace::new(30);
+    let node =
+        RunningNode::start(workspace.create_node_command("node --data-dir data --api-request-limit 2MiB"));
+    let records = workspace.chain.encode_records(0..30);
+    thread::scope(|scope| {
+        for _ in 0..8 {
+            scope.spawn(|| assert_eq!(node.post_blocks(&records).0, 200));
+        }
+    });
+}
+
+#[test]
 fn stalled_reads_block_no_client_stay_within_the_memory_limit_and_resume() {
     let (_workspace, node, records) = start_with_large_blocks(2);
     let mut clients: Vec<_> = (0..128).map(|_| send_head(&node, "GET /v1/blocks/1", "")).collect();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::sleep;
 
 const CONTENTION_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -14,12 +14,19 @@ pub(super) struct Budget {
     units: Arc<Semaphore>,
     unit_count: u32,
     unit_bytes: u64,
+    /// Has one receiver for each request that waits.
+    waiters: watch::Sender<()>,
 }
 
 impl Budget {
     pub(super) fn new(total_bytes: u64, unit_count: u32) -> Self {
         let unit_bytes = total_bytes.div_ceil(unit_count.into()).max(1);
-        Self { units: Arc::new(Semaphore::new(unit_count as usize)), unit_count, unit_bytes }
+        Self {
+            units: Arc::new(Semaphore::new(unit_count as usize)),
+            unit_count,
+            unit_bytes,
+            waiters: watch::Sender::new(()),
+        }
     }
 
     pub(super) fn get_unit_bytes(&self) -> u64 {
@@ -29,15 +36,15 @@ impl Budget {
     /// Waits for `byte_count` bytes, or for the whole budget if that is less.
     pub(super) async fn reserve_bytes(&self, byte_count: u64) -> OwnedSemaphorePermit {
         let unit_count = byte_count.div_ceil(self.unit_bytes).clamp(1, self.unit_count.into());
+        let _waiter = self.waiters.subscribe();
         self.units.clone().acquire_many_owned(unit_count as u32).await.expect("the semaphore is never closed")
     }
 
-    /// Returns once `min_hold_time` has passed and the budget is exhausted. A holder that waits for its client must
+    /// Returns once `min_hold_time` has passed and another request waits. A holder that waits for its client must
     /// then release its reservation.
     pub(super) async fn wait_for_contention(&self, min_hold_time: Duration) {
         sleep(min_hold_time).await;
-        // The semaphore assigns every free unit to its first waiter, so none is available while a request waits.
-        while self.units.available_permits() > 0 {
+        while self.waiters.receiver_count() == 0 {
             sleep(CONTENTION_POLL_INTERVAL).await;
         }
     }

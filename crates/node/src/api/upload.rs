@@ -2,14 +2,14 @@
 
 use std::io::{self, Read, Seek, Write};
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::body::{Body, BodyDataStream, HttpBody};
 use axum::http::StatusCode;
 use futures_util::stream::Fuse;
 use futures_util::{StreamExt, TryStreamExt};
 use tempfile::SpooledTempFile;
-use tokio::sync::{Notify, OwnedSemaphorePermit};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
@@ -19,17 +19,17 @@ use super::connections::{Connection, ConnectionGuard};
 use super::error::ApiError;
 
 const BODY_READ_TIMEOUT: Duration = Duration::from_secs(10);
-/// The files together hold at most this many bodies of the largest size.
-const MAX_FULL_BODY_COUNT: u64 = 2;
 const MAX_FILE_COUNT: u32 = 64;
 /// Each write to a file takes two thread switches.
 const WRITE_BYTES: usize = 128 << 10;
-/// While the budget is exhausted, a body that has used it for this long is refused.
+/// While another body waits for space, one that has held some and waited for its client this long is refused.
 const MIN_HOLD_TIME: Duration = Duration::from_secs(2);
 
 pub(super) struct BodyReceiver {
     directory: PathBuf,
     budget: Budget,
+    /// Its holder needs no more of `budget`, so one body can always finish, and partial bodies cannot deadlock.
+    overflow: Budget,
 }
 
 /// A whole request body, positioned at its start.
@@ -88,7 +88,8 @@ impl BodyReceiver {
     pub(super) fn new(directory: PathBuf, max_body_bytes: u64) -> Self {
         Self {
             directory,
-            budget: Budget::new(max_body_bytes.saturating_mul(MAX_FULL_BODY_COUNT), MAX_FILE_COUNT),
+            budget: Budget::new(max_body_bytes, MAX_FILE_COUNT),
+            overflow: Budget::new(max_body_bytes, 1),
         }
     }
 
@@ -101,42 +102,42 @@ impl BodyReceiver {
         limit.check_length(body.size_hint().lower())?;
         let mut reader =
             BodyReader { pieces: body.into_data_stream().fuse(), byte_count: 0, limit, connection };
-        let reserved = Notify::new();
-        let wait_for_contention = async {
-            reserved.notified().await;
-            self.budget.wait_for_contention(MIN_HOLD_TIME).await;
-        };
-        let cause = tokio::select! {
-            result = self.write_file(&mut reader, &reserved) => match result? {
-                Ok(body) => return Ok(body),
-                Err(error) => format!("cannot buffer the request body in the data directory: {error}"),
-            },
-            () = wait_for_contention => {
-                "other request bodies need the disk space that this one has reserved; try again later".to_owned()
-            }
+        let error = match self.write_file(&mut reader).await? {
+            Ok(body) => return Ok(body),
+            Err(error) => error,
         };
         // Most clients read no response until they have sent the whole body.
         while !reader.read_buffer(BUFFER_BYTES).await?.is_empty() {}
+        let cause = format!("cannot buffer the request body in the data directory: {error}");
         Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, cause))
     }
 
-    /// Reserves space for the bytes that have arrived, never for those that the client only announces, and notifies
-    /// `reserved`. The outer error is the client's, and the inner one is this host's.
-    async fn write_file(
-        &self,
-        reader: &mut BodyReader<'_>,
-        reserved: &Notify,
-    ) -> Result<io::Result<ReceivedBody>, ApiError> {
+    /// Reserves space for the bytes that have arrived, and never for those that the client only announces. The outer
+    /// error is the client's, and the inner one is this host's.
+    async fn write_file(&self, reader: &mut BodyReader<'_>) -> Result<io::Result<ReceivedBody>, ApiError> {
         let mut file = tempfile::spooled_tempfile_in(BUFFER_BYTES, &self.directory);
-        let (mut reservations, unit_bytes) = (Vec::new(), self.budget.get_unit_bytes());
-        while let buffer =
-            reader.read_buffer(if reservations.is_empty() { BUFFER_BYTES } else { WRITE_BYTES }).await?
-            && !buffer.is_empty()
-        {
+        let (mut reservations, mut reserved_bytes, mut client_time) = (Vec::new(), 0, Duration::ZERO);
+        loop {
+            let (has_space, start_time) = (!reservations.is_empty(), Instant::now());
+            let buffer = tokio::select! {
+                buffer = reader.read_buffer(if has_space { WRITE_BYTES } else { BUFFER_BYTES }) => buffer?,
+                () = self.budget.wait_for_contention(MIN_HOLD_TIME.saturating_sub(client_time)), if has_space => {
+                    return Ok(Err(io::Error::other("other requests need the space; try again later")));
+                }
+            };
+            client_time += start_time.elapsed();
+            if buffer.is_empty() {
+                break;
+            }
             // A body that fits in one buffer stays in memory.
-            while reader.byte_count > (reservations.len() as u64 * unit_bytes).max(BUFFER_BYTES as u64) {
-                reservations.push(self.budget.reserve_bytes(unit_bytes).await);
-                reserved.notify_one();
+            while reader.byte_count > reserved_bytes.max(BUFFER_BYTES as u64) {
+                let (reservation, budget) = tokio::select! {
+                    biased;
+                    reservation = self.budget.reserve_bytes(1) => (reservation, &self.budget),
+                    reservation = self.overflow.reserve_bytes(1) => (reservation, &self.overflow),
+                };
+                reservations.push(reservation);
+                reserved_bytes = budget.get_unit_bytes().saturating_add(reserved_bytes);
             }
             file = match run_file_operation(move || file.write_all(&buffer).map(|()| file)).await {
                 Ok(file) => file,
