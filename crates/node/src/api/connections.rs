@@ -24,6 +24,8 @@ use super::error::ApiError;
 const MAX_CONNECTION_COUNT: usize = 320;
 /// Connections take at most one in this many of the process's file descriptors.
 const DESCRIPTOR_DIVISOR: u64 = 6;
+/// The buffers of a stalled upload take about a third of this.
+const MEMORY_LIMIT_BYTES_PER_CONNECTION: u64 = 400 << 10;
 /// One connection in this many is never used for reading blocks.
 const RESERVED_DIVISOR: usize = 8;
 /// A connection is replaced only after it has been inactive for this long.
@@ -86,9 +88,15 @@ impl Drop for ConnectionGuard {
     }
 }
 
-pub(super) async fn serve_connections(listener: TcpListener, router: Router) -> Infallible {
+pub(super) async fn serve_connections(
+    listener: TcpListener,
+    router: Router,
+    memory_limit_bytes: u64,
+) -> Infallible {
     let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    let max_count = (descriptor_limit / DESCRIPTOR_DIVISOR).clamp(2, MAX_CONNECTION_COUNT as u64) as usize;
+    let max_count = (descriptor_limit / DESCRIPTOR_DIVISOR)
+        .min(memory_limit_bytes / MEMORY_LIMIT_BYTES_PER_CONNECTION)
+        .clamp(2, MAX_CONNECTION_COUNT as u64) as usize;
     let reader_slots = Arc::new(Semaphore::new(max_count - max_count.div_ceil(RESERVED_DIVISOR)));
     let mut tasks = JoinSet::new();
     let mut connections: Vec<(Connection, AbortHandle)> = Vec::new();
