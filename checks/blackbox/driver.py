@@ -52,8 +52,10 @@ class Driver:
         return self.create_client().submit_blocks(node, heights, stream)
 
     def write_archive(self, last_height: int) -> Path:
+        """Keeps an existing archive, since another encoding would omit other certificates."""
         archive = self.environment.directory / "data" / f"archive-{last_height}.blocks"
-        archive.write_bytes(self.ledger.encode_stream(0, last_height, self.generator))
+        if not archive.exists():
+            archive.write_bytes(self.ledger.encode_stream(0, last_height, self.generator))
         return archive
 
     def start_node(self, node: Node, seed_peers: list[Node], *arguments: str) -> None:

@@ -144,6 +144,16 @@ class ResumedOutput(BaseEvent):
     output: OutputFile
 
 
+class ProofCheck(BaseEvent):
+    """`verify-proof --body` of a node's proof, in which one bit may have been flipped."""
+
+    node: str
+    height: int
+    is_altered: bool
+    exit_code: int
+    has_true_body: bool
+
+
 class DirectorySize(BaseEvent):
     """Measured after the wait for pruning."""
 
@@ -185,6 +195,7 @@ Event = (
     | OutputFile
     | Rebuild
     | ResumedOutput
+    | ProofCheck
     | DirectorySize
     | PeakMemory
     | CommandExit

@@ -74,14 +74,14 @@ class Ledger:
         """Encodes the inclusive range, and omits about half of the optional certificates."""
         parts = []
         for height in range(first_height, last_height + 1):
-            block = self._get_block(height)
+            block = self.get_block(height)
             is_certified = height == last_height or height % CHECKPOINT_INTERVAL == 0 or generator.random() < 0.5
             parts += [block.header, block.certificate if is_certified else encode_certificate([]), block.body]
         return b"".join(parts)
 
     def forge_record(self, height: int, forgery: str, generator: random.Random) -> bytes:
         """`forgery` is one of `FORGERIES`, or "fork", which has a valid certificate and must halt the node."""
-        block = self._get_block(height)
+        block = self.get_block(height)
         false_body = bytes([block.body[0] ^ 1]) + block.body[1:] if block.body else b"\0"
         false_header = self._encode_header(height, false_body)
         match forgery:
@@ -129,7 +129,7 @@ class Ledger:
                     heights.add(height)
         return heights
 
-    def _get_block(self, height: int) -> TrueBlock:
+    def get_block(self, height: int) -> TrueBlock:
         with self._lock:
             while len(self._blocks) <= height:
                 self._produce_block()

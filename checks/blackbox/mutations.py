@@ -13,6 +13,7 @@ from .events import (
     Event,
     OutputFile,
     PeakMemory,
+    ProofCheck,
     Read,
     ReadyProbe,
     Rebuild,
@@ -123,6 +124,9 @@ def mutate_certificates(history: History) -> Mutations:
     read = find_required_read(history)
     uncertified_block = replace(read.blocks[0], certificate="absent")
     yield "dropped certificate", promises.check_certificates, replace(read, blocks=[uncertified_block])
+    proof = find_last(history.select_events(ProofCheck), lambda proof: not proof.is_altered)
+    yield "altered proof accepted", promises.check_proofs, replace(proof, is_altered=True)
+    yield "false body proven", promises.check_proofs, replace(proof, has_true_body=False)
 
 
 def mutate_output_files(history: History) -> Mutations:

@@ -94,9 +94,10 @@ class Node:
     def verify_directory(self) -> None:
         self.run_command("verify of a directory that was never damaged", ["verify"], 0)
 
-    def verify_unsaved_archive(self, archive: Path, seed_peers: list["Node"]) -> None:
-        arguments = ["verify", "--archive", str(archive), "--timeout-s", str(ARCHIVE_CHECK_TIMEOUT_S)]
-        self.run_command("verify --archive with too few holders", arguments + format_peer_arguments(seed_peers), 3)
+    def verify_archive(self, archive: Path, seed_peers: list["Node"], is_saved: bool) -> None:
+        arguments = ["verify", "--archive", str(archive), *format_peer_arguments(seed_peers)]
+        arguments += [] if is_saved else ["--timeout-s", str(ARCHIVE_CHECK_TIMEOUT_S)]
+        self.run_command(f"verify --archive with {is_saved=}", arguments, 0 if is_saved else 3)
 
     def wait_for_halt(self, description: str, expected_exit_code: int, timeout_s: float = COMMAND_TIMEOUT_S) -> None:
         assert self._process is not None

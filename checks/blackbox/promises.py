@@ -10,6 +10,7 @@ from .events import (
     DirectorySize,
     OutputFile,
     PeakMemory,
+    ProofCheck,
     Read,
     ReadyProbe,
     Rebuild,
@@ -106,6 +107,14 @@ def check_certificates(history: History) -> Breaches:
     for read in history.select_events(Read):
         if read.requirement == "certified" and not read.is_certified():
             yield read, "the network does not return a certificate that it was given"
+
+
+def check_proofs(history: History) -> Breaches:
+    for proof in history.select_events(ProofCheck):
+        if proof.exit_code != (1 if proof.is_altered else 0):
+            yield proof, f"exit code {proof.exit_code}"
+        elif not proof.exit_code and not proof.has_true_body:
+            yield proof, "the proven body is not the ledger's"
 
 
 def check_complete_outputs(history: History) -> Breaches:
@@ -241,6 +250,7 @@ CHECKS: list[Check] = [
     check_acknowledgments,
     check_next_heights,
     check_certificates,
+    check_proofs,
     check_complete_outputs,
     check_user_files,
     check_fork_halts,

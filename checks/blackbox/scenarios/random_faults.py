@@ -12,7 +12,7 @@ from ..network import Node
 from ..newcomers import Newcomer
 from ..workers import repeat_steps
 from ..workload import FOCUS_NODE_COUNT, Workload
-from .certificates import read_certificates
+from .certificates import read_certificates, verify_proofs
 from .submissions import restore_blocks
 
 OUTPUT_NODE_INDICES = frozenset({1, 4, 7})
@@ -125,6 +125,10 @@ class RandomFaults:
         if self._can_save:
             self._wait_for_pruning()
             self._wait_for_saved_heights()
+            archive = self._driver.write_archive(self._driver.imported_block_count - 1)
+            self._network.nodes[0].verify_archive(
+                archive, self._network.draw_seed_peers(self._generator), is_saved=True
+            )
         client = self._driver.create_client("recovered")
         for node in self._network.nodes[:SAMPLED_NODE_COUNT]:
             if node.is_damaged:
@@ -166,12 +170,13 @@ class RandomFaults:
         with ThreadPoolExecutor(FILE_NEWCOMER_COUNT + 1) as executor:
             futures = [executor.submit(newcomer.rebuild_to_file, is_rebuildable=True) for newcomer in file_newcomers]
             futures.append(executor.submit(pipe_newcomer.rebuild_to_pipe, random.Random(self._generator.random())))
-            lost_nodes[0].verify_unsaved_archive(archive, self._network.draw_seed_peers(self._generator))
+            lost_nodes[0].verify_archive(archive, self._network.draw_seed_peers(self._generator), is_saved=False)
             for future in futures:
                 future.result()
         if self._can_save:
             intact_nodes = [node for node in self._network.get_running_nodes() if not node.is_damaged]
             read_certificates(self._driver, intact_nodes, self._imported_certificate_heights)
+            verify_proofs(self._driver, intact_nodes, self._ledger.epoch_last_heights[-1])
             report_phase("rebuilding from too few nodes")
             terminate_nodes(lost_nodes[: node_count - INSUFFICIENT_NODE_COUNT])
             self._create_newcomer(node_count, INSUFFICIENT_REBUILD_TIMEOUT_S).rebuild_to_file(is_rebuildable=False)

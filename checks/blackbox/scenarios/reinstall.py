@@ -37,7 +37,7 @@ def run_reinstall(driver: Driver) -> None:
         time.sleep(REINSTALL_INTERVAL_S)
     for node in network.nodes:
         driver.client.probe_status(node)
-    identities[0].verify_unsaved_archive(driver.write_archive(tip_height), nodes)
+    identities[0].verify_archive(driver.write_archive(tip_height), nodes, is_saved=False)
 
     report_phase("the host and 40% of the independent nodes leave")
     generator.shuffle(nodes)
