@@ -57,7 +57,7 @@ pub enum ArchiveVerdict {
     },
     /// Every sealed epoch is saved, but not every certificate in them.
     UnsavedCertificate {
-        /// The first block whose certificate is not saved.
+        /// The first block whose certificate is not known to be saved.
         height: u64,
     },
 }

@@ -83,7 +83,7 @@ fn describe_verdict(verdict: ArchiveVerdict, min_count: u32) -> Result<String, U
             Ok(text)
         }
         ArchiveVerdict::UnsavedCertificate { height } => Err(Unavailable(format!(
-            "not saved: too few nodes hold the certificate of height {height}; import the archive on one of them. Keep the archive"
+            "not saved: too few nodes hold the certificates from height {height} on; import the archive on one of them. Keep the archive"
         ))),
         ArchiveVerdict::Unsaved { epoch, progress, seed_error } => {
             let required_count = progress.required_slice_count;

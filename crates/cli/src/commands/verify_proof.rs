@@ -1,17 +1,19 @@
 //! `cistern verify-proof`.
 
 use std::fs::File;
-use std::io::{self, Read};
+use std::io;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
 use cistern_ledger::verify_proof;
 
 use super::write_output;
 use crate::genesis::read_genesis;
+use crate::input::read_bytes;
 
 /// The most bytes of a proof besides its body. That is over 40,000 handovers with 100 validators each.
-const MAX_HEADER_BYTES: u64 = 320 << 20;
+const MAX_HEADER_SIZE: ByteSize = ByteSize::mib(320);
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct ProofOptions {
@@ -34,15 +36,13 @@ pub(crate) struct ProofOptions {
 
 pub(crate) fn verify_proof_file(options: &ProofOptions) -> Result<()> {
     let (ledger, name) = (read_genesis(&options.genesis)?.ledger, options.proof.display());
-    let max_bytes = ledger.get_max_block_bytes().saturating_add(MAX_HEADER_BYTES);
-    let mut bytes = Vec::new();
+    let max_size = MAX_HEADER_SIZE + ByteSize(ledger.get_max_block_bytes());
     let result = if options.proof.as_os_str() == "-" {
-        io::stdin().take(max_bytes).read_to_end(&mut bytes)
+        read_bytes(io::stdin(), max_size)
     } else {
-        File::open(&options.proof).and_then(|file| file.take(max_bytes).read_to_end(&mut bytes))
+        File::open(&options.proof).and_then(|file| read_bytes(file, max_size))
     };
-    let byte_count = result.with_context(|| format!("cannot read {name}"))?;
-    ensure!((byte_count as u64) < max_bytes, "{name} reaches the limit of {max_bytes} bytes for a proof");
+    let bytes = result.with_context(|| format!("cannot read {name}"))?;
     let record =
         verify_proof(&*ledger, bytes.into()).with_context(|| format!("{name} is not a valid proof"))?;
     let (height, id) = (record.header.height, record.header.id);

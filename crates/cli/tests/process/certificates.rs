@@ -2,6 +2,9 @@
 
 use std::fs::File;
 
+use cistern_ledger::{ChainParameters, CodingParameters};
+
+use crate::network::import_slices;
 use crate::support::{RunningNode, TestChain, Workspace, run_expecting, wait_until};
 
 const BLOCK_COUNT: u64 = 530;
@@ -89,4 +92,43 @@ fn proof_verifies_offline_with_its_own_genesis_only() {
     verify_proof("genesis.toml changed", 1, "the body does not match");
     verify_proof("genesis.toml genesis.toml", 1, "does not start with");
     verify_proof("other.toml proof", 1, "invalid certificate");
+}
+
+#[test]
+#[ignore = "starts 220 processes"]
+fn certificates_over_the_cap_are_coded_and_survive_a_40_percent_loss() {
+    const BLOCK_COUNT: u64 = 1030;
+    const HOLDER_COUNT: u32 = 220;
+    let coding = CodingParameters { epoch_bytes: 8 << 20, ..Default::default() };
+    let parameters = ChainParameters { validator_count: 100, coding, ..Default::default() };
+    let workspace = Workspace::from_chain(TestChain::with_parameters(BLOCK_COUNT, parameters));
+    import_slices(&workspace, BLOCK_COUNT, HOLDER_COUNT);
+    let mut options = format!("--max-holders-per-subnet {HOLDER_COUNT}");
+    let mut holders = Vec::new();
+    for slice in 0..HOLDER_COUNT {
+        let command = workspace.create_node_command(&format!("node --data-dir holder-{slice} {options}"));
+        holders.push(RunningNode::start(command));
+        if slice == 0 {
+            options += &format!(" --peer {}", holders[0].listen_address);
+        }
+    }
+    for holder in &holders {
+        holder.wait_for_status(|status| status["coded_certificate_count"] == 102);
+    }
+
+    let stream = workspace.chain.encode_records(0..BLOCK_COUNT);
+    workspace.write_file("extra.blocks", workspace.chain.encode_certified_record(300));
+    for (inputs, exit_code, cause) in
+        [("--timeout-s 60", 0, ""), ("extra.blocks", 3, "certificates from height 300 on")]
+    {
+        let arguments = format!("verify --genesis genesis.toml {options} --archive chain.blocks {inputs}");
+        run_expecting(&mut workspace.create_command(&arguments), exit_code, cause);
+    }
+
+    holders.truncate(HOLDER_COUNT as usize * 3 / 5);
+    let arguments = format!("rebuild --data-dir new --output out --timeout-s 120 {options}");
+    run_expecting(&mut workspace.create_node_command(&arguments), 0, "");
+    assert!(workspace.read_file("out") == stream);
+    workspace.chain.assert_stream(&holders[1].get_bytes("/v1/blocks/309"), 309..310);
+    assert_eq!(start_node(&workspace, "new", None).get_status()["coded_certificate_count"], 102);
 }

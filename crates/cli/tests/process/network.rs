@@ -33,6 +33,11 @@ fn find_one_epoch_memory_limit(workspace: &Workspace) -> u64 {
 fn import_chain(epoch_count: u64, slice_count: u32) -> (Workspace, u64) {
     let block_count = (epoch_count * TestChain::EPOCH_BLOCK_COUNT).next_multiple_of(10);
     let workspace = Workspace::new(block_count);
+    import_slices(&workspace, block_count, slice_count);
+    (workspace, block_count)
+}
+
+pub(crate) fn import_slices(workspace: &Workspace, block_count: u64, slice_count: u32) {
     workspace.write_file("chain.blocks", workspace.chain.encode_records(0..block_count));
     let import_slice = |slice| {
         let arguments = format!(
@@ -46,7 +51,6 @@ fn import_chain(epoch_count: u64, slice_count: u32) -> (Workspace, u64) {
             scope.spawn(move || (first_slice..slice_count).step_by(thread_count).for_each(import_slice));
         }
     });
-    (workspace, block_count)
 }
 
 /// Starts the holders of `slices` on one IP address. Without `seed`, the first one is the seed.

@@ -2,6 +2,7 @@
 
 mod audit;
 mod availability;
+mod certificates;
 mod common;
 mod durability;
 mod history;

@@ -33,12 +33,15 @@ impl TestChain {
     }
 
     pub fn with_coding(seed: u64, block_count: u64, coding: CodingParameters) -> Self {
+        Self::with_parameters(block_count, ChainParameters { seed, coding, ..Default::default() })
+    }
+
+    pub fn with_parameters(block_count: u64, parameters: ChainParameters) -> Self {
+        let coding = parameters.coding;
         let mut builder = ChainBuilder::new(&ChainParameters {
-            seed,
             block_interval_ms: BLOCK_INTERVAL_MS,
             max_block_bytes: BODY_BYTES as u32,
-            coding,
-            ..Default::default()
+            ..parameters
         })
         .unwrap();
         let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
