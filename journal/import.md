@@ -71,7 +71,7 @@ On an idle Zen 3, medians of three runs of `experiments/measure_commands.py` bef
 **The private pipe.** A read holds the pipe's lock while it copies and takes page faults, and the writer spun on that lock
 for 20 to 28% of all samples. Moving the pages to a second pipe with `splice` removed the writer's spinning from the profile.
 
-**Signatures.** The store keeps only the certificates of checkpoints and of its last 256 headers. Those are verified singly.
+**Signatures.** This screening was removed when nodes began to [keep every certificate](certificates.md). The store kept only the certificates of checkpoints and of its last 256 headers. Those are verified singly.
 The others prove nothing that the next checkpoint does not, but a damaged one should still be reported. For each signature:
 
 | Method | µs |

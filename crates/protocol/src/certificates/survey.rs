@@ -114,9 +114,8 @@ impl Survey {
 
     /// Asks up to `peer_count` further peers.
     pub(super) fn start_round(&mut self, context: &mut Context, peer_count: usize) {
-        let connections = draw_peers(context, peer_count, |_, connection, peer| {
-            peer.announcement.certificate_weight > 0 && !self.requests.contains_key(&connection)
-        });
+        let connections =
+            draw_peers(context, peer_count, |_, connection, _| !self.requests.contains_key(&connection));
         for connection in connections {
             let request = Request::CertificateShards {
                 intervals: self.intervals.clone(),

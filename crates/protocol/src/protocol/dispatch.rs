@@ -273,7 +273,14 @@ impl Protocol {
             Outcome::SymbolSizeLoaded { result, .. } => self.saver.handle_symbol_size(context, result),
             Outcome::SamplesChecked { result, .. } => self.saver.handle_checked(context, result),
             Outcome::Manifest(outcome) => self.manifests.handle_outcome(context, outcome),
-            Outcome::Certificate(outcome) => self.certificates.handle_outcome(context, outcome),
+            Outcome::Certificate(outcome) => {
+                // The report at the start must precede the first announcement.
+                let is_first_report = context.local.certificates.total_weight == 0;
+                self.certificates.handle_outcome(context, outcome);
+                if is_first_report {
+                    self.announcer.refresh_certificates(context);
+                }
+            }
             Outcome::Served { connection, id, result } => {
                 self.serving.handle_served(context.now, connection, id, result, &mut context.actions);
             }

@@ -61,7 +61,7 @@ impl Harness {
             let announcement = Announcement {
                 slice: u32::from(index) - 1,
                 slice_epochs: inventory.slice_epochs.clone(),
-                certificate_weight: if peer.is_stalling { u64::MAX } else { 1 },
+                certificate_weight: if peer.is_stalling { u64::MAX } else { 0 },
                 ..Announcement::default()
             };
             events.extend(list_peer_handshake_events(index, true));
@@ -111,6 +111,10 @@ impl Harness {
                 connection,
                 message: Message::Control(Control::Peering(PeeringMessage::Ping)),
             } => (connection, Message::Control(Control::Peering(PeeringMessage::Pong))),
+            Action::Send { message: Message::Control(Control::Announce(announcement)), .. } => {
+                assert_ne!(announcement.certificate_weight, 0, "every tested node holds certificates");
+                return None;
+            }
             Action::Run(Job::Certificate(CertificateJob::CheckShards { source, id, .. })) => {
                 let result = Ok(vec![get_peer(source).report.clone()]);
                 return Some(create_outcome(CertificateOutcome::ShardsChecked { source, id, result }));
