@@ -54,6 +54,13 @@ fn liars_cause_no_alarm_and_no_repair_while_enough_honest_nodes_remain() {
 }
 
 #[test]
+fn slow_links_cause_no_alarm() {
+    let links = "state = 'stored'\nuplink_mbit = { uniform = [0.1, 1] }\ndownlink_mbit = 1";
+    let (report, churn) = run_churn(150, AUDITS_ONLY, 40, &write_group("slow", 24, links));
+    assert!(churn.audit_count >= 64 && churn.first_alarm.is_none(), "{report}");
+}
+
+#[test]
 fn holders_that_serve_only_their_plain_copy_do_not_count() {
     let liars = write_liars(24, "{ kind = 'withhold', mode = 'audit_only' }");
     let (report, churn) = run_churn(20, &format!("{AUDITS_ONLY}\nrepair = false"), 48, &liars);

@@ -9,7 +9,7 @@ fn start_holders(workspace: &Workspace, node_count: u32, flags: &str) -> Vec<Run
     for slice in 0..node_count {
         let import =
             format!("import --genesis genesis.toml --data-dir data{slice} --slice-id {slice} archive");
-        run_expecting(&mut workspace.create_command(&import), 0, "");
+        run_expecting(&mut workspace.create_command(&import), 0, "the history is not saved");
         let seed = nodes.first().map(|seed| format!("--peer {}", seed.listen_address)).unwrap_or_default();
         nodes.push(RunningNode::start(
             workspace.create_node_command(&format!("node --data-dir data{slice} {seed} {flags}")),

@@ -72,6 +72,22 @@ fn decoder_starts_with_the_symbols_of_raw_bodies() {
 }
 
 #[test]
+fn missing_raw_bodies_are_restored_from_a_decoder() {
+    let chain = Chain::new();
+    let mut harness = Harness::with_headers(&chain);
+    let heights = chain.epochs[1].get_heights();
+    harness.decode_epoch(&chain, 1, None);
+    let raw_heights = heights.start + 1..heights.start + 3;
+    harness.store_bodies(raw_heights.clone(), chain.concatenate_bodies(raw_heights)).unwrap();
+    let outcome = harness.run_job(Job::StoreDecodedBodies(1));
+    assert!(matches!(outcome, Outcome::DecodedBodiesStored { result: Ok(()), .. }), "{outcome:?}");
+    for height in heights {
+        let body = harness.serve_request(Request::Bodies { heights: height..height + 1 }).unwrap();
+        assert_eq!(body[..], chain.concatenate_bodies(height..height + 1)[..]);
+    }
+}
+
+#[test]
 fn only_the_verified_symbols_of_an_open_decoder_are_served() {
     let chain = Chain::new();
     let mut server = Harness::with_headers(&chain);
