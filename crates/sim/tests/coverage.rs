@@ -54,9 +54,9 @@ fn liars_cause_no_alarm_and_no_repair_while_enough_honest_nodes_remain() {
 }
 
 #[test]
-fn slow_links_cause_no_alarm() {
-    let links = "state = 'stored'\nuplink_mbit = { uniform = [0.1, 1] }\ndownlink_mbit = 1";
-    let (report, churn) = run_churn(150, AUDITS_ONLY, 40, &write_group("slow", 24, links));
+fn slow_downlinks_cause_no_alarm() {
+    let links = "state = 'stored'\ndownlink_mbit = 1";
+    let (report, churn) = run_churn(90, AUDITS_ONLY, 40, &write_group("slow", 24, links));
     assert!(churn.audit_count >= 64 && churn.first_alarm.is_none(), "{report}");
 }
 

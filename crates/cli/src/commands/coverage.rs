@@ -73,7 +73,7 @@ fn format_report(report: &CoverageReport) -> String {
     let _ = write!(
         text,
         "alarm     {alarm}\n\
-         margin    live slices minus the {min_count} that the 60% guarantee needs\n\
+         margin    live slices minus the {min_count} that the 60% guarantee needs, and minus duplicates\n\
          repaired  {repair_count} of the epochs, by this node\n\n\
          {:>13}  live slices  rarest symbol's holders  margin  basis\n",
         "epochs"

@@ -74,7 +74,7 @@ fn create_registry(node: &NodeStatus) -> Registry {
     for (name, help, value) in gauges {
         registry.register(name, help, OptionalGauge(value));
     }
-    registry.register("coverage_margin_slices", "live_slices minus min_saved_slices", OptionalGauge(coverage.coverage_margin));
+    registry.register("coverage_margin_slices", "live_slices minus the required slices", OptionalGauge(coverage.coverage_margin));
     for (name, help, value) in counters {
         registry.register(name, help, ConstCounter::new(value));
     }

@@ -48,6 +48,16 @@ impl Peering {
         })
     }
 
+    /// The known peers that are not connected, although no dial to them has failed. A dial may be slow or deferred.
+    pub(crate) fn iter_undialed_keys(&self) -> impl Iterator<Item = PeerKey> {
+        (self.book.iter())
+            .filter(|(address, entry)| {
+                entry.failure_count == 0 && entry.ban_count == 0 && self.book.is_allowed(*address)
+            })
+            .filter_map(|(_, entry)| Some(entry.record.as_ref()?.key))
+            .filter(|&key| self.connections.find_joined(key).is_none())
+    }
+
     /// Dials `address` unless that is under way. At the outbound limit, the least useful connection ends.
     pub(crate) fn dial_holder(&mut self, now: Now, address: SocketAddr, actions: &mut Actions) {
         let now = now.monotonic;

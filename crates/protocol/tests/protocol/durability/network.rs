@@ -37,6 +37,8 @@ pub struct Network {
     pub pruned_epochs: Vec<u64>,
     /// The number of later prunes that fail.
     pub prune_failure_count: u32,
+    pub is_slice_write_failing: bool,
+    pub disconnect_count: u32,
     pub events: Vec<Event>,
     epoch_count: u64,
     elapsed: Duration,
@@ -81,6 +83,8 @@ impl Network {
             requests: Vec::new(),
             pruned_epochs: Vec::new(),
             prune_failure_count: 0,
+            is_slice_write_failing: false,
+            disconnect_count: 0,
             events: Vec::new(),
             epoch_count,
             elapsed: Duration::ZERO,
@@ -126,6 +130,16 @@ impl Network {
         self
     }
 
+    /// Changes the announcements that the node has not received yet.
+    pub fn edit_announcements(&mut self, edit: impl Fn(&mut Announcement)) {
+        for event in &mut self.events {
+            if let Event::Received { message: Message::Control(Control::Announce(announcement)), .. } = event
+            {
+                edit(announcement);
+            }
+        }
+    }
+
     pub fn get_status(&self) -> Status {
         self.protocol.get_status(get_clocks(self.elapsed))
     }
@@ -152,6 +166,7 @@ impl Network {
                         self.publish_inventory();
                         self.events.extend(outcome.map(Event::Outcome));
                     }
+                    Action::Disconnect(_) => self.disconnect_count += 1,
                     _ => {}
                 }
             }
@@ -210,6 +225,9 @@ impl Network {
             Job::StoreBodies { source, heights, .. } => {
                 self.inventory.raw_heights.insert(heights.clone());
                 Outcome::BodiesStored { source, heights, result: Ok(()) }
+            }
+            Job::StoreSlice { epoch, .. } if self.is_slice_write_failing => {
+                Outcome::SliceStored { epoch, result: Err(LocalError("disk error".into())) }
             }
             Job::StoreSlice { epoch, .. } => {
                 self.inventory.slice_epochs.insert(epoch..epoch + 1);

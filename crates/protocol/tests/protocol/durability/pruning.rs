@@ -7,6 +7,7 @@ use cistern_protocol::*;
 
 use super::network::Behavior::*;
 use super::network::*;
+use crate::common::get_address;
 
 fn create_raw_holder() -> Network {
     Network::new(1, create_inventory(0..2))
@@ -74,6 +75,7 @@ fn a_holder_that_cannot_be_dialed_does_not_count() {
 fn a_duplicate_slice_requires_another_distinct_one_while_its_holder_responds() {
     let mut network = create_raw_holder();
     assert_unsaved(network.add_holders(0..6, Honest).add_holders(0..1, Honest).run_for(5));
+    assert!(network.requests.is_empty(), "{:?}", network.requests);
     assert_eq!(network.add_holders(6..7, Honest).run_for(2).pruned_epochs, [0]);
 
     let mut network = create_raw_holder();
@@ -140,11 +142,74 @@ fn a_damaged_raw_copy_is_restored_and_not_deleted() {
 fn an_epoch_without_holders_does_not_block_later_ones() {
     let inventory = Inventory { slice_epochs: create_set(0..3), ..create_inventory(0..6) };
     let mut network = Network::new(3, inventory);
-    for event in &mut network.add_holders(0..6, Honest).events {
-        if let Event::Received { message: Message::Control(Control::Announce(announcement)), .. } = event {
-            announcement.slice_epochs.remove(0..2);
-        }
-    }
+    network
+        .add_holders(0..6, Honest)
+        .edit_announcements(|announcement| announcement.slice_epochs.remove(0..2));
     assert_eq!(network.run_for(5).pruned_epochs, [2]);
     assert_eq!(network.inventory.saved_epochs, create_set(2..3));
+}
+
+#[test]
+fn a_proof_deletes_nothing_before_the_own_slice_is_stored_or_after_it_expires() {
+    for (delay_s, expected_count) in [(5, 1), (70, 0)] {
+        let inventory = Inventory { raw_heights: create_set(0..1), ..Inventory::default() };
+        let mut network = Network::with_config(1, inventory, |config| config.coding.min_saved_slices = 2);
+        network.is_slice_write_failing = true;
+        assert_eq!(network.add_holders(0..6, Honest).run_for(3).get_status().saved_height, Some(1));
+        network.events.extend((1..=6).map(|index| Event::Disconnected(ConnectionId(index))));
+        assert!(network.run_for(delay_s).pruned_epochs.is_empty());
+        network.is_slice_write_failing = false;
+        assert_eq!(network.run_for(5).pruned_epochs.len(), expected_count);
+    }
+}
+
+#[test]
+fn an_archived_epoch_is_saved_only_by_its_own_samples() {
+    let mut network = Network::new(2, Inventory::default());
+    network.protocol.challenge_archived_epoch(0);
+    network.add_holders(0..5, Honest).add_holders(5..7, Busy).run_for(3);
+    let expected =
+        ChallengeProgress { claimed_slice_count: 7, confirmed_slice_count: 5, required_slice_count: 6 };
+    assert_eq!(network.protocol.get_challenge_progress(), expected);
+
+    network.protocol.challenge_archived_epoch(1);
+    network.behaviors.insert(ConnectionId(1), Corrupt);
+    assert!(network.add_holders(7..8, Honest).run_for(3).inventory.saved_epochs.is_empty());
+    assert_eq!(network.add_holders(8..9, Honest).run_for(3).inventory.saved_epochs, create_set(1..2));
+}
+
+#[test]
+fn a_rebuild_counts_the_slice_that_was_served_and_not_one_announced_later() {
+    let mut network =
+        Network::with_config(1, Inventory::default(), |config| config.coding.min_saved_slices = 2);
+    let behavior = Late(Duration::from_millis(900));
+    network.add_holders(0..1, behavior).add_holders(0..1, behavior).add_holders(0..1, behavior).run_for(30);
+    for (connection, slice) in (1..=3).map(ConnectionId).zip(10..) {
+        let announcement = Box::new(Announcement { slice, ..Announcement::default() });
+        network
+            .events
+            .push(Event::Received { connection, message: Message::Control(Control::Announce(announcement)) });
+    }
+    (1..4).for_each(|slice| _ = network.add_peer(slice, Honest, None, false, false));
+    let status = network.run_for(4).get_status();
+    assert_eq!((status.slice_epoch_count, status.saved_height), (1, None));
+}
+
+#[test]
+fn duplicates_are_replaced_only_if_the_connections_are_full_and_an_address_is_untried() {
+    for (duplicate_count, address_count, expects_replacement) in
+        [(6, 200, true), (3, 200, false), (6, 0, false)]
+    {
+        let mut network = create_raw_holder();
+        network.add_holders(0..6, Honest).add_holders(0..duplicate_count, Honest);
+        network.events.push(Event::SeedsResolved(
+            (100..100 + address_count).map(get_address).collect::<Vec<_>>().into(),
+        ));
+        assert_eq!(
+            network.run_for(1).disconnect_count > 0,
+            expects_replacement,
+            "{duplicate_count} {address_count}"
+        );
+        assert_unsaved(network.run_for(3));
+    }
 }

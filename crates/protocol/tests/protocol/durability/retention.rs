@@ -60,3 +60,27 @@ fn past_the_budget_a_joiner_keeps_a_random_part_and_raises_the_alarm() {
     });
     assert_ne!(first, second);
 }
+
+#[test]
+fn a_bare_majority_of_raw_offers_suffices_once_the_headers_have_arrived() {
+    for (offered_height_count, expected_heights) in [(100, 0..2), (300, 0..0)] {
+        let mut network = Network::new(1, create_inventory(0..0));
+        network.add_raw_holders(0..5, Honest).edit_announcements(|announcement| {
+            announcement.raw_heights = create_set(0..offered_height_count)
+        });
+        assert_eq!(
+            network.add_holders(5..9, Honest).run_for(3).inventory.raw_heights,
+            create_set(expected_heights)
+        );
+    }
+}
+
+#[test]
+fn epochs_that_nobody_offers_raw_take_no_part_of_the_budget() {
+    let mut network =
+        Network::new(200, Inventory { slice_epochs: create_set(0..200), ..Inventory::default() });
+    network
+        .add_raw_holders(0..1, Honest)
+        .edit_announcements(|announcement| announcement.raw_heights = create_set(10..16));
+    assert_eq!(network.add_holders(1..5, Honest).run_for(20).inventory.raw_heights, create_set(10..16));
+}
