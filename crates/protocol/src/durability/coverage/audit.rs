@@ -26,7 +26,7 @@ const QUIET_TIME: Duration = Duration::from_secs(5);
 /// joining would else prolong it, and holders that have left meanwhile would still count.
 const GROWTH_TIME: Duration = Duration::from_secs(10);
 const MIN_GROWTH_PERCENT: usize = 20;
-/// For this long it also waits until every known address was dialed. Made-up ones cannot prolong it further.
+/// For this long it also waits for the announcement of every known peer. Made-up ones cannot prolong it further.
 const MAX_DIAL_WAIT: Duration = Duration::from_secs(60);
 const AUDIT_TIMEOUT: Duration = Duration::from_mins(15);
 /// Bounds the requests and the candidates, as a multiple of the number of slices to verify.
@@ -306,11 +306,16 @@ impl Audit {
     pub(super) fn is_finished(&self, context: &Context) -> bool {
         let now = context.get_time();
         let is_exhausted = now >= self.last_growth.0 + GROWTH_TIME && !self.is_selection_due;
-        let is_dialing = || context.peering.iter_undialed_keys().any(|key| !self.keys.contains(&key));
+        let is_connecting = || {
+            let unannounced = context.peers.iter().filter(|(_, peer)| peer.announcement.tip.is_none());
+            let mut keys =
+                unannounced.map(|(_, peer)| peer.info.key).chain(context.peering.iter_undialed_keys());
+            keys.any(|key| !self.keys.contains(&key))
+        };
         let is_quiet = (is_exhausted || now >= self.progress_at + QUIET_TIME)
             && self.candidates.iter().filter(|candidate| candidate.is_in_use).count() == self.requests.len()
             && self.count_live_requests(context, Lateness::Lagging) == 0
-            && (now >= self.started_at + MAX_DIAL_WAIT || !is_dialing());
+            && (now >= self.started_at + MAX_DIAL_WAIT || !is_connecting());
         self.has_reached_target || is_quiet || now >= self.started_at + AUDIT_TIMEOUT
     }
 

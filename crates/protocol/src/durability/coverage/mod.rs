@@ -191,7 +191,7 @@ impl Coverage {
         if let Some(symbol_bytes) = self.decoder.get_symbol_bytes().filter(|_| !audit.has_reached_target) {
             audit.request_droplets(context, symbol_bytes);
         }
-        if audit.is_finished(context) {
+        if (is_tick || audit.has_reached_target) && audit.is_finished(context) {
             let result = audit.summarize(context);
             self.end_audit(context);
             self.apply_result(context, result);
