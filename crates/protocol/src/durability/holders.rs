@@ -54,7 +54,7 @@ pub(crate) fn record_rebuild(context: &mut Context, epoch: u64, sources: &[(Conn
     let samples = sources.iter().filter(|(_, droplet)| (1..SLICE_DROPLET_COUNT).contains(&droplet.slot));
     let verified = samples.filter_map(|&(connection, droplet)| {
         let peer = context.peers.get(connection).filter(|peer| is_dialable(context, peer))?;
-        Some((peer.info.key, Holder { slice: droplet.slice, ..describe_claim(context, peer) }))
+        (peer.announcement.slice == droplet.slice).then(|| (peer.info.key, describe_claim(context, peer)))
     });
     record_holders(context, epoch, &verified.collect());
 }

@@ -39,6 +39,8 @@ pub struct Network {
     pub prune_failure_count: u32,
     pub is_slice_write_failing: bool,
     pub disconnect_count: u32,
+    /// How long a check of samples takes.
+    pub check_delay: Duration,
     pub events: Vec<Event>,
     epoch_count: u64,
     elapsed: Duration,
@@ -85,6 +87,7 @@ impl Network {
             prune_failure_count: 0,
             is_slice_write_failing: false,
             disconnect_count: 0,
+            check_delay: Duration::ZERO,
             events: Vec::new(),
             epoch_count,
             elapsed: Duration::ZERO,
@@ -198,7 +201,9 @@ impl Network {
             Job::LoadSymbolSize(epoch) => Outcome::SymbolSizeLoaded { epoch, result: Ok(SYMBOL_BYTES) },
             Job::CheckSamples { epoch, samples } => {
                 let verdicts = samples.iter().map(|sample| (sample.source, sample.payload[0] == 0));
-                Outcome::SamplesChecked { epoch, result: Ok(verdicts.collect()) }
+                let outcome = Outcome::SamplesChecked { epoch, result: Ok(verdicts.collect()) };
+                self.delayed_events.push((self.elapsed + self.check_delay, Event::Outcome(outcome)));
+                return None;
             }
             Job::MarkSaved(epochs) => {
                 self.inventory.saved_epochs.insert(epochs);

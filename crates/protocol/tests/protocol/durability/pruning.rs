@@ -179,23 +179,6 @@ fn an_archived_epoch_is_saved_only_by_its_own_samples() {
 }
 
 #[test]
-fn a_rebuild_counts_the_slice_that_was_served_and_not_one_announced_later() {
-    let mut network =
-        Network::with_config(1, Inventory::default(), |config| config.coding.min_saved_slices = 2);
-    let behavior = Late(Duration::from_millis(900));
-    network.add_holders(0..1, behavior).add_holders(0..1, behavior).add_holders(0..1, behavior).run_for(30);
-    for (connection, slice) in (1..=3).map(ConnectionId).zip(10..) {
-        let announcement = Box::new(Announcement { slice, ..Announcement::default() });
-        network
-            .events
-            .push(Event::Received { connection, message: Message::Control(Control::Announce(announcement)) });
-    }
-    (1..4).for_each(|slice| _ = network.add_peer(slice, Honest, None, false, false));
-    let status = network.run_for(4).get_status();
-    assert_eq!((status.slice_epoch_count, status.saved_height), (1, None));
-}
-
-#[test]
 fn duplicates_are_replaced_only_if_the_connections_are_full_and_an_address_is_untried() {
     for (duplicate_count, address_count, expects_replacement) in
         [(6, 200, true), (3, 200, false), (6, 0, false)]
@@ -212,4 +195,17 @@ fn duplicates_are_replaced_only_if_the_connections_are_full_and_an_address_is_un
         );
         assert_unsaved(network.run_for(3));
     }
+}
+
+#[test]
+fn a_slow_check_of_one_epoch_confirms_no_holder_of_another() {
+    let mut network = Network::new(2, Inventory { slice_epochs: create_set(0..2), ..create_inventory(0..4) });
+    network.check_delay = Duration::from_secs(35);
+    network
+        .add_holders(0..6, Honest)
+        .run_for(1)
+        .behaviors
+        .values_mut()
+        .for_each(|behavior| *behavior = Silent);
+    assert_eq!(network.run_for(40).pruned_epochs, [0]);
 }

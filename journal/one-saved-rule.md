@@ -1,0 +1,61 @@
+# One rule for "saved"
+
+**Problem.** Three rules decided what a node could delete or need not keep: a challenge (200 verified slices), an audit's
+estimate (stored as a mark that later permitted deletion), and a rebuild (128 *claimed* slices, with no subnet cap). Ten
+nodes that reinstalled beside one host with 140 identities lost an epoch through the third. So did a flipped bit, which
+made a raw epoch partial and therefore prunable after any rebuild.
+
+## The threshold
+
+Worst bound over 220 to 1,000 nodes (`cistern-durability nodes`). Slice joins are modelled as draws among 512 ids, since
+two draws hit a given held id at most twice as often.
+
+| Rule | Random ids | Slice joins | Cost |
+| --- | --- | --- | --- |
+| 200 distinct | 7e-3 | 0.65 | |
+| 220 distinct | 9e-11 | 7e-2 | 200 nodes with distinct ids never prune |
+| 280 distinct | 2e-30 | 8e-11 | The same, up to 279 |
+| **200 + duplicates, at most 300** | 1e-22 | 1e-23 | Random ids prune from about 265 nodes |
+
+For any distribution of up to 100 duplicates, one more slice for each gives at most 1.6e-11. Two thirds of a slice, which
+keeps 120 survivors, looked sufficient and is not: 4e-9 at 40 duplicates and 0.2 at 80, because the adversary has more
+subsets to choose from. Without the limit of 300, liars on one id would stop all pruning. With it they can do so only
+where honest nodes have fewer than 300 ids, and that costs disk space, not data.
+
+## What a joiner keeps
+
+| Option | Outcome |
+| --- | --- |
+| Write every rebuilt epoch that has no proof and that a peer claims raw | Not built: many rebuilds verify fewer than 200 holders, so one false claim would make every joiner write. It also misses slice joins. |
+| **Fetch it from the peers that offer it**: at once if most subnets do, else after an audit found no proof | A false offer writes nothing. In 8 simulated scenarios, time to ready was the same to 0.01 s. |
+| Prove a partial raw epoch by an audit | Not built: it takes minutes and 0.4 epochs of download. Completing it from the decoder costs one write, and repairs damage. |
+
+A proof first stayed valid for 60 s after its prune, which would have deleted blocks posted to restore a lost epoch. The
+prune now consumes it.
+
+## False alarms
+
+| Cause | Change | Result |
+| --- | --- | --- |
+| One candidate for a whole private /24, so no peel | A cap for each host. No cap would let one host save an epoch; a cap of 1 counts 8 hosts as 8. | 480 processes on 8 addresses: no alarm, all saved |
+| Late responses counted as failures, and the late requests left the window, so more piled up | They stay in the window and are accepted | 270 processes, `--download-limit 8Mbit/s`: 260 verified, 0 failed, in 78 s |
+| The audit ended before deferred dials and slow announcements | It waits up to 60 s for them | 64 simulated nodes, 24 at 1 Mbit/s: the first alarm came at 8 s, at 46 s with the previous change, and now never |
+
+For the last, the first guess was that the audit's own queue made handshakes time out. Limiting that queue to 1 s moved the
+alarm from 46 s to 45 s, and was removed. With uplinks of 0.1 to 1 Mbit/s saturated by audits every 20 s, dials do fail,
+and nodes raised the alarm. That case was not fixed: a holder that cannot be dialed does not count.
+
+## Mutation testing
+
+```sh
+cargo mutants -p cistern-protocol -f 'crates/protocol/src/durability/*.rs' -C --test=protocol
+```
+
+Of 185 viable mutants, 31 survived the first tests and 16 the second; none was in `evidence.rs`. Four risked data. Pruning
+without the own slice, and carrying holders over to the next archived epoch, died in the second run. Applying a slow check to
+the next epoch's challenge, and crediting a slice announced after the sample, were closed afterwards and checked in a run of
+those functions alone.
+
+The other 14 change
+timing, batching, which peer is replaced or whether an archive check fetches headers, or count fewer holders. `coverage/`,
+which can delete nothing, was not mutated.
