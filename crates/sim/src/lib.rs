@@ -17,6 +17,7 @@ mod payload;
 mod producer;
 mod reads;
 pub mod report;
+mod signatures;
 mod simulation;
 mod store;
 pub mod sweep;

@@ -17,6 +17,9 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use serde::Serialize;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Runs the Cistern protocol of many nodes in virtual time, replayably from a seed
 #[derive(Parser)]
 #[command(version)]
@@ -161,8 +164,10 @@ fn run_sweep(arguments: SweepArguments) -> Result<bool> {
     let skipped =
         cases.extract_if(.., |case| arguments.max_cost.is_some_and(|max_cost| case.cost > max_cost));
     let skipped_seeds = skipped.map(|case| case.seed).collect();
-    // The costliest seeds start first, so that all threads finish together.
-    cases.sort_by(|left, right| right.cost.total_cmp(&left.cost));
+    // Cheap seeds come last, so that all threads finish together. A full sort would put all large networks in
+    // memory at once.
+    let mean_cost = cases.iter().map(|case| case.cost).sum::<f64>() / cases.len() as f64;
+    cases.sort_by_key(|case| case.cost < mean_cost);
     let results = run_seeds(cases.iter().map(|case| (case.seed, case)), |case| {
         let result =
             SeedResult::measure(case, &arguments.options).with_context(|| format!("seed {}", case.seed));

@@ -21,6 +21,7 @@ use rustc_hash::FxHasher;
 use crate::counters::{Counter, Counters};
 use crate::executor::{Executor, JobContext};
 use crate::observer::Observer;
+use crate::signatures::verify_record;
 use crate::store::Store;
 use crate::time::{MILLISECOND_NS, NEVER_NS, SECOND_NS, convert_to_s, get_unix_ms};
 use crate::transport::{Context, Transport};
@@ -320,6 +321,7 @@ impl Node {
             genesis.describe(),
             Some(plan.profile.address),
         );
+        peering.verify_record = verify_record;
         if let Some(count) = world.options.max_address_count.filter(|_| !plan.group.is_joiner()) {
             peering.max_address_count = count;
         }

@@ -1,7 +1,9 @@
 //! The phases of a run, and the loop that advances virtual time.
 //!
-//! Time advances in windows no longer than the least latency, within which nodes are independent and run in
-//! parallel. Blocks, faults and the checks of the whole network happen between windows.
+//! A packet takes its sender's latency to the core of the network, and its receiver's latency from there. So a node
+//! can run ahead of the others by its own latency and fall behind by as much, and handles that many events at once,
+//! while its state is in the cache. Nodes run in parallel. Blocks, faults and the checks of the whole network happen
+//! while all nodes are at the same time.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -205,25 +207,25 @@ impl<'a> Simulation<'a> {
     fn run_windows(&mut self, end_ns: u64) {
         let world = &self.world;
         loop {
-            let start_ns =
-                (0..self.nodes.len()).map(|index| world.get_due_ns(index)).min().unwrap_or(NEVER_NS);
-            if start_ns >= end_ns {
+            let iter_arrivals =
+                || (0..world.plans.len()).map(|index| world.get_core_arrival_ns(index, end_ns));
+            let core_ns = iter_arrivals().min().unwrap_or(NEVER_NS);
+            if core_ns == NEVER_NS {
                 return self.now_ns = end_ns;
             }
-            let window_end_ns = end_ns.min(start_ns + self.lookahead_ns);
             let due_nodes = self
                 .nodes
                 .iter_mut()
-                .enumerate()
-                .filter(|(index, _)| world.get_due_ns(*index) < window_end_ns);
-            let due_nodes: Vec<&mut Node> = due_nodes.map(|(_, node)| node).collect();
+                .zip(iter_arrivals())
+                .filter(|(_, time_ns)| *time_ns < core_ns + self.lookahead_ns);
+            let due_nodes: Vec<&mut Node> = due_nodes.map(|(node, _)| node).collect();
+            let run_node = |node: &mut Node| {
+                node.run_until(world, end_ns.min(world.get_horizon_ns(node.index, core_ns)))
+            };
             if due_nodes.len() < MIN_PARALLEL_NODE_COUNT {
-                due_nodes.into_iter().for_each(|node| node.run_until(world, window_end_ns));
+                due_nodes.into_iter().for_each(run_node);
             } else {
-                due_nodes
-                    .into_par_iter()
-                    .with_max_len(16)
-                    .for_each(|node| node.run_until(world, window_end_ns));
+                due_nodes.into_par_iter().with_max_len(16).for_each(run_node);
             }
         }
     }

@@ -116,7 +116,10 @@ impl World {
             environment: Arc::new(SimulatedEnvironment::new(list_addresses(&plans, derive_address))),
             tick_ns,
             start_ns: NEVER_NS,
-            latencies_ns: plans.iter().map(|plan| convert_to_ns(plan.profile.rtt_ms / 2000.0)).collect(),
+            latencies_ns: plans
+                .iter()
+                .map(|plan| convert_to_ns(plan.profile.rtt_ms / 2000.0).min(NEVER_NS / 16))
+                .collect(),
             inboxes: plans.iter().map(|_| Mutex::default()).collect(),
             due_times_ns: plans.iter().map(|_| AtomicU64::new(NEVER_NS)).collect(),
             plans,
@@ -147,9 +150,21 @@ impl World {
         self.round_latency(self.latencies_ns[first] + self.latencies_ns[second])
     }
 
-    /// Returns the least latency. Within a window of this length no node can affect another.
+    /// Returns the least latency.
     pub fn get_lookahead_ns(&self) -> u64 {
         self.round_latency(2 * self.latencies_ns.iter().min().unwrap_or(&0))
+    }
+
+    /// Returns when the node's next packet can reach the core; [`NEVER_NS`] if it has no event before `end_ns`.
+    pub fn get_core_arrival_ns(&self, node: NodeIndex, end_ns: u64) -> u64 {
+        let due_ns = self.get_due_ns(node);
+        // The first nanosecond is borrowed from the receiver's side, so that nodes without latency advance.
+        if due_ns < end_ns { due_ns + self.latencies_ns[node].max(1) } else { NEVER_NS }
+    }
+
+    /// Returns the time before which no packet that reaches the core from `core_ns` on can reach `node`.
+    pub fn get_horizon_ns(&self, node: NodeIndex, core_ns: u64) -> u64 {
+        core_ns + self.latencies_ns[node].saturating_sub(1)
     }
 
     /// `rank` orders packets that arrive together, so that the order of the calls does not matter.
@@ -176,7 +191,7 @@ impl World {
     }
 
     fn round_latency(&self, latency_ns: u64) -> u64 {
-        latency_ns.clamp(1, NEVER_NS / 8).next_multiple_of(self.tick_ns)
+        latency_ns.max(1).next_multiple_of(self.tick_ns)
     }
 }
 

@@ -5,10 +5,13 @@
 //! about to be dialed or would replace another.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::BuildHasher;
 use std::net::SocketAddr;
 
 use cistern_code::SliceId;
+use indexmap::IndexMap;
 use rand::Rng;
+use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
 use super::Random;
@@ -28,6 +31,8 @@ const MAX_SAVED_COUNT: usize = 2560;
 /// Bounds the signature checks that one response can cause.
 const MAX_REPLACEMENTS_PER_RESPONSE: usize = 16;
 
+const LIMIT_BUCKET_COUNT: usize = 1024;
+
 /// The stored form, encoded with `postcard`. Backoff state is not stored.
 #[derive(Default, Serialize, Deserialize)]
 struct SavedBook {
@@ -38,7 +43,9 @@ struct SavedBook {
 
 #[derive(Debug)]
 pub(super) struct AddressBook {
-    entries: BTreeMap<SocketAddr, Entry>,
+    /// Contiguous, since each query and dial round scans it. Its order does not depend on its random hasher.
+    entries: IndexMap<SocketAddr, Entry>,
+    verify_record: fn(&PeerRecord) -> bool,
     seeds: BTreeSet<SocketAddr>,
     scopes: AllowedScopes,
     /// The length after the limits were last enforced.
@@ -55,7 +62,7 @@ impl AddressBook {
         let saved = postcard::from_bytes_exact::<SavedBook>(saved).ok();
         let saved = saved.filter(|saved| saved.version == SAVED_FORMAT_VERSION).unwrap_or_default();
         let entries = saved.entries.into_iter().take(config.max_address_count).enumerate();
-        let entries: BTreeMap<_, _> = entries
+        let entries: IndexMap<_, _> = entries
             .map(|(index, (address, source, record))| {
                 let mut entry = Entry::new(record, source);
                 entry.response_index = index as u16;
@@ -66,6 +73,7 @@ impl AddressBook {
             pruned_length: entries.len(),
             scopes: AllowedScopes::new(config, &saved.seed_scopes, collect_reached_scopes(entries.iter())),
             entries,
+            verify_record: config.verify_record,
             seeds: BTreeSet::new(),
             max_current_sequence: u64::MAX,
             is_dirty: false,
@@ -203,7 +211,7 @@ impl AddressBook {
                         && is_replacement(entry, &record, self.max_current_sequence) =>
                 {
                     replacement_count += 1;
-                    if record.has_valid_signature() {
+                    if (self.verify_record)(&record) {
                         // A newer record of the same key shows that its owner has restarted.
                         if entry
                             .record
@@ -224,11 +232,10 @@ impl AddressBook {
     /// Checks the record at `address` unless that was done, and removes it if it is forged.
     pub(super) fn authenticate(&mut self, address: SocketAddr) -> bool {
         let Some(entry) = self.entries.get_mut(&address) else { return false };
-        entry.is_authentic =
-            entry.is_authentic || entry.record.as_ref().is_some_and(PeerRecord::has_valid_signature);
+        entry.is_authentic = entry.is_authentic || entry.record.as_ref().is_some_and(self.verify_record);
         let is_authentic = entry.is_authentic;
         if !is_authentic {
-            self.entries.remove(&address);
+            self.entries.swap_remove(&address);
         }
         is_authentic
     }
@@ -243,6 +250,27 @@ impl AddressBook {
     /// Seeds and up to half a book of reached addresses stay, whatever peers report and however long an
     /// outage lasts. Of the others, failed addresses go first, then those of the largest source.
     pub(super) fn enforce_limits(&mut self, config: &PeeringConfig, random: &mut Random) {
+        if self.may_exceed_limits(config) {
+            self.evict_entries(config, random);
+        }
+        self.pruned_length = self.len();
+    }
+
+    /// Counts into a fixed number of buckets. A collision only causes a needless [`Self::evict_entries`].
+    fn may_exceed_limits(&self, config: &PeeringConfig) -> bool {
+        let mut counts = [[0_u32; LIMIT_BUCKET_COUNT]; 2];
+        let mut increment_count = |table: usize, subnet: Subnet| {
+            let count = &mut counts[table][FxBuildHasher.hash_one(subnet) as usize % LIMIT_BUCKET_COUNT];
+            *count += 1;
+            *count as usize
+        };
+        self.len() > config.max_address_count || self.iter().any(|(address, entry)| {
+increment_count(0, Subnet::from_ip(address.ip())) > config.get_subnet_limit(address.ip())
+|| matches!(entry.source, Source::Gossip(source) if increment_count(1, source) > config.max_addresses_per_source)
+})
+    }
+
+    fn evict_entries(&mut self, config: &PeeringConfig, random: &mut Random) {
         let mut ranked: Vec<_> = self
             .iter()
             .filter(|(address, _)| !self.seeds.contains(address))
@@ -253,7 +281,7 @@ impl AddressBook {
         for group in ranked.chunk_by(|left, right| left.0 == right.0) {
             for (index, &(source, failure_count, rank, address)) in group.iter().enumerate() {
                 if source.is_gossip() && index >= config.max_addresses_per_source {
-                    self.entries.remove(&address);
+                    self.entries.swap_remove(&address);
                 } else {
                     let is_protected = source == Source::Reached && index < config.max_address_count / 2;
                     ordered.push((!is_protected, failure_count > 0, index, rank, address));
@@ -270,10 +298,9 @@ impl AddressBook {
                 *subnet_count += 1;
                 kept_count += 1;
             } else {
-                self.entries.remove(&address);
+                self.entries.swap_remove(&address);
             }
         }
-        self.pruned_length = self.len();
     }
 
     pub(super) fn build_filter(&self, random: &mut Random) -> RecordFilter {

@@ -5,6 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use ed25519_dalek::SigningKey;
 
 use super::address::Scope;
+use super::record::PeerRecord;
 
 /// Identity, addresses and connection limits.
 ///
@@ -35,6 +36,8 @@ pub struct PeeringConfig {
     pub max_peers_per_public_subnet: usize,
     /// The same limit for a loopback or private subnet, where one site runs many nodes. Default: 1,024.
     pub max_peers_per_local_subnet: usize,
+    /// [`PeerRecord::has_valid_signature`], which a driver of many nodes may memoize.
+    pub verify_record: fn(&PeerRecord) -> bool,
 }
 
 impl PeeringConfig {
@@ -57,6 +60,7 @@ impl PeeringConfig {
             max_addresses_per_source: 1024,
             max_peers_per_public_subnet: 32,
             max_peers_per_local_subnet: 1024,
+            verify_record: PeerRecord::has_valid_signature,
         }
     }
 

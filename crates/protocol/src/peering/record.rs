@@ -17,7 +17,7 @@ const FILTER_HASH_COUNT: usize = 5;
 const MAX_FILTER_BYTES: usize = 8192;
 
 /// A node's statement of where it can be dialed. Holding one does not mean that it was verified.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PeerRecord {
     /// The signer.
     pub key: PeerKey,

@@ -4,7 +4,7 @@
 //! answered. A liar that reports only liars gets one source's share, and one that reports made-up peers loses
 //! its share as the dials fail.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, HashSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -18,8 +18,8 @@ use super::entry::{Entry, Source};
 /// The dials and connections that exist already.
 #[derive(Default)]
 pub(super) struct Usage {
-    addresses: BTreeSet<SocketAddr>,
-    outbound_subnets: BTreeSet<Subnet>,
+    addresses: HashSet<SocketAddr>,
+    outbound_subnets: HashSet<Subnet>,
     sources: BTreeMap<Source, SourceUsage>,
 }
 

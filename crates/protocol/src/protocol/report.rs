@@ -96,8 +96,10 @@ impl Protocol {
 
     /// Whether the node would not be ready even with every certified block delivered.
     pub(super) fn is_tip_stale(&self) -> bool {
-        let tip = self.context.local.get_tip();
-        tip.is_some_and(|tip| self.check_readiness(self.context.now, Some(tip.height)).is_err())
+        let (now, tip) = (self.context.now, self.context.local.get_tip());
+        tip.is_some_and(|tip| {
+            self.readiness.is_stale(now.monotonic, || self.check_readiness(now, Some(tip.height)))
+        })
     }
 
     fn check_readiness(&self, now: Now, delivered_height: Option<u64>) -> Result<(), String> {

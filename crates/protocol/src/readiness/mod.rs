@@ -7,6 +7,7 @@
 
 mod clocks;
 
+use std::cell::Cell;
 use std::time::Duration;
 
 pub(crate) use self::clocks::get_clock_report_interval;
@@ -36,6 +37,8 @@ pub(crate) struct Readiness {
     is_tip_in_future: bool,
     /// Until this time, the median may be that of the few peers that answered first. Liars can always be those.
     first_peers_deadline: Option<Duration>,
+    /// Until this time, [`Self::is_stale`] repeats its last `false`.
+    fresh_until: Cell<Duration>,
 }
 
 impl Readiness {
@@ -46,6 +49,7 @@ impl Readiness {
             certified: SampleWindow::default(),
             is_tip_in_future: false,
             first_peers_deadline: None,
+            fresh_until: Cell::default(),
         }
     }
 
@@ -146,6 +150,15 @@ impl Readiness {
         };
         let (age, max_age) = (format_seconds(age_ms), format_seconds(max_age_ms));
         Err(format!("delivered block {height} is {age} old, over the limit of {max_age}{clock_note}"))
+    }
+
+    /// Returns whether `check_tip` fails. A check reads every vote, so one that passes stands for a block interval.
+    /// This only starts a search for peers, and never decides readiness.
+    pub(crate) fn is_stale(&self, now: Duration, check_tip: impl FnOnce() -> Result<(), String>) -> bool {
+        if now >= self.fresh_until.get() && check_tip().is_ok() {
+            self.fresh_until.set(now + Duration::from_millis(self.block_interval_ms));
+        }
+        now >= self.fresh_until.get()
     }
 
     fn get_allowance_ms(&self) -> i128 {

@@ -71,7 +71,7 @@ impl SweepCase {
             }
             let honest_limit_s = run.predict_limit_s(false)?;
             if (limit_s < min_limit_s || honest_limit_s > MAX_LIMIT_S) && workload.joiner_count > 1 {
-                (workload.joiner_count, workload.epoch_count) = (workload.joiner_count * 3 / 4, 1);
+                workload.joiner_count = workload.joiner_count * 3 / 4;
                 continue;
             }
             let Workload { joiner_count, epoch_count, live_block_bytes, .. } = workload;
