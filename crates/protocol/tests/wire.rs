@@ -115,7 +115,7 @@ fn create_peering_vectors() -> Vec<(Control, String)> {
     let query = Query { max_count: 300, slice: Some(5), known: RecordFilter::default() };
     let vectors = [
         (PeeringMessage::Query(query), "00 02 ac02 0105 00 00".to_owned()),
-        (PeeringMessage::Records(vec![record.clone()]), format!("00 03 01 {RECORD}")),
+        (PeeringMessage::Records(vec![record.clone().into()]), format!("00 03 01 {RECORD}")),
         (PeeringMessage::OwnRecord(Box::new(record)), format!("00 04 {RECORD}")),
         (PeeringMessage::Ping, "00 05".to_owned()),
         (PeeringMessage::Pong, "00 06".to_owned()),

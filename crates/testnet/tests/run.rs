@@ -273,3 +273,19 @@ fn nodes_that_prune_with_too_few_slices_fail() {
     let report = interrupt_runner(runner, directory.path(), 1);
     assert!(list_violation_kinds(&report).contains(&ViolationKind::UnsafePrune), "{report}");
 }
+
+#[test]
+fn the_limit_counts_a_liars_true_bytes_and_no_node_that_is_down() {
+    let scenario = format!(
+        "{TAIL_NETWORK}uplink_mbit = 1\n[[group]]\nname = 'fast'\ncount = 1\nstate = 'stored'\n\
+         [[event]]\nat_s = 0\naction = 'kill'\ngroup = 'fast'\n{NEWCOMER}start_s = 1\n"
+    )
+    .replace("block_bytes = \"100 KB\"", "block_bytes = '10 KB'\nlive_block_bytes = 0");
+    let group = &run_scenario(&scenario, 0).groups["newcomer"];
+    assert_eq!(group.honest_supply_limit_s.map(f64::round), Some(8.0));
+    assert!((7.4..group.ready_s.max).contains(&group.limit_s.unwrap()), "{group:?}");
+
+    let liar = "[[group]]\nname = 'liar'\ncount = 1\nstate = 'stored'\nbehaviors = [{ kind = 'peer_lie', mode = 'only_liars' }]";
+    let group = &run_scenario(&(scenario + liar), 0).groups["newcomer"];
+    assert!(group.limit_s.unwrap() < group.ready_s.max.min(7.4), "{group:?}");
+}

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use cistern_code::SliceId;
 use indexmap::IndexMap;
@@ -38,7 +39,7 @@ const LIMIT_BUCKET_COUNT: usize = 1024;
 struct SavedBook {
     version: u8,
     seed_scopes: BTreeSet<Scope>,
-    entries: Vec<(SocketAddr, Source, Option<PeerRecord>)>,
+    entries: Vec<(SocketAddr, Source, Option<Arc<PeerRecord>>)>,
 }
 
 #[derive(Debug)]
@@ -176,8 +177,8 @@ impl AddressBook {
         let is_reached = record.is_some_and(|record| self.has_reached(address, record.key));
         let source = if is_reached { Source::Reached } else { source };
         let entry = self.entries.entry(address).or_insert_with(|| Entry::new(None, Source::Inbound));
-        self.is_dirty |= entry.source != source || entry.record.as_ref() != record;
-        entry.record = record.cloned();
+        self.is_dirty |= entry.source != source || entry.record.as_deref() != record;
+        entry.record = record.cloned().map(Arc::new);
         entry.source = source;
         entry.is_authentic = true;
         entry.is_attempted = true;
@@ -190,11 +191,11 @@ impl AddressBook {
     /// Adds the records that a peer in `reporter` sent. Call [`Self::enforce_limits`] afterwards.
     pub(super) fn insert_reported(
         &mut self,
-        records: impl IntoIterator<Item = PeerRecord>,
+        records: impl IntoIterator<Item = impl Into<Arc<PeerRecord>>>,
         reporter: Subnet,
     ) {
         let mut replacement_count = 0;
-        for (index, record) in records.into_iter().enumerate() {
+        for (index, record) in records.into_iter().map(Into::into).enumerate() {
             let address = record.address;
             if !self.is_allowed(address) || address != canonicalize_address(address) {
                 continue;
@@ -232,7 +233,7 @@ impl AddressBook {
     /// Checks the record at `address` unless that was done, and removes it if it is forged.
     pub(super) fn authenticate(&mut self, address: SocketAddr) -> bool {
         let Some(entry) = self.entries.get_mut(&address) else { return false };
-        entry.is_authentic = entry.is_authentic || entry.record.as_ref().is_some_and(self.verify_record);
+        entry.is_authentic = entry.is_authentic || entry.record.as_deref().is_some_and(self.verify_record);
         let is_authentic = entry.is_authentic;
         if !is_authentic {
             self.entries.swap_remove(&address);
@@ -319,7 +320,7 @@ increment_count(0, Subnet::from_ip(address.ip())) > config.get_subnet_limit(addr
         key: PeerKey,
         scope: Option<Scope>,
         random: &mut Random,
-    ) -> Vec<PeerRecord> {
+    ) -> Vec<Arc<PeerRecord>> {
         let usable = self.entries.values().filter(|entry| entry.failure_count == 0 && entry.ban_count == 0);
         let mut selected: Vec<_> = usable
             .filter_map(|entry| Some((entry, entry.record.as_ref()?)))
@@ -342,7 +343,7 @@ fn collect_reached_scopes<'a>(entries: impl Iterator<Item = (&'a SocketAddr, &'a
 fn is_replacement(entry: &Entry, record: &PeerRecord, max_current_sequence: u64) -> bool {
     let get_rank = |record: &PeerRecord| (record.sequence <= max_current_sequence, record.sequence);
     match &entry.record {
-        Some(old) if old == record => false,
+        Some(old) if **old == *record => false,
         Some(_) if !entry.is_authentic => true,
         Some(old) => old.key == record.key && get_rank(old) < get_rank(record),
         None => false,

@@ -1,5 +1,6 @@
 //! What a node knows about one address, and when it may dial that address again.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
@@ -39,7 +40,7 @@ impl Source {
 #[derive(Clone, Debug)]
 pub(super) struct Entry {
     /// `None` if no node is known to advertise this address, as for a seed or a forwarded port.
-    pub record: Option<PeerRecord>,
+    pub record: Option<Arc<PeerRecord>>,
     pub source: Source,
     /// Whether `record` came from its owner's connection, or its signature was checked.
     pub is_authentic: bool,
@@ -58,7 +59,7 @@ pub(super) struct Entry {
 }
 
 impl Entry {
-    pub(super) fn new(record: Option<PeerRecord>, source: Source) -> Self {
+    pub(super) fn new(record: Option<Arc<PeerRecord>>, source: Source) -> Self {
         Self {
             record,
             source,

@@ -3,6 +3,7 @@
 //! A query carries a Bloom filter of the sender's records, so a response holds only what the sender lacks.
 //! Queries are frequent while responses grow the address book, and back off when they do not.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
@@ -136,7 +137,7 @@ impl Peering {
         &mut self,
         now: Duration,
         id: ConnectionId,
-        records: Vec<PeerRecord>,
+        records: Vec<Arc<PeerRecord>>,
     ) -> Result<(), String> {
         let Some(connection) = self.connections.get_mut(id) else { return Ok(()) };
         let requested_count = connection.queries.requested_count.take().map_or(0, usize::from);

@@ -2,6 +2,7 @@
 
 use std::net::IpAddr;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use cistern_code::SliceId;
 use serde::{Deserialize, Serialize};
@@ -27,7 +28,8 @@ pub enum PeeringMessage {
     /// Asks for [`Self::Records`].
     Query(Query),
     /// Answers a query. The sender has not necessarily verified these records.
-    Records(Vec<PeerRecord>),
+    /// They are shared with the address books, so that the nodes of a simulation hold each only once.
+    Records(Vec<Arc<PeerRecord>>),
     /// The sender's own record changed.
     OwnRecord(Box<PeerRecord>),
     /// Asks for [`Self::Pong`].

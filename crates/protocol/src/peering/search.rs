@@ -109,7 +109,7 @@ impl Peering {
     }
 
     fn query_holders(&mut self, slice: SliceId, actions: &mut Actions) {
-        let records = self.book.iter().filter_map(|(_, entry)| entry.record.as_ref());
+        let records = self.book.iter().filter_map(|(_, entry)| entry.record.as_deref());
         let records: Vec<&PeerRecord> = records.filter(|record| record.slice == slice).collect();
         let idle = self
             .connections

@@ -79,7 +79,7 @@ fn run_joiner(has_manifest: bool, lies: Lies) -> Trace {
                         )
                     });
                     events.push(receive_control(Control::Peering(PeeringMessage::Records(
-                        records.into_iter().collect(),
+                        records.into_iter().map(Into::into).collect(),
                     ))));
                 }
                 _ => {}

@@ -27,9 +27,9 @@ pub(super) struct FalsePeers {
     /// Whether the node has a `peer_lie` behavior, the only one that needs `observed`.
     is_observing: bool,
     /// The last record that the node has seen for each address of the run.
-    observed: Mutex<BTreeMap<SocketAddr, PeerRecord>>,
+    observed: Mutex<BTreeMap<SocketAddr, Arc<PeerRecord>>>,
     /// Signed at first use, with one new key each.
-    made_up: OnceLock<Vec<PeerRecord>>,
+    made_up: OnceLock<Vec<Arc<PeerRecord>>>,
 }
 
 impl FalsePeers {
@@ -54,11 +54,11 @@ impl FalsePeers {
         self.addresses.honest.iter().copied().find(|address| address.ip() == source)
     }
 
-    pub(super) fn observe_records<'a>(&self, records: impl IntoIterator<Item = &'a PeerRecord>) {
+    pub(super) fn observe_records(&self, records: &[Arc<PeerRecord>]) {
         if !self.is_observing {
             return;
         }
-        let members = records.into_iter().filter(|record| self.is_honest(record) || self.is_liar(record));
+        let members = records.iter().filter(|record| self.is_honest(record) || self.is_liar(record));
         self.observed.lock().extend(members.map(|record| (record.address, record.clone())));
     }
 
@@ -68,7 +68,7 @@ impl FalsePeers {
         mode: PeerLieMode,
         max_count: usize,
         rng: &mut impl Rng,
-    ) -> Vec<PeerRecord> {
+    ) -> Vec<Arc<PeerRecord>> {
         let max_count = max_count.min(MAX_RECORDS_PER_MESSAGE);
         let observed = self.observed.lock();
         match mode {
@@ -84,14 +84,19 @@ impl FalsePeers {
             PeerLieMode::Impersonate => {
                 let victims =
                     observed.values().filter(|record| self.is_honest(record)).sample(rng, max_count);
-                victims.into_iter().map(|victim| self.forge_record(victim, rng)).collect()
+                victims.into_iter().map(|victim| Arc::new(self.forge_record(victim, rng))).collect()
             }
         }
     }
 
     /// Returns an honest node's genuine record, for a hello.
     pub(super) fn choose_victim(&self, rng: &mut impl Rng) -> Option<PeerRecord> {
-        self.observed.lock().values().filter(|record| self.is_honest(record)).choose(rng).cloned()
+        self.observed
+            .lock()
+            .values()
+            .filter(|record| self.is_honest(record))
+            .choose(rng)
+            .map(|record| PeerRecord::clone(record))
     }
 
     /// Keeps the key and the signature of `victim`, and claims to replace its record for good.
@@ -102,7 +107,7 @@ impl FalsePeers {
         PeerRecord { address, slice, sequence: u64::MAX, ..victim.clone() }
     }
 
-    fn sign_made_up_records(&self) -> Vec<PeerRecord> {
+    fn sign_made_up_records(&self) -> Vec<Arc<PeerRecord>> {
         let mut rng = derive_rng(self.seed, "made-up peers", 0);
         let sign_record = |_| {
             let is_honest = rng.random_bool(HONEST_ADDRESS_FRACTION);
@@ -111,7 +116,7 @@ impl FalsePeers {
             let key = SigningKey::from_bytes(&rng.random());
             Some(PeerRecord::sign(&key, *address, rng.random_range(..MADE_UP_SLICE_COUNT), u64::MAX))
         };
-        (0..MAX_RECORDS_PER_MESSAGE).filter_map(sign_record).collect()
+        (0..MAX_RECORDS_PER_MESSAGE).filter_map(sign_record).map(Arc::new).collect()
     }
 
     fn is_honest(&self, record: &PeerRecord) -> bool {

@@ -106,7 +106,7 @@ impl Session {
         let peers = &self.liar.peers;
         match message {
             PeeringMessage::Hello(hello) => {
-                peers.observe_records(&hello.record);
+                peers.observe_records(hello.record.clone().map(Arc::new).as_slice());
                 self.max_record_count = hello.query.as_ref().map_or(0, |query| query.max_count.into());
             }
             PeeringMessage::Query(query) => self.max_record_count = query.max_count.into(),
@@ -151,14 +151,16 @@ impl Session {
         }
     }
 
-    fn answer_query(&mut self, mut records: Vec<PeerRecord>) -> Delivery {
+    fn answer_query(&mut self, mut records: Vec<Arc<PeerRecord>>) -> Delivery {
         self.liar.peers.observe_records(&records);
         for lie in self.draw_lies(None) {
             match lie {
                 Lie::Peer(mode) => {
                     records = self.liar.peers.list_records(mode, self.max_record_count, &mut self.rng)
                 }
-                Lie::Corrupt => records.iter_mut().for_each(|record| record.signature[1][0] ^= 1),
+                Lie::Corrupt => {
+                    records.iter_mut().for_each(|record| Arc::make_mut(record).signature[1][0] ^= 1)
+                }
                 Lie::Withhold(_) => records.clear(),
                 Lie::Stall(_) => return Delivery::default(),
                 _ => {}
@@ -168,7 +170,7 @@ impl Session {
     }
 
     fn send_hello(&mut self, mut hello: Box<Hello>) -> Delivery {
-        self.liar.peers.observe_records(&hello.record);
+        self.liar.peers.observe_records(hello.record.clone().map(Arc::new).as_slice());
         if self.draw_is_active(Lie::Peer(PeerLieMode::Impersonate)) {
             hello.record = self.liar.peers.choose_victim(&mut self.rng).or(hello.record);
         }

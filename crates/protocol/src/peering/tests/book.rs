@@ -122,7 +122,7 @@ fn only_a_newer_valid_record_replaces_an_authentic_one() {
         [(forged, 5), (foreign, 5), (create_record(address, 4), 5), (create_record(address, 6), 6)]
     {
         book.insert_reported([record], create_subnet(2));
-        assert_eq!(book.get(address).unwrap().record, Some(create_record(address, expected)));
+        assert_eq!(book.get(address).unwrap().record, Some(create_record(address, expected).into()));
     }
 }
 
@@ -137,7 +137,7 @@ fn response_honors_slice_filter_and_scope() {
     let query = Query { max_count: 10, slice: Some(5), known };
     assert_eq!(
         book.select_records(&query, PeerKey([0; 32]), Some(Scope::Public), &mut random),
-        records[1..2]
+        [records[1].clone().into()]
     );
 }
 

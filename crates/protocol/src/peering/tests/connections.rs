@@ -216,7 +216,7 @@ fn first_node_on_a_wildcard_address_dials_only_the_scopes_of_its_inbound_peers()
     let record = crate::peering::PeerRecord::sign(&key, private_address, 0, 1);
     network.nodes[liar].rewrite = Some(Box::new(move |message| {
         if let PeeringMessage::Records(records) = message {
-            *records = vec![record.clone()];
+            *records = vec![record.clone().into()];
         }
     }));
     network.run_for_s(1);

@@ -38,7 +38,7 @@ fn replace_records(network: &mut Network, index: usize, records: Vec<PeerRecord>
     let mut records = records.into_iter().cycle();
     network.nodes[index].rewrite = Some(Box::new(move |message| {
         if let PeeringMessage::Records(sent) = message {
-            *sent = records.by_ref().take(MAX_RECORDS_PER_MESSAGE).collect();
+            *sent = records.by_ref().take(MAX_RECORDS_PER_MESSAGE).map(Into::into).collect();
         }
     }));
 }
@@ -240,5 +240,5 @@ fn future_dated_record_does_not_outrank_a_current_one() {
         .map(|skew_ms| PeerRecord::sign(&key, address, 0, network.get_now().unix_ms + skew_ms));
     let book = &mut network.nodes[0].peering.book;
     book.insert_reported([future.clone(), current.clone(), future], Subnet::from_ip(address.ip()));
-    assert_eq!(book.get(address).unwrap().record, Some(current));
+    assert_eq!(book.get(address).unwrap().record, Some(current.into()));
 }

@@ -174,9 +174,11 @@ fn query_records(session: &mut Session) -> Vec<PeerRecord> {
     let wrap_message = |message| Message::Control(Control::Peering(message));
     let query = Query { max_count: 100, slice: None, known: Default::default() };
     session.handle_inbound(&wrap_message(PeeringMessage::Query(query)));
-    let records = [VICTIM_INDEX, ACCOMPLICE_INDEX, 99].map(create_record).into();
+    let records = [VICTIM_INDEX, ACCOMPLICE_INDEX, 99].map(create_record).map(Arc::new).into();
     match session.handle_outbound(wrap_message(PeeringMessage::Records(records))).messages.pop() {
-        Some(Message::Control(Control::Peering(PeeringMessage::Records(records)))) => records,
+        Some(Message::Control(Control::Peering(PeeringMessage::Records(records)))) => {
+            records.into_iter().map(Arc::unwrap_or_clone).collect()
+        }
         message => panic!("expected records, got {message:?}"),
     }
 }
