@@ -70,8 +70,14 @@ fn nodes_that_a_full_seed_evicts_unanswered_retry_soon() {
 
 #[test]
 fn nodes_on_one_loopback_address_find_each_other() {
+    // One network takes 1.8 to 4.3 s, depending on its random choices.
+    let times = [7000, 8000, 9000, 10_000, 11_000].map(measure_loopback_discovery);
+    assert!(times.iter().sum::<Duration>() / 5 < Duration::from_secs(3), "{times:?}");
+}
+
+fn measure_loopback_discovery(first_port: u16) -> Duration {
     let mut network = Network::default();
-    let create_loopback_address = |index: u16| SocketAddr::from(([127, 0, 0, 1], 7000 + index));
+    let create_loopback_address = |index: u16| SocketAddr::from(([127, 0, 0, 1], first_port + index));
     for index in 0..300 {
         network.add_custom_node(
             create_loopback_address(index),
@@ -80,8 +86,7 @@ fn nodes_on_one_loopback_address_find_each_other() {
             |_| {},
         );
     }
-    let elapsed = network.run_until(TIMEOUT, knows_most_addresses).unwrap();
-    assert!(elapsed < Duration::from_secs(4), "{elapsed:?}");
+    network.run_until(TIMEOUT, knows_most_addresses).unwrap()
 }
 
 #[test]

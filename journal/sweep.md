@@ -1,0 +1,44 @@
+# The sweep, and the simulator's speed
+
+## Problem
+
+The rebuild was tuned on a dozen scenarios with small epochs and live blocks, and collapsed on others. Tuning needs
+hundreds of random networks at the user's sizes, and those were too slow to simulate.
+
+## Drawing a network
+
+Links, liars and joiners are drawn independently. The rest is fitted with the limit's own model:
+
+- History grows until the predicted limit is 60 s and 200 round trips, so that start-up is a few percent.
+- Joiners are removed while they would download over 80 GB, or take over 400 s. So 100 joiners occur only where the
+  supply is between about 0.5 and 7 Gbit/s.
+- Live blocks shrink until relay takes at most half of the uplinks.
+- The timeout is five predicted limits, so ratios near 5 are lower bounds.
+
+The prediction ignores liars that lie at a low rate or late, so a measured limit can be shorter: 27 s for seed 1058.
+
+## Speed
+
+The guess was that the link model dominates. It was a tenth; the rest was the protocol scanning its connections and its
+address book. User CPU seconds, each change on top of the previous one, one run each on a host with a load average above
+100 on 24 cores, so differences under 15% mean little:
+
+| Change | Sweep seed 0 (482 nodes) | 30 s of `dunmere.toml` | 3 s of seed 1032 (2,257 nodes) |
+| --- | --- | --- | --- |
+| Before | 41.9 | 53.4 | 165, 2.8 GB |
+| Each node runs ahead by its own latency (same trace hash) | 43.1 | 50.5 | |
+| mimalloc | 36.3 | 40.7 | |
+| A passed check for a stale tip stands for a block interval | 32.5 | 37.4 | |
+| Contiguous address book, no eviction sort within the limits, memoized signatures | 13.4 | 24.9 | 53, 4.0 GB |
+| Records shared between books | | | 72, 2.7 GB |
+| Not kept: the book as a B-tree again | | | 119, 2.4 GB |
+
+Running ahead was meant to keep a node's state in the cache, and gained nothing measurable on one thread. Shared records
+cost time, but `4000-nodes.toml` took 11 GB without them, and a sweep runs a network on each core.
+
+What remains in large networks is discovery: every node learns every address, and each handshake scans two books.
+`--max-address-count` removes that cost, at some loss of fidelity.
+
+The new book changed the random sequence, and the test of discovery on one address took 4.25 s against its limit of 4.
+Over 24 seeds the median was 2.29 s before (1.75 to 3.55) and 2.28 s after (1.9 to 4.25). The test now limits the mean of
+five networks, the failed one among them, to 3 s.
