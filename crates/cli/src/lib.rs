@@ -18,9 +18,8 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 
 use anyhow::Result;
-use cistern_node::fork::ForkError;
-use cistern_node::import::ImportError;
-use cistern_node::{NodeError, NodeHooks};
+use cistern_node::internal::ImportError;
+use cistern_node::{ForkError, NodeError, NodeHooks};
 use clap::{ArgAction, ArgMatches, CommandFactory, FromArgMatches, Parser, Subcommand};
 
 use crate::client::ClientOptions;

@@ -12,8 +12,11 @@ use std::time::{Duration, Instant};
 use cistern_code::{BufferPool, DropletId, EpochLayout, PeelGraph, VerifiedDroplet};
 use cistern_ledger::reference::ChainBuilder;
 use cistern_ledger::{CHECKPOINT_INTERVAL, ChainParameters, Genesis, HeaderBatch, write_record};
-use cistern_node::executor::{Executor, ExecutorOptions, OutputConfig, OutputTarget, Report, open_output};
-use cistern_node::import::{ArchiveReader, BlockRun, ImportConfig, ImportInput, Spool, import_blocks};
+use cistern_node::internal::{
+    ArchiveReader, BlockRun, Executor, ExecutorOptions, ImportConfig, ImportInput, Report, Spool,
+    import_blocks, open_output,
+};
+use cistern_node::{OutputConfig, OutputTarget};
 use cistern_protocol::{BlockOrigin, ConnectionId, Job, MAX_HEADERS_PER_REQUEST, Outcome, StreamId};
 use cistern_store::Store;
 use rand::Rng;

@@ -15,8 +15,9 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use cistern_code::BufferPool;
-use cistern_node::transport::{SocketLimits, Transport, TransportConfig};
-use cistern_node::{ConnectionHook, RemoteEndpoint, WrappedConnection};
+use cistern_node::internal::{
+    ConnectionHook, RemoteEndpoint, SocketLimits, Transport, TransportConfig, WrappedConnection,
+};
 use cistern_protocol::{Control, Event, Message, Request, RequestId};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::io::AsyncWrite;

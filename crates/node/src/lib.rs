@@ -1,27 +1,50 @@
-//! A Cistern node as a library: driver, transport and HTTP API.
+//! A Cistern node as a library. [`Node::start`] runs one on the caller's tokio runtime, and its [`NodeHandle`]
+//! submits and streams blocks. `docs/integrating.md` is the guide, and `examples/payments.rs` a complete program.
 
 pub mod api;
-pub mod archive_check;
+mod archive_check;
 mod block_stream;
 mod clock;
 mod config;
 mod driver;
-pub mod executor;
-pub mod fork;
+mod epoch_collector;
+mod executor;
+mod fork;
 mod handle;
 mod hooks;
-pub mod import;
+mod import;
 pub mod manifests;
 mod node;
 mod seeds;
-pub mod transport;
+mod transport;
 
 pub use block_stream::{BlockStream, StreamError};
 pub use config::{
     DEFAULT_MAX_HOLDERS_PER_SUBNET, DEFAULT_MEMORY_LIMIT_BYTES, MIN_MEMORY_LIMIT_BYTES, NodeConfig,
 };
-pub use executor::{OutputConfig, OutputTarget, SubmitError};
+pub use executor::{OutputConfig, OutputError, OutputTarget, SubmitError};
+pub use fork::ForkError;
 pub use handle::{NodeHandle, NodeStatus, NodeStopped};
-pub use hooks::{ByteStream, ConnectionHook, MessageHook, NodeHooks, RemoteEndpoint, WrappedConnection};
+pub use hooks::NodeHooks;
 pub use node::{Node, NodeError};
-pub use transport::MessageSender;
+
+/// What this workspace's commands, test network, benchmarks and tests need. It may change in any release.
+#[doc(hidden)]
+pub mod internal {
+    pub use crate::archive_check::{ArchiveCheckConfig, ArchiveVerdict, check_archive};
+    pub use crate::epoch_collector::{EpochCollector, RawEpoch};
+    pub use crate::executor::{
+        Executor, ExecutorOptions, Report, create_channel_sink, load_stored_state, open_output,
+    };
+    pub use crate::fork::{check_not_halted, clear_evidence};
+    pub use crate::hooks::{ByteStream, ConnectionHook, MessageHook, RemoteEndpoint, WrappedConnection};
+    pub use crate::import::{
+        ArchiveReader, BlockRun, ImportConfig, ImportError, ImportInput, ImportProgress, ImportSummary,
+        PipeRelay, RecordFault, Spool, import_blocks,
+    };
+    pub use crate::transport::{MessageSender, SocketLimits, TlsEndpoint, Transport, TransportConfig};
+}
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/integrating.md")]
+struct IntegrationGuide;

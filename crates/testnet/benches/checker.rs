@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 use std::thread;
 
-use cistern_node::import::PipeRelay;
+use cistern_node::internal::PipeRelay;
 use cistern_scenario::chain::TrueChain;
 use cistern_scenario::spec::Scenario;
 use cistern_testnet::checker::{OutputProgress, check_output};

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use cistern_node::ByteStream;
+use cistern_node::internal::ByteStream;
 use cistern_scenario::profile::NodeProfile;
 use cistern_scenario::shared::SharedDirectory;
 use cistern_testnet::shaping::Shaper;

@@ -6,7 +6,8 @@ use std::iter::once;
 use std::process::ExitCode;
 use std::sync::Arc;
 
-use cistern_node::{ConnectionHook, NodeHooks, RemoteEndpoint, WrappedConnection};
+use cistern_node::NodeHooks;
+use cistern_node::internal::{ConnectionHook, RemoteEndpoint, WrappedConnection};
 use cistern_scenario::liar::Liar;
 use cistern_scenario::profile::NodeProfile;
 use tokio::net::TcpStream;

@@ -1,6 +1,6 @@
 //! Emulates a node that mints no slice, for `minting = false` in `[churn]`. The product has no such mode.
 
-use cistern_node::{MessageHook, MessageSender};
+use cistern_node::internal::{MessageHook, MessageSender};
 use cistern_protocol::{Message, PeerKey};
 use cistern_scenario::liar::hide_slice;
 use futures_util::future::BoxFuture;

@@ -11,7 +11,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use cistern_code::{Buffer, BufferPool};
-use cistern_node::transport::TlsEndpoint;
+use cistern_node::internal::TlsEndpoint;
 use rustix::time::{ClockId, clock_gettime};
 use rustls::pki_types::ServerName;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};

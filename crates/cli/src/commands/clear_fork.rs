@@ -1,7 +1,7 @@
 //! `cistern clear-fork`.
 
 use anyhow::{Context, Result};
-use cistern_node::fork::clear_evidence;
+use cistern_node::internal::clear_evidence;
 use cistern_store::Store;
 
 use super::write_output;

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use cistern_node::DEFAULT_MEMORY_LIMIT_BYTES;
-use cistern_node::import::{ImportConfig, ImportInput, ImportProgress, ImportSummary, import_blocks};
+use cistern_node::internal::{ImportConfig, ImportInput, ImportProgress, ImportSummary, import_blocks};
 use indicatif::MultiProgress;
 
 use crate::options::{StoreSelection, is_standard_stream};

@@ -9,7 +9,8 @@ use anyhow::{Context, Result, bail};
 use bytesize::ByteSize;
 use cistern_code::BufferPool;
 use cistern_ledger::{Genesis, RecordParser, ValidatorKey};
-use cistern_node::manifests::{EpochCollector, ManifestProgress, ManifestSubmission, RawEpoch};
+use cistern_node::internal::{EpochCollector, RawEpoch};
+use cistern_node::manifests::{ManifestProgress, ManifestSubmission};
 use serde::Deserialize;
 
 use crate::client::ClientOptions;

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use cistern_node::archive_check::{ArchiveCheckConfig, ArchiveVerdict, check_archive};
+use cistern_node::internal::{ArchiveCheckConfig, ArchiveVerdict, check_archive};
 use indicatif::MultiProgress;
 
 use super::import::create_input;

@@ -4,7 +4,8 @@ use std::sync::atomic::Ordering;
 
 use cistern_code::DropletId;
 use cistern_ledger::HeaderBatch;
-use cistern_node::executor::{SubmitError, load_stored_state};
+use cistern_node::SubmitError;
+use cistern_node::internal::load_stored_state;
 use cistern_protocol::{BlockOrigin, Job, JobError, Outcome, Refusal, Request};
 use cistern_store::Store;
 use rangemap::RangeSet;

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 use std::thread;
 
 use cistern_code::{DecodeEvent, DropletId, Offer};
-use cistern_node::executor::create_channel_sink;
+use cistern_node::internal::create_channel_sink;
 use cistern_protocol::{
     BlockOrigin, ConnectionId, Holder, Job, Outcome, Refusal, Request, Response, Sample, SavedRule, StreamId,
 };

@@ -51,7 +51,7 @@ fn current_validators_halt_a_node_that_lost_a_segment() {
     for heights in [257..BLOCK_COUNT, 940..BLOCK_COUNT] {
         let (harness, result) = offer_fork(&generate_chain(u64::MAX), 950, heights);
         assert!(matches!(result, Err(JobError::Conflict(_))), "{result:?}");
-        cistern_node::fork::check_not_halted(harness.directory.path()).unwrap_err();
+        cistern_node::internal::check_not_halted(harness.directory.path()).unwrap_err();
     }
 }
 

@@ -11,7 +11,8 @@ use std::{fs, io};
 
 use cistern_code::{BufferPool, DropletId, EpochSummary};
 use cistern_ledger::Genesis;
-use cistern_node::executor::{Executor, ExecutorOptions, Report, SubmitError};
+use cistern_node::SubmitError;
+use cistern_node::internal::{Executor, ExecutorOptions, Report};
 use cistern_protocol::{
     BlockOrigin, CertificateOutcome, ConnectionId, Inventory, Job, JobError, LocalError, Outcome,
     OutputNeeds, Refusal, Request, RequestId, SliceOffers, StreamId,

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, thread};
 
 use cistern_code::BufferPool;
-use cistern_node::import::{
+use cistern_node::internal::{
     ImportConfig, ImportError, ImportInput, ImportSummary, RecordFault, import_blocks,
 };
 use cistern_store::Store;

@@ -5,7 +5,8 @@ use std::io::Read;
 use std::path::Path;
 use std::thread;
 
-use cistern_node::executor::{OutputConfig, OutputError, OutputTarget, create_channel_sink, open_output};
+use cistern_node::internal::{create_channel_sink, open_output};
+use cistern_node::{OutputConfig, OutputError, OutputTarget};
 use cistern_protocol::{BlockOrigin, Job, Request, StreamId};
 use rustix::fs::{CWD, Mode, mkfifoat};
 use tempfile::TempDir;

@@ -6,7 +6,8 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::time::SystemTime;
 
-use cistern_node::executor::{OutputConfig, OutputTarget, open_output};
+use cistern_node::internal::open_output;
+use cistern_node::{OutputConfig, OutputTarget};
 use cistern_protocol::{BlockOrigin, OutputNeeds, StreamId};
 use tempfile::TempDir;
 

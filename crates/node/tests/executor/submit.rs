@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use cistern_ledger::ChainParameters;
 use cistern_ledger::reference::ChainBuilder;
-use cistern_node::executor::SubmitError;
+use cistern_node::SubmitError;
 use cistern_protocol::{BlockOrigin, Job, SliceOffers};
 use cistern_store::Store;
 use rangemap::RangeSet;

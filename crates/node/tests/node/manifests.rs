@@ -3,8 +3,8 @@
 use std::fs;
 
 use cistern_code::{BufferPool, DropletId, EpochSummary};
-use cistern_node::import::{ImportConfig, ImportInput, import_blocks};
-use cistern_node::manifests::{EpochCollector, ManifestSubmission, SubmitManifestError};
+use cistern_node::internal::{EpochCollector, ImportConfig, ImportInput, import_blocks};
+use cistern_node::manifests::{ManifestSubmission, SubmitManifestError};
 use cistern_node::{Node, NodeConfig, NodeHooks, NodeStatus};
 use cistern_protocol::HistoryVerification;
 use cistern_store::Store;

@@ -1,6 +1,6 @@
 //! Blocks that are submitted again after the node has pruned them.
 
-use cistern_node::import::{ImportConfig, ImportInput, import_blocks};
+use cistern_node::internal::{ImportConfig, ImportInput, import_blocks};
 use cistern_node::{Node, NodeConfig, NodeStatus};
 
 use crate::harness::*;

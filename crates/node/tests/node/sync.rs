@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use cistern_node::import::{ImportConfig, ImportInput, import_blocks};
+use cistern_node::internal::{ImportConfig, ImportInput, import_blocks};
 use cistern_node::{Node, NodeConfig, NodeHooks, OutputConfig, OutputTarget, StreamError};
 
 use crate::harness::*;

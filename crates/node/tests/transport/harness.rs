@@ -8,7 +8,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use cistern_code::{Buffer, BufferPool};
-use cistern_node::transport::{SocketLimits, TlsEndpoint, Transport, TransportConfig};
+use cistern_node::internal::{SocketLimits, TlsEndpoint, Transport, TransportConfig};
 use cistern_protocol::{ConnectionId, Control, Event, Message, Request, RequestId, wire};
 use rustls::pki_types::ServerName;
 use tokio::net::TcpStream;

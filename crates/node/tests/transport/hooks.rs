@@ -3,8 +3,9 @@
 use std::io;
 use std::sync::Arc;
 
-use cistern_node::transport::TransportConfig;
-use cistern_node::{ConnectionHook, MessageHook, MessageSender, RemoteEndpoint, WrappedConnection};
+use cistern_node::internal::{
+    ConnectionHook, MessageHook, MessageSender, RemoteEndpoint, TransportConfig, WrappedConnection,
+};
 use cistern_protocol::{Control, Event, Message, PeerKey, RequestId};
 use futures_util::future::BoxFuture;
 use tokio::net::TcpStream;

@@ -1,6 +1,6 @@
 //! Handshakes and the delivery of messages.
 
-use cistern_node::transport::TransportConfig;
+use cistern_node::internal::TransportConfig;
 use cistern_protocol::{Control, Event, Message, PeerKey, RequestId, wire};
 use ed25519_dalek::SigningKey;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};

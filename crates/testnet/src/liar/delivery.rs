@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use cistern_node::{ByteStream, MessageHook, MessageSender, WrappedConnection};
+use cistern_node::internal::{ByteStream, MessageHook, MessageSender, WrappedConnection};
 use cistern_protocol::Message;
 use cistern_scenario::liar::{Delivery, Session, Timing};
 use futures_util::future::{BoxFuture, join_all};

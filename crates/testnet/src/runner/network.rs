@@ -11,7 +11,7 @@ use std::time::Instant;
 use std::{fs, io};
 
 use anyhow::{Context, Result};
-use cistern_node::import::PipeRelay;
+use cistern_node::internal::PipeRelay;
 use cistern_scenario::chain::TrueChain;
 use cistern_scenario::checks::{DurabilityMonitor, ViolationKind, ViolationLog, must_be_saved};
 use cistern_scenario::outcome::Totals;

@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cistern_node::ByteStream;
+use cistern_node::internal::ByteStream;
 use cistern_scenario::profile::NodeProfile;
 use cistern_scenario::shared::LinkFaults;
 use parking_lot::Mutex;

@@ -1,0 +1,89 @@
+//! The validator's side of manifests: computing their slice hashes from a block stream.
+
+use std::sync::Arc;
+
+use cistern_code::{
+    BufferPool, EpochLayout, EpochSealer, EpochSummary, LayoutError, ManifestSizeError, SymbolBuilder,
+    check_manifest_size, compute_slice_hashes,
+};
+use cistern_ledger::{Genesis, Record};
+
+/// Why a block stream has no manifests.
+#[derive(Debug, thiserror::Error)]
+pub enum ManifestStreamError {
+    #[error("the next record has height {height}; expected {expected_height}")]
+    Gap { height: u64, expected_height: u64 },
+    #[error("the block at height {height} is not the child of the block before it")]
+    UnexpectedParent { height: u64 },
+    #[error(transparent)]
+    Layout(#[from] LayoutError),
+}
+
+/// Divides a block stream into epochs. It holds the records of one epoch.
+///
+/// It checks parent links and no certificates: a manifest's digest covers the id of the epoch's last block, so
+/// the manifest of blocks that are not final is true too, and no node accepts it.
+pub struct EpochCollector {
+    sealer: EpochSealer,
+    records: Vec<Record>,
+}
+
+impl EpochCollector {
+    /// Creates a collector whose first epoch follows `previous_epoch`.
+    pub fn new(genesis: &Genesis, previous_epoch: Option<&EpochSummary>) -> Result<Self, ManifestSizeError> {
+        check_manifest_size(genesis)?;
+        Ok(Self { sealer: EpochSealer::new(&genesis.coding, previous_epoch), records: Vec::new() })
+    }
+
+    /// Returns the height of the next record that is needed.
+    pub fn get_next_height(&self) -> u64 {
+        self.sealer.get_next_height()
+    }
+
+    /// Adds a record, and returns the epoch that it seals. A record below the next height is ignored.
+    pub fn push_record(&mut self, record: Record) -> Result<Option<RawEpoch>, ManifestStreamError> {
+        let (height, expected_height) = (record.header.height, self.get_next_height());
+        if height < expected_height {
+            return Ok(None);
+        }
+        if height > expected_height {
+            return Err(ManifestStreamError::Gap { height, expected_height });
+        }
+        if self.records.last().is_some_and(|parent| parent.header.id != record.header.parent_id) {
+            return Err(ManifestStreamError::UnexpectedParent { height });
+        }
+        let summary = self.sealer.push_header(&record.header);
+        self.records.push(record);
+        Ok(summary.map(|summary| RawEpoch { summary, records: std::mem::take(&mut self.records) }))
+    }
+}
+
+/// The linked records of one epoch.
+pub struct RawEpoch {
+    summary: EpochSummary,
+    records: Vec<Record>,
+}
+
+impl RawEpoch {
+    /// Returns the epoch's index and heights.
+    pub fn get_summary(&self) -> EpochSummary {
+        self.summary
+    }
+
+    /// Verifies every body against its header, and encodes and hashes every slice.
+    pub fn compute_slice_hashes(
+        self,
+        genesis: &Genesis,
+        pool: &BufferPool,
+    ) -> Result<Vec<u8>, ManifestStreamError> {
+        let headers = self.records.iter().map(|record| record.header.clone()).collect();
+        let mut builder = SymbolBuilder::new(Arc::new(EpochLayout::new(genesis, headers)?), pool);
+        let mut symbols = Vec::new();
+        for record in self.records {
+            builder.add_body(record.header.height, &record.body, |symbol| symbols.push(symbol))?;
+        }
+        builder.finish(|symbol| symbols.push(symbol))?;
+        let slice_hashes = compute_slice_hashes(genesis, &self.summary, &symbols, pool);
+        Ok(slice_hashes.expect("a finished SymbolBuilder has produced every symbol"))
+    }
+}
