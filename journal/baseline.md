@@ -1,6 +1,6 @@
 # The baseline
 
-Tag `baseline` is commit `d449e942d7309881d2c4f1a474b264194de3cb56`, the first at which the main job runs. Later versions
+The baseline is commit `d449e942d7309881d2c4f1a474b264194de3cb56`, the first at which the main job runs. Later versions
 are measured against it, alternately, on an otherwise idle virtual machine with 32 EPYC cores.
 
 | Scenario | Three runs | Download ratio |

@@ -2,13 +2,13 @@
 
 ## Problem
 
-`fat-pipe.toml` should cost 0.9 CPU s/GB and run at 2 GB/s on 2 cores. Tag `baseline` (commit d449e94) took 2.75, 1.63
+`fat-pipe.toml` should cost 0.9 CPU s/GB and run at 2 GB/s on 2 cores. Commit `d449e94` took 2.75, 1.63
 and 1.79 s/GB at 0.76, 1.14 and 1.06 GB/s, with peaks of 1.0 to 1.6 GiB. One earlier run peaked at 2.2 GiB with a limit
 of 2 GiB.
 
 **Outcome: both targets are missed.** A first round bounded memory and gained no speed. A [second](#second-round) cut the
-cost on AMD Zen 3 from about 1.75 s/GB to between 1.2 and 1.5, where `baseline` takes 1.58. The rate is no higher than
-`baseline`'s. On a loaded Zen 5 machine no gain could be resolved.
+cost on AMD Zen 3 from about 1.75 s/GB to between 1.2 and 1.5, where `d449e94` takes 1.58. The rate is no higher than
+`d449e94`'s. On a loaded Zen 5 machine no gain could be resolved.
 
 "Idle" figures are from a fresh 32-core EPYC virtual machine, old and new alternately, in the order of the runs. The first
 run on such a machine is the slowest. "Loaded" figures are from a shared one at load averages of 70 to 900.
@@ -17,9 +17,9 @@ run on such a machine is the slowest. "Loaded" figures are from a shared one at 
 
 | Step | Old, s/GB | New, s/GB | Old, GB/s | New, GB/s | New peak, MiB |
 | --- | --- | --- | --- | --- | --- |
-| 1. `vmsplice` from fresh slabs, and bounded run-ahead, against `baseline` | 2.75, 1.63, 1.79 | 1.49, 1.66, 1.82 | 0.76, 1.14, 1.06 | 1.09, 0.98, 0.96 | 838, 1,005, 748 |
+| 1. `vmsplice` from fresh slabs, and bounded run-ahead, against `d449e94` | 2.75, 1.63, 1.79 | 1.49, 1.66, 1.82 | 0.76, 1.14, 1.06 | 1.09, 0.98, 0.96 | 838, 1,005, 748 |
 | 2. Replace a slab at its reuse, and receive straight into it, against 1 | 2.00, 1.57, 1.42 | 1.40, 1.46, 1.44 | 0.96, 1.14, 1.28 | 1.10, 1.05, 1.07 | 732, 808, 876 |
-| 3. Close a decoder before its slice's `fsync`, against `baseline`, after touching 48 GiB | 1.54, 1.68, 1.58 | 1.47, 1.44, 1.43 | 1.19, 1.14, 1.19 | 1.03, 1.06, 1.05 | 458, 434, 442 |
+| 3. Close a decoder before its slice's `fsync`, against `d449e94`, after touching 48 GiB | 1.54, 1.68, 1.58 | 1.47, 1.44, 1.43 | 1.19, 1.14, 1.19 | 1.03, 1.06, 1.05 | 458, 434, 442 |
 | 4. Copy into the slab on the decode thread, against 3 | 1.86, 1.53, 1.52 | 1.51, 1.64, 1.57 | 1.07, 1.04, 1.10 | 1.22, 1.08, 1.12 | 498, 530, 474 |
 
 Other features entered the scheduler between the steps, so only figures within a row compare. The same design rose from
@@ -58,7 +58,7 @@ Peaks on the loaded machine with a 2 GiB limit, each line with those above it:
 | Open no epoch while 2 complete ones wait | 726, 1,585, 508 |
 | Request nothing while 8 MiB wait for a decoder | 446, 442, 422 |
 
-The cause of `baseline`'s 2.2 GiB peak was not isolated. The checker now fails any run that exceeds its limit.
+The cause of `d449e94`'s 2.2 GiB peak was not isolated. The checker now fails any run that exceeds its limit.
 
 ## The fixed margin
 
@@ -139,12 +139,12 @@ With an unshaped newcomer and 300 peers of about 1 Mbit/s, each connection's 50 
 itself. All timers now expire together: 18,300 switches and 4.1 s/GB on the I/O thread, against 24,500 and 21,000 switches
 and 5.0 and 5.8 s/GB (loaded machine, one run against two).
 
-## Two series against `baseline`
+## Two series against `d449e94`
 
 Each series alternated the two builds on its own idle Zen 3 machine. [The performance page](../docs/performance.md) has the
-second. The first, with earlier code, omitted its first pair (`baseline` 2.10 s/GB; Cistern 1.19 s/GB at 1.58 GB/s):
+second. The first, with earlier code, omitted its first pair (`d449e94` 2.10 s/GB; Cistern 1.19 s/GB at 1.58 GB/s):
 
-| First series | Cistern | `baseline` |
+| First series | Cistern | `d449e94` |
 | --- | --- | --- |
 | `fat-pipe.toml`, CPU s/GB | 1.40 (1.27–1.46) | 1.58 (1.56–1.82) |
 | Of that, I/O and decode threads | 0.56–0.65, 0.65–0.74 | 0.77–0.87, 0.46–0.60 |
@@ -152,8 +152,8 @@ second. The first, with earlier code, omitted its first pair (`baseline` 2.10 s/
 | Time to ready, s | 4.43 (4.21–6.15) | 5.08 (4.64–5.51) |
 | Peak memory, MiB | 442 (441–1,385) | 983 (820–1,485) |
 
-libtorrent, on a separate machine, took 1.94 (1.91–1.94) s/GB at 0.91 GB/s. The unchanged `baseline` took 1.88 s/GB in the
-second series, so the machine moves a median by 19%, and the gain over `baseline` is between 11% and 31%. The high peak
+libtorrent, on a separate machine, took 1.94 (1.91–1.94) s/GB at 0.91 GB/s. The unchanged `d449e94` took 1.88 s/GB in the
+second series, so the machine moves a median by 19%, and the gain over `d449e94` is between 11% and 31%. The high peak
 recurred in the second series: 2 of 6 runs reached 1,112 MiB, at 0.97 and 1.04 GB/s.
 
 ## Not tried

@@ -83,3 +83,15 @@ turnover, and in three runs the runner itself stalled for 18 s or more and kille
 82% on the nodes' I/O threads: 5 audits and 4 joins a second each dial all 300 nodes. No run had the machine to itself.
 A fifth run, on 16 shared cores, failed too. The sixth had priority on all 32 and passed, with a median join of 31 s.
 Minting protects history only while a join takes much less time than the network takes to turn over.
+
+## Results of the churn scenarios
+
+Each figure is from one run of a scenario in `scenarios/churn/` with release 0.1.0, on a saturated 32-core EPYC.
+
+| Command | Result |
+| --- | --- |
+| `cistern-testnet run replace.toml` | All 300 nodes, a third lying, are replaced in 80 s. A newcomer then rebuilds everything. |
+| `cistern-testnet run shrink-without-repair.toml` | The median node raises the alarm at 238 nodes. A newcomer rebuilds from 87, and fails at 86. |
+| `cistern-testnet run shrink.toml` | With repair, it rebuilds from 70, and fails at 69. |
+| `cistern-sim model year.toml` | A model, not the protocol: 40,000 nodes, a third lying, 5% churn a day, 14 TB. Every slice id always has 7 honest holders. An honest node uploads 1.27 Mbit/s for slice joins and 0.08 for audits. |
+| `cistern-sim run day.toml` | In one day of 4,500 nodes, the protocol uploads 87 GB where the model predicts 104 GB. |

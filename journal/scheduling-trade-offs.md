@@ -87,7 +87,7 @@ the decoders and memory all have room. `stampede-quarter.toml`, where no substit
 
 Before the last changes to scheduling and serving, the slowest newcomer on an idle machine, median and range of three runs:
 
-| Scenario | Cistern | `baseline` | `download_ratio` |
+| Scenario | Cistern | `d449e94` | `download_ratio` |
 | --- | --- | --- | --- |
 | `home-link.toml` | 37.6 (37.3–37.6) s | 38.0 (37.9–39.4) s | 1.040 |
 | `poison.toml` | 19.5 (19.2–19.6) s | 20.9 (19.4–20.9) s | 1.032 |

@@ -36,6 +36,9 @@ kept the host's 32 cores 100% busy during every real run, so the real times are 
 Where links are the limit, real runs were 2 to 15% slower than simulated ones. The `home-link.toml` row measures the
 busy host, not the model: on an idle one, later code took 37.3 to 37.6 s, and 36.7 s simulated.
 
+A later commit, one run each, slowest node: `home-link.toml` took 36.9 s simulated and 37.7 s on processes, and
+`stampede-small.toml` (`--tick-ms 5`) 47.7 s and 48.4 s.
+
 ## What a run costs
 
 CPU time of a release build on the same busy host.

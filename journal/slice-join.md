@@ -50,6 +50,11 @@ Two ways to steer joiners had to be closed:
 A test then showed that the second id still depended on a liar's messages, through the position in a shared random
 stream. That was not predictable, but the draw now has its own stream.
 
+Liars cannot steer this choice for an id with an honest holder that an honest peer knows. Each draw is uniform and
+ignores all claims. Dials are shared among the peers that reported claimants, and if claimants are too many to try, the
+node keeps its id and rebuilds. For an id with no honest holder, a liar can only serve true droplets, which gives that
+id an honest holder.
+
 ## A mistake
 
 The first version closed a copy when its last holder left. After each ban that would discard verified droplets, and the

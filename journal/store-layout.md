@@ -79,3 +79,11 @@ that step.
 `cistern-long-chain` first measured a header sync of 5.7 (5.5–5.9) s, 0.64 (0.21–0.97) s from a node's start until a peer had
 verified headers, and an idle peak of 21.7 (21.3–21.8) MiB. The figures on [the performance page](../docs/performance.md)
 alternated with commit `d04f5c1`, which took 6.0 (5.6–6.5) s, 0.27 (0.22–0.29) s and 21.1 (20.5–21.4) MiB. The ranges overlap.
+
+## Tests
+
+`cargo test -p cistern-store` runs a workload of appends, seals and prunes on an in-memory file system. At
+each of its writes in turn, it injects a kill, a power loss that drops and tears unsynced writes and undoes
+unsynced renames, or an I/O error. It also flips bits in, truncates, deletes and fails reads of each file.
+`crates/{cli,store}/tests/fixtures` hold data directories of each release, which every later release must open whole.
+`cargo bench -p cistern-store` measures the store on the real file system.

@@ -8,6 +8,8 @@ mod input;
 mod logging;
 mod options;
 mod progress;
+#[cfg(test)]
+mod reference;
 mod runner;
 mod signals;
 mod stderr;

@@ -14,7 +14,7 @@ pub struct ManifestSubmission {
     pub epoch: u64,
     /// The signers are the validators that certify this height.
     pub validator_height: u64,
-    /// The result of [`compute_slice_hashes`].
+    /// The result of [`cistern_code::compute_slice_hashes`].
     #[serde(with = "hex")]
     pub slice_hashes: Vec<u8>,
     /// At least one.

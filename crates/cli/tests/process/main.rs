@@ -3,6 +3,7 @@
 mod api;
 mod certificates;
 mod compatibility;
+mod completions;
 mod config;
 mod coverage;
 mod disks;
@@ -13,7 +14,6 @@ mod limits;
 mod manuals;
 mod network;
 mod rebuild;
-mod reference;
 mod resources;
 mod sign;
 mod signals;
