@@ -11,7 +11,7 @@ Each is a case that the design must handle, with the test that shows it.
 | "Synced" while far behind, also after a crash | Starts not ready, and computes readiness at each query | `stale-peers.toml` |
 | At the tip, with a hole in old history | Stops offering it, and encodes it again | `deleted_middle_slice_is_encoded_again`, `scrub_finds_damage_that_nobody_reads` |
 | A full disk marks a valid chain invalid | Blames nobody, and resumes | `full_disk_blames_no_peer_and_the_node_resumes_when_space_is_freed` |
-| No restart after a truncated file, a power loss or a kill | Starts from any crash point | `damage_while_stopped_is_contained_and_recoverable`, `torn_or_zero_filled_tail_is_cut_off_at_any_offset` |
+| No restart after a truncated file, a power loss or a kill | Starts from any crash point | `damage_while_stopped_is_contained_and_recoverable`, `own_torn_or_zero_filled_tail_is_continued_at_any_offset` |
 | Blocks are in neither the old nor the new store | Prunes only after it has read its slice back | `power_loss_at_any_write_loses_nothing_confirmed` |
 | Memory grows with the gap or with a slow consumer | Fetches no faster than the consumer reads | `slow_consumer_of_a_long_history_keeps_memory_within_the_limit` |
 | No peers after an outage, until a restart | Never gives an address up | `partitions_merge_and_an_isolated_node_returns`, `stale-peers.toml` |

@@ -27,7 +27,7 @@ const CHECKED_EPOCHS_PER_STEP: usize = 4;
 /// The audits that stand for all those of one step.
 const SAMPLED_AUDITS_PER_STEP: usize = 32;
 
-/// The measured costs. `docs/coverage.md` says how each default was measured.
+/// The download costs that the model assumes.
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct ModelCosts {
     /// Bytes that a slice join downloads, over the bytes of the slice
