@@ -38,8 +38,6 @@ struct SentAnnouncement {
 #[derive(Debug, Default)]
 pub(crate) struct Announcer {
     current: Announcement,
-    /// The number of epochs whose slice the node held when it started.
-    initial_slice_count: u64,
     version: u64,
     /// The last version that did more than add headers and raw bodies.
     slice_version: u64,
@@ -53,9 +51,7 @@ pub(crate) struct Announcer {
 
 impl Announcer {
     pub(crate) fn new(context: &Context) -> Self {
-        let slice_epochs = context.local.get_inventory().slice_epochs.iter();
-        let initial_slice_count = slice_epochs.map(|epochs| epochs.end - epochs.start).sum();
-        let mut announcer = Self { initial_slice_count, ..Self::default() };
+        let mut announcer = Self::default();
         announcer.refresh(context);
         announcer
     }
@@ -70,7 +66,6 @@ impl Announcer {
             raw_heights: limit_ranges(&inventory.raw_heights),
             manifest_epochs: limit_ranges(&inventory.manifest_epochs),
             repair_epochs: merge_excess_ranges(&inventory.repair_epochs),
-            is_established: 2 * self.initial_slice_count >= context.local.get_epoch_count().max(1),
             certificate_weight: context.local.certificates.total_weight,
             ..Announcement::default()
         };

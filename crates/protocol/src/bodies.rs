@@ -7,7 +7,7 @@ use std::time::Duration;
 use cistern_code::Buffer;
 
 use crate::context::Context;
-use crate::ids::{ConnectionId, RequestId};
+use crate::ids::ConnectionId;
 use crate::job::{Job, JobError, LocalError};
 use crate::message::{MAX_BODIES_PER_REQUEST, MAX_BODY_BATCH_BYTES, Request};
 use crate::transfer::{Peer, Requester};
@@ -21,7 +21,7 @@ const RESERVED_REQUEST_COUNT: usize = 2;
 /// The most bytes that are requested or wait to be stored, which bounds memory on a slow disk.
 const MAX_CLAIMED_BYTES: u64 = 32 << 20;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Claim {
     source: ConnectionId,
     heights: Range<u64>,
@@ -30,8 +30,6 @@ struct Claim {
 
 #[derive(Debug, Default)]
 pub(crate) struct BodyFetcher {
-    /// The requests that are not overdue.
-    requested: BTreeMap<RequestId, Claim>,
     storing: Vec<Claim>,
     /// Runs of body lengths, by first height.
     length_runs: BTreeMap<u64, Vec<u64>>,
@@ -41,39 +39,37 @@ pub(crate) struct BodyFetcher {
 }
 
 impl BodyFetcher {
-    /// Schedules a poll, since the chain or a peer's holdings changed.
+    /// Schedules a poll, since a request has failed or a peer's holdings have changed.
     pub(crate) fn request_poll(&mut self) {
         self.is_poll_due = true;
     }
 
-    pub(crate) fn is_fetching(&self, heights: &Range<u64>) -> bool {
-        self.iter_claims().any(|claim| claim.heights.start < heights.end && heights.start < claim.heights.end)
+    pub(crate) fn is_fetching(&self, context: &Context, heights: &Range<u64>) -> bool {
+        self.iter_claims(context)
+            .any(|claim| claim.heights.start < heights.end && heights.start < claim.heights.end)
     }
 
-    fn iter_claims(&self) -> impl Iterator<Item = &Claim> {
-        self.requested.values().chain(&self.storing)
+    /// The bodies that are requested or being stored.
+    fn iter_claims(&self, context: &Context) -> impl Iterator<Item = Claim> {
+        let requested = context.requests.iter_claims().filter_map(|pending| {
+            let Request::Bodies { heights } = pending.request.clone() else { return None };
+            Some(Claim { source: pending.connection, heights, byte_count: pending.byte_count })
+        });
+        requested.chain(self.storing.iter().cloned())
     }
 
     pub(crate) fn handle_response(
         &mut self,
         context: &mut Context,
-        id: RequestId,
         source: ConnectionId,
         heights: Range<u64>,
         payload: Buffer,
     ) {
-        self.release_claim(id);
         if let Some(peer) = context.peers.get_mut(source) {
             peer.start_verification();
         }
         self.storing.push(Claim { source, heights: heights.clone(), byte_count: payload.len() as u64 });
         context.actions.run_job(Job::StoreBodies { source, heights, payload });
-    }
-
-    /// Lets a request's heights be requested from another peer.
-    pub(crate) fn release_claim(&mut self, id: RequestId) {
-        self.requested.remove(&id);
-        self.is_poll_due = true;
     }
 
     pub(crate) fn handle_stored(
@@ -120,7 +116,7 @@ impl BodyFetcher {
             return;
         }
         let mut covered = context.local.get_inventory().raw_heights.clone();
-        covered.extend(self.iter_claims().map(|claim| claim.heights.clone()));
+        covered.extend(self.iter_claims(context).map(|claim| claim.heights.clone()));
         let needed_ranges: Vec<Range<u64>> = std::iter::once(context.local.get_unsealed_sync_heights())
             .chain(epochs.iter().map(|&epoch| context.local.get_heights(epoch)))
             .collect();
@@ -133,9 +129,9 @@ impl BodyFetcher {
     }
 
     fn has_capacity(&self, context: &Context) -> bool {
-        self.iter_claims().count() < RESERVED_REQUEST_COUNT
-            || (context.has_link_capacity(MAX_BODY_BATCH_BYTES)
-                && self.iter_claims().map(|claim| claim.byte_count).sum::<u64>() < MAX_CLAIMED_BYTES)
+        self.iter_claims(context).count() < RESERVED_REQUEST_COUNT
+            || (context.requests.has_capacity()
+                && self.iter_claims(context).map(|claim| claim.byte_count).sum::<u64>() < MAX_CLAIMED_BYTES)
     }
 
     /// Requests the first bodies in `gap` that an available peer offers, and returns their end.
@@ -159,13 +155,7 @@ impl BodyFetcher {
             heights.end += 1;
         }
         let end = heights.end;
-        let id = context.send_request(
-            source,
-            Requester::Bodies,
-            Request::Bodies { heights: heights.clone() },
-            byte_count,
-        );
-        self.requested.insert(id, Claim { source, heights, byte_count });
+        context.send_request(source, Requester::Bodies, Request::Bodies { heights }, byte_count);
         Some(end)
     }
 

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use cistern_code::{DropletGraph, DropletId, EpochSummary, SliceId};
-use rand::RngExt;
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use crate::config::Config;
@@ -57,11 +56,6 @@ impl Context {
         DropletGraph::new(self.config.chain_id, summary.last_block_id, self.config.coding.symbol_count)
     }
 
-    /// Whether the link's window admits another request of `request_bytes`.
-    pub(crate) fn has_link_capacity(&self, request_bytes: u64) -> bool {
-        self.requests.has_capacity(self.get_time(), request_bytes)
-    }
-
     pub(crate) fn send_request(
         &mut self,
         connection: ConnectionId,
@@ -69,32 +63,35 @@ impl Context {
         request: Request,
         byte_count: u64,
     ) -> RequestId {
-        let now = self.get_time();
-        let (id, action) =
-            self.requests.create(now, &mut self.peers, connection, requester, request, byte_count);
-        self.actions.push(action);
-        id
+        self.requests.send_request(
+            self.now.monotonic,
+            &mut self.peers,
+            (connection, requester),
+            request,
+            byte_count,
+            &mut self.actions,
+        )
     }
 
-    /// Chooses a peer for data that many peers may hold.
-    ///
-    /// Suspects come last, then peers with a higher `get_rank`, which is `None` for a peer that lacks the
-    /// data. Latency decides among the rest, with noise so that nodes do not all choose the same peer.
+    /// Sends `request` to its best holder, unless it is under way or no holder can take it. A consumer calls this
+    /// at each poll until it has the data.
+    pub(crate) fn request_data(&mut self, requester: Requester, request: Request, byte_count: u64) {
+        if self.requests.has_capacity()
+            && self.requests.iter_claims().all(|claim| claim.request != request)
+            && let Some(connection) =
+                self.select_peer(byte_count, |peer| peer.announcement.offers_response(&request).then_some(0))
+        {
+            self.send_request(connection, requester, request, byte_count);
+        }
+    }
+
+    /// See [`Peers::select_source`].
     pub(crate) fn select_peer(
         &mut self,
         request_bytes: u64,
         get_rank: impl Fn(&Peer) -> Option<u64>,
     ) -> Option<ConnectionId> {
-        let now = self.get_time();
-        let typical_latency_s = self.requests.get_typical_latency_s(request_bytes);
-        let rng = &mut self.rng;
-        let candidates = self.peers.iter().filter_map(|(connection, peer)| {
-            let rank = get_rank(peer)?;
-            let latency_s = peer.estimate_latency_s(now, request_bytes, typical_latency_s)?;
-            let latency_us = (latency_s * rng.random_range(1e6..3e6)) as u64;
-            Some((peer.is_suspect(), rank, latency_us, connection))
-        });
-        candidates.min().map(|(.., connection)| connection)
+        self.peers.select_source(self.now.monotonic, &mut self.rng, request_bytes, get_rank)
     }
 
     pub(crate) fn credit_peer(&mut self, connection: ConnectionId, byte_count: u64) {

@@ -12,8 +12,11 @@ use crate::transfer::Peer;
 /// The outbound connections of a node that looks for a newer tip or a missing body.
 const SEARCH_OUTBOUND_COUNT: usize = 24;
 const REPLACEMENT_INTERVAL: Duration = Duration::from_secs(1);
-/// While the link, the decoders or memory limit a rebuild, faster peers gain little, and a third of the
-/// substitutes may lie. These values then replace those of the [`PeerPolicy`].
+/// While the peers' uplinks limit a rebuild, one connection in this many is replaced in each interval, among the peers
+/// that take this many typical latencies.
+const LIMITED_CONNECTIONS_PER_REPLACEMENT: usize = 8;
+const LIMITED_SLOW_PEER_FACTOR: f64 = 1.0;
+/// The same at other times, when faster peers gain little and a third of the substitutes may lie.
 const CONNECTIONS_PER_REPLACEMENT: usize = 24;
 const SLOW_PEER_FACTOR: f64 = 4.0;
 /// While the current peers suffice, each replacement beyond one in an interval needs this many verified droplets.
@@ -24,22 +27,8 @@ const DROPLETS_PER_REPLACEMENT: u64 = 32;
 const INITIAL_REPLACEMENT_COUNT: u64 = 100;
 const SLOW_REASON: &str = "is slow";
 
-/// How many peers a rebuild keeps, and which it replaces while their uplinks are its limit.
-#[derive(Clone, Copy, Debug)]
-pub struct PeerPolicy {
-    /// The outbound connections. Default: 400, enough for low degrees with a third of them lying.
-    pub outbound_count: usize,
-    /// At most one connection in this many is replaced each second. Default: 8.
-    pub connections_per_replacement: usize,
-    /// A peer is replaced as slow if it takes this many typical latencies. Default: 1.
-    pub slow_peer_factor: f64,
-}
-
-impl Default for PeerPolicy {
-    fn default() -> Self {
-        Self { outbound_count: 400, connections_per_replacement: 8, slow_peer_factor: 1.0 }
-    }
-}
+/// The outbound connections of a rebuild: enough for low degrees with a third of them lying.
+const REBUILD_OUTBOUND_COUNT: usize = 400;
 
 /// What the node needs peers for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,12 +51,12 @@ pub(crate) struct PeerDemand {
 }
 
 impl PeerDemand {
-    pub(crate) fn poll(&mut self, context: &mut Context, need: PeerNeed, policy: PeerPolicy) {
+    pub(crate) fn poll(&mut self, context: &mut Context, need: PeerNeed) {
         let (outbound_count, is_short) = match need {
             PeerNeed::Following => (0, false),
             PeerNeed::Searching => (SEARCH_OUTBOUND_COUNT, true),
             PeerNeed::Checking { .. } => (get_checked_holder_count(&context.config.coding), true),
-            PeerNeed::Rebuilding { is_stalled, .. } => (policy.outbound_count, is_stalled),
+            PeerNeed::Rebuilding { is_stalled, .. } => (REBUILD_OUTBOUND_COUNT, is_stalled),
         };
         context.peering.set_demand(Demand { outbound_count, is_short });
         if need == PeerNeed::Following || context.get_time() < self.replace_at {
@@ -82,12 +71,12 @@ impl PeerDemand {
             context.peering.has_untried_address()
         };
         let connected_count = context.peering.get_outbound_count();
-        if connected_count < outbound_count * 9 / 10 || !has_substitute {
+        if connected_count < outbound_count * if is_short { 90 } else { 98 } / 100 || !has_substitute {
             return;
         }
         let (connections_per_replacement, slow_peer_factor) = match need {
             PeerNeed::Rebuilding { is_stalled: false, is_peer_limited: true, .. } => {
-                (policy.connections_per_replacement, policy.slow_peer_factor)
+                (LIMITED_CONNECTIONS_PER_REPLACEMENT, LIMITED_SLOW_PEER_FACTOR)
             }
             _ => (CONNECTIONS_PER_REPLACEMENT, SLOW_PEER_FACTOR),
         };
@@ -100,7 +89,10 @@ impl PeerDemand {
         // A peer that is only slow still adds to the rate, so it goes after those that supply nothing.
         // Among such peers the slowest go first.
         replaced.sort_by_cached_key(|&(connection, reason)| {
-            let time_s = context.peers.get(connection).and_then(|peer| peer.get_service_time_s(0));
+            let time_s = context
+                .peers
+                .get(connection)
+                .map(|peer| peer.speed.get_latency_s(get_droplet_bytes(context)));
             let slowness = time_s.filter(|_| reason == SLOW_REASON).map(Duration::from_secs_f64);
             (slowness.map(Reverse), connection)
         });
@@ -129,7 +121,7 @@ fn find_replacement_reason(
     slow_peer_factor: f64,
 ) -> Option<&'static str> {
     let request_bytes = get_droplet_bytes(context);
-    let slow_time_s = slow_peer_factor * context.requests.get_typical_latency_s(request_bytes);
+    let slow_time_s = slow_peer_factor * context.peers.typical.get_latency_s(request_bytes);
     match need {
         PeerNeed::Following => None,
         PeerNeed::Searching => Some("has no block that this node lacks"),
@@ -138,9 +130,9 @@ fn find_replacement_reason(
         }
         _ if peer.is_suspect() => Some("failed to send data that it announced"),
         PeerNeed::Rebuilding { is_stalled: true, .. } => Some("has no droplet that continues the rebuild"),
-        PeerNeed::Rebuilding { .. } => {
-            peer.get_service_time_s(request_bytes).filter(|time_s| *time_s > slow_time_s).map(|_| SLOW_REASON)
-        }
+        PeerNeed::Rebuilding { .. } => (peer.speed.get_latency_s(request_bytes) > slow_time_s
+            && !peer.is_on_probation())
+        .then_some(SLOW_REASON),
         PeerNeed::Checking { .. } => None,
     }
 }

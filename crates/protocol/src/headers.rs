@@ -3,7 +3,6 @@
 //! In-order verification needs no assumption about the validator set of a later range, so every failure
 //! is a proven lie. A peer's claimed tip only selects it for a request.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -12,10 +11,10 @@ use cistern_ledger::CHECKPOINT_INTERVAL;
 use rangemap::RangeSet;
 
 use crate::context::Context;
-use crate::ids::{ConnectionId, RequestId};
+use crate::ids::ConnectionId;
 use crate::job::{Job, JobError};
 use crate::message::{MAX_HEADERS_PER_REQUEST, Request};
-use crate::transfer::{Peer, Requester};
+use crate::transfer::{Lateness, Peer, Requester};
 
 /// Headers are requested this far past the tip at first, and further only while full ranges verify. Peers
 /// that inflate their height thus attract few requests.
@@ -41,9 +40,6 @@ struct Response {
 
 #[derive(Debug, Default)]
 pub(crate) struct HeaderSync {
-    /// The requests that are on time and not speculative. Their heights are not requested again.
-    claims: BTreeMap<RequestId, Range<u64>>,
-    speculative_requests: BTreeSet<RequestId>,
     /// The lookahead beyond the minimum.
     extra_lookahead: u64,
     responses: Vec<Response>,
@@ -63,7 +59,7 @@ impl HeaderSync {
         if let (Some(claimed), Some(tip)) = (peer.announcement.tip, context.local.get_tip())
             && claimed.height == tip.height
             && claimed.id != tip.id
-            && peer.estimate_latency_s(context.now.monotonic, 0, 0.0).is_some()
+            && peer.can_take_request(context.now.monotonic)
             && peer.fork_check_height.replace(tip.height) != Some(tip.height)
         {
             send_request(context, connection, tip.height..tip.height + 1);
@@ -73,22 +69,19 @@ impl HeaderSync {
     pub(crate) fn handle_response(
         &mut self,
         context: &Context,
-        id: RequestId,
         source: ConnectionId,
         heights: Range<u64>,
         payload: Buffer,
     ) {
-        self.release_claim(id);
+        self.is_poll_due = true;
         let buffered_bytes: usize = self.responses.iter().map(|response| response.payload.len()).sum();
         if buffered_bytes < MAX_BUFFERED_BYTES || heights.start == context.local.get_next_height() {
             self.responses.push(Response { heights, source, payload });
         }
     }
 
-    /// Lets a request's heights be requested from another peer.
-    pub(crate) fn release_claim(&mut self, id: RequestId) {
-        self.claims.remove(&id);
-        self.speculative_requests.remove(&id);
+    /// Schedules a poll, since a request has failed.
+    pub(crate) fn request_poll(&mut self) {
         self.is_poll_due = true;
     }
 
@@ -109,7 +102,9 @@ impl HeaderSync {
                 } else {
                     (self.extra_lookahead + LOOKAHEAD_GAIN * verified_count).min(MAX_LOOKAHEAD_HEIGHTS)
                 };
-                context.credit_peer(source, payload_bytes);
+                // Headers are cheap to send, so they add nothing to a peer's trust window.
+                context.peering.note_useful(source);
+                context.verified_bytes += payload_bytes;
                 context.local.get_next_height() > self.next_height_before_append
             }
             Err(error) => {
@@ -139,7 +134,7 @@ impl HeaderSync {
     }
 
     fn request_missing_ranges(&mut self, context: &mut Context) {
-        let covered: RangeSet<u64> = (self.claims.values())
+        let covered: RangeSet<u64> = iter_requested_ranges(context, false)
             .chain(self.responses.iter().map(|response| &response.heights))
             .chain(self.appending.iter().map(|(heights, _)| heights))
             .cloned()
@@ -152,38 +147,48 @@ impl HeaderSync {
             while start < gap.end {
                 let last_checkpoint =
                     (start + MAX_HEADERS_PER_REQUEST - 1) / CHECKPOINT_INTERVAL * CHECKPOINT_INTERVAL;
-                let Some(end) = self.request_range(context, start..gap.end.min(last_checkpoint + 1)) else {
+                let Some(end) = request_range(context, start..gap.end.min(last_checkpoint + 1)) else {
                     return;
                 };
                 start = end;
             }
         }
     }
+}
 
-    /// Requests a prefix of `heights`, and returns the prefix's end.
-    fn request_range(&mut self, context: &mut Context, heights: Range<u64>) -> Option<u64> {
-        let byte_count = (heights.end - heights.start) * ESTIMATED_HEADER_BYTES;
-        if !self.claims.is_empty() && !context.has_link_capacity(byte_count) {
-            return None;
-        }
-        let max_next_height = get_max_plausible_next_height(context);
-        let is_speculative = |peer: &Peer| peer.is_suspect() || peer.get_next_height() > max_next_height;
-        let admits_speculative = self.speculative_requests.len() < MAX_SPECULATIVE_COUNT;
-        let connection = context.select_peer(byte_count, |peer| {
-            let is_admitted =
-                peer.get_next_height() > heights.start && (admits_speculative || !is_speculative(peer));
-            is_admitted.then(|| is_speculative(peer).into())
-        })?;
-        let peer = context.peers.get(connection)?;
-        let (end, is_speculative) = (heights.end.min(peer.get_next_height()), is_speculative(peer));
-        let id = send_request(context, connection, heights.start..end);
-        if is_speculative {
-            self.speculative_requests.insert(id);
-        } else {
-            self.claims.insert(id, heights.start..end);
-        }
-        Some(end)
+/// Requests a prefix of `heights`, and returns the prefix's end.
+fn request_range(context: &mut Context, heights: Range<u64>) -> Option<u64> {
+    let byte_count = (heights.end - heights.start) * ESTIMATED_HEADER_BYTES;
+    if !context.requests.has_capacity() && iter_requested_ranges(context, false).next().is_some() {
+        return None;
     }
+    let max_next_height = get_max_plausible_next_height(context);
+    let admits_speculative = iter_requested_ranges(context, true).count() < MAX_SPECULATIVE_COUNT;
+    let connection = context.select_peer(byte_count, |peer| {
+        let is_speculative = is_speculative(peer, max_next_height);
+        (peer.get_next_height() > heights.start && (admits_speculative || !is_speculative))
+            .then_some(is_speculative.into())
+    })?;
+    let end = heights.end.min(context.peers.get(connection)?.get_next_height());
+    send_request(context, connection, heights.start..end);
+    Some(end)
+}
+
+/// Whether a request to `peer` is too unlikely to succeed to keep its heights from being requested elsewhere.
+fn is_speculative(peer: &Peer, max_next_height: u64) -> bool {
+    peer.is_suspect() || peer.get_next_height() > max_next_height
+}
+
+/// The heights of the speculative requests that are on time, or of all other requests.
+fn iter_requested_ranges(context: &Context, are_speculative: bool) -> impl Iterator<Item = &Range<u64>> {
+    let max_next_height = get_max_plausible_next_height(context);
+    context.requests.iter_claims().filter_map(move |claim| {
+        let Request::Headers { heights } = &claim.request else { return None };
+        let is_counted = !are_speculative || claim.lateness == Lateness::OnTime;
+        (is_counted
+            && is_speculative(context.peers.get(claim.connection)?, max_next_height) == are_speculative)
+            .then_some(heights)
+    })
 }
 
 /// The longest chain that the local clock allows. The clock may be slow, so this only ranks peers.
@@ -195,7 +200,7 @@ fn get_max_plausible_next_height(context: &Context) -> u64 {
     })
 }
 
-fn send_request(context: &mut Context, connection: ConnectionId, heights: Range<u64>) -> RequestId {
+fn send_request(context: &mut Context, connection: ConnectionId, heights: Range<u64>) {
     let byte_count = (heights.end - heights.start) * ESTIMATED_HEADER_BYTES;
-    context.send_request(connection, Requester::Headers, Request::Headers { heights }, byte_count)
+    context.send_request(connection, Requester::Headers, Request::Headers { heights }, byte_count);
 }

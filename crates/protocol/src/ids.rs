@@ -13,6 +13,19 @@ pub struct ConnectionId(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RequestId(pub u64);
 
+impl RequestId {
+    const BACKGROUND_BIT: u64 = 1 << 63;
+
+    pub(crate) fn new(sequence: u64, is_background: bool) -> Self {
+        Self(if is_background { sequence | Self::BACKGROUND_BIT } else { sequence })
+    }
+
+    /// Whether the client prefers a refusal to delaying any other request.
+    pub(crate) fn is_background(self) -> bool {
+        self.0 & Self::BACKGROUND_BIT != 0
+    }
+}
+
 /// One consumer of blocks in chain order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct StreamId(pub u64);

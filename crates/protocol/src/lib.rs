@@ -36,7 +36,6 @@ pub use certificates::{
     CertificateJob, CertificateOutcome, CertificateStatus, IntervalClaim, IntervalReport, ShardSet,
 };
 pub use config::{Config, StoredState};
-pub use demand::PeerPolicy;
 pub use durability::{
     ChallengeProgress, Holder, MAX_RETAINED_EPOCH_COUNT, Response, SavedProof, SavedRule, Tally, Verdict,
     count_required_slices, coverage,
@@ -50,8 +49,6 @@ pub use manifests::{CopyId, MAX_SLICE_REDRAW_COUNT, ManifestJob, ManifestOutcome
 pub use message::*;
 pub use protocol::{Protocol, SliceOffers};
 pub use reads::{ReadJob, ReadOutcome, ReadStep, SymbolMap};
-pub use rebuild::{Planner, RatedOffer, RebuildPolicy};
 pub use repair_lists::encode_repair_list;
-pub use serving::{Admission, ServingPolicy};
 pub use slices::draw_slice_id;
 pub use status::{HistoryVerification, Status};

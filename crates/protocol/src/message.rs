@@ -36,6 +36,9 @@ pub const MAX_CERTIFICATE_PAYLOAD_BYTES: u64 = 4 << 20;
 /// The payload limit of a response to [`Request::CertificateShards`], of which a node holds hundreds at a time.
 pub const MAX_SHARD_PAYLOAD_BYTES: u64 = 256 << 10;
 
+/// A server queues this many requests of one connection, so a client that keeps within it is not refused for load.
+pub const MAX_OUTSTANDING_REQUESTS: u32 = 32;
+
 /// The largest number of ranges in each set of an [`Announcement`].
 pub const MAX_ANNOUNCED_RANGES: usize = 256;
 
@@ -81,15 +84,16 @@ pub enum Control {
     },
     /// A validator's signature of a manifest, which the sender has verified.
     Signature(Box<ManifestSignature>),
-    /// Follows a payload, so that the sender can measure the queue in its uplink.
-    Probe {
-        /// Names the probe in its reply.
-        offset: u64,
+    /// Precedes the first response on a connection and follows some others, so that the server can measure the
+    /// queue in its uplink.
+    Echo {
+        /// The request of that response.
+        id: RequestId,
     },
-    /// Answers [`Control::Probe`] at once.
-    ProbeReply {
-        /// The probe's value.
-        offset: u64,
+    /// Answers [`Control::Echo`] at once.
+    EchoReply {
+        /// The value of the echo.
+        id: RequestId,
     },
     /// Replaces the sender's previous offer for the same epoch.
     Symbols(SymbolOffer),
@@ -209,10 +213,24 @@ pub struct Announcement {
     /// A superset of the epochs for which the sender holds repair droplets.
     #[serde(deserialize_with = "crate::wire::deserialize_range_set")]
     pub repair_epochs: RangeSet<u64>,
-    /// Whether the sender started with its slice of at least half of the epochs, and so asks for a larger share.
-    pub is_established: bool,
     /// The sum of `IntervalSummary::compute_weight` over the sender's intervals.
     pub certificate_weight: u64,
+}
+
+impl Announcement {
+    /// Whether the sender claims to hold the response to `request`, where that is the same from every holder.
+    pub(crate) fn offers_response(&self, request: &Request) -> bool {
+        match *request {
+            Request::Headers { ref heights } => self.tip.is_some_and(|tip| tip.height >= heights.start),
+            Request::Bodies { ref heights } => self.raw_heights.gaps(heights).next().is_none(),
+            Request::Manifest { epoch } => self.manifest_epochs.contains(&epoch),
+            Request::Droplet { epoch, droplet: DropletId { slice, .. } }
+            | Request::DropletHashes { epoch, slice } => {
+                self.slice == slice && self.slice_epochs.contains(&epoch)
+            }
+            _ => false,
+        }
+    }
 }
 
 /// The newest header of a chain.

@@ -102,7 +102,7 @@ impl Needs {
         let since =
             self.raw_progress.filter(|(last_state, _)| *last_state == state).map_or(now, |(_, since)| since);
         self.raw_progress = Some((state, since));
-        let latency_s = context.requests.get_typical_latency_s(MAX_BODY_BATCH_BYTES);
+        let latency_s = context.peers.typical.get_latency_s(MAX_BODY_BATCH_BYTES);
         if now > since + RAW_STALL_TIME + Duration::from_secs_f64(RAW_STALL_LATENCY_COUNT * latency_s) {
             self.raw_distrusted_until = now + RAW_DISTRUST_TIME;
         }

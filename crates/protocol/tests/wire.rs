@@ -71,7 +71,7 @@ fn create_vectors() -> Vec<(Control, &'static str)> {
     vec![
         (Control::Peering(PeeringMessage::Hello(Box::new(hello))), HELLO_BODY),
         (Control::Peering(PeeringMessage::Goodbye("x".into())), "00 01 0178"),
-        (Control::Announce(Box::new(announcement)), "01 01 00 05 02 0002 0409 00 00 00 00 00 00"),
+        (Control::Announce(Box::new(announcement)), "01 01 00 05 02 0002 0409 00 00 00 00 00"),
         (create_request(Request::Headers { heights: 0..256 }), "02 07 00 00 8002"),
         (create_request(Request::Bodies { heights: 1..2 }), "02 07 01 01 02"),
         (create_request(Request::Droplet { epoch: 2, droplet }), "02 07 02 02 ac02 0b"),
@@ -95,8 +95,8 @@ fn create_vectors() -> Vec<(Control, &'static str)> {
         (Control::Refuse { id: ID, refusal: Refusal::Unavailable }, "04 07 01"),
         (Control::Refuse { id: ID, refusal: Refusal::Cancelled }, "04 07 02"),
         (Control::Refuse { id: ID, refusal: Refusal::Busy { retry_after_ms: 100 } }, "04 07 00 64"),
-        (Control::Probe { offset: 300 }, "06 ac02"),
-        (Control::ProbeReply { offset: 300 }, "07 ac02"),
+        (Control::Echo { id: ID }, "06 07"),
+        (Control::EchoReply { id: ID }, "07 07"),
         (Control::Symbols(SymbolOffer { epoch: 2, bitmap: vec![0x81, 0] }), "08 02 02 8100"),
         (
             create_request(Request::Droplet { epoch: 2, droplet: DropletId::new_symbol(3) }),
@@ -145,7 +145,7 @@ fn create_hash_vectors() -> Vec<(Control, String)> {
         (Control::Signature(Box::new(signature)), format!("05 02 09 {hash} 03 01bb")),
         (
             Control::Announce(Box::new(announcement)),
-            format!("01 00 01 09 {hash} ac02 00 00 010102 01 010304 010506 00 ac02"),
+            format!("01 00 01 09 {hash} ac02 00 00 010102 01 010304 010506 ac02"),
         ),
     ]
 }

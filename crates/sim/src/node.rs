@@ -122,9 +122,7 @@ impl Node {
         }
         let damage_delay_ns =
             if self.is_damaged { self.rng.random_range(0..MAX_DAMAGE_DETECTION_NS) } else { NEVER_NS };
-        let mut protocol =
-            Protocol::new(self.read_clocks(now_ns), config, self.store.load_state(&world.chain));
-        world.options.configure_protocol.inspect(|configure| configure(&mut protocol));
+        let protocol = Protocol::new(self.read_clocks(now_ns), config, self.store.load_state(&world.chain));
         self.process = Some(Box::new(Process {
             protocol,
             executor: Executor::new(&self.store, SeededRng::from_rng(&mut self.rng)),

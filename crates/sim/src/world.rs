@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Result, ensure};
-use cistern_protocol::Protocol;
 use cistern_scenario::plan::{NodePlan, list_addresses, sample_plans};
 use cistern_scenario::shared::{LinkFaults, SharedDirectory};
 use cistern_scenario::spec::Scenario;
@@ -55,10 +54,6 @@ pub struct Options {
     /// Print the events and actions of this node, such as `newcomer.0`, to standard error
     #[arg(long, value_name = "NAME")]
     pub trace_node: Option<String>,
-
-    /// Changes the protocol of each node when it starts, for an experiment.
-    #[arg(skip)]
-    pub configure_protocol: Option<fn(&mut Protocol)>,
 }
 
 fn parse_probability(text: &str) -> Result<f64> {

@@ -1,12 +1,8 @@
 //! Many joiners that the uplinks of the stored nodes limit.
 
-use std::num::NonZeroU64;
-
-use cistern_protocol::{Protocol, ServingPolicy};
 use cistern_scenario::spec::Scenario;
 use cistern_sim::report::SimulationReport;
 use cistern_sim::{Counter, Options, run_simulation};
-use rayon::prelude::*;
 
 const NETWORK: &str = r#"
 timeout_s = 120
@@ -34,17 +30,9 @@ fn write_joiners(name: &str, count: usize, state: &str, keys: &str) -> String {
     )
 }
 
-fn run_network(tables: &[String], configure_protocol: Option<fn(&mut Protocol)>) -> SimulationReport {
-    run_seeded_network(0, tables, configure_protocol)
-}
-
-fn run_seeded_network(
-    seed: u64,
-    tables: &[String],
-    configure_protocol: Option<fn(&mut Protocol)>,
-) -> SimulationReport {
-    let scenario = Scenario { seed, ..Scenario::parse(&(NETWORK.to_owned() + &tables.concat())).unwrap() };
-    let options = Options { tick_ms: Some(5.0), configure_protocol, ..Options::default() };
+fn run_network(tables: &[String]) -> SimulationReport {
+    let scenario = Scenario::parse(&(NETWORK.to_owned() + &tables.concat())).unwrap();
+    let options = Options { tick_ms: Some(5.0), ..Options::default() };
     let report = run_simulation(&scenario, &options).unwrap();
     assert!(report.has_passed(), "{report}");
     report
@@ -56,14 +44,9 @@ fn get_slowest_time_s(report: &SimulationReport, group: &str) -> f64 {
 
 #[test]
 fn joiners_that_share_symbols_finish_sooner() {
-    let tables = [write_joiners("newcomer", 16, "'empty'", "uplink_mbit = 10")];
-    let shared = run_network(&tables, None);
-    let unshared = run_network(
-        &tables,
-        Some(|protocol| {
-            protocol.set_serving_policy(ServingPolicy { offers_symbols: false, ..Default::default() })
-        }),
-    );
+    // Joiners that cannot be dialed have no connections to each other.
+    let [shared, unshared] = ["uplink_mbit = 10", "uplink_mbit = 10\ninbound = false"]
+        .map(|keys| run_network(&[write_joiners("newcomer", 16, "'empty'", keys)]));
     assert!(
         get_slowest_time_s(&shared, "newcomer") < 0.8 * get_slowest_time_s(&unshared, "newcomer"),
         "{shared}\n{unshared}"
@@ -72,49 +55,35 @@ fn joiners_that_share_symbols_finish_sooner() {
 
 #[test]
 fn false_symbols_and_false_offers_harm_no_honest_node() {
-    let report = run_network(
-        &[
-            write_joiners("newcomer", 8, "'empty'", "uplink_mbit = 10"),
-            write_joiners(
-                "poisoner",
-                4,
-                "'empty'",
-                "behaviors = [{ kind = 'corrupt', requests = ['droplets'] }]",
-            ),
-            write_joiners("withholder", 4, "'empty'", "behaviors = [{ kind = 'withhold' }]"),
-        ],
-        None,
-    );
+    let report = run_network(&[
+        write_joiners("newcomer", 8, "'empty'", "uplink_mbit = 10"),
+        write_joiners(
+            "poisoner",
+            4,
+            "'empty'",
+            "behaviors = [{ kind = 'corrupt', requests = ['droplets'] }]",
+        ),
+        write_joiners("withholder", 4, "'empty'", "behaviors = [{ kind = 'withhold' }]"),
+    ]);
     assert!(report.profiles["newcomer"].counters[Counter::LieBytes] > 0.0, "{report}");
     assert!(report.summary.groups["newcomer"].download_ratio.unwrap().max < 1.2, "{report}");
 }
 
 #[test]
-fn returning_nodes_get_a_larger_share() {
-    let tables = [
-        write_joiners("newcomer", 20, "'empty'", "uplink_mbit = 1"),
-        write_joiners("returning", 3, "{ behind = '6 MB' }", "uplink_mbit = 1"),
-    ];
-    let set_equal_weights: fn(&mut Protocol) = |protocol| {
-        protocol
-            .set_serving_policy(ServingPolicy { established_weight: NonZeroU64::MIN, ..Default::default() })
-    };
-    // The ratio for one seed is between 0.66 and 0.90, so the limit applies to the sum over 8 seeds.
-    let [weighted_s, equal_s] = [None, Some(set_equal_weights)].map(|configure_protocol| {
-        let reports =
-            (0..8).into_par_iter().map(|seed| run_seeded_network(seed, &tables, configure_protocol));
-        reports.map(|report| get_slowest_time_s(&report, "returning")).sum::<f64>()
-    });
-    assert!(weighted_s < 0.8 * equal_s, "weighted_s {weighted_s}, equal_s {equal_s}");
+fn returning_nodes_get_a_larger_share_than_nodes_that_started_earlier() {
+    let report = run_network(&[
+        write_joiners("newcomer", 20, "'empty'", "inbound = false"),
+        write_joiners("returning", 3, "{ behind = '6 MB' }", "inbound = false\nstart_s = 12"),
+    ]);
+    let equal_share_s = 6e6 * 8.0 / (24.0 * 3e6 / 23.0);
+    assert!(get_slowest_time_s(&report, "returning") < 0.8 * equal_share_s, "{report}");
 }
 
 #[test]
 fn overloaded_holders_make_no_block_unavailable() {
     let throttle =
         "[[event]]\nat_s = 0.1\naction = 'throttle'\ngroup = 'honest'\nrate_mbit = 0.1\nduration_s = 30\n";
-    let report = run_network(
-        &[write_joiners("newcomer", 20, "'empty'", "uplink_mbit = 1"), throttle.to_owned()],
-        None,
-    );
+    let report =
+        run_network(&[write_joiners("newcomer", 20, "'empty'", "uplink_mbit = 1"), throttle.to_owned()]);
     assert_eq!(report.profiles["newcomer"].counters[Counter::UnavailableBlockCount], 0.0, "{report}");
 }

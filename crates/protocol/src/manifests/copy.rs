@@ -9,7 +9,7 @@ use rangemap::RangeSet;
 use super::job::{CopyId, ManifestJob};
 use super::run_job;
 use crate::context::Context;
-use crate::ids::{ConnectionId, RequestId};
+use crate::ids::ConnectionId;
 use crate::job::{JobError, LocalError};
 use crate::message::Request;
 use crate::slices::SliceKeeper;
@@ -23,7 +23,6 @@ const MAX_COPY_COUNT: usize = 8;
 enum Part {
     #[default]
     Missing,
-    Requested(RequestId),
     Verifying,
     Verified,
 }
@@ -31,7 +30,7 @@ enum Part {
 impl Part {
     /// Returns whether a response that arrives now is needed, and if so waits for its verification.
     fn accept_response(&mut self) -> bool {
-        let is_needed = matches!(self, Self::Missing | Self::Requested(_));
+        let is_needed = *self == Self::Missing;
         if is_needed {
             *self = Self::Verifying;
         }
@@ -86,10 +85,7 @@ impl Copier {
         }
     }
 
-    pub(super) fn release_claim(&mut self, id: RequestId) {
-        let parts =
-            self.copies.values_mut().flat_map(|copy| copy.droplets.iter_mut().chain([&mut copy.hashes]));
-        parts.filter(|part| **part == Part::Requested(id)).for_each(|part| *part = Part::Missing);
+    pub(super) fn request_poll(&mut self) {
         self.is_poll_due = true;
     }
 
@@ -207,31 +203,27 @@ impl Copier {
             }
         }
         // The hashes go first: they cost a round trip and no bandwidth.
-        for (&id, copy) in &mut self.copies {
-            let request = Request::DropletHashes { epoch: id.epoch, slice: id.slice };
-            request_part(context, id, &mut copy.hashes, request, DROPLET_HASHES_BYTES as u64);
+        for (&CopyId { epoch, slice }, _) in
+            self.copies.iter().filter(|(_, copy)| copy.hashes == Part::Missing)
+        {
+            context.request_data(
+                Requester::Manifests,
+                Request::DropletHashes { epoch, slice },
+                DROPLET_HASHES_BYTES as u64,
+            );
         }
-        for (&id, copy) in self.copies.iter_mut().filter(|(_, copy)| copy.hashes == Part::Verified) {
-            for (droplet, part) in DropletId::list_slice(id.slice).zip(&mut copy.droplets) {
-                request_part(
-                    context,
-                    id,
-                    part,
-                    Request::Droplet { epoch: id.epoch, droplet },
+        for (&CopyId { epoch, slice }, copy) in
+            self.copies.iter().filter(|(_, copy)| copy.hashes == Part::Verified)
+        {
+            for (droplet, _) in
+                DropletId::list_slice(slice).zip(copy.droplets).filter(|(_, part)| *part == Part::Missing)
+            {
+                context.request_data(
+                    Requester::Manifests,
+                    Request::Droplet { epoch, droplet },
                     copy.droplet_bytes,
                 );
             }
         }
-    }
-}
-
-/// Requests a missing part if the link and a holder have capacity.
-fn request_part(context: &mut Context, id: CopyId, part: &mut Part, request: Request, byte_count: u64) {
-    let get_rank = |peer: &Peer| (is_holder(peer, id.slice) && peer.has_slice(id.epoch)).then_some(0);
-    if *part == Part::Missing
-        && context.has_link_capacity(byte_count)
-        && let Some(connection) = context.select_peer(byte_count, get_rank)
-    {
-        *part = Part::Requested(context.send_request(connection, Requester::Manifests, request, byte_count));
     }
 }

@@ -205,8 +205,7 @@ fn find_offered_slices(context: &Context, epochs: &RangeSet<u64>) -> RangeSet<u6
 
 fn has_timed_out(context: &Context, started_at: Duration, timeout: Duration) -> bool {
     let coding = &context.config.coding;
-    let latency_s =
-        context.requests.get_typical_latency_s(coding.epoch_bytes / u64::from(coding.symbol_count));
+    let latency_s = context.peers.typical.get_latency_s(coding.epoch_bytes / u64::from(coding.symbol_count));
     let extension_s =
         (TIMEOUT_LATENCY_FACTOR * latency_s).min(TIMEOUT_LATENCY_FACTOR * timeout.as_secs_f64());
     context.get_time() > started_at + timeout + Duration::from_secs_f64(extension_s)

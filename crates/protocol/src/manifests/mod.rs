@@ -64,10 +64,10 @@ impl Manifests {
         }
     }
 
-    /// Lets the data of a request that failed or is overdue be requested from another peer.
-    pub(crate) fn release_claim(&mut self, pending: &PendingRequest) {
-        self.sync.release_claim(pending.id);
-        self.join.copier.release_claim(pending.id);
+    /// Schedules a poll, since a request has failed.
+    pub(crate) fn request_poll(&mut self) {
+        self.sync.request_poll();
+        self.join.copier.request_poll();
     }
 
     pub(crate) fn handle_outcome(&mut self, context: &mut Context, outcome: ManifestOutcome) {

@@ -3,7 +3,7 @@
 //! Every node keeps whole manifests. Any one peer can thus supply any other, and a slice that nobody holds
 //! yet has its proof too.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use cistern_code::{Buffer, SLICE_HASH_BYTES};
@@ -11,7 +11,7 @@ use rangemap::RangeSet;
 
 use super::job::ManifestJob;
 use crate::context::Context;
-use crate::ids::{ConnectionId, RequestId};
+use crate::ids::ConnectionId;
 use crate::job::JobError;
 use crate::message::Request;
 use crate::transfer::Requester;
@@ -21,8 +21,6 @@ const MAX_ACTIVE_COUNT: usize = 16;
 
 #[derive(Debug, Default)]
 pub(super) struct ManifestSync {
-    /// The epoch of each request that is not overdue.
-    claims: BTreeMap<RequestId, u64>,
     storing_epochs: BTreeSet<u64>,
     retry_at: Duration,
     is_poll_due: bool,
@@ -33,10 +31,6 @@ impl ManifestSync {
         self.is_poll_due = true;
     }
 
-    pub(super) fn release_claim(&mut self, id: RequestId) {
-        self.is_poll_due |= self.claims.remove(&id).is_some();
-    }
-
     pub(super) fn handle_response(
         &mut self,
         context: &Context,
@@ -44,7 +38,6 @@ impl ManifestSync {
         epoch: u64,
         payload: Buffer,
     ) -> Option<ManifestJob> {
-        self.claims.retain(|_, claimed| *claimed != epoch);
         let is_needed = !context.local.get_inventory().manifest_epochs.contains(&epoch)
             && self.storing_epochs.insert(epoch);
         is_needed.then_some(ManifestJob::StoreManifest { source, epoch, payload })
@@ -74,25 +67,13 @@ impl ManifestSync {
         if !(std::mem::take(&mut self.is_poll_due) || is_review_due) || context.get_time() < self.retry_at {
             return;
         }
-        let free_count = MAX_ACTIVE_COUNT.saturating_sub(self.claims.len() + self.storing_epochs.len());
-        let is_active = |epoch: &u64| {
-            self.storing_epochs.contains(epoch) || self.claims.values().any(|claimed| claimed == epoch)
-        };
-        let offered = find_offered_manifests(context).into_iter().flatten();
-        let epochs: Vec<u64> = offered.filter(|epoch| !is_active(epoch)).take(free_count).collect();
-        let byte_count = get_manifest_bytes(context);
-        for epoch in epochs {
-            let holder = context.select_peer(byte_count, |peer| {
-                peer.announcement.manifest_epochs.contains(&epoch).then_some(0)
-            });
-            if let Some(connection) = holder {
-                let id = context.send_request(
-                    connection,
+        for epoch in find_offered_manifests(context).into_iter().flatten().take(MAX_ACTIVE_COUNT) {
+            if !self.storing_epochs.contains(&epoch) {
+                context.request_data(
                     Requester::Manifests,
                     Request::Manifest { epoch },
-                    byte_count,
+                    get_manifest_bytes(context),
                 );
-                self.claims.insert(id, epoch);
             }
         }
     }

@@ -49,10 +49,10 @@ impl Protocol {
     }
 
     pub(super) fn run_challenge_pass(&mut self, epoch: u64) {
-        self.serving.poll(self.context.now, &mut self.context.actions);
+        self.serving.poll(self.context.get_time(), &mut self.context.actions);
         self.saver.poll(&mut self.context);
         self.certificates.poll(&mut self.context, std::iter::empty(), true);
-        self.demand.poll(&mut self.context, PeerNeed::Checking { epoch }, self.rebuild.policy.peers);
+        self.demand.poll(&mut self.context, PeerNeed::Checking { epoch });
         self.context.peering.poll(self.context.now, &mut self.context.actions);
         self.apply_peer_changes();
     }

@@ -1,7 +1,6 @@
 //! Routes each event to the component that it concerns.
 
 use cistern_code::Buffer;
-use rand::RngExt;
 
 use super::Protocol;
 use crate::event::Event;
@@ -21,7 +20,13 @@ impl Protocol {
             // Progress changes no decision before the next deadline check.
             Event::DataProgress { connection, id, received_bytes } => {
                 context.peering.note_activity(now, connection);
-                return context.requests.record_progress(now.monotonic, connection, id, received_bytes);
+                return context.requests.record_progress(
+                    now.monotonic,
+                    &mut context.peers,
+                    connection,
+                    id,
+                    received_bytes,
+                );
             }
             Event::SeedsResolved(resolution) => context.peering.handle_seeds(resolution),
             Event::Connected { connection, key, address, is_outbound } => {
@@ -43,7 +48,7 @@ impl Protocol {
                 self.handle_data(connection, id, payload)
             }
             Event::DataSent { connection, id } => {
-                self.serving.handle_sent(now, connection, id, &mut context.actions)
+                self.serving.handle_sent(now.monotonic, (connection, id), &mut context.actions)
             }
             Event::Outcome(outcome) => self.handle_outcome(outcome),
             Event::StreamOpened { stream, heights } => {
@@ -74,7 +79,7 @@ impl Protocol {
                     context.peers.remove(connection);
                     self.announcer.handle_left(context, connection);
                     context.repair_lists.remove_peer(connection);
-                    self.serving.handle_left(context.now, connection, &mut context.actions);
+                    self.serving.handle_left(context.get_time(), connection, &mut context.actions);
                     self.rebuild.update_holder(context, connection);
                     unanswered.iter().for_each(|pending| self.handle_failure(pending, false));
                 }
@@ -94,11 +99,11 @@ impl Protocol {
             }
             Control::Announce(announcement) => self.handle_announcement(connection, *announcement),
             Control::Request { id, request } => {
+                self.rebuild.note_request(&request);
                 if let Some(peer) = context.peers.get(connection) {
                     self.serving.handle_request(
-                        now,
-                        connection,
-                        (&peer.info, peer.announcement.is_established),
+                        now.monotonic,
+                        (connection, &peer.info),
                         id,
                         request,
                         &mut context.actions,
@@ -106,19 +111,16 @@ impl Protocol {
                 }
             }
             Control::Signature(signature) => self.manifests.handle_signature(context, connection, *signature),
-            Control::Probe { offset } => {
-                context.actions.send_control(connection, Control::ProbeReply { offset })
-            }
-            Control::ProbeReply { offset } => {
-                self.serving.handle_probe_reply(now, connection, offset, &mut context.actions)
+            Control::Echo { id } => context.actions.send_control(connection, Control::EchoReply { id }),
+            Control::EchoReply { id } => {
+                self.serving.handle_echo_reply(now.monotonic, (connection, id), &mut context.actions)
             }
             Control::Symbols(offer) => self.rebuild.handle_offer(context, connection, &offer),
             Control::Cancel { id } => self.serving.handle_cancel(connection, id, &mut context.actions),
             Control::Refuse { id, refusal } => {
-                let jitter = context.rng.random_range(1.0..2.0);
                 let peers = &mut context.peers;
                 if let Some(pending) =
-                    context.requests.take_refused(now.monotonic, peers, connection, id, refusal, jitter)
+                    context.requests.take_refused(now.monotonic, peers, connection, id, refusal)
                 {
                     self.handle_failure(&pending, refusal == Refusal::Unavailable);
                 }
@@ -146,17 +148,22 @@ impl Protocol {
         let context = &mut self.context;
         context.peering.note_activity(context.now, connection);
         let (now, payload_bytes) = (context.get_time(), payload.len() as u64);
-        let Some(pending) =
-            context.requests.take_answered(now, &mut context.peers, connection, id, payload_bytes)
-        else {
+        let Some(pending) = context.requests.take_answered(
+            now,
+            &mut context.peers,
+            connection,
+            id,
+            payload_bytes,
+            &mut context.actions,
+        ) else {
             return;
         };
         match (pending.requester, pending.request.clone()) {
             (_, Request::Headers { heights }) => {
-                self.headers.handle_response(context, id, connection, heights, payload)
+                self.headers.handle_response(context, connection, heights, payload)
             }
             (_, Request::Bodies { heights }) => {
-                self.bodies.handle_response(context, id, connection, heights, payload)
+                self.bodies.handle_response(context, connection, heights, payload)
             }
             (Requester::Certificates, _) => self.certificates.handle_response(context, &pending, payload),
             (Requester::Reads, _) => self.reads.handle_response(&pending, Some(payload)),
@@ -173,8 +180,8 @@ impl Protocol {
 
     fn handle_failure(&mut self, pending: &PendingRequest, is_unavailable: bool) {
         match pending.requester {
-            Requester::Headers => self.headers.release_claim(pending.id),
-            Requester::Bodies => self.bodies.release_claim(pending.id),
+            Requester::Headers => self.headers.request_poll(),
+            Requester::Bodies => self.bodies.request_poll(),
             Requester::Certificates => {
                 self.certificates.handle_failure(&self.context, pending, is_unavailable)
             }
@@ -183,7 +190,7 @@ impl Protocol {
                 self.rebuild.withdraw_offer(pending);
                 self.rebuild.handle_failure(pending, is_unavailable)
             }
-            Requester::Manifests => self.manifests.release_claim(pending),
+            Requester::Manifests => self.manifests.request_poll(),
             Requester::Coverage => self.coverage.handle_failure(pending, is_unavailable),
             Requester::RepairLists => self.context.repair_lists.handle_failure(pending, is_unavailable),
             Requester::Saving => self.saver.handle_response(pending, None),
@@ -196,16 +203,17 @@ impl Protocol {
             context.requests.check_deadlines(context.now.monotonic, &mut context.peers, &mut context.actions);
         for pending in &report.late_requests {
             match (pending.requester, pending.lateness) {
-                // Headers are small, so a second request costs less than the wait.
-                (Requester::Headers, _) => self.headers.release_claim(pending.id),
                 (Requester::Certificates, _) => self.certificates.handle_lateness(pending),
-                (Requester::Bodies, Lateness::Overdue) => self.bodies.release_claim(pending.id),
-                (Requester::Manifests, Lateness::Overdue) => self.manifests.release_claim(pending),
-                (Requester::Rebuild, Lateness::Overdue) => self.rebuild.handle_overdue(pending),
                 (Requester::Coverage, Lateness::Overdue) => self.coverage.handle_overdue(pending),
                 _ => {}
             }
         }
+        context.requests.hedge_claims(
+            context.now.monotonic,
+            &mut context.peers,
+            &mut context.rng,
+            &mut context.actions,
+        );
         for connection in report.timed_out_connections {
             context.peering.drop_peer(context.now, connection, "a request timed out", &mut context.actions);
         }
@@ -282,7 +290,12 @@ impl Protocol {
                 }
             }
             Outcome::Served { connection, id, result } => {
-                self.serving.handle_served(context.now, connection, id, result, &mut context.actions);
+                self.serving.handle_served(
+                    context.get_time(),
+                    (connection, id),
+                    result,
+                    &mut context.actions,
+                );
             }
         }
     }

@@ -29,9 +29,9 @@ use crate::needs::Needs;
 use crate::peering::Peering;
 use crate::readiness::Readiness;
 use crate::reads::Reads;
-use crate::rebuild::{Rebuild, RebuildPolicy};
+use crate::rebuild::Rebuild;
 use crate::repair_lists::{RepairLists, request_repair_lists};
-use crate::serving::{ServeQueue, ServingPolicy};
+use crate::serving::ServeQueue;
 use crate::slice_backlog::SliceBacklog;
 use crate::slices::{SliceKeeper, draw_slice_id};
 use crate::streams::Streams;
@@ -93,7 +93,10 @@ impl Protocol {
             slice,
             peering: Peering::new(now, config.peering.clone(), slice, &stored.address_book, rng.random()),
             peers: Peers::default(),
-            requests: Requests::new(now.monotonic),
+            requests: Requests::new(
+                now.monotonic,
+                config.coding.epoch_bytes.div_ceil(config.coding.symbol_count.into()),
+            ),
             repair_lists: RepairLists::default(),
             slice_backlog: SliceBacklog::default(),
             proofs: Proofs::default(),
@@ -131,16 +134,6 @@ impl Protocol {
         }
     }
 
-    /// Replaces the default policy, for a comparison with it.
-    pub fn set_serving_policy(&mut self, policy: ServingPolicy) {
-        self.serving.policy = policy;
-    }
-
-    /// Replaces the default policy, for a comparison with it.
-    pub fn set_rebuild_policy(&mut self, policy: RebuildPolicy) {
-        self.rebuild.policy = policy;
-    }
-
     /// Returns the next thing that the driver must do.
     pub fn poll_action(&mut self, now: Now) -> Option<Action> {
         if self.context.actions.is_empty() && (self.is_pass_due || now.monotonic >= self.get_next_timeout()) {
@@ -167,7 +160,7 @@ impl Protocol {
         {
             return self.last_tick_at + IDLE_TICK_INTERVAL;
         }
-        let interval = Duration::from_secs_f64(self.context.requests.get_typical_latency_s(0) / 2.0);
+        let interval = Duration::from_secs_f64(self.context.peers.typical.get_latency_s(0) / 2.0);
         self.last_tick_at + interval.clamp(MIN_TICK_INTERVAL, MAX_TICK_INTERVAL)
     }
 
@@ -184,11 +177,8 @@ impl Protocol {
         }
         let is_review_due = std::mem::take(&mut self.are_needs_outdated) || is_tick;
         let context = &mut self.context;
-        // A repair yields to the peers that this node serves.
-        self.serving.set_rebuilding(
-            self.rebuild.is_progressing(context.get_time()) && !self.coverage.is_rebuilding(),
-        );
-        self.serving.poll(context.now, &mut context.actions);
+        self.serving.set_next_height(context.local.get_next_height());
+        self.serving.poll(context.get_time(), &mut context.actions);
         self.headers.poll(context, is_tick);
         self.certificates.poll(context, self.streams.iter_heights(), is_review_due);
         let slice = context.slice;
@@ -228,7 +218,7 @@ impl Protocol {
             self.announcer.refresh(context);
         }
         self.rebuild.poll(context, &self.needs.coded_epochs, is_tick);
-        if self.serving.may_offer_symbols() {
+        if self.serving.has_spare_capacity() {
             self.rebuild.offer_symbols(context);
         }
         self.saver.poll(context);
@@ -240,7 +230,7 @@ impl Protocol {
             let is_discovery_limited =
                 need == PeerNeed::Following && self.manifests.join.is_discovery_limited(&self.context);
             self.context.peering.set_discovery_limited(self.context.now, is_discovery_limited);
-            self.demand.poll(&mut self.context, need, self.rebuild.policy.peers);
+            self.demand.poll(&mut self.context, need);
         }
         self.context.peering.poll(self.context.now, &mut self.context.actions);
         self.apply_peer_changes();
@@ -262,7 +252,7 @@ impl Protocol {
             {
                 return FetchState::Idle;
             }
-            if bodies.is_fetching(&(height..height + 1))
+            if bodies.is_fetching(context, &(height..height + 1))
                 || needs.read_ranges.iter().any(|heights| heights.start == height)
             {
                 return FetchState::Active;

@@ -158,7 +158,7 @@ impl SymbolFetch {
 
     pub(super) fn mark_late_requests(&mut self, context: &Context, history: &mut HolderHistory) {
         let now = context.get_time();
-        let typical_s = context.requests.get_typical_latency_s(self.symbol_bytes) + LATE_MARGIN_S;
+        let typical_s = context.peers.typical.get_latency_s(self.symbol_bytes) + LATE_MARGIN_S;
         let mut has_late_request = false;
         for attempt in &mut self.attempts {
             if let AttemptState::Requested { id, sent_at, is_late: is_late @ false } = &mut attempt.state
@@ -282,11 +282,7 @@ impl SymbolFetch {
             }
             Holder::Connected(connection) => {
                 let (peer, sent_at) = (context.peers.get(connection)?, context.get_time());
-                peer.estimate_latency_s(
-                    sent_at,
-                    self.symbol_bytes,
-                    context.requests.get_typical_latency_s(self.symbol_bytes),
-                )?;
+                peer.can_take_request(sent_at).then_some(())?;
                 let sender = (connection, peer.info.address);
                 let request = Request::Droplet { epoch: self.epoch, droplet: droplet.id };
                 let id = context.send_request(connection, Requester::Reads, request, self.symbol_bytes);

@@ -79,7 +79,7 @@ pub(super) fn list_holders(
         let best = table.entry(slice).or_insert((cost, holder));
         *best = (*best).min((cost, holder));
     };
-    let typical_latency_s = context.requests.get_typical_latency_s(symbol_bytes);
+    let typical_latency_s = context.peers.typical.get_latency_s(symbol_bytes);
     let (mut announced_keys, mut announced_addresses) = (FxHashSet::default(), FxHashSet::default());
     for (connection, peer) in context.peers.iter().filter(|(_, peer)| peer.announcement.clock_unix_ms > 0) {
         announced_keys.insert(peer.info.key);
@@ -88,9 +88,7 @@ pub(super) fn list_holders(
             let mut record = history.get_record(peer.info.address);
             record.is_proven |= !peer.is_on_probation();
             record.failure_count = record.failure_count.max(peer.get_suspicion());
-            // A full window makes the request wait for an earlier one.
-            let latency_s = (peer.estimate_latency_s(context.get_time(), symbol_bytes, typical_latency_s))
-                .unwrap_or(2.0 * peer.get_service_time_s(symbol_bytes).unwrap_or(typical_latency_s));
+            let latency_s = peer.estimate_finish_s(context.get_time(), symbol_bytes);
             add_holder(
                 peer.announcement.slice,
                 Holder::Connected(connection),

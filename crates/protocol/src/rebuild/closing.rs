@@ -36,7 +36,7 @@ impl Rebuild {
     /// stays committed until [`handle_closed`](Self::handle_closed).
     pub(super) fn close_fetch(&mut self, context: &mut Context, epoch: u64) {
         let Some(fetch) = self.fetches.remove(&epoch) else { return };
-        fetch.cancel_requests(context, None);
+        fetch.cancel_requests(context, |_| true);
         self.closing.push((epoch, fetch.get_used_bytes()));
         context.actions.run_job(Job::CloseDecoder(epoch));
     }
@@ -65,8 +65,8 @@ impl Rebuild {
         let share_bytes = context.config.decode_budget_bytes.saturating_sub(first_bytes);
         let holdings = later_epochs.iter().filter_map(|epoch| {
             let fetch = self.fetches.get(epoch)?;
-            let held_bytes = fetch.get_used_bytes() - fetch.symbol_bytes * fetch.attempts.len() as u64;
-            (held_bytes > 0).then_some((*epoch, held_bytes.min(fetch.get_total_bytes())))
+            let held_bytes = fetch.get_total_bytes() - fetch.get_missing_bytes();
+            (held_bytes > 0).then_some((*epoch, held_bytes))
         });
         let held_bytes: u64 = holdings.clone().map(|(_, held_bytes)| held_bytes).sum();
         let is_displacing = !self.is_complete(first_epoch)

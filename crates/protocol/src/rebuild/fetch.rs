@@ -1,19 +1,14 @@
 //! The state of one epoch that is being rebuilt from droplets.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cistern_code::{
-    Buffer, DecodeEvent, DropletId, EpochSummary, SLICE_DROPLET_COUNT, SPARSE_SLOT_COUNT, SliceId,
-    SymbolIndex,
-};
-use rand::RngExt;
-use rustc_hash::FxHashSet;
+use cistern_code::{Buffer, DecodeEvent, DropletId, DropletIndex, EpochSummary, SliceId, SymbolIndex};
+use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::exploration::Explorer;
-use super::policy::Reservations;
-use super::ripple::Ripple;
-use super::stall::Stall;
+use super::elimination::Elimination;
+use super::offers::{Claim, Offers};
+use super::plan::PeelPlan;
+use super::select::Selection;
 use crate::context::Context;
 use crate::ids::{ConnectionId, RequestId};
 use crate::job::Job;
@@ -26,14 +21,34 @@ const MAX_DEPARTED_RETAINED_FACTOR: usize = 2;
 /// One droplet from one peer.
 pub(super) type Source = (ConnectionId, DropletId);
 
-/// A droplet between its request and its decoding.
+/// A droplet between its request and its verification.
 #[derive(Debug)]
 pub(super) struct Attempt {
-    /// The request; `None` once the response is with the decoder.
-    pub(super) request: Option<RequestId>,
-    /// The symbol that the droplet resolves; `None` if the solver asked for it.
+    pub(super) index: DropletIndex,
+    /// The symbol for which it was requested; `None` if it was requested for elimination.
     pub(super) symbol: Option<SymbolIndex>,
-    pub(super) is_overdue: bool,
+    pub(super) stage: Stage,
+    pub(super) role: Role,
+}
+
+/// From the most advanced to the least.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Stage {
+    /// The decoder keeps it until at most one of its neighbors is unknown.
+    Retained,
+    Decoding,
+    Requested(RequestId),
+}
+
+/// How the plan treats an attempt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Role {
+    /// Later requests may depend on it.
+    Member,
+    /// Its peer has proven nothing. Nothing depends on it, but its symbol is not requested again.
+    Tentative,
+    /// It is late, or its peer has lied. Any faster droplet replaces it.
+    Replaceable,
 }
 
 pub(super) struct EpochFetch {
@@ -45,51 +60,44 @@ pub(super) struct EpochFetch {
     pub(super) is_open: bool,
     /// The slice that the decoder encodes as the symbols pass.
     pub(super) encoded_slice: Option<SliceId>,
-    pub(super) ripple: Ripple,
-    /// The slice that each connected holder offers.
-    pub(super) holders: BTreeMap<ConnectionId, SliceId>,
-    /// The repair droplets that connected holders offer, for those that have any.
-    pub(super) repair_offers: BTreeMap<ConnectionId, Vec<DropletId>>,
-    /// Some of the symbols that each other joiner offers.
-    pub(super) symbol_offers: BTreeMap<ConnectionId, Vec<DropletId>>,
-    /// Droplets that their holder refused as unavailable, or that the decoder already has.
-    pub(super) excluded: FxHashSet<Source>,
-    pub(super) attempts: BTreeMap<Source, Attempt>,
-    /// For each symbol, the attempts that resolve it and are not overdue.
-    pub(super) claim_counts: Vec<u8>,
-    /// Droplets that the decoder keeps until they can be verified.
-    pub(super) retained: FxHashSet<Source>,
+    pub(super) plan: PeelPlan,
+    pub(super) offers: Offers,
+    pub(super) attempts: FxHashMap<Source, Attempt>,
+    /// The number of each peer's attempts that are retained.
+    pub(super) retained_counts: FxHashMap<ConnectionId, u32>,
+    /// The sum of those.
+    retained_count: usize,
+    /// Droplets that their holder refused as unavailable.
+    pub(super) refused: FxHashSet<Source>,
     /// The droplets that were verified.
     pub(super) verified_sources: Vec<Source>,
-    pub(super) stall: Stall,
-    pub(super) explorer: Explorer,
-    pub(super) reservations: Reservations,
+    pub(super) selection: Selection,
+    pub(super) elimination: Elimination,
+    /// Whether the epoch is incomplete, and nothing is under way although the link and memory have room.
+    pub(super) is_stalled: bool,
     /// When a symbol was last verified.
     pub(super) progress_at: Duration,
 }
 
 impl EpochFetch {
-    pub(super) fn new(context: &mut Context, summary: EpochSummary) -> Self {
+    pub(super) fn new(context: &Context, summary: EpochSummary) -> Self {
         let symbol_count = context.config.coding.symbol_count;
-        let graph = context.create_graph(&summary);
         let mut fetch = Self {
             epoch: summary.index,
             symbol_bytes: summary.body_bytes.div_ceil(symbol_count.into()),
             symbol_count,
             is_open: false,
             encoded_slice: (!context.local.has_slice(summary.index)).then_some(context.slice),
-            ripple: Ripple::new(graph, symbol_count, context.rng.random()),
-            holders: BTreeMap::new(),
-            repair_offers: BTreeMap::new(),
-            symbol_offers: BTreeMap::new(),
-            excluded: FxHashSet::default(),
-            attempts: BTreeMap::new(),
-            claim_counts: vec![0; symbol_count.into()],
-            retained: FxHashSet::default(),
+            plan: PeelPlan::new(context.create_graph(&summary)),
+            offers: Offers::default(),
+            attempts: FxHashMap::default(),
+            retained_counts: FxHashMap::default(),
+            retained_count: 0,
+            refused: FxHashSet::default(),
             verified_sources: Vec::new(),
-            stall: Stall::default(),
-            explorer: Explorer::default(),
-            reservations: Reservations::default(),
+            selection: Selection::default(),
+            elimination: Elimination::default(),
+            is_stalled: false,
             progress_at: context.get_time(),
         };
         context.peers.iter().for_each(|(connection, _)| fetch.update_holder(context, connection));
@@ -97,7 +105,7 @@ impl EpochFetch {
     }
 
     pub(super) fn is_complete(&self) -> bool {
-        self.ripple.get_unknown_count() == 0
+        self.plan.get_graph().get_unknown_count() == 0
     }
 
     /// The memory that the epoch takes when it is complete.
@@ -106,13 +114,26 @@ impl EpochFetch {
     }
 
     pub(super) fn get_unknown_bytes(&self) -> u64 {
-        self.symbol_bytes * self.ripple.get_unknown_count() as u64
+        self.symbol_bytes * self.plan.get_graph().get_unknown_count() as u64
     }
 
     /// The memory that symbols and droplets take now, those requested included.
     pub(super) fn get_used_bytes(&self) -> u64 {
-        let droplet_bytes = self.symbol_bytes * (self.attempts.len() + self.retained.len()) as u64;
-        self.get_total_bytes() - self.get_unknown_bytes() + droplet_bytes
+        self.get_total_bytes() - self.get_unknown_bytes() + self.symbol_bytes * self.attempts.len() as u64
+    }
+
+    pub(super) fn get_retained_bytes(&self) -> u64 {
+        self.symbol_bytes * self.retained_count as u64
+    }
+
+    /// The attempts that are requested or being decoded.
+    pub(super) fn count_open_attempts(&self) -> usize {
+        self.attempts.len().saturating_sub(self.retained_count)
+    }
+
+    /// The bytes that have yet to arrive.
+    pub(super) fn get_missing_bytes(&self) -> u64 {
+        self.get_unknown_bytes().saturating_sub(self.get_retained_bytes())
     }
 
     /// Whether the decoder must start again. It frees a droplet only by verifying it, so a succession of liars
@@ -120,111 +141,80 @@ impl EpochFetch {
     pub(super) fn has_excess_retained(&self, context: &Context) -> bool {
         let max_count = MAX_DEPARTED_RETAINED_FACTOR * usize::from(self.symbol_count);
         let departed =
-            self.retained.iter().filter(|(connection, _)| context.peers.get(*connection).is_none());
-        self.retained.len() > max_count && departed.count() > max_count
-    }
-
-    pub(super) fn has_active_attempt(&self) -> bool {
-        self.attempts.values().any(|attempt| !attempt.is_overdue)
+            self.retained_counts.iter().filter(|(connection, _)| context.peers.get(**connection).is_none());
+        self.retained_count > max_count
+            && departed.map(|(_, &count)| count as usize).sum::<usize>() > max_count
     }
 
     /// Applies a peer's announcement or departure.
     pub(super) fn update_holder(&mut self, context: &Context, connection: ConnectionId) {
-        self.update_repair_offers(context, connection);
-        if context.peers.get(connection).is_none() {
-            self.remove_symbol_offer(connection);
-        }
-        let slice = (context.peers.get(connection))
-            .filter(|peer| peer.has_slice(self.epoch))
-            .map(|peer| peer.announcement.slice);
-        if self.is_complete() || self.holders.get(&connection).copied() == slice {
-            return;
-        }
-        // Dense droplets have half of all symbols as neighbors, so only the solver uses them.
-        if let Some(slice) = self.holders.remove(&connection) {
-            (0..SPARSE_SLOT_COUNT)
-                .for_each(|slot| self.ripple.remove_offer(DropletId { slice, slot }, connection));
-            (0..SLICE_DROPLET_COUNT)
-                .for_each(|slot| _ = self.excluded.remove(&(connection, DropletId { slice, slot })));
-        }
-        if let Some(slice) = slice {
-            self.holders.insert(connection, slice);
-            (0..SPARSE_SLOT_COUNT)
-                .for_each(|slot| self.ripple.add_offer(DropletId { slice, slot }, connection));
-            self.stall.note_new_holder(context.get_time());
+        let epoch = self.epoch;
+        self.edit_claim(connection, |claim| match context.peers.get(connection) {
+            Some(peer) => {
+                claim.slice = peer.has_slice(epoch).then_some(peer.announcement.slice);
+                claim.repair_droplets = context.repair_lists.get_droplets(epoch, connection).to_vec();
+            }
+            None => *claim = Claim::default(),
+        });
+    }
+
+    pub(super) fn edit_claim(&mut self, connection: ConnectionId, edit: impl FnOnce(&mut Claim)) {
+        if !self.is_complete() && self.offers.edit_claim(&mut self.plan, connection, edit) {
+            self.refused.retain(|source| source.0 != connection);
+            self.note_free_holder(connection);
         }
     }
 
-    /// Includes a peer's droplets in the next scan, since its window has room again.
+    /// Includes a peer's droplets in the next pass, since it may take another request.
     pub(super) fn note_free_holder(&mut self, connection: ConnectionId) {
-        if let Some(&slice) = self.holders.get(&connection) {
-            (0..SPARSE_SLOT_COUNT).for_each(|slot| self.ripple.note_free_droplet(DropletId { slice, slot }));
+        if !self.is_complete() {
+            self.plan.changed.extend(self.offers.get_droplets(connection));
         }
-        let offers = [&self.repair_offers, &self.symbol_offers].map(|offers| offers.get(&connection));
-        offers.into_iter().flatten().flatten().for_each(|&droplet| self.ripple.note_free_droplet(droplet));
-    }
-
-    fn update_repair_offers(&mut self, context: &Context, connection: ConnectionId) {
-        let droplets = context.repair_lists.get_droplets(self.epoch, connection);
-        if self.repair_offers.get(&connection).map_or(&[][..], Vec::as_slice) == droplets {
-            return;
-        }
-        for droplet in self.repair_offers.remove(&connection).unwrap_or_default() {
-            self.ripple.remove_offer(droplet, connection);
-        }
-        if !droplets.is_empty() {
-            droplets.iter().for_each(|&droplet| self.ripple.add_offer(droplet, connection));
-            self.repair_offers.insert(connection, droplets.to_vec());
-            self.stall.note_new_holder(context.get_time());
-        }
-    }
-
-    /// Whether `source` is neither in flight nor excluded.
-    pub(super) fn is_requestable(&self, source: &Source) -> bool {
-        !self.attempts.contains_key(source)
-            && !self.excluded.contains(source)
-            && !self.retained.contains(source)
     }
 
     pub(super) fn send_request(
         &mut self,
         context: &mut Context,
-        source: Source,
+        connection: ConnectionId,
+        index: DropletIndex,
         symbol: Option<SymbolIndex>,
+        role: Role,
     ) {
-        let (connection, droplet) = source;
+        let droplet = self.plan.get_id(index);
         let request = Request::Droplet { epoch: self.epoch, droplet };
-        let id = context.send_request(connection, Requester::Rebuild, request, self.symbol_bytes);
-        self.attempts.insert(source, Attempt { request: Some(id), symbol, is_overdue: false });
-        if let Some(symbol) = symbol {
-            self.claim_counts[usize::from(symbol)] += 1;
-        }
+        let stage = Stage::Requested(context.send_request(
+            connection,
+            Requester::Rebuild,
+            request,
+            self.symbol_bytes,
+        ));
+        self.attempts.insert((connection, droplet), Attempt { index, symbol, stage, role });
     }
 
     /// Whether `id` is this fetch's request for `source`, and not one of an earlier fetch of the epoch.
     pub(super) fn owns_request(&self, source: &Source, id: RequestId) -> bool {
-        self.attempts.get(source).is_some_and(|attempt| attempt.request == Some(id))
+        self.attempts.get(source).is_some_and(|attempt| attempt.stage == Stage::Requested(id))
     }
 
-    pub(super) fn mark_overdue(&mut self, source: &Source) {
-        if let Some(attempt) = self.attempts.get_mut(source)
-            && !std::mem::replace(&mut attempt.is_overdue, true)
-            && let Some(symbol) = attempt.symbol
-        {
-            self.claim_counts[usize::from(symbol)] -= 1;
+    /// Ends an attempt that yields nothing.
+    pub(super) fn fail_attempt(&mut self, source: &Source) {
+        self.selection.is_plan_current &=
+            self.remove_attempt(source).is_none_or(|attempt| attempt.role != Role::Member);
+    }
+
+    fn remove_attempt(&mut self, source: &Source) -> Option<Attempt> {
+        let attempt = self.attempts.remove(source)?;
+        if attempt.stage == Stage::Retained {
+            self.retained_counts.entry(source.0).and_modify(|count| *count -= 1);
+            self.retained_count -= 1;
         }
-    }
-
-    pub(super) fn remove_attempt(&mut self, source: &Source) {
-        self.mark_overdue(source);
-        self.attempts.remove(source);
+        self.note_free_holder(source.0);
+        Some(attempt)
     }
 
     pub(super) fn start_decode(&mut self, context: &mut Context, source: Source, payload: Buffer) {
         let (connection, droplet) = source;
-        if let Some(attempt) = self.attempts.get_mut(&source) {
-            attempt.request = None;
-        }
+        self.attempts.entry(source).and_modify(|attempt| attempt.stage = Stage::Decoding);
         if let Some(peer) = context.peers.get_mut(connection) {
             peer.start_verification();
         }
@@ -232,46 +222,51 @@ impl EpochFetch {
         context.actions.run_job(Job::Decode { epoch: self.epoch, droplet, source: connection, payload });
     }
 
-    /// Applies one event of the decoder, and returns the bytes that it shows to have been fetched twice.
-    pub(super) fn apply_event(&mut self, context: &mut Context, event: &DecodeEvent) -> u64 {
+    pub(super) fn apply_event(&mut self, context: &mut Context, event: &DecodeEvent) {
         match *event {
             DecodeEvent::Resolved { symbol, origin } => {
-                self.ripple.mark_known(symbol);
+                self.plan.mark_verified(symbol);
                 self.progress_at = context.get_time();
-                self.cancel_requests(context, Some(symbol));
                 if let Some((droplet, source)) = origin {
-                    self.explorer.handle_resolved((ConnectionId(source), droplet));
                     self.credit_source(context, (ConnectionId(source), droplet), self.symbol_bytes);
                 }
             }
             DecodeEvent::Redundant { droplet, source } => {
-                self.credit_source(context, (ConnectionId(source), droplet), 0);
-                return self.symbol_bytes;
+                self.credit_source(context, (ConnectionId(source), droplet), 0)
             }
             DecodeEvent::Rejected { droplet, source } => {
-                _ = self.retained.remove(&(ConnectionId(source), droplet))
+                self.fail_attempt(&(ConnectionId(source), droplet));
+                for (_, attempt) in self.attempts.iter_mut().filter(|(other, _)| other.0.0 == source) {
+                    (attempt.role, self.selection.is_plan_current) = (Role::Replaceable, false);
+                }
             }
             DecodeEvent::Retained { droplet, source } => {
-                _ = self.retained.insert((ConnectionId(source), droplet))
+                if let Some(attempt) = self.attempts.get_mut(&(ConnectionId(source), droplet)) {
+                    attempt.stage = Stage::Retained;
+                    self.selection.is_plan_current &=
+                        std::mem::replace(&mut attempt.role, Role::Member) == Role::Member;
+                }
+                *self.retained_counts.entry(ConnectionId(source)).or_default() += 1;
+                self.retained_count += 1;
             }
         }
-        0
     }
 
     fn credit_source(&mut self, context: &mut Context, source: Source, byte_count: u64) {
-        self.retained.remove(&source);
+        let was_member = self.remove_attempt(&source).is_some_and(|attempt| attempt.role == Role::Member);
+        self.selection.is_plan_current &= was_member || !self.elimination.tracks_rank();
         context.credit_peer(source.0, byte_count);
         self.verified_sources.push(source);
     }
 
-    /// Cancels the requests for one symbol, or all requests.
-    pub(super) fn cancel_requests(&self, context: &mut Context, symbol: Option<SymbolIndex>) {
-        if symbol.is_some_and(|symbol| self.claim_counts[usize::from(symbol)] == 0) {
-            return;
-        }
-        let attempts = self.attempts.values().filter(|attempt| symbol.is_none() || attempt.symbol == symbol);
-        for id in attempts.filter_map(|attempt| attempt.request) {
-            context.requests.cancel(id, &mut context.actions);
+    /// Cancels the requests that `is_obsolete` accepts.
+    pub(super) fn cancel_requests(&self, context: &mut Context, is_obsolete: impl Fn(&Attempt) -> bool) {
+        for attempt in self.attempts.values() {
+            if let Stage::Requested(id) = attempt.stage
+                && is_obsolete(attempt)
+            {
+                context.requests.cancel(id, &mut context.actions);
+            }
         }
     }
 }

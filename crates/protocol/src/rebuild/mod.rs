@@ -1,16 +1,13 @@
 //! Rebuilding sealed epochs from droplets, several at once within one memory budget.
 
 mod closing;
-mod exploration;
+mod elimination;
 mod fetch;
-mod hedge;
-mod policy;
-mod replan;
-mod ripple;
+mod offers;
+mod plan;
 mod schedule;
 mod select;
 mod sharing;
-mod stall;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,7 +15,6 @@ use std::time::Duration;
 use cistern_code::{Buffer, DecodeEvent, DropletId, SliceId, SolveResult};
 
 use self::fetch::{EpochFetch, Source};
-pub use self::policy::{Planner, RatedOffer, RebuildPolicy};
 use crate::context::Context;
 use crate::durability::record_rebuild;
 use crate::ids::ConnectionId;
@@ -28,19 +24,16 @@ use crate::transfer::PendingRequest;
 
 /// The most decoders that are open at once, which bounds the time of a scheduling pass.
 pub(crate) const MAX_OPEN_EPOCHS: usize = 16;
-/// An epoch that gains no symbol for this long is unavailable, and no longer needs the link.
-const PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(crate) struct Rebuild {
-    pub(crate) policy: RebuildPolicy,
     /// Whether the last pass left room in the link's window, the decoders' queue and memory.
     pub(crate) is_peer_limited: bool,
     fetches: BTreeMap<u64, EpochFetch>,
     /// The epochs whose decoders the executor has yet to close, with the memory of each.
     closing: Vec<(u64, u64)>,
-    /// The bytes of droplets that arrived after their symbol was known.
-    duplicate_bytes: u64,
+    /// The bytes of false droplets.
+    lie_bytes: u64,
     /// The bytes of false droplets from addresses that had lied before.
     repeated_lie_bytes: u64,
     retry_at: Duration,
@@ -49,16 +42,13 @@ pub(crate) struct Rebuild {
     /// The extra delay after the next failure of a decoder.
     failure_delay: Duration,
     next_offer_at: Duration,
+    /// Until when other joiners count as sources, after one has sent a symbol.
+    sharing_until: Duration,
 }
 
 impl Rebuild {
     pub(crate) fn is_active(&self) -> bool {
         self.fetches.values().any(|fetch| !fetch.is_complete())
-    }
-
-    /// Whether an incomplete epoch was opened, or has gained a symbol, recently.
-    pub(crate) fn is_progressing(&self, now: Duration) -> bool {
-        self.fetches.values().any(|fetch| !fetch.is_complete() && now < fetch.progress_at + PROGRESS_TIMEOUT)
     }
 
     pub(crate) fn has_fetch(&self, epoch: u64) -> bool {
@@ -86,12 +76,12 @@ impl Rebuild {
     /// For how long a stalled epoch has gained no symbol.
     pub(crate) fn get_stall_time(&self, now: Duration, epoch: u64) -> Option<Duration> {
         let fetch =
-            self.fetches.get(&epoch).filter(|fetch| fetch.stall.is_stalled && !fetch.stall.is_busy())?;
+            self.fetches.get(&epoch).filter(|fetch| fetch.is_stalled && !fetch.elimination.is_busy())?;
         Some(now.saturating_sub(fetch.progress_at))
     }
 
     pub(crate) fn has_stalled_epoch(&self) -> bool {
-        self.fetches.values().any(|fetch| fetch.stall.is_stalled)
+        self.fetches.values().any(|fetch| fetch.is_stalled)
     }
 
     /// The verified bytes that wait in decoders.
@@ -118,31 +108,18 @@ impl Rebuild {
         payload: Buffer,
     ) {
         match self.find_owner(pending) {
-            Some((fetch, source)) if !fetch.is_complete() => {
-                return fetch.start_decode(context, source, payload);
-            }
-            Some((fetch, source)) => fetch.remove_attempt(&source),
+            Some((fetch, source)) if !fetch.is_complete() => fetch.start_decode(context, source, payload),
+            Some((fetch, source)) => fetch.fail_attempt(&source),
             None => {}
-        }
-        self.duplicate_bytes += pending.byte_count;
-    }
-
-    pub(crate) fn handle_overdue(&mut self, pending: &PendingRequest) {
-        if let Some((fetch, source)) = self.find_owner(pending) {
-            fetch.mark_overdue(&source);
         }
     }
 
     /// Ends a request with no data. If `is_unavailable`, that peer is not asked for the droplet again soon.
     pub(crate) fn handle_failure(&mut self, pending: &PendingRequest, is_unavailable: bool) {
         if let Some((fetch, source)) = self.find_owner(pending) {
-            // Under overload most responses are refusals, and a full scan for each would take most of the CPU.
-            if let Some(symbol) = fetch.attempts.get(&source).and_then(|attempt| attempt.symbol) {
-                fetch.ripple.note_free_symbol(symbol);
-            }
-            fetch.remove_attempt(&source);
+            fetch.fail_attempt(&source);
             if is_unavailable {
-                fetch.excluded.insert(source);
+                fetch.refused.insert(source);
             }
         }
     }
@@ -156,7 +133,8 @@ impl Rebuild {
         match (result, self.fetches.get_mut(&epoch)) {
             (Ok(decoder), Some(fetch)) => {
                 (fetch.symbol_bytes, fetch.is_open) = (decoder.symbol_bytes, true);
-                decoder.known_symbols.into_iter().for_each(|symbol| fetch.ripple.mark_known(symbol));
+
+                decoder.known_symbols.into_iter().for_each(|symbol| fetch.plan.mark_verified(symbol));
             }
             (Ok(_), None) => {}
             (Err(error), _) => {
@@ -177,10 +155,13 @@ impl Rebuild {
         if let Some(peer) = context.peers.get_mut(source) {
             peer.end_verification();
         }
-        if let Some(fetch) = self.get_open_fetch(epoch) {
-            fetch.remove_attempt(&(source, droplet));
+        if let Some(fetch) = self.get_open_fetch(epoch).filter(|fetch| fetch.is_complete()) {
+            fetch.fail_attempt(&(source, droplet));
         }
         self.fetches.values_mut().for_each(|fetch| fetch.note_free_holder(source));
+        if droplet.get_symbol().is_some() {
+            self.sharing_until = context.get_time() + sharing::MAX_IDLE_TIME;
+        }
         self.apply_events(context, epoch, events);
     }
 
@@ -196,8 +177,7 @@ impl Rebuild {
         };
         self.apply_events(context, epoch, &result.events);
         if let Some(fetch) = self.get_open_fetch(epoch) {
-            fetch.stall.handle_solved(context.get_time(), !result.events.is_empty(), result.needed);
-            fetch.cancel_replaced_requests(context);
+            fetch.elimination.handle_solved(context.get_time(), !result.events.is_empty(), result.needed);
         }
     }
 
@@ -210,22 +190,21 @@ impl Rebuild {
     fn apply_events(&mut self, context: &mut Context, epoch: u64, events: &[DecodeEvent]) {
         for event in events {
             if let DecodeEvent::Rejected { droplet, source } = *event {
+                let byte_count = self.fetches.get(&epoch).map_or(0, |fetch| fetch.symbol_bytes);
+                self.lie_bytes += byte_count;
                 if context.peers.get(ConnectionId(source)).is_some_and(|peer| peer.count_address_lies() > 0) {
-                    self.repeated_lie_bytes += self.fetches.get(&epoch).map_or(0, |fetch| fetch.symbol_bytes);
+                    self.repeated_lie_bytes += byte_count;
                 }
                 context.ban_droplet_sender(ConnectionId(source), epoch, droplet);
             }
         }
         let Some(fetch) = self.get_open_fetch(epoch).filter(|fetch| !fetch.is_complete()) else { return };
-        let duplicate_bytes: u64 = events.iter().map(|event| fetch.apply_event(context, event)).sum();
+        events.iter().for_each(|event| fetch.apply_event(context, event));
         if fetch.is_complete() {
-            fetch.stall = Default::default();
-            fetch.cancel_requests(context, None);
+            fetch.is_stalled = false;
+            fetch.cancel_requests(context, |_| true);
             record_rebuild(context, epoch, &fetch.verified_sources);
-        }
-        if fetch.is_complete() {
             self.failure_delay = Duration::ZERO;
         }
-        self.duplicate_bytes += duplicate_bytes;
     }
 }

@@ -1,51 +1,84 @@
 //! The scheduling pass of a rebuild: which epochs are open, and how they share memory and the link.
 
-use super::fetch::EpochFetch;
-use super::select::{PeerFilter, Trust};
+use super::fetch::{EpochFetch, Stage};
+use super::select::Limits;
 use super::{MAX_OPEN_EPOCHS, Rebuild};
 use crate::context::Context;
 use crate::job::Job;
+use crate::transfer::{LAG_MARGIN_S, Lateness};
 
 /// No epoch is opened while this many are complete and wait for a consumer or the disk. Running further ahead
 /// of those would gain no time, and would only touch more memory.
 const MAX_WAITING_EPOCHS: usize = 2;
-/// Hedging stops when the bytes fetched twice exceed one part in this many verified bytes.
-const VERIFIED_BYTES_PER_DUPLICATE_BYTE: u64 = 100;
+/// Untried peers rank like proven ones while false bytes stay under one part in this many verified bytes.
+const VERIFIED_BYTES_PER_FALSE_BYTE: u64 = 100;
 /// New keys at addresses that have lied get requests while their false bytes stay under one part in this many
 /// verified bytes, and otherwise only when the first epoch has no other source.
 const VERIFIED_BYTES_PER_LIE_BYTE: u64 = 400;
-/// The droplets that may be fetched twice before any are verified.
-const INITIAL_DUPLICATE_DROPLETS: u64 = 32;
-/// The part of the remaining work's time for which a slow request may be left alone. Other symbols may
-/// depend on it, so it must end earlier than they do.
-const SLACK_FRACTION: f64 = 0.5;
+/// An epoch is due when its missing bytes, and those of earlier epochs, have arrived at the current rate. A new
+/// request must end within this fraction of that time.
+const DEADLINE_FRACTION: f64 = 0.7;
+/// A request is replaced if it ends after a multiple of that time plus a fraction of the slack, which is the time for
+/// the bytes of later epochs that fit in memory, and after the latency of a fast peer.
+const LATE_DEADLINE_FACTOR: f64 = 2.0;
+const LATE_SLACK_FRACTION: f64 = 0.6;
+const MIN_LATE_LATENCIES: f64 = 1.0;
+/// An epoch is stalled if no droplet is expected within this time beyond the typical latency.
+const MAX_WAIT_S: f64 = 3.0;
 
 impl Rebuild {
     /// Works on `epochs`, which are in order of priority, and closes all other decoders.
     pub(crate) fn poll(&mut self, context: &mut Context, epochs: &[u64], is_tick: bool) {
         self.close_unneeded_fetches(context, epochs);
         let allowances = self.divide_memory(context, epochs);
-        self.request_droplets(context, &allowances, is_tick);
-        self.is_peer_limited = (allowances.last()).is_some_and(|(epoch, allowance_bytes)| {
-            self.fetches[epoch].has_capacity(context, *allowance_bytes)
-        });
-        if is_tick {
-            self.handle_slow_requests(context, &allowances);
+        let (mut missing_bytes, mut later_bytes) = (0, self.count_requestable_bytes(&allowances));
+        let is_sharing = context.get_time() < self.sharing_until;
+        // Among other joiners, requests are spread evenly over the open epochs. A symbol that is requested from a storing
+        // node cannot come from a joiner, so requests that crowd into one epoch leave little to share.
+        let open_count: usize =
+            allowances.iter().map(|(epoch, _)| self.fetches[epoch].count_open_attempts()).sum();
+        let limits = Limits {
+            allowance_bytes: 0,
+            max_open_count: if is_sharing { 1 + open_count / (allowances.len() + 1) } else { usize::MAX },
+            may_explore: self.lie_bytes <= context.verified_bytes / VERIFIED_BYTES_PER_FALSE_BYTE,
+            may_ask_lying_addresses: self.repeated_lie_bytes
+                <= context.verified_bytes / VERIFIED_BYTES_PER_LIE_BYTE,
+        };
+        for &(epoch, allowance_bytes) in &allowances {
+            let limits = Limits { allowance_bytes, ..limits };
+            later_bytes -= self.count_requestable_bytes(&[(epoch, allowance_bytes)]);
+            let fetch = self.fetches.get_mut(&epoch).expect("allowances name open fetches");
+            if is_tick {
+                missing_bytes += fetch.get_missing_bytes();
+                let due_s = context.requests.estimate_transfer_time_s(missing_bytes);
+                let slack_s = context.requests.estimate_transfer_time_s(later_bytes);
+                let fast_s = context.peers.fast.get_latency_s(fetch.symbol_bytes);
+                let late_s = (LATE_DEADLINE_FACTOR * due_s + LATE_SLACK_FRACTION * slack_s)
+                    .max(MIN_LATE_LATENCIES * fast_s + LAG_MARGIN_S);
+                fetch.compare_methods(context);
+                fetch.review_plan(context, limits, DEADLINE_FRACTION * due_s, late_s);
+                fetch.is_stalled = fetch.has_capacity(context, allowance_bytes)
+                    && !fetch.selection.has_candidate
+                    && !fetch.has_live_attempt(context);
+            } else {
+                fetch.request_droplets(context, limits);
+            }
         }
-        self.handle_stalls(context, &allowances, is_tick);
+        for &(epoch, allowance_bytes) in &allowances {
+            let fetch = self.fetches.get_mut(&epoch).expect("allowances name open fetches");
+            fetch.request_droplets(context, Limits { allowance_bytes, max_open_count: usize::MAX, ..limits });
+            fetch.advance_solver(context, allowance_bytes);
+            self.is_peer_limited = fetch.has_capacity(context, allowance_bytes);
+        }
     }
 
-    fn handle_slow_requests(&mut self, context: &mut Context, allowances: &[(u64, u64)]) {
-        let Some((first_epoch, _)) = allowances.first() else { return };
-        context.peers.expire_records(context.get_time());
-        if let Some(get_deadline_s) = self.policy.get_deadline_s {
-            return self
-                .fetches
-                .values_mut()
-                .for_each(|fetch| fetch.cancel_expired_requests(context, get_deadline_s));
-        }
-        self.hedge_requests(context, allowances);
-        self.fetches.get_mut(first_epoch).expect("allowances name open fetches").send_exploration(context);
+    /// The bytes that memory allows and that are not requested yet.
+    fn count_requestable_bytes(&self, allowances: &[(u64, u64)]) -> u64 {
+        let count_bytes = |&(epoch, allowance_bytes): &(u64, u64)| {
+            let fetch = &self.fetches[&epoch];
+            fetch.get_total_bytes().min(allowance_bytes).saturating_sub(fetch.get_used_bytes())
+        };
+        allowances.iter().map(count_bytes).sum()
     }
 
     /// Returns the memory that each incomplete epoch may use, and opens the next one if memory is left.
@@ -77,7 +110,7 @@ impl Rebuild {
             };
             let used_bytes = fetch.get_used_bytes();
             committed_bytes += fetch.get_total_bytes().saturating_sub(used_bytes);
-            may_open &= used_bytes > 0 || fetch.stall.is_stalled;
+            may_open &= used_bytes > 0 || fetch.is_stalled;
             if fetch.is_open && !fetch.is_complete() {
                 allowances.push((epoch, if is_unlimited { u64::MAX } else { used_bytes + free_bytes }));
             }
@@ -95,79 +128,18 @@ impl Rebuild {
         });
         self.fetches.insert(epoch, fetch);
     }
+}
 
-    /// Fills the link's window from clean peers and, at a tick, the rest of it from suspects.
-    fn request_droplets(&mut self, context: &mut Context, allowances: &[(u64, u64)], is_tick: bool) {
-        let has_lie_budget = self.repeated_lie_bytes <= context.verified_bytes / VERIFIED_BYTES_PER_LIE_BYTE;
-        let suspect_trust = if has_lie_budget { Trust::Any } else { Trust::CleanAddress };
-        for trust in std::iter::once(Trust::Clean).chain(is_tick.then_some(suspect_trust)) {
-            let mut preceding_bytes = 0;
-            for (position, &(epoch, allowance_bytes)) in allowances.iter().enumerate() {
-                let fetch = self.fetches.get_mut(&epoch).expect("allowances name open fetches");
-                preceding_bytes += fetch.get_unknown_bytes();
-                let filter = PeerFilter::with_horizon(context, fetch.symbol_bytes, preceding_bytes, trust);
-                if is_tick {
-                    if let Some(planner) = self.policy.planner {
-                        fetch.update_reservations(context, planner);
-                    }
-                    fetch.ripple.require_full_scan();
-                }
-                fetch.request_singletons(context, allowance_bytes, filter);
-                if trust == Trust::Clean {
-                    fetch.request_needed(context, allowance_bytes);
-                    if position == 0 && !fetch.has_active_attempt() {
-                        fetch.ripple.require_full_scan();
-                        fetch.request_singletons(context, allowance_bytes, PeerFilter::ANY);
-                    }
-                }
-            }
-        }
-    }
-
-    /// Hedges the requests that would still be open when nothing else is left to request.
-    fn hedge_requests(&mut self, context: &mut Context, allowances: &[(u64, u64)]) {
-        let count_requestable_bytes = |&(epoch, allowance_bytes): &(u64, u64)| {
-            let fetch = &self.fetches[&epoch];
-            fetch.get_total_bytes().min(allowance_bytes).saturating_sub(fetch.get_used_bytes())
-        };
-        let requestable_bytes: u64 = allowances.iter().map(count_requestable_bytes).sum();
-        // Open requests block whatever an idle link has left to fetch, so they have no slack.
-        let is_link_idle =
-            context.requests.link.is_underused(context.get_time()) && context.has_link_capacity(0);
-        let remaining_bytes = if is_link_idle { 0 } else { requestable_bytes };
-        let slack_s = SLACK_FRACTION * context.requests.link.get_transfer_time_s(remaining_bytes);
-        let accrued_bytes = context.verified_bytes / VERIFIED_BYTES_PER_DUPLICATE_BYTE;
-        let mut spent_bytes = self.duplicate_bytes;
-        for (position, &(epoch, allowance_bytes)) in allowances.iter().enumerate() {
-            let fetch = self.fetches.get_mut(&epoch).expect("allowances name open fetches");
-            if position == 0 || fetch.get_used_bytes() < allowance_bytes {
-                let budget_bytes = accrued_bytes + INITIAL_DUPLICATE_DROPLETS * fetch.symbol_bytes;
-                // With nothing else to request, one hedge in each tick displaces no other droplet.
-                let min_bytes = if is_link_idle { fetch.symbol_bytes } else { 0 };
-                spent_bytes += fetch.hedge_slow_requests(
-                    context,
-                    slack_s,
-                    budget_bytes.saturating_sub(spent_bytes).max(min_bytes),
-                );
-            }
-        }
-    }
-
-    fn handle_stalls(&mut self, context: &mut Context, allowances: &[(u64, u64)], is_tick: bool) {
-        for &(epoch, allowance_bytes) in allowances {
-            let fetch = self.fetches.get_mut(&epoch).expect("allowances name open fetches");
-            fetch.drop_outdated_plan(context);
-            fetch.stall.is_stalled =
-                !fetch.has_active_attempt() && fetch.has_capacity(context, allowance_bytes);
-            // The solver's plan yields few symbols until all of it has arrived, so it must fit in memory.
-            if allowance_bytes < fetch.get_total_bytes() {
-                continue;
-            }
-            if fetch.stall.is_stalled {
-                fetch.start_solver(context);
-            } else if is_tick && fetch.has_capacity(context, allowance_bytes) {
-                fetch.bypass_late_peers(context);
-            }
-        }
+impl EpochFetch {
+    /// Whether a droplet is with the decoder, or is expected to arrive.
+    fn has_live_attempt(&self, context: &Context) -> bool {
+        let max_remaining_s = MAX_WAIT_S + context.peers.typical.get_latency_s(self.symbol_bytes);
+        self.attempts.values().any(|attempt| match attempt.stage {
+            Stage::Requested(id) => context.requests.get(id).is_some_and(|pending| {
+                pending.lateness != Lateness::Overdue
+                    && pending.estimate_remaining_s(context.get_time()) < max_remaining_s
+            }),
+            stage => stage == Stage::Decoding,
+        })
     }
 }

@@ -16,12 +16,12 @@ use crate::message::{Control, Request, SymbolOffer};
 use crate::transfer::PendingRequest;
 
 const OFFER_INTERVAL: Duration = Duration::from_millis(100);
-const MAX_OFFERED_EPOCHS: usize = 3;
+const MAX_OFFERED_EPOCHS: usize = 8;
 /// The symbols of one offer that enter the ripple. Each scan visits them, and a home uplink sends few in a second.
 const MAX_ACCEPTED_SYMBOLS: usize = 16;
 /// An epoch that gains no symbol for this long ignores offers. Each false one would start a request, and the solver
 /// waits until there is none.
-const MAX_IDLE_TIME: Duration = Duration::from_secs(2);
+pub(super) const MAX_IDLE_TIME: Duration = Duration::from_secs(2);
 
 impl Rebuild {
     /// Offers the verified symbols of the open epochs to one random peer that lacks some of those epochs.
@@ -40,6 +40,13 @@ impl Rebuild {
         }
     }
 
+    /// Makes the next offer due at once if `request` took up one, so that offers multiply until the uplink is full.
+    pub(crate) fn note_request(&mut self, request: &Request) {
+        if matches!(request, Request::Droplet { droplet, .. } if droplet.get_symbol().is_some()) {
+            self.next_offer_at = Duration::ZERO;
+        }
+    }
+
     /// Replaces a peer's previous offer for the epoch.
     pub(crate) fn handle_offer(
         &mut self,
@@ -48,18 +55,16 @@ impl Rebuild {
         offer: &SymbolOffer,
     ) {
         let Some(fetch) = self.get_open_fetch(offer.epoch) else { return };
-        fetch.remove_symbol_offer(connection);
         if context.peers.get(connection).is_none() || context.get_time() > fetch.progress_at + MAX_IDLE_TIME {
-            return;
+            return fetch.edit_claim(connection, |claim| claim.symbols.clear());
         }
         let is_offered = |symbol: SymbolIndex| {
             offer.bitmap.get(usize::from(symbol / 8)).is_some_and(|byte| byte >> (symbol % 8) & 1 == 1)
         };
         let unknown =
-            (0..fetch.symbol_count).filter(|&symbol| is_offered(symbol) && !fetch.ripple.is_known(symbol));
+            (0..fetch.symbol_count).filter(|&symbol| is_offered(symbol) && !fetch.plan.is_resolved(symbol));
         let droplets = unknown.map(DropletId::new_symbol).sample(&mut context.rng, MAX_ACCEPTED_SYMBOLS);
-        droplets.iter().for_each(|&droplet| fetch.ripple.add_offer(droplet, connection));
-        fetch.symbol_offers.insert(connection, droplets);
+        fetch.edit_claim(connection, |claim| claim.symbols = droplets);
     }
 
     /// Ends the offer that a refused request came from: its sender is busy, or has closed the epoch.
@@ -68,7 +73,7 @@ impl Rebuild {
             && droplet.get_symbol().is_some()
             && let Some(fetch) = self.fetches.get_mut(&epoch)
         {
-            fetch.remove_symbol_offer(pending.connection);
+            fetch.edit_claim(pending.connection, |claim| claim.symbols.clear());
         }
     }
 }
@@ -76,15 +81,9 @@ impl Rebuild {
 impl EpochFetch {
     fn create_offer(&self) -> SymbolOffer {
         let mut bitmap = vec![0; usize::from(self.symbol_count).div_ceil(8)];
-        for symbol in (0..self.symbol_count).filter(|&symbol| self.ripple.is_known(symbol)) {
+        for symbol in (0..self.symbol_count).filter(|&symbol| self.plan.get_graph().is_known(symbol)) {
             bitmap[usize::from(symbol / 8)] |= 1 << (symbol % 8);
         }
         SymbolOffer { epoch: self.epoch, bitmap }
-    }
-
-    pub(super) fn remove_symbol_offer(&mut self, connection: ConnectionId) {
-        for droplet in self.symbol_offers.remove(&connection).unwrap_or_default() {
-            self.ripple.remove_offer(droplet, connection);
-        }
     }
 }

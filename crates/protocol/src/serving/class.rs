@@ -1,4 +1,4 @@
-//! The class and the expected response size of a request.
+//! The priority and the expected response size of a request.
 
 use std::ops::Range;
 
@@ -12,43 +12,66 @@ use crate::message::{
 pub(super) const MIN_REQUEST_BYTES: u64 = 1 << 10;
 const ESTIMATED_HEADER_BYTES: u64 = 48;
 const ESTIMATED_MANIFEST_BYTES: u64 = 16 << 10;
+/// The bodies of this many newest blocks are urgent.
+const TIP_BLOCK_COUNT: u64 = 8;
 
 /// Classes in the order in which they are served.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Class {
-    /// Headers, certificates, bodies, manifests and droplet samples.
-    Priority,
-    /// Whole droplets.
+    /// New blocks, and responses that are small or that all others depend on.
+    Urgent,
+    /// Droplets and older bodies.
     Bulk,
 }
 
-/// Returns the class and the estimated response size, or `None` for a request past the limits.
-pub(super) fn classify_request(
-    request: &Request,
-    [body_bytes, droplet_bytes]: [u64; 2],
-) -> Option<(Class, u64)> {
-    let count_items = |range: &Range<u64>, limit| {
-        range.end.checked_sub(range.start).filter(|count| (1..=limit).contains(count))
-    };
-    let (class, byte_count) = match request {
-        Request::Headers { heights } => {
-            (Class::Priority, count_items(heights, MAX_HEADERS_PER_REQUEST)? * ESTIMATED_HEADER_BYTES)
+/// Classifies requests, and learns the size of the responses whose request does not state it.
+#[derive(Debug)]
+pub(super) struct Classifier {
+    /// The height after the node's tip.
+    pub(super) next_height: u64,
+    body_bytes: u64,
+    droplet_bytes: u64,
+}
+
+impl Classifier {
+    pub(super) fn new() -> Self {
+        Self { next_height: 0, body_bytes: 256 << 10, droplet_bytes: 256 << 10 }
+    }
+
+    /// Returns the class and the estimated response size, or `None` for a request past the limits.
+    pub(super) fn classify_request(&self, request: &Request) -> Option<(Class, u64)> {
+        let count_items = |range: &Range<u64>, limit| {
+            range.end.checked_sub(range.start).filter(|count| (1..=limit).contains(count))
+        };
+        let (class, byte_count) = match request {
+            Request::Headers { heights } => {
+                (Class::Urgent, count_items(heights, MAX_HEADERS_PER_REQUEST)? * ESTIMATED_HEADER_BYTES)
+            }
+            Request::Bodies { heights } => {
+                count_items(heights, MAX_BODIES_PER_REQUEST)?;
+                let is_new = heights.end > self.next_height.saturating_sub(TIP_BLOCK_COUNT);
+                (if is_new { Class::Urgent } else { Class::Bulk }, self.body_bytes)
+            }
+            Request::Droplet { .. } => (Class::Bulk, self.droplet_bytes),
+            Request::CertificateIndex { intervals } => count_items(intervals, MAX_INTERVALS_PER_INDEX)
+                .map(|_| (Class::Urgent, estimate_response_bytes(request)))?,
+            Request::CertificateShards { intervals, .. } => count_items(intervals, MAX_INTERVALS_PER_SURVEY)
+                .map(|_| (Class::Urgent, estimate_response_bytes(request)))?,
+            Request::Certificates { .. } => (Class::Urgent, estimate_response_bytes(request)),
+            Request::Manifest { .. } => (Class::Urgent, ESTIMATED_MANIFEST_BYTES),
+            Request::DropletHashes { .. } | Request::RepairList { .. } => (Class::Urgent, 0),
+            Request::DropletRange { range, .. } => {
+                (Class::Urgent, count_items(range, u64::MAX)?.min(self.droplet_bytes))
+            }
+        };
+        Some((class, byte_count.max(MIN_REQUEST_BYTES)))
+    }
+
+    pub(super) fn record_response(&mut self, request: &Request, byte_count: u64) {
+        match request {
+            Request::Bodies { .. } => self.body_bytes = byte_count,
+            Request::Droplet { .. } => self.droplet_bytes = byte_count,
+            _ => {}
         }
-        Request::Bodies { heights } => {
-            count_items(heights, MAX_BODIES_PER_REQUEST).map(|_| (Class::Priority, body_bytes))?
-        }
-        Request::CertificateIndex { intervals } => count_items(intervals, MAX_INTERVALS_PER_INDEX)
-            .map(|_| (Class::Priority, estimate_response_bytes(request)))?,
-        Request::CertificateShards { intervals, .. } => count_items(intervals, MAX_INTERVALS_PER_SURVEY)
-            .map(|_| (Class::Priority, estimate_response_bytes(request)))?,
-        Request::Certificates { .. } => (Class::Priority, estimate_response_bytes(request)),
-        Request::Droplet { .. } => (Class::Bulk, droplet_bytes),
-        Request::Manifest { .. } => (Class::Priority, ESTIMATED_MANIFEST_BYTES),
-        Request::DropletHashes { .. } => (Class::Priority, MIN_REQUEST_BYTES),
-        Request::RepairList { .. } => (Class::Priority, MIN_REQUEST_BYTES),
-        Request::DropletRange { range, .. } => {
-            (Class::Priority, count_items(range, u64::MAX)?.min(droplet_bytes))
-        }
-    };
-    Some((class, byte_count.max(MIN_REQUEST_BYTES)))
+    }
 }

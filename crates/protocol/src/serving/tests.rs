@@ -32,8 +32,11 @@ struct TestClient {
     public_subnet: Option<u16>,
     retry_at: Duration,
     outstanding: BTreeMap<RequestId, Duration>,
-    /// Responses in the driver, with their unsent bytes.
-    sending: VecDeque<(RequestId, f64)>,
+    /// Responses in the driver or the socket, with their unsent bytes and whether the socket has all of those.
+    sending: VecDeque<(RequestId, f64, bool)>,
+    /// The markers that the client has not read yet.
+    echoes: Vec<RequestId>,
+    /// The time from the start of each response to its end.
     latencies: Vec<Duration>,
     is_disconnected: bool,
 }
@@ -42,20 +45,15 @@ fn create_client(window: usize, downlink_bytes_per_s: f64) -> TestClient {
     TestClient { window, downlink_bytes_per_s, ..TestClient::default() }
 }
 
-fn create_now(monotonic: Duration) -> Now {
-    Now { monotonic, unix_ms: 0 }
-}
-
 /// Runs for `step_count` steps of `step`. A job takes one step.
 fn run_server(uplink_bytes_per_s: f64, clients: &mut [TestClient], step: Duration, step_count: u32) {
     let (mut server, mut actions, mut next_id) = (ServeQueue::new(), Actions::default(), 0);
     let mut jobs = Vec::new();
-    for now in (0..step_count).map(|index| create_now(step * index)) {
+    for now in (0..step_count).map(|index| step * index) {
         for (connection, id) in std::mem::take(&mut jobs) {
             server.handle_served(
                 now,
-                connection,
-                id,
+                (connection, id),
                 Ok(vec![0; DROPLET_BYTES as usize].into()),
                 &mut actions,
             );
@@ -66,32 +64,35 @@ fn run_server(uplink_bytes_per_s: f64, clients: &mut [TestClient], step: Duratio
         for (index, client) in clients.iter_mut().enumerate() {
             let connection = ConnectionId(index as u64);
             let mut budget_bytes = share_bytes_per_s.min(client.downlink_bytes_per_s) * step.as_secs_f64();
-            while let Some((id, unsent_bytes)) = client.sending.pop_front() {
-                if unsent_bytes > budget_bytes {
-                    client.sending.push_front((id, unsent_bytes - budget_bytes));
-                    break;
+            let mut preceding_bytes = 0.0;
+            client.sending.retain_mut(|(id, unsent_bytes, is_in_socket)| {
+                let sent_bytes = budget_bytes.min(*unsent_bytes);
+                (budget_bytes, *unsent_bytes) = (budget_bytes - sent_bytes, *unsent_bytes - sent_bytes);
+                preceding_bytes += *unsent_bytes;
+                if preceding_bytes <= SOCKET_BUFFER_BYTES as f64 && !std::mem::replace(is_in_socket, true) {
+                    server.handle_sent(now, (connection, *id), &mut actions);
                 }
-                budget_bytes -= unsent_bytes;
-                client.latencies.push(now.monotonic - client.outstanding.remove(&id).unwrap());
-                server.handle_sent(now, connection, id, &mut actions);
+                if *unsent_bytes == 0.0 {
+                    client.latencies.push(now - client.outstanding.remove(id).unwrap());
+                }
+                *unsent_bytes > 0.0
+            });
+            let is_read = |id: &mut RequestId| {
+                client.downlink_bytes_per_s > 0.0
+                    && client.sending.iter().all(|sending| sending.0 != *id || !sending.2)
+            };
+            for id in client.echoes.extract_if(.., is_read) {
+                server.handle_echo_reply(now, (connection, id), &mut actions);
             }
-            while client.outstanding.len() < client.window
-                && (client.ignores_busy || now.monotonic >= client.retry_at)
+            while client.outstanding.len() < client.window && (client.ignores_busy || now >= client.retry_at)
             {
                 next_id += 1;
-                client.outstanding.insert(RequestId(next_id), now.monotonic);
+                client.outstanding.insert(RequestId(next_id), now);
                 let peer = client.public_subnet.map_or(PEER, |subnet| {
                     let address = SocketAddr::from(([0x2001, 0xdb8, subnet, 0, 0, 0, 0, 1], 1));
                     PeerInfo { address, subnet: Subnet::from_ip(address.ip()), ..PEER }
                 });
-                server.handle_request(
-                    now,
-                    connection,
-                    (&peer, false),
-                    RequestId(next_id),
-                    DROPLET,
-                    &mut actions,
-                );
+                server.handle_request(now, (connection, &peer), RequestId(next_id), DROPLET, &mut actions);
             }
         }
         server.poll(now, &mut actions);
@@ -99,7 +100,8 @@ fn run_server(uplink_bytes_per_s: f64, clients: &mut [TestClient], step: Duratio
             match action {
                 Action::Run(Job::Serve { connection, id, .. }) => jobs.push((connection, id)),
                 Action::Send { connection, message: Message::Data { id, payload } } => {
-                    clients[connection.0 as usize].sending.push_back((id, payload.len() as f64));
+                    clients[connection.0 as usize].sending.push_back((id, payload.len() as f64, false));
+                    clients[connection.0 as usize].outstanding.insert(id, now);
                 }
                 Action::Send {
                     connection,
@@ -108,7 +110,10 @@ fn run_server(uplink_bytes_per_s: f64, clients: &mut [TestClient], step: Duratio
                 } => {
                     let client = &mut clients[connection.0 as usize];
                     client.outstanding.remove(&id).expect("each request gets one response");
-                    client.retry_at = now.monotonic + Duration::from_millis(retry_after_ms.into());
+                    client.retry_at = now + Duration::from_millis(retry_after_ms.into());
+                }
+                Action::Send { connection, message: Message::Control(Control::Echo { id }) } => {
+                    clients[connection.0 as usize].echoes.push(id)
                 }
                 Action::Disconnect(connection) => {
                     clients[connection.0 as usize] =
@@ -134,6 +139,7 @@ fn drain_actions(actions: &mut Actions) -> (Vec<u64>, Vec<(u64, Refusal)>) {
             Action::Send { message: Message::Control(Control::Refuse { id, refusal }), .. } => {
                 refused.push((id.0, refusal))
             }
+            Action::Send { message: Message::Control(Control::Echo { .. }), .. } => {}
             other => panic!("unexpected action {other:?}"),
         }
     }
@@ -198,22 +204,14 @@ fn memory_in_stalled_responses_is_bounded() {
 
 #[test]
 fn headers_overtake_waiting_droplets() {
-    let (mut server, mut actions, now) = (ServeQueue::new(), Actions::default(), create_now(Duration::ZERO));
+    let (mut server, mut actions, now) = (ServeQueue::new(), Actions::default(), Duration::ZERO);
     for index in 0..10 {
-        server.handle_request(
-            now,
-            ConnectionId(index),
-            (&PEER, false),
-            RequestId(index),
-            DROPLET,
-            &mut actions,
-        );
+        server.handle_request(now, (ConnectionId(index), &PEER), RequestId(index), DROPLET, &mut actions);
     }
     assert!(drain_actions(&mut actions).0.len() < 10);
     server.handle_request(
         now,
-        ConnectionId(0),
-        (&PEER, false),
+        (ConnectionId(0), &PEER),
         RequestId(99),
         Request::Headers { heights: 0..256 },
         &mut actions,
@@ -223,18 +221,27 @@ fn headers_overtake_waiting_droplets() {
 
 #[test]
 fn cancelled_request_gets_exactly_one_refusal() {
-    let (mut server, mut actions, now) = (ServeQueue::new(), Actions::default(), create_now(Duration::ZERO));
+    let (mut server, mut actions, now) = (ServeQueue::new(), Actions::default(), Duration::ZERO);
     let connection = ConnectionId(0);
-    (0..2).for_each(|id| {
-        server.handle_request(now, connection, (&PEER, false), RequestId(id), DROPLET, &mut actions)
-    });
+    (0..2)
+        .for_each(|id| server.handle_request(now, (connection, &PEER), RequestId(id), DROPLET, &mut actions));
     [0, 1, 1, 7].into_iter().for_each(|id| server.handle_cancel(connection, RequestId(id), &mut actions));
-    server.handle_served(now, connection, RequestId(0), Ok(vec![0].into()), &mut actions);
+    server.handle_served(now, (connection, RequestId(0)), Ok(vec![0].into()), &mut actions);
     assert_eq!(
         drain_actions(&mut actions),
         (vec![0], vec![(1, Refusal::Cancelled), (0, Refusal::Cancelled)])
     );
     assert_eq!(server.get_next_timeout(), None);
+}
+
+#[test]
+fn background_requests_get_only_idle_capacity() {
+    let (mut server, mut actions) = (ServeQueue::new(), Actions::default());
+    let ids = [RequestId::new(0, true), RequestId::new(1, false), RequestId::new(2, true)];
+    for (index, id) in (0..).zip(ids) {
+        server.handle_request(Duration::ZERO, (ConnectionId(index), &PEER), id, DROPLET, &mut actions);
+    }
+    assert_eq!(drain_actions(&mut actions), (vec![ids[0].0], vec![(ids[2].0, BUSY)]));
 }
 
 #[test]
@@ -246,14 +253,7 @@ fn requests_past_the_limits_are_refused() {
         Request::Bodies { heights: 0..u64::MAX },
         Request::Bodies { heights: 3..3 },
     ] {
-        server.handle_request(
-            create_now(Duration::ZERO),
-            ConnectionId(0),
-            (&PEER, false),
-            RequestId(0),
-            request,
-            &mut actions,
-        );
+        server.handle_request(Duration::ZERO, (ConnectionId(0), &PEER), RequestId(0), request, &mut actions);
         assert_eq!(drain_actions(&mut actions), (vec![], vec![(0, Refusal::Unavailable)]));
     }
 }

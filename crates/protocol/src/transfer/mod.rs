@@ -1,11 +1,13 @@
-//! The client side of requests: who can be asked, how much at once, and when a request is late.
+//! The fetch engine: who can be asked, how much at once, and when a request is late.
 
-mod link;
 mod peer;
 mod requests;
-
-pub(crate) use peer::{Peer, Peers};
-pub(crate) use requests::{Lateness, PendingRequest, Requester, Requests};
-
+mod sources;
+mod speed;
 #[cfg(test)]
 mod tests;
+mod window;
+
+pub(crate) use peer::{Peer, Peers};
+pub(crate) use requests::{LAG_MARGIN_S, Lateness, PendingRequest, Requester, Requests};
+pub(crate) use sources::HEDGE_TIME_FRACTION;

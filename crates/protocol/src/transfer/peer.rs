@@ -1,33 +1,26 @@
-//! What the node knows about each connected peer as a source of data.
+//! The model of each connected peer as a source of data: its speed, its backlog and its trust window.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use super::link::get_timed_bytes;
+use super::speed::{Speed, SpeedEstimate, compute_quantile};
 use crate::ids::ConnectionId;
-use crate::message::Announcement;
+use crate::message::{Announcement, MAX_OUTSTANDING_REQUESTS};
 use crate::peering::PeerInfo;
 
-/// The most responses that one peer may have outstanding or unverified. It bounds a late liar's waste.
-const MAX_WINDOW: u32 = 8;
-/// The verified responses that raise a peer's window by one.
-const RESPONSES_PER_WINDOW_STEP: u32 = 2;
-/// The verified responses that cancel one failure.
+/// The unverified responses that each verified one adds to a peer's trust window.
+const TRUST_GAIN: f64 = 2.0;
+/// The verified responses that cancel one failure, or one lie from the peer's address.
 const RESPONSES_PER_FAILURE: u32 = 4;
-/// The delay after a first failure. It doubles with each further one.
-const FAILURE_BACKOFF: Duration = Duration::from_millis(100);
-const MAX_FAILURE_COUNT: u32 = 8;
-/// The least delay after a `Busy` refusal. It doubles with each further one before any data, so that a peer
-/// that only ever refuses cannot keep the request window occupied.
-const BUSY_BACKOFF: Duration = Duration::from_millis(50);
-const MAX_BUSY_COUNT: u32 = 6;
-/// The verified responses that outweigh one lie from the same IP address.
-const RESPONSES_PER_ADDRESS_LIE: u32 = 4;
-/// A peer with no request for this long loses its service time and half of its failures. Both may stem from an
-/// overload that has ended, and they keep away the requests that would correct them.
-const RECORD_LIFETIME: Duration = Duration::from_secs(5);
+/// The delay after a first refusal. It doubles with each further one.
+const REFUSAL_BACKOFF: Duration = Duration::from_millis(100);
+const MAX_BACKOFF_EXPONENT: u32 = 8;
+/// An idle peer loses its service time and half of its failures after this long plus several of its latencies.
+/// Both may stem from an overload that has ended, and they prevent the requests that would correct them.
+const RECORD_LIFETIME_S: f64 = 5.0;
+const RECORD_LIFETIME_LATENCIES: f64 = 8.0;
 /// How many former peers stay known, so that a lie found after its sender left is still attributed.
 const MAX_DEPARTED_COUNT: usize = 1024;
 
@@ -37,27 +30,30 @@ pub(crate) struct Peer {
     pub(crate) announcement: Announcement,
     /// The last height at which this peer was asked for a header that it claims to differ from the local one.
     pub(crate) fork_check_height: Option<u64>,
-    /// Proven lies from the peer's IP address before it connected. Honest nodes may share that address.
+    pub(super) estimate: SpeedEstimate,
+    /// `estimate`, with the median peer's values for what is not measured.
+    pub(crate) speed: Speed,
+    /// Proven lies from the peer's address before it connected. Honest nodes may share that address.
     address_lie_count: u32,
-    /// Requests that have no response yet.
+    /// The requests that have no response yet.
     pub(super) outstanding_count: u32,
-    /// Outstanding requests that are overdue.
-    pub(super) overdue_count: u32,
+    pub(super) outstanding_bytes: u64,
+    /// When the last of them is expected to end.
+    pub(super) free_at_s: f64,
+    /// When the peer could have started on the first of them.
+    pub(super) service_start_s: f64,
+    /// The later of `service_start_s` and the arrival of the last byte.
+    pub(super) silence_start_s: f64,
+    pub(super) last_latency_s: f64,
+    pub(super) has_overdue_request: bool,
     /// Responses that wait for verification.
     unverified_count: u32,
     verified_count: u32,
     /// Recent false claims and overdue requests. They lower the peer's rank and never earn a ban.
     failure_count: u32,
     /// `Busy` refusals since the last data.
-    busy_count: u32,
+    pub(super) busy_count: u32,
     retry_at: Duration,
-    /// The time of the last request, or of the connection's start.
-    pub(crate) last_request_at: Duration,
-    last_response_at: Duration,
-    last_expiry_at: Duration,
-    /// The time between consecutive responses, per byte.
-    seconds_per_byte: Option<f64>,
-    min_seconds_per_byte: f64,
 }
 
 impl Peer {
@@ -65,9 +61,9 @@ impl Peer {
         self.failure_count + self.count_address_lies()
     }
 
-    /// The lies from the peer's IP address that its own verified responses do not outweigh yet.
+    /// The lies from the peer's address that its own verified responses do not outweigh yet.
     pub(crate) fn count_address_lies(&self) -> u32 {
-        self.address_lie_count.saturating_sub(self.verified_count / RESPONSES_PER_ADDRESS_LIE)
+        self.address_lie_count.saturating_sub(self.verified_count / RESPONSES_PER_FAILURE)
     }
 
     pub(crate) fn is_suspect(&self) -> bool {
@@ -89,73 +85,40 @@ impl Peer {
 
     /// Whether the peer has neither an overdue request nor a pending retry time.
     pub(crate) fn is_responsive(&self, now: Duration) -> bool {
-        self.overdue_count == 0 && self.retry_at <= now
+        !self.has_overdue_request && self.retry_at <= now
     }
 
-    /// The measured time that one request of `request_bytes` takes, if there was any.
-    pub(crate) fn get_service_time_s(&self, request_bytes: u64) -> Option<f64> {
-        self.seconds_per_byte.map(|seconds| seconds * get_timed_bytes(request_bytes))
+    /// The expected time from now to the end of a new request.
+    pub(crate) fn estimate_finish_s(&self, now: Duration, byte_count: u64) -> f64 {
+        self.get_backlog_s(now) + self.speed.get_latency_s(byte_count)
     }
 
-    /// When a new request would complete, if the peer's window admits one.
-    ///
-    /// The window holds what the peer can send in `typical_latency_s`, so each peer is used in proportion
-    /// to its rate. It starts at one request and grows with verified responses.
-    pub(crate) fn estimate_latency_s(
-        &self,
-        now: Duration,
-        request_bytes: u64,
-        typical_latency_s: f64,
-    ) -> Option<f64> {
-        let trust_window = (1 + self.verified_count / RESPONSES_PER_WINDOW_STEP).min(MAX_WINDOW);
-        if self.outstanding_count + self.unverified_count >= trust_window || !self.is_responsive(now) {
-            return None;
-        }
-        let service_time_s = self.get_service_time_s(request_bytes).unwrap_or(typical_latency_s);
-        let queue_time_s = service_time_s * f64::from(self.outstanding_count);
-        (queue_time_s <= typical_latency_s).then_some(queue_time_s + service_time_s)
+    pub(crate) fn can_take_request(&self, now: Duration) -> bool {
+        self.is_responsive(now) && self.has_trust_capacity(0)
+    }
+
+    /// How long a new request would wait at the peer for this node's earlier ones.
+    pub(crate) fn get_backlog_s(&self, now: Duration) -> f64 {
+        (self.free_at_s - now.as_secs_f64() - self.speed.round_trip_s).max(0.0)
+    }
+
+    /// Whether the trust window, which bounds what a liar can waste, admits another request.
+    /// `retained_count` is the number of its droplets that wait in decoders for other symbols.
+    pub(crate) fn has_trust_capacity(&self, retained_count: u32) -> bool {
+        let unverified_count = self.outstanding_count + self.unverified_count + retained_count;
+        f64::from(unverified_count) <= TRUST_GAIN * f64::from(self.verified_count) && self.has_credit()
     }
 
     pub(crate) fn is_idle(&self) -> bool {
-        self.outstanding_count == 0
+        self.outstanding_count + self.unverified_count == 0
     }
 
-    pub(super) fn record_request(&mut self, now: Duration) {
-        self.outstanding_count += 1;
-        self.last_request_at = now;
+    /// Whether the peer would queue another request.
+    pub(crate) fn has_credit(&self) -> bool {
+        self.outstanding_count < MAX_OUTSTANDING_REQUESTS
     }
 
-    fn expire_record(&mut self, now: Duration) {
-        let updated_at = self.last_request_at.max(self.last_response_at).max(self.last_expiry_at);
-        if self.is_idle() && now >= updated_at + RECORD_LIFETIME {
-            self.seconds_per_byte = None;
-            self.failure_count /= 2;
-            self.last_expiry_at = now;
-        }
-    }
-
-    /// Records a response, and returns its latency per byte and the lowest one of this peer.
-    pub(super) fn record_response(
-        &mut self,
-        now: Duration,
-        sent_at: Duration,
-        byte_count: u64,
-    ) -> (f64, f64) {
-        let get_seconds_per_byte = |start: Duration| {
-            now.saturating_sub(start).max(Duration::from_micros(1)).as_secs_f64()
-                / get_timed_bytes(byte_count)
-        };
-        let service_sample = get_seconds_per_byte(sent_at.max(self.last_response_at));
-        self.seconds_per_byte =
-            Some(self.seconds_per_byte.map_or(service_sample, |mean| (mean + service_sample) / 2.0));
-        self.last_response_at = now;
-        self.busy_count = 0;
-        let latency_sample = get_seconds_per_byte(sent_at);
-        self.min_seconds_per_byte = self.min_seconds_per_byte.min(latency_sample);
-        (latency_sample, self.min_seconds_per_byte)
-    }
-
-    /// Counts a response against the window until [`Peer::end_verification`].
+    /// Counts a response against the trust window until [`Peer::end_verification`].
     pub(crate) fn start_verification(&mut self) {
         self.unverified_count += 1;
     }
@@ -166,30 +129,57 @@ impl Peer {
 
     pub(crate) fn record_verified_response(&mut self) {
         self.verified_count = self.verified_count.saturating_add(1);
-        if self.verified_count.is_multiple_of(RESPONSES_PER_FAILURE) {
+        if self.verified_count % RESPONSES_PER_FAILURE == 1 {
             self.failure_count = self.failure_count.saturating_sub(1);
         }
     }
 
     pub(crate) fn record_failure(&mut self, now: Duration) {
-        self.defer_until(now + FAILURE_BACKOFF * (1 << self.failure_count));
-        self.failure_count = (self.failure_count + 1).min(MAX_FAILURE_COUNT);
+        self.retry_at = self.retry_at.max(now + compute_backoff(self.failure_count));
+        self.failure_count = (self.failure_count + 1).min(MAX_BACKOFF_EXPONENT);
     }
 
-    pub(super) fn record_busy(&mut self, now: Duration, retry_after: Duration, jitter: f64) {
-        self.defer_until(now + retry_after.max(BUSY_BACKOFF * (1 << self.busy_count)).mul_f64(jitter));
-        self.busy_count = (self.busy_count + 1).min(MAX_BUSY_COUNT);
+    pub(super) fn record_busy(&mut self, now: Duration, retry_after: Duration) {
+        let delay = retry_after.clamp(compute_backoff(self.busy_count), compute_backoff(u32::MAX));
+        self.retry_at = self.retry_at.max(now + delay);
+        self.busy_count += 1;
     }
 
-    fn defer_until(&mut self, retry_at: Duration) {
-        self.retry_at = self.retry_at.max(retry_at);
+    fn expire_record(&mut self, now_s: f64) {
+        let lifetime_s = RECORD_LIFETIME_S + RECORD_LIFETIME_LATENCIES * self.last_latency_s;
+        if self.outstanding_count == 0
+            && now_s >= self.silence_start_s.max(self.retry_at.as_secs_f64()) + lifetime_s
+        {
+            self.estimate.clear_service_time();
+            self.failure_count /= 2;
+            self.silence_start_s = now_s;
+        }
     }
 }
 
-#[derive(Debug, Default)]
+fn compute_backoff(exponent: u32) -> Duration {
+    REFUSAL_BACKOFF * (1 << exponent.min(MAX_BACKOFF_EXPONENT))
+}
+
+#[derive(Debug)]
 pub(crate) struct Peers {
     connected: FxHashMap<ConnectionId, Peer>,
     departed: VecDeque<(ConnectionId, PeerInfo)>,
+    /// The median speed of the connected peers.
+    pub(crate) typical: Speed,
+    /// The speed that a quarter of them exceed.
+    pub(crate) fast: Speed,
+}
+
+impl Default for Peers {
+    fn default() -> Self {
+        Self {
+            connected: FxHashMap::default(),
+            departed: VecDeque::new(),
+            typical: Speed::INITIAL,
+            fast: Speed::INITIAL,
+        }
+    }
 }
 
 impl Peers {
@@ -200,45 +190,57 @@ impl Peers {
         info: PeerInfo,
         address_lie_count: u32,
     ) {
-        let address_lie_count = address_lie_count.min(MAX_FAILURE_COUNT);
         // A banned liar can dial in under a new key at once; the dialer delays outbound connections itself.
         let is_delayed = address_lie_count > 0 && !info.is_outbound;
-        let retry_at = if is_delayed { now + FAILURE_BACKOFF * (1 << address_lie_count) } else { now };
+        let mut estimate = SpeedEstimate::default();
+        if info.is_outbound {
+            estimate.add_round_trip_sample(info.handshake_rtt.as_secs_f64());
+        }
         let peer = Peer {
             info,
             announcement: Announcement::default(),
             fork_check_height: None,
-            address_lie_count,
+            speed: estimate.get_speed(self.typical),
+            estimate,
+            address_lie_count: address_lie_count.min(MAX_BACKOFF_EXPONENT),
             outstanding_count: 0,
-            overdue_count: 0,
+            outstanding_bytes: 0,
+            free_at_s: 0.0,
+            service_start_s: 0.0,
+            silence_start_s: now.as_secs_f64(),
+            last_latency_s: 0.0,
+            has_overdue_request: false,
             unverified_count: 0,
             verified_count: 0,
             failure_count: 0,
             busy_count: 0,
-            retry_at,
-            last_request_at: now,
-            last_response_at: Duration::ZERO,
-            last_expiry_at: now,
-            seconds_per_byte: None,
-            min_seconds_per_byte: f64::INFINITY,
+            retry_at: if is_delayed { now + compute_backoff(address_lie_count) } else { now },
         };
         self.connected.insert(connection, peer);
     }
 
     pub(crate) fn remove(&mut self, connection: ConnectionId) {
-        let Some(peer) = self.connected.remove(&connection) else { return };
-        if peer.min_seconds_per_byte.is_infinite() {
+        let Some(peer) = self.connected.remove(&connection).filter(|peer| peer.service_start_s > 0.0) else {
             return;
-        }
+        };
         if self.departed.len() == MAX_DEPARTED_COUNT {
             self.departed.pop_front();
         }
         self.departed.push_back((connection, peer.info));
     }
 
-    /// Applies [`RECORD_LIFETIME`].
-    pub(crate) fn expire_records(&mut self, now: Duration) {
-        self.connected.values_mut().for_each(|peer| peer.expire_record(now));
+    /// Expires old records, and computes the median speed and each peer's own again.
+    pub(super) fn update_speeds(&mut self, now_s: f64) {
+        self.typical =
+            compute_quantile(self.connected.values().map(|peer| &peer.estimate), 0.5, self.typical);
+        self.fast = compute_quantile(self.connected.values().map(|peer| &peer.estimate), 0.25, self.fast);
+        for peer in self.connected.values_mut() {
+            if peer.failure_count > 0 || peer.speed.seconds_per_byte > self.typical.seconds_per_byte {
+                peer.expire_record(now_s);
+            }
+            peer.speed = peer.estimate.get_speed(self.typical);
+            (peer.free_at_s, peer.has_overdue_request) = (0.0, false);
+        }
     }
 
     pub(crate) fn get(&self, connection: ConnectionId) -> Option<&Peer> {

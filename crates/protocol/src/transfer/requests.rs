@@ -1,12 +1,13 @@
-//! The requests that have no response yet, and their deadlines.
+//! The requests that have no response yet, and when each is expected to end.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use cistern_code::MAX_MANIFEST_BYTES;
 
-use super::link::Link;
-use super::peer::Peers;
+use super::peer::{Peer, Peers};
+use super::speed::Speed;
+use super::window::{LinkSample, LinkWindow};
 use crate::event::{Action, Actions};
 use crate::ids::{ConnectionId, RequestId};
 use crate::message::{
@@ -14,34 +15,26 @@ use crate::message::{
     Request,
 };
 
-/// A request lags once both its age and its remaining time exceed this many typical latencies.
+/// A request lags if its remaining time exceeds this many typical latencies.
 const LAG_FACTOR: f64 = 2.0;
-/// Scheduling noise on the hosts, which no deadline goes below.
-const LAG_MARGIN_S: f64 = 0.02;
-/// A lagging request is overdue once its remaining time exceeds this many typical latencies.
-const OVERDUE_FACTOR: f64 = 8.0;
+/// Scheduling noise on the hosts.
+pub(crate) const LAG_MARGIN_S: f64 = 0.02;
+/// A request counts in full in the link's window if it takes at most this many times as long as the window does.
+const LOAD_TIME_FACTOR: f64 = 2.0;
+/// A silent peer is expected to stay so for this multiple of its silence so far.
+const SILENCE_FACTOR: f64 = 1.5;
+/// A peer's requests are overdue if it sends no byte for this many latencies, plus the margin of RFC 6298.
+const OVERDUE_FACTOR: f64 = 4.0;
 const OVERDUE_MARGIN_S: f64 = 1.0;
-/// The most that a peer's own record extends a deadline by. A peer that answers each request just in time
-/// would otherwise gain a longer deadline with each one, and hold back a new block for that long.
-const MAX_USUAL_TIME_S: f64 = 10.0;
-/// An overdue request costs its peer the connection at this many typical latencies.
-const TIMEOUT_FACTOR: f64 = 30.0;
-const TIMEOUT_MARGIN_S: f64 = 20.0;
-/// The most memory in the partial payloads of overdue requests. No window counts them, and every peer can hold
-/// a header payload open. Past it, the peer with the largest one times out early.
-const MAX_OVERDUE_BYTES: u64 = 32 << 20;
-/// The longest retry time that a `Busy` refusal can impose.
-const MAX_RETRY_AFTER: Duration = Duration::from_secs(10);
-/// A full window still admits one request in this interval. Slow senders and a slow local link look the
-/// same until another peer is tried.
-const OVERCOMMIT_DELAY: Duration = Duration::from_millis(40);
-/// How far such requests may exceed the window.
-const MAX_OVERCOMMIT_BYTES: u64 = 6 << 20;
-/// Beyond that, the interval is the time for the requested bytes at this rate. Slow senders thus cannot close the
-/// window, and a slow link still limits it.
-const OVERCOMMIT_BYTES_PER_S: f64 = (2 << 20) as f64;
-/// A response is limited by its sender once it is this many times older than a later one was on completion.
-const OVERTAKEN_FACTOR: f64 = 4.0;
+/// A peer cannot gain a longer timeout than this by answering slowly.
+const MAX_SILENCE_S: f64 = 25.0;
+/// After this much further silence, the connection is closed.
+const DISCONNECT_DELAY_S: f64 = 20.0;
+/// The most memory in the partial payloads of cancelled and overdue requests, which no budget counts. Past it, the
+/// peer with the largest one is disconnected.
+const MAX_ABANDONED_BYTES: u64 = 32 << 20;
+/// A response of this size costs no more than its cancellation.
+const MAX_UNCANCELLED_BYTES: u64 = 64;
 
 /// The component that gets a request's response.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,13 +50,13 @@ pub(crate) enum Requester {
     RepairLists,
 }
 
-/// How late a request is. Only `Overdue` is final.
+/// How late a request is. A response is used whenever it arrives.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Lateness {
     OnTime,
-    /// Clearly slower than typical: it no longer counts against the link's window.
+    /// A typical peer would answer much sooner.
     Lagging,
-    /// Given up on: the data is requested elsewhere. A response is still used if it arrives.
+    /// The peer has been silent for too long. This is final.
     Overdue,
 }
 
@@ -77,69 +70,62 @@ pub(crate) struct PendingRequest {
     /// The response's size; an estimate for headers and manifests.
     pub(crate) byte_count: u64,
     received_bytes: u64,
-    sent_at: Duration,
-    progress_at: Duration,
-    /// How long the peer's earlier responses took, which a slow but steady peer is allowed again.
-    usual_time_s: f64,
-    /// The lowest latency of a later request of similar size, which shows what the local link allows.
-    overtaking_latency_s: f64,
+    /// What the request counts as in the link's window.
+    load_bytes: f64,
+    sent_at_s: f64,
+    first_byte_at_s: f64,
+    finish_at_s: f64,
     is_cancelled: bool,
 }
 
 impl PendingRequest {
-    /// Extrapolates the rate so far. A sender that has gone silent is expected to stay so for twice as long.
     pub(crate) fn estimate_remaining_s(&self, now: Duration) -> f64 {
-        let silence_s = 2.0 * now.saturating_sub(self.progress_at).as_secs_f64();
-        if self.received_bytes == 0 {
-            return silence_s.max(self.usual_time_s - self.get_age_s(now));
-        }
-        let remaining_ratio =
-            self.byte_count.saturating_sub(self.received_bytes) as f64 / self.received_bytes as f64;
-        // The first bytes may have waited in a queue, so a small sample does not predict a slow transfer.
-        silence_s.max(self.get_age_s(now) * remaining_ratio.min(4.0))
+        (self.finish_at_s - now.as_secs_f64()).max(0.0)
     }
 
-    pub(crate) fn get_age_s(&self, now: Duration) -> f64 {
-        now.saturating_sub(self.sent_at).as_secs_f64()
-    }
-
-    /// Whether the response has started, has not stopped for most of its age, and may be limited by the link.
-    pub(crate) fn is_receiving(&self, now: Duration) -> bool {
+    /// Whether it is too late to cancel the response.
+    pub(crate) fn has_started(&self) -> bool {
         self.received_bytes > 0
-            && now.saturating_sub(self.progress_at) <= self.progress_at - self.sent_at
-            && !self.is_overtaken(now)
     }
 
-    /// Whether a later response was so much faster that the local link cannot be what delays this one.
-    pub(crate) fn is_overtaken(&self, now: Duration) -> bool {
-        self.get_age_s(now) > OVERTAKEN_FACTOR * self.overtaking_latency_s
-    }
-
-    fn classify_lateness(&self, now: Duration, typical_s: f64) -> Lateness {
-        let (age_s, remaining_s) = (self.get_age_s(now), self.estimate_remaining_s(now));
-        if age_s.max(remaining_s) > OVERDUE_FACTOR * typical_s + 2.0 * self.usual_time_s + OVERDUE_MARGIN_S {
-            Lateness::Overdue
-        } else if age_s.min(remaining_s) > LAG_FACTOR * typical_s + LAG_MARGIN_S {
-            Lateness::Lagging
+    /// Extrapolates the rate so far. The requests of `peer` are visited in the order in which it serves them.
+    fn update_finish_time(&mut self, now_s: f64, peer: &mut Peer) {
+        let service_s = peer.speed.get_service_time_s(self.byte_count);
+        let remaining_s = if self.received_bytes > 0 {
+            let missing_bytes = self.byte_count.saturating_sub(self.received_bytes);
+            let elapsed_s = now_s - self.first_byte_at_s;
+            // The second term covers a sender that is fast at first and then drips.
+            (elapsed_s * missing_bytes as f64 / self.received_bytes as f64)
+                .max((elapsed_s - service_s) / OVERDUE_FACTOR)
+        } else if peer.free_at_s == 0.0 {
+            peer.service_start_s + service_s - now_s
         } else {
-            Lateness::OnTime
-        }
+            service_s
+        };
+        let silence_s = (now_s - peer.silence_start_s).max(0.0);
+        self.finish_at_s = peer.free_at_s.max(now_s) + remaining_s.max(SILENCE_FACTOR * silence_s);
+        peer.free_at_s = self.finish_at_s;
+    }
+
+    /// A slow response loads the link in proportion to its rate, so slow and silent peers cannot fill the window.
+    fn update_load(&mut self, max_counted_s: f64) -> f64 {
+        let ratio = max_counted_s / (self.finish_at_s - self.sent_at_s);
+        self.load_bytes = self.byte_count as f64 * ratio.min(1.0);
+        self.load_bytes
     }
 
     fn send_cancel(&mut self, actions: &mut Actions) {
-        if !self.is_cancelled && self.received_bytes == 0 {
-            self.is_cancelled = true;
+        if !std::mem::replace(&mut self.is_cancelled, true)
+            && !self.has_started()
+            && self.byte_count > MAX_UNCANCELLED_BYTES
+        {
             actions.send_control(self.connection, Control::Cancel { id: self.id });
         }
     }
 }
 
-/// A droplet that has arrived.
-#[derive(Clone, Copy, Debug)]
-struct Completion {
-    id: RequestId,
-    byte_count: u64,
-    latency_s: f64,
+fn get_lag_time_s(typical: Speed, byte_count: u64) -> f64 {
+    LAG_FACTOR * typical.get_latency_s(byte_count) + LAG_MARGIN_S
 }
 
 /// What [`Requests::check_deadlines`] found.
@@ -152,29 +138,27 @@ pub(crate) struct DeadlineReport {
 
 #[derive(Debug)]
 pub(crate) struct Requests {
-    pub(crate) link: Link,
+    window: LinkWindow,
     pending: BTreeMap<RequestId, PendingRequest>,
+    /// The requests that any holder can answer, unless they are cancelled.
+    claims: BTreeSet<RequestId>,
     next_id: u64,
-    /// The bytes of the requests that are on time.
-    active_bytes: u64,
-    /// The bytes of the requests whose responses were arriving at the last deadline check. Silent and dripping
-    /// peers put no load on the link, so they cannot extend the deadlines.
-    receiving_bytes: u64,
-    /// The droplet with the lowest latency since the last deadline check.
-    fastest_completion: Option<Completion>,
-    last_sent_at: Duration,
+    droplet_bytes: u64,
+    /// The longest latency at which a request counts in full.
+    max_counted_s: f64,
+    load_bytes: f64,
 }
 
 impl Requests {
-    pub(crate) fn new(now: Duration) -> Self {
+    pub(crate) fn new(now: Duration, droplet_bytes: u64) -> Self {
         Self {
-            link: Link::new(now),
+            window: LinkWindow::new(now, droplet_bytes),
+            droplet_bytes,
+            max_counted_s: f64::INFINITY,
             pending: BTreeMap::new(),
+            claims: BTreeSet::new(),
             next_id: 0,
-            active_bytes: 0,
-            receiving_bytes: 0,
-            fastest_completion: None,
-            last_sent_at: now,
+            load_bytes: 0.0,
         }
     }
 
@@ -186,41 +170,47 @@ impl Requests {
         self.pending.get(&id)
     }
 
-    /// Whether the link's window admits another request of `request_bytes`.
-    pub(crate) fn has_capacity(&self, now: Duration, request_bytes: u64) -> bool {
-        let idle_time = now.saturating_sub(self.last_sent_at);
-        let probe_bytes = if idle_time >= OVERCOMMIT_DELAY { MAX_OVERCOMMIT_BYTES } else { 0 };
-        let window_bytes = self.link.get_window_bytes(request_bytes) + probe_bytes;
-        self.active_bytes < window_bytes.max((idle_time.as_secs_f64() * OVERCOMMIT_BYTES_PER_S) as u64)
+    /// Whether the link's window admits another request.
+    pub(crate) fn has_capacity(&self) -> bool {
+        self.load_bytes < self.window.get_window_bytes()
     }
 
-    pub(crate) fn get_typical_latency_s(&self, request_bytes: u64) -> f64 {
-        self.link.get_typical_latency_s(request_bytes, self.receiving_bytes)
+    /// Whether the link's window has lately been the limit, and not the peers.
+    pub(crate) fn is_link_limited(&self) -> bool {
+        self.window.is_full
     }
 
-    /// The latency to expect of a typical peer whose queue is empty.
-    pub(crate) fn get_unloaded_latency_s(&self, request_bytes: u64) -> f64 {
-        self.link
-            .get_unloaded_latency_s(request_bytes)
-            .max(self.link.get_transfer_time_s(self.receiving_bytes))
+    /// The time in which `byte_count` bytes arrive at the current total rate.
+    pub(crate) fn estimate_transfer_time_s(&self, byte_count: u64) -> f64 {
+        byte_count as f64 / self.window.get_bytes_per_s().max(1.0)
     }
 
-    /// Registers a request, and returns the action that sends it.
-    pub(crate) fn create(
+    /// The requests for headers, bodies, manifests and slice copies that are still expected to succeed. The engine
+    /// hedges them, so a consumer only requests what none of them covers.
+    pub(crate) fn iter_claims(&self) -> impl Iterator<Item = &PendingRequest> {
+        self.claims.iter().map(|id| &self.pending[id]).filter(|pending| !pending.is_cancelled)
+    }
+
+    pub(crate) fn send_request(
         &mut self,
         now: Duration,
         peers: &mut Peers,
-        connection: ConnectionId,
-        requester: Requester,
+        (connection, requester): (ConnectionId, Requester),
         request: Request,
         byte_count: u64,
-    ) -> (RequestId, Action) {
-        let id = RequestId(self.next_id);
+        actions: &mut Actions,
+    ) -> RequestId {
+        let id = RequestId::new(self.next_id, requester == Requester::Coverage);
+        let now_s = now.as_secs_f64();
         self.next_id += 1;
-        self.active_bytes += byte_count;
-        self.last_sent_at = now;
         let peer = peers.get_mut(connection).expect("requests go to connected peers");
-        peer.record_request(now);
+        if peer.outstanding_count == 0 {
+            peer.service_start_s = now_s + peer.speed.round_trip_s;
+            peer.silence_start_s = peer.service_start_s;
+        }
+        peer.free_at_s = now_s + peer.estimate_finish_s(now, byte_count);
+        peer.outstanding_count += 1;
+        peer.outstanding_bytes += byte_count;
         let max_payload_bytes = match request {
             Request::Headers { .. } => MAX_HEADER_PAYLOAD_BYTES,
             Request::Manifest { .. } => MAX_MANIFEST_BYTES,
@@ -228,8 +218,11 @@ impl Requests {
             Request::CertificateShards { .. } => MAX_SHARD_PAYLOAD_BYTES,
             _ => byte_count,
         };
-        let action = Action::Request { connection, id, request: request.clone(), max_payload_bytes };
-        let pending = PendingRequest {
+        actions.push(Action::Request { connection, id, request: request.clone(), max_payload_bytes });
+        if matches!(requester, Requester::Headers | Requester::Bodies | Requester::Manifests) {
+            self.claims.insert(id);
+        }
+        let mut pending = PendingRequest {
             id,
             connection,
             requester,
@@ -237,14 +230,15 @@ impl Requests {
             lateness: Lateness::OnTime,
             byte_count,
             received_bytes: 0,
-            sent_at: now,
-            progress_at: now,
-            usual_time_s: peer.get_service_time_s(byte_count).unwrap_or(0.0).min(MAX_USUAL_TIME_S),
-            overtaking_latency_s: f64::INFINITY,
+            load_bytes: 0.0,
+            sent_at_s: now_s,
+            first_byte_at_s: now_s,
+            finish_at_s: peer.free_at_s,
             is_cancelled: false,
         };
+        self.load_bytes += pending.update_load(self.max_counted_s);
         self.pending.insert(id, pending);
-        (id, action)
+        id
     }
 
     /// Asks the peer not to send the response, unless it has started to.
@@ -257,19 +251,25 @@ impl Requests {
     pub(crate) fn record_progress(
         &mut self,
         now: Duration,
+        peers: &mut Peers,
         connection: ConnectionId,
         id: RequestId,
         received_bytes: u64,
     ) {
-        let Some(pending) = self.pending.get_mut(&id).filter(|pending| pending.connection == connection)
-        else {
+        let pending = self.pending.get_mut(&id).filter(|pending| pending.connection == connection);
+        let Some((pending, peer)) = pending.zip(peers.get_mut(connection)) else { return };
+        if received_bytes <= pending.received_bytes {
             return;
-        };
-        if received_bytes > pending.received_bytes {
-            self.link.add_received_bytes(now, received_bytes - pending.received_bytes);
-            pending.received_bytes = received_bytes;
-            pending.progress_at = now;
         }
+        let now_s = now.as_secs_f64();
+        if pending.received_bytes == 0 {
+            pending.first_byte_at_s = now_s;
+            peer.estimate
+                .add_round_trip_sample((now_s - pending.sent_at_s).min(2.0 * peer.speed.round_trip_s));
+        }
+        self.window.add_received_bytes(received_bytes - pending.received_bytes);
+        pending.received_bytes = received_bytes;
+        peer.silence_start_s = now_s;
     }
 
     /// Ends a request whose data arrived.
@@ -280,24 +280,23 @@ impl Requests {
         connection: ConnectionId,
         id: RequestId,
         payload_bytes: u64,
+        actions: &mut Actions,
     ) -> Option<PendingRequest> {
-        self.record_progress(now, connection, id, payload_bytes);
-        let pending = self.take(peers, connection, id)?;
-        let (sample, peer_minimum) =
-            peers.get_mut(connection)?.record_response(now, pending.sent_at, payload_bytes);
-        if pending.lateness != Lateness::Overdue {
-            self.link.add_latency_sample(sample, peer_minimum);
-        }
-        let latency_s = pending.get_age_s(now);
-        if matches!(pending.request, Request::Droplet { .. })
-            && self.fastest_completion.is_none_or(|fastest| latency_s < fastest.latency_s)
-        {
-            self.fastest_completion = Some(Completion { id, byte_count: payload_bytes, latency_s });
-        }
+        self.record_progress(now, peers, connection, id, payload_bytes);
+        let (now_s, typical) = (now.as_secs_f64(), peers.typical);
+        let (pending, peer) = self.take(peers, connection, id)?;
+        peer.estimate.add_service_sample(now_s - peer.service_start_s, payload_bytes);
+        peer.speed = peer.estimate.get_speed(typical);
+        (peer.service_start_s, peer.silence_start_s) = (now_s, now_s);
+        peer.free_at_s = now_s + peer.speed.get_service_time_s(peer.outstanding_bytes);
+        (peer.last_latency_s, peer.busy_count) = (now_s - pending.sent_at_s, 0);
+        let copies =
+            self.iter_claims().filter(|claim| claim.request == pending.request).map(|claim| claim.id);
+        Vec::from_iter(copies).into_iter().for_each(|id| self.cancel(id, actions));
         Some(pending)
     }
 
-    /// Ends a refused request. `jitter` in 1.0..2.0 spreads the retries of many clients.
+    /// Ends a refused request.
     pub(crate) fn take_refused(
         &mut self,
         now: Duration,
@@ -305,17 +304,17 @@ impl Requests {
         connection: ConnectionId,
         id: RequestId,
         refusal: Refusal,
-        jitter: f64,
     ) -> Option<PendingRequest> {
-        let pending = self.take(peers, connection, id)?;
-        let peer = peers.get_mut(connection)?;
+        let (pending, peer) = self.take(peers, connection, id)?;
+        // The data would have taken longer than the refusal.
+        let wait_s = (now.as_secs_f64() - peer.service_start_s) * (1.0 + SILENCE_FACTOR);
+        if peer.outstanding_count == 0 && wait_s > peer.speed.get_service_time_s(pending.byte_count) {
+            peer.estimate.add_service_sample(wait_s, pending.byte_count);
+            peer.last_latency_s = wait_s;
+        }
         match refusal {
             Refusal::Busy { retry_after_ms } => {
-                peer.record_busy(
-                    now,
-                    Duration::from_millis(retry_after_ms.into()).min(MAX_RETRY_AFTER),
-                    jitter,
-                );
+                peer.record_busy(now, Duration::from_millis(retry_after_ms.into()))
             }
             Refusal::Cancelled if pending.is_cancelled => {}
             Refusal::Cancelled | Refusal::Unavailable => peer.record_failure(now),
@@ -323,90 +322,97 @@ impl Requests {
         Some(pending)
     }
 
-    /// Ends the requests of a peer that left.
+    /// Ends the requests of a peer that is about to be removed.
     pub(crate) fn take_all(&mut self, peers: &mut Peers, connection: ConnectionId) -> Vec<PendingRequest> {
-        let ids: Vec<RequestId> = self
-            .pending
-            .values()
-            .filter(|pending| pending.connection == connection)
-            .map(|pending| pending.id)
-            .collect();
-        ids.into_iter().filter_map(|id| self.take(peers, connection, id)).collect()
+        let owned = self.pending.values().filter(|pending| pending.connection == connection);
+        let ids: Vec<RequestId> = owned.map(|pending| pending.id).collect();
+        ids.into_iter().filter_map(|id| Some(self.take(peers, connection, id)?.0)).collect()
     }
 
-    fn take(&mut self, peers: &mut Peers, connection: ConnectionId, id: RequestId) -> Option<PendingRequest> {
+    fn take<'a>(
+        &mut self,
+        peers: &'a mut Peers,
+        connection: ConnectionId,
+        id: RequestId,
+    ) -> Option<(PendingRequest, &'a mut Peer)> {
         self.pending.get(&id).filter(|pending| pending.connection == connection)?;
-        let pending = self.pending.remove(&id)?;
-        if pending.lateness == Lateness::OnTime {
-            self.active_bytes -= pending.byte_count;
+        let (peer, pending) = (peers.get_mut(connection)?, self.pending.remove(&id)?);
+        self.claims.remove(&id);
+        self.load_bytes -= pending.load_bytes;
+        peer.outstanding_count -= 1;
+        peer.outstanding_bytes -= pending.byte_count;
+        peer.service_start_s = peer.service_start_s.max(pending.sent_at_s + peer.speed.round_trip_s);
+        if peer.outstanding_count == 0 {
+            (peer.free_at_s, peer.has_overdue_request) = (0.0, false);
         }
-        if let Some(peer) = peers.get_mut(connection) {
-            peer.outstanding_count -= 1;
-            peer.overdue_count -= u32::from(pending.lateness == Lateness::Overdue);
-        }
-        Some(pending)
+        Some((pending, peer))
     }
 
+    /// Updates every estimate, and reports the requests that have become late.
     pub(crate) fn check_deadlines(
         &mut self,
         now: Duration,
         peers: &mut Peers,
         actions: &mut Actions,
     ) -> DeadlineReport {
-        let mut report = DeadlineReport::default();
-        self.update_receiving_bytes(now);
-        self.active_bytes = 0;
+        let (now_s, mut report) = (now.as_secs_f64(), DeadlineReport::default());
+        peers.update_speeds(now_s);
+        let typical = peers.typical;
+        let window_s = self.estimate_transfer_time_s(self.window.get_window_bytes() as u64);
+        self.max_counted_s = LOAD_TIME_FACTOR * window_s.max(typical.get_latency_s(self.droplet_bytes));
+        self.load_bytes = 0.0;
         for pending in self.pending.values_mut() {
-            let typical_s = self.link.get_typical_latency_s(pending.byte_count, self.receiving_bytes);
-            if pending.lateness == Lateness::Overdue {
-                if pending.get_age_s(now) > TIMEOUT_FACTOR * typical_s + TIMEOUT_MARGIN_S {
-                    report.timed_out_connections.push(pending.connection);
-                }
-                continue;
-            }
-            let lateness = pending.classify_lateness(now, typical_s);
-            let has_risen = lateness > std::mem::replace(&mut pending.lateness, lateness);
-            match lateness {
-                Lateness::OnTime => self.active_bytes += pending.byte_count,
-                Lateness::Lagging => {}
-                Lateness::Overdue => {
+            let peer = peers.get_mut(pending.connection).expect("a peer's requests end when it leaves");
+            pending.update_finish_time(now_s, peer);
+            self.load_bytes += pending.update_load(self.max_counted_s);
+
+            let latency_s =
+                typical.get_latency_s(pending.byte_count).max(peer.speed.get_latency_s(pending.byte_count));
+            let overdue_s = now_s
+                - peer.silence_start_s
+                - (OVERDUE_FACTOR * latency_s).min(MAX_SILENCE_S)
+                - OVERDUE_MARGIN_S;
+            let lateness = if overdue_s > 0.0 || pending.lateness == Lateness::Overdue {
+                Lateness::Overdue
+            } else if pending.estimate_remaining_s(now) > get_lag_time_s(typical, pending.byte_count) {
+                Lateness::Lagging
+            } else {
+                Lateness::OnTime
+            };
+            if lateness > std::mem::replace(&mut pending.lateness, lateness) {
+                if lateness == Lateness::Overdue {
                     pending.send_cancel(actions);
-                    let peer =
-                        peers.get_mut(pending.connection).expect("a peer's requests end when it leaves");
-                    peer.overdue_count += 1;
-                    peer.record_failure(now);
-                    self.link.back_off(pending.sent_at);
+                    // The speed estimate already ranks a peer that has sent data before.
+                    if peer.is_on_probation() {
+                        peer.record_failure(now);
+                    }
                 }
-            }
-            if has_risen {
                 report.late_requests.push(pending.clone());
             }
+            peer.has_overdue_request |= lateness == Lateness::Overdue;
+            if overdue_s > DISCONNECT_DELAY_S {
+                report.timed_out_connections.push(pending.connection);
+            }
         }
-        report.timed_out_connections.extend(self.list_excess_overdue_connections());
+        self.window.update(LinkSample {
+            time_s: now_s,
+            load_bytes: self.load_bytes,
+            round_trip_s: typical.round_trip_s,
+        });
+        report.timed_out_connections.extend(self.list_excess_abandoned_connections());
         report
     }
 
-    fn update_receiving_bytes(&mut self, now: Duration) {
-        if let Some(fastest) = self.fastest_completion.take() {
-            let earlier = self.pending.range_mut(..fastest.id).map(|(_, pending)| pending);
-            for pending in earlier.filter(|pending| pending.byte_count <= 2 * fastest.byte_count) {
-                pending.overtaking_latency_s = pending.overtaking_latency_s.min(fastest.latency_s);
-            }
-        }
-        let receiving = self.pending.values().filter(|pending| pending.is_receiving(now));
-        self.receiving_bytes = receiving.map(|pending| pending.byte_count).sum();
-    }
-
-    fn list_excess_overdue_connections(&self) -> impl Iterator<Item = ConnectionId> {
-        let mut overdue: Vec<_> = (self.pending.values())
-            .filter(|pending| pending.lateness == Lateness::Overdue)
+    fn list_excess_abandoned_connections(&self) -> impl Iterator<Item = ConnectionId> {
+        let mut abandoned: Vec<_> = (self.pending.values())
+            .filter(|pending| pending.is_cancelled)
             .map(|pending| (pending.received_bytes, pending.connection))
             .collect();
-        overdue.sort_unstable();
+        abandoned.sort_unstable();
         let mut total_bytes = 0;
-        overdue.into_iter().filter_map(move |(received_bytes, connection)| {
+        abandoned.into_iter().filter_map(move |(received_bytes, connection)| {
             total_bytes += received_bytes;
-            (total_bytes > MAX_OVERDUE_BYTES).then_some(connection)
+            (total_bytes > MAX_ABANDONED_BYTES).then_some(connection)
         })
     }
 }

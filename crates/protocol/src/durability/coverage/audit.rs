@@ -221,7 +221,7 @@ impl Audit {
         let max_request_count =
             get_size_limit(context).min(MAX_REQUESTS_PER_CANDIDATE * self.candidates.len());
         for active_count in active_count..MAX_ACTIVE_REQUEST_COUNT {
-            if self.request_count >= max_request_count || !context.has_link_capacity(symbol_bytes) {
+            if self.request_count >= max_request_count || !context.requests.has_capacity() {
                 return;
             }
             let Some((index, droplet)) = self.select_droplet(context, active_count) else {
@@ -281,7 +281,10 @@ impl Audit {
     /// Counts the requests whose response is arriving, or whose lateness is at most `max_lateness`.
     fn count_live_requests(&self, context: &Context, max_lateness: Lateness) -> usize {
         (self.requests.keys().filter_map(|&id| context.requests.get(id)))
-            .filter(|pending| pending.lateness <= max_lateness || pending.is_receiving(context.get_time()))
+            .filter(|pending| {
+                pending.lateness <= max_lateness
+                    || pending.has_started() && pending.lateness != Lateness::Overdue
+            })
             .count()
     }
 

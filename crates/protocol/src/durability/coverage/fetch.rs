@@ -122,7 +122,7 @@ impl SymbolFetch {
             return FetchProgress::Unreachable;
         };
         for step in &steps {
-            if self.attempts.len() >= MAX_ATTEMPT_COUNT || !context.has_link_capacity(symbol_bytes) {
+            if self.attempts.len() >= MAX_ATTEMPT_COUNT || !context.requests.has_capacity() {
                 break;
             }
             let (holder, droplet) = self.offers[step.droplet as usize];

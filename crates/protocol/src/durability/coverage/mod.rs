@@ -84,11 +84,6 @@ impl Coverage {
         self.audited_epoch_count
     }
 
-    /// Whether the only epoch that the node rebuilds is one that it repairs.
-    pub(crate) fn is_rebuilding(&self) -> bool {
-        self.repairer.get_rebuilt_epoch().is_some()
-    }
-
     /// Whether the next [`Outcome::DecoderOpened`](crate::Outcome::DecoderOpened) of `epoch` belongs here.
     pub(crate) fn expects_opened(&self, epoch: u64) -> bool {
         self.decoder.expects_opened(epoch)

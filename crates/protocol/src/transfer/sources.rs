@@ -1,0 +1,73 @@
+//! Choosing among peers that hold the same data, and asking a second one when the first is slow.
+
+use std::time::Duration;
+
+use rand::{Rng, RngExt};
+
+use super::peer::{Peer, Peers};
+use super::requests::{Lateness, Requests};
+use crate::event::Actions;
+use crate::ids::ConnectionId;
+
+/// A hedge must be expected to take at most this fraction of the slow request's remaining time.
+pub(crate) const HEDGE_TIME_FRACTION: f64 = 0.7;
+
+impl Peers {
+    /// Returns the peer that would answer a request of `byte_count` bytes first.
+    ///
+    /// Suspects come last, then peers with a higher `get_rank`, which is `None` for a peer that lacks the data.
+    /// Noise on the estimates keeps nodes from all choosing the same peer.
+    pub(crate) fn select_source(
+        &self,
+        now: Duration,
+        rng: &mut impl Rng,
+        byte_count: u64,
+        get_rank: impl Fn(&Peer) -> Option<u64>,
+    ) -> Option<ConnectionId> {
+        let candidates = self.iter().filter_map(|(connection, peer)| {
+            let rank = get_rank(peer).filter(|_| peer.can_take_request(now))?;
+            let finish_us = (peer.estimate_finish_s(now, byte_count) * rng.random_range(1e6..2e6)) as u64;
+            Some((peer.is_suspect(), rank, finish_us, connection))
+        });
+        candidates.min().map(|(.., connection)| connection)
+    }
+}
+
+impl Requests {
+    /// Repeats each claim that lags at a peer that offers the same data and is expected to be faster.
+    pub(crate) fn hedge_claims(
+        &mut self,
+        now: Duration,
+        peers: &mut Peers,
+        rng: &mut impl Rng,
+        actions: &mut Actions,
+    ) {
+        let lagging =
+            Vec::from_iter(self.iter_claims().filter(|claim| claim.lateness == Lateness::Lagging).cloned());
+        for claim in lagging {
+            let copies = || self.iter_claims().filter(|other| other.request == claim.request);
+            let remaining_s =
+                copies().map(|copy| copy.estimate_remaining_s(now)).fold(f64::INFINITY, f64::min);
+            let get_rank = |peer: &Peer| {
+                let is_faster =
+                    peer.estimate_finish_s(now, claim.byte_count) < HEDGE_TIME_FRACTION * remaining_s;
+                (is_faster && peer.announcement.offers_response(&claim.request)).then_some(0)
+            };
+            if copies().all(|copy| copy.lateness == Lateness::Lagging)
+                && let Some(connection) = peers.select_source(now, rng, claim.byte_count, get_rank)
+            {
+                if !claim.has_started() {
+                    self.cancel(claim.id, actions);
+                }
+                self.send_request(
+                    now,
+                    peers,
+                    (connection, claim.requester),
+                    claim.request,
+                    claim.byte_count,
+                    actions,
+                );
+            }
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! The time that a peer takes for a request: one round trip, and a service time for each byte.
+
+/// A smaller response measures only the round trip.
+const MIN_RATE_SAMPLE_BYTES: u64 = 4 << 10;
+/// The weight of a new sample in the moving average of the service time.
+const SAMPLE_WEIGHT: f64 = 0.3;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Speed {
+    /// The least round trip.
+    pub(crate) round_trip_s: f64,
+    /// The inverse of the delivery rate, which includes the server's turns for other clients.
+    pub(crate) seconds_per_byte: f64,
+}
+
+impl Speed {
+    /// A home link, which is assumed until a peer has been measured.
+    pub(super) const INITIAL: Self = Self { round_trip_s: 0.1, seconds_per_byte: 2e-6 };
+
+    pub(crate) fn get_service_time_s(self, byte_count: u64) -> f64 {
+        self.seconds_per_byte * byte_count as f64
+    }
+
+    /// The time of a request to an idle peer.
+    pub(crate) fn get_latency_s(self, byte_count: u64) -> f64 {
+        self.round_trip_s + self.get_service_time_s(byte_count)
+    }
+}
+
+/// The measured parts of one peer's [`Speed`].
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct SpeedEstimate {
+    round_trip_s: Option<f64>,
+    seconds_per_byte: Option<f64>,
+}
+
+impl SpeedEstimate {
+    pub(super) fn get_speed(&self, default: Speed) -> Speed {
+        Speed {
+            round_trip_s: self.round_trip_s.unwrap_or(default.round_trip_s),
+            seconds_per_byte: self.seconds_per_byte.unwrap_or(default.seconds_per_byte),
+        }
+    }
+
+    pub(super) fn add_round_trip_sample(&mut self, sample_s: f64) {
+        self.round_trip_s = Some(self.round_trip_s.map_or(sample_s, |least_s| least_s.min(sample_s)));
+    }
+
+    pub(super) fn add_service_sample(&mut self, time_s: f64, byte_count: u64) {
+        if byte_count >= MIN_RATE_SAMPLE_BYTES {
+            let sample = time_s.max(1e-6) / byte_count as f64;
+            let mean = self.seconds_per_byte.get_or_insert(sample);
+            *mean += SAMPLE_WEIGHT * (sample - *mean);
+        }
+    }
+
+    pub(super) fn clear_service_time(&mut self) {
+        self.seconds_per_byte = None;
+    }
+}
+
+/// Returns the quantile `fraction` of each part of `estimates`, or that of `default` if none has measured it.
+pub(super) fn compute_quantile<'a>(
+    estimates: impl Iterator<Item = &'a SpeedEstimate> + Clone,
+    fraction: f64,
+    default: Speed,
+) -> Speed {
+    let select_quantile = |get_part: fn(&SpeedEstimate) -> Option<f64>| {
+        let mut values: Vec<f64> = estimates.clone().filter_map(get_part).collect();
+        let index = (values.len().checked_sub(1)? as f64 * fraction) as usize;
+        Some(*values.select_nth_unstable_by(index, f64::total_cmp).1)
+    };
+    let quantile = SpeedEstimate {
+        round_trip_s: select_quantile(|estimate| estimate.round_trip_s),
+        seconds_per_byte: select_quantile(|estimate| estimate.seconds_per_byte),
+    };
+    quantile.get_speed(default)
+}
