@@ -87,8 +87,11 @@ pub fn find_missing_progress(
 
 /// Returns whether each node can find enough other honest holders to prove that an epoch is saved.
 pub fn can_save_epochs(world: &World, nodes: &[Node]) -> bool {
-    let slices: BTreeSet<_> = iter_source_stores(world, nodes).filter_map(|store| store.slice).collect();
-    slices.len() > world.chain.blocks.get_genesis().coding.min_saved_slices as usize
+    let iter_slices = || iter_source_stores(world, nodes).filter_map(|store| store.slice);
+    let slice_count = iter_slices().collect::<BTreeSet<_>>().len() as u32;
+    let duplicate_count = iter_slices().count() as u32 - slice_count;
+    slice_count
+        > cistern_protocol::count_required_slices(&world.chain.blocks.get_genesis().coding, duplicate_count)
 }
 
 /// Returns whether the honest nodes that can be dialed hold every block, raw or in enough distinct slices.
