@@ -32,6 +32,9 @@ impl Speed {
 pub(super) struct SpeedEstimate {
     round_trip_s: Option<f64>,
     seconds_per_byte: Option<f64>,
+    /// The last value of `seconds_per_byte`. Only slow peers' values expire, so quantiles without them would converge
+    /// to the fastest peer's.
+    expired_seconds_per_byte: Option<f64>,
 }
 
 impl SpeedEstimate {
@@ -55,7 +58,7 @@ impl SpeedEstimate {
     }
 
     pub(super) fn clear_service_time(&mut self) {
-        self.seconds_per_byte = None;
+        self.expired_seconds_per_byte = self.seconds_per_byte.take().or(self.expired_seconds_per_byte);
     }
 }
 
@@ -70,9 +73,11 @@ pub(super) fn compute_quantile<'a>(
         let index = (values.len().checked_sub(1)? as f64 * fraction) as usize;
         Some(*values.select_nth_unstable_by(index, f64::total_cmp).1)
     };
-    let quantile = SpeedEstimate {
-        round_trip_s: select_quantile(|estimate| estimate.round_trip_s),
-        seconds_per_byte: select_quantile(|estimate| estimate.seconds_per_byte),
-    };
-    quantile.get_speed(default)
+    Speed {
+        round_trip_s: select_quantile(|estimate| estimate.round_trip_s).unwrap_or(default.round_trip_s),
+        seconds_per_byte: select_quantile(|estimate| {
+            estimate.seconds_per_byte.or(estimate.expired_seconds_per_byte)
+        })
+        .unwrap_or(default.seconds_per_byte),
+    }
 }

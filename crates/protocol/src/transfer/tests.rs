@@ -189,3 +189,13 @@ fn the_record_of_an_idle_peer_expires() {
     };
     assert_eq!([10, 50, 100].map(&mut get_record_after), [(3.0, 8), (0.0, 4), (0.0, 0)]);
 }
+
+#[test]
+fn the_typical_speed_stays_the_median_while_the_node_is_idle() {
+    let mut client = Client::new(f64::INFINITY, vec![4e6, 2e6, 1e6, 5e5, 2e5]);
+    (0..5).for_each(|index| _ = client.send_request(index, Requester::Reads, DROPLET));
+    client.advance_time(Duration::from_secs(2));
+    let median_seconds_per_byte = client.peers.typical.seconds_per_byte;
+    client.advance_time(Duration::from_secs(60));
+    assert_eq!(client.peers.typical.seconds_per_byte, median_seconds_per_byte);
+}
