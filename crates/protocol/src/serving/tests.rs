@@ -162,7 +162,7 @@ fn overload_keeps_the_uplink_full_and_the_latency_bounded() {
     latencies.sort_unstable();
     let p90_latency = latencies[latencies.len() * 9 / 10];
     assert!(p90_latency < Duration::from_millis(700), "{p90_latency:?}");
-    assert!(clients.iter().all(|client| client.latencies.len() >= 2));
+    assert!(clients.iter().all(|client| client.latencies.len() >= 4));
 }
 
 #[test]

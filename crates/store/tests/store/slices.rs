@@ -113,12 +113,30 @@ fn measure_directory(path: &Path) -> (u64, u64) {
     entries.fold((0, block_bytes), |total, entry| (total.0 + entry.0, total.1 + entry.1))
 }
 
+fn assert_within_cap(chain: &Chain, store: &Store, directory: &Path, empty_block_bytes: u64) {
+    let manifest_bytes = 3 * cistern_code::check_manifest_size(&chain.genesis).unwrap();
+    let cap_bytes =
+        chain.epochs.iter().map(|epoch| epoch.body_bytes).sum::<u64>() * 15 / 1000 - manifest_bytes;
+    let (file_bytes, block_bytes) = measure_directory(directory);
+    assert_eq!(file_bytes, store.get_stored_bytes());
+    assert!(file_bytes <= cap_bytes && block_bytes - empty_block_bytes <= cap_bytes);
+    assert!(empty_block_bytes <= 1 << 20);
+}
+
 #[test]
 fn certificates_that_fit_take_precedence_over_repair_droplets() {
     let chain = Chain::with_parameters(&build_parameters(32 << 20, 1024), 3 * 336, 100_000, 1);
-    let store = chain.open_with_headers(&MemoryFileSystem::default());
-    store.write_slice(0, &chain.encode_droplets(0, DropletId::list_slice(SLICE_ID))).unwrap();
-    assert_eq!(store.read_repair_capacity(0).unwrap(), 0);
+    let directory = tempfile::tempdir().unwrap();
+    let options = StoreOptions { slice_id: Some(SLICE_ID), ..Default::default() };
+    let store = Store::open_with(&directory, &chain.genesis, options).unwrap();
+    let (_, empty_block_bytes) = measure_directory(directory.path());
+    store.append_headers(&chain.verify_headers(0..3 * 336)).unwrap();
+    for epoch in 0..3 {
+        store.write_slice(epoch, &chain.encode_droplets(epoch, DropletId::list_slice(SLICE_ID))).unwrap();
+        assert_eq!(store.read_repair_capacity(epoch).unwrap(), 0);
+    }
+    assert_eq!(store.read_certificates(0..3 * 336).unwrap().len(), 3 * 336);
+    assert_within_cap(&chain, &store, directory.path(), empty_block_bytes);
 }
 
 #[test]
@@ -148,13 +166,7 @@ fn repair_droplets_fill_the_storage_cap_and_never_exceed_it() {
         assert_eq!(store.read_repair_capacity(epoch).unwrap(), 0);
         assert_droplets_match(&store, epoch, &droplets[..count]);
     }
-    let manifest_bytes = 3 * cistern_code::check_manifest_size(&chain.genesis).unwrap();
-    let cap_bytes =
-        chain.epochs.iter().map(|epoch| epoch.body_bytes).sum::<u64>() * 15 / 1000 - manifest_bytes;
-    let (file_bytes, block_bytes) = measure_directory(directory.path());
-    assert_eq!(file_bytes, store.get_stored_bytes());
-    assert!(file_bytes <= cap_bytes && block_bytes - empty_block_bytes <= cap_bytes);
-    assert!(empty_block_bytes <= 1 << 20);
+    assert_within_cap(&chain, &store, directory.path(), empty_block_bytes);
 
     drop(store);
     let repair_path = directory.path().join("slices/0000000001.repair");
