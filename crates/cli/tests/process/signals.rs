@@ -60,15 +60,24 @@ fn rebuild_finishes_after_its_terminal_is_closed() {
 
 #[test]
 fn commands_stop_on_a_signal_as_pid_1() {
+    let create_unshare_command = || {
+        let mut command = Command::new("unshare");
+        command.args(["--map-root-user", "--pid", "--kill-child"]);
+        command
+    };
+    // Containers and some distributions deny user namespaces.
+    if !create_unshare_command().arg("true").status().is_ok_and(|status| status.success()) {
+        assert!(std::env::var_os("CI").is_none(), "CI must permit `unshare --map-root-user --pid`");
+        return eprintln!("skipped: unshare cannot create a PID namespace");
+    }
     let workspace = Workspace::new(1);
     for (command, directory, signal, expected_code) in [
         (workspace.create_command("import - --genesis genesis.toml"), "terminated", Signal::TERM, 143),
         (workspace.create_command("import - --genesis genesis.toml"), "interrupted", Signal::INT, 130),
         (workspace.create_node_command("node"), "node", Signal::TERM, 0),
     ] {
-        let mut unshare = Command::new("unshare");
-        unshare.args(["--map-root-user", "--pid", "--kill-child"]).arg(command.get_program());
-        unshare.args(command.get_args()).args(["--data-dir", directory]);
+        let mut unshare = create_unshare_command();
+        unshare.arg(command.get_program()).args(command.get_args()).args(["--data-dir", directory]);
         let (reader, mut writer) = std::io::pipe().unwrap();
         writer.write_all(&workspace.chain.encode_records(0..1)[..100]).unwrap();
         unshare.current_dir(workspace.get_path("")).stdin(Stdio::from(reader));

@@ -74,6 +74,8 @@ pub(super) fn prune_epoch(store: &Store, proof: SavedProof) -> Result<(), StoreE
     {
         store.mark_epochs_verified(epoch..epoch + 1)?;
     }
+    // `Job::MarkSaved` may still be queued on another thread, and nothing proves a pruned epoch saved again.
+    store.mark_epochs_saved(epoch..epoch + 1)?;
     store.prune_epoch(epoch)
 }
 
