@@ -13,11 +13,12 @@ These were compared by argument, not measured.
 | --- | --- |
 | raw | A ledger at the tip is sent back to height 0. |
 | raw or in its slice | A ledger that restores a lost epoch is sent to the tip after one block. |
-| raw, or in its slice and behind the ledger | One stray old block makes the ledger post all later history. |
+| raw, or in its slice and behind the ledger (chosen) | A ledger that goes back, and then obeys, posts all later history. |
 | as above, or marked as saved | The second lost epoch is skipped, because its mark is outdated. |
-| as above, with the mark counting only while peers still offer the epoch (chosen) | Enough liars can make a ledger skip a lost epoch. Posting that epoch still stores it. |
+| as above, with the mark counting only while peers still offer the epoch | Built first. Enough liars made a ledger skip a lost epoch. |
 
-Claims decide only what is asked for. Every posted body is stored, and only a new proof prunes it.
+The last option saved little anyway: a POST that crosses into an epoch clears its mark, so it skipped only after a POST
+that ended at an epoch's end. Every posted body is stored, and only a new proof prunes it.
 
 ## Cost on a healthy network
 

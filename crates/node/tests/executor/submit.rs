@@ -43,30 +43,21 @@ fn next_height_is_the_first_missing_body_and_not_the_first_missing_header() {
 }
 
 #[test]
-fn ledger_that_obeys_next_height_restores_every_lost_epoch() {
+fn ledger_that_obeys_next_height_restores_every_lost_epoch_although_liars_offer_it() {
     let chain = Chain::new();
     let mut harness = create_pruned_node(&chain);
-    harness.offers = create_offers(chain.genesis.coding.min_saved_slices - 1, 0..3);
+    harness.offers = create_offers(chain.genesis.coding.slice_count, 0..3);
+    // The first epoch arrives from a peer, so no submission clears the mark of the second.
+    let heights = chain.epochs[0].get_heights();
+    harness.store_bodies(heights.clone(), chain.concatenate_bodies(heights)).unwrap();
     let mut next_height = 0;
     while next_height < BLOCK_COUNT {
-        next_height = harness.submit_blocks(chain.encode_stream(next_height..next_height + 10)).unwrap();
+        let end_height = (next_height + 1).next_multiple_of(10);
+        next_height = harness.submit_blocks(chain.encode_stream(next_height..end_height)).unwrap();
     }
     let store = Store::open_read_only(&harness.directory, &chain.genesis).unwrap();
     assert_eq!(store.get_raw_heights(), RangeSet::from_iter(Some(0..BLOCK_COUNT)));
     assert_eq!(store.get_saved_epochs(), RangeSet::new());
-}
-
-#[test]
-fn next_height_skips_only_the_saved_epochs_that_peers_still_offer() {
-    let chain = Chain::new();
-    let mut harness = create_pruned_node(&chain);
-    harness.offers = create_offers(chain.genesis.coding.min_saved_slices, 0..2);
-    assert_eq!(harness.submit_blocks(chain.encode_stream(0..10)), Ok(10));
-    // The rest of the first epoch arrives from a peer.
-    let heights = 10..chain.epochs[1].first_height;
-    let payload = chain.concatenate_bodies(heights.clone());
-    harness.store_bodies(heights, payload).unwrap();
-    assert_eq!(harness.submit_blocks(chain.encode_stream(0..10)), Ok(chain.epochs[2].first_height));
 }
 
 #[test]

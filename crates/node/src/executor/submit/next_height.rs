@@ -7,12 +7,11 @@ use cistern_store::Store;
 
 /// Returns the first height whose body the node needs from a ledger that has reached `ledger_height`.
 ///
-/// A header shows only that a body once existed, so every body that is not stored raw is needed, except in:
+/// A header shows only that a body once existed, so every body that is not stored raw is needed. The exception is an
+/// epoch behind the ledger whose slice the node holds, or that was found saved. If part of it is raw, peers must also
+/// still offer it, or that part may be the remainder of the only copy.
 ///
-/// - an epoch ahead of the ledger that was found saved and that peers still offer. The mark alone may be
-///   outdated, and a ledger that restores lost history must not skip any of it;
-/// - an epoch behind the ledger whose slice the node holds, or that was found saved. If part of it is raw, peers
-///   must also still offer it, or that part may be the remainder of the only copy.
+/// No epoch ahead of the ledger is skipped: it may have been lost since it was found saved, and offers may be lies.
 pub(super) fn find_needed_height(
     store: &Store,
     offers: &SliceOffers,
@@ -25,18 +24,13 @@ pub(super) fn find_needed_height(
         let mut height = gap.start;
         while height < gap.end {
             let Some(epoch) = store.find_epoch(height) else { return Some(height) };
-            let (heights, is_saved) = (epoch.get_heights(), saved_epochs.contains(&epoch.index));
-            let is_offered = || offers.has_slices(epoch.index, min_slice_count);
-            height = if height >= ledger_height && is_saved && is_offered() {
-                heights.end
-            } else if height < ledger_height
-                && (is_saved || slice_epochs.contains(&epoch.index))
-                && (!raw_heights.overlaps(&heights) || is_offered())
-            {
-                heights.end.min(ledger_height)
-            } else {
+            let heights = epoch.get_heights();
+            let is_coded = (saved_epochs.contains(&epoch.index) || slice_epochs.contains(&epoch.index))
+                && (!raw_heights.overlaps(&heights) || offers.has_slices(epoch.index, min_slice_count));
+            if height >= ledger_height || !is_coded {
                 return Some(height);
-            };
+            }
+            height = heights.end.min(ledger_height);
         }
         None
     };
