@@ -42,5 +42,5 @@ in the log writer and applies to each log statement, which also covers statement
 
 ## State that stays deliberately
 
-- A ban, and the dial delay of its address, last until a restart. They need a proven lie.
+- The ban of a key lasts until a restart. It needs a proven lie.
 - A node that has stored an address book expects peers at later starts, and is not ready on its own clock.

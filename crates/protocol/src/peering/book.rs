@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use cistern_code::SliceId;
 use indexmap::IndexMap;
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Random;
 use super::address::{Scope, Subnet, canonicalize_address};
+use super::bans::BanList;
 use super::config::PeeringConfig;
 use super::entry::{Entry, Source};
 use super::message::Query;
@@ -239,6 +241,17 @@ impl AddressBook {
             self.entries.swap_remove(&address);
         }
         is_authentic
+    }
+
+    /// Resets expired ban counts. An entry that still has a banned key is removed, so that it is not gossiped.
+    pub(super) fn expire_bans(&mut self, now: Duration, bans: &BanList) {
+        self.entries.retain(|address, entry| {
+            if !entry.has_expired_ban(now) {
+                return true;
+            }
+            (entry.ban_count, self.is_dirty) = (0, true);
+            entry.record.take_if(|record| bans.contains(record.key)).is_none() || self.seeds.contains(address)
+        });
     }
 
     /// Whether single insertions have grown the book enough to pay for [`Self::enforce_limits`].

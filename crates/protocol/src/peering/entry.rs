@@ -12,7 +12,9 @@ use super::record::PeerRecord;
 
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(100);
 const FIRST_BAN_DELAY: Duration = Duration::from_secs(60);
-const MAX_BAN_DOUBLING_COUNT: u8 = 10;
+const MAX_BAN_DOUBLING_COUNT: u8 = 5;
+/// An address outlives its owner. This exceeds the longest delay, so a liar that returns keeps its count.
+const BAN_COUNT_LIFETIME: Duration = Duration::from_secs(3600);
 
 /// An urgent node retries at its highest rate for this many failures, which is about 100 s.
 const FAST_RETRY_COUNT: u8 = 64;
@@ -52,6 +54,7 @@ pub(super) struct Entry {
     pub failure_count: u8,
     /// How often a banned key was found here.
     pub ban_count: u8,
+    banned_at: Duration,
     failed_at: Duration,
     jitter_percent: u8,
     /// No urgency shortens this delay.
@@ -68,6 +71,7 @@ impl Entry {
             is_attempted: false,
             failure_count: 0,
             ban_count: 0,
+            banned_at: Duration::ZERO,
             failed_at: Duration::ZERO,
             jitter_percent: 100,
             deferred_until: Duration::ZERO,
@@ -83,7 +87,11 @@ impl Entry {
     /// The delay doubles, because a liar can return to the same address with a new key.
     pub(super) fn record_ban(&mut self, now: Duration) {
         self.defer_dial(now + FIRST_BAN_DELAY * (1 << self.ban_count.min(MAX_BAN_DOUBLING_COUNT)));
-        self.ban_count = self.ban_count.saturating_add(1);
+        (self.ban_count, self.banned_at) = (self.ban_count.saturating_add(1), now);
+    }
+
+    pub(super) fn has_expired_ban(&self, now: Duration) -> bool {
+        self.ban_count > 0 && now >= self.banned_at + BAN_COUNT_LIFETIME
     }
 
     pub(super) fn defer_dial(&mut self, until: Duration) {

@@ -20,6 +20,7 @@ const PING_TIMEOUT: Duration = Duration::from_secs(20);
 /// Connections beyond the target stay this long, because the demand often rises again.
 const TRIM_DELAY: Duration = Duration::from_secs(10);
 
+const BAN_EXPIRY_INTERVAL: Duration = Duration::from_secs(300);
 const MAX_SAVE_INTERVAL: Duration = Duration::from_secs(600);
 /// An unchanged book is saved again after this long, since the last write may have failed.
 const REPEATED_SAVE_INTERVAL: Duration = Duration::from_secs(3600);
@@ -33,6 +34,7 @@ pub(super) struct Maintenance {
     surplus_since: Option<Duration>,
     /// No surplus connection is closed before this time.
     pub retain_until: Duration,
+    next_ban_expiry_at: Duration,
     next_save_at: Duration,
     repeat_save_at: Duration,
     save_interval: Duration,
@@ -47,6 +49,7 @@ impl Maintenance {
             tick_interval: MIN_TICK_INTERVAL,
             surplus_since: None,
             retain_until: now,
+            next_ban_expiry_at: now + BAN_EXPIRY_INTERVAL,
             next_save_at: now,
             repeat_save_at: Duration::MAX,
             save_interval: MIN_TICK_INTERVAL,
@@ -61,6 +64,10 @@ impl Peering {
         let state = &mut self.maintenance;
         state.next_tick_at = now + state.tick_interval;
         state.tick_interval = (state.tick_interval * 2).min(MAX_TICK_INTERVAL);
+        if now >= state.next_ban_expiry_at {
+            state.next_ban_expiry_at = now + BAN_EXPIRY_INTERVAL;
+            self.book.expire_bans(now, &self.bans);
+        }
         self.check_liveness(now, actions);
         self.trim_surplus(now, actions);
         self.check_dialability(now, actions);
