@@ -1,12 +1,12 @@
 //! The `cistern-sim` command.
 
-use std::fmt::Display;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::{fs, thread};
+use std::thread;
 
 use anyhow::{Context, Result, ensure};
+use cistern_scenario::report::ReportTarget;
 use cistern_scenario::spec::Scenario;
 use cistern_sim::churn_model::{ModelCosts, run_churn_model};
 use cistern_sim::fuzz::FuzzCase;
@@ -15,7 +15,6 @@ use cistern_sim::{Options, run_simulation};
 use clap::{Args, Parser, Subcommand};
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use serde::Serialize;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -144,21 +143,16 @@ fn run_command(arguments: Arguments) -> Result<bool> {
 }
 
 fn run_scenario_file(arguments: RunArguments) -> Result<bool> {
+    let report_target = ReportTarget::new(arguments.report)?;
     let mut scenario = Scenario::read_file(&arguments.scenario)?;
     scenario.seed = arguments.seed.unwrap_or(scenario.seed);
     let report = run_simulation(&scenario, &arguments.options)?;
-    publish_report(&report, arguments.report)?;
+    report_target.publish_report(&report)?;
     Ok(report.has_passed())
 }
 
-fn publish_report(report: &(impl Display + Serialize), path: Option<PathBuf>) -> Result<()> {
-    println!("{report}");
-    let Some(path) = path else { return Ok(()) };
-    let json = serde_json::to_string_pretty(report)? + "\n";
-    fs::write(&path, json).with_context(|| format!("cannot write the report to {}", path.display()))
-}
-
 fn run_sweep(arguments: SweepArguments) -> Result<bool> {
+    let report_target = ReportTarget::new(arguments.report)?;
     let generate_case = |seed| SweepCase::generate(seed).with_context(|| format!("seed {seed}"));
     let mut cases: Vec<_> = arguments.seeds.into_par_iter().map(generate_case).collect::<Result<_>>()?;
     let skipped =
@@ -175,7 +169,7 @@ fn run_sweep(arguments: SweepArguments) -> Result<bool> {
     });
     let report = SweepReport::new(results.into_iter().collect::<Result<_>>()?, skipped_seeds);
     println!();
-    publish_report(&report, arguments.report)?;
+    report_target.publish_report(&report)?;
     Ok(report.has_passed())
 }
 

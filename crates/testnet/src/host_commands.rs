@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
+use cistern_scenario::report::ReportTarget;
 use cistern_scenario::spec::Scenario;
 use cistern_testnet::runner::StopFlag;
 use cistern_testnet::runner::hosts::{
@@ -149,7 +150,7 @@ pub fn run_host_command(command: HostCommand) -> Result<ExitCode> {
             let reports: Vec<_> = host_reports.iter().map(|path| read_report(path)).collect::<Result<_>>()?;
             let merged =
                 merge_reports(&scenario, &hosts, &reports, MeasuredRates { downlink_mbit, supply_mbit })?;
-            return publish_report(&merged, merged.report.has_passed(), report);
+            return publish_report(&merged, merged.report.has_passed(), ReportTarget::new(report)?);
         }
         HostCommand::SelectLoss { network, count, hash_cache } => {
             let (scenario, hosts) = network.read_files()?;

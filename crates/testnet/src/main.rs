@@ -8,6 +8,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
+use cistern_scenario::report::ReportTarget;
 use cistern_scenario::spec::Scenario;
 use cistern_testnet::node_process::{SUBCOMMAND_NAME, run_node_process};
 use cistern_testnet::runner::hosts::run_host;
@@ -90,6 +91,7 @@ fn run_command(command: Command) -> Result<ExitCode> {
         Command::NodeProcess { launch_path } => return run_node_process(&launch_path),
     };
     scenario.seed = arguments.seed.unwrap_or(scenario.seed);
+    let report_target = ReportTarget::new(arguments.report)?;
     let resolve_binary =
         |path: PathBuf| fs::canonicalize(&path).with_context(|| format!("--node-binary {}", path.display()));
     let options = RunOptions {
@@ -102,22 +104,18 @@ fn run_command(command: Command) -> Result<ExitCode> {
     };
     if let Some((host, start_unix_s)) = host_run {
         let report = run_host(&scenario, &options, &host, start_unix_s)?;
-        return publish_report(&report, report.has_passed(), arguments.report);
+        return publish_report(&report, report.has_passed(), report_target);
     }
     let report = run_scenario(&scenario, &options)?;
-    publish_report(&report, report.has_passed(), arguments.report)
+    publish_report(&report, report.has_passed(), report_target)
 }
 
-/// Prints `report`, writes it to `path` as JSON, and returns the exit code.
+/// Publishes `report`, and returns the exit code.
 fn publish_report(
     report: &(impl Display + Serialize),
     has_passed: bool,
-    path: Option<PathBuf>,
+    target: ReportTarget,
 ) -> Result<ExitCode> {
-    println!("{report}");
-    if let Some(path) = path {
-        let json = serde_json::to_string_pretty(report)? + "\n";
-        fs::write(&path, json).with_context(|| format!("cannot write the report to {}", path.display()))?;
-    }
+    target.publish_report(report)?;
     Ok(if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

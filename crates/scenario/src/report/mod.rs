@@ -1,6 +1,7 @@
 //! The result of a run, as JSON and as text.
 
 mod churn;
+mod file;
 mod measurement;
 mod reads;
 mod summary;
@@ -8,6 +9,7 @@ mod summary;
 use std::collections::BTreeMap;
 
 pub use churn::{AlarmReport, ChurnReport, CoverageObservation};
+pub use file::ReportTarget;
 pub use measurement::measure_groups;
 pub use reads::{ReadSample, ReadsReport};
 use serde::{Deserialize, Serialize};
