@@ -45,3 +45,7 @@ byte-exact. In a network that has become too small for a proof, a newcomer that 
 - Early nodes of a 220-node network never pruned. A starting node announced a sum of 0 until its first tick, peers with an equal
   sum were not told again, and surveys skipped peers with 0. Surveys now ask every peer.
 - Seeds prune last, since inbound peers count only once they are known to be dialable.
+- A delivery gave up after 30 s with a warning, and `rebuild` exited 0 without certificates that it knew of. Waiting on every
+  claim of 40% instead would let a chance excess of liars among one node's peers stop it for good, so that takes a majority.
+- A repair of an output file was planned as soon as headers arrived. Records without their certificates did not fit, and the
+  file was refused.

@@ -47,6 +47,12 @@ class Setup(BaseEvent):
     imported_block_count: int
 
 
+class Import(BaseEvent):
+    """Every node has imported the archive."""
+
+    certified_heights: list[int]
+
+
 class Produced(BaseEvent):
     height: int
     digest: str
@@ -189,6 +195,7 @@ Event = (
     | Fault
     | UnexpectedExit
     | Submission
+    | Import
     | Read
     | ReadyProbe
     | StatusProbe

@@ -45,6 +45,8 @@ def mutate_random_faults(history: History) -> Mutations:
         ("checkpoint without a certificate", Block(first.height, first.digest, "absent")),
     ]:
         yield name, promises.check_true_blocks, replace(stream, blocks=[block, *others])
+    bare_blocks = [replace(block, certificate="absent") for block in others]
+    yield "omitted certificates", promises.check_certificates, replace(stream, blocks=[first, *bare_blocks])
     yield "skipped block", promises.check_order, replace(stream, blocks=[first, *others[1:]])
     yield "early clean end", promises.check_clean_ends, replace(stream, blocks=[first])
     yield "partial last record", promises.check_clean_ends, replace(stream, trailing_bytes=1)

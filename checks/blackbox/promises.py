@@ -104,6 +104,11 @@ def check_next_heights(history: History) -> Breaches:
 
 
 def check_certificates(history: History) -> Breaches:
+    required_heights = history.list_always_certified_heights()
+    for delivery in select_deliveries(history):
+        for block in delivery.blocks:
+            if block.certificate == "absent" and block.height in required_heights:
+                yield delivery, f"height {block.height} lacks the certificate with which it entered the network"
     for read in history.select_events(Read):
         if read.requirement == "certified" and not read.is_certified():
             yield read, "the network does not return a certificate that it was given"

@@ -5,7 +5,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from ..driver import RECOVERY_TIMEOUT_S, Driver, report_phase, terminate_nodes
-from ..events import DirectorySize, Status
+from ..events import DirectorySize, Import, Status
 from ..faults import LONG_OUTAGE_BLOCKS, FaultInjector
 from ..formats import MIN_SAVED_SLICES
 from ..network import Node
@@ -82,6 +82,7 @@ class RandomFaults:
         nodes = self._network.nodes
         with ThreadPoolExecutor(8) as executor:
             list(executor.map(import_history, nodes, [self._generator.random() for _ in nodes]))
+        self._driver.environment.log.write_event(Import(self._imported_certificate_heights))
 
     def _seal_last_epoch(self) -> None:
         report_phase("feeding the last epoch under faults")

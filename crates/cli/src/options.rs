@@ -61,6 +61,10 @@ pub(crate) struct NodeOptions {
     #[arg(long, value_name = "HEIGHT")]
     pub(crate) from_height: Option<u64>,
 
+    /// Deliver blocks without waiting for their optional certificates, for a network that has lost some
+    #[arg(long, num_args = 0..=1, require_equals = true, default_missing_value = "true", value_name = "BOOL")]
+    allow_missing_certificates: Option<bool>,
+
     /// A seed peer as HOST:PORT; repeatable
     #[arg(long = "peer", value_name = "ADDRESS", help_heading = "Peers")]
     #[serde(alias = "peer")]
@@ -186,6 +190,7 @@ impl NodeOptions {
             max_peers_per_subnet: self.max_peers_per_subnet.map(NonZeroUsize::get),
             allowed_scopes: self.allow_scopes.clone(),
             is_full_rebuild: self.full_rebuild.unwrap_or(false),
+            allows_missing_certificates: self.allow_missing_certificates.unwrap_or(false),
             coverage: CoverageConfig {
                 audit_interval: (self.audit_interval_s).map_or(defaults.coverage.audit_interval, |seconds| {
                     Duration::from_secs(seconds.get().into())

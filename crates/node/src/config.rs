@@ -58,6 +58,9 @@ pub struct NodeConfig {
     pub allowed_scopes: Vec<Scope>,
     /// Whether to verify every body of history, even where manifests allow a slice join. `output` implies it.
     pub is_full_rebuild: bool,
+    /// Whether to deliver blocks without waiting for their optional certificates. It is off because an output then
+    /// lacks some. Turn it on to read blocks whose certificates are lost (`journal/certificates.md`).
+    pub allows_missing_certificates: bool,
     /// Audit and repair.
     pub coverage: CoverageConfig,
     /// Where the node writes the block stream. The default is nowhere.
@@ -84,6 +87,7 @@ impl NodeConfig {
             max_peers_per_subnet: None,
             allowed_scopes: Vec::new(),
             is_full_rebuild: false,
+            allows_missing_certificates: false,
             coverage: CoverageConfig::default(),
             output: None,
             until_height: None,
@@ -162,6 +166,7 @@ impl NodeConfig {
             coverage: self.coverage,
             has_seeds: !self.seeds.is_empty(),
             is_full_rebuild: self.is_full_rebuild || self.output.is_some(),
+            allows_missing_certificates: self.allows_missing_certificates,
             random_seed: rand::random(),
         }
     }

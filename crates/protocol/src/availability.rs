@@ -87,9 +87,13 @@ pub(crate) fn is_claimed(context: &Context, height: u64) -> bool {
 
 /// Whether the block at `height` is claimed, or the holdings of some known peer are still unknown.
 pub(crate) fn has_potential_source(context: &Context, height: u64) -> bool {
+    is_claimed(context, height) || has_unknown_peer(context)
+}
+
+/// Whether a peer is yet to be dialed, or to announce its holdings.
+pub(crate) fn has_unknown_peer(context: &Context) -> bool {
     let is_unannounced = |peer: &Peer| peer.announcement.clock_unix_ms == 0;
-    is_claimed(context, height)
-        || context.peers.iter().any(|(_, peer)| is_unannounced(peer))
+    context.peers.iter().any(|(_, peer)| is_unannounced(peer))
         || context.peering.has_untried_address()
         || context.peering.has_pending_first_attempt()
 }

@@ -27,6 +27,8 @@ pub struct Config {
     pub has_seeds: bool,
     /// Whether the node verifies every body of history, even where it could copy its slice.
     pub is_full_rebuild: bool,
+    /// Whether blocks are delivered without waiting for their optional certificates.
+    pub allows_missing_certificates: bool,
     /// The memory for droplets and symbols. One epoch is always admitted, even if it is larger.
     pub decode_budget_bytes: u64,
     /// The memory for historic reads, in addition. They borrow from `decode_budget_bytes` while that is idle.

@@ -102,6 +102,8 @@ pub enum Job {
     },
     /// Durably record that epochs are saved. It changes the inventory and has no outcome of its own.
     MarkSaved(Range<u64>),
+    /// Continue the scan of the output file, whose certificates are stored or cached now. It has no outcome.
+    ResumeScan,
     /// Encode droplets from a decoder that has their symbols, and durably add those that fit under the storage cap to the
     /// stored slice. Gives [`Outcome::RepairDropletsStored`].
     StoreRepairDroplets {
@@ -259,4 +261,6 @@ pub struct OutputNeeds {
     pub heights: Range<u64>,
     /// The bytes of an existing file that await verification or repair.
     pub unverified_bytes: u64,
+    /// The blocks whose certificates the scan needs to plan a repair. It waits for [`Job::ResumeScan`].
+    pub certificate_heights: Range<u64>,
 }

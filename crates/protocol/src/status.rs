@@ -66,6 +66,9 @@ pub struct Status {
     /// The bytes of an existing output file that await verification or repair.
     #[serde(default)]
     pub unverified_output_bytes: u64,
+    /// Whether a write to the node's own output has waited for its consumer for seconds.
+    #[serde(default)]
+    pub is_output_blocked: bool,
     /// The latest fault of this host, while it lasts.
     pub local_error: Option<String>,
     /// Optional certificates.

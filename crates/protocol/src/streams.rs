@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use crate::availability::{FetchState, UnavailableWatch};
-use crate::certificates::Certificates;
+use crate::certificates::{CertificateWait, Certificates};
 use crate::context::Context;
 use crate::event::Action;
 use crate::ids::StreamId;
@@ -20,6 +20,9 @@ const CHUNK_BYTES: u64 = 4 << 20;
 const SLOW_DELIVERY_TIME: Duration = Duration::from_secs(2);
 /// A stream that needs at most one block, or one part in this many of an epoch's blocks, does not rebuild it.
 const PARTIAL_READ_DIVISOR: u64 = 8;
+
+pub(crate) const MISSING_CERTIFICATE_CAUSE: &str =
+    "the peers do not supply the certificates; --allow-missing-certificates delivers blocks without them";
 
 /// What one stream needs of the sealed epochs.
 #[derive(Debug)]
@@ -43,6 +46,10 @@ struct Stream {
     /// The start time and the origin of the delivery under way.
     delivery: Option<(Duration, BlockOrigin)>,
     unverified_bytes: u64,
+    /// The blocks whose certificates the scan of an output file needs, and those of them that it still awaits.
+    scan_heights: Range<u64>,
+    awaited_scan_heights: Range<u64>,
+    is_certificate_stalled: bool,
     slow_epoch: Option<u64>,
     unreadable_epoch: Option<u64>,
     retry_at: Duration,
@@ -51,6 +58,22 @@ struct Stream {
 }
 
 impl Stream {
+    fn is_blocked(&self, now: Duration) -> bool {
+        self.delivery.is_some_and(|(started_at, _)| now >= started_at + SLOW_DELIVERY_TIME)
+    }
+
+    /// Returns the prefix of `heights` whose certificates are at hand, unless it is empty.
+    fn limit_to_certified(
+        &mut self,
+        context: &Context,
+        certificates: &mut Certificates,
+        heights: Range<u64>,
+    ) -> Option<Range<u64>> {
+        let result = certificates.limit_delivery(context, heights);
+        self.is_certificate_stalled = result == Err(CertificateWait::Stalled);
+        result.ok()
+    }
+
     /// The part of `heights` that lies in `epoch`.
     fn get_portion(&self, local: &LocalChain, epoch: u64) -> Range<u64> {
         let heights = local.get_heights(epoch);
@@ -116,6 +139,8 @@ impl Streams {
     pub(crate) fn set_output_needs(&mut self, needs: OutputNeeds) {
         if let Some(stream) = self.0.get_mut(&StreamId::OUTPUT) {
             (stream.heights, stream.unverified_bytes) = (needs.heights, needs.unverified_bytes);
+            stream.scan_heights = needs.certificate_heights.clone();
+            stream.awaited_scan_heights = needs.certificate_heights;
         }
     }
 
@@ -131,9 +156,21 @@ impl Streams {
                 .is_some_and(|heights| heights.is_empty() && epoch >= local.find_epoch(heights.start))
     }
 
-    /// The heights that each stream still needs.
+    /// The heights whose certificates each stream still needs.
     pub(crate) fn iter_heights(&self) -> impl Iterator<Item = Range<u64>> {
-        self.0.values().map(|stream| stream.heights.clone())
+        self.0
+            .values()
+            .flat_map(|stream| [&stream.heights, &stream.scan_heights, &stream.awaited_scan_heights])
+            .cloned()
+    }
+
+    pub(crate) fn is_output_certificate_stalled(&self) -> bool {
+        self.0.get(&StreamId::OUTPUT).is_some_and(|stream| stream.is_certificate_stalled)
+    }
+
+    /// Whether the node's own output waits for its consumer.
+    pub(crate) fn is_output_blocked(&self, now: Duration) -> bool {
+        self.0.get(&StreamId::OUTPUT).is_some_and(|stream| stream.is_blocked(now))
     }
 
     pub(crate) fn get_unavailable_output_height(&self) -> Option<u64> {
@@ -173,10 +210,7 @@ impl Streams {
 
     pub(crate) fn mark_slow_consumers(&mut self, context: &Context) {
         for stream in self.0.values_mut() {
-            if stream
-                .delivery
-                .is_some_and(|(started_at, _)| context.get_time() >= started_at + SLOW_DELIVERY_TIME)
-            {
+            if stream.is_blocked(context.get_time()) {
                 stream.slow_epoch = Some(context.local.find_epoch(stream.heights.start));
             }
         }
@@ -209,6 +243,16 @@ impl Streams {
         certificates: &mut Certificates,
     ) {
         for (&id, stream) in &mut self.0 {
+            stream.is_certificate_stalled = false;
+            while !stream.awaited_scan_heights.is_empty()
+                && let Some(heights) =
+                    stream.limit_to_certified(context, certificates, stream.awaited_scan_heights.clone())
+            {
+                stream.awaited_scan_heights.start = heights.end;
+                if stream.awaited_scan_heights.is_empty() {
+                    context.actions.run_job(Job::ResumeScan);
+                }
+            }
             if stream.delivery.is_some() || context.get_time() < stream.retry_at {
                 continue;
             }
@@ -227,7 +271,7 @@ impl Streams {
             } else {
                 continue;
             };
-            let Some(heights) = certificates.limit_delivery(context, heights) else { continue };
+            let Some(heights) = stream.limit_to_certified(context, certificates, heights) else { continue };
             stream.delivery = Some((context.get_time(), origin));
             context.actions.run_job(Job::Deliver { stream: id, heights, origin });
         }
@@ -243,11 +287,20 @@ impl Streams {
         for (&id, stream) in &mut self.0 {
             let height = stream.heights.start;
             let is_waiting = stream.delivery.is_none() && !stream.heights.is_empty();
-            let state = if is_waiting { get_fetch_state(context, height) } else { FetchState::Idle };
+            let state = if stream.is_certificate_stalled {
+                FetchState::Stalled { stall_time: Duration::MAX, has_potential_source: false }
+            } else if is_waiting {
+                get_fetch_state(context, height)
+            } else {
+                FetchState::Idle
+            };
             stream.watch.update(now, height, state);
             if stream.watch.get_unavailable_height().is_some()
                 && stream.reported_height.replace(height) != Some(height)
             {
+                if stream.is_certificate_stalled {
+                    tracing::warn!("height {height} is unavailable: {MISSING_CERTIFICATE_CAUSE}");
+                }
                 context.actions.push(Action::ReportUnavailable { stream: id, height });
             }
         }

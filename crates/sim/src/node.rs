@@ -333,6 +333,7 @@ impl Node {
             sync_heights: 0..u64::MAX,
             has_seeds,
             is_full_rebuild: plan.is_rebuilding(),
+            allows_missing_certificates: false,
             read_budget_bytes: compute_read_budget_bytes(memory_limit_bytes),
             decode_budget_bytes: compute_decode_budget_bytes(memory_limit_bytes),
             max_holders_per_subnet: Config::DEFAULT_MAX_HOLDERS_PER_SUBNET,

@@ -69,7 +69,7 @@ fn output_with_a_wrong_byte_fails() {
 }
 
 #[test]
-fn only_a_checkpoint_needs_its_certificate() {
+fn omitted_certificate_is_a_violation() {
     let chain = generate_chain(1);
     let write_uncertified = |height| {
         let (header, mut record) = (chain.get_block(height).unwrap().header, Vec::new());
@@ -77,7 +77,10 @@ fn only_a_checkpoint_needs_its_certificate() {
         [record, chain.get_bodies().generate_body(height, header.body_length)].concat()
     };
     assert!(chain.get_block(16).unwrap().certificate.is_some());
-    assert_eq!(check_streams(&chain, &[&write_stream(&chain, 0..16), &write_uncertified(16)]), Ok(17));
+    assert_eq!(
+        check_streams(&chain, &[&write_stream(&chain, 0..16), &write_uncertified(16)]),
+        Err(ViolationKind::WrongBlock)
+    );
     assert_eq!(check_streams(&chain, &[&write_uncertified(0)]), Err(ViolationKind::WrongBlock));
 }
 

@@ -113,6 +113,8 @@ struct Monitor {
     seeds: Vec<String>,
     previous_status: Status,
     last_progress_time: Duration,
+    /// When a local fault first occurred after the last block that was stored or delivered.
+    first_fault_time: Option<Duration>,
     first_ready_time: Option<Duration>,
 }
 
@@ -125,6 +127,7 @@ impl Monitor {
             seeds: Vec::new(),
             previous_status,
             last_progress_time: Duration::ZERO,
+            first_fault_time: None,
             first_ready_time: None,
         }
     }
@@ -133,10 +136,16 @@ impl Monitor {
         if self.has_progressed(status) {
             self.last_progress_time = now;
         }
+        if self.has_prefix_grown(status) {
+            self.first_fault_time = None;
+        }
+        // Each retry after a fault downloads the same data again, which looks like progress.
+        let fault_time =
+            status.local_error.as_ref().map_or(now, |_| *self.first_fault_time.get_or_insert(now));
         self.previous_status.clone_from(status);
         let is_expired = match self.timeout {
             Some(timeout) => now >= timeout,
-            None => now - self.last_progress_time >= STALL_TIMEOUT,
+            None => now - self.last_progress_time.min(fault_time) >= STALL_TIMEOUT,
         };
         if self.has_reached_goal(status) {
             let ready_duration = now - *self.first_ready_time.get_or_insert(now);
@@ -158,10 +167,11 @@ impl Monitor {
         }
     }
 
-    /// New blocks keep arriving on a live chain, so they count only if they can bring the goal closer.
+    /// New blocks keep arriving on a live chain, so they count only if they can bring the goal closer. A consumer
+    /// may pause for any time.
     fn has_progressed(&self, status: &Status) -> bool {
         let previous = &self.previous_status;
-        if status.unverified_output_bytes < previous.unverified_output_bytes {
+        if status.is_output_blocked || status.unverified_output_bytes < previous.unverified_output_bytes {
             return true;
         }
         if self.until_height.is_none() && is_following_tip(previous) && is_following_tip(status) {
@@ -169,9 +179,12 @@ impl Monitor {
         }
         let has_received_data =
             status.header_height > previous.header_height || status.verified_bytes > previous.verified_bytes;
-        status.delivered_height > previous.delivered_height
-            || status.held_height > previous.held_height
-            || (has_received_data && status.unavailable_height.is_none())
+        self.has_prefix_grown(status) || (has_received_data && status.unavailable_height.is_none())
+    }
+
+    fn has_prefix_grown(&self, status: &Status) -> bool {
+        let previous = &self.previous_status;
+        status.delivered_height > previous.delivered_height || status.held_height > previous.held_height
     }
 
     fn explain_failure(&self, status: &Status) -> String {
@@ -184,6 +197,9 @@ impl Monitor {
             causes.push(format!("the first unavailable height is {height}"));
         } else if self.until_height.is_some() || status.header_height.is_none_or(|tip| tip >= next_height) {
             causes.push(format!("the first missing height is {next_height}"));
+        }
+        if status.is_output_blocked {
+            causes.push("the output waits for its consumer".to_owned());
         }
         if !status.ready {
             causes.push(format!("not ready: {}", explain_not_ready(status)));
@@ -258,6 +274,29 @@ mod tests {
         let status = Status { local_error: Some("disk full".into()), ..create_status(7, 100) };
         let error = Monitor::new(None, Some(SECOND)).check_done(&status, SECOND).unwrap_err();
         assert!(!error.is::<Unavailable>() && error.to_string().contains("disk full"), "{error}");
+    }
+
+    #[test]
+    fn repeated_downloads_do_not_defer_the_timeout_of_a_local_fault() {
+        let mut monitor = Monitor::new(None, None);
+        let mut check_attempt = |attempt: u32, height, error: Option<&str>| {
+            let (verified_bytes, local_error) = (attempt.into(), error.map(String::from));
+            let status = Status { verified_bytes, local_error, ..create_status(height, 100) };
+            monitor.check_done(&status, STALL_TIMEOUT / 2 * attempt)
+        };
+        for (attempt, height, error) in [(0, 7, Some("EIO")), (1, 8, None), (2, 8, Some("EIO")), (3, 8, None)]
+        {
+            assert!(!check_attempt(attempt, height, error).unwrap());
+        }
+        assert!(check_attempt(4, 8, Some("EIO")).unwrap_err().to_string().ends_with("EIO"));
+    }
+
+    #[test]
+    fn paused_consumer_defers_the_stall_timeout() {
+        let mut monitor = Monitor::new(None, None);
+        let status = Status { is_output_blocked: true, ..create_status(7, 100) };
+        (0..3).for_each(|step| assert!(!monitor.check_done(&status, STALL_TIMEOUT * step).unwrap()));
+        assert!(monitor.check_done(&create_status(7, 100), STALL_TIMEOUT * 3).is_err());
     }
 
     #[test]

@@ -53,6 +53,24 @@ fn certificate_that_is_posted_after_its_block_reaches_the_peers() {
 }
 
 #[test]
+fn new_node_repairs_an_output_file_whose_damage_covers_certificates() {
+    let workspace = Workspace::new(BLOCK_COUNT);
+    let (seed, stream) =
+        (start_node(&workspace, "seed", None), workspace.chain.encode_records(0..BLOCK_COUNT));
+    assert_eq!(seed.post_blocks(&stream).0, 200);
+    let offset = workspace.chain.encode_records(0..9).len();
+    for (index, range) in [offset + 100..offset + 101, offset..offset + (1 << 20)].into_iter().enumerate() {
+        let mut content = stream.clone();
+        content[range].iter_mut().for_each(|byte| *byte ^= 1);
+        workspace.write_file("out", content);
+        let arguments =
+            format!("rebuild --data-dir {index} --output out --timeout-s 60 --peer {}", seed.listen_address);
+        run_expecting(&mut workspace.create_node_command(&arguments), 0, "");
+        assert!(workspace.read_file("out") == stream);
+    }
+}
+
+#[test]
 fn second_import_refuses_a_false_certificate() {
     let workspace = Workspace::new(20);
     let mut record = workspace.chain.encode_certified_record(5);

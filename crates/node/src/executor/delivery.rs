@@ -29,8 +29,8 @@ const MAX_COPIED_BYTES: usize = 4 << 20;
 /// How long a shutdown waits for a consumer that does not read.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// How often the scan of an output file looks for the headers that it awaits.
-const HEADER_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// How often the scan of an output file looks for the headers or certificates that it awaits.
+const SCAN_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Where a delivery takes the bodies from.
 pub(super) enum BodySource {
@@ -50,6 +50,8 @@ pub(super) struct Stream {
     /// A write to any other sink may block forever.
     is_regular_file: bool,
     is_closed: AtomicBool,
+    /// Whether the certificates that the scan awaits have arrived.
+    has_scan_certificates: AtomicBool,
 }
 
 impl Stream {
@@ -61,6 +63,7 @@ impl Stream {
             is_regular_file: sink.is_regular_file(),
             sink: Mutex::new(sink),
             is_closed: AtomicBool::new(false),
+            has_scan_certificates: AtomicBool::new(false),
         }
     }
 
@@ -80,14 +83,22 @@ impl Stream {
                     Err(error) => return context.report_fatal(error.to_string()),
                 };
                 report_needs(context, &sink);
-                while state == ScanState::AwaitingHeaders
-                    && context.get_intact_next_height() == header_count
-                    && is_open()
-                {
-                    std::thread::sleep(HEADER_POLL_INTERVAL);
+                let is_waiting = || match state {
+                    ScanState::AwaitingHeaders => context.get_intact_next_height() == header_count,
+                    ScanState::AwaitingCertificates => {
+                        !stream.has_scan_certificates.swap(false, Ordering::Acquire)
+                    }
+                    ScanState::Running | ScanState::Finished => false,
+                };
+                while is_waiting() && is_open() {
+                    std::thread::sleep(SCAN_POLL_INTERVAL);
                 }
             }
         });
+    }
+
+    pub(super) fn resume_scan(&self) {
+        self.has_scan_certificates.store(true, Ordering::Release);
     }
 
     pub(super) fn deliver_blocks(

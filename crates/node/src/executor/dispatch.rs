@@ -62,6 +62,9 @@ impl Executor {
             Job::StoreSlice { epoch, slice, origin } => self.store_slice(epoch, slice, origin),
             Job::StoreRepairDroplets { epoch, droplets } => self.store_repair_droplets(epoch, droplets),
             Job::Deliver { stream, heights, origin } => self.deliver_blocks(stream, heights, origin),
+            Job::ResumeScan => {
+                self.streams.lock().get(&StreamId::OUTPUT).into_iter().for_each(|stream| stream.resume_scan())
+            }
             Job::Read(job) => self.spawn_cache_task(move |context, cache| {
                 if let Some(outcome) = cache.run_job(context, job) {
                     context.report_outcome(Outcome::Read(outcome));

@@ -151,7 +151,12 @@ impl Harness {
             Report::StoreDetached(error) => panic!("{error}"),
             Report::Fatal(cause) => self.fatal_errors.push(cause),
             Report::Halted(cause) => self.fatal_errors.push(cause.to_string()),
-            Report::Outcome(Outcome::OutputChecked(needs)) => self.output_needs = Some(needs),
+            Report::Outcome(Outcome::OutputChecked(needs)) => {
+                if !needs.certificate_heights.is_empty() {
+                    self.executor.run_job(Job::ResumeScan);
+                }
+                self.output_needs = Some(needs);
+            }
             Report::Outcome(Outcome::InventoryChanged(inventory)) => self.inventory = inventory,
             Report::Outcome(Outcome::ChainChanged { tip, sealed }) => {
                 self.next_height = tip.map_or(0, |tip| tip.height + 1);

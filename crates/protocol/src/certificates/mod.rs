@@ -21,7 +21,8 @@ use self::coded::CodedCertificates;
 pub use self::job::{CertificateJob, CertificateOutcome, IntervalClaim, IntervalReport, ShardSet};
 pub use self::local::CertificateStatus;
 pub(crate) use self::local::LocalCertificates;
-use self::sync::{CertificateSync, claims_more};
+use self::sync::{CertificateSync, MAX_SOURCE_LEAD_BLOCKS, claims_more};
+use crate::availability::has_unknown_peer;
 use crate::context::Context;
 use crate::durability::is_dialable;
 use crate::ids::{ConnectionId, RequestId};
@@ -31,17 +32,35 @@ use crate::transfer::{Lateness, Peer, PendingRequest, Requester};
 
 /// The intervals from a stream's next block on that are recovered for it and not pruned.
 const READ_AHEAD_INTERVAL_COUNT: u64 = 8;
-/// Blocks are delivered without certificates that have not come closer for this long.
+/// Certificates that have not come closer for this long are unavailable, unless only a minority claims them.
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long after its start a node waits for the first claims of the peers that it dials.
+const FIRST_CLAIM_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Why blocks cannot be delivered with their certificates.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum CertificateWait {
+    Pending,
+    /// A certificate exists, and the peers do not supply it.
+    Stalled,
+}
+
+/// The wait of an interval's blocks for their certificates.
+#[derive(Clone, Copy, Debug)]
+struct IntervalWait {
+    started_at: Duration,
+    /// The most witnesses among which a majority claimed more. A claimant that disconnects refutes nothing.
+    witness_count: usize,
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct Certificates {
     sync: CertificateSync,
     coded: CodedCertificates,
-    /// Since when blocks of each interval have waited for certificates.
-    wait_times: BTreeMap<u64, Duration>,
-    /// The interval of the tip. Its headers come before certificates, so a change restarts the waits.
-    tip_interval: u64,
+    waits: BTreeMap<u64, IntervalWait>,
+    /// Headers come before certificates, so each batch of a header sync restarts the waits.
+    header_count: u64,
+    started_at: Option<Duration>,
     retry_at: Duration,
     is_poll_due: bool,
 }
@@ -140,7 +159,7 @@ impl Certificates {
                 self.sync.handle_stored(context, source, interval, has_changed);
                 if has_changed {
                     context.credit_peer(source, 0);
-                    self.wait_times.clear();
+                    self.waits.clear();
                 }
             }
             CertificateOutcome::ShardsChecked { source, id, result } => {
@@ -189,13 +208,14 @@ impl Certificates {
         let coded = &mut self.coded;
         coded.read_intervals =
             stream_heights.filter(|heights| !heights.is_empty()).map(get_read_intervals).collect();
-        let tip_interval = get_interval(context.local.get_next_height());
-        let has_tip_moved = std::mem::replace(&mut self.tip_interval, tip_interval) != tip_interval;
-        self.wait_times.retain(|interval, _| !has_tip_moved && coded.read_intervals.contains(interval));
+        self.started_at.get_or_insert(context.get_time());
+        let previous_count = std::mem::replace(&mut self.header_count, context.local.get_next_height());
+        let is_syncing = self.header_count > previous_count + MAX_SOURCE_LEAD_BLOCKS;
+        self.waits.retain(|interval, _| !is_syncing && coded.read_intervals.contains(interval));
         if coded
             .offered_intervals
             .first()
-            .is_some_and(|offered| !do_witnesses_claim_more(context, offered.start, |_| true))
+            .is_some_and(|offered| !do_witnesses_claim_more(context, offered.start))
         {
             coded.offered_intervals.clear();
         }
@@ -211,29 +231,40 @@ impl Certificates {
     }
 
     /// Returns the prefix of `heights` that waits for no certificate, unless it is empty.
-    pub(crate) fn limit_delivery(&mut self, context: &Context, heights: Range<u64>) -> Option<Range<u64>> {
-        let mut end = heights.start;
+    pub(crate) fn limit_delivery(
+        &mut self,
+        context: &Context,
+        heights: Range<u64>,
+    ) -> Result<Range<u64>, CertificateWait> {
+        if context.config.allows_missing_certificates {
+            return Ok(heights);
+        }
+        let (now, mut end) = (context.get_time(), heights.start);
         for interval in get_read_intervals(heights.clone()) {
             let part = end..heights.end.min(get_interval_heights(interval).end);
-            end = self.find_awaited_height(context, part.clone()).unwrap_or(part.end);
+            let is_expired =
+                self.waits.get(&interval).is_some_and(|wait| now >= wait.started_at + DELIVERY_TIMEOUT);
+            end = self.find_awaited_height(context, part.clone(), is_expired).unwrap_or(part.end);
             if end == heights.start {
-                let now = context.get_time();
-                if now < *self.wait_times.entry(interval).or_insert(now) + DELIVERY_TIMEOUT {
-                    return None;
+                let wait =
+                    self.waits.entry(interval).or_insert(IntervalWait { started_at: now, witness_count: 0 });
+                let (claim_count, witness_count) = count_claims(context, interval, |_| true);
+                if 2 * claim_count > witness_count {
+                    let lasting_count = witness_count.min(context.config.peering.idle_outbound_count);
+                    wait.witness_count = wait.witness_count.max(lasting_count);
                 }
-                tracing::warn!(
-                    "delivering heights {part:?} without certificates that the peers do not supply"
-                );
-                return Some(part);
+                return Err(if is_expired { CertificateWait::Stalled } else { CertificateWait::Pending });
             } else if end < part.end {
                 break;
             }
         }
-        Some(heights.start..end)
+        Ok(heights.start..end)
     }
 
-    /// Returns the first of `heights`, which lie in one interval, whose certificate may still arrive.
-    fn find_awaited_height(&self, context: &Context, heights: Range<u64>) -> Option<u64> {
+    /// Returns the first of `heights`, which lie in one interval, whose certificate must be awaited.
+    ///
+    /// Liars can be over 40% of one node's peers by chance. So once the wait `is_expired`, a claim needs a majority.
+    fn find_awaited_height(&self, context: &Context, heights: Range<u64>, is_expired: bool) -> Option<u64> {
         let interval = get_interval(heights.start);
         if self.coded.busy_intervals.contains(&interval) {
             return Some(heights.start);
@@ -246,9 +277,25 @@ impl Certificates {
             .filter(|&height| height != checkpoint && !summary.raw_heights.contains(height))
             .peekable();
         missing_heights.peek()?;
-        let may_exist = self.coded.offered_intervals.contains(&interval)
-            || do_witnesses_claim_more(context, interval, |connection| !self.sync.has_failed(connection));
+        // A holder of shards supplies no raw certificate, which is no failure of its claim.
+        let is_coded = self.coded.offered_intervals.contains(&interval);
+        let (claim_count, witness_count) =
+            count_claims(context, interval, |connection| is_coded || !self.sync.has_failed(connection));
+        let earlier_count = self.waits.get(&interval).map_or(0, |wait| wait.witness_count);
+        let has_majority = 2 * (witness_count - claim_count) < witness_count.max(earlier_count);
+        let is_plausible = is_coded
+            || exceeds_liar_share(claim_count, witness_count)
+            || witness_count == 0 && self.awaits_first_claim(context);
+        let may_exist = has_majority || is_plausible && !is_expired;
         missing_heights.find(|&height| may_exist || summary.coded_heights.contains(height))
+    }
+
+    /// A node that was stopped during a sync can hold bodies, and not yet their certificates.
+    fn awaits_first_claim(&self, context: &Context) -> bool {
+        let is_dialing =
+            || context.config.has_seeds && context.peering.is_resolving_seeds() || has_unknown_peer(context);
+        self.started_at.is_none_or(|started_at| context.get_time() < started_at + FIRST_CLAIM_TIMEOUT)
+            && is_dialing()
     }
 }
 
@@ -271,17 +318,23 @@ fn exceeds_liar_share(count: usize, total_count: usize) -> bool {
     5 * count > 2 * total_count
 }
 
-fn do_witnesses_claim_more(
+fn do_witnesses_claim_more(context: &Context, interval: u64) -> bool {
+    let (claim_count, witness_count) = count_claims(context, interval, |_| true);
+    exceeds_liar_share(claim_count, witness_count)
+}
+
+/// Counts the witnesses that credibly claim more than the node has, and all witnesses.
+fn count_claims(
     context: &Context,
     interval: u64,
     is_credible: impl Fn(ConnectionId) -> bool,
-) -> bool {
+) -> (usize, usize) {
     let (mut claim_count, mut witness_count) = (0, 0);
     for (connection, peer) in iter_witnesses(context, interval) {
         claim_count += usize::from(claims_more(context, peer) && is_credible(connection));
         witness_count += 1;
     }
-    exceeds_liar_share(claim_count, witness_count)
+    (claim_count, witness_count)
 }
 
 /// Draws up to `count` responsive peers uniformly.

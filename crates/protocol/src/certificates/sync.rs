@@ -22,7 +22,7 @@ const MAX_SOURCE_COUNT: usize = 8;
 /// The most intervals that are requested or being stored.
 const MAX_ACTIVE_COUNT: usize = 8;
 /// A peer that is further ahead is no source until this node has its headers.
-const MAX_SOURCE_LEAD_BLOCKS: u64 = 20;
+pub(super) const MAX_SOURCE_LEAD_BLOCKS: u64 = 20;
 /// The pause after a source that supplied nothing. For that peer it doubles with each such attempt.
 const FAILURE_DELAY: Duration = Duration::from_secs(1);
 const MAX_FAILURE_COUNT: u32 = 10;

@@ -183,6 +183,11 @@ impl Peering {
         }
     }
 
+    /// Whether no seed has been resolved yet, successfully or not.
+    pub(crate) fn is_resolving_seeds(&self) -> bool {
+        self.book.get_seeds().is_empty() && self.unresolved_seeds.is_empty()
+    }
+
     pub(crate) fn handle_message(
         &mut self,
         now: Now,

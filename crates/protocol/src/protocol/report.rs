@@ -7,6 +7,7 @@ use rangemap::RangeSet;
 use super::Protocol;
 use crate::ids::Now;
 use crate::status::{HistoryVerification, Status};
+use crate::streams::MISSING_CERTIFICATE_CAUSE;
 
 /// The newest epoch is unsaved for a short time on every node, so the alarm starts at this many.
 const TAIL_ALARM_EPOCH_COUNT: u64 = 3;
@@ -54,6 +55,9 @@ impl Protocol {
         Status {
             ready: not_ready_reason.is_none(),
             not_ready_reason: not_ready_reason.map(|reason| match unavailable_height {
+                Some(height) if self.streams.is_output_certificate_stalled() => {
+                    format!("{reason}; height {height} is unavailable: {MISSING_CERTIFICATE_CAUSE}")
+                }
                 Some(height) => format!("{reason}; height {height} is unavailable from the connected peers"),
                 None => reason,
             }),
@@ -77,6 +81,7 @@ impl Protocol {
             remaining_bytes: self.count_remaining_bytes(),
             verified_bytes: self.context.verified_bytes,
             unverified_output_bytes,
+            is_output_blocked: self.streams.is_output_blocked(now.monotonic),
             local_error: self.context.get_local_error(now.monotonic).map(ToString::to_string),
             certificates: local.certificates.status,
             coverage: self.coverage.get_status(&self.context),

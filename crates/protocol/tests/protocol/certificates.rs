@@ -46,6 +46,7 @@ struct Harness {
     /// The root of each decoded bundle, and whether it pruned.
     decoded_bundles: Vec<([u8; 32], bool)>,
     has_delivered: bool,
+    is_unavailable: bool,
 }
 
 impl Harness {
@@ -75,6 +76,7 @@ impl Harness {
             now: Duration::ZERO,
             decoded_bundles: Vec::new(),
             has_delivered: false,
+            is_unavailable: false,
         }
     }
 
@@ -131,6 +133,7 @@ impl Harness {
             }
             action => {
                 self.has_delivered |= matches!(action, Action::Run(Job::Deliver { .. }));
+                self.is_unavailable |= matches!(action, Action::ReportUnavailable { .. });
                 return None;
             }
         };
@@ -163,7 +166,7 @@ fn raw_certificates_are_pruned_only_for_a_bundle_that_survives_any_40_percent_lo
 }
 
 #[test]
-fn delivery_waits_for_a_bundle_that_has_all_pruned_heights_until_its_timeout() {
+fn block_is_unavailable_without_a_bundle_that_has_all_pruned_heights() {
     let (bundle, subset) = (create_bundle(20, 0), create_bundle(5, 0));
     let summary = IntervalSummary { coded_heights: bundle.get_heights(), ..Default::default() };
     let create_harness = |holder_count| {
@@ -172,19 +175,22 @@ fn delivery_waits_for_a_bundle_that_has_all_pruned_heights_until_its_timeout() {
     };
     assert!(create_harness(64).run_for(RUN_TIME).has_delivered);
     let mut harness = create_harness(63);
-    assert!(!harness.run_for(RUN_TIME).has_delivered);
-    assert!(harness.run_for(RUN_TIME).has_delivered && harness.decoded_bundles.is_empty());
+    assert!(!harness.run_for(RUN_TIME).is_unavailable);
+    assert!(harness.run_for(RUN_TIME).is_unavailable);
+    assert!(!harness.run_for(3 * RUN_TIME).has_delivered && harness.decoded_bundles.is_empty());
 }
 
 #[test]
-fn claims_delay_a_delivery_only_if_over_40_percent_of_peers_make_them() {
+fn claims_of_over_40_percent_of_peers_delay_a_delivery_and_those_of_a_majority_prevent_it() {
     let summary = IntervalSummary { raw_heights: HeightMask::from_iter([1]), ..Default::default() };
-    for (claim_count, is_delivery_expected) in [(4, true), (5, false)] {
+    for claim_count in [4, 5, 6] {
         let peers = Vec::from_iter(
             (0..10).map(|index| ScriptedPeer { is_stalling: index < claim_count, ..Default::default() }),
         );
         let mut harness = Harness::new(summary, true, &[peers]).open_stream();
-        assert_eq!(harness.run_for(2 * STEP).has_delivered, is_delivery_expected);
+        assert_eq!(harness.run_for(2 * STEP).has_delivered, claim_count == 4);
+        harness.run_for(3 * RUN_TIME);
+        assert_eq!((harness.has_delivered, harness.is_unavailable), (claim_count < 6, claim_count == 6));
     }
 }
 

@@ -175,6 +175,7 @@ impl Executor {
                 };
                 Outcome::Served { connection, id, result: result.map(Payload::to_buffer) }
             }
+            Job::ResumeScan => unreachable!("simulated nodes have no output file"),
             Job::Certificate(_) => unreachable!("simulated nodes announce no optional certificates"),
             Job::Manifest(job) => Outcome::Manifest(self.copies.execute_job(context, job, disk)?),
             Job::SaveAddressBook(bytes) => {

@@ -8,7 +8,6 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
-use cistern_ledger::CHECKPOINT_INTERVAL;
 use cistern_scenario::chain::{TrueBlock, TrueChain};
 use cistern_scenario::checks::{Finding, ViolationKind};
 
@@ -119,15 +118,12 @@ fn compare_record(
 
     let mut actual_certificate = vec![0; size_of::<u16>()];
     output.read_exact(&mut actual_certificate).ok()?;
-    let is_omitted = actual_certificate == [0, 0] && !height.is_multiple_of(CHECKPOINT_INTERVAL);
-    if !is_omitted {
-        if expected_certificate.starts_with(&actual_certificate) {
-            actual_certificate.resize(expected_certificate.len(), 0);
-            output.read_exact(&mut actual_certificate[size_of::<u16>()..]).ok()?;
-        }
-        if actual_certificate != expected_certificate {
-            return Some(Err("certificate"));
-        }
+    if expected_certificate.starts_with(&actual_certificate) {
+        actual_certificate.resize(expected_certificate.len(), 0);
+        output.read_exact(&mut actual_certificate[size_of::<u16>()..]).ok()?;
+    }
+    if actual_certificate != expected_certificate {
+        return Some(Err("certificate"));
     }
 
     let mut expected_body = chain.get_bodies().open_body(height);

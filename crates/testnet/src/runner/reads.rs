@@ -59,14 +59,10 @@ fn read_block(
     ReadSample { read, end_time, is_answered: record.is_ok(), downloaded_bytes }
 }
 
-/// A node may leave out the certificate.
 fn check_record(chain: &TrueChain, height: u64, record: &[u8]) -> Result<(), Finding> {
-    let header = chain.get_block(height).expect("the block exists before the run").header;
-    let (mut expected, mut uncertified_prefix) = (Vec::new(), Vec::new());
+    let mut expected = Vec::new();
     chain.write_record(height, &mut expected);
-    chain.get_genesis().ledger.write_record_prefix(&header, None, &mut uncertified_prefix);
-    let body = &expected[expected.len() - header.body_length as usize..];
-    if record == expected || record.strip_prefix(&uncertified_prefix[..]) == Some(body) {
+    if record == expected {
         return Ok(());
     }
     Err(ViolationKind::WrongBlock.describe(format!("the answer for block {height} is not its true record")))

@@ -66,6 +66,7 @@ impl FileSink {
             position,
             last_record: position,
             repairs: Default::default(),
+            certificate_heights: 0..0,
         };
         Ok(Self {
             appender: DescriptorSink::new(file.clone()),
@@ -96,7 +97,11 @@ impl FileSink {
         } else {
             (height + 1, 0)
         };
-        OutputNeeds { heights: height..end_height, unverified_bytes: repair_bytes + unscanned_bytes }
+        OutputNeeds {
+            heights: height..end_height,
+            unverified_bytes: repair_bytes + unscanned_bytes,
+            certificate_heights: self.scanner.certificate_heights.clone(),
+        }
     }
 
     pub(super) fn scan_records(&mut self, context: &Arc<Context>) -> Result<ScanState, OutputFault> {

@@ -245,7 +245,7 @@ pub fn open_output(
     );
     let from_height = config.from_height.unwrap_or(0);
     let heights = from_height..end_height.max(from_height);
-    let needs = sink.get_file_needs().unwrap_or(OutputNeeds { heights, unverified_bytes: 0 });
+    let needs = sink.get_file_needs().unwrap_or(OutputNeeds { heights, ..OutputNeeds::default() });
     Ok((sink, needs))
 }
 

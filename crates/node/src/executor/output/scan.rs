@@ -1,7 +1,8 @@
 //! Verifies an existing output file against the stored headers, and plans its repair. It never writes, so a
 //! file that it refuses is unchanged. See `journal/output-resume.md`.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
+use std::ops::Range;
 
 use cistern_ledger::{CHECKPOINT_INTERVAL, ChainCursor, ChainVerifier, Header, RecordPrefix};
 use rayon::prelude::*;
@@ -35,6 +36,8 @@ pub(in crate::executor) enum ScanState {
     Running,
     /// The next step needs a header that the store lacks.
     AwaitingHeaders,
+    /// The next step needs the certificates of the scanner's `certificate_heights`.
+    AwaitingCertificates,
     /// The file continues at the scanner's position. Any bytes after it are a torn tail that this node wrote.
     Finished,
 }
@@ -57,6 +60,7 @@ pub(super) struct Scanner {
     pub(super) position: Position,
     pub(super) last_record: Position,
     pub(super) repairs: VecDeque<Repair>,
+    pub(super) certificate_heights: Range<u64>,
 }
 
 impl Scanner {
@@ -124,7 +128,15 @@ impl Scanner {
                 prefix: self.reader.read_bytes(offset, prefix.byte_count as u64)?,
                 record_bytes: get_record_bytes(prefix),
             }]),
-            None => self.plan_prefix_repair(context, prefix.as_ref(), header)?,
+            None => {
+                // The length of a true record depends on its certificate, which arrives after its header.
+                let heights = self.get_repair_heights(context);
+                if std::mem::take(&mut self.certificate_heights) != heights {
+                    self.certificate_heights = heights;
+                    return Ok(ScanState::AwaitingCertificates);
+                }
+                self.plan_prefix_repair(context, prefix.as_ref(), header)?
+            }
         };
         let (reason, end_offset) = match plan {
             RepairPlan::NeedsHeaders => {
@@ -157,6 +169,12 @@ impl Scanner {
             return Ok(ScanState::Finished);
         }
         Err(OutputFault::InvalidRecord { offset, height, reason })
+    }
+
+    /// The heights that a repair from the current position may cover.
+    fn get_repair_heights(&self, context: &Context) -> Range<u64> {
+        let height = self.position.height;
+        height..context.get_intact_next_height().clamp(height + 1, height + MAX_REPAIR_COUNT as u64)
     }
 
     /// `prefix` is what the file has in place of a valid prefix of `header`.
@@ -194,7 +212,7 @@ impl Scanner {
         let (ledger, mut position) = (&*self.reader.ledger, self.position);
         let max_end_height = position.height + MAX_REPAIR_COUNT as u64;
         let heights = position.height..max_end_height.min(context.get_intact_next_height());
-        let certificates = BTreeMap::from_iter(context.store.read_certificates(heights.clone())?);
+        let certificates = context.read_certificates(heights.clone())?;
         let (mut repairs, mut is_consistent) = (Vec::new(), true);
         for header in context.store.read_headers(heights)? {
             let has_header =

@@ -122,6 +122,19 @@ fn ban_refuses_the_key_but_not_its_ip_address() {
 }
 
 #[test]
+fn ban_count_of_an_address_expires_once_the_liar_has_left() {
+    let mut network = create_pair();
+    network.run_for_s(1);
+    let (_, liar) = get_first_peer(&network, 0);
+    network.call_node(0, |peering, now, actions| peering.ban_peer(now, &liar, String::new(), actions));
+    network.run_for_s(8000);
+    assert!(network.nodes[0].peering.book.get(liar.address).unwrap().ban_count > 5);
+    network.stop_node(1);
+    network.run_for_s(4000);
+    assert!(network.nodes[0].peering.book.get(liar.address).is_none());
+}
+
+#[test]
 fn ban_list_forgets_its_oldest_key() {
     let mut bans = BanList::default();
     let create_key = |index| PeerKey(super::network::create_secret(index));
