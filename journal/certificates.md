@@ -49,3 +49,4 @@ byte-exact. In a network that has become too small for a proof, a newcomer that 
   claim of 40% instead would let a chance excess of liars among one node's peers stop it for good, so that takes a majority.
 - A repair of an output file was planned as soon as headers arrived. Records without their certificates did not fit, and the
   file was refused.
+- One flipped bit deleted the 255 certificates of a file. It is now kept, and each entry that still verifies is stored again.

@@ -233,12 +233,13 @@ impl Directory {
         self.sync_subdirectory(id.kind)
     }
 
-    /// Renames an unreadable record that cannot be derived again to its next generation.
-    fn preserve_record(&self, id: &FileId) -> Result<()> {
+    /// Renames an unreadable or damaged record that cannot be derived again to its next generation.
+    pub fn preserve_record(&self, id: &FileId) -> Result<()> {
         let (path, target) = (self.get_path(id), id.with_generation(self.count_generations(id).max(1)));
         let result = self.file_system.rename_file(&path, &self.get_path(&target));
         if ignore_not_found(result).map_err(map_io_error("rename", &path))?.is_some() {
             self.record_length(&target, self.get_file_length(id));
+            self.record_length(id, None);
         }
         self.sync_subdirectory(id.kind)
     }
@@ -246,9 +247,18 @@ impl Directory {
     /// Returns the predecessors of a record that were unreadable when it was replaced and are readable now,
     /// oldest first.
     pub fn read_preserved_records<T: DeserializeOwned>(&self, id: &FileId) -> Vec<T> {
+        self.read_generations(id, Self::read_record)
+    }
+
+    /// Returns the unchecked bytes of the readable predecessors of a record.
+    pub fn read_preserved_files(&self, id: &FileId) -> Vec<Vec<u8>> {
+        self.read_generations(id, Self::read_file)
+    }
+
+    fn read_generations<T>(&self, id: &FileId, read: fn(&Self, &FileId) -> Result<Option<T>>) -> Vec<T> {
         let ids = (1..self.count_generations(id)).map(|generation| id.with_generation(generation));
         let had_fault = self.faults.contains_file(id);
-        let records = ids.filter_map(|id| self.read_record(&id).ok()?).collect();
+        let records = ids.filter_map(|id| read(self, &id).ok()?).collect();
         if !had_fault {
             self.faults.remove_file(id);
         }

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use cistern_node::{NodeConfig, NodeHandle, NodeHooks, NodeStatus};
+use cistern_node::{NodeConfig, NodeHandle, NodeHooks, NodeStatus, OutputTarget};
 use cistern_protocol::Status;
 use indicatif::MultiProgress;
 
@@ -52,7 +52,12 @@ pub(crate) fn run_rebuild(
     };
     let start_time = Instant::now();
     let seeds = runner.config.seeds.clone();
-    let monitor = Monitor { seeds, ..Monitor::new(until_height, timeout_s.map(Duration::from_secs)) };
+    // A consumer of the standard output passes its next height, which may follow the tip.
+    let is_file =
+        runner.config.output.as_ref().is_some_and(|output| output.target != OutputTarget::StandardOutput);
+    let min_height = node.from_height.and_then(|height| height.checked_sub((!is_file).into()));
+    let monitor =
+        Monitor { seeds, min_height, ..Monitor::new(until_height, timeout_s.map(Duration::from_secs)) };
     let status = runner
         .run_until(async |node| wait_until_done(node, monitor, start_time, progress_bars).await)?
         .context("the rebuild was stopped before it was done; the same command resumes it")?;
@@ -108,6 +113,8 @@ fn describe_progress(status: &Status) -> Progress {
 
 /// Decides from successive statuses when a rebuild is done, and when it gives up. Times are since its start.
 struct Monitor {
+    /// The height that the output must reach even if the node is ready before.
+    min_height: Option<u64>,
     until_height: Option<u64>,
     timeout: Option<Duration>,
     seeds: Vec<String>,
@@ -122,6 +129,7 @@ impl Monitor {
     fn new(until_height: Option<u64>, timeout: Option<Duration>) -> Self {
         let previous_status = Status::default();
         Self {
+            min_height: None,
             until_height,
             timeout,
             seeds: Vec::new(),
@@ -162,7 +170,7 @@ impl Monitor {
     fn has_reached_goal(&self, status: &Status) -> bool {
         let is_complete = status.missing_slice_count == 0 && status.unverified_output_bytes == 0;
         match self.until_height {
-            None => status.ready && is_complete,
+            None => status.ready && status.delivered_height >= self.min_height && is_complete,
             Some(_) => status.delivered_height.min(status.held_height) >= self.until_height && is_complete,
         }
     }
@@ -197,6 +205,9 @@ impl Monitor {
             causes.push(format!("the first unavailable height is {height}"));
         } else if self.until_height.is_some() || status.header_height.is_none_or(|tip| tip >= next_height) {
             causes.push(format!("the first missing height is {next_height}"));
+        }
+        if status.header_height < self.min_height {
+            causes.push(format!("--from-height is above the tip, {}", format_height(status.header_height)));
         }
         if status.is_output_blocked {
             causes.push("the output waits for its consumer".to_owned());
@@ -289,6 +300,15 @@ mod tests {
             assert!(!check_attempt(attempt, height, error).unwrap());
         }
         assert!(check_attempt(4, 8, Some("EIO")).unwrap_err().to_string().ends_with("EIO"));
+    }
+
+    #[test]
+    fn ready_node_waits_for_from_height() {
+        let mut monitor = Monitor { min_height: Some(101), ..Monitor::new(None, Some(SECOND)) };
+        let create_ready = |tip| Status { ready: true, ..create_status(tip, tip) };
+        let error = monitor.check_done(&create_ready(100), SECOND).unwrap_err();
+        assert!(error.to_string().contains("--from-height is above the tip, 100"), "{error}");
+        assert!(monitor.check_done(&create_ready(101), SECOND).unwrap());
     }
 
     #[test]

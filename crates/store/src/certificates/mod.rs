@@ -9,6 +9,7 @@
 //! file whose length differs from its entry, and any later read corrects an entry.
 
 mod record;
+mod salvage;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -29,6 +30,8 @@ struct Summaries {
     /// The length and the summary of each file.
     entries: BTreeMap<u64, (u64, IntervalSummary)>,
     changed_intervals: BTreeSet<u64>,
+    /// The intervals with a preserved file that is not salvaged yet.
+    damaged_intervals: BTreeSet<u64>,
     unsaved_count: usize,
 }
 
@@ -48,7 +51,7 @@ impl CertificateFiles {
         let mut unknown_intervals = directory.list_indices(FileKind::Certificates);
         unknown_intervals.retain(|interval| !entries.contains_key(interval));
         let changed_intervals = entries.keys().copied().collect();
-        let summaries = Mutex::new(Summaries { entries, changed_intervals, unsaved_count: 0 });
+        let summaries = Mutex::new(Summaries { entries, changed_intervals, ..Summaries::default() });
         let files = Self { directory, summaries, write_lock: Mutex::default() };
         for interval in unknown_intervals {
             match files.read_record(interval) {
@@ -58,6 +61,9 @@ impl CertificateFiles {
             }
         }
         for interval in files.directory.list_indices(FileKind::Certificates) {
+            if files.directory.count_generations(&get_file_id(interval)) > 1 {
+                files.summaries.lock().damaged_intervals.insert(interval);
+            }
             if let Err(error) = files.merge_preserved_records(interval) {
                 tracing::warn!("{error}");
             }
@@ -106,8 +112,8 @@ impl CertificateFiles {
         summaries.entries.values().map(|(length, summary)| length.saturating_sub(summary.excess_bytes)).sum()
     }
 
-    /// A missing file is an empty record. So is a damaged one after its first error, so that the node fetches its
-    /// contents again.
+    /// A missing file is an empty record. So is a damaged one after its first error, so that the node salvages or
+    /// fetches its contents.
     pub fn read_record(&self, interval: u64) -> Result<IntervalRecord> {
         match self.read_file(interval) {
             Ok(record) if record.compute_summary() == self.get_summary(interval) => Ok(record),
@@ -160,7 +166,8 @@ impl CertificateFiles {
             Err(StoreError::Damaged(damage)) if self.directory.is_writable() => {
                 let is_known = self.get_summary(interval) == IntervalSummary::default();
                 if damage.cause.is_permanent() {
-                    self.directory.remove_file(&get_file_id(interval))?;
+                    self.summaries.lock().damaged_intervals.insert(interval);
+                    self.directory.preserve_record(&get_file_id(interval))?;
                 } else if is_known {
                     return Ok(IntervalRecord::default());
                 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use cistern_code::certificates::{CertificateBundle, IntervalSummary, get_interval};
+use cistern_code::certificates::{CertificateBundle, IntervalSummary, get_interval, get_interval_heights};
 use cistern_ledger::{CHECKPOINT_INTERVAL, Certificate, Header, VerifiedCertificate};
 
 use super::Store;
@@ -15,6 +15,7 @@ impl Store {
     pub fn read_certificates(&self, heights: Range<u64>) -> Result<Vec<(u64, Certificate)>> {
         let mut certificates = BTreeMap::from_iter(self.headers.read_certificates(heights.clone())?);
         for interval in get_interval(heights.start)..heights.end.div_ceil(CHECKPOINT_INTERVAL) {
+            self.salvage_certificates(interval)?;
             let record = self.headers.certificates.read_record(interval)?;
             certificates.extend(record.certificates.into_iter().filter(|entry| heights.contains(&entry.0)));
         }
@@ -23,7 +24,24 @@ impl Store {
 
     /// Returns the optional certificates and the shards of `interval`.
     pub fn read_interval(&self, interval: u64) -> Result<IntervalRecord> {
+        self.salvage_certificates(interval)?;
         self.headers.read_interval(interval)
+    }
+
+    /// Stores again those certificates of a damaged file of `interval` that verify against their headers.
+    pub(super) fn salvage_certificates(&self, interval: u64) -> Result<()> {
+        self.headers.certificates.salvage_interval(interval, |entries| {
+            let (ledger, heights) = (&*self.genesis.ledger, get_interval_heights(interval));
+            let (mut cursor, mut verified) = (self.read_cursor(heights.start)?, Vec::new());
+            for header in self.read_headers(heights.start..heights.end.min(self.get_next_height()))? {
+                let mut candidates = entries.iter().filter(|entry| entry.0 == header.height);
+                verified.extend(candidates.find_map(|(_, certificate)| {
+                    VerifiedCertificate::verify(ledger, &cursor.validators, &header, certificate.clone()).ok()
+                }));
+                cursor.advance(ledger, &header);
+            }
+            self.write_certificates(&verified).map(drop)
+        })
     }
 
     /// Returns which optional certificates of `interval` are held.

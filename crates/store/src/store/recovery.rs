@@ -52,6 +52,7 @@ impl Store {
             faults.remove_file(&id);
             _ = catch_damage(recover(self, id.index)).inspect_err(|_| faults.insert_file(&id))?;
         }
-        Ok(())
+        let intervals = self.headers.certificates.list_damaged_intervals();
+        intervals.into_iter().try_for_each(|interval| self.salvage_certificates(interval))
     }
 }

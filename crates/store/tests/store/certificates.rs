@@ -122,17 +122,27 @@ fn certificates_over_the_cap_get_a_shard_and_stay_until_their_own_bundle_is_save
 }
 
 #[test]
-fn damaged_certificate_file_is_reported_and_restored() {
-    let (fixture, store) = Fixture::new(1);
-    let path = fixture.directory.path().join("headers/0000000001.certificates");
-    let mut bytes = std::fs::read(&path).unwrap();
-    bytes[9000] ^= 1;
-    std::fs::write(&path, bytes).unwrap();
-    assert_eq!(store.check_integrity().unwrap().damage[0].path, path);
-    assert!(store.get_interval_summary(1).raw_heights.is_empty());
-    let expected = fixture.certify_heights(0..BLOCK_COUNT);
-    assert!(add_certificates(&store, &expected));
-    assert_eq!(store.read_certificates(0..BLOCK_COUNT).unwrap(), expected);
+fn damaged_certificate_file_is_reported_and_kept_and_loses_only_its_damaged_entries() {
+    for (range, max_lost_count) in [(3..4, 0), (48..49, 0), (9000..9001, 1), (4096..8192, 23)] {
+        for should_reopen in [false, true] {
+            let (fixture, mut store) = Fixture::new(1);
+            let path = fixture.directory.path().join("headers/0000000001.certificates");
+            let mut bytes = std::fs::read(&path).unwrap();
+            bytes[range.clone()].iter_mut().for_each(|byte| *byte ^= 1);
+            std::fs::write(&path, &bytes).unwrap();
+            assert_eq!(store.check_integrity().unwrap().damage[0].path, path);
+            assert_eq!(std::fs::read(path.with_extension("certificates.1")).unwrap(), bytes);
+            if should_reopen {
+                drop(store);
+                store = fixture.open_store();
+            }
+            let lost_count = BLOCK_COUNT as usize - store.read_certificates(0..BLOCK_COUNT).unwrap().len();
+            assert!(lost_count <= max_lost_count, "damage at {range:?} lost {lost_count} certificates");
+            let expected = fixture.certify_heights(0..BLOCK_COUNT);
+            assert_eq!(add_certificates(&store, &expected), max_lost_count > 0);
+            assert_eq!(store.read_certificates(0..BLOCK_COUNT).unwrap(), expected);
+        }
+    }
 }
 
 #[test]

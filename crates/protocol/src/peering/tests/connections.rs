@@ -128,10 +128,10 @@ fn ban_count_of_an_address_expires_once_the_liar_has_left() {
     let (_, liar) = get_first_peer(&network, 0);
     network.call_node(0, |peering, now, actions| peering.ban_peer(now, &liar, String::new(), actions));
     network.run_for_s(8000);
-    assert!(network.nodes[0].peering.book.get(liar.address).unwrap().ban_count > 5);
+    assert!(network.nodes[0].peering.book.get(create_address(1)).unwrap().ban_count > 5);
     network.stop_node(1);
     network.run_for_s(4000);
-    assert!(network.nodes[0].peering.book.get(liar.address).is_none());
+    assert!(network.nodes[0].peering.book.get(create_address(1)).is_none());
 }
 
 #[test]
