@@ -157,6 +157,7 @@ impl NodeConfig {
         Config {
             chain_id: self.genesis.ledger.get_chain_id(),
             block_interval_ms: self.genesis.ledger.get_block_interval_ms(),
+            split_alignment: self.genesis.ledger.get_split_alignment(),
             coding: self.genesis.coding,
             peering: self.create_peering_config(secret_key, listen_address, limits),
             decode_budget_bytes: self.get_decode_budget_bytes(),

@@ -11,12 +11,14 @@ use rangemap::RangeSet;
 
 use crate::context::Context;
 use crate::ids::ConnectionId;
-use crate::message::{Announcement, Control, MAX_ANNOUNCED_RANGES};
+use crate::message::{Announcement, Control, Load, MAX_ANNOUNCED_RANGES};
 use crate::readiness::get_clock_report_interval;
 use crate::transfer::Peer;
 
 /// With a third of peers lying, all of this many are liars for one node in 500,000.
 const SUBSCRIPTION_COUNT: usize = 12;
+/// The peers that last supplied a header stay subscribed, whatever load others claim.
+const PROTECTED_SUBSCRIPTION_COUNT: usize = 4;
 /// A peer that has not subscribed is told at most once in this many block intervals, or in the maximum.
 const UNSUBSCRIBED_INTERVAL_BLOCKS: u64 = 8;
 const MAX_UNSUBSCRIBED_INTERVAL: Duration = Duration::from_secs(10);
@@ -67,6 +69,7 @@ impl Announcer {
             manifest_epochs: limit_ranges(&inventory.manifest_epochs),
             repair_epochs: merge_excess_ranges(&inventory.repair_epochs),
             certificate_weight: context.local.certificates.total_weight,
+            load: self.current.load,
             ..Announcement::default()
         };
         if next == self.current {
@@ -95,6 +98,14 @@ impl Announcer {
         }
     }
 
+    pub(crate) fn set_load(&mut self, context: &Context, load: Load) {
+        if std::mem::replace(&mut self.current.load, load) != load {
+            self.version += 1;
+            self.slice_version = self.version;
+            self.schedule_round(context.get_time());
+        }
+    }
+
     pub(crate) fn handle_joined(&mut self, context: &mut Context, connection: ConnectionId) {
         if self.subscriptions.len() < SUBSCRIPTION_COUNT {
             self.subscriptions.push_back(connection);
@@ -113,20 +124,39 @@ impl Announcer {
         }
     }
 
-    /// Subscribes to the peer that supplied the newest header, instead of the one that did so longest ago.
-    /// Subscriptions to peers that withhold blocks are thus replaced.
+    /// Subscribes to the peer that supplied the newest header, which replaces subscriptions to peers that withhold
+    /// blocks. It also replaces one subscription if another peer has a better rank.
     pub(crate) fn handle_new_header(&mut self, context: &mut Context, source: ConnectionId) {
-        if !self.sent.contains_key(&source) {
-            return;
+        if self.sent.contains_key(&source) {
+            self.add_subscription(context, source);
         }
+        let others = self.sent.keys().copied().filter(|other| !self.subscriptions.contains(other));
+        if let Some(best) = others.min_by_key(|&other| rank_publisher(context, other))
+            && let Some(worst) = self.find_worst_subscription(context)
+            && rank_publisher(context, best) < rank_publisher(context, worst)
+        {
+            self.remove_subscription(worst);
+            self.subscriptions.push_front(best);
+            self.send_announcement(context, worst);
+            self.send_announcement(context, best);
+        }
+    }
+
+    fn find_worst_subscription(&self, context: &Context) -> Option<ConnectionId> {
+        let replaceable = self.subscriptions.iter().copied().rev().skip(PROTECTED_SUBSCRIPTION_COUNT);
+        replaceable.max_by_key(|&connection| rank_publisher(context, connection))
+    }
+
+    fn add_subscription(&mut self, context: &mut Context, source: ConnectionId) {
         let was_subscribed = self.remove_subscription(source);
         self.subscriptions.push_back(source);
         if !was_subscribed {
             self.send_announcement(context, source);
         }
         if self.subscriptions.len() > SUBSCRIPTION_COUNT
-            && let Some(replaced) = self.subscriptions.pop_front()
+            && let Some(replaced) = self.find_worst_subscription(context)
         {
+            self.remove_subscription(replaced);
             self.send_announcement(context, replaced);
         }
     }
@@ -224,6 +254,11 @@ impl Announcer {
             .iter()
             .for_each(|&(_, connection)| self.send_announcement(context, connection));
     }
+}
+
+/// Orders peers by their use as a source of new blocks, best first.
+fn rank_publisher(context: &Context, connection: ConnectionId) -> Option<(bool, Load)> {
+    context.peers.get(connection).map(|peer| (peer.is_suspect(), peer.announcement.load))
 }
 
 /// A superset of `set` in which the ranges beyond the limit are one.

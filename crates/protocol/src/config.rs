@@ -17,6 +17,8 @@ pub struct Config {
     pub chain_id: ChainId,
     /// The least time between two block timestamps.
     pub block_interval_ms: u64,
+    /// The result of `Ledger::get_split_alignment`.
+    pub split_alignment: Option<u64>,
     /// The coding parameters from the genesis file.
     pub coding: CodingParameters,
     /// Identity, addresses and connection limits.

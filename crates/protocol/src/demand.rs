@@ -11,6 +11,8 @@ use crate::transfer::Peer;
 
 /// The outbound connections of a node that looks for a newer tip or a missing body.
 const SEARCH_OUTBOUND_COUNT: usize = 24;
+/// Those of a node that has capacity to spare and cannot be dialed by the peers that need it.
+const RELAY_OUTBOUND_COUNT: usize = 32;
 const REPLACEMENT_INTERVAL: Duration = Duration::from_secs(1);
 /// While the peers' uplinks limit a rebuild, one connection in this many is replaced in each interval, among the peers
 /// that take this many typical latencies.
@@ -35,6 +37,8 @@ const REBUILD_OUTBOUND_COUNT: usize = 400;
 pub(crate) enum PeerNeed {
     /// Only new blocks, which the current peers supply.
     Following,
+    /// Clients for an idle uplink, while history fills those of its peers.
+    Relaying,
     /// A newer tip or a raw body that the current peers lack.
     Searching,
     /// Holders of this epoch's slices, to check that it is saved or to audit it.
@@ -54,12 +58,13 @@ impl PeerDemand {
     pub(crate) fn poll(&mut self, context: &mut Context, need: PeerNeed) {
         let (outbound_count, is_short) = match need {
             PeerNeed::Following => (0, false),
+            PeerNeed::Relaying => (RELAY_OUTBOUND_COUNT, false),
             PeerNeed::Searching => (SEARCH_OUTBOUND_COUNT, true),
             PeerNeed::Checking { .. } => (get_checked_holder_count(&context.config.coding), true),
             PeerNeed::Rebuilding { is_stalled, .. } => (REBUILD_OUTBOUND_COUNT, is_stalled),
         };
         context.peering.set_demand(Demand { outbound_count, is_short });
-        if need == PeerNeed::Following || context.get_time() < self.replace_at {
+        if matches!(need, PeerNeed::Following | PeerNeed::Relaying) || context.get_time() < self.replace_at {
             return;
         }
         self.replace_at = context.get_time() + REPLACEMENT_INTERVAL;
@@ -123,7 +128,7 @@ fn find_replacement_reason(
     let request_bytes = get_droplet_bytes(context);
     let slow_time_s = slow_peer_factor * context.peers.typical.get_latency_s(request_bytes);
     match need {
-        PeerNeed::Following => None,
+        PeerNeed::Following | PeerNeed::Relaying => None,
         PeerNeed::Searching => Some("has no block that this node lacks"),
         PeerNeed::Checking { epoch } | PeerNeed::Rebuilding { epoch, .. } if !peer.has_slice(epoch) => {
             Some("holds no slice of the epoch in progress")

@@ -17,6 +17,7 @@ use crate::durability::SavedProof;
 use crate::ids::{ConnectionId, RequestId, StreamId};
 use crate::manifests::{ManifestJob, ManifestOutcome};
 use crate::message::{Refusal, Request, Tip};
+use crate::piece::PieceMask;
 use crate::reads::{ReadJob, ReadOutcome};
 
 /// One unit of work for the executor.
@@ -42,6 +43,20 @@ pub enum Job {
         /// The response.
         payload: Buffer,
     },
+    /// Verify the response to a [`Request::BodyPiece`], and serve it from memory until the last piece completes the
+    /// body, which is then stored. Gives [`Outcome::PieceStored`].
+    StorePiece {
+        /// The sender.
+        source: ConnectionId,
+        /// The height requested.
+        height: u64,
+        /// The piece requested.
+        index: u8,
+        /// The response.
+        payload: Buffer,
+    },
+    /// Free the pieces of the body at this height, in order with [`Job::StorePiece`]. It has no outcome.
+    DiscardPieces(u64),
     /// Compute an epoch's layout and create its decoder. Gives [`Outcome::DecoderOpened`].
     OpenDecoder {
         /// The epoch's index.
@@ -171,6 +186,8 @@ pub enum Outcome {
     BodyLengthsLoaded { first_height: u64, result: Result<Vec<u64>, LocalError> },
     /// Answers [`Job::StoreBodies`].
     BodiesStored { source: ConnectionId, heights: Range<u64>, result: Result<(), JobError> },
+    /// Answers [`Job::StorePiece`] with the body's pieces in memory, which are none once it is stored.
+    PieceStored { source: ConnectionId, height: u64, index: u8, result: Result<PieceMask, JobError> },
     /// Answers [`Job::OpenDecoder`].
     DecoderOpened { epoch: u64, result: Result<OpenedDecoder, LocalError> },
     /// Answers [`Job::Decode`]. A `SourceId` is the number in a [`ConnectionId`].

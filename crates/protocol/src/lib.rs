@@ -3,7 +3,6 @@
 mod admission;
 mod announce;
 mod availability;
-mod bodies;
 mod certificates;
 mod config;
 mod context;
@@ -19,6 +18,7 @@ pub mod memory;
 mod message;
 mod needs;
 pub mod peering;
+mod piece;
 mod protocol;
 mod readiness;
 mod reads;
@@ -29,6 +29,7 @@ mod slice_backlog;
 mod slices;
 mod status;
 mod streams;
+mod sync;
 mod transfer;
 pub mod wire;
 
@@ -47,6 +48,7 @@ pub use job::{
 };
 pub use manifests::{CopyId, MAX_SLICE_REDRAW_COUNT, ManifestJob, ManifestOutcome, ManifestSignature};
 pub use message::*;
+pub use piece::{MAX_PIECE_PROOF_BYTES, PieceLayout, PieceMask};
 pub use protocol::{Protocol, SliceOffers};
 pub use reads::{ReadJob, ReadOutcome, ReadStep, SymbolMap};
 pub use repair_lists::encode_repair_list;

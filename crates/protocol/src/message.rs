@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::ids::RequestId;
 use crate::manifests::ManifestSignature;
 use crate::peering::PeeringMessage;
+use crate::piece::PieceMask;
 
 /// The largest number of headers that one request may name.
 pub const MAX_HEADERS_PER_REQUEST: u64 = 4096;
@@ -97,6 +98,13 @@ pub enum Control {
     },
     /// Replaces the sender's previous offer for the same epoch.
     Symbols(SymbolOffer),
+    /// Offers a subscriber part of a new body. It replaces the sender's previous offer for the same height.
+    Pieces {
+        /// The block's height.
+        height: u64,
+        /// The pieces that the sender has verified.
+        pieces: PieceMask,
+    },
 }
 
 /// The symbols that a rebuilding node has verified. Each can be requested as [`DropletId::new_symbol`].
@@ -174,6 +182,13 @@ pub enum Request {
         /// Asks also for each interval's first raw certificate from this offset on.
         sample_offset: Option<u8>,
     },
+    /// One piece of a raw body, followed by the ledger's proof of its range.
+    BodyPiece {
+        /// The block's height.
+        height: u64,
+        /// The piece's index in the body's [`PieceLayout`](crate::PieceLayout).
+        index: u8,
+    },
 }
 
 /// Why a request gets no data. No refusal is a lie.
@@ -215,6 +230,8 @@ pub struct Announcement {
     pub repair_epochs: RangeSet<u64>,
     /// The sum of `IntervalSummary::compute_weight` over the sender's intervals.
     pub certificate_weight: u64,
+    /// What the sender's link is needed for, besides new blocks.
+    pub load: Load,
 }
 
 impl Announcement {
@@ -231,6 +248,18 @@ impl Announcement {
             _ => false,
         }
     }
+}
+
+/// The load of history on a node's link, lowest first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Load {
+    /// History does not fill the uplink.
+    #[default]
+    Idle,
+    /// Requests for history wait for the uplink.
+    Serving,
+    /// The node is far behind the tip.
+    Syncing,
 }
 
 /// The newest header of a chain.

@@ -10,12 +10,12 @@ use rustc_hash::FxHashSet;
 
 use crate::admission::{Admission, admit_epochs};
 use crate::availability::UNAVAILABLE_DELAY;
-use crate::bodies::find_offer;
 use crate::context::Context;
 use crate::message::MAX_BODY_BATCH_BYTES;
 use crate::rebuild::{MAX_OPEN_EPOCHS, Rebuild};
 use crate::slices::SliceKeeper;
 use crate::streams::Streams;
+use crate::sync::find_offer;
 
 /// Droplets are preferred to raw bodies once peers offer this many percent of the symbol count.
 const PREFERRED_DROPLET_PERCENT: u64 = 150;

@@ -7,8 +7,8 @@ use cistern_protocol::peering::{
 };
 use cistern_protocol::wire::{self, FrameDecoder, MAX_CONTROL_BYTES, WireError};
 use cistern_protocol::{
-    Announcement, Control, MAX_ANNOUNCED_RANGES, ManifestSignature, Message, Refusal, Request, RequestId,
-    SymbolOffer, Tip,
+    Announcement, Control, Load, MAX_ANNOUNCED_RANGES, ManifestSignature, Message, Refusal, Request,
+    RequestId, SymbolOffer, Tip,
 };
 use ed25519_dalek::SigningKey;
 use rand::{RngExt, SeedableRng};
@@ -71,7 +71,7 @@ fn create_vectors() -> Vec<(Control, &'static str)> {
     vec![
         (Control::Peering(PeeringMessage::Hello(Box::new(hello))), HELLO_BODY),
         (Control::Peering(PeeringMessage::Goodbye("x".into())), "00 01 0178"),
-        (Control::Announce(Box::new(announcement)), "01 01 00 05 02 0002 0409 00 00 00 00 00"),
+        (Control::Announce(Box::new(announcement)), "01 01 00 05 02 0002 0409 00 00 00 00 00 00"),
         (create_request(Request::Headers { heights: 0..256 }), "02 07 00 00 8002"),
         (create_request(Request::Bodies { heights: 1..2 }), "02 07 01 01 02"),
         (create_request(Request::Droplet { epoch: 2, droplet }), "02 07 02 02 ac02 0b"),
@@ -91,6 +91,8 @@ fn create_vectors() -> Vec<(Control, &'static str)> {
             create_request(Request::CertificateShards { intervals: 1..2, sample_offset: Some(9) }),
             "02 07 09 01 02 0109",
         ),
+        (create_request(Request::BodyPiece { height: 300, index: 5 }), "02 07 0a ac02 05"),
+        (Control::Pieces { height: 300, pieces: 0x81 }, "09 ac02 8101"),
         (Control::Cancel { id: ID }, "03 07"),
         (Control::Refuse { id: ID, refusal: Refusal::Unavailable }, "04 07 01"),
         (Control::Refuse { id: ID, refusal: Refusal::Cancelled }, "04 07 02"),
@@ -136,6 +138,7 @@ fn create_hash_vectors() -> Vec<(Control, String)> {
         raw_heights: Some(1..2).into_iter().collect(),
         is_subscribed: true,
         manifest_epochs: Some(3..4).into_iter().collect(),
+        load: Load::Syncing,
         repair_epochs: Some(5..6).into_iter().collect(),
         certificate_weight: 300,
         ..Announcement::default()
@@ -145,7 +148,7 @@ fn create_hash_vectors() -> Vec<(Control, String)> {
         (Control::Signature(Box::new(signature)), format!("05 02 09 {hash} 03 01bb")),
         (
             Control::Announce(Box::new(announcement)),
-            format!("01 00 01 09 {hash} ac02 00 00 010102 01 010304 010506 ac02"),
+            format!("01 00 01 09 {hash} ac02 00 00 010102 01 010304 010506 ac02 02"),
         ),
     ]
 }

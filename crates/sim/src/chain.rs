@@ -9,7 +9,7 @@ use cistern_code::{
     DropletGraph, DropletId, EpochLayout, EpochSummary, SymbolIndex, SymbolVerifier, VerifiedSymbol,
 };
 use cistern_ledger::{CHECKPOINT_INTERVAL, Header};
-use cistern_protocol::Tip;
+use cistern_protocol::{PieceLayout, Tip};
 use cistern_scenario::chain::TrueChain;
 use cistern_scenario::spec::Scenario;
 use rangemap::RangeSet;
@@ -124,6 +124,19 @@ impl Chain {
 
     pub fn encode_bodies(&self, heights: &Range<u64>) -> Payload {
         Payload::new(self.blocks.get_body_bytes(heights.clone()), derive_content(("bodies", heights)))
+    }
+
+    pub fn get_piece_layout(&self, height: u64) -> Option<PieceLayout> {
+        let body_bytes = self.blocks.get_body_bytes(height..height + 1);
+        PieceLayout::new(body_bytes, self.blocks.get_genesis().ledger.get_split_alignment())
+    }
+
+    /// Returns `None` if the body at `height` has no piece `index`.
+    pub fn encode_piece(&self, height: u64, index: u8) -> Option<Payload> {
+        let range = self.get_piece_layout(height)?.get_range(index)?;
+        let body_bytes = self.blocks.get_body_bytes(height..height + 1);
+        let proof_bytes = self.blocks.get_genesis().ledger.get_proof_length(body_bytes, range.clone());
+        Some(Payload::new(range.end - range.start + proof_bytes, derive_content(("piece", height, index))))
     }
 
     /// The low half of the content is the end of the batch, and the high half authenticates it.

@@ -328,6 +328,7 @@ impl Node {
         Config {
             chain_id: genesis.ledger.get_chain_id(),
             block_interval_ms: genesis.ledger.get_block_interval_ms(),
+            split_alignment: genesis.ledger.get_split_alignment(),
             coding,
             peering,
             sync_heights: 0..u64::MAX,

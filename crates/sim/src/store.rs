@@ -135,6 +135,9 @@ impl Store {
                 && self.has_bodies(heights))
             .then(|| chain.encode_bodies(heights))
             .filter(|payload| heights.end - heights.start == 1 || payload.byte_count <= MAX_BODY_BATCH_BYTES),
+            &Request::BodyPiece { height, index } => {
+                self.inventory.raw_heights.contains(&height).then(|| chain.encode_piece(height, index))?
+            }
             &Request::Droplet { epoch, droplet } => Some(find_epoch(epoch, droplet)?.encode_droplet(droplet)),
             Request::CertificateIndex { .. }
             | Request::Certificates { .. }

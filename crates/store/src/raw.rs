@@ -99,6 +99,12 @@ impl RawStore {
         }
     }
 
+    pub fn read_unchecked_range(&self, height: u64, offset: u64, bytes: &mut [u8]) -> Option<()> {
+        let epoch =
+            self.headers.find_epoch_index(height).filter(|_| self.held_heights.read().contains(&height))?;
+        self.logs.get_log(epoch).ok()?.read_unchecked_range(height, offset, bytes)
+    }
+
     pub fn sync(&self) -> Result<()> {
         let _guard = self.removal_lock.read();
         // Listed first, so that the logs synced below contain every body of these epochs.

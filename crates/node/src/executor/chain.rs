@@ -22,6 +22,8 @@ pub(super) enum BlockError {
     Unconfirmed,
     #[error("the unconfirmed replacements of damaged headers were discarded: {0}")]
     Contradicted(ChainError),
+    #[error("the verified pieces of a body changed in memory: {0}")]
+    Misassembled(BodyError),
     #[error(transparent)]
     Chain(#[from] ChainError),
     #[error(transparent)]

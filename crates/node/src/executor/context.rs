@@ -10,6 +10,7 @@ use cistern_protocol::{CertificateOutcome, Inventory, LocalError, Outcome, Store
 use cistern_store::{Store, StoreError};
 use parking_lot::Mutex;
 
+use super::pieces::PieceCache;
 use super::restoration::PendingHeaders;
 use super::worker::Worker;
 use super::{ExecutorOptions, Report};
@@ -52,6 +53,7 @@ pub(super) struct Context {
     pub(super) genesis: Genesis,
     pub(super) store: Arc<Store>,
     pub(super) pending_headers: PendingHeaders,
+    pub(super) pieces: PieceCache,
     pub(super) pool: BufferPool,
     pub(super) options: ExecutorOptions,
     /// Certificates that were decoded from shards, by interval and height. The protocol decides which stay.
@@ -79,6 +81,7 @@ impl Context {
             genesis,
             store,
             pending_headers: PendingHeaders::default(),
+            pieces: PieceCache::default(),
             pool,
             options,
             recovered_certificates: Mutex::default(),

@@ -12,7 +12,7 @@ use super::decoding::{DecodedSymbols, DecoderTable, EpochDecoder};
 use super::delivery::BodySource;
 use super::reads::SymbolCache;
 use super::worker::Worker;
-use super::{Executor, serve, slices};
+use super::{Executor, pieces, serve, slices};
 
 impl Executor {
     /// Queues `job`. Its outcome arrives as a [`Report`](super::Report).
@@ -36,6 +36,16 @@ impl Executor {
                     Outcome::BodiesStored { source, heights, result }
                 })
             }
+            Job::StorePiece { source, height, index, payload } => {
+                self.spawn_job(&self.chain_worker, move |context| {
+                    let result =
+                        finish_peer_job(context, pieces::store_piece(context, height, index, payload));
+                    Outcome::PieceStored { source, height, index, result }
+                })
+            }
+            Job::DiscardPieces(height) => self
+                .context
+                .spawn_task(&self.chain_worker, move |context| context.pieces.discard_pieces(height)),
             Job::OpenDecoder { epoch, slice, uses_raw_bodies } => {
                 self.open_decoder(epoch, slice, uses_raw_bodies)
             }
@@ -234,7 +244,7 @@ fn get_decoder(decoders: &mut DecoderTable, epoch: u64) -> Result<&mut EpochDeco
     decoders.get_mut(&epoch).ok_or(HostError::MissingDecoder { epoch })
 }
 
-fn finish_peer_job(context: &Context, result: Result<(), BlockError>) -> Result<(), JobError> {
+fn finish_peer_job<T>(context: &Context, result: Result<T, BlockError>) -> Result<T, JobError> {
     context.publish_changes();
     Ok(result?)
 }

@@ -24,6 +24,7 @@ mod dispatch;
 mod maintenance;
 mod manifests;
 mod output;
+mod pieces;
 mod reads;
 mod restoration;
 mod scratch;

@@ -11,6 +11,7 @@ use cistern_store::StoreError;
 
 use super::certificates::{encode_certificates, encode_index, encode_shards};
 use super::context::Context;
+use super::pieces::read_piece;
 
 /// How long a client waits after a local fault of this node, such as `EMFILE`.
 const LOCAL_FAULT_RETRY_MS: u32 = 1000;
@@ -62,6 +63,7 @@ fn read_response(context: &Context, request: Request) -> ReadResult {
             read_bodies(context, heights)
         }
         Request::Headers { .. } | Request::Bodies { .. } => Ok(None),
+        Request::BodyPiece { height, index } => read_piece(context, height, index),
         Request::Droplet { epoch, droplet } => context.store.read_droplet(epoch, droplet, &context.pool),
         Request::CertificateIndex { intervals } => Ok(Some(encode_index(&context.store, intervals))),
         Request::Certificates { interval, heights } => {

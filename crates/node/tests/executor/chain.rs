@@ -51,6 +51,13 @@ impl Chain {
         })
     }
 
+    pub fn generate_single_block(body_bytes: u32) -> Self {
+        let mut builder = reference::ChainBuilder::new(&create_parameters(0, body_bytes)).unwrap();
+        let body = StdRng::seed_from_u64(0).random_iter::<u8>().take(body_bytes as usize).collect();
+        let records = vec![builder.append_block(5000, body, true)];
+        Self { genesis: builder.get_genesis().clone(), records, epochs: Vec::new() }
+    }
+
     /// A chain with a flat body hash, whose validators change every 100 blocks.
     pub fn generate_rotating() -> Self {
         let parameters = create_parameters(0, 64_000);

@@ -7,5 +7,6 @@ mod fork;
 mod harness;
 mod import;
 mod output;
+mod pieces;
 mod resume;
 mod submit;

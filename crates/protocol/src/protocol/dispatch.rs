@@ -116,6 +116,12 @@ impl Protocol {
                 self.serving.handle_echo_reply(now.monotonic, (connection, id), &mut context.actions)
             }
             Control::Symbols(offer) => self.rebuild.handle_offer(context, connection, &offer),
+            Control::Pieces { height, pieces } => {
+                if let Some(peer) = context.peers.get_mut(connection) {
+                    peer.piece_offers.insert(height, pieces);
+                    self.bodies.request_poll();
+                }
+            }
             Control::Cancel { id } => self.serving.handle_cancel(connection, id, &mut context.actions),
             Control::Refuse { id, refusal } => {
                 let peers = &mut context.peers;
@@ -135,6 +141,7 @@ impl Protocol {
             announcement.slice_epochs.clear();
         }
         self.readiness.observe_peer_clock(context.now, &peer.info, announcement.clock_unix_ms);
+        peer.piece_offers.remove_complete(&announcement.raw_heights);
         peer.announcement = announcement;
         self.announcer.handle_announcement(context, connection);
         self.headers.handle_announcement(context, connection);
@@ -162,8 +169,8 @@ impl Protocol {
             (_, Request::Headers { heights }) => {
                 self.headers.handle_response(context, connection, heights, payload)
             }
-            (_, Request::Bodies { heights }) => {
-                self.bodies.handle_response(context, connection, heights, payload)
+            (Requester::Bodies, request) => {
+                self.bodies.handle_response(context, connection, request, payload)
             }
             (Requester::Certificates, _) => self.certificates.handle_response(context, &pending, payload),
             (Requester::Reads, _) => self.reads.handle_response(&pending, Some(payload)),
@@ -253,7 +260,10 @@ impl Protocol {
                 self.bodies.handle_lengths(context, first_height, result)
             }
             Outcome::BodiesStored { source, heights, result } => {
-                self.bodies.handle_stored(context, source, heights, result)
+                self.bodies.handle_stored(context, source, &Request::Bodies { heights }, result.map(|()| 0))
+            }
+            Outcome::PieceStored { source, height, index, result } => {
+                self.bodies.handle_stored(context, source, &Request::BodyPiece { height, index }, result)
             }
             Outcome::DecoderOpened { epoch, result } if self.coverage.expects_opened(epoch) => {
                 self.coverage.handle_opened(context, result.map(|decoder| decoder.symbol_bytes))

@@ -13,7 +13,6 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 pub use self::offers::SliceOffers;
 use crate::announce::Announcer;
 use crate::availability::{FetchState, UnavailableWatch, has_potential_source, is_claimed};
-use crate::bodies::BodyFetcher;
 use crate::certificates::Certificates;
 use crate::config::{Config, StoredState};
 use crate::context::Context;
@@ -35,6 +34,7 @@ use crate::serving::ServeQueue;
 use crate::slice_backlog::SliceBacklog;
 use crate::slices::{SliceKeeper, draw_slice_id};
 use crate::streams::Streams;
+use crate::sync::{BodyFetcher, LoadMonitor};
 use crate::transfer::{Peers, Requests};
 
 /// The time between deadline checks is half a typical latency, within these bounds.
@@ -56,6 +56,7 @@ pub struct Protocol {
     coverage: Coverage,
     demand: PeerDemand,
     headers: HeaderSync,
+    load: LoadMonitor,
     manifests: Manifests,
     readiness: Readiness,
     reads: Reads,
@@ -115,6 +116,7 @@ impl Protocol {
             certificates: Certificates::default(),
             demand: PeerDemand::default(),
             headers: HeaderSync::default(),
+            load: LoadMonitor::default(),
             manifests: Manifests::default(),
             readiness,
             reads: Reads::default(),
@@ -203,8 +205,17 @@ impl Protocol {
             let epochs =
                 self.needs.coded_epochs.iter().copied().filter(|&epoch| self.rebuild.has_fetch(epoch));
             request_repair_lists(context, &Vec::from_iter(epochs.chain(self.coverage.get_epoch())));
+            let is_fetching_history =
+                !self.needs.coded_epochs.is_empty() || !self.manifests.join.get_deferred_epochs().is_empty();
+            self.load.update(
+                context.get_time(),
+                &context.local,
+                is_fetching_history,
+                self.serving.has_bulk_backlog(),
+            );
+            self.announcer.set_load(context, self.load.get_load());
         }
-        self.bodies.poll(context, &self.needs.raw_epochs, is_review_due);
+        self.bodies.poll(context, &self.streams, &self.needs.raw_epochs, self.load.get_load(), is_review_due);
         let is_rebuilding = !self.needs.coded_epochs.is_empty();
         for epoch in self.reads.poll(context, &self.needs.read_ranges, is_rebuilding, is_review_due) {
             self.streams.mark_unreadable(&context.local, epoch);
@@ -218,6 +229,7 @@ impl Protocol {
             self.announcer.refresh(context);
         }
         self.rebuild.poll(context, &self.needs.coded_epochs, is_tick);
+        self.bodies.poll_deferred(context);
         if self.serving.has_spare_capacity() {
             self.rebuild.offer_symbols(context);
         }
@@ -252,7 +264,7 @@ impl Protocol {
             {
                 return FetchState::Idle;
             }
-            if bodies.is_fetching(context, &(height..height + 1))
+            if bodies.is_fetching(context, height)
                 || needs.read_ranges.iter().any(|heights| heights.start == height)
             {
                 return FetchState::Active;
@@ -313,6 +325,8 @@ impl Protocol {
             PeerNeed::Following
         } else if self.missing_watch.is_stalled() || self.is_tip_stale() {
             PeerNeed::Searching
+        } else if self.load.needs_clients(&context.peers) {
+            PeerNeed::Relaying
         } else {
             PeerNeed::Following
         }

@@ -30,12 +30,13 @@ pub(super) struct Classifier {
     /// The height after the node's tip.
     pub(super) next_height: u64,
     body_bytes: u64,
+    piece_bytes: u64,
     droplet_bytes: u64,
 }
 
 impl Classifier {
     pub(super) fn new() -> Self {
-        Self { next_height: 0, body_bytes: 256 << 10, droplet_bytes: 256 << 10 }
+        Self { next_height: 0, body_bytes: 256 << 10, piece_bytes: 64 << 10, droplet_bytes: 256 << 10 }
     }
 
     /// Returns the class and the estimated response size, or `None` for a request past the limits.
@@ -49,9 +50,9 @@ impl Classifier {
             }
             Request::Bodies { heights } => {
                 count_items(heights, MAX_BODIES_PER_REQUEST)?;
-                let is_new = heights.end > self.next_height.saturating_sub(TIP_BLOCK_COUNT);
-                (if is_new { Class::Urgent } else { Class::Bulk }, self.body_bytes)
+                (self.classify_body(heights.end - 1), self.body_bytes)
             }
+            Request::BodyPiece { height, .. } => (self.classify_body(*height), self.piece_bytes),
             Request::Droplet { .. } => (Class::Bulk, self.droplet_bytes),
             Request::CertificateIndex { intervals } => count_items(intervals, MAX_INTERVALS_PER_INDEX)
                 .map(|_| (Class::Urgent, estimate_response_bytes(request)))?,
@@ -67,9 +68,14 @@ impl Classifier {
         Some((class, byte_count.max(MIN_REQUEST_BYTES)))
     }
 
+    fn classify_body(&self, height: u64) -> Class {
+        if height >= self.next_height.saturating_sub(TIP_BLOCK_COUNT) { Class::Urgent } else { Class::Bulk }
+    }
+
     pub(super) fn record_response(&mut self, request: &Request, byte_count: u64) {
         match request {
             Request::Bodies { .. } => self.body_bytes = byte_count,
+            Request::BodyPiece { .. } => self.piece_bytes = byte_count,
             Request::Droplet { .. } => self.droplet_bytes = byte_count,
             _ => {}
         }

@@ -65,6 +65,10 @@ impl FairQueue {
         self.queues.len()
     }
 
+    pub(super) fn has_bulk_request(&self) -> bool {
+        self.queues.values().filter_map(VecDeque::back).any(|queued| queued.class == Class::Bulk)
+    }
+
     pub(super) fn count_requests(&self, connection: ConnectionId) -> usize {
         self.queues.get(&connection).map_or(0, VecDeque::len)
     }

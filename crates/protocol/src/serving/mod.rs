@@ -105,6 +105,11 @@ impl ServeQueue {
         self.queue.is_empty()
     }
 
+    /// Whether a request for history waits for the uplink.
+    pub(crate) fn has_bulk_backlog(&self) -> bool {
+        self.queue.has_bulk_request()
+    }
+
     pub(crate) fn handle_request(
         &mut self,
         now: Duration,

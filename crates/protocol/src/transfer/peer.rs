@@ -7,8 +7,9 @@ use rustc_hash::FxHashMap;
 
 use super::speed::{Speed, SpeedEstimate, compute_quantile};
 use crate::ids::ConnectionId;
-use crate::message::{Announcement, MAX_OUTSTANDING_REQUESTS};
+use crate::message::{Announcement, Load, MAX_OUTSTANDING_REQUESTS, Request};
 use crate::peering::PeerInfo;
+use crate::piece::{PieceMask, PieceOffers};
 
 /// The unverified responses that each verified one adds to a peer's trust window.
 const TRUST_GAIN: f64 = 2.0;
@@ -28,6 +29,7 @@ const MAX_DEPARTED_COUNT: usize = 1024;
 pub(crate) struct Peer {
     pub(crate) info: PeerInfo,
     pub(crate) announcement: Announcement,
+    pub(crate) piece_offers: PieceOffers,
     /// The last height at which this peer was asked for a header that it claims to differ from the local one.
     pub(crate) fork_check_height: Option<u64>,
     pub(super) estimate: SpeedEstimate,
@@ -76,6 +78,27 @@ impl Peer {
 
     pub(crate) fn has_slice(&self, epoch: u64) -> bool {
         self.announcement.slice_epochs.contains(&epoch)
+    }
+
+    pub(crate) fn is_syncing(&self) -> bool {
+        self.announcement.load == Load::Syncing
+    }
+
+    /// The pieces of the body at `height` that the peer claims to hold. All bits are set for a whole body.
+    pub(crate) fn get_pieces(&self, height: u64) -> PieceMask {
+        if self.announcement.raw_heights.contains(&height) {
+            PieceMask::MAX
+        } else {
+            self.piece_offers.get(height)
+        }
+    }
+
+    /// Like [`Announcement::offers_response`], and also for pieces.
+    pub(crate) fn offers_response(&self, request: &Request) -> bool {
+        match *request {
+            Request::BodyPiece { height, index } => self.get_pieces(height) >> index & 1 == 1,
+            _ => self.announcement.offers_response(request),
+        }
     }
 
     /// The height after the tip that the peer claims.
@@ -199,6 +222,7 @@ impl Peers {
         let peer = Peer {
             info,
             announcement: Announcement::default(),
+            piece_offers: PieceOffers::default(),
             fork_check_height: None,
             speed: estimate.get_speed(self.typical),
             estimate,

@@ -14,6 +14,7 @@ use crate::message::{
     Control, MAX_CERTIFICATE_PAYLOAD_BYTES, MAX_HEADER_PAYLOAD_BYTES, MAX_SHARD_PAYLOAD_BYTES, Refusal,
     Request,
 };
+use crate::piece::MAX_PIECE_PROOF_BYTES;
 
 /// A request lags if its remaining time exceeds this many typical latencies.
 const LAG_FACTOR: f64 = 2.0;
@@ -216,6 +217,7 @@ impl Requests {
             Request::Manifest { .. } => MAX_MANIFEST_BYTES,
             Request::CertificateIndex { .. } | Request::Certificates { .. } => MAX_CERTIFICATE_PAYLOAD_BYTES,
             Request::CertificateShards { .. } => MAX_SHARD_PAYLOAD_BYTES,
+            Request::BodyPiece { .. } => byte_count + MAX_PIECE_PROOF_BYTES,
             _ => byte_count,
         };
         actions.push(Action::Request { connection, id, request: request.clone(), max_payload_bytes });

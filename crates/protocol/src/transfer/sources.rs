@@ -8,9 +8,28 @@ use super::peer::{Peer, Peers};
 use super::requests::{Lateness, Requests};
 use crate::event::Actions;
 use crate::ids::ConnectionId;
+use crate::message::Request;
 
 /// A hedge must be expected to take at most this fraction of the slow request's remaining time.
 pub(crate) const HEDGE_TIME_FRACTION: f64 = 0.7;
+
+/// A peer with this much work from this node stays busy until the next scheduling pass.
+const MAX_BACKLOG_S: f64 = 0.1;
+/// A piece from a peer that has delivered before is hedged only if it needs this many typical latencies. All peers
+/// request a new block at once, so shorter delays are common, and a hedge would add to them.
+const PIECE_HEDGE_FACTOR: f64 = 4.0;
+
+impl Peer {
+    /// Whether the peer can take a request and would soon be idle without it. Data that many peers hold is assigned no earlier.
+    pub(crate) fn needs_request(&self, now: Duration) -> bool {
+        self.can_take_request(now) && self.get_backlog_s(now) <= MAX_BACKLOG_S
+    }
+
+    /// Whether the peer has delivered before, and nothing suggests that it has stopped.
+    pub(crate) fn is_reliable(&self, now: Duration) -> bool {
+        !self.is_on_probation() && !self.is_suspect() && self.is_responsive(now)
+    }
+}
 
 impl Peers {
     /// Returns the peer that would answer a request of `byte_count` bytes first.
@@ -51,9 +70,13 @@ impl Requests {
             let get_rank = |peer: &Peer| {
                 let is_faster =
                     peer.estimate_finish_s(now, claim.byte_count) < HEDGE_TIME_FRACTION * remaining_s;
-                (is_faster && peer.announcement.offers_response(&claim.request)).then_some(0)
+                (is_faster && peer.offers_response(&claim.request)).then_some(peer.is_syncing().into())
             };
+            let is_short_delay = matches!(claim.request, Request::BodyPiece { .. })
+                && peers.get(claim.connection).is_some_and(|peer| peer.is_reliable(now))
+                && remaining_s < PIECE_HEDGE_FACTOR * peers.typical.get_latency_s(claim.byte_count);
             if copies().all(|copy| copy.lateness == Lateness::Lagging)
+                && !is_short_delay
                 && let Some(connection) = peers.select_source(now, rng, claim.byte_count, get_rank)
             {
                 if !claim.has_started() {

@@ -24,6 +24,7 @@ pub fn create_config() -> Config {
         is_full_rebuild: false,
         allows_missing_certificates: false,
         decode_budget_bytes: u64::MAX,
+        split_alignment: Some(1024),
         read_budget_bytes: 0,
         max_holders_per_subnet: 1,
         random_seed: [2; 32],

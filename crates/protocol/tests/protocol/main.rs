@@ -9,4 +9,5 @@ mod history;
 mod join;
 mod memory;
 mod readiness;
+mod relay;
 mod slice_writes;

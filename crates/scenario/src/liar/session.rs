@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use cistern_code::Buffer;
 use cistern_protocol::peering::{Hello, PeerRecord, PeeringMessage};
-use cistern_protocol::{Announcement, Control, Message, Refusal, Request, RequestId, SymbolOffer};
+use cistern_protocol::{Announcement, Control, Load, Message, Refusal, Request, RequestId, SymbolOffer};
 use rand::RngExt;
 
 use super::delivery::{Delivery, Timing};
@@ -18,7 +18,7 @@ use super::trigger::Target;
 use super::{Liar, tip};
 use crate::link_log::LinkRecord;
 use crate::random::SeededRng;
-use crate::spec::{Behavior, PeerLieMode};
+use crate::spec::{Behavior, PeerLieMode, TipLieMode};
 
 /// The start of the reason with which a node closes the connection of a peer that it bans.
 const BAN_REASON_PREFIX: &str = "banned";
@@ -98,6 +98,7 @@ impl Session {
                 self.answer_query(records)
             }
             Message::Control(Control::Peering(PeeringMessage::Hello(hello))) => self.send_hello(hello),
+            Message::Control(Control::Pieces { .. }) if self.shows_stale_tip() => Delivery::default(),
             message => Delivery::from_message(message),
         }
     }
@@ -180,6 +181,10 @@ impl Session {
     fn send_announcement(&mut self, mut announcement: Announcement) -> Delivery {
         self.announced =
             Some((announcement.clone(), self.iter_announcement_lies().map(|(lie, _)| *lie).collect()));
+        // The lowest load attracts the most requests.
+        if self.liar.behaviors.iter().any(|(_, behavior)| self.liar.is_triggered(behavior, self.target)) {
+            announcement.load = Load::Idle;
+        }
         let mut tips = self.liar.tips.lock();
         announcement.tip.into_iter().for_each(|tip| tips.record_tip(tip));
         for (lie, behavior) in self.iter_announcement_lies() {
@@ -189,6 +194,11 @@ impl Session {
             }
         }
         Delivery::from_message(Message::Control(Control::Announce(Box::new(announcement))))
+    }
+
+    fn shows_stale_tip(&self) -> bool {
+        self.iter_announcement_lies()
+            .any(|(lie, _)| matches!(lie, Lie::Tip(TipLieMode::Frozen | TipLieMode::Lagging)))
     }
 
     /// A `withhold` liar answers an offer with one of every symbol, unless that one is full: two liars would not stop.

@@ -30,7 +30,7 @@ pub(super) fn get_request_class(request: Option<&Request>) -> RequestClass {
             | Request::Certificates { .. }
             | Request::CertificateShards { .. },
         ) => RequestClass::Headers,
-        Some(Request::Bodies { .. }) => RequestClass::Blocks,
+        Some(Request::Bodies { .. } | Request::BodyPiece { .. }) => RequestClass::Blocks,
         Some(Request::Droplet { .. } | Request::DropletHashes { .. } | Request::RepairList { .. }) => {
             RequestClass::Droplets
         }
@@ -65,6 +65,9 @@ impl Liar {
             }
             Some(Request::Headers { heights } | Request::Bodies { heights }) if behavior.epochs.is_some() => {
                 (self.graphs.find_epoch(heights.start), None)
+            }
+            Some(&Request::BodyPiece { height, .. }) if behavior.epochs.is_some() => {
+                (self.graphs.find_epoch(height), None)
             }
             _ => (None, None),
         };

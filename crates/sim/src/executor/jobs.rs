@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use cistern_code::{BufferPool, DecodeEvent, Decoder, SliceId};
 use cistern_protocol::{
-    BlockOrigin, Job, JobError, LocalError, OpenedDecoder, Outcome, Refusal, Request, Sample,
+    BlockOrigin, Job, JobError, LocalError, OpenedDecoder, Outcome, PieceMask, Refusal, Request, Sample,
 };
 use cistern_scenario::checks::ViolationKind;
 use rand::RngExt;
@@ -51,6 +51,16 @@ impl Executor {
                 let result =
                     result.and_then(|()| store_bodies(context, &heights, Payload::from_buffer(&payload)));
                 Outcome::BodiesStored { source, heights, result }
+            }
+            Job::StorePiece { source, height, index, payload } => {
+                let result = disk.map_err(JobError::Local);
+                let result = result
+                    .and_then(|()| self.store_piece(context, height, index, Payload::from_buffer(&payload)));
+                Outcome::PieceStored { source, height, index, result }
+            }
+            Job::DiscardPieces(height) => {
+                self.partial_bodies.remove(&height);
+                return None;
             }
             Job::OpenDecoder { epoch, uses_raw_bodies, .. } => {
                 let symbols = chain.get_epoch(epoch);
@@ -170,6 +180,13 @@ impl Executor {
                         (symbol.map(|_| chain.get_epoch(epoch).encode_droplet(droplet)))
                             .ok_or(Refusal::Busy { retry_after_ms: 0 })
                     }
+                    Ok(())
+                        if let Request::BodyPiece { height, index } = request
+                            && let Some(pieces) = self.partial_bodies.get(&height)
+                            && pieces.unbounded_shr(index.into()) & 1 == 1 =>
+                    {
+                        chain.encode_piece(height, index).ok_or(Refusal::Unavailable)
+                    }
                     Ok(()) => context.store.read_response(chain, &request).ok_or(Refusal::Unavailable),
                     Err(_) => Err(Refusal::Busy { retry_after_ms: LOCAL_FAULT_RETRY_MS }),
                 };
@@ -184,6 +201,34 @@ impl Executor {
                 return None;
             }
         })
+    }
+
+    fn store_piece(
+        &mut self,
+        context: &mut JobContext,
+        height: u64,
+        index: u8,
+        payload: Payload,
+    ) -> Result<PieceMask, JobError> {
+        assert!(height < context.store.header_count, "the body at height {height} has no stored header");
+        let (chain, raw_heights) = (&context.world.chain, &mut context.store.inventory.raw_heights);
+        if payload != chain.encode_piece(height, index).expect("the protocol uses the same layout") {
+            context.counters[Counter::LieBytes] += payload.byte_count;
+            return Err(JobError::Lie(format!("false piece {index} of height {height}")));
+        }
+        let pieces = self.partial_bodies.entry(height).or_default();
+        if raw_heights.contains(&height) || *pieces >> index & 1 == 1 {
+            context.counters[Counter::DuplicateBytes] += payload.byte_count;
+        }
+        *pieces |= 1 << index;
+        if !raw_heights.contains(&height)
+            && Some(*pieces) != chain.get_piece_layout(height).map(|layout| layout.get_full_mask())
+        {
+            return Ok(*pieces);
+        }
+        self.partial_bodies.remove(&height);
+        raw_heights.insert(height..height + 1);
+        Ok(0)
     }
 
     /// Fails as the real executor does if `origin` lacks a body of `heights`.

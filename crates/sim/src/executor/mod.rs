@@ -8,7 +8,7 @@ mod reads;
 use std::collections::{BTreeMap, BTreeSet};
 
 use cistern_code::{Decoder, SymbolIndex};
-use cistern_protocol::{BlockOrigin, Inventory, Job, ManifestJob, Outcome};
+use cistern_protocol::{BlockOrigin, Inventory, Job, ManifestJob, Outcome, PieceMask};
 use cistern_scenario::random::SeededRng;
 use enum_map::{Enum, EnumMap};
 use rand::RngExt;
@@ -42,6 +42,7 @@ pub struct Executor {
     jobs: TimerQueue<Job>,
     decoders: BTreeMap<u64, Decoder>,
     copies: CopyTable,
+    partial_bodies: BTreeMap<u64, PieceMask>,
     cached_symbols: BTreeSet<(u64, SymbolIndex)>,
     /// What the protocol last heard of the store.
     published_header_count: u64,
@@ -56,6 +57,7 @@ impl Executor {
             jobs: TimerQueue::default(),
             decoders: BTreeMap::new(),
             copies: CopyTable::default(),
+            partial_bodies: BTreeMap::new(),
             cached_symbols: BTreeSet::new(),
             published_header_count: store.get_intact_count(),
             published_inventory: store.inventory.clone(),
@@ -115,10 +117,10 @@ impl Executor {
 fn estimate_cost(chain: &Chain, job: &Job) -> (Worker, u64) {
     let get_epoch_bytes = |epoch: &u64| chain.summaries[*epoch as usize].body_bytes;
     match job {
-        Job::AppendHeaders { payload, .. } | Job::StoreBodies { payload, .. } => {
-            (Worker::Chain, payload.len() as u64 / STORE_BYTES_PER_NS)
-        }
-        Job::LoadBodyLengths(_) => (Worker::Chain, 0),
+        Job::AppendHeaders { payload, .. }
+        | Job::StoreBodies { payload, .. }
+        | Job::StorePiece { payload, .. } => (Worker::Chain, payload.len() as u64 / STORE_BYTES_PER_NS),
+        Job::LoadBodyLengths(_) | Job::DiscardPieces(_) => (Worker::Chain, 0),
         Job::OpenDecoder { .. } | Job::CloseDecoder(_) | Job::Read(_) => (Worker::Decode, 0),
         Job::Decode { payload, .. } => (Worker::Decode, payload.len() as u64 / DECODE_BYTES_PER_NS),
         Job::Solve { .. } => (Worker::Decode, 10 * MILLISECOND_NS),

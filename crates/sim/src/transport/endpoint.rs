@@ -82,7 +82,7 @@ impl Endpoint {
     pub fn expect_response(&mut self, id: RequestId, request: &Request, max_payload_bytes: u64) {
         let counter = match request {
             Request::Headers { .. } => Counter::HeaderBytes,
-            Request::Bodies { .. } => Counter::BodyBytes,
+            Request::Bodies { .. } | Request::BodyPiece { .. } => Counter::BodyBytes,
             Request::Droplet { .. } => Counter::DropletBytes,
             _ => Counter::OtherPayloadBytes,
         };

@@ -52,6 +52,12 @@ impl FrameLocation {
         self.header.check_payload(payload).map_err(|cause| self.file.describe_damage(cause))
     }
 
+    /// Fills `bytes` from `offset` in the payload, without a checksum. `None` stands for any failure.
+    pub fn read_unchecked_range(&self, offset: u64, bytes: &mut [u8]) -> Option<()> {
+        offset.checked_add(bytes.len() as u64).filter(|&end| end <= self.header.payload_bytes.into())?;
+        self.file.read_bytes(self.offset + FRAME_HEADER_BYTES as u64 + offset, bytes).ok()
+    }
+
     pub fn read_payload(&self) -> Result<Vec<u8>> {
         let mut payload = vec![0; self.header.payload_bytes as usize];
         self.read_payload_into(&mut payload).map(|()| payload)

@@ -133,6 +133,12 @@ impl FrameLog {
         Ok(payload)
     }
 
+    /// See [`FrameLocation::read_unchecked_range`].
+    pub fn read_unchecked_range(&self, key: u64, offset: u64, bytes: &mut [u8]) -> Option<()> {
+        let location = self.frames.read().get(&key).cloned()?;
+        location.read_unchecked_range(offset, bytes)
+    }
+
     /// Appends a frame without syncing it, unless `key` is present.
     pub fn append_frame(&self, key: u64, payload: &[u8]) -> Result<()> {
         let (byte_count, max_bytes) = (payload.len() as u64, u64::from(u32::MAX));

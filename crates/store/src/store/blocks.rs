@@ -96,6 +96,12 @@ impl Store {
         self.raw.read_body(height, pool)
     }
 
+    /// Fills `bytes` from `offset` in the body at `height`. No checksum covers a range, so the caller must verify it.
+    /// Returns `None` after any failure, whose cause [`read_body`](Self::read_body) reports.
+    pub fn read_unchecked_body_range(&self, height: u64, offset: u64, bytes: &mut [u8]) -> Option<()> {
+        self.raw.read_unchecked_range(height, offset, bytes)
+    }
+
     /// Returns the heights whose raw bodies are held, synced or not.
     pub fn get_raw_heights(&self) -> RangeSet<u64> {
         truncate_set(self.raw.get_held_heights(), self.get_next_height())

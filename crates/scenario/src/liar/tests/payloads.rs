@@ -10,6 +10,7 @@ fn corrupt_changes_every_response_at_both_ends_and_in_length() {
     for request in [
         create_request(0, 0, 0),
         Request::Bodies { heights: 0..1 },
+        Request::BodyPiece { height: 0, index: 0 },
         Request::DropletRange { epoch: 0, droplet, range: 0..4096 },
     ] {
         let payloads: Vec<_> = (0..200)
@@ -51,9 +52,11 @@ fn behavior_affects_only_requests_that_match_its_filter() {
     let run = Run::new();
     run.publish_progress(0, 0.5);
     let create_bodies = |height| Request::Bodies { heights: height..height + 1 };
+    let create_piece = |height| Request::BodyPiece { height, index: 0 };
     for (filter, affected, spared) in [
         ("epochs = [1]", create_request(1, 0, 0), create_request(2, 0, 0)),
         ("epochs = [1]", create_bodies(19), create_bodies(20)),
+        ("epochs = [1]", create_piece(19), create_piece(20)),
         (r#"droplets = ["degree_one"]"#, create_request(0, 0, 0), create_bodies(0)),
         (r#"droplets = ["soliton"]"#, create_request(0, 0, 9), create_request(0, 0, 10)),
         (r#"droplets = ["dense"]"#, create_request(0, 0, 11), create_request(0, 0, 12)),

@@ -1,0 +1,139 @@
+//! Verifies, assembles and serves the pieces of large bodies. A payload is a piece's bytes followed by their proof.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cistern_code::Buffer;
+use cistern_ledger::{BodyError, Header, VerifiedBody};
+use cistern_protocol::{PieceLayout, PieceMask};
+use cistern_store::StoreError;
+use parking_lot::Mutex;
+
+use super::chain::BlockError;
+use super::context::Context;
+
+/// Covers the bodies of a default epoch, each of which has at most 24 KiB of proofs in the reference ledger.
+const MAX_PROVEN_BODY_COUNT: usize = 1024;
+
+/// The proof of each piece of a stored body.
+struct ProvenBody {
+    header: Header,
+    proofs: Vec<Vec<u8>>,
+}
+
+#[derive(Default)]
+pub(super) struct PieceCache {
+    /// The verified payloads of incomplete bodies, by height and index. The protocol bounds their size.
+    partial_bodies: Mutex<BTreeMap<u64, BTreeMap<u8, Buffer>>>,
+    /// Oldest first.
+    proven_bodies: Mutex<VecDeque<Arc<ProvenBody>>>,
+}
+
+impl PieceCache {
+    pub(super) fn discard_pieces(&self, height: u64) {
+        self.partial_bodies.lock().remove(&height);
+    }
+
+    fn insert_proofs(&self, header: Header, proofs: Vec<Vec<u8>>) {
+        let mut bodies = self.proven_bodies.lock();
+        bodies.retain(|body| body.header.height != header.height);
+        if bodies.len() == MAX_PROVEN_BODY_COUNT {
+            bodies.pop_front();
+        }
+        bodies.push_back(Arc::new(ProvenBody { header, proofs }));
+    }
+}
+
+/// Returns the body's layout and the piece's byte offsets, or `None` if the body has no such piece.
+fn locate_piece(context: &Context, header: &Header, index: u8) -> Option<(PieceLayout, Range<u64>)> {
+    let layout = PieceLayout::new(header.body_length, context.genesis.ledger.get_split_alignment())?;
+    Some((layout, layout.get_range(index)?))
+}
+
+fn verify_payload(
+    context: &Context,
+    header: &Header,
+    range: Range<u64>,
+    payload: &[u8],
+) -> Result<(), BodyError> {
+    let (data, proof) = payload.split_at(payload.len().min((range.end - range.start) as usize));
+    context.genesis.ledger.verify_range(header, range, data, proof)
+}
+
+/// Returns the pieces of the body that are now in memory, which are none once it is stored.
+pub(super) fn store_piece(
+    context: &Context,
+    height: u64,
+    index: u8,
+    payload: Buffer,
+) -> Result<PieceMask, BlockError> {
+    let header = context.store.read_headers(height..height + 1)?.remove(0);
+    let (layout, range) = locate_piece(context, &header, index).expect("the protocol uses the same layout");
+    verify_payload(context, &header, range, &payload)?;
+    let cache = &context.pieces;
+    if !context.store.get_raw_heights().contains(&height) {
+        let mut partial_bodies = cache.partial_bodies.lock();
+        let payloads = partial_bodies.entry(height).or_default();
+        let held_pieces = payloads.keys().fold(1 << index, |mask, index| mask | 1 << index);
+        if held_pieces != layout.get_full_mask() {
+            payloads.insert(index, payload);
+            return Ok(held_pieces);
+        }
+        // The last piece is not kept, so after a failed write it is requested again, which repeats the write.
+        let mut body = context.pool.take(header.body_length as usize);
+        let mut proofs = Vec::new();
+        for (index, range) in (0..).zip(layout.iter_ranges()) {
+            let target = &mut body[range.start as usize..range.end as usize];
+            let (data, proof) = payloads.get(&index).unwrap_or(&payload).split_at(target.len());
+            target.copy_from_slice(data);
+            proofs.push(proof.to_vec());
+        }
+        drop(partial_bodies);
+        let body = VerifiedBody::verify(&*context.genesis.ledger, &header, Bytes::from_owner(body))
+            .inspect_err(|_| cache.discard_pieces(height))
+            .map_err(BlockError::Misassembled)?;
+        context.store.write_body(&body)?;
+        cache.insert_proofs(header, proofs);
+    }
+    cache.discard_pieces(height);
+    Ok(0)
+}
+
+/// Returns the payload of a piece, or `None` if it is not held. `height` and `index` are untrusted.
+pub(super) fn read_piece(context: &Context, height: u64, index: u8) -> Result<Option<Buffer>, StoreError> {
+    if let Some(payload) =
+        context.pieces.partial_bodies.lock().get(&height).and_then(|payloads| payloads.get(&index))
+    {
+        return Ok(Some(context.pool.take_copy(payload)));
+    }
+    if let Some(payload) = read_proven_piece(context, height, index) {
+        return Ok(Some(payload));
+    }
+    if !context.store.get_raw_heights().contains(&height) {
+        return Ok(None);
+    }
+    let header = context.store.read_headers(height..height + 1)?.remove(0);
+    let Some((layout, _)) = locate_piece(context, &header, index) else { return Ok(None) };
+    // If the piece above failed its proof, this read reports the damage.
+    let Some(body) = context.store.read_body(height, &context.pool)? else { return Ok(None) };
+    if let Ok(proofs) =
+        context.genesis.ledger.prove_ranges(&header, &body, &Vec::from_iter(layout.iter_ranges()))
+    {
+        context.pieces.insert_proofs(header, proofs);
+    }
+    Ok(read_proven_piece(context, height, index))
+}
+
+/// Reads only the piece's bytes. Its cached proof checks them in place of the checksum of the whole body.
+fn read_proven_piece(context: &Context, height: u64, index: u8) -> Option<Buffer> {
+    let body =
+        context.pieces.proven_bodies.lock().iter().rfind(|body| body.header.height == height).cloned()?;
+    let (_, range) = locate_piece(context, &body.header, index)?;
+    let (data_bytes, proof) = ((range.end - range.start) as usize, &body.proofs[usize::from(index)]);
+    let mut payload = context.pool.take(data_bytes + proof.len());
+    context.store.read_unchecked_body_range(height, range.start, &mut payload[..data_bytes])?;
+    payload[data_bytes..].copy_from_slice(proof);
+    verify_payload(context, &body.header, range, &payload).is_ok().then_some(payload)
+}

@@ -1,0 +1,95 @@
+//! The bodies of which the executor holds some pieces, and the offers of those pieces to subscribers.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::context::Context;
+use crate::job::Job;
+use crate::message::Control;
+use crate::piece::PieceMask;
+
+/// Pieces that arrive within this time of an offer share the next one.
+const OFFER_INTERVAL: Duration = Duration::from_millis(100);
+/// A body that gains no piece for this long is evicted, so that bodies that nobody completes cannot fill the memory.
+const PARTIAL_BODY_LIFETIME: Duration = Duration::from_secs(30);
+
+#[derive(Debug, Default)]
+struct PartialBody {
+    held_pieces: PieceMask,
+    offered_pieces: PieceMask,
+    byte_count: u64,
+    updated_at: Duration,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct PartialBodies {
+    bodies: BTreeMap<u64, PartialBody>,
+    next_offer_at: Duration,
+}
+
+impl PartialBodies {
+    pub(super) fn get_pieces(&self, height: u64) -> PieceMask {
+        self.bodies.get(&height).map_or(0, |body| body.held_pieces)
+    }
+
+    pub(super) fn get_first_height(&self) -> Option<u64> {
+        self.bodies.keys().next().copied()
+    }
+
+    pub(super) fn count_bytes(&self) -> u64 {
+        self.bodies.values().map(|body| body.byte_count).sum()
+    }
+
+    /// Records what the executor holds of the body at `height`, after it has taken a piece of `byte_count` bytes.
+    pub(super) fn set_pieces(&mut self, now: Duration, height: u64, held_pieces: PieceMask, byte_count: u64) {
+        let body = self.bodies.entry(height).or_default();
+        if held_pieces == 0 {
+            self.bodies.remove(&height);
+        } else if held_pieces != body.held_pieces {
+            *body = PartialBody {
+                held_pieces,
+                byte_count: body.byte_count + byte_count,
+                updated_at: now,
+                ..*body
+            };
+        }
+    }
+
+    /// Frees the pieces of bodies that were stored by other means, or that have expired and are not being fetched.
+    pub(super) fn evict_bodies(
+        &mut self,
+        context: &mut Context,
+        is_fetching: impl Fn(&Context, u64) -> bool,
+    ) {
+        self.bodies.retain(|&height, body| {
+            let is_evicted = context.local.get_inventory().raw_heights.contains(&height)
+                || (context.get_time() > body.updated_at + PARTIAL_BODY_LIFETIME
+                    && !is_fetching(context, height));
+            if is_evicted {
+                context.actions.run_job(Job::DiscardPieces(height));
+            }
+            !is_evicted
+        });
+    }
+
+    /// Tells each subscriber of the new pieces that it may lack.
+    pub(super) fn offer_pieces(&mut self, context: &mut Context) {
+        let now = context.get_time();
+        if now < self.next_offer_at {
+            return;
+        }
+        for (&height, body) in &mut self.bodies {
+            let pieces = body.held_pieces;
+            let new_pieces = pieces & !std::mem::replace(&mut body.offered_pieces, pieces);
+            if new_pieces == 0 {
+                continue;
+            }
+            self.next_offer_at = now + OFFER_INTERVAL;
+            for (connection, peer) in context.peers.iter() {
+                if peer.announcement.is_subscribed && new_pieces & !peer.get_pieces(height) != 0 {
+                    context.actions.send_control(connection, Control::Pieces { height, pieces });
+                }
+            }
+        }
+    }
+}
