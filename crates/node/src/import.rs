@@ -1,5 +1,5 @@
 //! Imports block streams into a data directory: the headers, the slice of each sealed epoch, and the
-//! unsealed tail raw.
+//! unsealed tail raw. An epoch of which the directory holds raw bodies already is completed and stays raw.
 //!
 //! An [`ArchiveReader`] verifies the headers and locates the bodies without reading them. Worker threads then
 //! each take an epoch, and read, hash and encode its bodies in one pass. `journal/import.md` has the
@@ -62,7 +62,7 @@ pub struct ImportProgress {
     pub block_count: u64,
     /// The epochs whose slice this import stored.
     pub encoded_epoch_count: u64,
-    /// The epochs whose slice was held already. Their headers are checked, and their bodies are not read.
+    /// The epochs whose slice was held already. Their bodies are read only if the epoch is held raw.
     pub skipped_epoch_count: u64,
 }
 
@@ -77,6 +77,8 @@ pub struct ImportSummary {
     pub next_height: u64,
     /// The blocks after the last certificate, which were left out. It may be empty.
     pub uncertified_heights: Range<u64>,
+    /// The sealed epochs that the directory holds raw. The node prunes each once the network has saved it.
+    pub raw_epoch_count: usize,
     /// The size of the directory.
     pub stored_bytes: u64,
 }
@@ -150,11 +152,15 @@ pub fn import_blocks(
     result?;
     sync_result?;
     store.check_directory()?;
+    let raw_heights = store.get_raw_heights();
+    let raw_epoch_count =
+        store.get_epochs().iter().filter(|epoch| raw_heights.overlaps(&epoch.get_heights())).count();
     Ok(ImportSummary {
         progress: writer.into_progress(),
         slice_id: store.get_slice_id(),
         next_height: store.get_next_height(),
         uncertified_heights: reader.get_uncertified_heights(),
+        raw_epoch_count,
         stored_bytes: store.get_stored_bytes(),
     })
 }

@@ -83,6 +83,13 @@ fn log_summary(summary: &ImportSummary) {
         format_bytes(summary.progress.processed_bytes),
         format_bytes(summary.stored_bytes),
     );
+    if summary.raw_epoch_count > 0 {
+        tracing::info!(
+            "{} epochs had raw blocks in the data directory, and stay raw until the running node finds them saved; \
+             files that are imported by one command add no raw epoch",
+            summary.raw_epoch_count,
+        );
+    }
     tracing::warn!(
         "the history is not saved by an import, which keeps only one slice of each epoch; \
          keep the input files until `cistern verify --archive` exits with 0"

@@ -76,8 +76,9 @@ impl Importer {
     }
 
     /// Checks that the directory holds the blocks below `end_height`: sealed epochs as the slice, the rest raw.
+    /// The epochs that an earlier import ended in, at one of `previous_end_heights`, must be raw too.
     #[track_caller]
-    fn assert_holds_prefix(&self, end_height: u64) {
+    fn assert_holds_prefix(&self, end_height: u64, previous_end_heights: &[u64]) {
         let store = self.open_store();
         let epochs = Vec::from_iter(self.chain.epochs.iter().filter(|epoch| epoch.last_height < end_height));
         for epoch in &epochs {
@@ -85,8 +86,12 @@ impl Importer {
             assert!(store.get_verified_epochs().contains(&epoch.index));
         }
         let tail_heights = epochs.last().map_or(0, |epoch| epoch.last_height + 1)..end_height;
-        assert_eq!(store.get_raw_heights().first(), Some(&tail_heights));
-        for record in self.chain.get_records(tail_heights) {
+        let split_epochs = (epochs.iter().map(|epoch| epoch.get_heights()))
+            .filter(|heights| previous_end_heights.iter().any(|height| heights.contains(height)));
+        let raw_heights: RangeSet<u64> = split_epochs.chain([tail_heights]).collect();
+        // Another thread may have stored the tail before a fault was found.
+        assert_eq!(&store.get_raw_heights() & &RangeSet::from_iter(Some(0..end_height + 1)), raw_heights);
+        for record in raw_heights.into_iter().flat_map(|heights| self.chain.get_records(heights)) {
             let body = store.read_body(record.header.height, &BufferPool::new()).unwrap().unwrap();
             assert!(*body == *record.body);
         }
@@ -102,7 +107,7 @@ fn import_keeps_slices_and_the_tail_and_a_repeat_changes_nothing() {
         (BLOCK_COUNT, SLICE, 3)
     );
     assert_eq!(Some(summary.progress.processed_bytes), summary.progress.total_bytes);
-    importer.assert_holds_prefix(BLOCK_COUNT);
+    importer.assert_holds_prefix(BLOCK_COUNT, &[]);
 
     let repeat = importer.import_range(0..BLOCK_COUNT).unwrap();
     assert_eq!((repeat.progress.encoded_epoch_count, repeat.progress.skipped_epoch_count), (0, 3));
@@ -117,31 +122,36 @@ fn files_may_overlap_and_end_without_a_certificate() {
         (summary.next_height, summary.uncertified_heights, summary.progress.block_count),
         (990, 990..996, 990)
     );
-    importer.assert_holds_prefix(990);
+    importer.assert_holds_prefix(990, &[]);
 }
 
 #[test]
-fn later_runs_complete_an_epoch_from_the_raw_tail_and_prune_it() {
-    let importer = Importer::new();
-    for (heights, expected_end) in
-        [(0..105, 100), (100..200, 200), (200..450, 450), (400..BLOCK_COUNT, BLOCK_COUNT)]
-    {
+fn later_imports_complete_an_epoch_from_the_raw_tail_and_delete_no_body() {
+    let (importer, mut end_heights) = (Importer::new(), Vec::new());
+    for (heights, expected_end) in [
+        (0..105, 100),
+        (100..200, 200),
+        (200..450, 450),
+        (400..BLOCK_COUNT, BLOCK_COUNT),
+        (0..BLOCK_COUNT, BLOCK_COUNT),
+    ] {
         assert_eq!(importer.import_range(heights).unwrap().next_height, expected_end);
-        importer.assert_holds_prefix(expected_end);
+        importer.assert_holds_prefix(expected_end, &end_heights);
+        end_heights.push(expected_end);
     }
 }
 
 #[test]
-fn raw_bodies_that_no_archive_holds_are_not_pruned() {
-    let mut importer = Importer::new();
-    let mut harness = Harness::new(&importer.chain.genesis);
-    harness.submit_blocks(importer.chain.encode_stream(0..100)).unwrap();
-    std::mem::swap(&mut importer.data_directory, &mut harness.directory);
-    drop(harness);
-    importer.import_range(100..BLOCK_COUNT).unwrap();
-    let store = importer.open_store();
-    importer.chain.assert_slice(&store, 0, SLICE);
-    assert_eq!(store.get_raw_heights().first(), Some(&importer.chain.epochs[0].get_heights()));
+fn submitted_bodies_stay_whether_or_not_the_input_holds_them() {
+    for first_height in [0, 100] {
+        let mut importer = Importer::new();
+        let mut harness = Harness::new(&importer.chain.genesis);
+        harness.submit_blocks(importer.chain.encode_stream(0..100)).unwrap();
+        std::mem::swap(&mut importer.data_directory, &mut harness.directory);
+        drop(harness);
+        assert_eq!(importer.import_range(first_height..BLOCK_COUNT).unwrap().raw_epoch_count, 1);
+        importer.assert_holds_prefix(BLOCK_COUNT, &[100]);
+    }
 }
 
 #[test]
@@ -157,7 +167,7 @@ fn fifo_is_imported_from_disk_from_memory_and_from_both() {
             importer.import_paths(vec![path.clone()])
         });
         assert!(matches!(result, Err(ImportError::Record { height: Some(999), .. })), "{result:?}");
-        importer.assert_holds_prefix(990);
+        importer.assert_holds_prefix(990, &[]);
     }
 }
 
@@ -182,9 +192,9 @@ fn faulty_record_is_named_and_the_import_continues_from_what_was_verified() {
             message.contains(&format!("offset {offset} (height 419)")) && message.contains(expected_cause),
             "{message}"
         );
-        importer.assert_holds_prefix(expected_end);
+        importer.assert_holds_prefix(expected_end, &[]);
         importer.import_range(expected_end..BLOCK_COUNT).unwrap();
-        importer.assert_holds_prefix(BLOCK_COUNT);
+        importer.assert_holds_prefix(BLOCK_COUNT, &[expected_end]);
     }
 }
 

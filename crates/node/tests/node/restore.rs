@@ -1,6 +1,8 @@
-//! Blocks that are submitted again after the node has pruned them.
+//! Raw blocks that were submitted again or imported in parts, which only a new proof prunes.
 
-use cistern_node::internal::{ImportConfig, ImportInput, import_blocks};
+use std::ops::Range;
+
+use cistern_node::internal::{ImportConfig, ImportInput, ImportSummary, import_blocks};
 use cistern_node::{Node, NodeConfig, NodeStatus};
 
 use crate::harness::*;
@@ -14,23 +16,43 @@ async fn wait_until_pruned(node: &Node) -> NodeStatus {
     .await
 }
 
+fn import_heights(network: &Network, node_index: u8, heights: Range<u64>) -> ImportSummary {
+    let archive_path = network.directory.path().join("archive");
+    std::fs::write(&archive_path, network.encode_records(heights)).unwrap();
+    let NodeConfig { genesis, data_directory, .. } = network.create_config(node_index, &[]);
+    let (slice_id, inputs) = (Some(node_index.into()), vec![ImportInput::Path(archive_path)]);
+    import_blocks(ImportConfig { genesis, data_directory, slice_id, inputs, memory_limit_bytes: 0 }, |_| ())
+        .unwrap()
+}
+
+#[tokio::test]
+async fn epochs_that_span_two_imports_are_pruned_once_they_are_saved() {
+    let mut network = Network::new();
+    network.genesis.coding.min_saved_slices = 3;
+    let summaries = Vec::from_iter(
+        (0..BLOCK_COUNT)
+            .step_by(100)
+            .map(|height| import_heights(&network, 1, height..BLOCK_COUNT.min(height + 100))),
+    );
+    assert!(summaries.last().unwrap().raw_epoch_count > 1);
+    let importer = network.start_node(1, &[]).await;
+    let mut holders = Vec::new();
+    for index in 10..10 + HOLDER_COUNT {
+        import_heights(&network, index, 0..BLOCK_COUNT);
+        holders.push(network.start_node(index, &[&importer]).await);
+    }
+    wait_until_pruned(&importer).await;
+}
+
 #[tokio::test]
 async fn submitted_history_is_pruned_again_while_it_is_saved_and_is_kept_once_it_is_lost() {
     let mut network = Network::new();
     network.genesis.coding.min_saved_slices = 3;
-    let archive_path = network.directory.path().join("archive");
-    std::fs::write(&archive_path, network.encode_records(0..BLOCK_COUNT)).unwrap();
     let origin = network.start_node(1, &[]).await;
     network.submit_records(&origin, 0..BLOCK_COUNT).await;
     let mut holders = Vec::new();
     for index in 10..10 + HOLDER_COUNT {
-        let NodeConfig { genesis, data_directory, .. } = network.create_config(index, &[]);
-        let (slice_id, inputs) = (Some(index.into()), vec![ImportInput::Path(archive_path.clone())]);
-        import_blocks(
-            ImportConfig { genesis, data_directory, slice_id, inputs, memory_limit_bytes: 0 },
-            |_| (),
-        )
-        .unwrap();
+        import_heights(&network, index, 0..BLOCK_COUNT);
         holders.push(network.start_node(index, &[&origin]).await);
     }
     wait_until_pruned(&origin).await;
