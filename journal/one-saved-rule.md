@@ -42,8 +42,20 @@ prune now consumes it.
 | The audit ended before deferred dials and slow announcements | It waits up to 60 s for them | 64 simulated nodes, 24 at 1 Mbit/s: the first alarm came at 8 s, at 46 s with the previous change, and now never |
 
 For the last, the first guess was that the audit's own queue made handshakes time out. Limiting that queue to 1 s moved the
-alarm from 46 s to 45 s, and was removed. With uplinks of 0.1 to 1 Mbit/s saturated by audits every 20 s, dials do fail,
-and nodes raised the alarm. That case was not fixed: a holder that cannot be dialed does not count.
+alarm from 46 s to 45 s, and was removed.
+
+Saturated uplinks still made hellos time out, and a holder that could not be dialed did not count. Dial failures now have a
+kind. 64 simulated nodes that audit every 20 s, for 300 s:
+
+| Slow uplinks | First alarm before | After |
+| --- | --- | --- |
+| 24 at 0.1 Mbit/s | 18 s | None |
+| 24 at 0.1 to 1 Mbit/s | 58 s | None |
+| 63 at 0.1 to 1 Mbit/s | 106 s | None |
+
+Excusing every timeout would hide hosts that lose power, and liars could raise a mean round trip, so the local link counts as
+saturated only if the *fastest* recent hello was slow. Hung hosts were first excused for 16 failed dials, which 9 audits did
+not reach, since an idle node redials rarely. The limit is now a time.
 
 ## Mutation testing
 

@@ -9,6 +9,17 @@ use crate::job::{Job, Outcome};
 use crate::message::{Control, Message, Request};
 use crate::peering::SeedResolution;
 
+/// Why a dial failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DialFailure {
+    /// It was refused or reset, or met another error that a slow link does not cause.
+    Rejected,
+    /// The TCP handshake timed out: the host is down or behind a firewall, or a link is saturated.
+    ConnectTimeout,
+    /// The host accepted the TCP connection, and a later handshake timed out.
+    HandshakeTimeout,
+}
+
 /// Something that happened outside the state machine.
 #[derive(Debug)]
 pub enum Event {
@@ -29,6 +40,8 @@ pub enum Event {
     DialFailed {
         /// The address that was dialed.
         address: SocketAddr,
+        /// What the failure shows about the address.
+        kind: DialFailure,
         /// The cause, for logs and status.
         cause: String,
     },

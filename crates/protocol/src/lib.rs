@@ -41,7 +41,7 @@ pub use durability::{
     ChallengeProgress, Holder, MAX_RETAINED_EPOCH_COUNT, Response, SavedProof, SavedRule, Tally, Verdict,
     count_required_slices, coverage,
 };
-pub use event::{Action, Event};
+pub use event::{Action, DialFailure, Event};
 pub use ids::{ConnectionId, Now, PeerKey, RequestId, StreamId};
 pub use job::{
     BlockOrigin, Inventory, Job, JobError, LocalError, OpenedDecoder, Outcome, OutputNeeds, Sample,

@@ -11,6 +11,7 @@ use rustc_hash::FxHashSet;
 use crate::admission::{Admission, admit_epochs};
 use crate::availability::UNAVAILABLE_DELAY;
 use crate::context::Context;
+use crate::durability::may_fetch_raw;
 use crate::message::MAX_BODY_BATCH_BYTES;
 use crate::rebuild::{MAX_OPEN_EPOCHS, Rebuild};
 use crate::slices::SliceKeeper;
@@ -67,11 +68,15 @@ impl Needs {
                 && !rebuild.has_fetch(epoch)
                 && !is_prunable
                 && (is_raw_preferred(context, epoch)
-                    || retained_epochs.contains(&epoch) && is_offered_raw(context, epoch));
+                    || retained_epochs.contains(&epoch) && is_offered_raw(context, epoch))
+                && may_fetch_raw(context, epoch, &self.raw_epochs);
             if !is_raw_preferred {
                 self.coded_epochs.push(epoch);
             }
-            if is_raw_preferred || self.needs_raw_fallback(context, rebuild, epoch) {
+            if is_raw_preferred
+                || self.needs_raw_fallback(context, rebuild, epoch)
+                    && may_fetch_raw(context, epoch, &self.raw_epochs)
+            {
                 self.raw_epochs.push(epoch);
             }
         }

@@ -60,6 +60,30 @@ fn slow_downlinks_cause_no_alarm() {
     assert!(churn.audit_count >= 64 && churn.first_alarm.is_none(), "{report}");
 }
 
+const SLOW_UPLINKS: &str = "state = 'stored'\nuplink_mbit = { uniform = [0.1, 1] }";
+
+#[test]
+fn saturated_uplinks_cause_no_alarm() {
+    for (duration_s, fast_count, links) in
+        [(90, 40, "state = 'stored'\nuplink_mbit = 0.1"), (180, 1, SLOW_UPLINKS)]
+    {
+        let (report, churn) =
+            run_churn(duration_s, AUDITS_ONLY, fast_count, &write_group("slow", 64 - fast_count, links));
+        assert!(churn.audit_count >= 32 && churn.first_alarm.is_none(), "{report}");
+    }
+}
+
+#[test]
+fn a_loss_of_nodes_raises_the_alarm_despite_saturated_uplinks() {
+    for action in ["kill", "isolate"] {
+        let event = format!("[[event]]\nat_s = 10\naction = '{action}'\ngroup = 'lost'");
+        let groups =
+            write_group("slow", 24, SLOW_UPLINKS) + &write_group("lost", 12, "state = 'stored'") + &event;
+        let (report, churn) = run_churn(120, AUDITS_ONLY, 28, &groups);
+        assert!(churn.first_alarm.is_some_and(|alarm| alarm.at_s > 10.0), "{report}");
+    }
+}
+
 #[test]
 fn holders_that_serve_only_their_plain_copy_do_not_count() {
     let liars = write_liars(24, "{ kind = 'withhold', mode = 'audit_only' }");

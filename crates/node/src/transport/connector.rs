@@ -31,6 +31,8 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// The end of one dial or one accepted socket's handshake.
 pub(super) struct Attempt {
     pub(super) remote: RemoteEndpoint,
+    /// Whether the TCP handshake completed.
+    pub(super) is_connected: bool,
     pub(super) result: io::Result<(WrappedConnection, Session)>,
 }
 
@@ -106,15 +108,20 @@ impl Connector {
         let has_free_socket = self.has_free_socket(connection_count);
         let (handshaker, listen_ip) = (self.handshaker.clone(), self.listen_address.ip());
         let remote = RemoteEndpoint { address, is_outbound: true };
-        let dial = async move {
+        let connect = async move {
             if !has_free_socket {
                 return Err(io::Error::other("this node is at its limit of open sockets"));
             }
-            let stream =
-                run_with_timeout("connect", CONNECT_TIMEOUT, socket::connect(address, listen_ip)).await?;
-            handshaker.establish(stream, remote).await
+            run_with_timeout("connect", CONNECT_TIMEOUT, socket::connect(address, listen_ip)).await
         };
-        self.attempts.spawn(async move { Attempt { remote, result: dial.await } });
+        self.attempts.spawn(async move {
+            match connect.await {
+                Ok(stream) => {
+                    Attempt { remote, is_connected: true, result: handshaker.establish(stream, remote).await }
+                }
+                Err(error) => Attempt { remote, is_connected: false, result: Err(error) },
+            }
+        });
     }
 
     /// Accepts waiting sockets and returns the next attempt that has ended.
@@ -178,7 +185,9 @@ impl Connector {
         address.set_ip(address.ip().to_canonical());
         let remote = RemoteEndpoint { address, is_outbound: false };
         let handshaker = self.handshaker.clone();
-        let handshake = async move { Attempt { remote, result: handshaker.establish(stream, remote).await } };
+        let handshake = async move {
+            Attempt { remote, is_connected: true, result: handshaker.establish(stream, remote).await }
+        };
         self.inbound.push_back((Instant::now(), self.attempts.spawn(handshake)));
     }
 }

@@ -27,7 +27,7 @@ use std::task::{Context, Poll};
 
 use cistern_code::BufferPool;
 use cistern_protocol::wire::WireError;
-use cistern_protocol::{ConnectionId, Control, Event, Message, Request, RequestId};
+use cistern_protocol::{ConnectionId, Control, DialFailure, Event, Message, Request, RequestId};
 use memmap2::MmapMut;
 use rustc_hash::FxHashMap;
 use tokio::task::JoinSet;
@@ -233,7 +233,7 @@ impl Transport {
         }
     }
 
-    fn handle_attempt(&mut self, Attempt { remote, result }: Attempt) {
+    fn handle_attempt(&mut self, Attempt { remote, is_connected, result }: Attempt) {
         let (address, is_outbound) = (remote.address, remote.is_outbound);
         match result {
             Ok((wrapped, session)) => {
@@ -249,7 +249,12 @@ impl Transport {
                 self.connections.insert(id, Connection::new(id, wrapped, session, self.pool.clone(), waker));
             }
             Err(error) if is_outbound => {
-                self.events.push(Event::DialFailed { address, cause: error.to_string() })
+                let kind = match error.kind() {
+                    io::ErrorKind::TimedOut if is_connected => DialFailure::HandshakeTimeout,
+                    io::ErrorKind::TimedOut => DialFailure::ConnectTimeout,
+                    _ => DialFailure::Rejected,
+                };
+                self.events.push(Event::DialFailed { address, kind, cause: error.to_string() })
             }
             Err(error) => tracing::debug!(%address, "inbound connection not established: {error}"),
         }

@@ -1,7 +1,7 @@
 //! Handshakes and the delivery of messages.
 
 use cistern_node::internal::TransportConfig;
-use cistern_protocol::{Control, Event, Message, PeerKey, RequestId, wire};
+use cistern_protocol::{Control, DialFailure, Event, Message, PeerKey, RequestId, wire};
 use ed25519_dalek::SigningKey;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -34,7 +34,19 @@ async fn dial_to_a_closed_port_fails_with_its_cause() {
     socket.bind("127.0.0.3:0".parse().unwrap()).unwrap();
     client.transport.dial(socket.local_addr().unwrap());
     let event = client.receive_event().await;
-    assert!(matches!(&event, Event::DialFailed { cause, .. } if cause.contains("refused")), "{event:?}");
+    assert!(
+        matches!(&event, Event::DialFailed { kind: DialFailure::Rejected, cause, .. } if cause.contains("refused")),
+        "{event:?}"
+    );
+}
+
+#[tokio::test]
+async fn dial_to_a_listener_that_sends_nothing_is_a_handshake_timeout() {
+    let mut client = Endpoint::bind(&create_config(2));
+    let listener = std::net::TcpListener::bind("127.0.0.3:0").unwrap();
+    client.transport.dial(listener.local_addr().unwrap());
+    let event = client.receive_event().await;
+    assert!(matches!(event, Event::DialFailed { kind: DialFailure::HandshakeTimeout, .. }), "{event:?}");
 }
 
 #[tokio::test]

@@ -8,6 +8,8 @@ use super::evidence::{Holder, Response, SavedRule};
 use crate::context::Context;
 use crate::ids::{ConnectionId, PeerKey};
 use crate::job::Job;
+use crate::message::Announcement;
+use crate::peering::PeerRecord;
 use crate::transfer::Peer;
 
 /// The holders that sent a correct sample of one epoch.
@@ -22,6 +24,42 @@ pub(crate) fn describe_claim(context: &Context, peer: &Peer) -> Holder {
     let is_responsive = is_dialable(context, peer) && !peer.is_suspect();
     let response = if is_responsive { Response::Claimed } else { Response::Unresponsive };
     Holder { slice: peer.announcement.slice, ip: peer.info.address.ip(), response }
+}
+
+/// The holder that the owner of `record` may be, although it has announced no epoch to this node.
+pub(super) fn describe_record(record: &PeerRecord) -> Holder {
+    Holder { slice: record.slice, ip: record.address.ip(), response: Response::Unresponsive }
+}
+
+/// The peers whose announcement a saturated link kept from an audit. They count against the alarm for every epoch.
+#[derive(Debug, Default)]
+pub(super) struct CongestedHolders {
+    /// The dialable peers that were connected during the audit, with `None` for those that have announced.
+    peers: BTreeMap<PeerKey, Option<Holder>>,
+}
+
+impl CongestedHolders {
+    pub(super) fn record_peers(&mut self, context: &Context) {
+        for (_, peer) in context.peers.iter().filter(|(_, peer)| is_dialable(context, peer)) {
+            let holder = Holder {
+                slice: peer.info.slice,
+                ip: peer.info.address.ip(),
+                response: Response::Unresponsive,
+            };
+            self.peers
+                .entry(peer.info.key)
+                .or_insert(Some(holder))
+                .take_if(|_| peer.announcement != Announcement::default());
+        }
+    }
+
+    pub(super) fn list_holders(&self, context: &Context) -> Vec<Holder> {
+        let records = context.peering.iter_congested_records(context.now);
+        let mut holders =
+            BTreeMap::from_iter(records.map(|record| (record.key, Some(describe_record(record)))));
+        holders.extend(&self.peers);
+        holders.into_values().flatten().collect()
+    }
 }
 
 /// Lists those of `verified` that are not banned, and the other connected peers that announce `epoch`.

@@ -150,6 +150,11 @@ impl Peering {
             .any(|address| self.book.get(address).is_some_and(|entry| entry.failure_count == 0))
     }
 
+    /// Whether the address book may lack most of the network: no query was answered yet, or a first dial is in progress.
+    pub(crate) fn is_discovering(&self) -> bool {
+        self.dialer.seed_wait_until.is_none() || self.has_pending_first_attempt()
+    }
+
     /// Every seed is tried until it answers once, since it may be the only link to a part of the network.
     fn dial_seeds(&mut self, now: Duration, actions: &mut Actions) {
         let is_urgent = self.is_urgent();

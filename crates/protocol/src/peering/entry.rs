@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::Random;
 use super::address::Subnet;
 use super::record::PeerRecord;
+use crate::event::DialFailure;
 
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(100);
 const FIRST_BAN_DELAY: Duration = Duration::from_secs(60);
@@ -56,6 +57,8 @@ pub(super) struct Entry {
     pub ban_count: u8,
     banned_at: Duration,
     failed_at: Duration,
+    first_failed_at: Duration,
+    failure_kind: DialFailure,
     jitter_percent: u8,
     /// No urgency shortens this delay.
     deferred_until: Duration,
@@ -73,14 +76,29 @@ impl Entry {
             ban_count: 0,
             banned_at: Duration::ZERO,
             failed_at: Duration::ZERO,
+            first_failed_at: Duration::ZERO,
+            failure_kind: DialFailure::Rejected,
             jitter_percent: 100,
             deferred_until: Duration::ZERO,
         }
     }
 
-    pub(super) fn record_failure(&mut self, now: Duration, random: &mut Random) {
+    /// Returns `None` unless the latest dial failed.
+    pub(super) fn get_last_failure(&self) -> Option<DialFailure> {
+        (self.failure_count > 0).then_some(self.failure_kind)
+    }
+
+    /// The time from the first to the last of the consecutive failures.
+    pub(super) fn get_failure_duration(&self) -> Duration {
+        self.failed_at - self.first_failed_at
+    }
+
+    pub(super) fn record_failure(&mut self, now: Duration, kind: DialFailure, random: &mut Random) {
+        if self.failure_count == 0 {
+            self.first_failed_at = now;
+        }
         self.failure_count = self.failure_count.saturating_add(1);
-        self.failed_at = now;
+        (self.failed_at, self.failure_kind) = (now, kind);
         self.jitter_percent = random.random_range(50..=100);
     }
 

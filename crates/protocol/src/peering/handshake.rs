@@ -6,11 +6,12 @@ use std::time::Duration;
 use super::address::{Scope, Subnet, canonicalize_address};
 use super::connections::Connection;
 use super::entry::Source;
+use super::maintenance::HELLO_TIMEOUT;
 use super::message::{Hello, PROTOCOL_VERSIONS, PeeringMessage};
 use super::record::PeerRecord;
 use super::status::PeerReport;
 use super::{PeerChange, PeerInfo, Peering, add_jitter, send_message};
-use crate::event::{Action, Actions};
+use crate::event::{Action, Actions, DialFailure};
 use crate::ids::{ConnectionId, Now, PeerKey};
 
 /// The redial delay after a connection ended with no reason given.
@@ -70,11 +71,17 @@ impl Peering {
         }
     }
 
-    pub(crate) fn handle_dial_failed(&mut self, now: Now, address: SocketAddr, cause: String) {
+    pub(crate) fn handle_dial_failed(
+        &mut self,
+        now: Now,
+        address: SocketAddr,
+        kind: DialFailure,
+        cause: String,
+    ) {
         let address = canonicalize_address(address);
         self.dialer.finish_dial(address);
         self.finish_dial_back(address, None);
-        self.record_dial_failure(now.monotonic, address, &cause);
+        self.record_dial_failure(now.monotonic, address, kind, &cause);
     }
 
     pub(crate) fn handle_disconnected(&mut self, now: Now, id: ConnectionId) {
@@ -198,7 +205,10 @@ impl Peering {
         if connection.is_joined {
             self.changes.push_back(PeerChange::Left(id));
         } else if is_outbound {
-            self.record_dial_failure(now, address, reason.unwrap_or("closed during the handshake"));
+            // The peer's timeout for the hello may expire before this node's.
+            let is_slow = now >= connection.opened_at + HELLO_TIMEOUT / 2;
+            let kind = if is_slow { DialFailure::HandshakeTimeout } else { DialFailure::Rejected };
+            self.record_dial_failure(now, address, kind, reason.unwrap_or("closed during the handshake"));
         }
         if let Some(entry) = connection.get_listen_address().and_then(|address| self.book.get_mut(address)) {
             // A node that a full seed evicted before answering knows no other address.
@@ -245,9 +255,9 @@ impl Peering {
         false
     }
 
-    fn record_dial_failure(&mut self, now: Duration, address: SocketAddr, cause: &str) {
+    fn record_dial_failure(&mut self, now: Duration, address: SocketAddr, kind: DialFailure, cause: &str) {
         if let Some(entry) = self.book.get_mut(address) {
-            entry.record_failure(now, &mut self.random);
+            entry.record_failure(now, kind, &mut self.random);
         }
         if self.book.get_seeds().contains(&address) {
             self.last_seed_error = Some((address, cause.to_owned()));

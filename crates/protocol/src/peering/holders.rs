@@ -7,11 +7,18 @@ use std::time::Duration;
 use cistern_code::SliceId;
 
 use super::Peering;
-use crate::event::Actions;
+use super::entry::Entry;
+use super::record::PeerRecord;
+use crate::event::{Actions, DialFailure};
 use crate::ids::{Now, PeerKey};
 
 /// How long surplus connections stay after a dial on demand, since the next read may need the same holders.
 const RETENTION_TIME: Duration = Duration::from_secs(120);
+/// The local link is saturated if every outbound hello of the last `SATURATION_WINDOW` took `SATURATED_RTT` or more.
+const SATURATION_WINDOW: Duration = Duration::from_secs(120);
+const SATURATED_RTT: Duration = Duration::from_millis(1500);
+/// A host whose handshakes have failed for this long is taken to be hung.
+const MAX_CONGESTION_TIME: Duration = Duration::from_mins(10);
 
 /// An address whose record claims a slice. The claim is unchecked.
 #[derive(Clone, Copy, Debug)]
@@ -49,13 +56,39 @@ impl Peering {
     }
 
     /// The known peers that are not connected, although no dial to them has failed. A dial may be slow or deferred.
-    pub(crate) fn iter_undialed_keys(&self) -> impl Iterator<Item = PeerKey> {
+    pub(crate) fn iter_undialed_records(&self) -> impl Iterator<Item = &PeerRecord> {
+        self.iter_records(|entry| entry.failure_count == 0)
+            .filter(|record| self.connections.find_joined(record.key).is_none())
+    }
+
+    /// The known peers that are not dialable, where a saturated link at either end may be the cause.
+    pub(crate) fn iter_congested_records(&self, now: Now) -> impl Iterator<Item = &PeerRecord> {
+        let is_saturated = self.is_link_saturated(now.monotonic);
+        let handshakes = (self.connections.iter())
+            .filter(|(_, connection)| connection.info.is_outbound && !connection.is_joined)
+            .filter_map(|(_, connection)| self.book.get(connection.info.address)?.record.as_deref());
+        let timeouts = self.iter_records(move |entry| match entry.get_last_failure() {
+            Some(DialFailure::Rejected) => false,
+            Some(DialFailure::HandshakeTimeout) if entry.get_failure_duration() < MAX_CONGESTION_TIME => true,
+            _ => is_saturated,
+        });
+        timeouts.chain(handshakes).filter(|record| !self.is_dialable(record.key))
+    }
+
+    /// One prompt peer refutes it, so liars that delay their hellos cannot feign it.
+    fn is_link_saturated(&self, now: Duration) -> bool {
+        let recent = (self.connections.iter_joined()).filter(|(_, connection)| {
+            connection.info.is_outbound && now < connection.opened_at + SATURATION_WINDOW
+        });
+        recent.map(|(_, connection)| connection.info.handshake_rtt).min() >= Some(SATURATED_RTT)
+    }
+
+    fn iter_records(&self, is_selected: impl Fn(&Entry) -> bool) -> impl Iterator<Item = &PeerRecord> {
         (self.book.iter())
-            .filter(|(address, entry)| {
-                entry.failure_count == 0 && entry.ban_count == 0 && self.book.is_allowed(*address)
+            .filter(move |(address, entry)| {
+                is_selected(entry) && entry.ban_count == 0 && self.book.is_allowed(*address)
             })
-            .filter_map(|(_, entry)| Some(entry.record.as_ref()?.key))
-            .filter(|&key| self.connections.find_joined(key).is_none())
+            .filter_map(|(_, entry)| entry.record.as_deref())
     }
 
     /// Dials `address` unless that is under way. At the outbound limit, the least useful connection ends.

@@ -11,7 +11,7 @@ use crate::job::Job;
 const MIN_TICK_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_TICK_INTERVAL: Duration = Duration::from_secs(5);
 
-const HELLO_TIMEOUT: Duration = Duration::from_secs(15);
+pub(super) const HELLO_TIMEOUT: Duration = Duration::from_secs(15);
 const PING_DELAY: Duration = Duration::from_secs(20);
 
 /// Measured from the ping, so that a pause of this process alone does not end its connections.

@@ -39,7 +39,9 @@ impl Protocol {
                     &mut context.actions,
                 );
             }
-            Event::DialFailed { address, cause } => context.peering.handle_dial_failed(now, address, cause),
+            Event::DialFailed { address, kind, cause } => {
+                context.peering.handle_dial_failed(now, address, kind, cause)
+            }
             Event::Disconnected(connection) => context.peering.handle_disconnected(now, connection),
             Event::Received { connection, message: Message::Control(control) } => {
                 self.handle_control(connection, control)

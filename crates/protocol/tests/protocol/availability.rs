@@ -140,7 +140,11 @@ fn report_waits_for_the_first_dial_of_each_address() {
     let (mut joiner, address) = (Joiner::new(EPOCH_BYTES, 0..0), get_address(999));
     joiner.events.push(Event::SeedsResolved(vec![address].into()));
     assert_eq!(joiner.wait_for_unavailable_height(15), None);
-    joiner.events.push(Event::DialFailed { address, cause: "timed out".to_owned() });
+    joiner.events.push(Event::DialFailed {
+        address,
+        kind: DialFailure::ConnectTimeout,
+        cause: "timed out".to_owned(),
+    });
     assert_eq!(joiner.wait_for_unavailable_height(10), Some(0));
 }
 

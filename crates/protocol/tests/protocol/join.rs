@@ -55,9 +55,11 @@ fn run_joiner(has_manifest: bool, lies: Lies) -> Trace {
                     );
                     return trace;
                 }
-                Action::Dial(address) => {
-                    events.push(Event::DialFailed { address, cause: "refused".to_owned() })
-                }
+                Action::Dial(address) => events.push(Event::DialFailed {
+                    address,
+                    kind: DialFailure::Rejected,
+                    cause: "refused".to_owned(),
+                }),
                 Action::Request { id, request, .. } => {
                     trace.requests.push(request);
                     events.push(receive_control(Control::Refuse {

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use cistern_protocol::{ConnectionId, Event, PeerKey};
+use cistern_protocol::{ConnectionId, DialFailure, Event, PeerKey};
 
 use super::endpoint::Endpoint;
 use super::packet::{Body, Socket};
@@ -26,14 +26,14 @@ impl Transport {
         context.counters[Counter::DialCount] += 1;
         let connection = self.start_handshake(Handshake::Dialing(address));
         let target = context.world.find_listener(address);
-        let (delay_ns, cause) = match target {
+        let (delay_ns, kind) = match target {
             Some(node) => {
                 self.send_packet(context, connection, Socket { node, connection }, Body::Connect);
-                (CONNECT_TIMEOUT_NS, "timed out")
+                (CONNECT_TIMEOUT_NS, DialFailure::ConnectTimeout)
             }
-            None => (2 * context.world.get_latency_ns(self.node, self.node), "connection refused"),
+            None => (2 * context.world.get_latency_ns(self.node, self.node), DialFailure::Rejected),
         };
-        self.timers.push(context.now_ns + delay_ns, Timer::FailHandshake(connection, cause));
+        self.timers.push(context.now_ns + delay_ns, Timer::FailHandshake(connection, kind));
     }
 
     pub(super) fn handle_connect(&mut self, context: &mut Context, remote: Socket) {
@@ -73,9 +73,10 @@ impl Transport {
         self.events.push_back(Event::Connected { connection, key, address, is_outbound });
     }
 
-    pub(super) fn fail_handshake(&mut self, connection: ConnectionId, cause: &str) {
+    pub(super) fn fail_handshake(&mut self, connection: ConnectionId, kind: DialFailure) {
         if let Some(Handshake::Dialing(address)) = self.handshakes.remove(&connection) {
-            self.events.push_back(Event::DialFailed { address, cause: cause.to_owned() });
+            let cause = if kind == DialFailure::Rejected { "connection refused" } else { "timed out" };
+            self.events.push_back(Event::DialFailed { address, kind, cause: cause.to_owned() });
         }
     }
 

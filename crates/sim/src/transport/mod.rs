@@ -12,7 +12,7 @@ mod send;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use cistern_protocol::{ConnectionId, Event, PeerKey};
+use cistern_protocol::{ConnectionId, DialFailure, Event, PeerKey};
 use cistern_scenario::liar::Liar;
 use cistern_scenario::profile::get_bytes_per_s;
 use rustc_hash::FxHashMap;
@@ -39,7 +39,7 @@ pub struct Context<'a> {
 
 enum Timer {
     /// Fails a handshake that is not complete, with this cause.
-    FailHandshake(ConnectionId, &'static str),
+    FailHandshake(ConnectionId, DialFailure),
     /// Ends the pause after a part of a dripped payload.
     ResumeDrip(ConnectionId),
     /// Queues messages that a liar delayed.
@@ -131,7 +131,7 @@ impl Transport {
             Body::Connect => self.handle_connect(context, sender),
             Body::Accept(key) | Body::Finish(key) => self.finish_handshake(context, connection, sender, key),
             Body::Reset => {
-                self.fail_handshake(connection, "connection refused");
+                self.fail_handshake(connection, DialFailure::Rejected);
                 self.remove_endpoint(context, connection);
             }
             Body::Window(limit) => {
@@ -151,7 +151,7 @@ impl Transport {
     pub fn advance_links(&mut self, context: &mut Context) {
         while let Some(timer) = self.timers.pop_due(context.now_ns) {
             match timer {
-                Timer::FailHandshake(connection, cause) => self.fail_handshake(connection, cause),
+                Timer::FailHandshake(connection, kind) => self.fail_handshake(connection, kind),
                 Timer::ResumeDrip(connection) => self.resume_drip(context, connection),
                 Timer::QueueMessages(connection, messages) => {
                     self.queue_messages(context, connection, messages)

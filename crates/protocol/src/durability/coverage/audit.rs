@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use cistern_code::{DecodeEvent, DegreeClass, DropletGraph, DropletId, SLICE_DROPLET_COUNT, SliceId};
 use rand::seq::IteratorRandom;
+use rangemap::RangeSet;
 
 use super::estimate::{LiveHolder, Tallies};
 use super::policy::get_audit_target_count;
@@ -12,7 +13,7 @@ use super::report::{AuditResult, AuditSummary};
 use super::sampling::{HolderIndex, SampleGraph};
 use crate::context::Context;
 use crate::durability::evidence::{Holder, Quota, Response, SavedRule, Verdict};
-use crate::durability::holders::{describe_claim, is_dialable};
+use crate::durability::holders::{CongestedHolders, describe_claim, is_dialable};
 use crate::durability::overlaps::sum_overlaps;
 use crate::ids::{ConnectionId, PeerKey, RequestId};
 use crate::message::Request;
@@ -69,6 +70,7 @@ pub(super) struct Audit {
     /// The slices of the holders that have passed. Other candidates with those are skipped.
     passed_slices: BTreeSet<SliceId>,
     keys: BTreeSet<PeerKey>,
+    congested_holders: CongestedHolders,
     requests: BTreeMap<RequestId, HolderIndex>,
     /// The requests that were not refused as busy.
     request_count: usize,
@@ -92,6 +94,7 @@ impl Audit {
             candidates: Vec::new(),
             passed_slices: BTreeSet::new(),
             keys: BTreeSet::new(),
+            congested_holders: CongestedHolders::default(),
             requests: BTreeMap::new(),
             request_count: 0,
             received_bytes: 0,
@@ -172,6 +175,7 @@ impl Audit {
 
     /// Adds the peers that have become candidates, and checks whether the other claimants can be dialed.
     pub(super) fn add_candidates(&mut self, context: &mut Context) {
+        self.congested_holders.record_peers(context);
         let (dialable, undialed): (Vec<_>, Vec<_>) = (context.peers.iter())
             .filter(|(_, peer)| peer.has_slice(self.epoch) && !self.keys.contains(&peer.info.key))
             .partition(|(_, peer)| is_dialable(context, peer));
@@ -299,10 +303,15 @@ impl Audit {
             };
             Holder { response, ..candidate.holder }
         };
-        let holders: Vec<Holder> = candidates.clone().map(describe_candidate).collect();
-        let terms = candidates.zip(SavedRule::new(&context.config).list_contributions(&holders));
+        let mut holders: Vec<Holder> = candidates.clone().map(describe_candidate).collect();
+        let (candidate_count, all_epochs) = (holders.len(), RangeSet::from_iter(Some(0..self.epoch_count)));
+        holders.extend(self.congested_holders.list_holders(context));
+        let mut tallies = SavedRule::new(&context.config).list_contributions(&holders);
+        let congested_terms =
+            tallies.split_off(candidate_count).into_iter().map(|tally| (&all_epochs, tally));
+        let terms = candidates.zip(tallies);
         let counted = terms.clone().filter(|(_, tally)| tally.verified_count > 0);
-        let terms = terms.map(|(candidate, tally)| (&candidate.live.epochs, tally));
+        let terms = terms.map(|(candidate, tally)| (&candidate.live.epochs, tally)).chain(congested_terms);
         (sum_overlaps(terms, self.epoch_count), counted.map(|(candidate, _)| &candidate.live).collect())
     }
 
@@ -311,8 +320,9 @@ impl Audit {
         let is_exhausted = now >= self.last_growth.0 + GROWTH_TIME && !self.is_selection_due;
         let is_connecting = || {
             let unannounced = context.peers.iter().filter(|(_, peer)| peer.announcement.tip.is_none());
-            let mut keys =
-                unannounced.map(|(_, peer)| peer.info.key).chain(context.peering.iter_undialed_keys());
+            let mut keys = unannounced
+                .map(|(_, peer)| peer.info.key)
+                .chain(context.peering.iter_undialed_records().map(|record| record.key));
             keys.any(|key| !self.keys.contains(&key))
         };
         let is_quiet = (is_exhausted || now >= self.progress_at + QUIET_TIME)

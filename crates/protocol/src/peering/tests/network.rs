@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use crate::event::{Action, Actions};
+use crate::event::{Action, Actions, DialFailure};
 use crate::ids::{ConnectionId, Now};
 use crate::job::Job;
 use crate::message::{Control, Message};
@@ -221,7 +221,7 @@ impl Network {
             }
             Packet::DialFails(address) => {
                 self.call_node(index, |peering, now, _| {
-                    peering.handle_dial_failed(now, address, "refused".to_owned())
+                    peering.handle_dial_failed(now, address, DialFailure::Rejected, "refused".to_owned())
                 });
             }
             Packet::Opens { id, remote, is_outbound } => {

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use cistern_protocol::DialFailure;
+
 use super::network::Behavior::*;
 use super::network::*;
 
@@ -61,4 +63,36 @@ fn false_droplets_in_an_audit_raise_the_alarm() {
     let status = network.add_holders(0..5, Honest).add_holders(5..10, Corrupt).run_for(15).get_status();
     assert!(status.coverage.coverage_alarm.is_some() && status.saved_height.is_none(), "{status:?}");
     assert_eq!(status.coverage.coverage_margin, Some(-1));
+}
+
+#[test]
+fn failed_dials_raise_the_alarm_unless_a_saturated_link_explains_them() {
+    for (dial_failure, slow_holder_count, is_alarm_expected) in [
+        (DialFailure::HandshakeTimeout, 0, false),
+        (DialFailure::ConnectTimeout, 5, false),
+        (DialFailure::ConnectTimeout, 4, true),
+        (DialFailure::Rejected, 5, true),
+    ] {
+        let mut network = create_importer();
+        network.dial_failure = Some(dial_failure);
+        network.protocol.request_audit(None);
+        network.add_holders(0..slow_holder_count, Honest).delay_messages(Duration::from_secs(2));
+        network.add_holders(slow_holder_count..5, Honest).add_records(10..15);
+        let status = network.run_for(19).get_status();
+        assert!(status.coverage.audit_count > 0 && status.saved_height.is_none(), "{status:?}");
+        assert_eq!(
+            status.coverage.coverage_alarm.is_some(),
+            is_alarm_expected,
+            "{dial_failure:?}, {slow_holder_count}"
+        );
+    }
+}
+
+#[test]
+fn hosts_that_never_complete_a_handshake_raise_the_alarm() {
+    let mut network = create_importer();
+    network.dial_failure = Some(DialFailure::HandshakeTimeout);
+    network.add_holders(0..1, Honest).add_records(10..20).run_for(700).protocol.request_audit(None);
+    let status = network.run_for(20).get_status();
+    assert!(status.coverage.coverage_alarm.is_some(), "{:?}", status.coverage);
 }

@@ -6,7 +6,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use cistern_code::{DecodeEvent, DropletGraph, SolveResult, SymbolIndex};
+use cistern_protocol::peering::{PeerRecord, PeeringMessage};
 use cistern_protocol::*;
+use ed25519_dalek::SigningKey;
 use rangemap::RangeSet;
 
 use crate::common::*;
@@ -42,6 +44,10 @@ pub struct Network {
     /// How long a check of samples takes.
     pub check_delay: Duration,
     pub events: Vec<Event>,
+    /// How every dial ends. With `None` it stays in progress.
+    pub dial_failure: Option<DialFailure>,
+    /// The answer to the next query for addresses.
+    records: Vec<PeerRecord>,
     epoch_count: u64,
     elapsed: Duration,
     delayed_events: Vec<(Duration, Event)>,
@@ -89,6 +95,8 @@ impl Network {
             disconnect_count: 0,
             check_delay: Duration::ZERO,
             events: Vec::new(),
+            dial_failure: None,
+            records: Vec::new(),
             epoch_count,
             elapsed: Duration::ZERO,
             delayed_events: Vec::new(),
@@ -133,6 +141,26 @@ impl Network {
         self
     }
 
+    /// Lets peers report the address of one holder of each of `slices`.
+    pub fn add_records(&mut self, slices: Range<u8>) -> &mut Self {
+        self.records.extend(slices.map(|slice| {
+            PeerRecord::sign(
+                &SigningKey::from_bytes(&[slice; 32]),
+                ([127, 2, slice, 1], 1000).into(),
+                slice.into(),
+                0,
+            )
+        }));
+        self
+    }
+
+    /// Delays the hellos and announcements that the node has not received yet.
+    pub fn delay_messages(&mut self, delay: Duration) -> &mut Self {
+        let messages = self.events.extract_if(.., |event| matches!(event, Event::Received { .. }));
+        self.delayed_events.extend(messages.map(|event| (self.elapsed + delay, event)));
+        self
+    }
+
     /// Changes the announcements that the node has not received yet.
     pub fn edit_announcements(&mut self, edit: impl Fn(&mut Announcement)) {
         for event in &mut self.events {
@@ -168,6 +196,24 @@ impl Network {
                         let outcome = self.execute_job(job);
                         self.publish_inventory();
                         self.events.extend(outcome.map(Event::Outcome));
+                    }
+                    Action::Dial(address) => {
+                        self.events.extend(self.dial_failure.map(|kind| Event::DialFailed {
+                            address,
+                            kind,
+                            cause: String::new(),
+                        }))
+                    }
+                    Action::Send {
+                        connection,
+                        message: Message::Control(Control::Peering(PeeringMessage::Query(_))),
+                    } if !self.records.is_empty() => {
+                        let records =
+                            PeeringMessage::Records(self.records.drain(..).map(Into::into).collect());
+                        self.events.push(Event::Received {
+                            connection,
+                            message: Message::Control(Control::Peering(records)),
+                        });
                     }
                     Action::Disconnect(_) => self.disconnect_count += 1,
                     _ => {}

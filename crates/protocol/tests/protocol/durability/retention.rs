@@ -85,3 +85,45 @@ fn epochs_that_nobody_offers_raw_take_no_part_of_the_budget() {
         .edit_announcements(|announcement| announcement.raw_heights = create_set(10..16));
     assert_eq!(network.add_holders(1..5, Honest).run_for(20).inventory.raw_heights, create_set(10..16));
 }
+
+fn count_raw_epochs(network: &Network) -> usize {
+    network.inventory.raw_heights.iter().cloned().flatten().count() / BLOCKS_PER_EPOCH as usize
+}
+
+#[test]
+fn an_archive_cannot_fill_the_disk_of_a_joiner_whose_dials_are_slow() {
+    for holder_count in [0, 1] {
+        let mut network = Network::new(60, Inventory::default());
+        network
+            .add_raw_holders(0..1, Honest)
+            .add_holders(0..holder_count, Honest)
+            .add_records(10..20)
+            .run_for(15);
+        // The random epochs, and those that it needed first.
+        assert!(
+            (MAX_RETAINED_EPOCH_COUNT..=2 * MAX_RETAINED_EPOCH_COUNT).contains(&count_raw_epochs(&network))
+        );
+        let status = network.add_holders(10..20, Honest).run_for(30).get_status();
+        assert_eq!((status.slice_epoch_count, count_raw_epochs(&network)), (60, 0));
+    }
+}
+
+#[test]
+fn a_joiner_keeps_all_history_that_only_raw_copies_can_supply() {
+    // Either the reported holders are gone, or most connected ones keep the history raw.
+    for (dial_failure, raw_holder_count) in [(Some(DialFailure::Rejected), 1), (None, 2)] {
+        let mut network = Network::new(20, Inventory::default());
+        network.dial_failure = dial_failure;
+        (0..raw_holder_count).for_each(|_| _ = network.add_raw_holders(0..1, Honest));
+        network.add_holders(0..1, Honest).add_records(10..20).run_for(15);
+        assert_eq!(count_raw_epochs(&network), 20);
+    }
+}
+
+#[test]
+fn history_that_a_joiner_stored_during_an_eclipse_is_pruned_afterwards() {
+    let mut network = Network::new(20, Inventory::default());
+    network.dial_failure = Some(DialFailure::Rejected);
+    assert_eq!(count_raw_epochs(network.add_raw_holders(0..1, Honest).add_records(1..10).run_for(10)), 20);
+    assert_eq!(count_raw_epochs(network.add_holders(1..10, Honest).run_for(30)), 0);
+}

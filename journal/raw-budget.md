@@ -1,0 +1,29 @@
+# Raw history on a joiner and an importer
+
+## Joiners
+
+**Problem.** With fewer than 128 slices connected, a joiner fetched every epoch raw from any peer that offered it. One peer
+with an archive could thus write saved history to the disk of a joiner whose dials were slow.
+
+| Option | Outcome |
+| --- | --- |
+| Never more than 8 raw epochs | Not built: 10 nodes cannot rebuild from slices, so their reinstalls would lose all but 80 epochs. The storage cap exempts unsaved history. |
+| Past 8, only if most holders keep the epoch raw | Blocks a join from one raw holder among a few importers. |
+| Past 8, only if all known addresses are too few to save it | Made-up addresses would block any join of a small network. |
+| **Past 8, either of these two** | 12 raw epochs in the protocol test (the random draw adds up to 8), and none once the dials complete. |
+
+Under a total eclipse no message tells the two networks apart. The attacker must then upload every byte, and the node prunes
+them once it reaches honest holders.
+
+## Churn
+
+140 simulated nodes hold 1 or 12 unsaved epochs and reinstall ten at a time. Then 56 leave. On release 0.1.0 a newcomer finds
+height 0 unavailable in both cases; now it gets all blocks. The first four attempts lost nothing on 0.1.0: with a short header
+chain, a joiner requests bodies before 128 holders have announced, and so keeps raw copies by accident.
+
+## Import
+
+An import deleted the raw bodies of an epoch once some import had read them all, also those that a POST or a peer had
+stored. The earlier file may be gone by then. Keeping the tail in a separate file for the next import would be the same
+deletion. Now the import completes such an epoch, so that the node can prune it after a challenge and without a download.
+Until then, each command that ends inside an epoch costs that epoch on disk.
