@@ -12,8 +12,8 @@ use crate::message::MAX_HEADERS_PER_REQUEST;
 use crate::peering::Subnet;
 
 const DROPLET_BYTES: u64 = 256 << 10;
-const DROPLET: Request = Request::Droplet { epoch: 0, droplet: DropletId { slice: 0, slot: 0 } };
-const PEER: PeerInfo = PeerInfo {
+pub(super) const DROPLET: Request = Request::Droplet { epoch: 0, droplet: DropletId { slice: 0, slot: 0 } };
+pub(super) const PEER: PeerInfo = PeerInfo {
     key: PeerKey([0; 32]),
     address: SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 1),
     subnet: Subnet::V4([127, 0, 0]),
