@@ -202,7 +202,7 @@ impl ServeQueue {
     pub(crate) fn handle_echo_reply(&mut self, now: Duration, key: ResponseKey, actions: &mut Actions) {
         let Some(client) = self.clients.get_mut(&key.0) else { return };
         if let Some(sent_at) = client.first_echo_at.take() {
-            client.round_trip = now - sent_at;
+            client.round_trip = (now - sent_at).saturating_sub(self.uplink.get_standing_delay());
             // The client reads, so its responses get their whole time.
             for (_, response) in self.responses.range_mut(get_key_range(key.0)) {
                 response.expires_at =
@@ -211,10 +211,12 @@ impl ServeQueue {
         } else if let Some(&Response { stage: Stage::Sent(sent_at), ref queued, started_at, .. }) =
             self.responses.get(&key)
         {
+// A sample below the round trip shows by how much a queue had inflated that.
+let echo_delay = (now - sent_at).abs_diff(client.round_trip);
             client.round_trip = client.round_trip.min(now - sent_at);
             // A client can reply early, but cannot shorten the time that the socket took to accept each buffer.
             let buffer_count = queued.estimated_bytes.div_ceil(SOCKET_BUFFER_BYTES) as u32;
-            let delay = (now - sent_at - client.round_trip).max((sent_at - started_at) / buffer_count);
+            let delay = echo_delay.max((sent_at - started_at) / buffer_count);
             self.uplink.add_sample(delay.as_secs_f64(), queued.estimated_bytes);
             self.responses.remove(&key);
             self.start_responses(now, actions);
