@@ -27,6 +27,8 @@ use crate::peering::PeerInfo;
 
 /// Past this much memory in unsent responses, the client that has not read for longest is disconnected.
 const MAX_STALLED_BYTES: u64 = 32 << 20;
+/// The window waits this long for an echo, beyond the uplink's own delay.
+const MAX_ROUND_TRIP: Duration = Duration::from_millis(700);
 const BUSY: Refusal = Refusal::Busy { retry_after_ms: 2000 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -184,12 +186,10 @@ impl ServeQueue {
     ) {
         // While most of the window is free, an echo would cost both sides CPU time and change nothing.
         let awaits_echo = 2 * self.count_window_bytes(now, Class::Bulk) >= self.uplink.get_window_bytes();
-        let Some((response, client)) = self.responses.get_mut(&key).zip(self.clients.get(&connection)) else {
+        let Some(response) = self.responses.get_mut(&key) else {
             return;
         };
-        let timeout = self.uplink.get_timeout(SOCKET_BUFFER_BYTES);
-        // A client chooses its round trip, so that adds a bounded time.
-        let expires_at = now + client.round_trip.min(2 * timeout) + timeout;
+        let expires_at = now + MAX_ROUND_TRIP + self.uplink.get_timeout(SOCKET_BUFFER_BYTES);
         (response.stage, response.expires_at, response.awaits_echo) =
             (Stage::Sent(now), expires_at, awaits_echo);
         // A control frame would overtake a payload that is still in the driver, so the marker is sent only now.
@@ -211,14 +211,20 @@ impl ServeQueue {
         } else if let Some(&Response { stage: Stage::Sent(sent_at), ref queued, started_at, .. }) =
             self.responses.get(&key)
         {
-// A sample below the round trip shows by how much a queue had inflated that.
-let echo_delay = (now - sent_at).abs_diff(client.round_trip);
+            // A sample below the round trip shows by how much a queue had inflated that.
+            let echo_delay = (now - sent_at).abs_diff(client.round_trip);
             client.round_trip = client.round_trip.min(now - sent_at);
             // A client can reply early, but cannot shorten the time that the socket took to accept each buffer.
             let buffer_count = queued.estimated_bytes.div_ceil(SOCKET_BUFFER_BYTES) as u32;
             let delay = echo_delay.max((sent_at - started_at) / buffer_count);
             self.uplink.add_sample(delay.as_secs_f64(), queued.estimated_bytes);
             self.responses.remove(&key);
+            // Earlier responses have left the uplink too, whether or not their clients reply.
+            for response in self.responses.values_mut() {
+                if matches!(response.stage, Stage::Sent(time) if time <= sent_at) {
+                    response.expires_at = response.expires_at.min(now);
+                }
+            }
             self.start_responses(now, actions);
         }
     }

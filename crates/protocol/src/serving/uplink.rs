@@ -62,7 +62,11 @@ impl UplinkWindow {
     /// The part of a new client's first round trip that counts as this node's own queue. Without it, each new client
     /// would add to that queue. It is halved because a link with fair queueing does not delay the first echo.
     pub(super) fn get_standing_delay(&self) -> Duration {
-        Duration::from_secs_f64(if self.delays_s.is_empty() { 0.0 } else { self.get_delay_s().min(TARGET_DELAY_S) / 2.0 })
+        Duration::from_secs_f64(if self.delays_s.is_empty() {
+            0.0
+        } else {
+            self.get_delay_s().min(TARGET_DELAY_S) / 2.0
+        })
     }
 
     fn get_delay_s(&self) -> f64 {
