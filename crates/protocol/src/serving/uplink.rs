@@ -54,7 +54,9 @@ impl UplinkWindow {
         let (sample_bytes, weighted_delay_s) = std::mem::take(&mut self.partial_sample);
         self.delays_s.push_front(weighted_delay_s / sample_bytes);
         self.delays_s.truncate(FILTER_SAMPLE_COUNT);
-        let error = (1.0 - self.get_delay_s() / TARGET_DELAY_S).max(-0.5);
+        // The least delay lags behind a growing queue, so only a sample's own delay lets the window grow.
+        let delay_s = self.delays_s[0].min(TARGET_DELAY_S).max(self.get_delay_s());
+        let error = (1.0 - delay_s / TARGET_DELAY_S).max(-0.5);
         self.window_bytes =
             (self.window_bytes + error * sample_bytes).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
     }
