@@ -95,6 +95,8 @@ pub enum Control {
     EchoReply {
         /// The value of the echo.
         id: RequestId,
+        /// When it arrived, in milliseconds since an origin that is fixed for the connection.
+        received_at_ms: u64,
     },
     /// Replaces the sender's previous offer for the same epoch.
     Symbols(SymbolOffer),

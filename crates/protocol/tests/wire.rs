@@ -98,7 +98,7 @@ fn create_vectors() -> Vec<(Control, &'static str)> {
         (Control::Refuse { id: ID, refusal: Refusal::Cancelled }, "04 07 02"),
         (Control::Refuse { id: ID, refusal: Refusal::Busy { retry_after_ms: 100 } }, "04 07 00 64"),
         (Control::Echo { id: ID }, "06 07"),
-        (Control::EchoReply { id: ID }, "07 07"),
+        (Control::EchoReply { id: ID, received_at_ms: 300 }, "07 07 ac02"),
         (Control::Symbols(SymbolOffer { epoch: 2, bitmap: vec![0x81, 0] }), "08 02 02 8100"),
         (
             create_request(Request::Droplet { epoch: 2, droplet: DropletId::new_symbol(3) }),

@@ -113,10 +113,19 @@ impl Protocol {
                 }
             }
             Control::Signature(signature) => self.manifests.handle_signature(context, connection, *signature),
-            Control::Echo { id } => context.actions.send_control(connection, Control::EchoReply { id }),
-            Control::EchoReply { id } => {
-                self.serving.handle_echo_reply(now.monotonic, (connection, id), &mut context.actions)
-            }
+            Control::Echo { id } => context.actions.send_control(
+                connection,
+                Control::EchoReply {
+                    id,
+                    received_at_ms: (now.monotonic - self.started_at).as_millis() as u64,
+                },
+            ),
+            Control::EchoReply { id, received_at_ms } => self.serving.handle_echo_reply(
+                now.monotonic,
+                (connection, id),
+                received_at_ms,
+                &mut context.actions,
+            ),
             Control::Symbols(offer) => self.rebuild.handle_offer(context, connection, &offer),
             Control::Pieces { height, pieces } => {
                 if let Some(peer) = context.peers.get_mut(connection) {

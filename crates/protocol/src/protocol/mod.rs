@@ -75,6 +75,7 @@ pub struct Protocol {
     /// False for a node that has no seeds and has never had a peer, which may be ready on its own clock.
     expects_peers: bool,
     is_pass_due: bool,
+    started_at: Duration,
     last_tick_at: Duration,
 }
 
@@ -132,6 +133,7 @@ impl Protocol {
             are_needs_outdated: true,
             expects_peers,
             is_pass_due: true,
+            started_at: now.monotonic,
             last_tick_at: now.monotonic,
         }
     }

@@ -18,7 +18,7 @@ use rustc_hash::FxHashMap;
 
 use self::class::{Class, Classifier, MIN_REQUEST_BYTES};
 use self::fair_queue::{FairQueue, FlowId, QueuedRequest};
-use self::uplink::{SOCKET_BUFFER_BYTES, UplinkWindow};
+use self::uplink::{PathDelay, SOCKET_BUFFER_BYTES, UplinkWindow};
 use crate::event::{Action, Actions};
 use crate::ids::{ConnectionId, RequestId};
 use crate::job::Job;
@@ -63,14 +63,6 @@ impl Response {
     }
 }
 
-#[derive(Debug)]
-struct Client {
-    /// The least time that an echo has taken. Until the first has returned, it is an estimate.
-    round_trip: Duration,
-    /// When the first echo was requested, unless it has returned. No data precedes it.
-    first_echo_at: Option<Duration>,
-}
-
 type ResponseKey = (ConnectionId, RequestId);
 
 /// Decides which requests to serve, and when.
@@ -78,7 +70,7 @@ type ResponseKey = (ConnectionId, RequestId);
 pub(crate) struct ServeQueue {
     classifier: Classifier,
     queue: FairQueue,
-    clients: FxHashMap<ConnectionId, Client>,
+    clients: FxHashMap<ConnectionId, PathDelay>,
     responses: BTreeMap<ResponseKey, Response>,
     uplink: UplinkWindow,
     /// The next expiry of a response, while requests wait.
@@ -130,7 +122,7 @@ impl ServeQueue {
         }
         self.clients.entry(connection).or_insert_with(|| {
             actions.send_control(connection, Control::Echo { id });
-            Client { round_trip: peer.handshake_rtt, first_echo_at: Some(now) }
+            PathDelay::Requested(now)
         });
         let flow = FlowId::new(connection, peer);
         self.queue.push(connection, QueuedRequest { id, request, flow, class, estimated_bytes });
@@ -164,8 +156,10 @@ impl ServeQueue {
                 self.queue.charge_flow(queued.flow, byte_count as f64 - queued.estimated_bytes as f64);
                 queued.estimated_bytes = byte_count;
                 (response.stage, response.started_at) = (Stage::Sending, now);
-                let has_read =
-                    self.clients.get(&connection).is_some_and(|client| client.first_echo_at.is_none());
+                let has_read = self
+                    .clients
+                    .get(&connection)
+                    .is_some_and(|client| matches!(client, PathDelay::Measured(_)));
                 response.expires_at = now + self.uplink.get_timeout(if has_read { byte_count } else { 0 });
                 actions.push(Action::Send { connection, message: Message::Data { id, payload } });
                 self.disconnect_stalled_client(now, actions);
@@ -199,10 +193,19 @@ impl ServeQueue {
         self.start_responses(now, actions);
     }
 
-    pub(crate) fn handle_echo_reply(&mut self, now: Duration, key: ResponseKey, actions: &mut Actions) {
+    pub(crate) fn handle_echo_reply(
+        &mut self,
+        now: Duration,
+        key: ResponseKey,
+        received_at_ms: u64,
+        actions: &mut Actions,
+    ) {
         let Some(client) = self.clients.get_mut(&key.0) else { return };
-        if let Some(sent_at) = client.first_echo_at.take() {
-            client.round_trip = (now - sent_at).saturating_sub(self.uplink.get_standing_delay());
+        let measure_times_s = |sent_at: Duration| {
+            [now.as_secs_f64(), received_at_ms as f64 / 1e3].map(|end_s| end_s - sent_at.as_secs_f64())
+        };
+        if let PathDelay::Requested(sent_at) = *client {
+            *client = PathDelay::Measured(measure_times_s(sent_at + self.uplink.get_standing_delay()));
             // The client reads, so its responses get their whole time.
             for (_, response) in self.responses.range_mut(get_key_range(key.0)) {
                 response.expires_at =
@@ -211,17 +214,16 @@ impl ServeQueue {
         } else if let Some(&Response { stage: Stage::Sent(sent_at), ref queued, started_at, .. }) =
             self.responses.get(&key)
         {
-            // A sample below the round trip shows by how much a queue had inflated that.
-            let echo_delay = (now - sent_at).abs_diff(client.round_trip);
-            client.round_trip = client.round_trip.min(now - sent_at);
             // A client can reply early, but cannot shorten the time that the socket took to accept each buffer.
             let buffer_count = queued.estimated_bytes.div_ceil(SOCKET_BUFFER_BYTES) as u32;
-            let delay = echo_delay.max((sent_at - started_at) / buffer_count);
-            self.uplink.add_sample(delay.as_secs_f64(), queued.estimated_bytes);
+            let delay_s = client
+                .measure_queueing_s(measure_times_s(sent_at))
+                .max(((sent_at - started_at) / buffer_count).as_secs_f64());
+            self.uplink.add_sample(delay_s, queued.estimated_bytes);
             self.responses.remove(&key);
             // Earlier responses have left the uplink too, whether or not their clients reply.
             for response in self.responses.values_mut() {
-                if matches!(response.stage, Stage::Sent(time) if time <= sent_at) {
+                if matches!(response.stage, Stage::Sent(time) if time < sent_at) {
                     response.expires_at = response.expires_at.min(now);
                 }
             }

@@ -82,7 +82,7 @@ fn run_server(uplink_bytes_per_s: f64, clients: &mut [TestClient], step: Duratio
                     && client.sending.iter().all(|sending| sending.0 != *id || !sending.2)
             };
             for id in client.echoes.extract_if(.., is_read) {
-                server.handle_echo_reply(now, (connection, id), &mut actions);
+                server.handle_echo_reply(now, (connection, id), now.as_millis() as u64, &mut actions);
             }
             while client.outstanding.len() < client.window && (client.ignores_busy || now >= client.retry_at)
             {

@@ -18,6 +18,29 @@ const MIN_SAMPLE_BYTES: f64 = (32 << 10) as f64;
 /// The number of samples of which the least counts.
 const FILTER_SAMPLE_COUNT: usize = 4;
 
+/// The delays to one client without queueing.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum PathDelay {
+    /// The first echo, which no data precedes, was sent at this time.
+    Requested(Duration),
+    /// The least round trip, and the least one-way delay plus the offset of the client's clock, in seconds.
+    Measured([f64; 2]),
+}
+
+impl PathDelay {
+    /// Returns the queueing delay on the way to the client. The round trip also has that of the client's uplink, and the
+    /// one-way delay has the drift of its clock, so the lesser counts.
+    pub(super) fn measure_queueing_s(&mut self, times_s: [f64; 2]) -> f64 {
+        let Self::Measured(least_s) = self else { return 0.0 };
+        // A sample below the least one shows by how much a queue had inflated that.
+        let delays_s = least_s
+            .iter_mut()
+            .zip(times_s)
+            .map(|(least_s, time_s)| (time_s - std::mem::replace(least_s, least_s.min(time_s))).abs());
+        delays_s.fold(f64::INFINITY, f64::min)
+    }
+}
+
 #[derive(Debug)]
 pub(super) struct UplinkWindow {
     window_bytes: f64,
@@ -106,7 +129,9 @@ mod tests {
             while let Some((_, connection, echo_id)) = arrivals.pop_front_if(|arrival| arrival.0 <= now) {
                 next_id += 1;
                 match echo_id {
-                    Some(id) => server.handle_echo_reply(now, (connection, id), actions),
+                    Some(id) => {
+                        server.handle_echo_reply(now, (connection, id), now.as_millis() as u64, actions)
+                    }
                     None => {
                         let id = RequestId::new(next_id, false);
                         server.handle_request(now, (connection, &peer), id, DROPLET, actions)
