@@ -219,7 +219,7 @@ impl ServeQueue {
             let delay_s = client
                 .measure_queueing_s(measure_times_s(sent_at))
                 .max(((sent_at - started_at) / buffer_count).as_secs_f64());
-            self.uplink.add_sample(delay_s, queued.estimated_bytes);
+            self.uplink.add_sample(delay_s, queued.estimated_bytes, (now - started_at).as_secs_f64());
             self.responses.remove(&key);
             // Earlier responses have left the uplink too, whether or not their clients reply.
             for response in self.responses.values_mut() {

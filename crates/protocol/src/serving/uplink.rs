@@ -7,13 +7,16 @@ use std::time::Duration;
 
 /// The unsent bytes that a socket takes. A response that has left the driver counts as at most this many.
 pub(super) const SOCKET_BUFFER_BYTES: u64 = 64 << 10;
-/// The next response always starts while the end of the previous one is in its socket.
-const MIN_WINDOW_BYTES: f64 = (SOCKET_BUFFER_BYTES + 1) as f64;
+const INITIAL_WINDOW_BYTES: f64 = (2 * SOCKET_BUFFER_BYTES + 1) as f64;
 /// Bounds the memory in responses that are under way.
 const MAX_WINDOW_BYTES: f64 = (16 << 20) as f64;
 const TARGET_DELAY_S: f64 = 0.16;
 /// Slow clients cannot extend the timeout beyond what this delay gives.
 const MAX_DELAY_S: f64 = 1.5;
+/// Bounds the rate that a client can feign by replying early.
+const MIN_RESPONSE_S: f64 = 0.02;
+/// The factor by which each sample lowers the known rate.
+const RATE_DECAY: f64 = 0.98;
 const MIN_SAMPLE_BYTES: f64 = (32 << 10) as f64;
 /// The number of samples of which the least counts.
 const FILTER_SAMPLE_COUNT: usize = 4;
@@ -45,13 +48,20 @@ impl PathDelay {
 pub(super) struct UplinkWindow {
     window_bytes: f64,
     delays_s: VecDeque<f64>,
+    /// A lower bound on the uplink's rate: the best rate of one response, round trip included. It decays.
+    bytes_per_s: f64,
     /// The bytes of the sample that is being collected, and their sum weighted by delay.
     partial_sample: (f64, f64),
 }
 
 impl UplinkWindow {
     pub(super) fn new() -> Self {
-        Self { window_bytes: MIN_WINDOW_BYTES * 2.0, delays_s: VecDeque::new(), partial_sample: (0.0, 0.0) }
+        Self {
+            window_bytes: INITIAL_WINDOW_BYTES,
+            delays_s: VecDeque::new(),
+            bytes_per_s: 0.0,
+            partial_sample: (0.0, 0.0),
+        }
     }
 
     pub(super) fn get_window_bytes(&self) -> u64 {
@@ -66,8 +76,9 @@ impl UplinkWindow {
         )
     }
 
-    /// Records that the last bytes of `byte_count` took `delay_s` beyond the client's least round trip.
-    pub(super) fn add_sample(&mut self, delay_s: f64, byte_count: u64) {
+    /// Records that a response of `byte_count` bytes took `total_s`, and that its last bytes queued for `delay_s`.
+    pub(super) fn add_sample(&mut self, delay_s: f64, byte_count: u64, total_s: f64) {
+        self.bytes_per_s = self.bytes_per_s.max(byte_count as f64 / total_s.max(MIN_RESPONSE_S));
         // A small response may pass the queue, so it counts in proportion to its size.
         self.partial_sample.0 += byte_count as f64;
         self.partial_sample.1 += byte_count as f64 * delay_s;
@@ -79,9 +90,13 @@ impl UplinkWindow {
         self.delays_s.truncate(FILTER_SAMPLE_COUNT);
         // The least delay lags behind a growing queue, so only a sample's own delay lets the window grow.
         let delay_s = self.delays_s[0].min(TARGET_DELAY_S).max(self.get_delay_s());
-        let error = (1.0 - delay_s / TARGET_DELAY_S).max(-0.5);
-        self.window_bytes =
-            (self.window_bytes + error * sample_bytes).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+        let error = (1.0 - delay_s / TARGET_DELAY_S).clamp(-0.5, 0.5);
+        // Slow clients delay most samples once they hold the window, so it keeps room for the known rate. And the next
+        // response always starts while the end of the previous one is in its socket.
+        self.bytes_per_s *= RATE_DECAY;
+        let min_bytes =
+            (1.0 + sample_bytes.min(SOCKET_BUFFER_BYTES as f64)).max(self.bytes_per_s * TARGET_DELAY_S);
+        self.window_bytes = (self.window_bytes + error * sample_bytes).max(min_bytes).min(MAX_WINDOW_BYTES);
     }
 
     /// The part of a new client's first round trip that counts as this node's own queue. Without it, each new client
