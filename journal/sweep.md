@@ -40,5 +40,7 @@ What remains in large networks is discovery: every node learns every address, an
 `--max-address-count` removes that cost, at some loss of fidelity.
 
 The new book changed the random sequence, and the test of discovery on one address took 4.25 s against its limit of 4.
-Over 24 seeds the median was 2.29 s before (1.75 to 3.55) and 2.28 s after (1.9 to 4.25). The test now limits the mean of
-five networks, the failed one among them, to 3 s.
+Over 24 seeds the median was 2.29 s before (1.75 to 3.55) and 2.28 s after (1.9 to 4.25). A first replacement limited the
+mean of five networks to 3 s, but they differed only in their ports and shared their random sequences. With 100 independent
+seeds the mean is 2.35 s in release 0.1.0 and 2.33 s now, and 0 and 4 networks take over 4 s; with other ports, 2 of 130 did in
+0.1.0. The test now has ten seeds, the failed one among them, limits their mean to 2.75 s, and lets one exceed 4 s.

@@ -70,14 +70,16 @@ fn nodes_that_a_full_seed_evicts_unanswered_retry_soon() {
 
 #[test]
 fn nodes_on_one_loopback_address_find_each_other() {
-    // One network takes 1.8 to 4.3 s, depending on its random choices.
-    let times = [7000, 8000, 9000, 10_000, 11_000].map(measure_loopback_discovery);
-    assert!(times.iter().sum::<Duration>() / 5 < Duration::from_secs(3), "{times:?}");
+    // A network takes 2.3 s on average, and about one in 40 takes over 4 s.
+    let times = Vec::from_iter((0..10).map(measure_loopback_discovery));
+    assert!(times.iter().sum::<Duration>() / 10 < Duration::from_millis(2750), "{times:?}");
+    assert!(times.iter().filter(|time| **time >= Duration::from_secs(4)).count() <= 1, "{times:?}");
 }
 
-fn measure_loopback_discovery(first_port: u16) -> Duration {
+fn measure_loopback_discovery(random_seed: u8) -> Duration {
     let mut network = Network::default();
-    let create_loopback_address = |index: u16| SocketAddr::from(([127, 0, 0, 1], first_port + index));
+    network.random_seed = random_seed;
+    let create_loopback_address = |index: u16| SocketAddr::from(([127, 0, 0, 1], 7000 + index));
     for index in 0..300 {
         network.add_custom_node(
             create_loopback_address(index),

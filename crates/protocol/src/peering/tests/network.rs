@@ -43,6 +43,8 @@ enum Packet {
 
 #[derive(Default)]
 pub(super) struct Network {
+    /// Changes the random sequence of each node that is added later.
+    pub random_seed: u8,
     pub nodes: Vec<Node>,
     pub time: Duration,
     listeners: BTreeMap<SocketAddr, usize>,
@@ -86,8 +88,9 @@ impl Network {
         let genesis_values = vec![("network".to_owned(), "test".to_owned())];
         let mut config = PeeringConfig::new(create_secret(index), genesis_values, Some(address));
         configure(&mut config);
+        let random_seed = create_secret(index).map(|byte| byte ^ self.random_seed);
         self.nodes.push(Node {
-            peering: Peering::new(self.get_now(), config, index as u32, saved_book, create_secret(index)),
+            peering: Peering::new(self.get_now(), config, index as u32, saved_book, random_seed),
             address,
             seeds,
             peers: BTreeMap::new(),
