@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::time::SystemTime;
 
@@ -264,4 +264,23 @@ fn change_by_another_program_stops_the_node() {
         assert!(fixture.deliver_needs(end_height).unwrap_err().contains("another program changed"));
         assert_eq!(fs::read(&fixture.path).unwrap(), content);
     }
+}
+
+#[test]
+fn concurrent_change_that_keeps_the_modification_time_is_repaired_at_the_next_start() {
+    let mut fixture = OutputFixture::with_own_file();
+    fixture.open_file().unwrap();
+    fixture
+        .harness
+        .wait_until(|harness| harness.output_needs.as_ref().is_some_and(|needs| needs.unverified_bytes == 0));
+    let file = File::options().write(true).open(&fixture.path).unwrap();
+    let metadata = file.metadata().unwrap();
+    file.write_all_at(b"changed", fixture.get_offset(5) as u64 - 7).unwrap();
+    // File times advance in ticks of milliseconds.
+    while file.set_modified(metadata.modified().unwrap()).and_then(|()| file.metadata()).unwrap().ctime_nsec()
+        == metadata.ctime_nsec()
+    {}
+    fixture.deliver_needs(70).unwrap();
+    fixture.complete_file(70).unwrap();
+    fixture.chain.assert_stream(&fs::read(&fixture.path).unwrap(), 0..70);
 }

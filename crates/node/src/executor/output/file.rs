@@ -23,6 +23,8 @@ pub(super) struct FileSink {
     /// After the scan, its position is where the next record is appended.
     scanner: Scanner,
     is_scanned: bool,
+    /// Whether another program changed only the change time, by a `chmod` or by a write that it then backdated.
+    needs_rescan: bool,
     /// The file must not end before this height.
     from_height: u64,
     /// Its version is that after this node's last write.
@@ -74,6 +76,7 @@ impl FileSink {
             file,
             scanner,
             is_scanned: false,
+            needs_rescan: false,
             from_height,
             checkpoint: Checkpoint {
                 canonical_path,
@@ -140,7 +143,10 @@ impl FileSink {
 
     pub(super) fn queue_checkpoint(&mut self, context: &Arc<Context>) {
         let Scanner { last_record, repairs, .. } = &self.scanner;
-        self.checkpoint.resume_position = repairs.front().map_or(*last_record, |repair| repair.position);
+        self.checkpoint.resume_position = match self.needs_rescan {
+            true => Position { offset: 0, height: self.checkpoint.first_height },
+            false => repairs.front().map_or(*last_record, |repair| repair.position),
+        };
         self.checkpointer.queue_checkpoint(context, self.checkpoint.clone());
     }
 
@@ -199,6 +205,7 @@ impl FileSink {
         {
             return Err(OutputFault::Modified);
         }
+        self.needs_rescan |= actual != expected;
         let result = modify(self);
         self.checkpoint.version = FileVersion::read(&self.file)?;
         Ok(result?)
