@@ -9,7 +9,7 @@ use axum::http::StatusCode;
 use futures_util::stream::Fuse;
 use futures_util::{StreamExt, TryStreamExt};
 use tempfile::SpooledTempFile;
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
@@ -22,6 +22,8 @@ const BODY_READ_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_FILE_COUNT: u32 = 64;
 /// Each write to a file takes two thread switches.
 const WRITE_BYTES: usize = 128 << 10;
+/// One upload at a time makes larger writes.
+const LARGE_WRITE_BYTES: usize = 1 << 20;
 /// While another body waits for space, one that has held some and waited for its client this long is refused.
 const MIN_HOLD_TIME: Duration = Duration::from_secs(2);
 
@@ -30,6 +32,7 @@ pub(super) struct BodyReceiver {
     budget: Budget,
     /// Its holder needs no more of `budget`, so one body can always finish, and partial bodies cannot deadlock.
     overflow: Budget,
+    large_buffer: Semaphore,
 }
 
 /// A whole request body, positioned at its start.
@@ -90,6 +93,7 @@ impl BodyReceiver {
             directory,
             budget: Budget::new(max_body_bytes, MAX_FILE_COUNT),
             overflow: Budget::new(max_body_bytes, 1),
+            large_buffer: Semaphore::new(1),
         }
     }
 
@@ -117,10 +121,12 @@ impl BodyReceiver {
     async fn write_file(&self, reader: &mut BodyReader<'_>) -> Result<io::Result<ReceivedBody>, ApiError> {
         let mut file = tempfile::spooled_tempfile_in(BUFFER_BYTES, &self.directory);
         let (mut reservations, mut reserved_bytes, mut client_time) = (Vec::new(), 0, Duration::ZERO);
+        let large_buffer = self.large_buffer.try_acquire();
+        let write_bytes = if large_buffer.is_ok() { LARGE_WRITE_BYTES } else { WRITE_BYTES };
         loop {
             let (has_space, start_time) = (!reservations.is_empty(), Instant::now());
             let buffer = tokio::select! {
-                buffer = reader.read_buffer(if has_space { WRITE_BYTES } else { BUFFER_BYTES }) => buffer?,
+                buffer = reader.read_buffer(if has_space { write_bytes } else { BUFFER_BYTES }) => buffer?,
                 () = self.budget.wait_for_contention(MIN_HOLD_TIME.saturating_sub(client_time)), if has_space => {
                     return Ok(Err(io::Error::other("other requests need the space; try again later")));
                 }
@@ -157,7 +163,8 @@ struct BodyReader<'a> {
 }
 
 impl BodyReader<'_> {
-    /// Returns fewer than `min_bytes` only at the end of the body. Only a filled buffer counts as activity.
+    /// Returns fewer than `min_bytes` only at the end of the body. Only a filled buffer, or `WRITE_BYTES` of
+    /// it, counts as activity.
     async fn read_buffer(&mut self, min_bytes: usize) -> Result<Vec<u8>, ApiError> {
         let mut buffer = Vec::with_capacity(min_bytes + BUFFER_BYTES);
         while buffer.len() < min_bytes {
@@ -171,6 +178,9 @@ impl BodyReader<'_> {
             self.byte_count += piece.len() as u64;
             self.limit.check_length(self.byte_count)?;
             buffer.extend_from_slice(&piece);
+            if buffer.len() % WRITE_BYTES < piece.len() {
+                self.connection.record_activity();
+            }
         }
         self.connection.record_activity();
         Ok(buffer)

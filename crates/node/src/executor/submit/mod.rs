@@ -15,6 +15,9 @@ use self::next_height::find_needed_height;
 use super::chain::{BlockError, verify_headers};
 use super::context::{Context, HostError};
 
+/// The verified bodies of a group that stay in memory until its headers are stored.
+const MAX_RETAINED_BYTES: u64 = 4 << 20;
+
 /// Why submitted blocks were not accepted.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SubmitError {
@@ -118,8 +121,13 @@ fn store_group(
     let held_count =
         records.partition_point(|record| record.prefix.header.height < headers.get_heights().start);
     let repeats = verify_repeats(context, &records[..held_count])?;
-    // The bodies are read twice, because peers must not get a header whose body then turns out to be false.
-    records.iter().try_for_each(|record| input.read_body(record).map(drop))?;
+    // Peers must not get a header whose body then turns out to be false, so bodies that do not fit are read twice.
+    let (mut bodies, mut body_bytes) = (Vec::new(), 0);
+    for record in &records {
+        let body = input.read_body(record)?;
+        body_bytes += record.prefix.header.body_length;
+        bodies.extend((body_bytes <= MAX_RETAINED_BYTES || records.len() == 1).then_some(body));
+    }
     for headers in repeats.iter().chain([&headers]) {
         store.append_headers(headers).map_err(BlockError::from)?;
     }
@@ -130,7 +138,12 @@ fn store_group(
     let epochs = find_epoch(heights.start)..find_epoch(heights.end - 1) + 1;
     store.unmark_epochs_saved(epochs).map_err(BlockError::from)?;
     let raw_heights = store.get_raw_heights();
-    for record in records.iter().filter(|record| !raw_heights.contains(&record.prefix.header.height)) {
+    for body in bodies.iter().filter(|body| !raw_heights.contains(&body.get_height())) {
+        store.write_body(body).map_err(BlockError::from)?;
+    }
+    for record in
+        records[bodies.len()..].iter().filter(|record| !raw_heights.contains(&record.prefix.header.height))
+    {
         store.write_body(&input.read_body(record)?).map_err(BlockError::from)?;
     }
     Ok(heights)
