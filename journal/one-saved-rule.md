@@ -28,6 +28,7 @@ where honest nodes have fewer than 300 ids, and that costs disk space, not data.
 | --- | --- |
 | Write every rebuilt epoch that has no proof and that a peer claims raw | Not built: many rebuilds verify fewer than 200 holders, so one false claim would make every joiner write. It also misses slice joins. |
 | **Fetch it from the peers that offer it**: at once if most subnets do, else after an audit found no proof | A false offer writes nothing. In 8 simulated scenarios, time to ready was the same to 0.01 s. |
+| Draw all 8 uniformly among those | Built first. With 14 unsaved epochs and 10 nodes that reinstall in turn, an epoch was lost in 2 of 2 runs: once half or fewer offered it, nobody drew it. Half of the budget now goes to the rarest. |
 | Prove a partial raw epoch by an audit | Not built: it takes minutes and 0.4 epochs of download. Completing it from the decoder costs one write, and repairs damage. |
 
 A proof first stayed valid for 60 s after its prune, which would have deleted blocks posted to restore a lost epoch. The

@@ -6,22 +6,30 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use cistern_ledger::CHECKPOINT_INTERVAL;
-use rand::seq::IteratorRandom;
+use rand::seq::SliceRandom;
 use rangemap::RangeSet;
 
+use super::evidence::{SavedRule, Verdict};
+use super::holders::list_holders;
 use super::overlaps::{select_epochs, sum_overlaps};
+use crate::availability::has_unknown_peer;
 use crate::context::Context;
 use crate::peering::Subnet;
 
 /// A node that holds this many sealed epochs raw fetches no further one that droplets can rebuild.
 pub const MAX_RETAINED_EPOCH_COUNT: usize = 8;
+/// This many are drawn uniformly, which false offers cannot bias. The others are those with the fewest offers.
+const UNIFORM_EPOCH_COUNT: usize = MAX_RETAINED_EPOCH_COUNT / 2;
 const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
+/// The node has seen the whole network once it has known of no further peer for this long.
+const DISCOVERY_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
 pub(crate) struct Retention {
     /// The selected epochs that are not wholly raw yet.
     epochs: BTreeSet<u64>,
     review_at: Duration,
+    discovery_ended_at: Option<Duration>,
 }
 
 impl Retention {
@@ -29,8 +37,9 @@ impl Retention {
         &self.epochs
     }
 
-    /// Selects at random among the epochs that are not known to be saved, and that most subnets offer raw, which a
-    /// third of liars cannot feign. Below `audited_epoch_count` a proof was already sought, and one offer suffices.
+    /// Selects among the epochs that are not known to be saved, and that most subnets offer raw, which a
+    /// third of liars cannot feign. One offer suffices below `audited_epoch_count`, where a proof was already sought,
+    /// and if the whole network claims too few slices.
     pub(crate) fn review_epochs(&mut self, context: &mut Context, audited_epoch_count: u64) {
         if context.get_time() < self.review_at {
             return;
@@ -45,6 +54,11 @@ impl Retention {
             return self.epochs.clear();
         }
 
+        let now = context.get_time();
+        self.discovery_ended_at =
+            (!has_unknown_peer(context)).then(|| self.discovery_ended_at.unwrap_or(now));
+        let has_seen_network =
+            self.discovery_ended_at.is_some_and(|ended_at| now >= ended_at + DISCOVERY_DELAY);
         let offers = collect_offers(context);
         let offer_counts = sum_overlaps(offers.values().map(|heights| (heights, 1)), u64::MAX);
         let common_heights = select_epochs(&offer_counts, |&count| 2 * count > offers.len());
@@ -52,10 +66,15 @@ impl Retention {
             let epochs = heights.iter().map(|heights| local.find_contained_epochs(heights));
             epochs.filter(|epochs| !epochs.is_empty()).collect()
         };
-        let mut offered_epochs = find_epochs(&select_epochs(&offer_counts, |&count| count > 0));
-        offered_epochs.remove(audited_epoch_count..u64::MAX);
-        offered_epochs.extend(find_epochs(&common_heights));
-        let candidates = &offered_epochs & &unproven_epochs;
+        let offered_epochs =
+            &find_epochs(&select_epochs(&offer_counts, |&count| count > 0)) & &unproven_epochs;
+        let mut candidates = offered_epochs.clone();
+        if !(has_seen_network
+            && offered_epochs.first().is_some_and(|epochs| has_too_few_claims(context, epochs.start)))
+        {
+            candidates.remove(audited_epoch_count..u64::MAX);
+            candidates.extend(&find_epochs(&common_heights) & &unproven_epochs);
+        }
         self.epochs.retain(|epoch| candidates.contains(epoch));
         // A draw before the headers have arrived would give every joiner the oldest epochs.
         let header_horizon = local.get_next_height() + CHECKPOINT_INTERVAL;
@@ -63,11 +82,32 @@ impl Retention {
             return;
         }
         let raw_count = local.get_complete_raw_epochs().iter().cloned().flatten().count();
-        let free_count = MAX_RETAINED_EPOCH_COUNT.saturating_sub(raw_count + self.epochs.len());
-        let unselected = candidates.into_iter().flatten().filter(|epoch| !self.epochs.contains(epoch));
-        let drawn_epochs = unselected.sample(&mut context.rng, free_count);
-        self.epochs.extend(drawn_epochs);
+        let held_count = raw_count + self.epochs.len();
+        if held_count >= MAX_RETAINED_EPOCH_COUNT {
+            return;
+        }
+        let count_offers = |&epoch: &u64| offer_counts.get(&local.get_heights(epoch).start).copied();
+        let mut unselected =
+            Vec::from_iter(offered_epochs.into_iter().flatten().filter(|epoch| !self.epochs.contains(epoch)));
+        unselected.shuffle(&mut context.rng);
+        let uniform_count = UNIFORM_EPOCH_COUNT.saturating_sub(held_count);
+        self.epochs.extend(unselected.extract_if(.., |epoch| candidates.contains(epoch)).take(uniform_count));
+        // The first few peers do not show which epochs are rare.
+        let does_all_fit =
+            unproven_epochs.into_iter().flatten().nth(MAX_RETAINED_EPOCH_COUNT - raw_count).is_none();
+        if has_seen_network || audited_epoch_count > 0 || does_all_fit {
+            unselected.sort_by_cached_key(count_offers);
+            // A rare epoch keeps its part of the budget until it is a candidate.
+            unselected.truncate(MAX_RETAINED_EPOCH_COUNT - raw_count - self.epochs.len());
+            self.epochs.extend(unselected.into_iter().filter(|epoch| candidates.contains(epoch)));
+        }
     }
+}
+
+fn has_too_few_claims(context: &Context, epoch: u64) -> bool {
+    let tally =
+        SavedRule::new(&context.config).count_holders(&list_holders(context, epoch, &BTreeMap::new()));
+    tally.get_verdict(&context.config.coding) == Verdict::NotSaved
 }
 
 /// The heights that the peers of each connected subnet offer raw. A suspect's offer is ignored.

@@ -127,3 +127,13 @@ fn history_that_a_joiner_stored_during_an_eclipse_is_pruned_afterwards() {
     assert_eq!(count_raw_epochs(network.add_raw_holders(0..1, Honest).add_records(1..10).run_for(10)), 20);
     assert_eq!(count_raw_epochs(network.add_holders(1..10, Honest).run_for(30)), 0);
 }
+
+#[test]
+fn past_the_budget_a_joiner_keeps_the_epochs_with_the_fewest_raw_copies() {
+    let mut network = Network::new(20, Inventory { slice_epochs: create_set(0..20), ..Inventory::default() });
+    network
+        .add_raw_holders(0..4, Honest)
+        .edit_announcements(|announcement| announcement.raw_heights = create_set(8..40));
+    let raw_heights = &network.add_raw_holders(4..5, Honest).run_for(40).inventory.raw_heights;
+    assert_eq!(raw_heights.gaps(&(0..8)).next(), None);
+}
