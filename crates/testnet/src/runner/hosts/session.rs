@@ -1,5 +1,6 @@
 //! The phase of a run on several machines in which one machine's nodes are running.
 
+use std::net::TcpListener;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -26,6 +27,7 @@ use crate::runner::timeline::Timeline;
 use crate::runner::{RunOptions, StopFlag};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
+const PORT_RELEASE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A block is submitted this late, so that a machine whose clock is behind by less knows it before its nodes do.
 const SUBMIT_DELAY: Duration = Duration::from_millis(400);
 /// Bounds the observations that a power loss discards.
@@ -67,6 +69,15 @@ impl<'a> HostSession<'a> {
         while get_unix_ms() < start_unix_ms {
             options.interrupt.ensure_unset()?;
             thread::sleep(TICK_INTERVAL);
+        }
+        // The nodes of a killed runner take a moment to exit. After the timeout, a node reports the conflict.
+        let deadline = Instant::now() + PORT_RELEASE_TIMEOUT;
+        for address in
+            network.nodes.iter().flat_map(|node| [node.plan.profile.address, node.plan.get_api_address()])
+        {
+            while TcpListener::bind(address).is_err() && Instant::now() < deadline {
+                thread::sleep(TICK_INTERVAL);
+            }
         }
         self.save_checkpoint()?;
         // Resumed nodes hold live blocks, which the checker must know before its first sample.
