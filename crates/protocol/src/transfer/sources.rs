@@ -64,6 +64,14 @@ impl Requests {
         let lagging =
             Vec::from_iter(self.iter_claims().filter(|claim| claim.lateness == Lateness::Lagging).cloned());
         for claim in lagging {
+            let hedge_time_s =
+                PIECE_HEDGE_FACTOR * peers.typical.get_latency_s(claim.byte_count).max(MAX_BACKLOG_S);
+            if matches!(claim.request, Request::BodyPiece { .. })
+                && peers.get(claim.connection).is_some_and(|peer| peer.is_reliable(now))
+                && claim.estimate_remaining_s(now) < hedge_time_s
+            {
+                continue;
+            }
             let copies = || self.iter_claims().filter(|other| other.request == claim.request);
             let remaining_s =
                 copies().map(|copy| copy.estimate_remaining_s(now)).fold(f64::INFINITY, f64::min);
@@ -72,11 +80,7 @@ impl Requests {
                     peer.estimate_finish_s(now, claim.byte_count) < HEDGE_TIME_FRACTION * remaining_s;
                 (is_faster && peer.offers_response(&claim.request)).then_some(peer.is_syncing().into())
             };
-            let is_short_delay = matches!(claim.request, Request::BodyPiece { .. })
-                && peers.get(claim.connection).is_some_and(|peer| peer.is_reliable(now))
-                && remaining_s < PIECE_HEDGE_FACTOR * peers.typical.get_latency_s(claim.byte_count);
             if copies().all(|copy| copy.lateness == Lateness::Lagging)
-                && !is_short_delay
                 && let Some(connection) = peers.select_source(now, rng, claim.byte_count, get_rank)
             {
                 if !claim.has_started() {
