@@ -18,3 +18,6 @@ in proportion to blocks times connections.
    the count was not measured again.
 
 The price is that a peer's new slices are seen up to 10 s late, which delays pruning by as much.
+
+Subscribers now also get offers of pieces, and one subscription for each header moves to a peer with a lower load; see
+[body-relay.md](body-relay.md).

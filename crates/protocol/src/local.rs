@@ -7,7 +7,7 @@ use rangemap::RangeSet;
 
 use crate::certificates::LocalCertificates;
 use crate::job::Inventory;
-use crate::message::Tip;
+use crate::message::{MAX_NEW_BLOCK_COUNT, Tip};
 
 #[derive(Debug)]
 pub(crate) struct LocalChain {
@@ -143,6 +143,22 @@ impl LocalChain {
 
     pub(crate) fn has_all_bodies(&self, epoch: u64) -> bool {
         self.complete_raw_epochs.contains(&epoch)
+    }
+
+    pub(crate) fn count_missing_bodies(&self, epoch: u64) -> u64 {
+        self.inventory.raw_heights.gaps(&self.get_heights(epoch)).map(|gap| gap.end - gap.start).sum()
+    }
+
+    pub(crate) fn has_most_bodies(&self, epoch: u64) -> bool {
+        let heights = self.get_heights(epoch);
+        2 * self.count_missing_bodies(epoch) <= heights.end - heights.start
+    }
+
+    /// Whether the node has most bodies of `epoch`, and the others are among the newest blocks.
+    pub(crate) fn lacks_only_new_bodies(&self, epoch: u64) -> bool {
+        let first_gap = self.inventory.raw_heights.gaps(&self.get_heights(epoch)).next();
+        first_gap.is_some_and(|gap| gap.start + MAX_NEW_BLOCK_COUNT >= self.get_next_height())
+            && self.has_most_bodies(epoch)
     }
 
     pub(crate) fn get_complete_raw_epochs(&self) -> &RangeSet<u64> {

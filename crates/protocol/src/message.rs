@@ -40,6 +40,9 @@ pub const MAX_SHARD_PAYLOAD_BYTES: u64 = 256 << 10;
 /// A server queues this many requests of one connection, so a client that keeps within it is not refused for load.
 pub const MAX_OUTSTANDING_REQUESTS: u32 = 32;
 
+/// The bodies of this many newest blocks are served and requested before history.
+pub(crate) const MAX_NEW_BLOCK_COUNT: u64 = 20;
+
 /// The largest number of ranges in each set of an [`Announcement`].
 pub const MAX_ANNOUNCED_RANGES: usize = 256;
 

@@ -16,7 +16,7 @@ use crate::message::MAX_BODY_BATCH_BYTES;
 use crate::rebuild::{MAX_OPEN_EPOCHS, Rebuild};
 use crate::slices::SliceKeeper;
 use crate::streams::Streams;
-use crate::sync::find_offer;
+use crate::sync::{BodyFetcher, find_offer};
 
 /// Droplets are preferred to raw bodies once peers offer this many percent of the symbol count.
 const PREFERRED_DROPLET_PERCENT: u64 = 150;
@@ -37,8 +37,8 @@ pub(crate) struct Needs {
     pub(crate) raw_epochs: Vec<u64>,
     /// The blocks to fetch without the rest of their epochs.
     pub(crate) read_ranges: Vec<Range<u64>>,
-    /// The first epoch that is fetched only raw with its number of missing bodies, and since when those hold.
-    raw_progress: Option<((u64, u64), Duration)>,
+    /// The first epoch that is fetched only raw with its numbers of missing bodies and of pieces, and since when those hold.
+    raw_progress: Option<((u64, u64, u32), Duration)>,
     raw_distrusted_until: Duration,
 }
 
@@ -80,7 +80,6 @@ impl Needs {
                 self.raw_epochs.push(epoch);
             }
         }
-        self.watch_raw_progress(context);
     }
 
     /// Whether to add raw bodies to the peel of `epoch`, which is the last of `coded_epochs`.
@@ -98,12 +97,16 @@ impl Needs {
     }
 
     /// An offer is only a claim. Peers that offer bodies and never send them must not keep droplets away.
-    fn watch_raw_progress(&mut self, context: &Context) {
+    pub(crate) fn watch_raw_progress(&mut self, context: &Context, bodies: &BodyFetcher) {
         let now = context.get_time();
         let Some(&epoch) = self.raw_epochs.iter().find(|epoch| !self.coded_epochs.contains(epoch)) else {
             return self.raw_progress = None;
         };
-        let state = (epoch, count_missing_bodies(context, epoch));
+        let state = (
+            epoch,
+            context.local.count_missing_bodies(epoch),
+            bodies.count_pieces(context.local.get_heights(epoch)),
+        );
         let since =
             self.raw_progress.filter(|(last_state, _)| *last_state == state).map_or(now, |(_, since)| since);
         self.raw_progress = Some((state, since));
@@ -149,11 +152,19 @@ fn iter_store_epochs(
     missing_slices.chain(partial_epochs.take(MAX_OPEN_EPOCHS)).filter(|&epoch| !local.has_all_bodies(epoch))
 }
 
-/// Whether the epoch is offered raw, and either few droplets exist or most bodies are here.
+/// Whether the epoch is offered raw and either few droplets exist or most bodies are here, or is still being relayed.
 fn is_raw_preferred(context: &Context, epoch: u64) -> bool {
-    let heights = context.local.get_heights(epoch);
-    let has_most_bodies = 2 * count_missing_bodies(context, epoch) <= heights.end - heights.start;
-    is_offered_raw(context, epoch) && (has_most_bodies || !has_enough_droplets(context, epoch))
+    if is_offered_raw(context, epoch) {
+        return context.local.has_most_bodies(epoch) || !has_enough_droplets(context, epoch);
+    }
+    // A header spreads faster than its body, so just after a seal no peer has the whole epoch.
+    let first_height = context.local.get_heights(epoch).start;
+    context.local.lacks_only_new_bodies(epoch)
+        && context.peers.iter().any(|(_, peer)| {
+            !peer.is_suspect()
+                && !peer.has_slice(epoch)
+                && peer.announcement.raw_heights.contains(&first_height)
+        })
 }
 
 /// Whether one peer offers all missing bodies of the epoch.
@@ -162,11 +173,6 @@ fn is_offered_raw(context: &Context, epoch: u64) -> bool {
     let gaps: Vec<_> = context.local.get_inventory().raw_heights.gaps(&heights).collect();
     let offers_gaps = |peer| gaps.iter().all(|gap| find_offer(peer, gap).as_ref() == Some(gap));
     context.peers.iter().any(|(_, peer)| !peer.is_suspect() && offers_gaps(peer))
-}
-
-fn count_missing_bodies(context: &Context, epoch: u64) -> u64 {
-    let heights = context.local.get_heights(epoch);
-    context.local.get_inventory().raw_heights.gaps(&heights).map(|gap| gap.end - gap.start).sum()
 }
 
 pub(crate) fn has_enough_droplets(context: &Context, epoch: u64) -> bool {

@@ -200,6 +200,7 @@ impl Protocol {
                 deferred_epochs,
                 retained_epochs,
             );
+            self.needs.watch_raw_progress(context, &self.bodies);
             self.coverage.review_needs(context, &self.rebuild, &mut self.needs);
             if self.needs.coded_epochs.is_empty() && self.needs.raw_epochs.is_empty() {
                 self.needs.raw_epochs.extend(retained_epochs.first());
@@ -310,7 +311,9 @@ impl Protocol {
             let local = &context.local;
             local.iter_partial_raw_epochs().find(|&epoch| local.has_slice(epoch))
         };
-        if let Some(&epoch) = self.needs.coded_epochs.first().or(self.needs.raw_epochs.first()) {
+        let raw_epoch =
+            self.needs.raw_epochs.iter().find(|&&epoch| !context.local.lacks_only_new_bodies(epoch));
+        if let Some(&epoch) = self.needs.coded_epochs.first().or(raw_epoch) {
             PeerNeed::Rebuilding {
                 epoch,
                 is_stalled: self.rebuild.has_stalled_epoch(),

@@ -5,15 +5,13 @@ use std::ops::Range;
 use crate::certificates::estimate_response_bytes;
 use crate::message::{
     MAX_BODIES_PER_REQUEST, MAX_HEADERS_PER_REQUEST, MAX_INTERVALS_PER_INDEX, MAX_INTERVALS_PER_SURVEY,
-    Request,
+    MAX_NEW_BLOCK_COUNT, Request,
 };
 
 /// The least that a request is charged, for its job and its read.
 pub(super) const MIN_REQUEST_BYTES: u64 = 1 << 10;
 const ESTIMATED_HEADER_BYTES: u64 = 48;
 const ESTIMATED_MANIFEST_BYTES: u64 = 16 << 10;
-/// The bodies of this many newest blocks are urgent.
-const TIP_BLOCK_COUNT: u64 = 8;
 
 /// Classes in the order in which they are served.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,7 +67,11 @@ impl Classifier {
     }
 
     fn classify_body(&self, height: u64) -> Class {
-        if height >= self.next_height.saturating_sub(TIP_BLOCK_COUNT) { Class::Urgent } else { Class::Bulk }
+        if height >= self.next_height.saturating_sub(MAX_NEW_BLOCK_COUNT) {
+            Class::Urgent
+        } else {
+            Class::Bulk
+        }
     }
 
     pub(super) fn record_response(&mut self, request: &Request, byte_count: u64) {

@@ -11,12 +11,9 @@ use super::partial_bodies::PartialBodies;
 use crate::context::Context;
 use crate::ids::ConnectionId;
 use crate::job::{Job, JobError, LocalError};
-use crate::message::{Load, Request};
+use crate::message::{Load, MAX_NEW_BLOCK_COUNT, Request};
 use crate::piece::PieceMask;
 use crate::streams::Streams;
-
-/// If more headers than this arrive at once, their blocks are not new, except for the last.
-const MAX_NEW_BLOCK_COUNT: u64 = 20;
 
 /// A response that is with the executor.
 #[derive(Debug)]
@@ -47,6 +44,11 @@ impl BodyFetcher {
 
     pub(crate) fn is_fetching(&self, context: &Context, height: u64) -> bool {
         collect_claims(context, &self.responses).contains(height)
+    }
+
+    /// The verified pieces of the incomplete bodies at `heights`.
+    pub(crate) fn count_pieces(&self, heights: Range<u64>) -> u32 {
+        self.partial_bodies.count_pieces(heights)
     }
 
     pub(crate) fn handle_response(
@@ -106,7 +108,7 @@ impl BodyFetcher {
         self.lengths.insert(first_height, result.unwrap_or_default());
     }
 
-    /// Requests the missing bodies of the unsealed blocks, then those of `epochs`. `load` is this node's.
+    /// Requests the missing bodies of `epochs` and of the unsealed blocks. `load` is this node's.
     pub(crate) fn poll(
         &mut self,
         context: &mut Context,
@@ -138,8 +140,13 @@ impl BodyFetcher {
             start
         };
         self.deferred_heights = Some(start..middle);
-        let epoch_heights = epochs.iter().map(|&epoch| context.local.get_heights(epoch));
-        let ranges = Vec::from_iter(std::iter::once(middle..end).chain(epoch_heights));
+        // The last bodies of an epoch that has just been sealed come first.
+        let local = &context.local;
+        let iter_heights = |are_new: bool| {
+            let epochs = epochs.iter().filter(move |&&epoch| local.lacks_only_new_bodies(epoch) == are_new);
+            epochs.map(|&epoch| local.get_heights(epoch))
+        };
+        let ranges = Vec::from_iter(iter_heights(true).chain(Some(middle..end)).chain(iter_heights(false)));
         self.request_bodies(context, &ranges, load, true);
     }
 

@@ -3,11 +3,9 @@
 use std::time::Duration;
 
 use crate::local::LocalChain;
-use crate::message::Load;
+use crate::message::{Load, MAX_NEW_BLOCK_COUNT};
 use crate::transfer::Peers;
 
-/// A node that rebuilds or copies history is far behind if it lacks a block that is older than this many.
-const MAX_LAG_BLOCKS: u64 = 20;
 const TIME_CONSTANT_S: f64 = 3.0;
 /// The backlog fractions above which a node becomes and stays `Serving`. Each change costs announcements.
 const ENTRY_FRACTION: f64 = 0.4;
@@ -46,7 +44,7 @@ impl LoadMonitor {
         self.backlog_fraction += weight * (f64::from(u8::from(has_backlog)) - self.backlog_fraction);
         let threshold = if self.load == Load::Serving { EXIT_FRACTION } else { ENTRY_FRACTION };
         self.load = if is_fetching_history
-            && local.get_first_missing_height() + MAX_LAG_BLOCKS < local.get_next_height()
+            && local.get_first_missing_height() + MAX_NEW_BLOCK_COUNT < local.get_next_height()
         {
             Load::Syncing
         } else if self.backlog_fraction > threshold {

@@ -1,6 +1,7 @@
 //! The bodies of which the executor holds some pieces, and the offers of those pieces to subscribers.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use crate::context::Context;
@@ -34,6 +35,10 @@ impl PartialBodies {
 
     pub(super) fn get_first_height(&self) -> Option<u64> {
         self.bodies.keys().next().copied()
+    }
+
+    pub(super) fn count_pieces(&self, heights: Range<u64>) -> u32 {
+        self.bodies.range(heights).map(|(_, body)| body.held_pieces.count_ones()).sum()
     }
 
     pub(super) fn count_bytes(&self) -> u64 {

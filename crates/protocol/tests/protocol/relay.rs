@@ -94,6 +94,7 @@ impl Follower {
                 self.partial_bodies.remove(&height);
                 return;
             }
+            Action::Run(Job::OpenDecoder { epoch, .. }) => panic!("the node rebuilds epoch {epoch}"),
             _ => return,
         };
         self.events.push_back(event);
@@ -181,4 +182,19 @@ fn pieces_are_aligned_and_cover_the_body() {
     }
     assert_eq!(PieceLayout::new(MAX_BODY_BATCH_BYTES, Some(1024)), None);
     assert_eq!(PieceLayout::new(1 << 20, Some(1 << 20)), None);
+}
+
+#[test]
+fn last_body_of_an_epoch_is_relayed_with_no_rebuild_while_pieces_arrive() {
+    let mut node = Follower::new(10, Some(1024));
+    node.inventory.raw_heights.insert(0..9);
+    let mut stored = create_stored_state(1, node.inventory.clone());
+    (stored.epochs[0].last_height, stored.tip.as_mut().unwrap().height) = (9, 9);
+    node.protocol = Protocol::new(get_clocks(Duration::ZERO), create_config(), stored);
+    node.add_peer(1, announce_bodies(0..9, Load::Idle));
+    for piece_count in 1..=32 {
+        node.events.push_back(receive_control(Control::Pieces { height: 9, pieces: (1 << piece_count) - 1 }));
+        node.run_for(1);
+    }
+    assert!(node.inventory.raw_heights.contains(&9));
 }
