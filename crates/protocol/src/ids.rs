@@ -21,7 +21,7 @@ impl RequestId {
     }
 
     /// Whether the client prefers a refusal to delaying any other request.
-    pub(crate) fn is_background(self) -> bool {
+    pub fn is_background(self) -> bool {
         self.0 & Self::BACKGROUND_BIT != 0
     }
 }

@@ -119,13 +119,15 @@ pub enum Job {
     MarkSaved(Range<u64>),
     /// Continue the scan of the output file, whose certificates are stored or cached now. It has no outcome.
     ResumeScan,
-    /// Encode droplets from a decoder that has their symbols, and durably add those that fit under the storage cap to the
+    /// Encode droplets from their symbols, and durably add those that fit under the storage cap to the
     /// stored slice. Gives [`Outcome::RepairDropletsStored`].
     StoreRepairDroplets {
         /// The epoch's index.
         epoch: u64,
         /// The droplets, most useful first.
         droplets: Vec<DropletId>,
+        /// Whether the symbols are in the cache of [`Job::Read`], and not in the epoch's decoder.
+        uses_cache: bool,
     },
     /// Delete the raw bodies of an epoch whose slice is durable. Gives [`Outcome::Pruned`].
     Prune(SavedProof),

@@ -1,7 +1,6 @@
 //! Which sealed epochs the node needs next, and whether to fetch each raw or as droplets.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 use std::time::Duration;
 
 use cistern_code::SLICE_DROPLET_COUNT;
@@ -13,6 +12,7 @@ use crate::availability::UNAVAILABLE_DELAY;
 use crate::context::Context;
 use crate::durability::may_fetch_raw;
 use crate::message::MAX_BODY_BATCH_BYTES;
+use crate::reads::ReadNeeds;
 use crate::rebuild::{MAX_OPEN_EPOCHS, Rebuild};
 use crate::slices::SliceKeeper;
 use crate::streams::Streams;
@@ -35,8 +35,7 @@ const RAW_DISTRUST_TIME: Duration = Duration::from_secs(30);
 pub(crate) struct Needs {
     pub(crate) coded_epochs: Vec<u64>,
     pub(crate) raw_epochs: Vec<u64>,
-    /// The blocks to fetch without the rest of their epochs.
-    pub(crate) read_ranges: Vec<Range<u64>>,
+    pub(crate) reads: ReadNeeds,
     /// The first epoch that is fetched only raw with its numbers of missing bodies and of pieces, and since when those hold.
     raw_progress: Option<((u64, u64, u32), Duration)>,
     raw_distrusted_until: Duration,
@@ -57,7 +56,7 @@ impl Needs {
             .filter(|&epoch| !streams.is_epoch_unscanned(&context.local, epoch));
         let Admission { whole_epochs, read_ranges } =
             admit_epochs(context, streams, rebuild, slices, store_epochs);
-        (self.coded_epochs, self.raw_epochs, self.read_ranges) = (Vec::new(), Vec::new(), read_ranges);
+        (self.coded_epochs, self.raw_epochs, self.reads.ranges) = (Vec::new(), Vec::new(), read_ranges);
         let is_raw_trusted = context.get_time() >= self.raw_distrusted_until;
         for epoch in whole_epochs {
             // Such bodies would be pruned on arrival, and fetched again.

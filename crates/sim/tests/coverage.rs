@@ -114,6 +114,16 @@ fn a_repair_among_liars_downloads_a_small_part_of_its_epoch() {
 }
 
 #[test]
+fn greedy_peers_do_not_stop_repair() {
+    let loaded = write_group("loaded", 40, "state = 'stored'\nuplink_mbit = 8");
+    let liars = write_liars(16, "{ kind = 'greedy' }, { kind = 'withhold', mode = 'false_holdings' }")
+        + "uplink_mbit = 1\ndownlink_mbit = 50";
+    let (report, churn) =
+        run_churn(30, &format!("{AUDITS_ONLY}\naudit_interval_s = 40"), 1, &(loaded + &liars));
+    assert!(churn.repair_count >= 10, "{report}");
+}
+
+#[test]
 fn a_network_that_cannot_peel_repairs_from_whole_epochs() {
     let (report, churn) = run_churn(120, AUDITS_ONLY, 25, "");
     assert!(churn.repair_count > 0, "{report}");

@@ -2,7 +2,7 @@
 
 use cistern_scenario::report::ReadsReport;
 use cistern_scenario::spec::Scenario;
-use cistern_sim::{Options, run_simulation};
+use cistern_sim::{Counter, Options, run_simulation};
 
 const EPOCH_BLOCK_COUNT: f64 = 128.0;
 
@@ -54,4 +54,47 @@ fn repeated_reads_of_one_block_come_from_the_cache() {
     assert!(reads.first_count == 1 && reads.count > 500, "{reads}");
     // All reads together, and the node's other traffic, cost less than a third of a block each.
     assert!(reads.mean_download_ratio.unwrap() < reads.count as f64 / 3.0, "{reads}");
+}
+
+/// Runs `head` with the ledger of `NETWORK`, and returns the epochs that a reader downloads with the reads.
+fn simulate_network(head: &str, history: &str) -> (f64, ReadsReport) {
+    let ledger = NETWORK[NETWORK.find("[ledger]").unwrap()..].replace("64 MiB", history);
+    let report =
+        run_simulation(&Scenario::parse(&format!("{head}{ledger}")).unwrap(), &Options::default()).unwrap();
+    assert!(report.has_passed(), "{report}");
+    let epoch_count = report.profiles["reader"].counters[Counter::DropletBytes] / f64::from(16 << 20);
+    (epoch_count, report.summary.reads.unwrap())
+}
+
+#[test]
+fn reads_that_together_exceed_the_memory_take_turns_and_cause_no_rebuild() {
+    let head = r#"
+timeout_s = 60
+duration_s = 1
+group = [
+    { name = "reader", count = 1, state = "stored", memory_limit = "64 MiB" },
+    { name = "honest", count = 240, state = "stored", rtt_ms = 300 },
+]
+reads = { group = "reader", rate_per_s = 30.0, zipf_exponent = 0.0, deadline_s = 30 }
+"#;
+    let (epoch_count, reads) = simulate_network(head, "17 MiB");
+    assert!(reads.first_count >= 20 && epoch_count < 0.7, "{epoch_count} epochs for {reads}");
+}
+
+#[test]
+fn reads_after_a_loss_wait_for_no_dead_or_stalling_holder() {
+    let head = r#"
+timeout_s = 60
+duration_s = 20
+group = [
+    { name = "reader", count = 20, state = "stored" },
+    { name = "honest", count = 170, state = "stored" },
+    { name = "poisoner", count = 20, state = "stored", behaviors = [{ kind = "corrupt" }] },
+    { name = "staller", count = 20, state = "stored", behaviors = [{ kind = "stall" }] },
+]
+event = [{ at_s = 0, action = "kill", group = "honest", count = 52 }]
+reads = { group = "reader", rate_per_s = 2.0, zipf_exponent = 0.0, deadline_s = 6 }
+"#;
+    let (_, reads) = simulate_network(head, "128 MiB");
+    assert!(reads.count >= 30 && reads.failed_count == 0, "{reads}");
 }

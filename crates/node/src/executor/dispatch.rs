@@ -70,7 +70,9 @@ impl Executor {
                 Outcome::DecoderClosed(epoch)
             }),
             Job::StoreSlice { epoch, slice, origin } => self.store_slice(epoch, slice, origin),
-            Job::StoreRepairDroplets { epoch, droplets } => self.store_repair_droplets(epoch, droplets),
+            Job::StoreRepairDroplets { epoch, droplets, uses_cache } => {
+                self.store_repair_droplets(epoch, droplets, uses_cache)
+            }
             Job::Deliver { stream, heights, origin } => self.deliver_blocks(stream, heights, origin),
             Job::ResumeScan => {
                 self.streams.lock().get(&StreamId::OUTPUT).into_iter().for_each(|stream| stream.resume_scan())
@@ -187,11 +189,20 @@ impl Executor {
         });
     }
 
-    fn store_repair_droplets(&self, epoch: u64, droplets: Vec<DropletId>) {
-        self.spawn_symbol_job(epoch, move |context, symbols| {
+    fn store_repair_droplets(&self, epoch: u64, droplets: Vec<DropletId>, uses_cache: bool) {
+        let ids = droplets.clone();
+        let job = move |context: &Context, symbols: Result<DecodedSymbols, HostError>| {
             let result =
                 symbols.and_then(|symbols| slices::store_repair_droplets(context, epoch, droplets, &symbols));
             Outcome::RepairDropletsStored { epoch, result: context.finish_job(result) }
+        };
+        if !uses_cache {
+            return self.spawn_symbol_job(epoch, job);
+        }
+        let slice_worker = Arc::clone(&self.slice_worker);
+        self.spawn_cache_task(move |context, cache| {
+            let symbols = cache.share_neighbors(epoch, &ids);
+            context.spawn_task(&slice_worker, move |context| context.report_outcome(job(context, symbols)));
         });
     }
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use cistern_code::{Buffer, EpochLayout, SymbolIndex, VerifiedSymbol, xor_into};
+use cistern_code::{Buffer, DropletId, EpochLayout, SymbolIndex, VerifiedSymbol, xor_into};
 use cistern_protocol::{ReadJob, ReadOutcome, ReadStep, SymbolMap};
 use rustc_hash::FxHashMap;
 
@@ -42,9 +42,30 @@ impl SymbolCache {
 
     /// Shares the symbols that hold the bodies of `heights` with another thread.
     pub(super) fn share_bodies(&self, epoch: u64, heights: Range<u64>) -> Result<DecodedSymbols, HostError> {
+        self.share_symbols(epoch, |layout| {
+            heights.flat_map(|height| layout.get_symbol_range(height)).collect()
+        })
+    }
+
+    /// Shares the symbols that `droplets` contain with another thread.
+    pub(super) fn share_neighbors(
+        &self,
+        epoch: u64,
+        droplets: &[DropletId],
+    ) -> Result<DecodedSymbols, HostError> {
+        self.share_symbols(epoch, |layout| {
+            droplets.iter().flat_map(|&droplet| layout.get_graph().get_neighbors(droplet)).collect()
+        })
+    }
+
+    fn share_symbols(
+        &self,
+        epoch: u64,
+        list_indices: impl FnOnce(&EpochLayout) -> Vec<SymbolIndex>,
+    ) -> Result<DecodedSymbols, HostError> {
         let CachedEpoch { layout, symbols } =
             self.0.get(&epoch).ok_or(HostError::MissingDecoder { epoch })?;
-        let indices = heights.flat_map(|height| layout.get_symbol_range(height));
+        let indices = list_indices(layout).into_iter();
         Ok(DecodedSymbols::new(layout.clone(), indices.filter_map(|index| symbols.get(&index).cloned())))
     }
 

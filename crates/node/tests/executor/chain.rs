@@ -51,6 +51,17 @@ impl Chain {
         })
     }
 
+    /// One epoch with so few headers that repair droplets fit under the storage cap.
+    pub fn generate_with_large_epoch() -> Self {
+        let mut parameters = create_parameters(0, 4 << 20);
+        parameters.coding.epoch_bytes = 64 << 20;
+        let mut builder = reference::ChainBuilder::new(&parameters).unwrap();
+        let create_record =
+            |index: u8| builder.append_block(u64::from(index) * 5000, vec![index; 4 << 20].into(), true);
+        let records = (1..=17).map(create_record).collect();
+        Self::from_records(builder.get_genesis().clone(), records)
+    }
+
     pub fn generate_single_block(body_bytes: u32) -> Self {
         let mut builder = reference::ChainBuilder::new(&create_parameters(0, body_bytes)).unwrap();
         let body = StdRng::seed_from_u64(0).random_iter::<u8>().take(body_bytes as usize).collect();
@@ -74,7 +85,10 @@ impl Chain {
             rng.fill_bytes(&mut body);
             append_block((height + 1) * 5000, body.into(), height % 10 == 9)
         };
-        let records: Vec<Record> = (0..BLOCK_COUNT).map(create_record).collect();
+        Self::from_records(genesis, (0..BLOCK_COUNT).map(create_record).collect())
+    }
+
+    fn from_records(genesis: Genesis, records: Vec<Record>) -> Self {
         let mut sealer = EpochSealer::new(&genesis.coding, None);
         let epochs = records.iter().filter_map(|record| sealer.push_header(&record.header)).collect();
         Self { genesis, records, epochs }

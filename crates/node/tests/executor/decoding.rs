@@ -3,10 +3,11 @@
 use std::sync::atomic::Ordering;
 use std::thread;
 
-use cistern_code::{DecodeEvent, DropletId, Offer};
+use cistern_code::{DecodeEvent, DegreeClass, DropletId, Offer};
 use cistern_node::internal::create_channel_sink;
 use cistern_protocol::{
-    BlockOrigin, ConnectionId, Holder, Job, Outcome, Refusal, Request, Response, Sample, SavedRule, StreamId,
+    BlockOrigin, ConnectionId, Holder, Job, Outcome, ReadJob, ReadOutcome, ReadStep, Refusal, Request,
+    Response, Sample, SavedRule, StreamId,
 };
 
 use crate::chain::{BLOCK_COUNT, Chain};
@@ -315,4 +316,26 @@ fn stalled_consumer_does_not_keep_a_closed_epoch_in_memory() {
     harness.pool.release_idle();
     let mapped_bytes = harness.pool.get_mapped_bytes() as u64;
     assert!(mapped_bytes < chain.epochs[0].body_bytes, "the pool still maps {mapped_bytes} bytes");
+}
+
+#[test]
+fn repair_droplets_are_encoded_from_cached_symbols() {
+    let chain = Chain::generate_with_large_epoch();
+    let mut harness = Harness::new(&chain.genesis);
+    harness.submit_blocks(chain.encode_stream(0..chain.records.len() as u64)).unwrap();
+    harness.store_slice(0, 9, BlockOrigin::Raw).unwrap();
+    let droplet = DropletId::new_repair(9, 5, DegreeClass::One, 0);
+    let create_job = || Job::StoreRepairDroplets { epoch: 0, droplets: vec![droplet], uses_cache: true };
+    harness.run_job(Job::Read(ReadJob::Open(0)));
+    let outcome = harness.run_job(create_job());
+    assert!(matches!(outcome, Outcome::RepairDropletsStored { result: Err(_), .. }), "{outcome:?}");
+
+    let (_, expected) = chain.encode_droplets(0, [droplet]).remove(0);
+    let step = ReadStep { epoch: 0, droplet, symbol: 5, source: Some(SOURCE) };
+    let outcome =
+        harness.run_job(Job::Read(ReadJob::Resolve { step, payload: Some(expected.clone().into()) }));
+    assert!(matches!(outcome, Outcome::Read(ReadOutcome::Resolved { result: Ok(true), .. })), "{outcome:?}");
+    let outcome = harness.run_job(create_job());
+    assert!(matches!(outcome, Outcome::RepairDropletsStored { result: Ok(1), .. }), "{outcome:?}");
+    assert!(harness.serve_request(Request::Droplet { epoch: 0, droplet }) == Ok(expected));
 }

@@ -11,7 +11,7 @@ use rand::RngExt;
 use rand::seq::SliceRandom;
 
 use super::job::IntervalClaim;
-use super::{draw_peers, estimate_response_bytes, send_request};
+use super::{draw_peers, send_request};
 use crate::context::Context;
 use crate::ids::ConnectionId;
 use crate::message::{MAX_INTERVALS_PER_INDEX, Request};
@@ -145,13 +145,10 @@ impl CertificateSync {
                 (interval, !weight.map_or(HeightMask::default(), |_| held.raw_heights | held.coded_heights))
             });
         for (interval, heights) in Vec::from_iter(requests) {
-            let request = Request::Certificates { interval, heights };
-            let key = context.peers.get(connection).map(|peer| peer.info.key);
-            let get_rank = |peer: &Peer| (Some(peer.info.key) == key).then_some(0);
-            if context.select_peer(estimate_response_bytes(&request), get_rank).is_none() {
+            if !context.peers.get(connection).is_some_and(|peer| peer.can_take_request(context.get_time())) {
                 return;
             }
-            send_request(context, connection, request);
+            send_request(context, connection, Request::Certificates { interval, heights });
             self.claims.insert(interval, connection);
         }
     }

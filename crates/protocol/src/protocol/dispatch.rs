@@ -9,7 +9,7 @@ use crate::job::Outcome;
 use crate::message::{Announcement, Control, Message, Refusal, Request};
 use crate::peering::PeerChange;
 use crate::repair_lists::store_repair_list;
-use crate::transfer::{Lateness, PendingRequest, Requester};
+use crate::transfer::{PendingRequest, Requester};
 
 impl Protocol {
     /// Takes one event. Its actions come from [`poll_action`](Self::poll_action).
@@ -190,7 +190,7 @@ impl Protocol {
                 store_repair_list(context, connection, epoch, &payload);
                 self.rebuild.update_holder(context, connection);
             }
-            (Requester::Coverage, _) => self.coverage.handle_response(context, &pending, payload),
+            (Requester::Audit { .. }, _) => self.coverage.handle_response(context, &pending, payload),
             (Requester::Saving, _) => self.saver.handle_response(&pending, Some(payload)),
             _ => self.rebuild.handle_response(context, &pending, payload),
         }
@@ -209,7 +209,7 @@ impl Protocol {
                 self.rebuild.handle_failure(pending, is_unavailable)
             }
             Requester::Manifests => self.manifests.request_poll(),
-            Requester::Coverage => self.coverage.handle_failure(pending, is_unavailable),
+            Requester::Audit { .. } => self.coverage.handle_failure(pending, is_unavailable),
             Requester::RepairLists => self.context.repair_lists.handle_failure(pending, is_unavailable),
             Requester::Saving => self.saver.handle_response(pending, None),
         }
@@ -219,12 +219,10 @@ impl Protocol {
         let context = &mut self.context;
         let report =
             context.requests.check_deadlines(context.now.monotonic, &mut context.peers, &mut context.actions);
-        for pending in &report.late_requests {
-            match (pending.requester, pending.lateness) {
-                (Requester::Certificates, _) => self.certificates.handle_lateness(pending),
-                (Requester::Coverage, Lateness::Overdue) => self.coverage.handle_overdue(pending),
-                _ => {}
-            }
+        for pending in
+            report.late_requests.iter().filter(|pending| pending.requester == Requester::Certificates)
+        {
+            self.certificates.handle_lateness(pending);
         }
         context.requests.hedge_claims(
             context.now.monotonic,

@@ -207,7 +207,7 @@ impl Protocol {
             }
             let epochs =
                 self.needs.coded_epochs.iter().copied().filter(|&epoch| self.rebuild.has_fetch(epoch));
-            request_repair_lists(context, &Vec::from_iter(epochs.chain(self.coverage.get_epoch())));
+            request_repair_lists(context, &Vec::from_iter(epochs.chain(self.coverage.get_epoch(context))));
             let is_fetching_history =
                 !self.needs.coded_epochs.is_empty() || !self.manifests.join.get_deferred_epochs().is_empty();
             self.load.update(
@@ -220,8 +220,9 @@ impl Protocol {
         }
         self.bodies.poll(context, &self.streams, &self.needs.raw_epochs, self.load.get_load(), is_review_due);
         let is_rebuilding = !self.needs.coded_epochs.is_empty();
-        for epoch in self.reads.poll(context, &self.needs.read_ranges, is_rebuilding, is_review_due) {
+        for epoch in self.reads.poll(context, &self.needs.reads, is_rebuilding, is_review_due) {
             self.streams.mark_unreadable(&context.local, epoch);
+            self.coverage.handle_failed_peel(context, epoch);
             self.are_needs_outdated = true;
         }
         self.streams.deliver_blocks(context, &self.rebuild, &self.reads, &mut self.certificates);
@@ -237,7 +238,7 @@ impl Protocol {
             self.rebuild.offer_symbols(context);
         }
         self.saver.poll(context);
-        self.coverage.poll(context, &self.rebuild, is_tick);
+        self.coverage.poll(context, &self.rebuild, &mut self.reads, is_tick);
         self.announcer.poll(context);
         if is_review_due {
             self.watch_unavailable_blocks();
@@ -268,7 +269,7 @@ impl Protocol {
                 return FetchState::Idle;
             }
             if bodies.is_fetching(context, height)
-                || needs.read_ranges.iter().any(|heights| heights.start == height)
+                || needs.reads.ranges.iter().any(|heights| heights.start == height)
             {
                 return FetchState::Active;
             }
@@ -319,8 +320,11 @@ impl Protocol {
                 is_stalled: self.rebuild.has_stalled_epoch(),
                 is_peer_limited: self.rebuild.is_peer_limited,
             }
-        } else if let Some(epoch) =
-            self.coverage.get_epoch().or(self.saver.find_unsaved_epoch(context)).or_else(find_partial_epoch)
+        } else if let Some(epoch) = self
+            .coverage
+            .get_epoch(context)
+            .or(self.saver.find_unsaved_epoch(context))
+            .or_else(find_partial_epoch)
         {
             PeerNeed::Checking { epoch }
         } else if let Some(epoch) = self.certificates.find_surveyed_epoch(context) {

@@ -13,7 +13,7 @@ const LAYOUT_BYTES_PER_BLOCK: u64 = 256;
 const LAYOUT_BASE_BYTES: u64 = 16 << 10;
 
 /// One symbol of one epoch.
-pub(super) type SymbolKey = (u64, SymbolIndex);
+pub(crate) type SymbolKey = (u64, SymbolIndex);
 
 #[derive(Debug, Default)]
 pub(super) struct SymbolCache {

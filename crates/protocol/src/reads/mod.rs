@@ -1,4 +1,4 @@
-//! Historic reads: a few blocks of a sealed epoch, from only the droplets that they depend on.
+//! Historic reads and repairs: a few symbols of a sealed epoch, from only the droplets that they depend on.
 //!
 //! A read plans over every peer in the address book, and dials the holders that its plan names.
 //! `journal/historic-reads.md` has the measurements.
@@ -13,11 +13,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use cistern_code::{Buffer, SymbolIndex};
+use cistern_code::Buffer;
 
-use self::cache::{SymbolCache, SymbolKey};
+use self::cache::SymbolCache;
+pub(crate) use self::cache::SymbolKey;
 use self::fetch::SymbolFetch;
-use self::holders::HolderHistory;
 pub use self::job::{ReadJob, ReadOutcome, ReadStep, SymbolMap};
 use crate::context::Context;
 use crate::job::LocalError;
@@ -29,13 +29,29 @@ const MAX_ACTIVE_EPOCHS: usize = 32;
 /// While no epoch is rebuilt, reads also use one part in this many of the decode budget.
 const BORROWED_BUDGET_DIVISOR: u64 = 4;
 
+/// What to fetch without the rest of its epoch, in order of priority.
+#[derive(Debug, Default)]
+pub(crate) struct ReadNeeds {
+    /// Each lies in one sealed epoch.
+    pub(crate) ranges: Vec<Range<u64>>,
+    /// All lie in one epoch.
+    pub(crate) repair_symbols: Vec<SymbolKey>,
+}
+
+impl ReadNeeds {
+    fn get_repair_epoch(&self) -> Option<u64> {
+        self.repair_symbols.first().map(|&(epoch, _)| epoch)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Reads {
     cache: SymbolCache,
     fetches: BTreeMap<u64, SymbolFetch>,
-    history: HolderHistory,
     retry_at: Duration,
     is_poll_due: bool,
+    /// The bytes requested in the epoch of a repair, until the repair takes them.
+    pub(crate) repair_bytes: u64,
 }
 
 impl Reads {
@@ -49,6 +65,10 @@ impl Reads {
             .is_some_and(|map| map.iter_symbols(heights).all(|symbol| self.cache.contains((epoch, symbol))))
     }
 
+    pub(crate) fn has_symbols(&self, keys: &[SymbolKey]) -> bool {
+        keys.iter().all(|&key| self.cache.contains(key))
+    }
+
     /// Schedules a poll, since a holder that was dialed may have announced itself.
     pub(crate) fn handle_announcement(&mut self) {
         self.is_poll_due |= self.is_active();
@@ -59,7 +79,7 @@ impl Reads {
         if let Request::Droplet { epoch, .. } = pending.request
             && let Some(fetch) = self.fetches.get_mut(&epoch)
         {
-            fetch.handle_response(pending.id, payload, &mut self.history);
+            fetch.handle_response(pending.id, payload);
             self.is_poll_due = true;
         }
     }
@@ -84,10 +104,8 @@ impl Reads {
         match (result, source) {
             (Ok(true), _) => {
                 self.cache.touch_symbol((epoch, symbol));
-                let Some(source) = source else { return };
-                context.credit_peer(source, self.cache.get_symbol_bytes(epoch));
-                if let Some(info) = context.peers.find_sender(source) {
-                    self.history.record_success(info.address);
+                if let Some(source) = source {
+                    context.credit_peer(source, self.cache.get_symbol_bytes(epoch));
                 }
             }
             (Ok(false), Some(source)) => context.ban_droplet_sender(source, epoch, droplet),
@@ -99,12 +117,11 @@ impl Reads {
         }
     }
 
-    /// Works on `ranges`, which are in order of priority and each lie in one sealed epoch. Returns the epochs
-    /// that cannot be read this way.
+    /// Fetches the symbols of `needs`. Returns the epochs in which that has failed.
     pub(crate) fn poll(
         &mut self,
         context: &mut Context,
-        ranges: &[Range<u64>],
+        needs: &ReadNeeds,
         is_rebuilding: bool,
         is_review_due: bool,
     ) -> Vec<u64> {
@@ -113,9 +130,9 @@ impl Reads {
         }
         let borrowed_bytes = context.config.decode_budget_bytes / BORROWED_BUDGET_DIVISOR;
         let budget_bytes = context.config.read_budget_bytes + if is_rebuilding { 0 } else { borrowed_bytes };
-        let (epochs, targets) = self.collect_targets(context, ranges);
+        let (epochs, targets) = self.collect_targets(context, needs);
         self.update_fetches(context, &epochs, &targets);
-        self.advance_fetches(context, &epochs, &targets, budget_bytes);
+        self.advance_fetches(context, needs, &epochs, &targets, budget_bytes);
         let pinned = self.collect_pinned_symbols(&targets);
         let limit_bytes = budget_bytes.saturating_sub(self.count_attempt_bytes());
         self.cache.evict_symbols(limit_bytes, &pinned, &mut context.actions);
@@ -123,26 +140,21 @@ impl Reads {
         self.fetches.iter().filter(|(_, fetch)| fetch.has_failed(context)).map(|(&epoch, _)| epoch).collect()
     }
 
-    /// Returns the active epochs in order of priority, and the symbols that their reads need.
-    fn collect_targets(
-        &mut self,
-        context: &mut Context,
-        ranges: &[Range<u64>],
-    ) -> (Vec<u64>, BTreeSet<SymbolKey>) {
-        let (mut epochs, mut targets) = (Vec::new(), BTreeSet::new());
-        for heights in ranges {
-            let epoch = context.local.find_epoch(heights.start);
-            if !epochs.contains(&epoch) {
-                if epochs.len() == MAX_ACTIVE_EPOCHS {
-                    continue;
-                }
+    /// Returns the active epochs and the symbols to fetch or keep, both in order of priority.
+    fn collect_targets(&mut self, context: &mut Context, needs: &ReadNeeds) -> (Vec<u64>, Vec<SymbolKey>) {
+        let reads = needs.ranges.iter().map(|heights| (context.local.find_epoch(heights.start), heights));
+        let mut epochs = Vec::new();
+        for epoch in reads.clone().map(|(epoch, _)| epoch).chain(needs.get_repair_epoch()) {
+            if !epochs.contains(&epoch) && epochs.len() < MAX_ACTIVE_EPOCHS {
                 epochs.push(epoch);
                 self.cache.open_epoch(epoch, &mut context.actions);
             }
-            if let Some(map) = self.cache.get_map(epoch) {
-                targets.extend(map.iter_symbols(heights).map(|symbol| (epoch, symbol)));
-            }
         }
+        let read_symbols = reads.filter_map(|(epoch, heights)| {
+            Some(self.cache.get_map(epoch)?.iter_symbols(heights).map(move |symbol| (epoch, symbol)))
+        });
+        let repair_symbols = needs.repair_symbols.iter().filter(|key| self.cache.get_map(key.0).is_some());
+        let targets = Vec::from_iter(read_symbols.flatten().chain(repair_symbols.copied()));
         for &key in &targets {
             if self.cache.contains(key) {
                 self.cache.touch_symbol(key);
@@ -152,10 +164,10 @@ impl Reads {
     }
 
     /// Keeps a fetch for exactly the epochs that lack a target.
-    fn update_fetches(&mut self, context: &mut Context, epochs: &[u64], targets: &BTreeSet<SymbolKey>) {
+    fn update_fetches(&mut self, context: &mut Context, epochs: &[u64], targets: &[SymbolKey]) {
         let mut previous = std::mem::take(&mut self.fetches);
         for &epoch in epochs {
-            let keys = targets.range((epoch, 0)..=(epoch, SymbolIndex::MAX));
+            let keys = targets.iter().filter(|key| key.0 == epoch);
             let missing: Vec<_> = keys.filter(|&&key| !self.cache.contains(key)).map(|key| key.1).collect();
             let Some(summary) = context.local.get_epoch(epoch).filter(|_| !missing.is_empty()) else {
                 continue;
@@ -164,7 +176,7 @@ impl Reads {
                 let graph = context.create_graph(summary);
                 SymbolFetch::new(context.get_time(), epoch, self.cache.get_symbol_bytes(epoch), graph)
             });
-            fetch.set_targets(missing);
+            fetch.set_targets(context.get_time(), missing);
             self.fetches.insert(epoch, fetch);
         }
         previous.values().for_each(|fetch| fetch.cancel_requests(context));
@@ -174,8 +186,9 @@ impl Reads {
     fn advance_fetches(
         &mut self,
         context: &mut Context,
+        needs: &ReadNeeds,
         epochs: &[u64],
-        targets: &BTreeSet<SymbolKey>,
+        targets: &[SymbolKey],
         budget_bytes: u64,
     ) {
         let pinned = self.collect_pinned_symbols(targets).into_iter();
@@ -186,15 +199,16 @@ impl Reads {
         for epoch in epochs {
             let Some(fetch) = self.fetches.get_mut(epoch) else { continue };
             let allowance_bytes = if std::mem::take(&mut is_first) { u64::MAX } else { free_bytes };
-            fetch.mark_late_requests(context, &mut self.history);
-            let previous_bytes = fetch.get_attempt_bytes();
-            fetch.request_droplets(context, (&self.cache, &self.history), allowance_bytes, budget_bytes);
-            free_bytes = free_bytes.saturating_sub(fetch.get_attempt_bytes() - previous_bytes);
+            let requested_bytes = fetch.request_droplets(context, &self.cache, allowance_bytes, budget_bytes);
+            free_bytes = free_bytes.saturating_sub(requested_bytes);
+            if needs.get_repair_epoch() == Some(*epoch) {
+                self.repair_bytes += requested_bytes;
+            }
             fetch.resolve_droplets(context, &mut self.cache);
         }
     }
 
-    fn collect_pinned_symbols(&self, targets: &BTreeSet<SymbolKey>) -> BTreeSet<SymbolKey> {
+    fn collect_pinned_symbols(&self, targets: &[SymbolKey]) -> BTreeSet<SymbolKey> {
         let planned = (self.fetches.iter())
             .flat_map(|(&epoch, fetch)| fetch.iter_pinned_symbols().map(move |symbol| (epoch, symbol)));
         planned.chain(targets.iter().copied()).collect()

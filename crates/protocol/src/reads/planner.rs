@@ -1,7 +1,9 @@
 //! Finds the cheapest droplets that resolve a few symbols of one epoch.
 
-use cistern_code::{DropletGraph, DropletId, PeelGraph, SPARSE_SLOT_COUNT, SliceId, SymbolIndex};
+use cistern_code::{DropletGraph, DropletId, PeelGraph, SPARSE_SLOT_COUNT, SymbolIndex};
 use rustc_hash::FxHashSet;
+
+use super::holders::HolderTable;
 
 /// A droplet with more neighbors is almost never the cheapest way to a symbol, and slows every plan.
 const MAX_DEGREE: usize = 16;
@@ -19,22 +21,23 @@ pub(super) struct ReadPlanner {
     /// count stands for symbol `i` in the cache, and the real droplets follow.
     peel: PeelGraph,
     droplets: Vec<DropletId>,
-    slices: FxHashSet<SliceId>,
+    /// `droplets`, and those above `MAX_DEGREE`.
+    known_droplets: FxHashSet<DropletId>,
 }
 
 impl ReadPlanner {
     pub(super) fn new(graph: DropletGraph) -> Self {
         let mut peel = PeelGraph::new(graph.get_symbol_count());
         (0..graph.get_symbol_count()).for_each(|symbol| _ = peel.add_droplet(&[symbol]));
-        Self { graph, peel, droplets: Vec::new(), slices: FxHashSet::default() }
+        Self { graph, peel, droplets: Vec::new(), known_droplets: FxHashSet::default() }
     }
 
-    /// Adds the sparse droplets of `slice`, unless that was done.
-    pub(super) fn add_slice(&mut self, slice: SliceId) {
-        if !self.slices.insert(slice) {
-            return;
-        }
-        for id in DropletId::list_slice(slice).take(SPARSE_SLOT_COUNT as usize) {
+    /// Adds the sparse droplets of `holders` that are new.
+    pub(super) fn add_droplets(&mut self, holders: &HolderTable) {
+        let sparse = (holders.slices.keys())
+            .flat_map(|&slice| DropletId::list_slice(slice).take(SPARSE_SLOT_COUNT as usize));
+        let droplets = sparse.chain(holders.repair_droplets.keys().copied());
+        for id in droplets.filter(|&id| self.known_droplets.insert(id)) {
             let neighbors = self.graph.get_neighbors(id);
             if neighbors.len() <= MAX_DEGREE {
                 self.peel.add_droplet(&neighbors);

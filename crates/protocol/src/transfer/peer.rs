@@ -46,7 +46,7 @@ pub(crate) struct Peer {
     pub(super) service_start_s: f64,
     /// The later of `service_start_s` and the arrival of the last byte.
     pub(super) silence_start_s: f64,
-    pub(super) last_latency_s: f64,
+    pub(crate) last_latency_s: f64,
     pub(super) has_overdue_request: bool,
     /// Responses that wait for verification.
     unverified_count: u32,
@@ -54,7 +54,7 @@ pub(crate) struct Peer {
     /// Recent false claims and overdue requests. They lower the peer's rank and never earn a ban.
     failure_count: u32,
     /// `Busy` refusals since the last data.
-    pub(super) busy_count: u32,
+    pub(crate) busy_count: u32,
     retry_at: Duration,
 }
 

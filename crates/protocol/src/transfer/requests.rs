@@ -47,7 +47,7 @@ pub(crate) enum Requester {
     Rebuild,
     Saving,
     Manifests,
-    Coverage,
+    Audit { is_background: bool },
     RepairLists,
 }
 
@@ -201,7 +201,7 @@ impl Requests {
         byte_count: u64,
         actions: &mut Actions,
     ) -> RequestId {
-        let id = RequestId::new(self.next_id, requester == Requester::Coverage);
+        let id = RequestId::new(self.next_id, requester == Requester::Audit { is_background: true });
         let now_s = now.as_secs_f64();
         self.next_id += 1;
         let peer = peers.get_mut(connection).expect("requests go to connected peers");

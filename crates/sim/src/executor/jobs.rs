@@ -145,17 +145,20 @@ impl Executor {
                 context.store.inventory.saved_epochs.insert(epochs);
                 return None;
             }
-            Job::StoreRepairDroplets { epoch, droplets } => {
+            Job::StoreRepairDroplets { epoch, droplets, uses_cache } => {
                 let graph = chain.get_epoch(epoch).get_graph();
                 let mut symbols = droplets.iter().flat_map(|&droplet| graph.get_neighbors(droplet));
                 let decoder = self.decoders.get(&epoch);
-                let result =
-                    match symbols.find(|&symbol| decoder.and_then(|it| it.get_symbol(symbol)).is_none()) {
-                        Some(symbol) => panic!(
-                            "a repair droplet needs symbol {symbol} of epoch {epoch}, which is unknown"
-                        ),
-                        None => disk,
-                    };
+                let is_known = |symbol| match uses_cache {
+                    true => self.cached_symbols.contains(&(epoch, symbol)),
+                    false => decoder.is_some_and(|decoder| decoder.get_symbol(symbol).is_some()),
+                };
+                let result = match symbols.find(|&symbol| !is_known(symbol)) {
+                    Some(symbol) => {
+                        panic!("a repair droplet needs symbol {symbol} of epoch {epoch}, which is unknown")
+                    }
+                    None => disk,
+                };
                 let result = result.map(|()| context.store.add_repair_droplets(chain, epoch, droplets));
                 Outcome::RepairDropletsStored { epoch, result }
             }

@@ -36,6 +36,8 @@ const LIMIT_PER_TARGET_SLICE: usize = 4;
 const MAX_REQUESTS_PER_CANDIDATE: usize = 3;
 /// A holder is no longer asked after this many requests that were refused as busy or cancelled as late.
 const MAX_BUSY_COUNT: u8 = 4;
+/// A background audit dials no holder for this long, in which the connected ones show whether the network is busy.
+const BACKGROUND_DIAL_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum SampleState {
@@ -64,6 +66,8 @@ struct Candidate {
 
 pub(super) struct Audit {
     pub(super) epoch: u64,
+    /// Whether a loaded holder refuses its requests.
+    pub(super) is_background: bool,
     epoch_count: u64,
     graph: SampleGraph,
     candidates: Vec<Candidate>,
@@ -86,9 +90,10 @@ pub(super) struct Audit {
 }
 
 impl Audit {
-    pub(super) fn new(context: &Context, epoch: u64, graph: DropletGraph) -> Self {
+    pub(super) fn new(context: &Context, epoch: u64, graph: DropletGraph, is_background: bool) -> Self {
         Self {
             epoch,
+            is_background,
             epoch_count: context.local.get_epoch_count(),
             graph: SampleGraph::new(graph),
             candidates: Vec::new(),
@@ -104,6 +109,16 @@ impl Audit {
             is_selection_due: false,
             has_reached_target: false,
         }
+    }
+
+    pub(super) fn needs_holders(&self, now: Duration) -> bool {
+        !self.is_background || now >= self.started_at + BACKGROUND_DIAL_DELAY
+    }
+
+    /// Whether a background audit must end with no result, since far more holders are busy than may lie.
+    pub(super) fn must_yield(&self) -> bool {
+        let busy_holders = self.candidates.iter().filter(|candidate| candidate.busy_count > 0);
+        self.is_background && busy_holders.count() >= MAX_ACTIVE_REQUEST_COUNT.max(2 * self.request_count)
     }
 
     /// Returns whether the response was still expected, and so must go to the decoder.
@@ -235,7 +250,8 @@ impl Audit {
             candidate.sample =
                 candidate.sample.or(Some(droplet).filter(|id| id.get_class() == DegreeClass::Soliton));
             let request = Request::Droplet { epoch: self.epoch, droplet };
-            let id = context.send_request(candidate.connection, Requester::Coverage, request, symbol_bytes);
+            let requester = Requester::Audit { is_background: self.is_background };
+            let id = context.send_request(candidate.connection, requester, request, symbol_bytes);
             candidate.is_in_use = true;
             self.requests.insert(id, index);
             self.request_count += 1;

@@ -1,4 +1,4 @@
-//! The decoder that an audit or a repair opens, outside any rebuild.
+//! The decoder that an audit opens, outside any rebuild.
 
 use cistern_code::Buffer;
 

@@ -3,7 +3,6 @@
 mod audit;
 mod decoder;
 mod estimate;
-mod fetch;
 mod policy;
 mod repair;
 mod report;
@@ -34,10 +33,11 @@ use crate::context::Context;
 use crate::ids::ConnectionId;
 use crate::job::{Job, LocalError};
 use crate::needs::Needs;
+use crate::reads::Reads;
 use crate::rebuild::Rebuild;
 use crate::transfer::PendingRequest;
 
-/// At most one audit or repair runs at a time, and it has `decoder` and the requests of `Requester::Coverage`.
+/// At most one audit or repair runs at a time.
 pub(crate) struct Coverage {
     audit: Option<Audit>,
     /// The kind of `audit`. A census opens no decoder.
@@ -75,8 +75,9 @@ impl Coverage {
     }
 
     /// The epoch whose holders an audit or a repair needs.
-    pub(crate) fn get_epoch(&self) -> Option<u64> {
-        self.audit.as_ref().map(|audit| audit.epoch).or_else(|| self.repairer.get_epoch())
+    pub(crate) fn get_epoch(&self, context: &Context) -> Option<u64> {
+        let audit = self.audit.as_ref().filter(|audit| audit.needs_holders(context.get_time()));
+        audit.map(|audit| audit.epoch).or_else(|| self.repairer.get_epoch())
     }
 
     /// The number of epochs for which an audit has sought holders.
@@ -99,7 +100,6 @@ impl Coverage {
         if let Err(error) = result {
             context.record_local_error(error);
             self.end_audit(context);
-            self.repairer.cancel_repairs(context, &mut self.decoder);
         }
     }
 
@@ -109,11 +109,7 @@ impl Coverage {
         pending: &PendingRequest,
         payload: Buffer,
     ) {
-        let is_expected = match &mut self.audit {
-            Some(audit) => audit.accept_response(pending.id, payload.len() as u64),
-            None => self.repairer.get_fetch_mut().is_some_and(|fetch| fetch.accept_response(pending)),
-        };
-        if is_expected {
+        if self.audit.as_mut().is_some_and(|audit| audit.accept_response(pending.id, payload.len() as u64)) {
             self.decoder.decode_response(context, pending, payload);
         }
     }
@@ -122,16 +118,11 @@ impl Coverage {
     pub(crate) fn handle_failure(&mut self, pending: &PendingRequest, is_failure: bool) {
         if let Some(audit) = &mut self.audit {
             audit.handle_failure(pending.id, is_failure);
-        } else if let Some(fetch) = self.repairer.get_fetch_mut() {
-            fetch.handle_failure(pending);
         }
     }
 
-    /// A repair asks another holder. An audit still accepts the response.
-    pub(crate) fn handle_overdue(&mut self, pending: &PendingRequest) {
-        if let Some(fetch) = self.repairer.get_fetch_mut() {
-            fetch.handle_failure(pending);
-        }
+    pub(crate) fn handle_failed_peel(&mut self, context: &Context, epoch: u64) {
+        self.repairer.handle_failed_peel(context, epoch);
     }
 
     pub(crate) fn handle_decoded(
@@ -143,8 +134,6 @@ impl Coverage {
         self.decoder.handle_decoded();
         if let Some(audit) = &mut self.audit {
             audit.handle_decoded(context, source, events);
-        } else if let Some(fetch) = self.repairer.get_fetch_mut() {
-            fetch.handle_decoded(context, source, events);
         }
     }
 
@@ -161,7 +150,7 @@ impl Coverage {
     pub(crate) fn review_needs(&mut self, context: &mut Context, rebuild: &Rebuild, needs: &mut Needs) {
         if !needs.coded_epochs.is_empty() {
             self.end_audit(context);
-            self.repairer.end_repair(context, &mut self.decoder);
+            self.repairer.end_repair();
         } else if needs.raw_epochs.is_empty()
             && self.audit.is_none()
             && self.decoder.is_idle()
@@ -171,15 +160,25 @@ impl Coverage {
             let due_kind = self.schedule.poll_due(context);
             match self.requested_audit.map(|_| AuditKind::Sampling).or(due_kind) {
                 Some(kind) => self.start_audit(context, rebuild, kind),
-                None => self.repairer.start_repair(context, rebuild, &mut self.decoder),
+                None => self.repairer.start_repair(context),
             }
         }
-        needs.coded_epochs.extend(self.repairer.get_rebuilt_epoch());
+        self.repairer.add_needs(needs);
     }
 
-    pub(crate) fn poll(&mut self, context: &mut Context, rebuild: &Rebuild, is_tick: bool) {
-        self.repairer.poll(context, rebuild, &mut self.decoder);
+    pub(crate) fn poll(
+        &mut self,
+        context: &mut Context,
+        rebuild: &Rebuild,
+        reads: &mut Reads,
+        is_tick: bool,
+    ) {
+        self.repairer.poll(context, rebuild, reads);
         let Some(audit) = &mut self.audit else { return };
+        if audit.must_yield() {
+            tracing::info!(epoch = audit.epoch, "postponed an audit: most holders are busy");
+            return self.end_audit(context);
+        }
         if is_tick {
             audit.add_candidates(context);
         }
@@ -201,14 +200,16 @@ impl Coverage {
         if rebuild.has_fetch(epoch) {
             return;
         }
-        self.requested_audit = None;
+        let is_background = self.requested_audit.take().is_none()
+            && kind == AuditKind::Sampling
+            && !self.schedule.is_periodic_due(context.get_time());
         let Some(graph) = context.local.get_epoch(epoch).map(|summary| context.create_graph(summary)) else {
             return;
         };
         if kind == AuditKind::Sampling {
             self.decoder.open(context, epoch);
         }
-        (self.audit, self.audit_kind) = (Some(Audit::new(context, epoch, graph)), kind);
+        (self.audit, self.audit_kind) = (Some(Audit::new(context, epoch, graph, is_background)), kind);
     }
 
     /// Draws uniformly, except that half of the audits check an epoch with an alarming estimate.
@@ -232,7 +233,10 @@ impl Coverage {
             self.decoder.close(context);
             self.audit_count += 1;
         }
-        self.schedule.record_end(context, self.audit_kind, audit.is_finished(context));
+        self.schedule.record_end(self.audit_kind, audit.is_finished(context));
+        if self.audit_kind == AuditKind::Sampling && !audit.is_background {
+            self.schedule.postpone_periodic_audit(context);
+        }
     }
 
     fn apply_result(&mut self, context: &mut Context, result: AuditResult) {

@@ -6,13 +6,13 @@ use cistern_code::DropletId;
 use rand::RngExt;
 use rangemap::RangeSet;
 
-use super::decoder::PartialDecoder;
-use super::fetch::{FetchProgress, SymbolFetch, list_offers};
 use super::policy::{compute_repair_probability, is_coverage_low, select_repair_droplets};
 use super::report::AuditResult;
 use crate::context::Context;
 use crate::durability::overlaps::select_epochs;
 use crate::job::{Job, LocalError};
+use crate::needs::Needs;
+use crate::reads::{Reads, SymbolKey};
 use crate::rebuild::Rebuild;
 
 /// A rebuild that gains no symbol for this long ends the repairs until the next audit.
@@ -22,8 +22,8 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 struct Repair {
     epoch: u64,
     droplets: Vec<DropletId>,
-    /// `None` if peeling cannot reach the symbols of `droplets`, so that the whole epoch is rebuilt.
-    fetch: Option<SymbolFetch>,
+    /// The symbols of `droplets`; `None` if peeling cannot reach them, so that the whole epoch is rebuilt.
+    symbols: Option<Vec<SymbolKey>>,
 }
 
 #[derive(Debug, Default)]
@@ -50,13 +50,13 @@ impl Repairer {
             .or(self.queue.first().map(|epochs| epochs.start))
     }
 
-    /// The epoch that must be rebuilt whole.
-    pub(super) fn get_rebuilt_epoch(&self) -> Option<u64> {
-        self.repair.as_ref().filter(|repair| repair.fetch.is_none()).map(|repair| repair.epoch)
-    }
-
-    pub(super) fn get_fetch_mut(&mut self) -> Option<&mut SymbolFetch> {
-        self.repair.as_mut()?.fetch.as_mut()
+    pub(super) fn add_needs(&self, needs: &mut Needs) {
+        needs.reads.repair_symbols.clear();
+        match &self.repair {
+            Some(Repair { symbols: Some(symbols), .. }) => needs.reads.repair_symbols.extend(symbols),
+            Some(repair) => needs.coded_epochs.push(repair.epoch),
+            None => {}
+        }
     }
 
     pub(super) fn is_repairing(&self) -> bool {
@@ -83,75 +83,63 @@ impl Repairer {
         self.first_epoch = summary.epoch;
     }
 
-    /// Starts the next repair if the rate limit allows it. `decoder` must be idle.
-    pub(super) fn start_repair(
-        &mut self,
-        context: &mut Context,
-        rebuild: &Rebuild,
-        decoder: &mut PartialDecoder,
-    ) {
+    /// Starts the next repair if the rate limit allows it.
+    pub(super) fn start_repair(&mut self, context: &mut Context) {
         if self.is_storing || context.get_time() < self.next_start_at {
             return;
         }
-        let Some(epoch) = self.find_next_epoch().filter(|&epoch| !rebuild.has_fetch(epoch)) else { return };
+        let Some(epoch) = self.find_next_epoch() else { return };
         self.queue.remove(epoch..epoch + 1);
         let is_repaired = context.local.get_inventory().repair_epochs.contains(&epoch);
         let Some(summary) = context.local.get_epoch(epoch).filter(|_| !is_repaired) else { return };
-        let (graph, offers) = (context.create_graph(summary), list_offers(context, epoch));
-        let live_droplets =
-            offers.iter().map(|&(_, droplet)| droplet).chain(DropletId::list_slice(context.slice));
+        let graph = context.create_graph(summary);
+        let holders = context.peers.iter().filter(|(_, peer)| peer.has_slice(epoch));
+        let offers = holders.flat_map(|(connection, peer)| {
+            let repair_droplets = context.repair_lists.get_droplets(epoch, connection).iter().copied();
+            DropletId::list_slice(peer.announcement.slice).chain(repair_droplets)
+        });
+        let live_droplets = offers.chain(DropletId::list_slice(context.slice));
         let droplets = select_repair_droplets(&graph, context.slice, live_droplets, &mut context.rng);
-        let targets = droplets.iter().flat_map(|&droplet| graph.get_neighbors(droplet)).collect();
-        decoder.open(context, epoch);
-        self.repair =
-            Some(Repair { epoch, droplets, fetch: Some(SymbolFetch::new(epoch, &graph, offers, targets)) });
-        self.next_start_at = context.get_time();
+        let neighbors = droplets.iter().flat_map(|&droplet| graph.get_neighbors(droplet));
+        let symbols = Some(neighbors.map(|symbol| (epoch, symbol)).collect());
+        (self.repair, self.next_start_at) = (Some(Repair { epoch, droplets, symbols }), context.get_time());
     }
 
-    /// Continues the repair, and mints its droplets once a decoder has their symbols.
-    pub(super) fn poll(&mut self, context: &mut Context, rebuild: &Rebuild, decoder: &mut PartialDecoder) {
-        let Some(Repair { epoch, droplets, fetch }) = &mut self.repair else { return };
-        let epoch = *epoch;
-        let stall_time = rebuild.get_stall_time(context.get_time(), epoch);
-        let Some(body_bytes) = (context.local.get_epoch(epoch).map(|summary| summary.body_bytes))
-            .filter(|_| stall_time.is_none_or(|time| time <= STALL_TIMEOUT))
-        else {
-            tracing::warn!(epoch, "cannot rebuild an epoch for repair");
-            return self.cancel_repairs(context, decoder);
-        };
-        let progress = match (fetch, decoder.get_symbol_bytes()) {
-            (Some(fetch), Some(symbol_bytes)) => fetch.request_droplets(context, symbol_bytes),
-            (None, _) if rebuild.is_complete(epoch) => FetchProgress::Complete,
-            _ => FetchProgress::Running,
-        };
-        match progress {
-            FetchProgress::Running => {}
-            FetchProgress::Complete => {
-                context
-                    .actions
-                    .run_job(Job::StoreRepairDroplets { epoch, droplets: std::mem::take(droplets) });
-                self.is_storing = true;
-                self.end_repair(context, decoder);
-            }
-            FetchProgress::Unreachable => {
-                self.end_fetch(context, decoder);
-                self.charge_download(context, body_bytes);
-            }
+    /// Mints the repair's droplets once the read cache or a decoder has their symbols.
+    pub(super) fn poll(&mut self, context: &mut Context, rebuild: &Rebuild, reads: &mut Reads) {
+        let Some(&Repair { epoch, ref symbols, .. }) = self.repair.as_ref() else { return };
+        let has_symbols = symbols.as_ref().map_or(rebuild.is_complete(epoch), |keys| reads.has_symbols(keys));
+        self.charge_download(context, std::mem::take(&mut reads.repair_bytes));
+        if let Some(Repair { droplets, symbols, .. }) = self.repair.take_if(|_| has_symbols) {
+            context.actions.run_job(Job::StoreRepairDroplets {
+                epoch,
+                droplets,
+                uses_cache: symbols.is_some(),
+            });
+            self.is_storing = true;
+        } else if rebuild.get_stall_time(context.get_time(), epoch).is_some_and(|time| time > STALL_TIMEOUT)
+            || context.get_local_error(context.get_time()).is_some()
+        {
+            tracing::warn!(epoch, "cannot fetch the symbols of a repair");
+            self.queue.clear();
+            self.end_repair();
+        }
+    }
+
+    /// Makes a repair in `epoch` rebuild it whole.
+    pub(super) fn handle_failed_peel(&mut self, context: &Context, epoch: u64) {
+        if self.repair.as_mut().is_some_and(|repair| repair.epoch == epoch && repair.symbols.take().is_some())
+        {
+            self.charge_download(
+                context,
+                context.local.get_epoch(epoch).map_or(0, |summary| summary.body_bytes),
+            );
         }
     }
 
     /// Ends the current repair, if any. An unfinished epoch is queued again by a later audit.
-    pub(super) fn end_repair(&mut self, context: &mut Context, decoder: &mut PartialDecoder) {
-        self.end_fetch(context, decoder);
+    pub(super) fn end_repair(&mut self) {
         self.repair = None;
-    }
-
-    fn end_fetch(&mut self, context: &mut Context, decoder: &mut PartialDecoder) {
-        if let Some(fetch) = self.repair.as_mut().and_then(|repair| repair.fetch.take()) {
-            fetch.cancel_requests(context);
-            decoder.close(context);
-            self.charge_download(context, fetch.requested_bytes);
-        }
     }
 
     fn charge_download(&mut self, context: &Context, byte_count: u64) {
@@ -172,11 +160,5 @@ impl Repairer {
             Err(error) => _ = context.record_local_error(error),
         }
         self.queue.clear();
-    }
-
-    /// Ends the repairs until the next audit.
-    pub(super) fn cancel_repairs(&mut self, context: &mut Context, decoder: &mut PartialDecoder) {
-        self.queue.clear();
-        self.end_repair(context, decoder);
     }
 }

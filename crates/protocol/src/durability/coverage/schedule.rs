@@ -3,6 +3,9 @@
 //! Besides the periodic audits, a node audits early while it has *unconfirmed* epochs: it holds their slice, got
 //! it without their raw bodies, and does not know yet that the network has saved them. If the known peers claim too few
 //! slices for that, it runs one *census* instead: an audit that dials the holders and requests nothing.
+//!
+//! Early audits follow a mass join, so they run in the background: a loaded holder refuses them. Periodic ones take
+//! their fair share, or greedy peers could prevent every audit and so every repair.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -65,18 +68,25 @@ impl AuditSchedule {
                 self.census_at = Some(now + MIN_EARLY_DELAY);
             }
         }
-        if now >= self.periodic_at || self.early_at.is_some_and(|early_at| now >= early_at) {
+        if self.is_periodic_due(now) || self.early_at.is_some_and(|early_at| now >= early_at) {
             return Some(AuditKind::Sampling);
         }
         self.census_at.filter(|&census_at| now >= census_at).map(|_| AuditKind::Census)
     }
 
-    pub(super) fn record_end(&mut self, context: &mut Context, kind: AuditKind, is_finished: bool) {
+    pub(super) fn is_periodic_due(&self, now: Duration) -> bool {
+        now >= self.periodic_at
+    }
+
+    pub(super) fn postpone_periodic_audit(&mut self, context: &mut Context) {
+        self.periodic_at = draw_periodic_time(context, DELAY_FACTORS);
+    }
+
+    pub(super) fn record_end(&mut self, kind: AuditKind, is_finished: bool) {
         self.census_at = is_finished.then_some(Duration::MAX);
         if kind == AuditKind::Census {
             return;
         }
-        self.periodic_at = draw_periodic_time(context, DELAY_FACTORS);
         (self.early_at, self.attempt_count) = (None, self.attempt_count.saturating_add(1));
     }
 }

@@ -96,3 +96,16 @@ fn hosts_that_never_complete_a_handshake_raise_the_alarm() {
     let status = network.run_for(20).get_status();
     assert!(status.coverage.coverage_alarm.is_some(), "{:?}", status.coverage);
 }
+
+#[test]
+fn early_audits_yield_to_loaded_holders_and_the_periodic_audit_does_not() {
+    let mut network = Network::with_config(1, create_inventory(0..0), |config| {
+        config.coverage.audit_interval = Duration::from_secs(400);
+    });
+    let status = network.add_holders(0..12, Loaded).run_for(19).get_status();
+    let coverage = status.coverage;
+    assert_eq!((coverage.coverage_alarm, coverage.live_slice_count, status.saved_height), (None, None, None));
+    assert!((1..=12 * coverage.audit_count).contains(&(network.requests.len() as u64)));
+    let status = network.run_for(200).get_status();
+    assert_eq!((status.coverage.coverage_alarm, status.saved_height), (None, Some(1)));
+}

@@ -24,6 +24,8 @@ pub enum Behavior {
     Honest,
     Corrupt,
     Busy,
+    /// It refuses background requests as busy, and answers the others.
+    Loaded,
     Silent,
     /// It answers correctly after this delay.
     Late(Duration),
@@ -232,10 +234,13 @@ impl Network {
             (Behavior::Late(delay), _) => (delay, create_data(0)),
             (Behavior::Corrupt, _) => (STEP, create_data(1)),
             (Behavior::Busy, _) => (STEP, create_refusal(Refusal::Busy { retry_after_ms: 0 })),
+            (Behavior::Loaded, _) if id.is_background() => {
+                (STEP, create_refusal(Refusal::Busy { retry_after_ms: 2000 }))
+            }
             (Behavior::WithholdsBodies, Request::Bodies { .. }) => {
                 (STEP, create_refusal(Refusal::Unavailable))
             }
-            (Behavior::Honest | Behavior::WithholdsBodies, _) => (STEP, create_data(0)),
+            (Behavior::Honest | Behavior::Loaded | Behavior::WithholdsBodies, _) => (STEP, create_data(0)),
         };
         self.delayed_events.push((self.elapsed + delay, Event::Received { connection, message }));
         self.requests.push(request);
