@@ -34,6 +34,17 @@ Three alternating runs, old against new: a 240 MB POST took 0.43, 0.60 and 0.65 
 POST 8, 9 and 17 ms against 12, 14 and 26; a raw read 2.6, 2.9 and 4.8 ms against 3.4, 3.4 and 6.0; a 300 MB raw stream
 0.13, 0.13 and 0.24 s against 0.18, 0.24 and 0.23.
 
+Later changes; median (range) of five alternating runs in ms, on 260 MB, at a load average of 80 to 140:
+
+| Build | One POST | 120 POSTs | Raw stream |
+| --- | --- | --- | --- |
+| 0.1.0 | 594 (570-803) | 989 (881-1755) | 126 (111-147) |
+| With the limits | 878 (831-996) | 1632 (1464-2303) | 154 (141-165) |
+| And 4 MiB of bodies verified once | 824 (782-900) | 1650 (1464-1839) | 154 (130-185) |
+| And writes of 1 MiB | 656 (601-806) | 1388 (1277-1613) | |
+
+Stream pieces of 1 MiB (156 ms) and a queue of 10 pieces (142 against 126 ms) gained nothing, and were dropped.
+
 ## Failures
 
 - A 503 in the middle of an upload reached the client as a broken pipe. The rest of the body is now read first.
