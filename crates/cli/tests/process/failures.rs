@@ -81,7 +81,11 @@ fn two_nodes_run_with_the_default_api_address() {
         RunningNode::start(workspace.create_command(&arguments))
     });
     assert_ne!(first.api_address, second.api_address);
-    assert!(second.read_log().contains("the default API address 127.0.0.1:7411 is in use"));
+    // Another process may release the default address between the two starts.
+    for node in [&first, &second] {
+        let has_warned = node.read_log().contains("the default API address 127.0.0.1:7411 is in use");
+        assert_eq!(has_warned, node.api_address.to_string() != "127.0.0.1:7411");
+    }
     assert_eq!(second.get_status()["listen_address"], second.listen_address.to_string());
 }
 
