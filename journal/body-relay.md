@@ -68,3 +68,20 @@ On loopback, processes fetch a 220 MB tail from 8 peers in 0.4 to 1.0 s (develop
 to 0.6 s for whole bodies in the release build of 9c8b573. The servers take 1.4 CPU s instead of 0.4. A path for whole
 bodies from fast peers would save that, once for each join, and was not built. At first it took 0.6 to 0.9 s in three
 runs and downloaded up to 13% more, because a peer's 0.1 s of backlog exceeded the hedge time.
+
+## Result
+
+`silent-relay.toml` has no violation and a p99 lag of 1 block on each of seeds 11 to 22, which were not tuned on. Waste
+is 1.7% and control traffic 0.7%. Seeds 1 and 2 also pass on processes.
+
+In one run of the full `dunmere.toml`, all joiners are ready after 223 s. The storing nodes waste 1.8%, and the dialable
+ones have a p99 lag of 4 blocks. **The scenario still fails:** the undialable nodes have a p99 lag of 9 and a maximum of
+16, and 3 of 120 lose readiness after the seal. The cause is not known. Each dials about 770 times in the run, mostly
+to check the new epoch's holders, which may drop the peers that it relays from.
+
+Ranking subscriptions by delivered data before the claimed load, in case liars captured them by claiming `Idle`, did
+not help: p99 lag 9, 4 violations, and joiners ready after 242 s.
+
+Sweep seed 11 (uplinks of 0.8 Mbit/s) speaks against the additional dials: on an early build it took 3.6 times its
+limit without them and timed out at 5.2 with them. A later build, which also had the ranking above, took 2.0 with them,
+and was not run without.
