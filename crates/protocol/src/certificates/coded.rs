@@ -158,7 +158,11 @@ impl CodedCertificates {
             let intervals = start..start + MAX_INTERVALS_PER_SURVEY;
             let end = start
                 + intervals.take_while(|&interval| self.is_needed(context, goal, interval)).count() as u64;
-            let sample_offset = (goal == Goal::Archive).then(|| context.rng.random());
+            // Only a sample from within the archive can be verified.
+            let archived_heights = self.archived_heights.get(&start).filter(|_| goal == Goal::Archive);
+            let sample_offset = archived_heights
+                .and_then(|heights| heights.find_next_height(context.rng.random::<u8>().into()))
+                .map(|offset| offset as u8);
             self.surveys.insert(goal, Survey::new(context.get_time(), start..end, sample_offset));
             self.next_intervals[goal as usize] = start + 1;
         }

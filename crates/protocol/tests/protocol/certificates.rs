@@ -117,7 +117,13 @@ impl Harness {
                 assert_ne!(announcement.certificate_weight, 0, "every tested node holds certificates");
                 return None;
             }
-            Action::Run(Job::Certificate(CertificateJob::CheckShards { source, id, .. })) => {
+            Action::Run(Job::Certificate(CertificateJob::CheckShards {
+                source, id, sample_offset, ..
+            })) => {
+                assert!(
+                    sample_offset <= Some(22),
+                    "the sample at {sample_offset:?} is past every tested archive"
+                );
                 let result = Ok(vec![get_peer(source).report.clone()]);
                 return Some(create_outcome(CertificateOutcome::ShardsChecked { source, id, result }));
             }
