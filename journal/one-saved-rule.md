@@ -61,10 +61,10 @@ not reach, since an idle node redials rarely. The limit is now a time.
 ## Mutation testing
 
 ```sh
-cargo mutants -p cistern-protocol -f 'crates/protocol/src/durability/*.rs' -C --test=protocol
+cargo mutants -p cistern-protocol -f 'crates/protocol/src/durability/*.rs' -f saved_rule.rs -f raw_budget.rs -f proofs.rs -f '**/state/holders.rs' -C --test=protocol
 ```
 
-Of 185 viable mutants, 31 survived the first tests and 16 the second; none was in `evidence.rs`. Four risked data. Pruning
+Of 185 viable mutants, 31 survived the first tests and 16 the second; none was in `saved_rule.rs`. Four risked data. Pruning
 without the own slice, and carrying holders over to the next archived epoch, died in the second run. Applying a slow check to
 the next epoch's challenge, and crediting a slice announced after the sample, were closed afterwards and checked in a run of
 those functions alone.

@@ -5,7 +5,7 @@
 A peer holds 1.2% of an epoch, so a newcomer cannot start until it has over a hundred honest peers, and is fast only with
 several hundred. Discovery is on the critical path, and two of three seeds may lie.
 
-All figures come from the virtual-time network in `crates/protocol/src/peering/tests` (50 ms round trip, no bandwidth limit,
+All figures come from the virtual-time network in `crates/protocol/src/peers/tests` (50 ms round trip, no bandwidth limit,
 IPv6 addresses). Runs are deterministic, so each figure is one run. The floor for 300 connections is six round trips: TCP, TLS
 and hello to a seed, then the same to the peers. The first query travels in the hello to stay on that floor.
 

@@ -4,7 +4,7 @@
 
 A node may report ready only within 20 blocks of the true tip. Liars cannot forge a tip, but all of a node's peers can show a stale
 one, and so can honest peers behind a partition. No count of agreeing peers proves that a tip is recent; only time does. The
-choice of clock rests on the arguments below and on the tests in `crates/protocol/src/readiness/` and
+choice of clock rests on the arguments below and on the tests in `crates/protocol/src/sync/readiness/` and
 `crates/protocol/tests/protocol/readiness.rs`.
 
 ## Options for the current time

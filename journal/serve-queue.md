@@ -4,7 +4,7 @@
 
 A server does not know its uplink, which ranges from 2 Mbit/s to many Gbit/s. It must keep the link full, keep queueing near half
 a second so that clients can go elsewhere, and not let one client take another's share. Figures come from the virtual-time model in
-`crates/protocol/src/serving/tests.rs`, with 256 KiB droplets.
+`crates/protocol/src/serve/tests.rs`, with 256 KiB droplets.
 
 ## Options
 

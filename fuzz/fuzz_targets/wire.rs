@@ -7,7 +7,7 @@ use std::time::Duration;
 use cistern_code::{BufferPool, EpochSummary};
 use cistern_fuzz::CHAINS;
 use cistern_ledger::BlockId;
-use cistern_protocol::peering::{Hello, PROTOCOL_VERSIONS, PeeringConfig, PeeringMessage};
+use cistern_protocol::peers::{Hello, PROTOCOL_VERSIONS, PeeringConfig, PeeringMessage};
 use cistern_protocol::wire::FrameDecoder;
 use cistern_protocol::{
     Action, Config, ConnectionId, Control, Event, Message, Now, PeerKey, Protocol, StoredState, Tip,

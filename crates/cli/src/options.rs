@@ -11,7 +11,7 @@ use cistern_ledger::Genesis;
 use cistern_node::api::{ApiConfig, DEFAULT_MAX_REQUEST_BYTES};
 use cistern_node::{NodeConfig, OutputConfig, OutputTarget};
 use cistern_protocol::coverage::CoverageConfig;
-use cistern_protocol::peering::Scope;
+use cistern_protocol::peers::Scope;
 use clap::{ArgMatches, FromArgMatches};
 use serde::Deserialize;
 use serde::de::value::{self, StrDeserializer};

@@ -12,7 +12,7 @@ use cistern_protocol::Config;
 use cistern_protocol::coverage::CoverageConfig;
 pub use cistern_protocol::memory::DEFAULT_MEMORY_LIMIT_BYTES;
 use cistern_protocol::memory::{compute_decode_budget_bytes, compute_read_budget_bytes};
-use cistern_protocol::peering::{PeeringConfig, Scope};
+use cistern_protocol::peers::{PeeringConfig, Scope};
 
 use crate::executor::OutputConfig;
 use crate::hooks::ConnectionHook;

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use cistern_protocol::peering::{Scope, SeedResolution, UnresolvedSeed};
+use cistern_protocol::peers::{Scope, SeedResolution, UnresolvedSeed};
 use futures_util::future::join_all;
 use tokio::net::lookup_host;
 use tokio::time::timeout;

@@ -1,56 +1,54 @@
 //! The peer protocol of Cistern as a state machine with no I/O.
+//!
+//! A module imports only those below it in this table. `tests/layers.rs` reads the table and checks that.
+//!
+//! | Module | Contents |
+//! | --- | --- |
+//! | `protocol` | Events in, actions out; the demand for peers, and the status |
+//! | `durability` | Challenges, audits, repair, retention and pruning |
+//! | `sync` | Headers, relay, announcements, needed epochs and readiness |
+//! | `history` | Rebuild, reads, streams, slices, manifests and certificates |
+//! | `state` | Settings, and the state that the layers above share |
+//! | `serve` | The serving policy |
+//! | `fetch` | The fetch engine |
+//! | `peers` | Address book, dialing, bans and reachability |
+//! | `wire` | Ids, messages, frames, events and jobs |
+//! | `saved_rule` | The rule for "saved", which alone creates a [`SavedProof`] |
+//! | `address` | Scopes and subnets of IP addresses |
+//! | `memory` | Memory budgets |
 
-mod admission;
-mod announce;
-mod availability;
-mod certificates;
-mod config;
-mod context;
-mod demand;
+mod address;
 mod durability;
-mod event;
-mod headers;
-mod ids;
-mod job;
-mod local;
-mod manifests;
+mod fetch;
+mod history;
 pub mod memory;
-mod message;
-mod needs;
-pub mod peering;
-mod piece;
+pub mod peers;
 mod protocol;
-mod readiness;
-mod reads;
-mod rebuild;
-mod repair_lists;
-mod serving;
-mod slice_backlog;
-mod slices;
-mod status;
-mod streams;
+mod saved_rule;
+mod serve;
+mod state;
 mod sync;
-mod transfer;
 pub mod wire;
 
-pub use certificates::{
-    CertificateJob, CertificateOutcome, CertificateStatus, IntervalClaim, IntervalReport, ShardSet,
+pub use durability::{ChallengeProgress, coverage};
+pub use history::manifests::MAX_SLICE_REDRAW_COUNT;
+pub use history::slices::draw_slice_id;
+pub use protocol::status::{HistoryVerification, Status};
+pub use protocol::{Protocol, SliceOffers};
+pub use saved_rule::{Holder, Response, SavedProof, SavedRule, Tally, Verdict, count_required_slices};
+pub use state::certificates::CertificateStatus;
+pub use state::config::{Config, StoredState};
+pub use state::repair_lists::encode_repair_list;
+pub use sync::raw_budget::MAX_RETAINED_EPOCH_COUNT;
+pub use wire::certificate_job::{
+    CertificateJob, CertificateOutcome, IntervalClaim, IntervalReport, ShardSet,
 };
-pub use config::{Config, StoredState};
-pub use durability::{
-    ChallengeProgress, Holder, MAX_RETAINED_EPOCH_COUNT, Response, SavedProof, SavedRule, Tally, Verdict,
-    count_required_slices, coverage,
-};
-pub use event::{Action, DialFailure, Event};
-pub use ids::{ConnectionId, Now, PeerKey, RequestId, StreamId};
-pub use job::{
+pub use wire::event::{Action, DialFailure, Event};
+pub use wire::ids::{ConnectionId, Now, PeerKey, RequestId, StreamId};
+pub use wire::job::{
     BlockOrigin, Inventory, Job, JobError, LocalError, OpenedDecoder, Outcome, OutputNeeds, Sample,
 };
-pub use manifests::{CopyId, MAX_SLICE_REDRAW_COUNT, ManifestJob, ManifestOutcome, ManifestSignature};
-pub use message::*;
-pub use piece::{MAX_PIECE_PROOF_BYTES, PieceLayout, PieceMask};
-pub use protocol::{Protocol, SliceOffers};
-pub use reads::{ReadJob, ReadOutcome, ReadStep, SymbolMap};
-pub use repair_lists::encode_repair_list;
-pub use slices::draw_slice_id;
-pub use status::{HistoryVerification, Status};
+pub use wire::manifest_job::{CopyId, ManifestJob, ManifestOutcome, ManifestSignature};
+pub use wire::message::*;
+pub use wire::piece::{MAX_PIECE_PROOF_BYTES, PieceLayout, PieceMask};
+pub use wire::read_job::{ReadJob, ReadOutcome, ReadStep, SymbolMap};

@@ -2,7 +2,7 @@
 
 use cistern_code::{BufferPool, Commitment, DropletId};
 use cistern_ledger::{BlockId, Certificate, HeaderBatch, ValidatorSignature};
-use cistern_protocol::peering::{
+use cistern_protocol::peers::{
     Hello, MAX_PEERING_MESSAGE_BYTES, PeerRecord, PeeringMessage, Query, RecordFilter,
 };
 use cistern_protocol::wire::{self, FrameDecoder, MAX_CONTROL_BYTES, WireError};

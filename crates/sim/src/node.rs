@@ -9,7 +9,7 @@ use cistern_code::SliceId;
 use cistern_protocol::memory::{
     DEFAULT_MEMORY_LIMIT_BYTES, compute_decode_budget_bytes, compute_read_budget_bytes,
 };
-use cistern_protocol::peering::PeeringConfig;
+use cistern_protocol::peers::PeeringConfig;
 use cistern_protocol::{Action, Config, Event, Now, Outcome, PeerKey, Protocol, Status, StreamId};
 use cistern_scenario::checks::ViolationKind;
 use cistern_scenario::liar::hide_slice;

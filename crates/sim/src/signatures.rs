@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 
-use cistern_protocol::peering::PeerRecord;
+use cistern_protocol::peers::PeerRecord;
 use rustc_hash::FxHashMap;
 
 thread_local! {

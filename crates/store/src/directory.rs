@@ -101,7 +101,7 @@ impl Directory {
     }
 
     /// Finds the files of `subdirectories` with an index up to `max_index` by their names, without a listing.
-    pub fn probe_files(&self, subdirectories: &[&str], max_index: u64) -> Result<()> {
+    pub fn find_files_by_name(&self, subdirectories: &[&str], max_index: u64) -> Result<()> {
         for kind in FileKind::ALL.into_iter().filter(|kind| subdirectories.contains(&kind.get_subdirectory()))
         {
             let ids = (0..=max_index).map(|index| FileId::new(kind, index));

@@ -88,8 +88,8 @@ fn run_epoch(method: Method, attack: Attack, seed: u64) -> (bool, [f64; 4]) {
         Method::Syndromes => downloads.solve_by_syndromes(rebuild),
         Method::InformationSets => downloads.solve_by_information_sets(rebuild),
     });
-    assert!(rebuild.rejected.is_subset(&rebuild.culprits), "an honest source was rejected");
-    assert!(!is_rebuilt || rebuild.rejected == rebuild.culprits, "a culprit was not rejected");
+    assert!(rebuild.rejected.is_subset(&rebuild.corrupt_sources), "an honest source was rejected");
+    assert!(!is_rebuilt || rebuild.rejected == rebuild.corrupt_sources, "a culprit was not rejected");
     let per_symbol = |count: usize| count as f64 / f64::from(SYMBOL_COUNT);
     let verifications = per_symbol(rebuild.epoch.verification_count.load(Ordering::Relaxed));
     (

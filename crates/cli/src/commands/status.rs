@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use cistern_node::NodeStatus;
-use cistern_protocol::peering::PeeringStatus;
+use cistern_protocol::peers::PeeringStatus;
 use cistern_protocol::{HistoryVerification, Status};
 
 use super::write_output;

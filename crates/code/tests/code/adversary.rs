@@ -78,7 +78,7 @@ pub struct Rebuild {
     pub peel_graph: PeelGraph,
     pub rng: Xoshiro256PlusPlus,
     /// The sources that sent a wrong payload, and those that the decoder rejected.
-    pub culprits: BTreeSet<SourceId>,
+    pub corrupt_sources: BTreeSet<SourceId>,
     pub rejected: BTreeSet<SourceId>,
     pub download_count: usize,
     /// Batches of requests made for the solver.
@@ -135,7 +135,7 @@ impl Rebuild {
         Self {
             decoder: Decoder::new(graph, epoch.clone(), &BufferPool::new()),
             is_requested: vec![false; offers.len()],
-            culprits: BTreeSet::new(),
+            corrupt_sources: BTreeSet::new(),
             hidden_liars: BTreeSet::new(),
             rejected: BTreeSet::new(),
             download_count: 0,
@@ -207,7 +207,7 @@ impl Rebuild {
             && (is_liar || self.recruit_hidden_liar(source))
         {
             let error = self.draw_error(&neighbors);
-            self.culprits.extend(error.iter().any(|&byte| byte != 0).then_some(source));
+            self.corrupt_sources.extend(error.iter().any(|&byte| byte != 0).then_some(source));
             xor_into(&mut payload, &[&error]);
         }
         self.download_count += 1;

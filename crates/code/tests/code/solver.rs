@@ -29,7 +29,7 @@ fn check_rebuild(attack: Attack, seed: u64, max_download_ratio: f64) {
             .zip(&rebuild.epoch.symbols)
             .all(|(index, symbol)| rebuild.decoder.get_symbol(index).unwrap()[..] == symbol[..])
     );
-    assert_eq!(rebuild.rejected, rebuild.culprits, "{attack:?}, seed {seed}");
+    assert_eq!(rebuild.rejected, rebuild.corrupt_sources, "{attack:?}, seed {seed}");
     let download_ratio = rebuild.download_count as f64 / f64::from(SYMBOL_COUNT);
     assert!(download_ratio <= max_download_ratio, "{attack:?}, seed {seed}: download ratio {download_ratio}");
 }

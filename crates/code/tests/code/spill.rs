@@ -58,7 +58,7 @@ fn stalled_epoch_is_solved_with_any_number_of_resident_payloads() {
     for max_resident_count in [0, 300, 1000] {
         let (rebuild, storage) = run_rebuild(max_resident_count, usize::MAX);
         assert!(rebuild.decoder.is_complete());
-        assert_eq!(rebuild.rejected, rebuild.culprits);
+        assert_eq!(rebuild.rejected, rebuild.corrupt_sources);
         for (index, expected) in (0..).zip(&rebuild.epoch.symbols) {
             let symbol = rebuild.decoder.get_known_symbol(index).unwrap().load_symbol(&BufferPool::new());
             assert!(symbol.unwrap()[..] == expected[..]);
@@ -75,6 +75,6 @@ fn storage_failure_is_reported_and_blames_no_honest_source() {
     for failing_access in (0..access_count).step_by(access_count / 8 + 1) {
         let (rebuild, _) = run_rebuild(0, failing_access);
         assert_eq!(rebuild.decoder.get_failure().unwrap().kind(), io::ErrorKind::StorageFull);
-        assert!(rebuild.rejected.is_subset(&rebuild.culprits), "access {failing_access}");
+        assert!(rebuild.rejected.is_subset(&rebuild.corrupt_sources), "access {failing_access}");
     }
 }

@@ -207,10 +207,10 @@ fn check_shards(
     let sample = find_sample_height(interval, sample_offset, raw_heights).zip(sample);
     let sample = sample.filter(|sample| sample.0 < store.get_next_height());
     store.verify_certificates(sample.as_slice()).map_err(classify_error)?;
-    let is_credible = sample_offset.is_none() || sample.is_some();
+    let passes_sample_check = sample_offset.is_none() || sample.is_some();
     let shards = shards.into_iter().take(MAX_BUNDLES_PER_INTERVAL).map(|shard| (shard.compute_root(), shard));
     Ok(IntervalReport {
-        raw_heights: if is_credible { raw_heights } else { HeightMask::default() },
+        raw_heights: if passes_sample_check { raw_heights } else { HeightMask::default() },
         shards: shards.collect(),
     })
 }

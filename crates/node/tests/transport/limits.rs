@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use cistern_node::internal::{SocketLimits, TlsEndpoint, TransportConfig};
-use cistern_protocol::peering::PeeringMessage;
+use cistern_protocol::peers::PeeringMessage;
 use cistern_protocol::{ConnectionId, Control, Event, Message};
 use futures_util::FutureExt;
 use rustls::client::AlwaysResolvesClientRawPublicKeys;

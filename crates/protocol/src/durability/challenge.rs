@@ -11,13 +11,13 @@ use cistern_code::{Buffer, DropletId, SLICE_DROPLET_COUNT, SliceId};
 use rand::RngExt;
 
 use super::coverage::get_checked_holder_count;
-use super::evidence::{Holder, SavedRule, Tally, Verdict, count_required_slices};
-use super::holders::{VerifiedHolders, describe_claim, is_dialable, list_holders, record_holders};
-use crate::context::Context;
-use crate::ids::{ConnectionId, PeerKey, RequestId};
-use crate::job::{Job, LocalError, Sample};
-use crate::message::Request;
-use crate::transfer::{PendingRequest, Requester};
+use crate::fetch::{PendingRequest, Requester};
+use crate::saved_rule::{Holder, Tally, Verdict, count_required_slices};
+use crate::state::context::Context;
+use crate::state::holders::{VerifiedHolders, describe_claim, is_dialable, list_holders, record_holders};
+use crate::wire::ids::{ConnectionId, PeerKey, RequestId};
+use crate::wire::job::{Job, LocalError, Sample};
+use crate::wire::message::Request;
 
 const SAMPLE_BYTES: u64 = 256;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -89,7 +89,7 @@ impl Saver {
     fn count_holders(&self, context: &Context, epoch: u64) -> Tally {
         let no_holders = VerifiedHolders::new();
         let confirmed = self.challenge.as_ref().map_or(&no_holders, |challenge| &challenge.confirmed);
-        SavedRule::new(&context.config).count_holders(&list_holders(context, epoch, confirmed))
+        context.config.get_saved_rule().count_holders(&list_holders(context, epoch, confirmed))
     }
 
     /// The raw epochs whose slice is stored and that have no proof.

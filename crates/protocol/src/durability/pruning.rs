@@ -1,30 +1,11 @@
 //! Deleting raw epochs that have a proof, and completing partial ones that have none.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::evidence::SavedProof;
-use crate::context::Context;
-use crate::job::{Job, LocalError};
-use crate::rebuild::Rebuild;
-use crate::streams::Streams;
-
-/// Holders leave, so an older proof deletes nothing. Neither does the stored mark of a saved epoch.
-const PROOF_LIFETIME: Duration = Duration::from_secs(60);
-
-/// The recent proofs by epoch, each with the time at which it expires.
-#[derive(Debug, Default)]
-pub(crate) struct Proofs(BTreeMap<u64, (SavedProof, Duration)>);
-
-impl Proofs {
-    pub(super) fn insert(&mut self, now: Duration, proof: SavedProof) {
-        self.0.insert(proof.get_epoch(), (proof, now + PROOF_LIFETIME));
-    }
-
-    pub(crate) fn get(&self, now: Duration, epoch: u64) -> Option<SavedProof> {
-        self.0.get(&epoch).filter(|(_, expires_at)| now < *expires_at).map(|&(proof, _)| proof)
-    }
-}
+use crate::history::rebuild::Rebuild;
+use crate::history::streams::Streams;
+use crate::state::context::Context;
+use crate::wire::job::{Job, LocalError};
 
 /// Runs one job at a time, so that no epoch is pruned while it is being completed.
 #[derive(Debug, Default)]
@@ -41,7 +22,7 @@ impl Pruner {
         epoch: u64,
         result: Result<(), LocalError>,
     ) {
-        context.proofs.0.remove(&epoch);
+        context.proofs.remove(epoch);
         self.handle_result(context, result);
     }
 
@@ -63,7 +44,7 @@ impl Pruner {
                 && local.has_slice(epoch)
                 && (rebuild.is_complete(epoch) || !streams.is_epoch_awaited(local, epoch))
         };
-        let mut prunable_epochs = context.proofs.0.keys().copied().filter(is_prunable);
+        let mut prunable_epochs = context.proofs.iter_epochs().filter(is_prunable);
         let proof = prunable_epochs.find_map(|epoch| context.get_proof(epoch));
         // A part may be all that damage has left of the only raw copy, and only a whole epoch can check samples.
         let find_partial_epoch = || {

@@ -9,15 +9,14 @@ use cistern_ledger::CHECKPOINT_INTERVAL;
 use rand::seq::SliceRandom;
 use rangemap::RangeSet;
 
-use super::evidence::{SavedRule, Verdict};
-use super::holders::list_holders;
 use super::overlaps::{select_epochs, sum_overlaps};
-use crate::availability::has_unknown_peer;
-use crate::context::Context;
-use crate::peering::Subnet;
+use crate::address::Subnet;
+use crate::history::availability::has_unknown_peer;
+use crate::saved_rule::Verdict;
+use crate::state::context::Context;
+use crate::state::holders::list_holders;
+use crate::sync::raw_budget::MAX_RETAINED_EPOCH_COUNT;
 
-/// A node that holds this many sealed epochs raw fetches no further one that droplets can rebuild.
-pub const MAX_RETAINED_EPOCH_COUNT: usize = 8;
 /// This many are drawn uniformly, which false offers cannot bias. The others are those with the fewest offers.
 const UNIFORM_EPOCH_COUNT: usize = MAX_RETAINED_EPOCH_COUNT / 2;
 const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
@@ -106,7 +105,7 @@ impl Retention {
 
 fn has_too_few_claims(context: &Context, epoch: u64) -> bool {
     let tally =
-        SavedRule::new(&context.config).count_holders(&list_holders(context, epoch, &BTreeMap::new()));
+        context.config.get_saved_rule().count_holders(&list_holders(context, epoch, &BTreeMap::new()));
     tally.get_verdict(&context.config.coding) == Verdict::NotSaved
 }
 

@@ -6,7 +6,7 @@ use std::ops::Range;
 use cistern_code::certificates::HeightMask;
 
 use super::Protocol;
-use crate::demand::PeerNeed;
+use super::demand::PeerNeed;
 use crate::durability::ChallengeProgress;
 use crate::durability::coverage::CoverageSnapshot;
 

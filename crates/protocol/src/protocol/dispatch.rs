@@ -3,13 +3,13 @@
 use cistern_code::Buffer;
 
 use super::Protocol;
-use crate::event::Event;
-use crate::ids::{ConnectionId, Now, RequestId};
-use crate::job::Outcome;
-use crate::message::{Announcement, Control, Message, Refusal, Request};
-use crate::peering::PeerChange;
-use crate::repair_lists::store_repair_list;
-use crate::transfer::{PendingRequest, Requester};
+use crate::fetch::{PendingRequest, Requester};
+use crate::peers::PeerChange;
+use crate::state::repair_lists::store_repair_list;
+use crate::wire::event::Event;
+use crate::wire::ids::{ConnectionId, Now, RequestId};
+use crate::wire::job::Outcome;
+use crate::wire::message::{Announcement, Control, Message, Refusal, Request};
 
 impl Protocol {
     /// Takes one event. Its actions come from [`poll_action`](Self::poll_action).

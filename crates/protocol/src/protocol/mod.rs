@@ -1,41 +1,44 @@
 //! The state machine of one node, and its scheduling pass.
 
 mod coverage;
+mod demand;
 mod dispatch;
 mod offers;
 mod report;
+pub(crate) mod status;
 
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
+use self::demand::{PeerDemand, PeerNeed};
 pub use self::offers::SliceOffers;
-use crate::announce::Announcer;
-use crate::availability::{FetchState, UnavailableWatch, has_potential_source, is_claimed};
-use crate::certificates::Certificates;
-use crate::config::{Config, StoredState};
-use crate::context::Context;
-use crate::demand::{PeerDemand, PeerNeed};
 use crate::durability::coverage::Coverage;
-use crate::durability::{Proofs, Pruner, Retention, Saver};
-use crate::event::{Action, Actions};
-use crate::headers::HeaderSync;
-use crate::ids::Now;
-use crate::local::LocalChain;
-use crate::manifests::Manifests;
-use crate::needs::Needs;
-use crate::peering::Peering;
-use crate::readiness::Readiness;
-use crate::reads::Reads;
-use crate::rebuild::Rebuild;
-use crate::repair_lists::{RepairLists, request_repair_lists};
-use crate::serving::ServeQueue;
-use crate::slice_backlog::SliceBacklog;
-use crate::slices::{SliceKeeper, draw_slice_id};
-use crate::streams::Streams;
+use crate::durability::{Pruner, Retention, Saver};
+use crate::fetch::{Peers, Requests};
+use crate::history::availability::{FetchState, UnavailableWatch, has_potential_source, is_claimed};
+use crate::history::certificates::Certificates;
+use crate::history::manifests::Manifests;
+use crate::history::reads::Reads;
+use crate::history::rebuild::Rebuild;
+use crate::history::slices::{SliceKeeper, draw_slice_id};
+use crate::history::streams::Streams;
+use crate::peers::Peering;
+use crate::serve::ServeQueue;
+use crate::state::config::{Config, StoredState};
+use crate::state::context::Context;
+use crate::state::local::LocalChain;
+use crate::state::proofs::Proofs;
+use crate::state::repair_lists::{RepairLists, request_repair_lists};
+use crate::state::slice_backlog::SliceBacklog;
+use crate::sync::announce::Announcer;
+use crate::sync::headers::HeaderSync;
+use crate::sync::needs::Needs;
+use crate::sync::readiness::Readiness;
 use crate::sync::{BodyFetcher, LoadMonitor};
-use crate::transfer::{Peers, Requests};
+use crate::wire::event::{Action, Actions};
+use crate::wire::ids::Now;
 
 /// The time between deadline checks is half a typical latency, within these bounds.
 const MIN_TICK_INTERVAL: Duration = Duration::from_millis(10);

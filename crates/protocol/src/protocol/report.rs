@@ -5,9 +5,9 @@ use std::ops::Range;
 use rangemap::RangeSet;
 
 use super::Protocol;
-use crate::ids::Now;
-use crate::status::{HistoryVerification, Status};
-use crate::streams::MISSING_CERTIFICATE_CAUSE;
+use super::status::{HistoryVerification, Status};
+use crate::history::streams::MISSING_CERTIFICATE_CAUSE;
+use crate::wire::ids::Now;
 
 /// The newest epoch is unsaved for a short time on every node, so the alarm starts at this many.
 const TAIL_ALARM_EPOCH_COUNT: u64 = 3;

@@ -8,11 +8,11 @@ use rangemap::RangeSet;
 
 use super::body_lengths::BodyLengths;
 use super::partial_bodies::PartialBodies;
-use crate::context::Context;
-use crate::ids::ConnectionId;
-use crate::message::{Load, MAX_BODIES_PER_REQUEST, MAX_BODY_BATCH_BYTES, Request};
-use crate::piece::{PieceLayout, PieceMask, iter_indices};
-use crate::transfer::{Peer, Requester};
+use crate::fetch::{Peer, Requester};
+use crate::state::context::Context;
+use crate::wire::ids::ConnectionId;
+use crate::wire::message::{Load, MAX_BODIES_PER_REQUEST, MAX_BODY_BATCH_BYTES, Request};
+use crate::wire::piece::{PieceLayout, PieceMask, iter_indices};
 
 /// The urgent bytes that are requested even if the link's window is full, so that a rebuild cannot starve the tip.
 const RESERVED_BYTES: u64 = 2 << 20;

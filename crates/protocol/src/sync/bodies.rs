@@ -8,12 +8,12 @@ use cistern_code::Buffer;
 use super::assignment::{Assignment, Claims};
 use super::body_lengths::BodyLengths;
 use super::partial_bodies::PartialBodies;
-use crate::context::Context;
-use crate::ids::ConnectionId;
-use crate::job::{Job, JobError, LocalError};
-use crate::message::{Load, MAX_NEW_BLOCK_COUNT, Request};
-use crate::piece::PieceMask;
-use crate::streams::Streams;
+use crate::history::streams::Streams;
+use crate::state::context::Context;
+use crate::wire::ids::ConnectionId;
+use crate::wire::job::{Job, JobError, LocalError};
+use crate::wire::message::{Load, MAX_NEW_BLOCK_COUNT, Request};
+use crate::wire::piece::PieceMask;
 
 /// A response that is with the executor.
 #[derive(Debug)]

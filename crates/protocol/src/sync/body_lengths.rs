@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use crate::context::Context;
-use crate::job::Job;
-use crate::message::MAX_BODIES_PER_REQUEST;
+use crate::state::context::Context;
+use crate::wire::job::Job;
+use crate::wire::message::MAX_BODIES_PER_REQUEST;
 
 const LENGTHS_PER_JOB: u64 = 4 * MAX_BODIES_PER_REQUEST;
 const MAX_RUN_COUNT: usize = 32;

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use crate::local::LocalChain;
-use crate::message::{Load, MAX_NEW_BLOCK_COUNT};
-use crate::transfer::Peers;
+use crate::fetch::Peers;
+use crate::state::local::LocalChain;
+use crate::wire::message::{Load, MAX_NEW_BLOCK_COUNT};
 
 const TIME_CONSTANT_S: f64 = 3.0;
 /// The backlog fractions above which a node becomes and stays `Serving`. Each change costs announcements.

@@ -1,10 +1,15 @@
-//! Fetching and relaying raw bodies.
+//! Following the chain: headers, raw bodies and their relay, announcements, needed epochs and readiness.
 
+pub(crate) mod announce;
 mod assignment;
 mod bodies;
 mod body_lengths;
+pub(crate) mod headers;
 mod load;
+pub(crate) mod needs;
 mod partial_bodies;
+pub(crate) mod raw_budget;
+pub(crate) mod readiness;
 
 pub(crate) use assignment::find_offer;
 pub(crate) use bodies::BodyFetcher;

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use crate::context::Context;
-use crate::job::Job;
-use crate::message::Control;
-use crate::piece::PieceMask;
+use crate::state::context::Context;
+use crate::wire::job::Job;
+use crate::wire::message::Control;
+use crate::wire::piece::PieceMask;
 
 /// Pieces that arrive within this time of an offer share the next one.
 const OFFER_INTERVAL: Duration = Duration::from_millis(100);

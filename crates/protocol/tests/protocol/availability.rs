@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::common::*;
 use cistern_code::SolveResult;
-use cistern_protocol::peering::PeeringMessage;
+use cistern_protocol::peers::PeeringMessage;
 use cistern_protocol::*;
 use rangemap::RangeSet;
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use cistern_code::certificates::{CertificateBundle, CertificateShard, HeightMask, IntervalSummary};
 use cistern_ledger::Certificate;
-use cistern_protocol::peering::PeeringMessage;
+use cistern_protocol::peers::PeeringMessage;
 use cistern_protocol::*;
 
 use crate::common::*;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use cistern_code::EpochSummary;
 use cistern_ledger::{BlockId, ChainId, CodingParameters};
-use cistern_protocol::peering::{Hello, PROTOCOL_VERSIONS, PeeringConfig, PeeringMessage};
+use cistern_protocol::peers::{Hello, PROTOCOL_VERSIONS, PeeringConfig, PeeringMessage};
 use cistern_protocol::*;
 
 pub const LIAR: ConnectionId = ConnectionId(1);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::common::*;
 use cistern_code::SliceId;
-use cistern_protocol::peering::{PeerRecord, PeeringMessage};
+use cistern_protocol::peers::{PeerRecord, PeeringMessage};
 use cistern_protocol::*;
 use ed25519_dalek::SigningKey;
 

@@ -5,7 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, OnceLock};
 
 use cistern_code::SliceId;
-use cistern_protocol::peering::{MAX_RECORDS_PER_MESSAGE, PeerRecord};
+use cistern_protocol::peers::{MAX_RECORDS_PER_MESSAGE, PeerRecord};
 use ed25519_dalek::SigningKey;
 use parking_lot::Mutex;
 use rand::seq::{IndexedRandom, IteratorRandom};

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cistern_code::Buffer;
-use cistern_protocol::peering::{Hello, PeerRecord, PeeringMessage};
+use cistern_protocol::peers::{Hello, PeerRecord, PeeringMessage};
 use cistern_protocol::{Announcement, Control, Load, Message, Refusal, Request, RequestId, SymbolOffer};
 use rand::RngExt;
 

@@ -46,10 +46,11 @@ impl Display for SimulationReport {
         }
         summary.write_failures(formatter)?;
         if let Some(healing) = &self.healing {
-            let excuse = if healing.is_recoverable { "" } else { "; the honest nodes hold too little data" };
+            let cause_suffix =
+                if healing.is_recoverable { "" } else { "; the honest nodes hold too little data" };
             writeln!(
                 formatter,
-                "after healing, {} nodes did not catch up{excuse}",
+                "after healing, {} nodes did not catch up{cause_suffix}",
                 healing.stalled_nodes.len()
             )?;
         }

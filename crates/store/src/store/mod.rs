@@ -89,7 +89,7 @@ impl Store {
         let mut startup_damage = Vec::from_iter(ownership::claim_directory(&directory, genesis)?);
         let unlisted_subdirectories = directory.scan_files()?;
         let headers = Arc::new(HeaderStore::open(directory.clone(), genesis, &mut startup_damage)?);
-        directory.probe_files(&unlisted_subdirectories, headers.inspect_epochs(<[_]>::len) as u64)?;
+        directory.find_files_by_name(&unlisted_subdirectories, headers.inspect_epochs(<[_]>::len) as u64)?;
 
         let epochs_by_slice_id = read_slice_ids(&directory)?;
         let majority_id = epochs_by_slice_id.iter().max_by_key(|entry| entry.1.len()).map(|entry| *entry.0);

@@ -11,13 +11,13 @@ use super::estimate::{LiveHolder, Tallies};
 use super::policy::get_audit_target_count;
 use super::report::{AuditResult, AuditSummary};
 use super::sampling::{HolderIndex, SampleGraph};
-use crate::context::Context;
-use crate::durability::evidence::{Holder, Quota, Response, SavedRule, Verdict};
-use crate::durability::holders::{CongestedHolders, describe_claim, is_dialable};
 use crate::durability::overlaps::sum_overlaps;
-use crate::ids::{ConnectionId, PeerKey, RequestId};
-use crate::message::Request;
-use crate::transfer::{Lateness, Requester};
+use crate::fetch::{Lateness, Requester};
+use crate::saved_rule::{Holder, Quota, Response, Verdict};
+use crate::state::context::Context;
+use crate::state::holders::{CongestedHolders, describe_claim, is_dialable};
+use crate::wire::ids::{ConnectionId, PeerKey, RequestId};
+use crate::wire::message::Request;
 
 /// The requests that may be on time or arriving at once. It keeps the queue in front of new blocks short.
 const MAX_ACTIVE_REQUEST_COUNT: usize = 8;
@@ -197,7 +197,7 @@ impl Audit {
         undialed.iter().for_each(|(_, peer)| context.peering.request_dial(context.now, peer.info.key));
         let claims: Vec<Holder> = dialable.iter().map(|(_, peer)| describe_claim(context, peer)).collect();
         // A group has no more candidates than it may count, or a holder that fails could try again under a new key.
-        let mut quota = Quota::new(SavedRule::new(&context.config));
+        let mut quota = Quota::new(context.config.get_saved_rule());
         if !claims.is_empty() {
             let holders = self.candidates.iter().map(|candidate| &candidate.holder);
             quota.fit_host_cap(holders.clone().chain(&claims));
@@ -322,7 +322,7 @@ impl Audit {
         let mut holders: Vec<Holder> = candidates.clone().map(describe_candidate).collect();
         let (candidate_count, all_epochs) = (holders.len(), RangeSet::from_iter(Some(0..self.epoch_count)));
         holders.extend(self.congested_holders.list_holders(context));
-        let mut tallies = SavedRule::new(&context.config).list_contributions(&holders);
+        let mut tallies = context.config.get_saved_rule().list_contributions(&holders);
         let congested_terms =
             tallies.split_off(candidate_count).into_iter().map(|tally| (&all_epochs, tally));
         let terms = candidates.zip(tallies);

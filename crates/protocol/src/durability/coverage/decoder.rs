@@ -2,10 +2,10 @@
 
 use cistern_code::Buffer;
 
-use crate::context::Context;
-use crate::job::Job;
-use crate::message::Request;
-use crate::transfer::PendingRequest;
+use crate::fetch::PendingRequest;
+use crate::state::context::Context;
+use crate::wire::job::Job;
+use crate::wire::message::Request;
 
 /// Counts the outcomes that the decoder still owes. They precede those of a later decoder of the same epoch.
 #[derive(Debug, Default)]

@@ -9,7 +9,7 @@ use std::ops::Range;
 use cistern_code::{DropletId, SliceId};
 use rangemap::{RangeMap, RangeSet};
 
-use crate::durability::evidence::Tally;
+use crate::saved_rule::Tally;
 
 /// A holder that passed an audit, and whose slice and address group no other holder had used up.
 #[derive(Clone, Debug)]

@@ -21,21 +21,24 @@ pub use report::{
     AuditSummary, CoverageReport, CoverageRow, CoverageSnapshot, CoverageStatus, MAX_COVERAGE_ROW_COUNT,
 };
 
+pub use crate::state::config::CoverageConfig;
+pub use crate::state::repair_lists::MAX_REPAIR_DROPLET_COUNT;
+
 use self::audit::Audit;
 use self::decoder::PartialDecoder;
 use self::estimate::{Tallies, find_lowest};
 use self::repair::Repairer;
 use self::report::AuditResult;
 use self::schedule::{AuditKind, AuditSchedule, iter_unconfirmed_epochs};
-use super::evidence::{Tally, Verdict, count_required_slices};
 use super::overlaps::select_epochs;
-use crate::context::Context;
-use crate::ids::ConnectionId;
-use crate::job::{Job, LocalError};
-use crate::needs::Needs;
-use crate::reads::Reads;
-use crate::rebuild::Rebuild;
-use crate::transfer::PendingRequest;
+use crate::fetch::PendingRequest;
+use crate::history::reads::Reads;
+use crate::history::rebuild::Rebuild;
+use crate::saved_rule::{Tally, Verdict, count_required_slices};
+use crate::state::context::Context;
+use crate::sync::needs::Needs;
+use crate::wire::ids::ConnectionId;
+use crate::wire::job::{Job, LocalError};
 
 /// At most one audit or repair runs at a time.
 pub(crate) struct Coverage {

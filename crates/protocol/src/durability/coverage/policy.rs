@@ -1,18 +1,15 @@
 //! When coverage is low, how many nodes repair, and which droplets they mint. All functions are pure.
 
-use std::num::NonZeroU64;
 use std::ops::RangeInclusive;
-use std::time::Duration;
 
 use cistern_code::{DegreeClass, DropletGraph, DropletId, SLICE_DROPLET_COUNT, SliceId, SymbolIndex};
 use cistern_ledger::CodingParameters;
 use rand::Rng;
 use rand::seq::SliceRandom;
 
-use crate::durability::evidence::{Tally, Verdict};
+use crate::saved_rule::{Tally, Verdict};
+use crate::state::repair_lists::MAX_REPAIR_DROPLET_COUNT;
 
-/// The repair droplets that one node mints for an epoch. With its slice they fill the storage cap.
-pub const MAX_REPAIR_DROPLET_COUNT: usize = 3;
 /// The degrees of repair droplets. Each neighbor must be fetched, and a lower degree adds less rank
 /// (`journal/repair.md`).
 pub const REPAIR_DEGREES: RangeInclusive<usize> = 2..=3;
@@ -21,24 +18,6 @@ const ALARM_PERCENT: u32 = 120;
 const AUDIT_TARGET_PERCENT: u32 = 130;
 /// Anchors are drawn among this many symbols, so that nodes that repair at the same time choose different ones.
 const ANCHOR_CANDIDATE_COUNT: usize = 64;
-
-/// The settings of audit and repair.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct CoverageConfig {
-    /// The mean time between audits. Each downloads about a third of an epoch. Default: 6 hours.
-    pub audit_interval: Duration,
-    /// Whether the node mints repair droplets when an audit finds low coverage. Default: true.
-    pub is_repair_enabled: bool,
-    /// The mean download rate of repairs, whatever peers do. Default: 4 Mbit/s.
-    pub repair_bytes_per_s: NonZeroU64,
-}
-
-impl Default for CoverageConfig {
-    fn default() -> Self {
-        let repair_bytes_per_s = NonZeroU64::new(500_000).expect("the rate is positive");
-        Self { audit_interval: Duration::from_hours(6), is_repair_enabled: true, repair_bytes_per_s }
-    }
-}
 
 /// The number of live distinct slices below which nodes raise the alarm and start to repair.
 pub fn get_alarm_slice_count(coding: &CodingParameters) -> u32 {

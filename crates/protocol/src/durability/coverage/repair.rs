@@ -8,12 +8,12 @@ use rangemap::RangeSet;
 
 use super::policy::{compute_repair_probability, is_coverage_low, select_repair_droplets};
 use super::report::AuditResult;
-use crate::context::Context;
 use crate::durability::overlaps::select_epochs;
-use crate::job::{Job, LocalError};
-use crate::needs::Needs;
-use crate::reads::{Reads, SymbolKey};
-use crate::rebuild::Rebuild;
+use crate::history::reads::{Reads, SymbolKey};
+use crate::history::rebuild::Rebuild;
+use crate::state::context::Context;
+use crate::sync::needs::Needs;
+use crate::wire::job::{Job, LocalError};
 
 /// A rebuild that gains no symbol for this long ends the repairs until the next audit.
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);

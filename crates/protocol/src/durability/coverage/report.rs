@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::estimate::{LiveHolder, Tallies, find_lowest};
 use super::policy::{count_rarest_symbol_holders, get_alarm_slice_count, get_known_margin};
-use crate::context::Context;
+use crate::state::context::Context;
 
 /// A report on more epochs than this has one row for several of them.
 pub const MAX_COVERAGE_ROW_COUNT: u64 = 256;

@@ -14,7 +14,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rangemap::RangeSet;
 
-use crate::context::Context;
+use crate::state::context::Context;
 
 /// The delay of the first periodic audit in audit intervals. Nodes that start together audit at different times.
 const FIRST_DELAY_FACTORS: Range<f64> = 0.05..0.5;

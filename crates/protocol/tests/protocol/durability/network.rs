@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use cistern_code::{DecodeEvent, DropletGraph, SolveResult, SymbolIndex};
-use cistern_protocol::peering::{PeerRecord, PeeringMessage};
+use cistern_protocol::peers::{PeerRecord, PeeringMessage};
 use cistern_protocol::*;
 use ed25519_dalek::SigningKey;
 use rangemap::RangeSet;

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use cistern_code::{DropletGraph, DropletId, EpochSummary, PeelGraph};
 use cistern_ledger::{BlockId, ChainId, HeaderBatch};
-use cistern_protocol::peering::{PeerRecord, PeeringMessage, Query};
+use cistern_protocol::peers::{PeerRecord, PeeringMessage, Query};
 use cistern_protocol::{Announcement, Control, Message, Refusal, Request, RequestId, Tip};
 use ed25519_dalek::SigningKey;
 

@@ -1,0 +1,287 @@
+//! The model of each connected peer as a source of data: its speed, its backlog and its trust window.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use super::speed::{Speed, SpeedEstimate, compute_quantile};
+use crate::peers::PeerInfo;
+use crate::wire::ids::ConnectionId;
+use crate::wire::message::{Announcement, Load, MAX_OUTSTANDING_REQUESTS, Request};
+use crate::wire::piece::{PieceMask, PieceOffers};
+
+/// The unverified responses that each verified one adds to a peer's trust window.
+const TRUST_GAIN: f64 = 2.0;
+/// The verified responses that cancel one failure, or one lie from the peer's address.
+const RESPONSES_PER_FAILURE: u32 = 4;
+/// The delay after a first refusal. It doubles with each further one.
+const REFUSAL_BACKOFF: Duration = Duration::from_millis(100);
+const MAX_BACKOFF_EXPONENT: u32 = 8;
+/// An idle peer loses its service time and half of its failures after this long plus several of its latencies.
+/// Both may stem from an overload that has ended, and they prevent the requests that would correct them.
+const RECORD_LIFETIME_S: f64 = 5.0;
+const RECORD_LIFETIME_LATENCIES: f64 = 8.0;
+/// How many former peers stay known, so that a lie found after its sender left is still attributed.
+const MAX_DEPARTED_COUNT: usize = 1024;
+
+#[derive(Debug)]
+pub(crate) struct Peer {
+    pub(crate) info: PeerInfo,
+    pub(crate) announcement: Announcement,
+    pub(crate) piece_offers: PieceOffers,
+    /// The last height at which this peer was asked for a header that it claims to differ from the local one.
+    pub(crate) fork_check_height: Option<u64>,
+    pub(super) estimate: SpeedEstimate,
+    /// `estimate`, with the median peer's values for what is not measured.
+    pub(crate) speed: Speed,
+    /// Proven lies from the peer's address before it connected. Honest nodes may share that address.
+    address_lie_count: u32,
+    /// The requests that have no response yet.
+    pub(super) outstanding_count: u32,
+    pub(super) outstanding_bytes: u64,
+    /// When the last of them is expected to end.
+    pub(super) free_at_s: f64,
+    /// When the peer could have started on the first of them.
+    pub(super) service_start_s: f64,
+    /// The later of `service_start_s` and the arrival of the last byte.
+    pub(super) silence_start_s: f64,
+    pub(crate) last_latency_s: f64,
+    pub(super) has_overdue_request: bool,
+    /// Responses that wait for verification.
+    unverified_count: u32,
+    verified_count: u32,
+    /// Recent false claims and overdue requests. They lower the peer's rank and never earn a ban.
+    failure_count: u32,
+    /// `Busy` refusals since the last data.
+    pub(crate) busy_count: u32,
+    retry_at: Duration,
+}
+
+impl Peer {
+    pub(crate) fn get_suspicion(&self) -> u32 {
+        self.failure_count + self.count_address_lies()
+    }
+
+    /// The lies from the peer's address that its own verified responses do not outweigh yet.
+    pub(crate) fn count_address_lies(&self) -> u32 {
+        self.address_lie_count.saturating_sub(self.verified_count / RESPONSES_PER_FAILURE)
+    }
+
+    pub(crate) fn is_suspect(&self) -> bool {
+        self.get_suspicion() > 0
+    }
+
+    pub(crate) fn is_on_probation(&self) -> bool {
+        self.verified_count == 0
+    }
+
+    pub(crate) fn has_slice(&self, epoch: u64) -> bool {
+        self.announcement.slice_epochs.contains(&epoch)
+    }
+
+    pub(crate) fn is_syncing(&self) -> bool {
+        self.announcement.load == Load::Syncing
+    }
+
+    /// The pieces of the body at `height` that the peer claims to hold. All bits are set for a whole body.
+    pub(crate) fn get_pieces(&self, height: u64) -> PieceMask {
+        if self.announcement.raw_heights.contains(&height) {
+            PieceMask::MAX
+        } else {
+            self.piece_offers.get(height)
+        }
+    }
+
+    /// Like [`Announcement::offers_response`], and also for pieces.
+    pub(crate) fn offers_response(&self, request: &Request) -> bool {
+        match *request {
+            Request::BodyPiece { height, index } => self.get_pieces(height) >> index & 1 == 1,
+            _ => self.announcement.offers_response(request),
+        }
+    }
+
+    /// The height after the tip that the peer claims.
+    pub(crate) fn get_next_height(&self) -> u64 {
+        self.announcement.tip.map_or(0, |tip| tip.height.saturating_add(1))
+    }
+
+    /// Whether the peer has neither an overdue request nor a pending retry time.
+    pub(crate) fn is_responsive(&self, now: Duration) -> bool {
+        !self.has_overdue_request && self.retry_at <= now
+    }
+
+    /// The expected time from now to the end of a new request.
+    pub(crate) fn estimate_finish_s(&self, now: Duration, byte_count: u64) -> f64 {
+        self.get_backlog_s(now) + self.speed.get_latency_s(byte_count)
+    }
+
+    pub(crate) fn can_take_request(&self, now: Duration) -> bool {
+        self.is_responsive(now) && self.has_trust_capacity(0)
+    }
+
+    /// How long a new request would wait at the peer for this node's earlier ones.
+    pub(crate) fn get_backlog_s(&self, now: Duration) -> f64 {
+        (self.free_at_s - now.as_secs_f64() - self.speed.round_trip_s).max(0.0)
+    }
+
+    /// Whether the trust window, which bounds what a liar can waste, admits another request.
+    /// `retained_count` is the number of its droplets that wait in decoders for other symbols.
+    pub(crate) fn has_trust_capacity(&self, retained_count: u32) -> bool {
+        let unverified_count = self.outstanding_count + self.unverified_count + retained_count;
+        f64::from(unverified_count) <= TRUST_GAIN * f64::from(self.verified_count) && self.has_credit()
+    }
+
+    pub(crate) fn is_idle(&self) -> bool {
+        self.outstanding_count + self.unverified_count == 0
+    }
+
+    /// Whether the peer would queue another request.
+    pub(crate) fn has_credit(&self) -> bool {
+        self.outstanding_count < MAX_OUTSTANDING_REQUESTS
+    }
+
+    /// Counts a response against the trust window until [`Peer::end_verification`].
+    pub(crate) fn start_verification(&mut self) {
+        self.unverified_count += 1;
+    }
+
+    pub(crate) fn end_verification(&mut self) {
+        self.unverified_count -= 1;
+    }
+
+    pub(crate) fn record_verified_response(&mut self) {
+        self.verified_count = self.verified_count.saturating_add(1);
+        if self.verified_count % RESPONSES_PER_FAILURE == 1 {
+            self.failure_count = self.failure_count.saturating_sub(1);
+        }
+    }
+
+    pub(crate) fn record_failure(&mut self, now: Duration) {
+        self.retry_at = self.retry_at.max(now + compute_backoff(self.failure_count));
+        self.failure_count = (self.failure_count + 1).min(MAX_BACKOFF_EXPONENT);
+    }
+
+    pub(super) fn record_busy(&mut self, now: Duration, retry_after: Duration) {
+        let delay = retry_after.clamp(compute_backoff(self.busy_count), compute_backoff(u32::MAX));
+        self.retry_at = self.retry_at.max(now + delay);
+        self.busy_count += 1;
+    }
+
+    fn expire_record(&mut self, now_s: f64) {
+        let lifetime_s = RECORD_LIFETIME_S + RECORD_LIFETIME_LATENCIES * self.last_latency_s;
+        if self.outstanding_count == 0
+            && now_s >= self.silence_start_s.max(self.retry_at.as_secs_f64()) + lifetime_s
+        {
+            self.estimate.clear_service_time();
+            self.failure_count /= 2;
+            self.silence_start_s = now_s;
+        }
+    }
+}
+
+fn compute_backoff(exponent: u32) -> Duration {
+    REFUSAL_BACKOFF * (1 << exponent.min(MAX_BACKOFF_EXPONENT))
+}
+
+#[derive(Debug)]
+pub(crate) struct Peers {
+    connected: FxHashMap<ConnectionId, Peer>,
+    departed: VecDeque<(ConnectionId, PeerInfo)>,
+    /// The median speed of the connected peers.
+    pub(crate) typical: Speed,
+    /// The speed that a quarter of them exceed.
+    pub(crate) fast: Speed,
+}
+
+impl Default for Peers {
+    fn default() -> Self {
+        Self {
+            connected: FxHashMap::default(),
+            departed: VecDeque::new(),
+            typical: Speed::INITIAL,
+            fast: Speed::INITIAL,
+        }
+    }
+}
+
+impl Peers {
+    pub(crate) fn insert(
+        &mut self,
+        now: Duration,
+        connection: ConnectionId,
+        info: PeerInfo,
+        address_lie_count: u32,
+    ) {
+        // A banned liar can dial in under a new key at once; the dialer delays outbound connections itself.
+        let is_delayed = address_lie_count > 0 && !info.is_outbound;
+        let mut estimate = SpeedEstimate::default();
+        if info.is_outbound {
+            estimate.add_round_trip_sample(info.handshake_rtt.as_secs_f64());
+        }
+        let peer = Peer {
+            info,
+            announcement: Announcement::default(),
+            piece_offers: PieceOffers::default(),
+            fork_check_height: None,
+            speed: estimate.get_speed(self.typical),
+            estimate,
+            address_lie_count: address_lie_count.min(MAX_BACKOFF_EXPONENT),
+            outstanding_count: 0,
+            outstanding_bytes: 0,
+            free_at_s: 0.0,
+            service_start_s: 0.0,
+            silence_start_s: now.as_secs_f64(),
+            last_latency_s: 0.0,
+            has_overdue_request: false,
+            unverified_count: 0,
+            verified_count: 0,
+            failure_count: 0,
+            busy_count: 0,
+            retry_at: if is_delayed { now + compute_backoff(address_lie_count) } else { now },
+        };
+        self.connected.insert(connection, peer);
+    }
+
+    pub(crate) fn remove(&mut self, connection: ConnectionId) {
+        let Some(peer) = self.connected.remove(&connection).filter(|peer| peer.service_start_s > 0.0) else {
+            return;
+        };
+        if self.departed.len() == MAX_DEPARTED_COUNT {
+            self.departed.pop_front();
+        }
+        self.departed.push_back((connection, peer.info));
+    }
+
+    /// Expires old records, and computes the median speed and each peer's own again.
+    pub(super) fn update_speeds(&mut self, now_s: f64) {
+        self.typical =
+            compute_quantile(self.connected.values().map(|peer| &peer.estimate), 0.5, self.typical);
+        self.fast = compute_quantile(self.connected.values().map(|peer| &peer.estimate), 0.25, self.fast);
+        for peer in self.connected.values_mut() {
+            if peer.failure_count > 0 || peer.speed.seconds_per_byte > self.typical.seconds_per_byte {
+                peer.expire_record(now_s);
+            }
+            peer.speed = peer.estimate.get_speed(self.typical);
+            (peer.free_at_s, peer.has_overdue_request) = (0.0, false);
+        }
+    }
+
+    pub(crate) fn get(&self, connection: ConnectionId) -> Option<&Peer> {
+        self.connected.get(&connection)
+    }
+
+    pub(crate) fn get_mut(&mut self, connection: ConnectionId) -> Option<&mut Peer> {
+        self.connected.get_mut(&connection)
+    }
+
+    /// The identity of a peer that sent a response, whether or not it is still connected.
+    pub(crate) fn find_sender(&self, connection: ConnectionId) -> Option<&PeerInfo> {
+        let find_departed = || self.departed.iter().find(|(id, _)| *id == connection).map(|(_, info)| info);
+        self.get(connection).map(|peer| &peer.info).or_else(find_departed)
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (ConnectionId, &Peer)> {
+        self.connected.iter().map(|(connection, peer)| (*connection, peer))
+    }
+}

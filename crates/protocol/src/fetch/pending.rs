@@ -1,0 +1,103 @@
+//! One request that has no response yet, and when it is expected to end.
+
+use std::time::Duration;
+
+use super::peer::Peer;
+use crate::wire::event::Actions;
+use crate::wire::ids::{ConnectionId, RequestId};
+use crate::wire::message::{Control, Request};
+
+/// A peer's requests are overdue if it sends no byte for this many latencies, plus a margin.
+pub(super) const OVERDUE_FACTOR: f64 = 4.0;
+/// A silent peer is expected to stay so for this multiple of its silence so far.
+pub(super) const SILENCE_FACTOR: f64 = 1.5;
+/// A response of this size costs no more than its cancellation.
+const MAX_UNCANCELLED_BYTES: u64 = 64;
+
+/// The component that gets a request's response.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Requester {
+    Headers,
+    Bodies,
+    Certificates,
+    Reads,
+    Rebuild,
+    Saving,
+    Manifests,
+    Audit { is_background: bool },
+    RepairLists,
+}
+
+/// How late a request is. A response is used whenever it arrives.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Lateness {
+    OnTime,
+    /// A typical peer would answer much sooner.
+    Lagging,
+    /// The peer has been silent for too long. This is final.
+    Overdue,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct PendingRequest {
+    pub(crate) id: RequestId,
+    pub(crate) connection: ConnectionId,
+    pub(crate) requester: Requester,
+    pub(crate) request: Request,
+    pub(crate) lateness: Lateness,
+    /// The response's size; an estimate for headers and manifests.
+    pub(crate) byte_count: u64,
+    pub(super) received_bytes: u64,
+    /// What the request counts as in the link's window.
+    pub(super) load_bytes: f64,
+    pub(super) sent_at_s: f64,
+    pub(super) first_byte_at_s: f64,
+    pub(super) finish_at_s: f64,
+    pub(super) is_cancelled: bool,
+}
+
+impl PendingRequest {
+    pub(crate) fn estimate_remaining_s(&self, now: Duration) -> f64 {
+        (self.finish_at_s - now.as_secs_f64()).max(0.0)
+    }
+
+    /// Whether it is too late to cancel the response.
+    pub(crate) fn has_started(&self) -> bool {
+        self.received_bytes > 0
+    }
+
+    /// Extrapolates the rate so far. The requests of `peer` are visited in the order in which it serves them.
+    pub(super) fn update_finish_time(&mut self, now_s: f64, peer: &mut Peer) {
+        let service_s = peer.speed.get_service_time_s(self.byte_count);
+        let remaining_s = if self.received_bytes > 0 {
+            let missing_bytes = self.byte_count.saturating_sub(self.received_bytes);
+            let elapsed_s = now_s - self.first_byte_at_s;
+            // The second term covers a sender that is fast at first and then drips.
+            (elapsed_s * missing_bytes as f64 / self.received_bytes as f64)
+                .max((elapsed_s - service_s) / OVERDUE_FACTOR)
+        } else if peer.free_at_s == 0.0 {
+            peer.service_start_s + service_s - now_s
+        } else {
+            service_s
+        };
+        let silence_s = (now_s - peer.silence_start_s).max(0.0);
+        self.finish_at_s = peer.free_at_s.max(now_s) + remaining_s.max(SILENCE_FACTOR * silence_s);
+        peer.free_at_s = self.finish_at_s;
+    }
+
+    /// A slow response loads the link in proportion to its rate, so slow and silent peers cannot fill the window.
+    pub(super) fn update_load(&mut self, max_counted_s: f64) -> f64 {
+        let ratio = max_counted_s / (self.finish_at_s - self.sent_at_s);
+        self.load_bytes = self.byte_count as f64 * ratio.min(1.0);
+        self.load_bytes
+    }
+
+    pub(super) fn send_cancel(&mut self, actions: &mut Actions) {
+        if !std::mem::replace(&mut self.is_cancelled, true)
+            && !self.has_started()
+            && self.byte_count > MAX_UNCANCELLED_BYTES
+        {
+            actions.send_control(self.connection, Control::Cancel { id: self.id });
+        }
+    }
+}

@@ -1,0 +1,327 @@
+//! Sends requests within the link's window, ends them, and reports those that are late.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use cistern_code::MAX_MANIFEST_BYTES;
+
+use super::peer::{Peer, Peers};
+use super::pending::{Lateness, OVERDUE_FACTOR, PendingRequest, Requester, SILENCE_FACTOR};
+use super::speed::Speed;
+use super::window::{LinkSample, LinkWindow};
+use crate::wire::event::{Action, Actions};
+use crate::wire::ids::{ConnectionId, RequestId};
+use crate::wire::message::{
+    MAX_CERTIFICATE_PAYLOAD_BYTES, MAX_HEADER_PAYLOAD_BYTES, MAX_SHARD_PAYLOAD_BYTES, Refusal, Request,
+};
+use crate::wire::piece::MAX_PIECE_PROOF_BYTES;
+
+/// A request lags if its remaining time exceeds this many typical latencies.
+const LAG_FACTOR: f64 = 2.0;
+/// Scheduling noise on the hosts.
+pub(crate) const LAG_MARGIN_S: f64 = 0.02;
+/// A request counts in full in the link's window if it takes at most this many times as long as the window does.
+const LOAD_TIME_FACTOR: f64 = 2.0;
+/// The least timeout of RFC 6298.
+const OVERDUE_MARGIN_S: f64 = 1.0;
+/// A peer cannot gain a longer timeout than this by answering slowly.
+const MAX_SILENCE_S: f64 = 25.0;
+/// After this much further silence, the connection is closed.
+const DISCONNECT_DELAY_S: f64 = 20.0;
+/// The most memory in the partial payloads of cancelled and overdue requests, which no budget counts. Past it, the
+/// peer with the largest one is disconnected.
+const MAX_ABANDONED_BYTES: u64 = 32 << 20;
+
+fn get_lag_time_s(typical: Speed, byte_count: u64) -> f64 {
+    LAG_FACTOR * typical.get_latency_s(byte_count) + LAG_MARGIN_S
+}
+
+/// What [`Requests::check_deadlines`] found.
+#[derive(Debug, Default)]
+pub(crate) struct DeadlineReport {
+    /// The requests whose lateness rose.
+    pub(crate) late_requests: Vec<PendingRequest>,
+    pub(crate) timed_out_connections: Vec<ConnectionId>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Requests {
+    window: LinkWindow,
+    pending: BTreeMap<RequestId, PendingRequest>,
+    /// The requests that any holder can answer, unless they are cancelled.
+    claims: BTreeSet<RequestId>,
+    next_id: u64,
+    droplet_bytes: u64,
+    /// The longest latency at which a request counts in full.
+    max_counted_s: f64,
+    load_bytes: f64,
+}
+
+impl Requests {
+    pub(crate) fn new(now: Duration, droplet_bytes: u64) -> Self {
+        Self {
+            window: LinkWindow::new(now, droplet_bytes),
+            droplet_bytes,
+            max_counted_s: f64::INFINITY,
+            pending: BTreeMap::new(),
+            claims: BTreeSet::new(),
+            next_id: 0,
+            load_bytes: 0.0,
+        }
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.pending.is_empty()
+    }
+
+    pub(crate) fn get(&self, id: RequestId) -> Option<&PendingRequest> {
+        self.pending.get(&id)
+    }
+
+    /// Whether the link's window admits another request.
+    pub(crate) fn has_capacity(&self) -> bool {
+        self.load_bytes < self.window.get_window_bytes()
+    }
+
+    /// Whether the link's window has lately been the limit, and not the peers.
+    pub(crate) fn is_link_limited(&self) -> bool {
+        self.window.is_full
+    }
+
+    /// The time in which `byte_count` bytes arrive at the current total rate.
+    pub(crate) fn estimate_transfer_time_s(&self, byte_count: u64) -> f64 {
+        byte_count as f64 / self.window.get_bytes_per_s().max(1.0)
+    }
+
+    /// The requests for headers, bodies, manifests and slice copies that are still expected to succeed. The engine
+    /// hedges them, so a consumer only requests what none of them covers.
+    pub(crate) fn iter_claims(&self) -> impl Iterator<Item = &PendingRequest> {
+        self.claims.iter().map(|id| &self.pending[id]).filter(|pending| !pending.is_cancelled)
+    }
+
+    pub(crate) fn send_request(
+        &mut self,
+        now: Duration,
+        peers: &mut Peers,
+        (connection, requester): (ConnectionId, Requester),
+        request: Request,
+        byte_count: u64,
+        actions: &mut Actions,
+    ) -> RequestId {
+        let id = RequestId::new(self.next_id, requester == Requester::Audit { is_background: true });
+        let now_s = now.as_secs_f64();
+        self.next_id += 1;
+        let peer = peers.get_mut(connection).expect("requests go to connected peers");
+        if peer.outstanding_count == 0 {
+            peer.service_start_s = now_s + peer.speed.round_trip_s;
+            peer.silence_start_s = peer.service_start_s;
+        }
+        peer.free_at_s = now_s + peer.estimate_finish_s(now, byte_count);
+        peer.outstanding_count += 1;
+        peer.outstanding_bytes += byte_count;
+        let max_payload_bytes = match request {
+            Request::Headers { .. } => MAX_HEADER_PAYLOAD_BYTES,
+            Request::Manifest { .. } => MAX_MANIFEST_BYTES,
+            Request::CertificateIndex { .. } | Request::Certificates { .. } => MAX_CERTIFICATE_PAYLOAD_BYTES,
+            Request::CertificateShards { .. } => MAX_SHARD_PAYLOAD_BYTES,
+            Request::BodyPiece { .. } => byte_count + MAX_PIECE_PROOF_BYTES,
+            _ => byte_count,
+        };
+        actions.push(Action::Request { connection, id, request: request.clone(), max_payload_bytes });
+        if matches!(requester, Requester::Headers | Requester::Bodies | Requester::Manifests) {
+            self.claims.insert(id);
+        }
+        let mut pending = PendingRequest {
+            id,
+            connection,
+            requester,
+            request,
+            lateness: Lateness::OnTime,
+            byte_count,
+            received_bytes: 0,
+            load_bytes: 0.0,
+            sent_at_s: now_s,
+            first_byte_at_s: now_s,
+            finish_at_s: peer.free_at_s,
+            is_cancelled: false,
+        };
+        self.load_bytes += pending.update_load(self.max_counted_s);
+        self.pending.insert(id, pending);
+        id
+    }
+
+    /// Asks the peer not to send the response, unless it has started to.
+    pub(crate) fn cancel(&mut self, id: RequestId, actions: &mut Actions) {
+        if let Some(pending) = self.pending.get_mut(&id) {
+            pending.send_cancel(actions);
+        }
+    }
+
+    pub(crate) fn record_progress(
+        &mut self,
+        now: Duration,
+        peers: &mut Peers,
+        connection: ConnectionId,
+        id: RequestId,
+        received_bytes: u64,
+    ) {
+        let pending = self.pending.get_mut(&id).filter(|pending| pending.connection == connection);
+        let Some((pending, peer)) = pending.zip(peers.get_mut(connection)) else { return };
+        if received_bytes <= pending.received_bytes {
+            return;
+        }
+        let now_s = now.as_secs_f64();
+        if pending.received_bytes == 0 {
+            pending.first_byte_at_s = now_s;
+            peer.estimate
+                .add_round_trip_sample((now_s - pending.sent_at_s).min(2.0 * peer.speed.round_trip_s));
+        }
+        self.window.add_received_bytes(received_bytes - pending.received_bytes);
+        pending.received_bytes = received_bytes;
+        peer.silence_start_s = now_s;
+    }
+
+    /// Ends a request whose data arrived.
+    pub(crate) fn take_answered(
+        &mut self,
+        now: Duration,
+        peers: &mut Peers,
+        connection: ConnectionId,
+        id: RequestId,
+        payload_bytes: u64,
+        actions: &mut Actions,
+    ) -> Option<PendingRequest> {
+        self.record_progress(now, peers, connection, id, payload_bytes);
+        let (now_s, typical) = (now.as_secs_f64(), peers.typical);
+        let (pending, peer) = self.take(peers, connection, id)?;
+        peer.estimate.add_service_sample(now_s - peer.service_start_s, payload_bytes);
+        peer.speed = peer.estimate.get_speed(typical);
+        (peer.service_start_s, peer.silence_start_s) = (now_s, now_s);
+        peer.free_at_s = now_s + peer.speed.get_service_time_s(peer.outstanding_bytes);
+        (peer.last_latency_s, peer.busy_count) = (now_s - pending.sent_at_s, 0);
+        let copies =
+            self.iter_claims().filter(|claim| claim.request == pending.request).map(|claim| claim.id);
+        Vec::from_iter(copies).into_iter().for_each(|id| self.cancel(id, actions));
+        Some(pending)
+    }
+
+    /// Ends a refused request.
+    pub(crate) fn take_refused(
+        &mut self,
+        now: Duration,
+        peers: &mut Peers,
+        connection: ConnectionId,
+        id: RequestId,
+        refusal: Refusal,
+    ) -> Option<PendingRequest> {
+        let (pending, peer) = self.take(peers, connection, id)?;
+        // The data would have taken longer than the refusal.
+        let wait_s = (now.as_secs_f64() - peer.service_start_s) * (1.0 + SILENCE_FACTOR);
+        if peer.outstanding_count == 0 && wait_s > peer.speed.get_service_time_s(pending.byte_count) {
+            peer.estimate.add_service_sample(wait_s, pending.byte_count);
+            peer.last_latency_s = wait_s;
+        }
+        match refusal {
+            Refusal::Busy { retry_after_ms } => {
+                peer.record_busy(now, Duration::from_millis(retry_after_ms.into()))
+            }
+            Refusal::Cancelled if pending.is_cancelled => {}
+            Refusal::Cancelled | Refusal::Unavailable => peer.record_failure(now),
+        }
+        Some(pending)
+    }
+
+    /// Ends the requests of a peer that is about to be removed.
+    pub(crate) fn take_all(&mut self, peers: &mut Peers, connection: ConnectionId) -> Vec<PendingRequest> {
+        let owned = self.pending.values().filter(|pending| pending.connection == connection);
+        let ids: Vec<RequestId> = owned.map(|pending| pending.id).collect();
+        ids.into_iter().filter_map(|id| Some(self.take(peers, connection, id)?.0)).collect()
+    }
+
+    fn take<'a>(
+        &mut self,
+        peers: &'a mut Peers,
+        connection: ConnectionId,
+        id: RequestId,
+    ) -> Option<(PendingRequest, &'a mut Peer)> {
+        self.pending.get(&id).filter(|pending| pending.connection == connection)?;
+        let (peer, pending) = (peers.get_mut(connection)?, self.pending.remove(&id)?);
+        self.claims.remove(&id);
+        self.load_bytes -= pending.load_bytes;
+        peer.outstanding_count -= 1;
+        peer.outstanding_bytes -= pending.byte_count;
+        peer.service_start_s = peer.service_start_s.max(pending.sent_at_s + peer.speed.round_trip_s);
+        if peer.outstanding_count == 0 {
+            (peer.free_at_s, peer.has_overdue_request) = (0.0, false);
+        }
+        Some((pending, peer))
+    }
+
+    /// Updates every estimate, and reports the requests that have become late.
+    pub(crate) fn check_deadlines(
+        &mut self,
+        now: Duration,
+        peers: &mut Peers,
+        actions: &mut Actions,
+    ) -> DeadlineReport {
+        let (now_s, mut report) = (now.as_secs_f64(), DeadlineReport::default());
+        peers.update_speeds(now_s);
+        let typical = peers.typical;
+        let window_s = self.estimate_transfer_time_s(self.window.get_window_bytes() as u64);
+        self.max_counted_s = LOAD_TIME_FACTOR * window_s.max(typical.get_latency_s(self.droplet_bytes));
+        self.load_bytes = 0.0;
+        for pending in self.pending.values_mut() {
+            let peer = peers.get_mut(pending.connection).expect("a peer's requests end when it leaves");
+            pending.update_finish_time(now_s, peer);
+            self.load_bytes += pending.update_load(self.max_counted_s);
+
+            let latency_s =
+                typical.get_latency_s(pending.byte_count).max(peer.speed.get_latency_s(pending.byte_count));
+            let overdue_s = now_s
+                - peer.silence_start_s
+                - (OVERDUE_FACTOR * latency_s).min(MAX_SILENCE_S)
+                - OVERDUE_MARGIN_S;
+            let lateness = if overdue_s > 0.0 || pending.lateness == Lateness::Overdue {
+                Lateness::Overdue
+            } else if pending.estimate_remaining_s(now) > get_lag_time_s(typical, pending.byte_count) {
+                Lateness::Lagging
+            } else {
+                Lateness::OnTime
+            };
+            if lateness > std::mem::replace(&mut pending.lateness, lateness) {
+                if lateness == Lateness::Overdue {
+                    pending.send_cancel(actions);
+                    // The speed estimate already ranks a peer that has sent data before.
+                    if peer.is_on_probation() {
+                        peer.record_failure(now);
+                    }
+                }
+                report.late_requests.push(pending.clone());
+            }
+            peer.has_overdue_request |= lateness == Lateness::Overdue;
+            if overdue_s > DISCONNECT_DELAY_S {
+                report.timed_out_connections.push(pending.connection);
+            }
+        }
+        self.window.update(LinkSample {
+            time_s: now_s,
+            load_bytes: self.load_bytes,
+            round_trip_s: typical.round_trip_s,
+        });
+        report.timed_out_connections.extend(self.list_excess_abandoned_connections());
+        report
+    }
+
+    fn list_excess_abandoned_connections(&self) -> impl Iterator<Item = ConnectionId> {
+        let mut abandoned: Vec<_> = (self.pending.values())
+            .filter(|pending| pending.is_cancelled)
+            .map(|pending| (pending.received_bytes, pending.connection))
+            .collect();
+        abandoned.sort_unstable();
+        let mut total_bytes = 0;
+        abandoned.into_iter().filter_map(move |(received_bytes, connection)| {
+            total_bytes += received_bytes;
+            (total_bytes > MAX_ABANDONED_BYTES).then_some(connection)
+        })
+    }
+}

@@ -1,0 +1,202 @@
+//! A client whose downlink is shared equally by its peers, in virtual time.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use cistern_code::DropletId;
+use rand::SeedableRng;
+use rand_xoshiro::Xoshiro256PlusPlus;
+
+use super::{Lateness, Peers, Requester, Requests};
+use crate::address::Subnet;
+use crate::peers::PeerInfo;
+use crate::wire::event::Actions;
+use crate::wire::ids::{ConnectionId, PeerKey, RequestId};
+use crate::wire::message::Request;
+
+const REQUEST_BYTES: u64 = 256 << 10;
+const DROPLET: Request = Request::Droplet { epoch: 0, droplet: DropletId { slice: 0, slot: 0 } };
+const TICK: Duration = Duration::from_millis(20);
+
+/// Peer `n` has the connection `n`, and at most one request.
+struct Client {
+    now: Duration,
+    peers: Peers,
+    requests: Requests,
+    downlink_bytes_per_s: f64,
+    uplinks_bytes_per_s: Vec<f64>,
+    /// The request of each peer, with its received bytes.
+    transfers: BTreeMap<usize, (RequestId, f64)>,
+    received_bytes: f64,
+    timed_out: Vec<ConnectionId>,
+}
+
+impl Client {
+    fn new(downlink_bytes_per_s: f64, uplinks_bytes_per_s: Vec<f64>) -> Self {
+        let (address, now) = (SocketAddr::from(([127, 0, 0, 1], 1)), Duration::ZERO);
+        let subnet = Subnet::from_ip(address.ip());
+        let info = PeerInfo {
+            key: PeerKey([0; 32]),
+            address,
+            subnet,
+            is_outbound: true,
+            slice: 0,
+            handshake_rtt: TICK,
+        };
+        let mut peers = Peers::default();
+        (0..uplinks_bytes_per_s.len() as u64)
+            .for_each(|index| peers.insert(now, ConnectionId(index), info.clone(), 0));
+        let (requests, (transfers, received_bytes, timed_out)) =
+            (Requests::new(now, REQUEST_BYTES), Default::default());
+        Self {
+            now,
+            peers,
+            requests,
+            downlink_bytes_per_s,
+            uplinks_bytes_per_s,
+            transfers,
+            received_bytes,
+            timed_out,
+        }
+    }
+
+    fn send_request(&mut self, index: usize, requester: Requester, request: Request) -> RequestId {
+        let (source, actions) = ((ConnectionId(index as u64), requester), &mut Actions::default());
+        let id =
+            self.requests.send_request(self.now, &mut self.peers, source, request, REQUEST_BYTES, actions);
+        self.transfers.insert(index, (id, 0.0));
+        id
+    }
+
+    fn advance_time(&mut self, duration: Duration) {
+        for _ in 0..duration.as_millis() / TICK.as_millis() {
+            self.now += TICK;
+            let offered: f64 = self.transfers.keys().map(|&index| self.uplinks_bytes_per_s[index]).sum();
+            let (time_s, actions) = (
+                TICK.as_secs_f64() * (self.downlink_bytes_per_s / offered).min(1.0),
+                &mut Actions::default(),
+            );
+            self.transfers.retain(|&index, (id, byte_count)| {
+                let new_bytes =
+                    (self.uplinks_bytes_per_s[index] * time_s).min(REQUEST_BYTES as f64 - *byte_count);
+                (*byte_count, self.received_bytes) =
+                    (*byte_count + new_bytes, self.received_bytes + new_bytes);
+                let (connection, peers) = (ConnectionId(index as u64), &mut self.peers);
+                self.requests.record_progress(self.now, peers, connection, *id, *byte_count as u64);
+                *byte_count < REQUEST_BYTES as f64
+                    || self
+                        .requests
+                        .take_answered(self.now, peers, connection, *id, REQUEST_BYTES, actions)
+                        .is_none()
+            });
+            self.timed_out.extend(
+                self.requests.check_deadlines(self.now, &mut self.peers, actions).timed_out_connections,
+            );
+        }
+    }
+
+    /// Keeps the window full for 60 s, and returns the mean rate and the largest number of requests.
+    fn measure_download(&mut self) -> (f64, usize) {
+        let (mut indices, mut max_count) = ((0..self.uplinks_bytes_per_s.len()).cycle(), 0);
+        while self.now.as_secs() < 60 {
+            for _ in 0..self.uplinks_bytes_per_s.len() {
+                if self.requests.has_capacity()
+                    && let Some(index) = indices.next().filter(|index| !self.transfers.contains_key(index))
+                {
+                    self.send_request(index, Requester::Rebuild, DROPLET);
+                }
+            }
+            max_count = max_count.max(self.transfers.len());
+            self.advance_time(TICK);
+        }
+        (self.received_bytes / 60.0, max_count)
+    }
+}
+
+#[test]
+fn window_grows_until_every_slow_peer_sends() {
+    let (bytes_per_s, _) = Client::new(1e9, vec![50e3; 400]).measure_download();
+    assert!(bytes_per_s > 0.95 * 400.0 * 50e3, "{bytes_per_s}");
+}
+
+#[test]
+fn window_stays_small_on_a_full_link() {
+    let (bytes_per_s, max_count) = Client::new(2e6, vec![1e6; 400]).measure_download();
+    assert!(bytes_per_s > 0.95 * 2e6 && max_count <= 64, "{bytes_per_s} B/s with {max_count} requests");
+}
+
+#[test]
+fn silent_and_dripping_peers_do_not_close_the_window() {
+    for uplink_bytes_per_s in [0.0, 2e3] {
+        let uplinks = [vec![uplink_bytes_per_s; 130], vec![1e6; 270]].concat();
+        let (bytes_per_s, _) = Client::new(20e6, uplinks).measure_download();
+        assert!(bytes_per_s > 0.8 * 20e6, "{bytes_per_s}");
+    }
+}
+
+#[test]
+fn only_silence_makes_a_request_overdue() {
+    let mut client = Client::new(1e9, vec![0.0, 2e3]);
+    let ids = [0, 1].map(|index| client.send_request(index, Requester::Rebuild, DROPLET));
+    client.advance_time(Duration::from_secs(30));
+    assert_eq!(
+        ids.map(|id| client.requests.get(id).unwrap().lateness),
+        [Lateness::Overdue, Lateness::Lagging]
+    );
+    client.timed_out.dedup();
+    assert_eq!(client.timed_out, [ConnectionId(0)]);
+}
+
+#[test]
+fn slow_responses_do_not_extend_a_deadline_without_limit() {
+    let mut client = Client::new(1e9, vec![REQUEST_BYTES as f64 / 3600.0]);
+    client.send_request(0, Requester::Rebuild, DROPLET);
+    client.advance_time(Duration::from_secs(3601));
+    client.uplinks_bytes_per_s[0] = 0.0;
+    let id = client.send_request(0, Requester::Rebuild, DROPLET);
+    client.advance_time(Duration::from_secs(30));
+    assert_eq!(client.requests.get(id).unwrap().lateness, Lateness::Overdue);
+}
+
+#[test]
+fn slow_claim_is_hedged_once_and_only_at_a_holder() {
+    let mut client = Client::new(1e9, vec![2e3, 1e6, 1e6, 1e6]);
+    for index in [0, 2, 3] {
+        client.peers.get_mut(ConnectionId(index)).unwrap().announcement.manifest_epochs.insert(0..1);
+    }
+    client.send_request(0, Requester::Manifests, Request::Manifest { epoch: 0 });
+    let mut list_sources_after = |duration| {
+        client.advance_time(duration);
+        let rng = &mut Xoshiro256PlusPlus::seed_from_u64(0);
+        client.requests.hedge_claims(client.now, &mut client.peers, rng, &mut Actions::default());
+        Vec::from_iter(client.requests.iter_claims().map(|claim| claim.connection.0))
+    };
+    assert_eq!(list_sources_after(TICK), [0]);
+    let sources = list_sources_after(Duration::from_secs(2));
+    assert!(matches!(sources[..], [0, 2 | 3]), "{sources:?}");
+    assert_eq!(list_sources_after(TICK), sources);
+}
+
+#[test]
+fn the_record_of_an_idle_peer_expires() {
+    let mut client = Client::new(1e9, vec![REQUEST_BYTES as f64 / 3.0, 1e6, 1e6]);
+    (0..3).for_each(|index| _ = client.send_request(index, Requester::Rebuild, DROPLET));
+    (0..20).for_each(|_| client.peers.get_mut(ConnectionId(0)).unwrap().record_failure(Duration::ZERO));
+    let mut get_record_after = |time_s| {
+        client.advance_time(Duration::from_secs(time_s));
+        let peer = client.peers.get(ConnectionId(0)).unwrap();
+        (peer.speed.get_service_time_s(REQUEST_BYTES).round(), peer.get_suspicion())
+    };
+    assert_eq!([10, 50, 100].map(&mut get_record_after), [(3.0, 8), (0.0, 4), (0.0, 0)]);
+}
+
+#[test]
+fn the_typical_speed_stays_the_median_while_the_node_is_idle() {
+    let mut client = Client::new(f64::INFINITY, vec![4e6, 2e6, 1e6, 5e5, 2e5]);
+    (0..5).for_each(|index| _ = client.send_request(index, Requester::Reads, DROPLET));
+    client.advance_time(Duration::from_secs(2));
+    let median_seconds_per_byte = client.peers.typical.seconds_per_byte;
+    client.advance_time(Duration::from_secs(60));
+    assert_eq!(client.peers.typical.seconds_per_byte, median_seconds_per_byte);
+}

@@ -1,0 +1,120 @@
+//! Divides the decode budget among the streams and the node's own slice.
+//!
+//! Each claimant's next epoch ranks before any lookahead, and the list ends where the budget does. A stream
+//! whose next epoch is not admitted continues with partial reads, so no consumer waits for another.
+
+use std::ops::Range;
+
+use super::rebuild::Rebuild;
+use super::slices::SliceKeeper;
+use super::streams::{StreamWindow, Streams};
+use crate::state::context::Context;
+
+/// What a consumer may keep allocated: its delivery, and the pieces queued from the previous one.
+const CONSUMER_BYTES: u64 = 8 << 20;
+
+/// A claim on memory for one epoch. Earlier variants rank higher, and then smaller distances.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Claim {
+    /// The executor holds its symbols until its slice is written, so closing it would free nothing.
+    Pinned,
+    NextOfOutput,
+    /// Of a stream that has no other way to get its next block.
+    NextAfterFailedRead,
+    NextOfStore,
+    NextOfStream,
+    /// This many epochs ahead of a consumer.
+    StreamLookahead(u64),
+    StoreLookahead,
+    /// Already in memory for a slow consumer, or its only way to continue.
+    OfSlowConsumer(u64),
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Admission {
+    /// The epochs to fetch whole, in order of priority.
+    pub(crate) whole_epochs: Vec<u64>,
+    /// The blocks to fetch by partial reads, in order of priority.
+    pub(crate) read_ranges: Vec<Range<u64>>,
+}
+
+/// `store_epochs` are the epochs that the store needs, in order.
+pub(crate) fn admit_epochs(
+    context: &Context,
+    streams: &Streams,
+    rebuild: &Rebuild,
+    slices: &SliceKeeper,
+    store_epochs: impl Iterator<Item = u64>,
+) -> Admission {
+    let local = &context.local;
+    let windows: Vec<StreamWindow> = streams.iter_windows(local).collect();
+    // The store waits for a consumer that is about to need the same epoch, or the epoch would be fetched twice.
+    let is_streamed_soon = |epoch| {
+        windows
+            .iter()
+            .any(|window| (window.is_output || !window.is_slow) && window.whole_epochs.contains(&epoch))
+    };
+    let store_claims = store_epochs.enumerate().map(|(index, epoch)| {
+        let is_next = index == 0 && !is_streamed_soon(epoch);
+        (if is_next { Claim::NextOfStore } else { Claim::StoreLookahead }, epoch)
+    });
+    let pinned_epochs = slices.iter_pinned_epochs(context).filter(|&epoch| rebuild.is_complete(epoch));
+    let mut claims: Vec<(Claim, u64)> = (pinned_epochs.map(|epoch| (Claim::Pinned, epoch)))
+        .chain(windows.iter().flat_map(|window| list_claims(window, rebuild)))
+        .chain(store_claims)
+        .collect();
+    claims.sort_by_key(|(claim, _)| *claim);
+
+    let consumer_count = streams.count_buffering_consumers(local);
+    let mut free_bytes = context.config.decode_budget_bytes.saturating_sub(consumer_count * CONSUMER_BYTES);
+    let mut whole_epochs = Vec::new();
+    for (claim, epoch) in claims {
+        if local.has_all_bodies(epoch) || whole_epochs.contains(&epoch) {
+            continue;
+        }
+        let epoch_bytes = local.get_epoch(epoch).map_or(0, |summary| summary.body_bytes);
+        let required_bytes = match claim {
+            Claim::Pinned | Claim::NextOfOutput => 0,
+            // A consumer would wait forever in part of the memory that its epoch needs.
+            Claim::NextAfterFailedRead | Claim::NextOfStream | Claim::OfSlowConsumer(0) => epoch_bytes,
+            // Its write has failed. It stays for the retry only if the consumers leave room for all of it.
+            Claim::NextOfStore | Claim::StoreLookahead if rebuild.is_complete(epoch) => epoch_bytes,
+            // The rebuild fills a partly admitted epoch up to the whole budget, whose margin covers one consumer.
+            _ if consumer_count > 1 => epoch_bytes,
+            _ => 1,
+        };
+        if whole_epochs.is_empty() || free_bytes >= required_bytes {
+            free_bytes = free_bytes.saturating_sub(epoch_bytes);
+            whole_epochs.push(epoch);
+        }
+    }
+
+    let raw_heights = &local.get_inventory().raw_heights;
+    let is_served = |window: &StreamWindow| {
+        rebuild.is_complete(window.next_epoch)
+            || window.whole_epochs.contains(&window.next_epoch) && whole_epochs.contains(&window.next_epoch)
+    };
+    let read_ranges = (windows.iter().filter(|window| !window.needs_rebuild && !is_served(window)))
+        .filter_map(|window| window.chunk.clone().filter(|chunk| !raw_heights.contains(&chunk.start)))
+        .collect();
+    Admission { whole_epochs, read_ranges }
+}
+
+fn list_claims(window: &StreamWindow, rebuild: &Rebuild) -> impl Iterator<Item = (Claim, u64)> {
+    // An epoch that is complete serves even the last few blocks of a stream.
+    let is_complete = rebuild.is_complete(window.next_epoch);
+    let first_epoch = if is_complete { window.next_epoch } else { window.whole_epochs.start };
+    (first_epoch..window.whole_epochs.end).filter_map(move |epoch| {
+        let claim = match epoch - window.next_epoch {
+            0 if window.is_output => Claim::NextOfOutput,
+            distance if window.is_slow && !window.is_output => {
+                let is_kept = rebuild.has_fetch(epoch) || (distance == 0 && window.needs_rebuild);
+                is_kept.then_some(Claim::OfSlowConsumer(distance))?
+            }
+            0 if window.needs_rebuild => Claim::NextAfterFailedRead,
+            0 => Claim::NextOfStream,
+            distance => Claim::StreamLookahead(distance),
+        };
+        Some((claim, epoch))
+    })
+}

@@ -1,0 +1,99 @@
+//! Decides when a block that the node needs is unavailable.
+//!
+//! Only time in which the node waits for peers counts. It does not while a consumer, memory or the disk keeps it
+//! from requesting the block (`journal/fault-recovery.md`).
+
+use std::time::Duration;
+
+use cistern_code::SLICE_DROPLET_COUNT;
+use rustc_hash::FxHashSet;
+
+use crate::fetch::Peer;
+use crate::state::context::Context;
+
+/// The time without progress after which a block with no potential source is unavailable.
+pub(crate) const UNAVAILABLE_DELAY: Duration = Duration::from_secs(5);
+/// The same while potential sources remain. Liars can supply claims and addresses without limit.
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// What the node is doing to get one block.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum FetchState {
+    /// It has the block, or something other than the peers keeps it from requesting it.
+    Idle,
+    /// A request or a computation is in progress.
+    Active,
+    /// It has nothing to request, and has made no progress for at most `stall_time`.
+    Stalled { stall_time: Duration, has_potential_source: bool },
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Wait {
+    height: u64,
+    started_at: Duration,
+    last_potential_source_at: Duration,
+    is_stalled: bool,
+    is_unavailable: bool,
+}
+
+/// Tracks the wait for the block at one cursor.
+#[derive(Debug, Default)]
+pub(crate) struct UnavailableWatch(Option<Wait>);
+
+impl UnavailableWatch {
+    pub(crate) fn update(&mut self, now: Duration, height: u64, state: FetchState) {
+        let (stall_time, has_potential_source) = match state {
+            FetchState::Idle => return self.0 = None,
+            FetchState::Active => (Duration::ZERO, false),
+            FetchState::Stalled { stall_time, has_potential_source } => (stall_time, has_potential_source),
+        };
+        let previous = self.0.filter(|wait| wait.height == height);
+        let started_at = previous.map_or(now, |wait| wait.started_at);
+        let last_potential_source_at =
+            previous.filter(|_| !has_potential_source).map_or(now, |wait| wait.last_potential_source_at);
+        let stall_time = stall_time.min(now - started_at);
+        let is_stalled = stall_time >= UNAVAILABLE_DELAY;
+        let has_search_ended = previous.is_some_and(|wait| wait.is_unavailable)
+            || now >= last_potential_source_at + UNAVAILABLE_DELAY
+            || stall_time >= SEARCH_TIMEOUT;
+        let is_unavailable = is_stalled && has_search_ended;
+        self.0 = Some(Wait { height, started_at, last_potential_source_at, is_stalled, is_unavailable });
+    }
+
+    /// Whether the connected peers have not supplied the block, so that the node must search for others.
+    pub(crate) fn is_stalled(&self) -> bool {
+        self.0.is_some_and(|wait| wait.is_stalled)
+    }
+
+    pub(crate) fn get_unavailable_height(&self) -> Option<u64> {
+        self.0.filter(|wait| wait.is_unavailable).map(|wait| wait.height)
+    }
+}
+
+/// Whether the connected peers claim the body at `height`, or as many droplets as its epoch has symbols.
+pub(crate) fn is_claimed(context: &Context, height: u64) -> bool {
+    let epoch = context.local.find_epoch(height);
+    let (mut slices, mut repair_droplet_count) = (FxHashSet::default(), 0);
+    for (connection, peer) in context.peers.iter() {
+        if peer.announcement.raw_heights.contains(&height) {
+            return true;
+        }
+        slices.extend(peer.has_slice(epoch).then_some(peer.announcement.slice));
+        repair_droplet_count += context.repair_lists.get_droplets(epoch, connection).len();
+    }
+    slices.len() * SLICE_DROPLET_COUNT as usize + repair_droplet_count
+        >= context.config.coding.symbol_count.into()
+}
+
+/// Whether the block at `height` is claimed, or the holdings of some known peer are still unknown.
+pub(crate) fn has_potential_source(context: &Context, height: u64) -> bool {
+    is_claimed(context, height) || has_unknown_peer(context)
+}
+
+/// Whether a peer is yet to be dialed, or to announce its holdings.
+pub(crate) fn has_unknown_peer(context: &Context) -> bool {
+    let is_unannounced = |peer: &Peer| peer.announcement.clock_unix_ms == 0;
+    context.peers.iter().any(|(_, peer)| is_unannounced(peer))
+        || context.peering.has_untried_address()
+        || context.peering.has_pending_first_attempt()
+}

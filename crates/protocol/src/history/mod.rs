@@ -1,0 +1,10 @@
+//! Fetching sealed epochs, their slices and certificates, and delivering blocks to consumers.
+
+pub(crate) mod admission;
+pub(crate) mod availability;
+pub(crate) mod certificates;
+pub(crate) mod manifests;
+pub(crate) mod reads;
+pub(crate) mod rebuild;
+pub(crate) mod slices;
+pub(crate) mod streams;

@@ -1,0 +1,286 @@
+//! The targeted peel: fetches some symbols of one epoch. All reads and the repair in the epoch share one plan.
+//!
+//! Every droplet of the plan is requested at once. One that arrives before its other neighbors waits here, so
+//! each is checked against verified symbols only, and a false one names its sender exactly.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use cistern_code::{Buffer, DropletGraph, DropletId, SymbolIndex};
+
+use super::cache::SymbolCache;
+use super::holders::{Holder, HolderTable};
+use super::planner::{PlannedDroplet, ReadPlanner};
+use crate::fetch::{Lateness, PendingRequest, Requester};
+use crate::state::context::Context;
+use crate::wire::ids::{ConnectionId, RequestId};
+use crate::wire::job::Job;
+use crate::wire::message::Request;
+use crate::wire::read_job::{ReadJob, ReadStep};
+
+/// While a droplet lags or waits for its holder, plans follow at half a typical latency, and at most at this interval.
+const MAX_REPLAN_INTERVAL: Duration = Duration::from_millis(200);
+/// The weight of a lagging request's remaining time. The whole read waits for it, and not for each other droplet.
+const LAGGING_TIME_FACTOR: f64 = 2.5;
+/// The requests that a fetch may have even if a rebuild fills the link's window.
+const MIN_REQUEST_COUNT: usize = 32;
+/// Bounds the dials ahead of need that one plan causes.
+const MAX_FALLBACK_DIAL_COUNT: usize = 32;
+/// How long a fetch may have no plan, in case the holders are only busy or not yet known.
+const NO_PLAN_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a fetch may gain no symbol while it receives nothing. Liars can supply addresses without limit.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Debug)]
+struct Attempt {
+    droplet: PlannedDroplet,
+    /// `None` for the node's own droplet, which has no request and no payload.
+    sender: Option<(ConnectionId, SocketAddr)>,
+    /// `None` once it is answered.
+    request: Option<RequestId>,
+    payload: Option<Buffer>,
+}
+
+pub(super) struct SymbolFetch {
+    epoch: u64,
+    symbol_bytes: u64,
+    planner: ReadPlanner,
+    targets: Vec<SymbolIndex>,
+    /// Since when some of `targets` have been missing, and which.
+    oldest_targets: (Duration, Vec<SymbolIndex>),
+    /// The planned droplets that have no attempt yet.
+    unstarted: Vec<(PlannedDroplet, Holder)>,
+    attempts: Vec<Attempt>,
+    is_plan_valid: bool,
+    replan_at: Duration,
+    unplanned_since: Option<Duration>,
+    progress_at: Duration,
+}
+
+impl SymbolFetch {
+    pub(super) fn new(now: Duration, epoch: u64, symbol_bytes: u64, graph: DropletGraph) -> Self {
+        Self {
+            epoch,
+            symbol_bytes,
+            planner: ReadPlanner::new(graph),
+            targets: Vec::new(),
+            oldest_targets: (now, Vec::new()),
+            unstarted: Vec::new(),
+            attempts: Vec::new(),
+            is_plan_valid: false,
+            replan_at: now,
+            unplanned_since: None,
+            progress_at: now,
+        }
+    }
+
+    /// Replaces the symbols to fetch, which are in order of priority.
+    pub(super) fn set_targets(&mut self, now: Duration, targets: Vec<SymbolIndex>) {
+        self.is_plan_valid &= targets.iter().all(|target| self.targets.contains(target));
+        if !self.oldest_targets.1.iter().any(|target| targets.contains(target)) {
+            self.oldest_targets = (now, targets.clone());
+        }
+        self.targets = targets;
+    }
+
+    /// The symbols that planned droplets depend on or resolve, which must stay in the cache.
+    pub(super) fn iter_pinned_symbols(&self) -> impl Iterator<Item = SymbolIndex> {
+        let unstarted = self.unstarted.iter().map(|(droplet, _)| droplet);
+        let droplets = self.attempts.iter().map(|attempt| &attempt.droplet).chain(unstarted);
+        droplets.flat_map(|droplet| droplet.neighbors.iter().copied())
+    }
+
+    pub(super) fn get_attempt_bytes(&self) -> u64 {
+        self.attempts.len() as u64 * self.symbol_bytes
+    }
+
+    fn iter_requests<'a>(&self, context: &'a Context) -> impl Iterator<Item = &'a PendingRequest> {
+        self.attempts.iter().filter_map(|attempt| context.requests.get(attempt.request?))
+    }
+
+    /// Whether peeling from the known holders does not work, so that the epoch must be rebuilt whole.
+    pub(super) fn has_failed(&self, context: &Context) -> bool {
+        let now = context.get_time();
+        self.unplanned_since.is_some_and(|since| now >= since + NO_PLAN_TIMEOUT)
+            || now >= self.progress_at + PROGRESS_TIMEOUT
+                && self.iter_requests(context).all(|pending| pending.lateness == Lateness::Overdue)
+    }
+
+    pub(super) fn note_progress(&mut self, now: Duration) {
+        self.progress_at = now;
+    }
+
+    pub(super) fn note_failure(&mut self) {
+        self.is_plan_valid = false;
+    }
+
+    /// Ends the request `id`, with `payload` if it was answered.
+    pub(super) fn handle_response(&mut self, id: RequestId, payload: Option<Buffer>) {
+        let Some(index) = self.attempts.iter().position(|attempt| attempt.request == Some(id)) else {
+            return;
+        };
+        if payload.is_some() {
+            (self.attempts[index].request, self.attempts[index].payload) = (None, payload);
+        } else {
+            self.attempts.swap_remove(index);
+            self.note_failure();
+        }
+    }
+
+    pub(super) fn cancel_requests(&self, context: &mut Context) {
+        for id in self.attempts.iter().filter_map(|attempt| attempt.request) {
+            context.requests.cancel(id, &mut context.actions);
+        }
+    }
+
+    /// Plans if that is due, and requests planned droplets up to `free_bytes`. No plan exceeds `max_plan_bytes`.
+    /// Returns the bytes requested.
+    pub(super) fn request_droplets(
+        &mut self,
+        context: &mut Context,
+        cache: &SymbolCache,
+        free_bytes: u64,
+        max_plan_bytes: u64,
+    ) -> u64 {
+        let now = context.get_time();
+        if free_bytes < self.symbol_bytes {
+            // Waiting for memory is no failure of the holders.
+            (self.progress_at, self.unplanned_since) = (now, None);
+            return 0;
+        }
+        let is_on_time = self.unstarted.is_empty()
+            && self.unplanned_since.is_none()
+            && self.iter_requests(context).map(|pending| pending.lateness).max() == Some(Lateness::OnTime);
+        if !self.is_plan_valid || !is_on_time && now >= self.replan_at {
+            self.update_plan(context, cache, (max_plan_bytes / self.symbol_bytes.max(1)) as usize);
+        }
+        let (mut request_count, mut requested_bytes) = (self.iter_requests(context).count(), 0);
+        for (droplet, holder) in std::mem::take(&mut self.unstarted) {
+            let is_admitted = requested_bytes + self.symbol_bytes <= free_bytes
+                && (request_count < MIN_REQUEST_COUNT || context.requests.has_capacity());
+            if is_admitted && let Some(attempt) = self.start_attempt(context, &droplet, holder) {
+                self.attempts.push(attempt);
+                (request_count, requested_bytes) = (request_count + 1, requested_bytes + self.symbol_bytes);
+            } else {
+                self.unstarted.push((droplet, holder));
+            }
+        }
+        requested_bytes
+    }
+
+    /// Plans for as many of the first targets as `max_droplet_count` droplets reach, and dials the holders.
+    fn update_plan(&mut self, context: &mut Context, cache: &SymbolCache, max_droplet_count: usize) {
+        let (now, epoch) = (context.get_time(), self.epoch);
+        let holders =
+            HolderTable::new(context, epoch, self.symbol_bytes, (now - self.oldest_targets.0).as_secs_f64());
+        self.planner.add_droplets(&holders);
+        let is_cached =
+            |symbol| cache.contains((epoch, symbol)) || cache.resolving.contains(&(epoch, symbol));
+        let get_cost = |id| Some(self.select_source(context, &holders, id)?.0);
+        let mut targets = &self.targets[..];
+        let plan = loop {
+            match self.planner.plan_droplets(targets, is_cached, get_cost) {
+                Some(plan) if plan.len() <= max_droplet_count => break Some(plan),
+                Some(_) if targets.len() > 1 => targets = &targets[..targets.len() / 2],
+                _ => break None,
+            }
+        };
+        let list_unstarted = |plan: &Option<Vec<PlannedDroplet>>| {
+            Vec::from_iter(plan.iter().flatten().filter_map(|droplet| {
+                Some((droplet.clone(), self.select_source(context, &holders, droplet.id)?.1?))
+            }))
+        };
+        let (unstarted, mut fallback) = (list_unstarted(&plan), Vec::new());
+        if !unstarted.is_empty() {
+            let get_fallback_cost =
+                |id| get_cost(id).filter(|_| unstarted.iter().all(|(droplet, _)| droplet.id != id));
+            fallback = list_unstarted(&self.planner.plan_droplets(targets, is_cached, get_fallback_cost));
+        }
+        // A handshake costs about 1% of a droplet, and halves the time that a second attempt takes.
+        for (_, holder) in unstarted.iter().chain(fallback.iter().take(MAX_FALLBACK_DIAL_COUNT)) {
+            if let Holder { address: Some(address), needs_dial: true, .. } = *holder {
+                context.peering.dial_holder(context.now, address, &mut context.actions);
+            }
+        }
+        // The attempts of earlier plans may still help, so they stay while they fit.
+        if self.attempts.len() + unstarted.len() > max_droplet_count {
+            let is_obsolete =
+                |attempt: &mut Attempt| plan.iter().flatten().all(|droplet| droplet.id != attempt.droplet.id);
+            for id in self.attempts.extract_if(.., is_obsolete).filter_map(|attempt| attempt.request) {
+                context.requests.cancel(id, &mut context.actions);
+            }
+        }
+        self.unplanned_since = plan.is_none().then(|| self.unplanned_since.unwrap_or(now));
+        (self.unstarted, self.is_plan_valid) = (unstarted, true);
+        self.replan_at =
+            now + Duration::from_secs_f64(holders.typical_latency_s / 2.0).min(MAX_REPLAN_INTERVAL);
+    }
+
+    /// Returns the cost of obtaining a droplet, and the holder to ask unless an existing attempt is cheaper.
+    fn select_source(
+        &self,
+        context: &Context,
+        holders: &HolderTable,
+        id: DropletId,
+    ) -> Option<(u32, Option<Holder>)> {
+        let attempts = self.attempts.iter().filter(|attempt| attempt.droplet.id == id);
+        let holder = holders.get_holder(id).filter(|holder| {
+            attempts.clone().all(|attempt| attempt.sender.map(|(_, address)| address) != holder.address)
+        });
+        let attempt_costs = attempts.filter_map(|attempt| {
+            let Some(pending) = attempt.request.and_then(|id| context.requests.get(id)) else {
+                return Some(1);
+            };
+            let remaining_s = pending.estimate_remaining_s(context.get_time());
+            let factor = if pending.lateness == Lateness::Lagging { LAGGING_TIME_FACTOR } else { 1.0 };
+            (pending.lateness != Lateness::Overdue)
+                .then(|| (1.0 + holders.compute_delay_cost(factor * remaining_s)) as u32)
+        });
+        attempt_costs.map(|cost| (cost, None)).chain(holder.map(|holder| (holder.cost, Some(holder)))).min()
+    }
+
+    /// Returns `None` while the holder is being dialed, or while its trust window is full.
+    fn start_attempt(
+        &self,
+        context: &mut Context,
+        droplet: &PlannedDroplet,
+        holder: Holder,
+    ) -> Option<Attempt> {
+        let (mut sender, mut request) = (None, None);
+        if let Some(address) = holder.address {
+            let connection = context.select_peer(self.symbol_bytes, |peer| {
+                let is_holder = peer.info.address == address && peer.announcement.slice == droplet.id.slice;
+                (is_holder && peer.has_slice(self.epoch)).then_some(0)
+            })?;
+            let message = Request::Droplet { epoch: self.epoch, droplet: droplet.id };
+            request = Some(context.send_request(connection, Requester::Reads, message, self.symbol_bytes));
+            sender = Some((connection, address));
+        }
+        Some(Attempt { droplet: droplet.clone(), sender, request, payload: None })
+    }
+
+    /// Starts a job for each received droplet with one unknown neighbor, and drops those that have none.
+    pub(super) fn resolve_droplets(&mut self, context: &mut Context, cache: &mut SymbolCache) {
+        let epoch = self.epoch;
+        self.attempts.retain_mut(|attempt| {
+            let neighbors = attempt.droplet.neighbors.iter().copied();
+            let unknown: Vec<_> =
+                neighbors.filter(|&symbol| !cache.contains((epoch, symbol))).take(2).collect();
+            match unknown[..] {
+                [] => {
+                    attempt.request.inspect(|&id| context.requests.cancel(id, &mut context.actions));
+                    false
+                }
+                [symbol] if attempt.request.is_none() && cache.resolving.insert((epoch, symbol)) => {
+                    let source = attempt.sender.map(|(connection, _)| connection);
+                    let step = ReadStep { epoch, droplet: attempt.droplet.id, symbol, source };
+                    context
+                        .actions
+                        .run_job(Job::Read(ReadJob::Resolve { step, payload: attempt.payload.take() }));
+                    false
+                }
+                _ => true,
+            }
+        });
+    }
+}

@@ -1,0 +1,76 @@
+//! Closing decoders, and the memory that they hold until the executor has done so.
+
+use std::time::Duration;
+
+use super::Rebuild;
+use super::fetch::EpochFetch;
+use crate::state::context::Context;
+use crate::wire::job::{Job, LocalError};
+
+/// Later epochs may exceed their share by one part in this many of an epoch, since that share rests on estimates.
+const TOLERANCE_DIVISOR: u64 = 32;
+/// A failed decoder wastes its download, so the delay before the next one doubles up to this limit.
+const MAX_FAILURE_DELAY: Duration = Duration::from_secs(150);
+
+impl Rebuild {
+    /// Closes the decoders that are not among `epochs`, that must start again, or that the first epoch displaces.
+    pub(super) fn close_unneeded_fetches(&mut self, context: &mut Context, epochs: &[u64]) {
+        // The status names the cause for the whole delay.
+        self.failure.take_if(|_| context.get_time() >= self.retry_at);
+        if let Some(error) = &self.failure {
+            context.record_local_error(error.clone());
+        }
+        let displaced_epoch = self.find_displaced_epoch(context, epochs);
+        let is_unneeded = |fetch: &&EpochFetch| {
+            !epochs.contains(&fetch.epoch)
+                || displaced_epoch == Some(fetch.epoch)
+                || fetch.has_excess_retained(context)
+        };
+        let unneeded = self.fetches.values().filter(|fetch| fetch.is_open).filter(is_unneeded);
+        for epoch in unneeded.map(|fetch| fetch.epoch).collect::<Vec<_>>() {
+            self.close_fetch(context, epoch);
+        }
+    }
+
+    /// The job waits behind the decoder's other jobs, while other epochs decode on other threads. So its memory
+    /// stays committed until [`handle_closed`](Self::handle_closed).
+    pub(super) fn close_fetch(&mut self, context: &mut Context, epoch: u64) {
+        let Some(fetch) = self.fetches.remove(&epoch) else { return };
+        fetch.cancel_requests(context, |_| true);
+        self.closing.push((epoch, fetch.get_used_bytes()));
+        context.actions.run_job(Job::CloseDecoder(epoch));
+    }
+
+    /// Starts the epoch again later. Its peers are not blamed, and it does not count as stalled.
+    pub(crate) fn handle_decoder_failure(&mut self, context: &mut Context, epoch: u64, error: LocalError) {
+        let retry_at = context.record_local_error(error.clone());
+        if self.get_open_fetch(epoch).is_some() {
+            (self.retry_at, self.failure) = (retry_at + self.failure_delay, Some(error));
+            self.failure_delay = (self.failure_delay * 2 + Duration::from_secs(1)).min(MAX_FAILURE_DELAY);
+            self.close_fetch(context, epoch);
+        }
+    }
+
+    pub(crate) fn handle_closed(&mut self, epoch: u64) {
+        if let Some(index) = self.closing.iter().position(|&(closing_epoch, _)| closing_epoch == epoch) {
+            self.closing.remove(index);
+        }
+    }
+
+    /// Returns the last of `epochs` that holds memory, if the first cannot be completed beside the later ones.
+    /// That happens when a new stream ranks before epochs that are already fetched.
+    fn find_displaced_epoch(&self, context: &Context, epochs: &[u64]) -> Option<u64> {
+        let (&first_epoch, later_epochs) = epochs.split_first()?;
+        let first_bytes = context.local.get_epoch(first_epoch)?.body_bytes;
+        let share_bytes = context.config.decode_budget_bytes.saturating_sub(first_bytes);
+        let holdings = later_epochs.iter().filter_map(|epoch| {
+            let fetch = self.fetches.get(epoch)?;
+            let held_bytes = fetch.get_total_bytes() - fetch.get_missing_bytes();
+            (held_bytes > 0).then_some((*epoch, held_bytes))
+        });
+        let held_bytes: u64 = holdings.clone().map(|(_, held_bytes)| held_bytes).sum();
+        let is_displacing = !self.is_complete(first_epoch)
+            && held_bytes.saturating_sub(first_bytes / TOLERANCE_DIVISOR) > share_bytes;
+        holdings.filter(|_| is_displacing).map(|(epoch, _)| epoch).next_back()
+    }
+}

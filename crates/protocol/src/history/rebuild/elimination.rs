@@ -1,0 +1,196 @@
+//! Finishing an epoch by Gaussian elimination, where peeling would stall or would wait for slow peers.
+//!
+//! Peeling can use about 8 of a slice's 12 droplets, and elimination all of them, at a cost in CPU time. The
+//! scheduler first collects droplets of full rank. If some are false, the decoder's solver chooses further ones.
+
+use std::time::Duration;
+
+use cistern_code::{DropletId, Offer, SLICE_DROPLET_COUNT, SourceId};
+
+use super::fetch::{Attempt, EpochFetch, Role, Source, Stage};
+use crate::state::context::Context;
+use crate::wire::ids::ConnectionId;
+use crate::wire::job::Job;
+
+/// The droplets of a slice that each method can use: a peel of 1,024 symbols needs about 125 slices.
+const PEELED_DROPLETS_PER_SLICE: f64 = 8.2;
+const ELIMINATED_DROPLETS_PER_SLICE: f64 = SLICE_DROPLET_COUNT as f64;
+/// The rate at which one core finishes an epoch by elimination.
+const ELIMINATION_BYTES_PER_S: f64 = 100e6;
+/// More holders are expected until none has appeared for this long plus the round trips of a dial.
+const DISCOVERY_TIME_S: f64 = 0.5;
+const DIAL_ROUND_TRIP_COUNT: f64 = 4.0;
+/// An exhausted solver runs again after this long, and refused droplets are requested again.
+const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Phase {
+    #[default]
+    Peeling,
+    /// The scheduler counts the rank of its droplets.
+    Collecting,
+    /// A `Job::Solve` runs.
+    Solving,
+    /// The droplets that the solver asked for are under way.
+    Fetching,
+    /// The solver found nothing to do at this time.
+    Exhausted(Duration),
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Elimination {
+    phase: Phase,
+    /// Whether to request droplets that peeling cannot use.
+    pub(super) is_preferred: bool,
+    /// The droplets that the solver asked for and that are not requested yet.
+    needed: Vec<Source>,
+    /// The largest number of holders so far, and when it was reached.
+    max_holder_count: (usize, Duration),
+}
+
+impl Elimination {
+    pub(super) fn tracks_rank(&self) -> bool {
+        self.phase == Phase::Collecting
+    }
+
+    pub(super) fn is_solving(&self) -> bool {
+        self.phase == Phase::Solving
+    }
+
+    /// Whether the solver runs or has work outstanding.
+    pub(super) fn is_busy(&self) -> bool {
+        matches!(self.phase, Phase::Solving | Phase::Fetching)
+    }
+
+    pub(super) fn handle_solved(
+        &mut self,
+        now: Duration,
+        has_events: bool,
+        needed: Vec<(DropletId, SourceId)>,
+    ) {
+        self.phase = if has_events || !needed.is_empty() { Phase::Fetching } else { Phase::Exhausted(now) };
+        self.needed = needed.into_iter().map(|(droplet, source)| (ConnectionId(source), droplet)).collect();
+    }
+}
+
+impl EpochFetch {
+    /// Decides whether elimination would finish sooner than peeling.
+    pub(super) fn compare_methods(&mut self, context: &Context) {
+        let (now, state) = (context.get_time(), &mut self.elimination);
+        let holders = self.offers.iter_claims().filter(|(_, claim)| claim.slice.is_some());
+        let holders = holders.filter_map(|(connection, _)| context.peers.get(connection));
+        // The backlog of a peer that has sent nothing yet is the only sign of its speed.
+        let mut times_s: Vec<f64> = (holders.filter(|peer| !peer.is_on_probation() || !peer.is_suspect()))
+            .map(|peer| {
+                peer.speed.get_service_time_s(self.symbol_bytes)
+                    + if peer.is_on_probation() { peer.get_backlog_s(now) } else { 0.0 }
+            })
+            .collect();
+        if times_s.len() > state.max_holder_count.0 {
+            state.max_holder_count = (times_s.len(), now);
+        }
+        let discovery_s = DISCOVERY_TIME_S + DIAL_ROUND_TRIP_COUNT * context.peers.typical.round_trip_s;
+        if (now - state.max_holder_count.1).as_secs_f64() < discovery_s {
+            return state.is_preferred = false;
+        }
+        times_s.sort_unstable_by(f64::total_cmp);
+        let [peel_s, elimination_s] = [PEELED_DROPLETS_PER_SLICE, ELIMINATED_DROPLETS_PER_SLICE]
+            .map(|max_count| estimate_supply_time_s(&times_s, max_count, self.symbol_count.into()));
+        let cpu_s = (self.symbol_bytes * u64::from(self.symbol_count)) as f64 / ELIMINATION_BYTES_PER_S;
+        let is_faster =
+            elimination_s + cpu_s < peel_s && (!context.requests.is_link_limited() || peel_s.is_infinite());
+        match state.phase {
+            Phase::Peeling if is_faster || self.is_stalled => {
+                (state.phase, self.selection.is_plan_current) = (Phase::Collecting, false);
+                self.offers.add_dense_droplets(&mut self.plan);
+            }
+            Phase::Exhausted(time) if now >= time + RETRY_INTERVAL || state.max_holder_count.1 > time => {
+                state.phase = Phase::Fetching;
+                self.refused.clear();
+            }
+            _ => {}
+        }
+        state.is_preferred =
+            state.phase == Phase::Collecting && (is_faster || self.is_stalled || state.is_preferred);
+    }
+
+    /// Requests what the solver asked for, and runs it once nothing that it could use is under way.
+    pub(super) fn advance_solver(&mut self, context: &mut Context, allowance_bytes: u64) {
+        self.request_needed(context, allowance_bytes);
+        let is_under_way = |attempt: &Attempt| match attempt.stage {
+            Stage::Requested(_) => attempt.role != Role::Replaceable,
+            stage => stage == Stage::Decoding,
+        };
+        let mut under_way = self.attempts.values().filter(|attempt| is_under_way(attempt));
+        let is_due = match self.elimination.phase {
+            Phase::Collecting if self.plan.is_complete() && self.selection.is_plan_current => {
+                under_way.all(|attempt| attempt.role != Role::Member)
+            }
+            Phase::Collecting => self.is_stalled && under_way.next().is_none(),
+            Phase::Fetching => {
+                self.elimination.needed.is_empty() && under_way.all(|attempt| attempt.symbol.is_some())
+            }
+            _ => false,
+        };
+        // The solver's plan yields few symbols until all of it has arrived, so it must fit in memory.
+        if is_due && allowance_bytes >= self.get_total_bytes() {
+            (self.elimination.phase, self.elimination.is_preferred) = (Phase::Solving, false);
+            self.selection.is_plan_current = false;
+            context.actions.run_job(Job::Solve { epoch: self.epoch, offers: self.list_offers(context) });
+        }
+    }
+
+    fn request_needed(&mut self, context: &mut Context, allowance_bytes: u64) {
+        while self.has_capacity(context, allowance_bytes)
+            && let Some(source @ (connection, droplet)) = self.elimination.needed.pop()
+        {
+            if let Some(attempt) = self.attempts.get_mut(&source) {
+                attempt.symbol = None;
+            } else if self.can_request(context, &source)
+                && let Some(index) = self.plan.find_index(droplet)
+            {
+                self.plan.try_add_member(index);
+                self.send_request(context, connection, index, None, Role::Member);
+            }
+        }
+    }
+
+    fn can_request(&self, context: &Context, source: &Source) -> bool {
+        !self.attempts.contains_key(source)
+            && !self.refused.contains(source)
+            && context
+                .peers
+                .get(source.0)
+                .is_some_and(|peer| peer.has_credit() && peer.is_responsive(context.get_time()))
+    }
+
+    fn list_offers(&self, context: &Context) -> Vec<Offer> {
+        let mut offers = Vec::new();
+        for (connection, claim) in self.offers.iter_claims() {
+            let Some(peer) = context.peers.get(connection) else { continue };
+            let suspicion = 2 * peer.get_suspicion() + u32::from(peer.is_on_probation());
+            let is_obtainable = |&droplet: &DropletId| {
+                let attempt = self.attempts.get(&(connection, droplet));
+                attempt.is_some_and(|attempt| attempt.role != Role::Replaceable)
+                    || self.can_request(context, &(connection, droplet))
+            };
+            let droplets = claim.iter_droplets(SLICE_DROPLET_COUNT).filter(is_obtainable);
+            offers.extend(droplets.map(|droplet| Offer { droplet, source: connection.0, suspicion }));
+        }
+        offers
+    }
+}
+
+/// The least time in which peers supply `droplet_count` droplets, with at most `max_count` from each. `times_s` has
+/// the time that each takes for one, in ascending order.
+fn estimate_supply_time_s(times_s: &[f64], max_count: f64, mut droplet_count: f64) -> f64 {
+    let mut droplets_per_s: f64 = times_s.iter().map(|time_s| time_s.recip()).sum();
+    for time_s in times_s {
+        if droplet_count <= max_count * time_s * droplets_per_s {
+            return droplet_count / droplets_per_s;
+        }
+        droplet_count -= max_count;
+        droplets_per_s -= time_s.recip();
+    }
+    f64::INFINITY
+}

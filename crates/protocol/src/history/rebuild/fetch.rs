@@ -1,0 +1,272 @@
+//! The state of one epoch that is being rebuilt from droplets.
+
+use std::time::Duration;
+
+use cistern_code::{Buffer, DecodeEvent, DropletId, DropletIndex, EpochSummary, SliceId, SymbolIndex};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::elimination::Elimination;
+use super::offers::{Claim, Offers};
+use super::plan::PeelPlan;
+use super::select::Selection;
+use crate::fetch::Requester;
+use crate::state::context::Context;
+use crate::wire::ids::{ConnectionId, RequestId};
+use crate::wire::job::Job;
+use crate::wire::message::Request;
+
+/// The most unverified droplets of former peers that a decoder keeps, as a multiple of the symbol count.
+const MAX_DEPARTED_RETAINED_FACTOR: usize = 2;
+
+/// One droplet from one peer.
+pub(super) type Source = (ConnectionId, DropletId);
+
+/// A droplet between its request and its verification.
+#[derive(Debug)]
+pub(super) struct Attempt {
+    pub(super) index: DropletIndex,
+    /// The symbol for which it was requested; `None` if it was requested for elimination.
+    pub(super) symbol: Option<SymbolIndex>,
+    pub(super) stage: Stage,
+    pub(super) role: Role,
+}
+
+/// From the most advanced to the least.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Stage {
+    /// The decoder keeps it until at most one of its neighbors is unknown.
+    Retained,
+    Decoding,
+    Requested(RequestId),
+}
+
+/// How the plan treats an attempt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Role {
+    /// Later requests may depend on it.
+    Member,
+    /// Its peer has proven nothing. Nothing depends on it, but its symbol is not requested again.
+    Tentative,
+    /// It is late, or its peer has lied. Any faster droplet replaces it.
+    Replaceable,
+}
+
+pub(super) struct EpochFetch {
+    pub(super) epoch: u64,
+    /// An estimate until `is_open`.
+    pub(super) symbol_bytes: u64,
+    pub(super) symbol_count: u16,
+    /// Whether the executor has created the decoder.
+    pub(super) is_open: bool,
+    /// The slice that the decoder encodes as the symbols pass.
+    pub(super) encoded_slice: Option<SliceId>,
+    pub(super) plan: PeelPlan,
+    pub(super) offers: Offers,
+    pub(super) attempts: FxHashMap<Source, Attempt>,
+    /// The number of each peer's attempts that are retained.
+    pub(super) retained_counts: FxHashMap<ConnectionId, u32>,
+    /// The sum of those.
+    retained_count: usize,
+    /// Droplets that their holder refused as unavailable.
+    pub(super) refused: FxHashSet<Source>,
+    /// The droplets that were verified.
+    pub(super) verified_sources: Vec<Source>,
+    pub(super) selection: Selection,
+    pub(super) elimination: Elimination,
+    /// Whether the epoch is incomplete, and nothing is under way although the link and memory have room.
+    pub(super) is_stalled: bool,
+    /// When a symbol was last verified.
+    pub(super) progress_at: Duration,
+}
+
+impl EpochFetch {
+    pub(super) fn new(context: &Context, summary: EpochSummary) -> Self {
+        let symbol_count = context.config.coding.symbol_count;
+        let mut fetch = Self {
+            epoch: summary.index,
+            symbol_bytes: summary.body_bytes.div_ceil(symbol_count.into()),
+            symbol_count,
+            is_open: false,
+            encoded_slice: (!context.local.has_slice(summary.index)).then_some(context.slice),
+            plan: PeelPlan::new(context.create_graph(&summary)),
+            offers: Offers::default(),
+            attempts: FxHashMap::default(),
+            retained_counts: FxHashMap::default(),
+            retained_count: 0,
+            refused: FxHashSet::default(),
+            verified_sources: Vec::new(),
+            selection: Selection::default(),
+            elimination: Elimination::default(),
+            is_stalled: false,
+            progress_at: context.get_time(),
+        };
+        context.peers.iter().for_each(|(connection, _)| fetch.update_holder(context, connection));
+        fetch
+    }
+
+    pub(super) fn is_complete(&self) -> bool {
+        self.plan.get_graph().get_unknown_count() == 0
+    }
+
+    /// The memory that the epoch takes when it is complete.
+    pub(super) fn get_total_bytes(&self) -> u64 {
+        self.symbol_bytes * u64::from(self.symbol_count)
+    }
+
+    pub(super) fn get_unknown_bytes(&self) -> u64 {
+        self.symbol_bytes * self.plan.get_graph().get_unknown_count() as u64
+    }
+
+    /// The memory that symbols and droplets take now, those requested included.
+    pub(super) fn get_used_bytes(&self) -> u64 {
+        self.get_total_bytes() - self.get_unknown_bytes() + self.symbol_bytes * self.attempts.len() as u64
+    }
+
+    pub(super) fn get_retained_bytes(&self) -> u64 {
+        self.symbol_bytes * self.retained_count as u64
+    }
+
+    /// The attempts that are requested or being decoded.
+    pub(super) fn count_open_attempts(&self) -> usize {
+        self.attempts.len().saturating_sub(self.retained_count)
+    }
+
+    /// The bytes that have yet to arrive.
+    pub(super) fn get_missing_bytes(&self) -> u64 {
+        self.get_unknown_bytes().saturating_sub(self.get_retained_bytes())
+    }
+
+    /// Whether the decoder must start again. It frees a droplet only by verifying it, so a succession of liars
+    /// would grow that of a stalled epoch without limit.
+    pub(super) fn has_excess_retained(&self, context: &Context) -> bool {
+        let max_count = MAX_DEPARTED_RETAINED_FACTOR * usize::from(self.symbol_count);
+        let departed =
+            self.retained_counts.iter().filter(|(connection, _)| context.peers.get(**connection).is_none());
+        self.retained_count > max_count
+            && departed.map(|(_, &count)| count as usize).sum::<usize>() > max_count
+    }
+
+    /// Applies a peer's announcement or departure.
+    pub(super) fn update_holder(&mut self, context: &Context, connection: ConnectionId) {
+        let epoch = self.epoch;
+        self.edit_claim(connection, |claim| match context.peers.get(connection) {
+            Some(peer) => {
+                claim.slice = peer.has_slice(epoch).then_some(peer.announcement.slice);
+                claim.repair_droplets = context.repair_lists.get_droplets(epoch, connection).to_vec();
+            }
+            None => *claim = Claim::default(),
+        });
+    }
+
+    pub(super) fn edit_claim(&mut self, connection: ConnectionId, edit: impl FnOnce(&mut Claim)) {
+        if !self.is_complete() && self.offers.edit_claim(&mut self.plan, connection, edit) {
+            self.refused.retain(|source| source.0 != connection);
+            self.note_free_holder(connection);
+        }
+    }
+
+    /// Includes a peer's droplets in the next pass, since it may take another request.
+    pub(super) fn note_free_holder(&mut self, connection: ConnectionId) {
+        if !self.is_complete() {
+            self.plan.changed.extend(self.offers.get_droplets(connection));
+        }
+    }
+
+    pub(super) fn send_request(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        index: DropletIndex,
+        symbol: Option<SymbolIndex>,
+        role: Role,
+    ) {
+        let droplet = self.plan.get_id(index);
+        let request = Request::Droplet { epoch: self.epoch, droplet };
+        let stage = Stage::Requested(context.send_request(
+            connection,
+            Requester::Rebuild,
+            request,
+            self.symbol_bytes,
+        ));
+        self.attempts.insert((connection, droplet), Attempt { index, symbol, stage, role });
+    }
+
+    /// Whether `id` is this fetch's request for `source`, and not one of an earlier fetch of the epoch.
+    pub(super) fn owns_request(&self, source: &Source, id: RequestId) -> bool {
+        self.attempts.get(source).is_some_and(|attempt| attempt.stage == Stage::Requested(id))
+    }
+
+    /// Ends an attempt that yields nothing.
+    pub(super) fn fail_attempt(&mut self, source: &Source) {
+        self.selection.is_plan_current &=
+            self.remove_attempt(source).is_none_or(|attempt| attempt.role != Role::Member);
+    }
+
+    fn remove_attempt(&mut self, source: &Source) -> Option<Attempt> {
+        let attempt = self.attempts.remove(source)?;
+        if attempt.stage == Stage::Retained {
+            self.retained_counts.entry(source.0).and_modify(|count| *count -= 1);
+            self.retained_count -= 1;
+        }
+        self.note_free_holder(source.0);
+        Some(attempt)
+    }
+
+    pub(super) fn start_decode(&mut self, context: &mut Context, source: Source, payload: Buffer) {
+        let (connection, droplet) = source;
+        self.attempts.entry(source).and_modify(|attempt| attempt.stage = Stage::Decoding);
+        if let Some(peer) = context.peers.get_mut(connection) {
+            peer.start_verification();
+        }
+        context.decoding_count += 1;
+        context.actions.run_job(Job::Decode { epoch: self.epoch, droplet, source: connection, payload });
+    }
+
+    pub(super) fn apply_event(&mut self, context: &mut Context, event: &DecodeEvent) {
+        match *event {
+            DecodeEvent::Resolved { symbol, origin } => {
+                self.plan.mark_verified(symbol);
+                self.progress_at = context.get_time();
+                if let Some((droplet, source)) = origin {
+                    self.credit_source(context, (ConnectionId(source), droplet), self.symbol_bytes);
+                }
+            }
+            DecodeEvent::Redundant { droplet, source } => {
+                self.credit_source(context, (ConnectionId(source), droplet), 0)
+            }
+            DecodeEvent::Rejected { droplet, source } => {
+                self.fail_attempt(&(ConnectionId(source), droplet));
+                for (_, attempt) in self.attempts.iter_mut().filter(|(other, _)| other.0.0 == source) {
+                    (attempt.role, self.selection.is_plan_current) = (Role::Replaceable, false);
+                }
+            }
+            DecodeEvent::Retained { droplet, source } => {
+                if let Some(attempt) = self.attempts.get_mut(&(ConnectionId(source), droplet)) {
+                    attempt.stage = Stage::Retained;
+                    self.selection.is_plan_current &=
+                        std::mem::replace(&mut attempt.role, Role::Member) == Role::Member;
+                }
+                *self.retained_counts.entry(ConnectionId(source)).or_default() += 1;
+                self.retained_count += 1;
+            }
+        }
+    }
+
+    fn credit_source(&mut self, context: &mut Context, source: Source, byte_count: u64) {
+        let was_member = self.remove_attempt(&source).is_some_and(|attempt| attempt.role == Role::Member);
+        self.selection.is_plan_current &= was_member || !self.elimination.tracks_rank();
+        context.credit_peer(source.0, byte_count);
+        self.verified_sources.push(source);
+    }
+
+    /// Cancels the requests that `is_obsolete` accepts.
+    pub(super) fn cancel_requests(&self, context: &mut Context, is_obsolete: impl Fn(&Attempt) -> bool) {
+        for attempt in self.attempts.values() {
+            if let Stage::Requested(id) = attempt.stage
+                && is_obsolete(attempt)
+            {
+                context.requests.cancel(id, &mut context.actions);
+            }
+        }
+    }
+}

@@ -1,0 +1,210 @@
+//! Rebuilding sealed epochs from droplets, several at once within one memory budget.
+
+mod closing;
+mod elimination;
+mod fetch;
+mod offers;
+mod plan;
+mod schedule;
+mod select;
+mod sharing;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use cistern_code::{Buffer, DecodeEvent, DropletId, SliceId, SolveResult};
+
+use self::fetch::{EpochFetch, Source};
+use crate::fetch::PendingRequest;
+use crate::state::context::Context;
+use crate::state::holders::record_rebuild;
+use crate::wire::ids::ConnectionId;
+use crate::wire::job::{LocalError, OpenedDecoder};
+use crate::wire::message::Request;
+
+/// The most decoders that are open at once, which bounds the time of a scheduling pass.
+pub(crate) const MAX_OPEN_EPOCHS: usize = 16;
+
+#[derive(Default)]
+pub(crate) struct Rebuild {
+    /// Whether the last pass left room in the link's window, the decoders' queue and memory.
+    pub(crate) is_peer_limited: bool,
+    fetches: BTreeMap<u64, EpochFetch>,
+    /// The epochs whose decoders the executor has yet to close, with the memory of each.
+    closing: Vec<(u64, u64)>,
+    /// The bytes of false droplets.
+    lie_bytes: u64,
+    /// The bytes of false droplets from addresses that had lied before.
+    repeated_lie_bytes: u64,
+    retry_at: Duration,
+    /// Why a decoder failed, until `retry_at`.
+    failure: Option<LocalError>,
+    /// The extra delay after the next failure of a decoder.
+    failure_delay: Duration,
+    next_offer_at: Duration,
+    /// Until when other joiners count as sources, after one has sent a symbol.
+    sharing_until: Duration,
+}
+
+impl Rebuild {
+    pub(crate) fn is_active(&self) -> bool {
+        self.fetches.values().any(|fetch| !fetch.is_complete())
+    }
+
+    pub(crate) fn has_fetch(&self, epoch: u64) -> bool {
+        self.fetches.contains_key(&epoch)
+    }
+
+    pub(crate) fn iter_open_epochs(&self) -> impl Iterator<Item = u64> {
+        self.fetches.keys().copied()
+    }
+
+    /// Whether every symbol of the epoch is verified and in its decoder.
+    pub(crate) fn is_complete(&self, epoch: u64) -> bool {
+        self.fetches.get(&epoch).is_some_and(EpochFetch::is_complete)
+    }
+
+    /// The slice that the epoch's decoder encodes as the symbols pass.
+    pub(crate) fn get_encoded_slice(&self, epoch: u64) -> Option<SliceId> {
+        self.fetches.get(&epoch)?.encoded_slice
+    }
+
+    pub(crate) fn iter_complete_epochs(&self) -> impl Iterator<Item = u64> {
+        self.fetches.values().filter(|fetch| fetch.is_complete()).map(|fetch| fetch.epoch)
+    }
+
+    /// For how long a stalled epoch has gained no symbol.
+    pub(crate) fn get_stall_time(&self, now: Duration, epoch: u64) -> Option<Duration> {
+        let fetch =
+            self.fetches.get(&epoch).filter(|fetch| fetch.is_stalled && !fetch.elimination.is_busy())?;
+        Some(now.saturating_sub(fetch.progress_at))
+    }
+
+    pub(crate) fn has_stalled_epoch(&self) -> bool {
+        self.fetches.values().any(|fetch| fetch.is_stalled)
+    }
+
+    /// The verified bytes that wait in decoders.
+    pub(crate) fn get_decoded_bytes(&self) -> u64 {
+        self.fetches.values().map(|fetch| fetch.get_total_bytes() - fetch.get_unknown_bytes()).sum()
+    }
+
+    /// Applies a peer's announcement or departure.
+    pub(crate) fn update_holder(&mut self, context: &Context, connection: ConnectionId) {
+        self.fetches.values_mut().for_each(|fetch| fetch.update_holder(context, connection));
+    }
+
+    fn find_owner(&mut self, pending: &PendingRequest) -> Option<(&mut EpochFetch, Source)> {
+        let Request::Droplet { epoch, droplet } = pending.request else { return None };
+        let source = (pending.connection, droplet);
+        let fetch = self.fetches.get_mut(&epoch).filter(|fetch| fetch.owns_request(&source, pending.id))?;
+        Some((fetch, source))
+    }
+
+    pub(crate) fn handle_response(
+        &mut self,
+        context: &mut Context,
+        pending: &PendingRequest,
+        payload: Buffer,
+    ) {
+        match self.find_owner(pending) {
+            Some((fetch, source)) if !fetch.is_complete() => fetch.start_decode(context, source, payload),
+            Some((fetch, source)) => fetch.fail_attempt(&source),
+            None => {}
+        }
+    }
+
+    /// Ends a request with no data. If `is_unavailable`, that peer is not asked for the droplet again soon.
+    pub(crate) fn handle_failure(&mut self, pending: &PendingRequest, is_unavailable: bool) {
+        if let Some((fetch, source)) = self.find_owner(pending) {
+            fetch.fail_attempt(&source);
+            if is_unavailable {
+                fetch.refused.insert(source);
+            }
+        }
+    }
+
+    pub(crate) fn handle_opened(
+        &mut self,
+        context: &mut Context,
+        epoch: u64,
+        result: Result<OpenedDecoder, LocalError>,
+    ) {
+        match (result, self.fetches.get_mut(&epoch)) {
+            (Ok(decoder), Some(fetch)) => {
+                (fetch.symbol_bytes, fetch.is_open) = (decoder.symbol_bytes, true);
+
+                decoder.known_symbols.into_iter().for_each(|symbol| fetch.plan.mark_verified(symbol));
+            }
+            (Ok(_), None) => {}
+            (Err(error), _) => {
+                self.fetches.remove(&epoch);
+                self.retry_at = context.record_local_error(error);
+            }
+        }
+    }
+
+    pub(crate) fn handle_decoded(
+        &mut self,
+        context: &mut Context,
+        epoch: u64,
+        (source, droplet): (ConnectionId, DropletId),
+        events: &[DecodeEvent],
+    ) {
+        context.decoding_count -= 1;
+        if let Some(peer) = context.peers.get_mut(source) {
+            peer.end_verification();
+        }
+        if let Some(fetch) = self.get_open_fetch(epoch).filter(|fetch| fetch.is_complete()) {
+            fetch.fail_attempt(&(source, droplet));
+        }
+        self.fetches.values_mut().for_each(|fetch| fetch.note_free_holder(source));
+        if droplet.get_symbol().is_some() {
+            self.sharing_until = context.get_time() + sharing::MAX_IDLE_TIME;
+        }
+        self.apply_events(context, epoch, events);
+    }
+
+    pub(crate) fn handle_solved(
+        &mut self,
+        context: &mut Context,
+        epoch: u64,
+        result: Result<SolveResult, LocalError>,
+    ) {
+        let result = match result {
+            Ok(result) => result,
+            Err(error) => return self.handle_decoder_failure(context, epoch, error),
+        };
+        self.apply_events(context, epoch, &result.events);
+        if let Some(fetch) = self.get_open_fetch(epoch) {
+            fetch.elimination.handle_solved(context.get_time(), !result.events.is_empty(), result.needed);
+        }
+    }
+
+    /// The fetch that decoder outcomes belong to. Those that precede `DecoderOpened` are from an earlier
+    /// decoder of the epoch, since a fetch is not closed before it is open.
+    fn get_open_fetch(&mut self, epoch: u64) -> Option<&mut EpochFetch> {
+        self.fetches.get_mut(&epoch).filter(|fetch| fetch.is_open)
+    }
+
+    fn apply_events(&mut self, context: &mut Context, epoch: u64, events: &[DecodeEvent]) {
+        for event in events {
+            if let DecodeEvent::Rejected { droplet, source } = *event {
+                let byte_count = self.fetches.get(&epoch).map_or(0, |fetch| fetch.symbol_bytes);
+                self.lie_bytes += byte_count;
+                if context.peers.get(ConnectionId(source)).is_some_and(|peer| peer.count_address_lies() > 0) {
+                    self.repeated_lie_bytes += byte_count;
+                }
+                context.ban_droplet_sender(ConnectionId(source), epoch, droplet);
+            }
+        }
+        let Some(fetch) = self.get_open_fetch(epoch).filter(|fetch| !fetch.is_complete()) else { return };
+        events.iter().for_each(|event| fetch.apply_event(context, event));
+        if fetch.is_complete() {
+            fetch.is_stalled = false;
+            fetch.cancel_requests(context, |_| true);
+            record_rebuild(context, epoch, &fetch.verified_sources);
+            self.failure_delay = Duration::ZERO;
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! The droplets of one epoch that each connected peer offers.
+
+use std::collections::BTreeMap;
+
+use cistern_code::{DropletId, DropletIndex, SLICE_DROPLET_COUNT, SPARSE_SLOT_COUNT, SliceId};
+use smallvec::SmallVec;
+
+use super::plan::PeelPlan;
+use crate::wire::ids::ConnectionId;
+
+/// What one peer claims to hold.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(super) struct Claim {
+    pub(super) slice: Option<SliceId>,
+    pub(super) repair_droplets: Vec<DropletId>,
+    /// Some of the symbols that it has verified, if it is a joiner.
+    pub(super) symbols: Vec<DropletId>,
+}
+
+impl Claim {
+    /// The stored droplets, with the first `slot_count` of the slice.
+    pub(super) fn iter_droplets(&self, slot_count: u32) -> impl Iterator<Item = DropletId> {
+        let slice = self.slice.into_iter().flat_map(DropletId::list_slice).take(slot_count as usize);
+        slice.chain(self.repair_droplets.iter().copied())
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Offers {
+    /// Each claim that is not empty, with the indices of its droplets.
+    claims: BTreeMap<ConnectionId, (Claim, Vec<DropletIndex>)>,
+    /// By droplet index.
+    holders: Vec<SmallVec<[ConnectionId; 2]>>,
+    /// Dense droplets have half of all symbols as neighbors, so they enter the graph only for elimination.
+    has_dense_droplets: bool,
+}
+
+impl Offers {
+    pub(super) fn iter_claims(&self) -> impl ExactSizeIterator<Item = (ConnectionId, &Claim)> {
+        self.claims.iter().map(|(&connection, (claim, _))| (connection, claim))
+    }
+
+    pub(super) fn get_droplets(&self, connection: ConnectionId) -> &[DropletIndex] {
+        self.claims.get(&connection).map_or(&[], |(_, indices)| indices)
+    }
+
+    pub(super) fn get_holders(&self, index: DropletIndex) -> &[ConnectionId] {
+        &self.holders[index as usize]
+    }
+
+    /// Applies `edit` to a peer's claim, and returns whether that changed it.
+    pub(super) fn edit_claim(
+        &mut self,
+        plan: &mut PeelPlan,
+        connection: ConnectionId,
+        edit: impl FnOnce(&mut Claim),
+    ) -> bool {
+        let previous = self.claims.get(&connection).map(|(claim, _)| claim.clone()).unwrap_or_default();
+        let mut claim = previous.clone();
+        edit(&mut claim);
+        let has_changed = claim != previous;
+        if has_changed {
+            self.replace_claim(plan, connection, claim);
+        }
+        has_changed
+    }
+
+    pub(super) fn add_dense_droplets(&mut self, plan: &mut PeelPlan) {
+        if !std::mem::replace(&mut self.has_dense_droplets, true) {
+            self.claims
+                .clone()
+                .into_iter()
+                .for_each(|(connection, (claim, _))| self.replace_claim(plan, connection, claim));
+        }
+    }
+
+    fn replace_claim(&mut self, plan: &mut PeelPlan, connection: ConnectionId, claim: Claim) {
+        for index in self.claims.remove(&connection).into_iter().flat_map(|(_, indices)| indices) {
+            self.holders[index as usize].retain(|holder| *holder != connection);
+        }
+        let slot_count = if self.has_dense_droplets { SLICE_DROPLET_COUNT } else { SPARSE_SLOT_COUNT };
+        let droplets = claim.iter_droplets(slot_count).chain(claim.symbols.iter().copied());
+        let indices: Vec<_> = droplets.filter_map(|id| plan.add_droplet(id)).collect();
+        self.holders.resize(plan.get_graph().get_droplet_count(), SmallVec::new());
+        indices.iter().for_each(|&index| self.holders[index as usize].push(connection));
+        if claim != Claim::default() {
+            self.claims.insert(connection, (claim, indices));
+        }
+    }
+}

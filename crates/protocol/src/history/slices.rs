@@ -1,0 +1,175 @@
+//! The node's own slice: drawing its id, and storing it for each epoch.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use cistern_code::SliceId;
+use cistern_ledger::CodingParameters;
+use rand::{Rng, RngExt, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+
+use super::rebuild::Rebuild;
+use crate::state::context::Context;
+use crate::wire::job::{BlockOrigin, Job, LocalError};
+
+/// How many random ids the final draw considers.
+const CANDIDATE_COUNT: usize = 64;
+/// If peers claim more of the candidates, the draw ignores their claims. A network that large tolerates
+/// duplicate ids, and false claims could otherwise leave only ids that suit an adversary.
+const MAX_CLAIMED_CANDIDATES: usize = 20;
+
+/// Draws a slice id. It is uniform, so nothing that peers claim can make some slices rarer than others.
+pub fn draw_slice_id(coding: &CodingParameters, rng: &mut impl Rng) -> SliceId {
+    rng.random_range(0..coding.slice_count)
+}
+
+#[derive(Debug)]
+pub(crate) struct SliceKeeper {
+    /// Whether the operator or a stored slice has fixed the id.
+    is_id_fixed: bool,
+    storing_epochs: BTreeSet<u64>,
+    /// Whether the last write failed. Decoders then stay open, or each retry would fetch the epoch again.
+    has_write_failed: bool,
+    retry_at: Duration,
+}
+
+impl SliceKeeper {
+    pub(crate) fn new(is_id_fixed: bool) -> Self {
+        Self {
+            is_id_fixed,
+            storing_epochs: BTreeSet::new(),
+            has_write_failed: false,
+            retry_at: Duration::ZERO,
+        }
+    }
+
+    /// Takes the node's second id. It comes from a random stream of its own, so no peer can affect it.
+    pub(crate) fn redraw_uniformly(&self, context: &mut Context) {
+        let mut rng = Xoshiro256PlusPlus::from_seed(context.config.random_seed);
+        rng.long_jump();
+        context.slice = draw_slice_id(&context.config.coding, &mut rng);
+        context.peering.set_slice(context.slice);
+    }
+
+    pub(crate) fn is_slice_fixed(&self) -> bool {
+        self.is_id_fixed
+    }
+
+    /// Keeps the id from now on, because a slice is about to be stored.
+    pub(crate) fn fix_slice(&mut self) {
+        self.is_id_fixed = true;
+    }
+
+    /// The epochs whose slice is being encoded or written, and whose symbols stay in memory until then.
+    pub(crate) fn iter_pinned_epochs(&self, context: &Context) -> impl Iterator<Item = u64> {
+        self.storing_epochs.iter().copied().filter(|&epoch| !context.slice_backlog.contains(epoch))
+    }
+
+    pub(crate) fn handle_stored(
+        &mut self,
+        context: &mut Context,
+        epoch: u64,
+        result: Result<(), LocalError>,
+    ) {
+        self.storing_epochs.remove(&epoch);
+        context.slice_backlog.remove(epoch);
+        self.has_write_failed = result.is_err();
+        if let Err(error) = result {
+            self.retry_at = context.record_local_error(error);
+        }
+    }
+
+    /// `is_joining` keeps the current id, whose slice the node is copying from other holders.
+    pub(crate) fn poll(&mut self, context: &mut Context, rebuild: &Rebuild, is_joining: bool) {
+        if context.get_time() < self.retry_at {
+            return;
+        }
+        // The announced id is provisional, and this draw is final. If peers could see an id and reject it by
+        // claiming it, they could steer most nodes to slices that all miss one symbol of an old epoch.
+        if !self.is_id_fixed
+            && !is_joining
+            && (rebuild.iter_complete_epochs().next().is_some()
+                || find_unencoded_raw_epoch(context).is_some())
+        {
+            let Context { rng, peering, config, .. } = context;
+            context.slice = draw_final_id(&config.coding, rng, |slice| peering.is_slice_claimed(slice));
+            context.peering.set_slice(context.slice);
+            self.fix_slice();
+        }
+        for epoch in rebuild.iter_complete_epochs() {
+            // A decoder can close before the write if it has encoded the slice already. A partial raw
+            // epoch is completed only while its decoder is open.
+            if self.store_slice(context, epoch, BlockOrigin::Decoder(epoch))
+                && !self.has_write_failed
+                && rebuild.get_encoded_slice(epoch) == Some(context.slice)
+                && !context.local.get_raw_epochs().contains(&epoch)
+                && let Some(summary) = context.local.get_epoch(epoch)
+            {
+                context.slice_backlog.insert(&context.config, summary);
+            }
+        }
+        if self.storing_epochs.is_empty()
+            && let Some(epoch) = find_unencoded_raw_epoch(context)
+        {
+            self.store_slice(context, epoch, BlockOrigin::Raw);
+        }
+    }
+
+    /// Returns false if the slice is stored or is being stored already.
+    fn store_slice(&mut self, context: &mut Context, epoch: u64, origin: BlockOrigin) -> bool {
+        let is_new = !context.local.has_slice(epoch) && self.storing_epochs.insert(epoch);
+        if is_new {
+            self.fix_slice();
+            context.actions.run_job(Job::StoreSlice { epoch, slice: context.slice, origin });
+        }
+        is_new
+    }
+}
+
+/// Draws an id that no peer claims while few are claimed, which keeps the slices of a small network distinct.
+fn draw_final_id(
+    coding: &CodingParameters,
+    rng: &mut impl Rng,
+    is_claimed: impl Fn(SliceId) -> bool,
+) -> SliceId {
+    let candidates: [SliceId; CANDIDATE_COUNT] = std::array::from_fn(|_| draw_slice_id(coding, rng));
+    let unclaimed: Vec<SliceId> = candidates.into_iter().filter(|&slice| !is_claimed(slice)).collect();
+    if CANDIDATE_COUNT - unclaimed.len() <= MAX_CLAIMED_CANDIDATES { unclaimed[0] } else { candidates[0] }
+}
+
+fn find_unencoded_raw_epoch(context: &Context) -> Option<u64> {
+    let slice_epochs = &context.local.get_inventory().slice_epochs;
+    context
+        .local
+        .get_complete_raw_epochs()
+        .iter()
+        .flat_map(|epochs| slice_epochs.gaps(epochs))
+        .flatten()
+        .next()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns how many of 1,000 draws take an unclaimed id when peers claim the ids below `claimed_count`.
+    fn count_unclaimed_draws(claimed_count: u32) -> usize {
+        let mut rng = Xoshiro256PlusPlus::seed_from_u64(0);
+        (0..1000)
+            .filter(|_| {
+                draw_final_id(&CodingParameters::default(), &mut rng, |slice| slice < claimed_count)
+                    >= claimed_count
+            })
+            .count()
+    }
+
+    #[test]
+    fn draw_avoids_the_ids_of_a_small_network() {
+        assert!(count_unclaimed_draws(200) >= 990);
+    }
+
+    #[test]
+    fn false_claims_cannot_steer_the_draw_to_a_quarter_of_the_ids() {
+        assert!((200..300).contains(&count_unclaimed_draws(768)));
+    }
+}

@@ -1,0 +1,336 @@
+//! Delivery of blocks to consumers, each as a gapless run in chain order.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use super::availability::{FetchState, UnavailableWatch};
+use super::certificates::{CertificateWait, Certificates};
+use super::reads::Reads;
+use super::rebuild::{MAX_OPEN_EPOCHS, Rebuild};
+use crate::state::context::Context;
+use crate::state::local::LocalChain;
+use crate::wire::event::Action;
+use crate::wire::ids::StreamId;
+use crate::wire::job::{BlockOrigin, Job, LocalError, OutputNeeds};
+
+/// The typical size of one delivery from memory, which is all that a stuck consumer can keep allocated.
+const CHUNK_BYTES: u64 = 4 << 20;
+/// A consumer that takes longer for one delivery counts as slow until the end of that epoch.
+const SLOW_DELIVERY_TIME: Duration = Duration::from_secs(2);
+/// A stream that needs at most one block, or one part in this many of an epoch's blocks, does not rebuild it.
+const PARTIAL_READ_DIVISOR: u64 = 8;
+
+pub(crate) const MISSING_CERTIFICATE_CAUSE: &str =
+    "the peers do not supply the certificates; --allow-missing-certificates delivers blocks without them";
+
+/// What one stream needs of the sealed epochs.
+#[derive(Debug)]
+pub(crate) struct StreamWindow {
+    pub(crate) is_output: bool,
+    /// The epoch of the next block.
+    pub(crate) next_epoch: u64,
+    /// The next epochs of which it needs enough to rebuild them whole. They may start after `next_epoch`.
+    pub(crate) whole_epochs: Range<u64>,
+    /// The blocks of its next delivery, unless one is under way.
+    pub(crate) chunk: Option<Range<u64>>,
+    pub(crate) is_slow: bool,
+    /// Whether a partial read of `next_epoch` has failed.
+    pub(crate) needs_rebuild: bool,
+}
+
+#[derive(Debug, Default)]
+struct Stream {
+    /// The heights that are not delivered yet.
+    heights: Range<u64>,
+    /// The start time and the origin of the delivery under way.
+    delivery: Option<(Duration, BlockOrigin)>,
+    unverified_bytes: u64,
+    /// The blocks whose certificates the scan of an output file needs, and those of them that it still awaits.
+    scan_heights: Range<u64>,
+    awaited_scan_heights: Range<u64>,
+    is_certificate_stalled: bool,
+    slow_epoch: Option<u64>,
+    unreadable_epoch: Option<u64>,
+    retry_at: Duration,
+    watch: UnavailableWatch,
+    reported_height: Option<u64>,
+}
+
+impl Stream {
+    fn is_blocked(&self, now: Duration) -> bool {
+        self.delivery.is_some_and(|(started_at, _)| now >= started_at + SLOW_DELIVERY_TIME)
+    }
+
+    /// Returns the prefix of `heights` whose certificates are at hand, unless it is empty.
+    fn limit_to_certified(
+        &mut self,
+        context: &Context,
+        certificates: &mut Certificates,
+        heights: Range<u64>,
+    ) -> Option<Range<u64>> {
+        let result = certificates.limit_delivery(context, heights);
+        self.is_certificate_stalled = result == Err(CertificateWait::Stalled);
+        result.ok()
+    }
+
+    /// The part of `heights` that lies in `epoch`.
+    fn get_portion(&self, local: &LocalChain, epoch: u64) -> Range<u64> {
+        let heights = local.get_heights(epoch);
+        heights.start.max(self.heights.start)..heights.end.min(self.heights.end)
+    }
+
+    fn get_chunk(&self, local: &LocalChain) -> Range<u64> {
+        let epoch = local.find_epoch(self.heights.start);
+        let portion = self.get_portion(local, epoch);
+        let block_count = local.get_epoch(epoch).map_or(u64::MAX, |summary| {
+            (summary.last_height + 1 - summary.first_height) * CHUNK_BYTES / summary.body_bytes.max(1)
+        });
+        portion.start..portion.end.min(portion.start.saturating_add(block_count.max(1)))
+    }
+
+    fn is_partial_read(&self, local: &LocalChain, epoch: u64) -> bool {
+        let count_heights = |heights: Range<u64>| heights.end - heights.start;
+        let epoch_count = count_heights(local.get_heights(epoch));
+        epoch_count > 1
+            && self.unreadable_epoch != Some(epoch)
+            && count_heights(self.get_portion(local, epoch)) <= (epoch_count / PARTIAL_READ_DIVISOR).max(1)
+    }
+
+    /// Returns `None` if the stream's next block is in no sealed epoch.
+    fn get_window(&self, local: &LocalChain, is_output: bool) -> Option<StreamWindow> {
+        let next_epoch = local.find_epoch(self.heights.start);
+        if self.heights.is_empty() || next_epoch >= local.get_epoch_count() {
+            return None;
+        }
+        let last_epoch = (local.find_epoch(self.heights.end - 1).min(local.get_epoch_count() - 1))
+            .min(next_epoch + MAX_OPEN_EPOCHS as u64 - 1);
+        // The node's own output also yields its slice, which takes the whole epoch.
+        let is_partial = |epoch| u64::from(!is_output && self.is_partial_read(local, epoch));
+        let first_whole_epoch = next_epoch + is_partial(next_epoch);
+        Some(StreamWindow {
+            is_output,
+            next_epoch,
+            whole_epochs: first_whole_epoch..(last_epoch + 1 - is_partial(last_epoch)).max(first_whole_epoch),
+            chunk: self.delivery.is_none().then(|| self.get_chunk(local)),
+            is_slow: self.slow_epoch == Some(next_epoch),
+            needs_rebuild: self.unreadable_epoch == Some(next_epoch),
+        })
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Streams(BTreeMap<StreamId, Stream>);
+
+impl Streams {
+    pub(crate) fn open(&mut self, id: StreamId, heights: Range<u64>) {
+        self.0.insert(id, Stream { heights, ..Stream::default() });
+    }
+
+    pub(crate) fn close(&mut self, id: StreamId) {
+        self.0.remove(&id);
+    }
+
+    /// The heights that the node's own output still needs, if it has one.
+    pub(crate) fn get_output_heights(&self) -> Option<Range<u64>> {
+        self.0.get(&StreamId::OUTPUT).map(|stream| stream.heights.clone())
+    }
+
+    pub(crate) fn set_output_needs(&mut self, needs: OutputNeeds) {
+        if let Some(stream) = self.0.get_mut(&StreamId::OUTPUT) {
+            (stream.heights, stream.unverified_bytes) = (needs.heights, needs.unverified_bytes);
+            stream.scan_heights = needs.certificate_heights.clone();
+            stream.awaited_scan_heights = needs.certificate_heights;
+        }
+    }
+
+    pub(crate) fn get_unverified_output_bytes(&self) -> u64 {
+        self.0.get(&StreamId::OUTPUT).map_or(0, |stream| stream.unverified_bytes)
+    }
+
+    /// Whether the scan of the output file has yet to show if it needs `epoch`.
+    pub(crate) fn is_epoch_unscanned(&self, local: &LocalChain, epoch: u64) -> bool {
+        self.get_unverified_output_bytes() > 0
+            && self
+                .get_output_heights()
+                .is_some_and(|heights| heights.is_empty() && epoch >= local.find_epoch(heights.start))
+    }
+
+    /// The heights whose certificates each stream still needs.
+    pub(crate) fn iter_heights(&self) -> impl Iterator<Item = Range<u64>> {
+        self.0
+            .values()
+            .flat_map(|stream| [&stream.heights, &stream.scan_heights, &stream.awaited_scan_heights])
+            .cloned()
+    }
+
+    pub(crate) fn is_output_certificate_stalled(&self) -> bool {
+        self.0.get(&StreamId::OUTPUT).is_some_and(|stream| stream.is_certificate_stalled)
+    }
+
+    /// Whether the node's own output waits for its consumer.
+    pub(crate) fn is_output_blocked(&self, now: Duration) -> bool {
+        self.0.get(&StreamId::OUTPUT).is_some_and(|stream| stream.is_blocked(now))
+    }
+
+    pub(crate) fn get_unavailable_output_height(&self) -> Option<u64> {
+        self.0.get(&StreamId::OUTPUT)?.watch.get_unavailable_height()
+    }
+
+    /// The window of each stream that waits for a sealed block, oldest first.
+    pub(crate) fn iter_windows(&self, local: &LocalChain) -> impl Iterator<Item = StreamWindow> {
+        self.0.iter().filter_map(|(&id, stream)| stream.get_window(local, id == StreamId::OUTPUT))
+    }
+
+    /// The consumers, other than the output, that are slow or are in the middle of a long run of sealed blocks.
+    /// One that waits for a rebuild holds nothing, and must not take the memory that it waits for.
+    pub(crate) fn count_buffering_consumers(&self, local: &LocalChain) -> u64 {
+        let is_buffering = |stream: &Stream| {
+            (stream.slow_epoch == Some(local.find_epoch(stream.heights.start))
+                && (stream.delivery.is_some() || stream.unreadable_epoch != stream.slow_epoch))
+                || stream
+                    .get_window(local, false)
+                    .is_some_and(|window| !window.whole_epochs.is_empty() && !window.needs_rebuild)
+        };
+        self.0.iter().filter(|(id, stream)| **id != StreamId::OUTPUT && is_buffering(stream)).count() as u64
+    }
+
+    /// Whether a consumer that keeps up is about to need `epoch`, which delays its pruning.
+    pub(crate) fn is_epoch_awaited(&self, local: &LocalChain, epoch: u64) -> bool {
+        (self.iter_windows(local))
+            .any(|window| !window.is_slow && (window.next_epoch..window.whole_epochs.end).contains(&epoch))
+    }
+
+    /// Makes the streams that are in `epoch` rebuild it whole.
+    pub(crate) fn mark_unreadable(&mut self, local: &LocalChain, epoch: u64) {
+        for stream in self.0.values_mut().filter(|stream| local.find_epoch(stream.heights.start) == epoch) {
+            stream.unreadable_epoch = Some(epoch);
+        }
+    }
+
+    pub(crate) fn mark_slow_consumers(&mut self, context: &Context) {
+        for stream in self.0.values_mut() {
+            if stream.is_blocked(context.get_time()) {
+                stream.slow_epoch = Some(context.local.find_epoch(stream.heights.start));
+            }
+        }
+    }
+
+    pub(crate) fn handle_delivered(
+        &mut self,
+        context: &mut Context,
+        id: StreamId,
+        next_height: u64,
+        result: Result<(), LocalError>,
+    ) {
+        let Some(stream) = self.0.get_mut(&id) else { return };
+        let was_pruned = stream.delivery.take().is_some_and(|(_, origin)| origin == BlockOrigin::Raw)
+            && !context.local.get_inventory().raw_heights.contains(&next_height);
+        stream.heights.start = next_height;
+        if let Err(error) = result
+            && !was_pruned
+        {
+            stream.retry_at = context.record_local_error(error);
+        }
+    }
+
+    /// Starts a delivery for each idle stream whose next blocks are at hand.
+    pub(crate) fn deliver_blocks(
+        &mut self,
+        context: &mut Context,
+        rebuild: &Rebuild,
+        reads: &Reads,
+        certificates: &mut Certificates,
+    ) {
+        for (&id, stream) in &mut self.0 {
+            stream.is_certificate_stalled = false;
+            while !stream.awaited_scan_heights.is_empty()
+                && let Some(heights) =
+                    stream.limit_to_certified(context, certificates, stream.awaited_scan_heights.clone())
+            {
+                stream.awaited_scan_heights.start = heights.end;
+                if stream.awaited_scan_heights.is_empty() {
+                    context.actions.run_job(Job::ResumeScan);
+                }
+            }
+            if stream.delivery.is_some() || context.get_time() < stream.retry_at {
+                continue;
+            }
+            let (local, start) = (&context.local, stream.heights.start);
+            let (epoch, chunk) = (local.find_epoch(start), stream.get_chunk(local));
+            // The node's own output is never preempted, so it needs no chunks.
+            let heights = if id == StreamId::OUTPUT { stream.get_portion(local, epoch) } else { chunk };
+            let (heights, origin) = if heights.is_empty() {
+                continue;
+            } else if rebuild.is_complete(epoch) {
+                (heights, BlockOrigin::Decoder(epoch))
+            } else if let Some(raw_heights) = local.get_inventory().raw_heights.get(&start) {
+                (start..heights.end.min(raw_heights.end), BlockOrigin::Raw)
+            } else if epoch < local.get_epoch_count() && reads.has_blocks(epoch, &heights) {
+                (heights, BlockOrigin::Cache(epoch))
+            } else {
+                continue;
+            };
+            let Some(heights) = stream.limit_to_certified(context, certificates, heights) else { continue };
+            stream.delivery = Some((context.get_time(), origin));
+            context.actions.run_job(Job::Deliver { stream: id, heights, origin });
+        }
+    }
+
+    /// Reports each stream whose next block has become unavailable.
+    pub(crate) fn report_unavailable(
+        &mut self,
+        context: &mut Context,
+        get_fetch_state: impl Fn(&Context, u64) -> FetchState,
+    ) {
+        let now = context.get_time();
+        for (&id, stream) in &mut self.0 {
+            let height = stream.heights.start;
+            let is_waiting = stream.delivery.is_none() && !stream.heights.is_empty();
+            let state = if stream.is_certificate_stalled {
+                FetchState::Stalled { stall_time: Duration::MAX, has_potential_source: false }
+            } else if is_waiting {
+                get_fetch_state(context, height)
+            } else {
+                FetchState::Idle
+            };
+            stream.watch.update(now, height, state);
+            if stream.watch.get_unavailable_height().is_some()
+                && stream.reported_height.replace(height) != Some(height)
+            {
+                if stream.is_certificate_stalled {
+                    tracing::warn!("height {height} is unavailable: {MISSING_CERTIFICATE_CAUSE}");
+                }
+                context.actions.push(Action::ReportUnavailable { stream: id, height });
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cistern_code::EpochSummary;
+    use cistern_ledger::BlockId;
+
+    use super::*;
+    use crate::wire::message::Tip;
+
+    #[test]
+    fn consumer_that_waits_for_a_rebuild_reserves_no_memory() {
+        let id = BlockId::default();
+        let epoch = EpochSummary {
+            index: 0,
+            first_height: 0,
+            last_height: 99,
+            body_bytes: 1 << 28,
+            last_block_id: id,
+        };
+        let tip = Tip { height: 99, id, timestamp_ms: 0 };
+        let local = LocalChain::new(Some(tip), vec![epoch], Default::default(), 0..u64::MAX);
+        let mut streams = Streams::default();
+        streams.open(StreamId(1), 0..100);
+        assert_eq!(streams.count_buffering_consumers(&local), 1);
+        streams.mark_unreadable(&local, 0);
+        assert_eq!(streams.count_buffering_consumers(&local), 0);
+    }
+}

@@ -1,0 +1,193 @@
+//! The open connections, and the choice of which to close.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
+
+use rand::Rng;
+
+use super::config::PeeringConfig;
+use super::entry::Source;
+use super::exchange::QueryState;
+use super::{PeerInfo, Random};
+use crate::address::Subnet;
+use crate::wire::ids::{ConnectionId, PeerKey};
+use crate::wire::record::PeerRecord;
+
+/// An inbound connection that has sent no hello for this long is the first to be evicted.
+const SLOW_HELLO_DELAY: Duration = Duration::from_secs(2);
+
+/// A younger outbound connection is trimmed last, so that a rotation has time to take effect.
+const TRIM_GRACE_PERIOD: Duration = Duration::from_secs(30);
+
+#[derive(Debug)]
+pub(super) struct Connection {
+    /// `slice` and `handshake_rtt` are meaningful only after the hello.
+    pub info: PeerInfo,
+    pub is_joined: bool,
+    pub opened_at: Duration,
+    /// For an outbound connection, how its address was known when it was dialed.
+    pub source: Source,
+    pub record: Option<PeerRecord>,
+    pub record_update_count: u8,
+    /// This node's IP address as the peer sees it.
+    pub observed_ip: Option<IpAddr>,
+    /// Whether this node has itself reached the peer's key in the connection's subnet.
+    pub is_dialable: bool,
+    pub last_activity_at: Duration,
+    pub ping_sent_at: Option<Duration>,
+    pub next_reachability_check_at: Duration,
+    /// Orders peers by when they last supplied verified data; 0 if they never did.
+    pub useful_sequence: u64,
+    pub queries: QueryState,
+}
+
+impl Connection {
+    pub(super) fn new(now: Duration, info: PeerInfo, source: Source) -> Self {
+        Self {
+            is_dialable: info.is_outbound,
+            info,
+            is_joined: false,
+            opened_at: now,
+            source,
+            record: None,
+            record_update_count: 0,
+            observed_ip: None,
+            last_activity_at: now,
+            ping_sent_at: None,
+            next_reachability_check_at: now,
+            useful_sequence: 0,
+            queries: QueryState::new(now),
+        }
+    }
+
+    /// The listening address that this connection stands for. A peer cannot claim that of another host.
+    pub(super) fn get_listen_address(&self) -> Option<SocketAddr> {
+        if self.info.is_outbound {
+            return Some(self.info.address);
+        }
+        self.record
+            .as_ref()
+            .map(|record| record.address)
+            .filter(|address| address.ip() == self.info.address.ip())
+    }
+}
+
+/// At most one joined connection exists for each key.
+#[derive(Debug, Default)]
+pub(super) struct ConnectionTable {
+    connections: BTreeMap<ConnectionId, Connection>,
+    joined: BTreeMap<PeerKey, ConnectionId>,
+    joined_outbound_count: usize,
+}
+
+impl ConnectionTable {
+    pub(super) fn insert(&mut self, id: ConnectionId, connection: Connection) {
+        self.connections.insert(id, connection);
+    }
+
+    pub(super) fn mark_joined(&mut self, id: ConnectionId) -> &mut Connection {
+        let connection = self.connections.get_mut(&id).expect("the connection is open");
+        connection.is_joined = true;
+        assert!(self.joined.insert(connection.info.key, id).is_none(), "the key has a joined connection");
+        self.joined_outbound_count += usize::from(connection.info.is_outbound);
+        connection
+    }
+
+    pub(super) fn remove(&mut self, id: ConnectionId) -> Option<Connection> {
+        let connection = self.connections.remove(&id)?;
+        if connection.is_joined {
+            self.joined.remove(&connection.info.key);
+            self.joined_outbound_count -= usize::from(connection.info.is_outbound);
+        }
+        Some(connection)
+    }
+
+    pub(super) fn get(&self, id: ConnectionId) -> Option<&Connection> {
+        self.connections.get(&id)
+    }
+
+    pub(super) fn get_mut(&mut self, id: ConnectionId) -> Option<&mut Connection> {
+        self.connections.get_mut(&id)
+    }
+
+    pub(super) fn find_joined(&self, key: PeerKey) -> Option<(ConnectionId, &Connection)> {
+        self.joined.get(&key).map(|id| (*id, &self.connections[id]))
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = (ConnectionId, &Connection)> + Clone {
+        self.connections.iter().map(|(id, connection)| (*id, connection))
+    }
+
+    pub(super) fn iter_mut(&mut self) -> impl Iterator<Item = (ConnectionId, &mut Connection)> {
+        self.connections.iter_mut().map(|(id, connection)| (*id, connection))
+    }
+
+    pub(super) fn iter_joined(&self) -> impl Iterator<Item = (ConnectionId, &Connection)> + Clone {
+        self.iter().filter(|(_, connection)| connection.is_joined)
+    }
+
+    pub(super) fn get_joined_count(&self) -> usize {
+        self.joined.len()
+    }
+
+    pub(super) fn get_joined_outbound_count(&self) -> usize {
+        self.joined_outbound_count
+    }
+
+    /// Returns the connection to close if the inbound connection `newest` exceeds a limit.
+    ///
+    /// A newcomer is admitted even then, so that a full seed still hands out addresses. The subnet with
+    /// the most connections pays, so one site cannot displace the others.
+    pub(super) fn select_evicted(
+        &self,
+        now: Duration,
+        newest: ConnectionId,
+        config: &PeeringConfig,
+        random: &mut Random,
+    ) -> Option<ConnectionId> {
+        let info = &self.connections[&newest].info;
+        let inbound = self.iter().filter(|(_, connection)| !connection.info.is_outbound);
+        let neighbor_count =
+            inbound.clone().filter(|(_, connection)| connection.info.subnet == info.subnet).count();
+        let is_subnet_full = neighbor_count > config.get_subnet_limit(info.address.ip());
+        if !is_subnet_full && inbound.clone().count() <= config.max_inbound_count {
+            return None;
+        }
+        let mut subnet_counts = BTreeMap::<Subnet, usize>::new();
+        for (_, connection) in inbound.clone() {
+            *subnet_counts.entry(connection.info.subnet).or_default() += 1;
+        }
+        inbound
+            .filter(|(_, connection)| !is_subnet_full || connection.info.subnet == info.subnet)
+            .max_by_key(|(id, connection)| {
+                let is_hello_late = !connection.is_joined && now >= connection.opened_at + SLOW_HELLO_DELAY;
+                let subnet_count = subnet_counts[&connection.info.subnet];
+                let is_unused = connection.useful_sequence == 0;
+                (
+                    *id != newest,
+                    is_hello_late,
+                    subnet_count,
+                    connection.is_joined,
+                    is_unused,
+                    random.next_u32(),
+                )
+            })
+            .map(|(id, _)| id)
+    }
+
+    /// Returns the joined outbound connections beyond `target_count`: the least useful, then the oldest.
+    pub(super) fn select_surplus(&self, now: Duration, target_count: usize) -> Vec<ConnectionId> {
+        let mut ranked: Vec<_> = self
+            .iter_joined()
+            .filter(|(_, connection)| connection.info.is_outbound)
+            .map(|(id, connection)| {
+                let is_recent = now < connection.opened_at + TRIM_GRACE_PERIOD;
+                (is_recent, connection.useful_sequence, connection.opened_at, id)
+            })
+            .collect();
+        ranked.sort_unstable();
+        ranked.truncate(ranked.len().saturating_sub(target_count));
+        ranked.into_iter().map(|(.., id)| id).collect()
+    }
+}

@@ -1,0 +1,295 @@
+//! The life of a connection: admission, the exchange of hellos, duplicates and closing.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use super::connections::Connection;
+use super::entry::Source;
+use super::maintenance::HELLO_TIMEOUT;
+use super::status::PeerReport;
+use super::{PeerChange, PeerInfo, Peering, add_jitter, send_message};
+use crate::address::{Scope, Subnet, canonicalize_address};
+use crate::wire::event::{Action, Actions, DialFailure};
+use crate::wire::ids::{ConnectionId, Now, PeerKey};
+use crate::wire::peering_message::{Hello, PROTOCOL_VERSIONS, PeeringMessage};
+use crate::wire::record::PeerRecord;
+
+/// The redial delay after a connection ended with no reason given.
+const LOST_REDIAL_DELAY: Duration = Duration::from_secs(1);
+
+/// The redial delay after either side closed a connection on purpose.
+const CLOSED_REDIAL_DELAY: Duration = Duration::from_secs(8);
+
+/// The redial delay of a second address of a connected peer.
+const ALIAS_REDIAL_DELAY: Duration = Duration::from_secs(60);
+const OWN_ADDRESS_REDIAL_DELAY: Duration = Duration::from_secs(3600);
+
+/// Two connections in opposite directions that open within this time are a simultaneous dial.
+const SIMULTANEOUS_DIAL_WINDOW: Duration = Duration::from_secs(30);
+
+const MAX_DROP_REPORT_COUNT: usize = 16;
+const MAX_REASON_CHARS: usize = 300;
+
+impl Peering {
+    pub(crate) fn handle_connected(
+        &mut self,
+        now: Now,
+        id: ConnectionId,
+        key: PeerKey,
+        address: SocketAddr,
+        is_outbound: bool,
+        actions: &mut Actions,
+    ) {
+        let (now, address) = (now.monotonic, canonicalize_address(address));
+        let mut source = Source::Inbound;
+        if is_outbound {
+            source = self.dialer.finish_dial(address).unwrap_or(source);
+            self.finish_dial_back(address, Some(key));
+        } else if key != self.key {
+            self.reachability.note_inbound(now);
+        }
+        if !self.admit_key(now, key, address, is_outbound) {
+            return actions.push(Action::Disconnect(id));
+        }
+        let subnet = Subnet::from_ip(address.ip());
+        let info = PeerInfo { key, address, subnet, is_outbound, slice: 0, handshake_rtt: Duration::ZERO };
+        self.connections.insert(id, Connection::new(now, info, source));
+        let is_seed = is_outbound && self.book.get_seeds().contains(&address);
+        let hello = Hello {
+            versions: PROTOCOL_VERSIONS,
+            genesis_values: self.config.genesis_values.clone(),
+            slice: self.slice,
+            record: self.reachability.get_record().cloned(),
+            observed_ip: address.ip(),
+            query: is_seed.then(|| self.start_query(now, id)),
+        };
+        send_message(actions, id, PeeringMessage::Hello(Box::new(hello)));
+        if !is_outbound
+            && let Some(evicted) = self.connections.select_evicted(now, id, &self.config, &mut self.random)
+        {
+            self.close_connection(now, evicted, "evicted at the inbound connection limit", actions);
+        }
+    }
+
+    pub(crate) fn handle_dial_failed(
+        &mut self,
+        now: Now,
+        address: SocketAddr,
+        kind: DialFailure,
+        cause: String,
+    ) {
+        let address = canonicalize_address(address);
+        self.dialer.finish_dial(address);
+        self.finish_dial_back(address, None);
+        self.record_dial_failure(now.monotonic, address, kind, &cause);
+    }
+
+    pub(crate) fn handle_disconnected(&mut self, now: Now, id: ConnectionId) {
+        self.remove_connection(now.monotonic, id, None);
+    }
+
+    /// Returns the reason if the peer is refused.
+    pub(super) fn handle_hello(
+        &mut self,
+        now: Duration,
+        id: ConnectionId,
+        hello: Hello,
+        actions: &mut Actions,
+    ) -> Result<(), String> {
+        if let Err(mismatch) = check_compatibility(&hello, &self.config.genesis_values) {
+            let mismatch = sanitize_reason(&mismatch);
+            // Incompatible peers keep retrying, so only a new mismatch is logged.
+            if self.last_mismatch.as_ref() != Some(&mismatch) {
+                tracing::warn!("refused a peer: {mismatch}");
+                self.last_mismatch = Some(mismatch.clone());
+            }
+            return Err(mismatch);
+        }
+        let Some(PeerInfo { key, address, is_outbound, .. }) =
+            self.connections.get(id).map(|found| found.info.clone())
+        else {
+            return Ok(());
+        };
+        if let Some((existing_id, existing)) = self.connections.find_joined(key) {
+            // After a simultaneous dial, both sides keep the connection that the lower key opened. In
+            // every other case the peer dialed again because it lost the existing connection.
+            let is_simultaneous = existing.info.is_outbound != is_outbound
+                && now < existing.opened_at + SIMULTANEOUS_DIAL_WINDOW;
+            if is_simultaneous && is_outbound != (self.key < key) {
+                self.admit_key(now, key, address, is_outbound);
+                return Err("duplicate connection".to_owned());
+            }
+            self.close_connection(now, existing_id, "duplicate connection", actions);
+        }
+
+        if self.connections.get_joined_count() == 0 {
+            self.exchange.restart(now);
+        }
+        let connection = self.connections.mark_joined(id);
+        let elapsed = now - connection.opened_at;
+        if is_outbound {
+            self.typical_rtt = Some(self.typical_rtt.map_or(elapsed, |rtt| (rtt * 7 + elapsed) / 8));
+        }
+        // The dialer's hello follows its last TLS message at once, so the listener measures nothing.
+        connection.info.handshake_rtt =
+            if is_outbound { elapsed } else { elapsed.max(self.typical_rtt.unwrap_or_default()) };
+        connection.info.slice = hello.slice;
+        connection.observed_ip = Some(hello.observed_ip.to_canonical());
+        self.changes.push_back(PeerChange::Joined(id, connection.info.clone()));
+        if is_outbound && self.book.get_seeds().contains(&address) {
+            self.last_seed_error = None;
+        }
+        if !is_outbound {
+            self.book.note_inbound_peer(address);
+        }
+        self.accept_own_record(now, id, hello.record);
+        self.reachability.note_observed_ip(hello.observed_ip);
+        if let Some(query) = hello.query {
+            self.answer_query(now, id, query, actions);
+        }
+        Ok(())
+    }
+
+    /// Stores what the peer on `id` says about itself. The transport has authenticated it.
+    pub(super) fn accept_own_record(&mut self, now: Duration, id: ConnectionId, record: Option<PeerRecord>) {
+        let Some(connection) = self.connections.get_mut(id) else { return };
+        let PeerInfo { key, subnet, is_outbound, .. } = connection.info;
+        connection.record = record.filter(|record| {
+            record.key == key && record.address.port() != 0 && Scope::from_ip(record.address.ip()).is_some()
+        });
+        let previous_length = self.book.len();
+        let listen_address = connection.get_listen_address();
+        if let Some(address) = listen_address {
+            let source = if is_outbound { Source::Reached } else { Source::Inbound };
+            self.book.insert_confirmed(address, connection.record.as_ref(), source);
+        }
+        if let Some(record) = &connection.record {
+            connection.info.slice = record.slice;
+            connection.is_dialable |=
+                Subnet::from_ip(record.address.ip()) == subnet && self.book.has_reached(record.address, key);
+            if listen_address != Some(record.address) {
+                self.book.insert_reported([record.clone()], subnet);
+                self.dialer.request_round();
+            }
+        }
+        self.note_growth(now, self.book.len() - previous_length);
+        if self.book.is_pruning_due() {
+            self.book.enforce_limits(&self.config, &mut self.random);
+        }
+    }
+
+    /// Tells the peer `reason` and disconnects.
+    pub(super) fn close_connection(
+        &mut self,
+        now: Duration,
+        id: ConnectionId,
+        reason: &str,
+        actions: &mut Actions,
+    ) {
+        let reason = sanitize_reason(reason);
+        if self.remove_connection(now, id, Some(&reason)) {
+            send_message(actions, id, PeeringMessage::Goodbye(reason));
+            actions.push(Action::Disconnect(id));
+        }
+    }
+
+    /// Returns whether the connection was open. `reason` is `None` if neither side gave one.
+    pub(super) fn remove_connection(
+        &mut self,
+        now: Duration,
+        id: ConnectionId,
+        reason: Option<&str>,
+    ) -> bool {
+        let Some(connection) = self.connections.remove(id) else { return false };
+        let PeerInfo { key, address, is_outbound, .. } = connection.info;
+        if connection.is_joined {
+            self.changes.push_back(PeerChange::Left(id));
+        } else if is_outbound {
+            // The peer's timeout for the hello may expire before this node's.
+            let is_slow = now >= connection.opened_at + HELLO_TIMEOUT / 2;
+            let kind = if is_slow { DialFailure::HandshakeTimeout } else { DialFailure::Rejected };
+            self.record_dial_failure(now, address, kind, reason.unwrap_or("closed during the handshake"));
+        }
+        if let Some(entry) = connection.get_listen_address().and_then(|address| self.book.get_mut(address)) {
+            // A node that a full seed evicted before answering knows no other address.
+            let needs_addresses = connection.is_joined
+                && connection.queries.requested_count.is_some()
+                && self.connections.get_joined_count() == 0;
+            let delay =
+                if reason.is_some() && !needs_addresses { CLOSED_REDIAL_DELAY } else { LOST_REDIAL_DELAY };
+            entry.defer_dial(now + add_jitter(delay, &mut self.random));
+        }
+        if let Some(reason) = reason {
+            tracing::debug!(%key, %address, reason, "closed a connection");
+            if self.dropped_peers.len() == MAX_DROP_REPORT_COUNT {
+                self.dropped_peers.pop_front();
+            }
+            self.dropped_peers.push_back(PeerReport {
+                key: key.to_string(),
+                address,
+                reason: reason.to_owned(),
+            });
+        }
+        self.dialer.request_round();
+        true
+    }
+
+    /// Returns whether a new connection to `key` needs a handshake. If not, it delays a redial of `address`.
+    fn admit_key(&mut self, now: Duration, key: PeerKey, address: SocketAddr, is_outbound: bool) -> bool {
+        if !is_outbound {
+            return key != self.key && !self.bans.contains(key);
+        }
+        let mut redial_delay = OWN_ADDRESS_REDIAL_DELAY;
+        if self.bans.contains(key) {
+            self.book.get_mut(address).into_iter().for_each(|entry| entry.record_ban(now));
+            return false;
+        } else if key != self.key {
+            let existing = self.connections.find_joined(key).map(|(id, _)| id);
+            let Some(existing) = existing.and_then(|id| self.connections.get_mut(id)) else { return true };
+            existing.is_dialable |= existing.info.subnet == Subnet::from_ip(address.ip());
+            self.book.insert_confirmed(address, existing.record.as_ref(), Source::Reached);
+            let is_alias = existing.get_listen_address() != Some(address);
+            redial_delay = if is_alias { ALIAS_REDIAL_DELAY } else { Duration::ZERO };
+        }
+        self.book.get_mut(address).into_iter().for_each(|entry| entry.defer_dial(now + redial_delay));
+        false
+    }
+
+    fn record_dial_failure(&mut self, now: Duration, address: SocketAddr, kind: DialFailure, cause: &str) {
+        if let Some(entry) = self.book.get_mut(address) {
+            entry.record_failure(now, kind, &mut self.random);
+        }
+        if self.book.get_seeds().contains(&address) {
+            self.last_seed_error = Some((address, cause.to_owned()));
+        }
+    }
+}
+
+/// Returns a description of the first difference that keeps this node from working with the sender.
+fn check_compatibility(hello: &Hello, genesis_values: &[(String, String)]) -> Result<(), String> {
+    let (local, remote) = (PROTOCOL_VERSIONS, &hello.versions);
+    if local.start().max(remote.start()) > local.end().min(remote.end()) {
+        return Err(format!("no common protocol version: {local:?} at this node, {remote:?} at its peer"));
+    }
+    let remote_values = &hello.genesis_values;
+    if let Some((name, _)) = genesis_values
+        .iter()
+        .find(|pair| !remote_values.contains(pair))
+        .or_else(|| remote_values.iter().find(|pair| !genesis_values.contains(pair)))
+    {
+        let [local, remote] = [genesis_values, remote_values]
+            .map(|values| values.iter().find(|pair| pair.0 == *name).map_or("unset", |pair| &pair.1));
+        return Err(format!(
+            "genesis value {name} differs: {local:.80} at this node, {remote:.80} at its peer"
+        ));
+    }
+    Ok(())
+}
+
+/// Bounds text that may come from a peer, and keeps it from injecting lines or escapes into a log.
+pub(super) fn sanitize_reason(reason: &str) -> String {
+    let characters = reason.chars().take(MAX_REASON_CHARS);
+    characters
+        .map(|character| if character.is_control() { char::REPLACEMENT_CHARACTER } else { character })
+        .collect()
+}

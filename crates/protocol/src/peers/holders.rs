@@ -1,0 +1,118 @@
+//! Dials on demand to the holders of particular slices.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use cistern_code::SliceId;
+
+use super::Peering;
+use super::entry::Entry;
+use crate::wire::event::{Actions, DialFailure};
+use crate::wire::ids::{Now, PeerKey};
+use crate::wire::record::PeerRecord;
+
+/// How long surplus connections stay after a dial on demand, since the next read may need the same holders.
+const RETENTION_TIME: Duration = Duration::from_secs(120);
+/// The local link is saturated if every outbound hello of the last `SATURATION_WINDOW` took `SATURATED_RTT` or more.
+const SATURATION_WINDOW: Duration = Duration::from_secs(120);
+const SATURATED_RTT: Duration = Duration::from_millis(1500);
+/// A host whose handshakes have failed for this long is taken to be hung.
+const MAX_CONGESTION_TIME: Duration = Duration::from_mins(10);
+
+/// An address whose record claims a slice. The claim is unchecked.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct KnownHolder {
+    pub address: SocketAddr,
+    pub key: PeerKey,
+    pub slice: SliceId,
+    /// Consecutive dials that failed, a slow one in progress included.
+    pub failure_count: u32,
+    pub is_dialing: bool,
+}
+
+impl Peering {
+    /// The addresses that may be dialed now, or are being dialed, or are connected.
+    pub(crate) fn iter_known_holders(&self, now: Now) -> impl Iterator<Item = KnownHolder> {
+        let (now, slow_dial_delay) = (now.monotonic, self.get_slow_dial_delay());
+        let start_times: BTreeMap<_, _> = self.iter_used_addresses().collect();
+        self.book.iter().filter_map(move |(address, entry)| {
+            let record = entry.record.as_ref()?;
+            let is_usable = entry.get_next_dial_time(false) <= now
+                && self.book.is_allowed(address)
+                && !self.bans.contains(record.key);
+            let dialed_at = start_times.get(&address).copied();
+            let is_slow = dialed_at.is_some_and(|dialed_at| now >= dialed_at + slow_dial_delay);
+            is_usable.then(|| KnownHolder {
+                address,
+                key: record.key,
+                slice: record.slice,
+                failure_count: u32::from(entry.failure_count)
+                    + u32::from(entry.ban_count)
+                    + u32::from(is_slow),
+                is_dialing: dialed_at.is_some(),
+            })
+        })
+    }
+
+    /// The known peers that are not connected, although no dial to them has failed. A dial may be slow or deferred.
+    pub(crate) fn iter_undialed_records(&self) -> impl Iterator<Item = &PeerRecord> {
+        self.iter_records(|entry| entry.failure_count == 0)
+            .filter(|record| self.connections.find_joined(record.key).is_none())
+    }
+
+    /// The known peers that are not dialable, where a saturated link at either end may be the cause.
+    pub(crate) fn iter_congested_records(&self, now: Now) -> impl Iterator<Item = &PeerRecord> {
+        let is_saturated = self.is_link_saturated(now.monotonic);
+        let handshakes = (self.connections.iter())
+            .filter(|(_, connection)| connection.info.is_outbound && !connection.is_joined)
+            .filter_map(|(_, connection)| self.book.get(connection.info.address)?.record.as_deref());
+        let timeouts = self.iter_records(move |entry| match entry.get_last_failure() {
+            Some(DialFailure::Rejected) => false,
+            Some(DialFailure::HandshakeTimeout) if entry.get_failure_duration() < MAX_CONGESTION_TIME => true,
+            _ => is_saturated,
+        });
+        timeouts.chain(handshakes).filter(|record| !self.is_dialable(record.key))
+    }
+
+    /// One prompt peer refutes it, so liars that delay their hellos cannot feign it.
+    fn is_link_saturated(&self, now: Duration) -> bool {
+        let recent = (self.connections.iter_joined()).filter(|(_, connection)| {
+            connection.info.is_outbound && now < connection.opened_at + SATURATION_WINDOW
+        });
+        recent.map(|(_, connection)| connection.info.handshake_rtt).min() >= Some(SATURATED_RTT)
+    }
+
+    fn iter_records(&self, is_selected: impl Fn(&Entry) -> bool) -> impl Iterator<Item = &PeerRecord> {
+        (self.book.iter())
+            .filter(move |(address, entry)| {
+                is_selected(entry) && entry.ban_count == 0 && self.book.is_allowed(*address)
+            })
+            .filter_map(|(_, entry)| entry.record.as_deref())
+    }
+
+    /// Dials `address` unless that is under way. At the outbound limit, the least useful connection ends.
+    pub(crate) fn dial_holder(&mut self, now: Now, address: SocketAddr, actions: &mut Actions) {
+        let now = now.monotonic;
+        self.maintenance.retain_until = now + RETENTION_TIME;
+        if self.iter_used_addresses().any(|(used, _)| used == address) || !self.book.authenticate(address) {
+            return;
+        }
+        if self.count_free_descriptors() == 0 {
+            for id in self.connections.select_surplus(now, self.get_outbound_count().saturating_sub(1)) {
+                self.close_connection(now, id, "over the outbound connection limit", actions);
+            }
+        }
+        if self.count_free_descriptors() > 0 {
+            self.start_dial(now, address, actions);
+        }
+    }
+
+    /// The address and start time of each dial in progress and of each connection.
+    fn iter_used_addresses(&self) -> impl Iterator<Item = (SocketAddr, Duration)> {
+        let dials = self.dialer.pending.iter().map(|(&address, &(started_at, _))| (address, started_at));
+        dials.chain(
+            self.connections.iter().map(|(_, connection)| (connection.info.address, connection.opened_at)),
+        )
+    }
+}

@@ -1,0 +1,219 @@
+//! This node's own address and record, and dial-backs in both directions.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
+
+use rand::seq::IteratorRandom;
+
+use super::config::PeeringConfig;
+use super::{Peering, send_message};
+use crate::address::{Scope, Subnet, canonicalize_address};
+use crate::wire::event::Actions;
+use crate::wire::ids::{ConnectionId, Now, PeerKey};
+use crate::wire::peering_message::PeeringMessage;
+use crate::wire::record::PeerRecord;
+
+/// The failed dial-backs after which a node stops advertising its address.
+const FAILED_DIAL_BACK_LIMIT: u32 = 3;
+const MIN_DIAL_BACK_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_DIAL_BACK_INTERVAL: Duration = Duration::from_secs(300);
+/// A dialable node asks for dial-backs again after this long with no inbound connection.
+const DIALABLE_LIFETIME: Duration = Duration::from_secs(900);
+
+/// The least time between two reachability checks for one connection.
+const REACHABILITY_CHECK_INTERVAL: Duration = Duration::from_secs(15);
+
+#[derive(Debug)]
+pub(super) struct Reachability {
+    /// The address that the operator chose, which no observation changes.
+    fixed_address: Option<SocketAddr>,
+    /// Whether the record is advertised even though dial-backs fail.
+    is_advertising_forced: bool,
+    record: Option<PeerRecord>,
+    /// Whether the record may be out of date.
+    pub is_update_due: bool,
+    /// Whether the connected peers lack the current record.
+    is_broadcast_due: bool,
+    pub is_dialable: Option<bool>,
+    failure_count: u32,
+    /// The peers whose results are outstanding. A dial to a firewall fails only at its timeout.
+    dial_back_peers: BTreeSet<ConnectionId>,
+    dial_back_interval: Duration,
+    next_dial_back_at: Duration,
+    /// For each address being dialed back, the peer that asked and its key.
+    served_dial_backs: BTreeMap<SocketAddr, (ConnectionId, PeerKey)>,
+    unsent_results: Vec<(ConnectionId, bool)>,
+}
+
+impl Reachability {
+    pub(super) fn new(config: &PeeringConfig) -> Self {
+        let listen = config.listen.filter(|address| !address.ip().is_unspecified());
+        let fixed_address = config.advertise.or(listen).map(|mut address| {
+            if address.port() == 0 {
+                address.set_port(config.listen.map_or(0, |listen| listen.port()));
+            }
+            canonicalize_address(address)
+        });
+        Self {
+            fixed_address,
+            is_advertising_forced: config.advertise.is_some(),
+            record: None,
+            is_update_due: true,
+            is_broadcast_due: false,
+            is_dialable: config.listen.is_none().then_some(false),
+            failure_count: 0,
+            dial_back_peers: BTreeSet::new(),
+            dial_back_interval: MIN_DIAL_BACK_INTERVAL,
+            next_dial_back_at: Duration::ZERO,
+            served_dial_backs: BTreeMap::new(),
+            unsent_results: Vec::new(),
+        }
+    }
+
+    /// The record to give to peers.
+    pub(super) fn get_record(&self) -> Option<&PeerRecord> {
+        self.record.as_ref().filter(|_| self.is_advertising_forced || self.is_dialable != Some(false))
+    }
+
+    /// Any inbound connection proves that the node can be dialed, so a claim of success is not needed.
+    pub(super) fn note_inbound(&mut self, now: Duration) {
+        self.restart_dial_backs(now + DIALABLE_LIFETIME);
+        if self.is_dialable.replace(true) == Some(false) {
+            self.is_broadcast_due = true;
+            self.is_update_due = true;
+        }
+    }
+
+    fn restart_dial_backs(&mut self, next_dial_back_at: Duration) {
+        self.failure_count = 0;
+        self.dial_back_peers.clear();
+        (self.dial_back_interval, self.next_dial_back_at) = (MIN_DIAL_BACK_INTERVAL, next_dial_back_at);
+    }
+
+    pub(super) fn note_observed_ip(&mut self, ip: IpAddr) {
+        let is_current = self.record.as_ref().is_some_and(|record| record.address.ip() == ip.to_canonical());
+        self.is_update_due |= self.fixed_address.is_none() && !is_current;
+    }
+
+    pub(super) fn handle_dial_back_result(&mut self, id: ConnectionId, is_reached: bool) {
+        if self.dial_back_peers.remove(&id) && !is_reached {
+            self.failure_count += 1;
+            if self.failure_count >= FAILED_DIAL_BACK_LIMIT && self.is_dialable != Some(false) {
+                tracing::info!(
+                    "peers cannot dial this node; it serves only on the connections that it opens"
+                );
+                self.is_dialable = Some(false);
+            }
+        }
+    }
+
+    pub(super) fn send_results(&mut self, actions: &mut Actions) {
+        for (id, is_reached) in self.unsent_results.drain(..) {
+            send_message(actions, id, PeeringMessage::DialBackResult(is_reached));
+        }
+    }
+}
+
+impl Peering {
+    /// Confirms by a dial of this node's own that the connected peer with `key` is dialable.
+    pub(crate) fn request_dial(&mut self, now: Now, key: PeerKey) {
+        if let Some((id, connection)) = self.connections.find_joined(key)
+            && !connection.is_dialable
+            && let Some(address) = connection.record.as_ref().map(|record| record.address)
+            && Subnet::from_ip(address.ip()) == connection.info.subnet
+        {
+            self.start_reachability_check(now.monotonic, id, address);
+        }
+    }
+
+    /// Signs a new record if the address or the slice changed, and sends it to the connected peers.
+    pub(super) fn update_own_record(&mut self, now: Now, actions: &mut Actions) {
+        self.reachability.is_update_due = false;
+        let Some(listen) = self.config.listen else { return };
+        let observed_address = || Some(SocketAddr::new(self.elect_observed_ip()?, listen.port()));
+        let Some(address) = self.reachability.fixed_address.or_else(observed_address) else { return };
+        let state = &mut self.reachability;
+        let previous = state.record.as_ref().map(|record| (record.address, record.slice, record.sequence));
+        if previous.is_none_or(|previous| (previous.0, previous.1) != (address, self.slice)) {
+            if previous.is_some_and(|previous| previous.0 != address) {
+                state.is_dialable = None;
+                state.restart_dial_backs(now.monotonic);
+            }
+            let sequence = previous.map_or(now.unix_ms, |previous| now.unix_ms.max(previous.2 + 1));
+            state.record = Some(PeerRecord::sign(&self.config.signing_key, address, self.slice, sequence));
+            state.is_broadcast_due = true;
+        }
+        if std::mem::take(&mut state.is_broadcast_due)
+            && let Some(record) = state.get_record()
+        {
+            for (id, _) in self.connections.iter() {
+                send_message(actions, id, PeeringMessage::OwnRecord(Box::new(record.clone())));
+            }
+        }
+    }
+
+    /// Asks one peer for a dial-back, at growing intervals, until an inbound connection arrives.
+    pub(super) fn check_dialability(&mut self, now: Duration, actions: &mut Actions) {
+        let state = &mut self.reachability;
+        let outbound = self.connections.iter_joined().filter(|(_, connection)| connection.info.is_outbound);
+        if now >= state.next_dial_back_at
+            && let Some(record) = &state.record
+            && let Some((id, _)) = outbound.choose(&mut self.random)
+        {
+            send_message(actions, id, PeeringMessage::DialBack(record.address.port()));
+            state.dial_back_peers.retain(|id| self.connections.get(*id).is_some());
+            state.dial_back_peers.insert(id);
+            state.next_dial_back_at = now + state.dial_back_interval;
+            state.dial_back_interval = (state.dial_back_interval * 2).min(MAX_DIAL_BACK_INTERVAL);
+        }
+    }
+
+    /// The peer names only the port, so it cannot direct a dial at another host.
+    pub(super) fn handle_dial_back(&mut self, now: Duration, id: ConnectionId, port: u16) {
+        let Some(info) = self.connections.get(id).map(|connection| connection.info.clone()) else { return };
+        let address = SocketAddr::new(info.address.ip(), port);
+        if !info.is_outbound && self.start_reachability_check(now, id, address) {
+            self.reachability.served_dial_backs.insert(address, (id, info.key));
+        }
+    }
+
+    /// Answers the dial-back that waits for `address`, at which a dial found `found_key`.
+    pub(super) fn finish_dial_back(&mut self, address: SocketAddr, found_key: Option<PeerKey>) {
+        if let Some((id, key)) = self.reachability.served_dial_backs.remove(&address) {
+            self.reachability.unsent_results.push((id, found_key == Some(key)));
+        }
+    }
+
+    /// Returns whether `address` will be dialed.
+    fn start_reachability_check(&mut self, now: Duration, id: ConnectionId, address: SocketAddr) -> bool {
+        let Some(connection) = self.connections.get_mut(id) else { return false };
+        let is_started = now >= connection.next_reachability_check_at
+            && self.book.is_allowed(address)
+            && self.dialer.queue_dial(address, self.config.max_inbound_count);
+        if is_started {
+            connection.next_reachability_check_at = now + REACHABILITY_CHECK_INTERVAL;
+        }
+        is_started
+    }
+
+    /// Returns the IP address that peers in the most subnets observe, in the widest scope that has one.
+    /// Peers that this node chose outrank inbound ones, and a tie keeps the current address.
+    fn elect_observed_ip(&self) -> Option<IpAddr> {
+        let mut voters = BTreeMap::<IpAddr, BTreeSet<(bool, Subnet)>>::new();
+        for (_, connection) in self.connections.iter_joined() {
+            let scope = Scope::from_ip(connection.info.address.ip());
+            if let Some(ip) =
+                connection.observed_ip.filter(|ip| scope.is_some() && Scope::from_ip(*ip) == scope)
+            {
+                voters.entry(ip).or_default().insert((connection.info.is_outbound, connection.info.subnet));
+            }
+        }
+        let current_ip = self.reachability.record.as_ref().map(|record| record.address.ip());
+        let elected = voters.into_iter().max_by_key(|(ip, voters)| {
+            let outbound_count = voters.iter().filter(|(is_outbound, _)| *is_outbound).count();
+            (outbound_count > 0, Scope::from_ip(*ip), outbound_count, voters.len(), Some(*ip) == current_ip)
+        });
+        elected.map(|(ip, _)| ip).or(current_ip)
+    }
+}

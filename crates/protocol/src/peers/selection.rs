@@ -1,0 +1,114 @@
+//! The choice of addresses to dial.
+//!
+//! Dials are shared fairly among the sources of addresses, in proportion to how often each source's addresses
+//! answered. A liar that reports only liars gets one source's share, and one that reports made-up peers loses
+//! its share as the dials fail.
+
+use std::collections::{BTreeMap, HashSet};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use rand::RngExt;
+
+use super::Random;
+use super::book::AddressBook;
+use super::entry::{Entry, Source};
+use crate::address::Subnet;
+
+/// The dials and connections that exist already.
+#[derive(Default)]
+pub(super) struct Usage {
+    addresses: HashSet<SocketAddr>,
+    outbound_subnets: HashSet<Subnet>,
+    sources: BTreeMap<Source, SourceUsage>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct SourceUsage {
+    joined_count: u32,
+    pending_count: u32,
+    failed_count: u32,
+}
+
+impl Usage {
+    pub(super) fn add_inbound(&mut self, listen_address: SocketAddr) {
+        self.addresses.insert(listen_address);
+    }
+
+    pub(super) fn add_outbound(&mut self, address: SocketAddr, source: Source, is_joined: bool) {
+        self.addresses.insert(address);
+        self.outbound_subnets.insert(Subnet::from_ip(address.ip()));
+        let usage = self.sources.entry(source).or_default();
+        usage.joined_count += u32::from(is_joined);
+        usage.pending_count += u32::from(!is_joined);
+    }
+
+    pub(super) fn contains(&self, address: SocketAddr) -> bool {
+        self.addresses.contains(&address)
+    }
+}
+
+/// The addresses that may be dialed now.
+pub(super) struct Candidates<'a> {
+    pub due: Vec<(SocketAddr, &'a Entry)>,
+    /// When the first of the other addresses becomes due.
+    pub next_due_at: Duration,
+}
+
+pub(super) fn find_candidates<'a>(
+    now: Duration,
+    book: &'a AddressBook,
+    usage: &Usage,
+    is_urgent: bool,
+) -> Candidates<'a> {
+    let mut candidates = Candidates { due: Vec::new(), next_due_at: Duration::MAX };
+    for (address, entry) in
+        book.iter().filter(|(address, _)| book.is_allowed(*address) && !usage.contains(*address))
+    {
+        match entry.get_next_dial_time(is_urgent) {
+            due_at if due_at <= now => candidates.due.push((address, entry)),
+            due_at => candidates.next_due_at = candidates.next_due_at.min(due_at),
+        }
+    }
+    candidates
+}
+
+/// Orders `due` from the best address to dial to the worst.
+pub(super) fn rank_candidates(
+    due: &[(SocketAddr, &Entry)],
+    book: &AddressBook,
+    mut usage: Usage,
+    random: &mut Random,
+) -> Vec<SocketAddr> {
+    for (_, entry) in book.iter().filter(|(_, entry)| entry.failure_count > 0) {
+        usage.sources.entry(entry.source).or_default().failed_count += 1;
+    }
+    let mut ranked: Vec<_> = due
+        .iter()
+        .map(|&(address, entry)| {
+            let is_subnet_used = usage.outbound_subnets.contains(&Subnet::from_ip(address.ip()));
+            (
+                entry.source,
+                (entry.ban_count, entry.failure_count, is_subnet_used, entry.draw_rank(random)),
+                address,
+            )
+        })
+        .collect();
+    ranked.sort_unstable();
+    let groups = ranked.chunk_by(|left, right| left.0 == right.0);
+    let group_count = groups.clone().count();
+    let mut scheduled = Vec::with_capacity(ranked.len());
+    for group in groups {
+        let source = group[0].0;
+        let SourceUsage { joined_count, pending_count, failed_count } =
+            usage.sources.get(&source).copied().unwrap_or_default();
+        // Reached addresses weigh as much as all other sources together.
+        let share = if source == Source::Reached { (group_count - 1).max(1) as f64 } else { 1.0 };
+        let weight = share * f64::from(joined_count + 1) / f64::from(joined_count + failed_count + 1);
+        let offset = f64::from(joined_count + pending_count) + random.random::<f64>();
+        scheduled
+            .extend(group.iter().enumerate().map(|(index, item)| ((offset + index as f64) / weight, item.2)));
+    }
+    scheduled.sort_unstable_by(|left, right| left.0.total_cmp(&right.0));
+    scheduled.into_iter().map(|(_, address)| address).collect()
+}

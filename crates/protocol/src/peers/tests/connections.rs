@@ -1,0 +1,242 @@
+//! Handshakes, limits, bans and reachability between a few nodes.
+
+use std::net::SocketAddr;
+
+use super::network::{Network, RTT, create_address};
+use crate::peers::bans::{BanList, MAX_BAN_COUNT};
+use crate::peers::{PeerInfo, PeeringStatus};
+use crate::wire::ids::{ConnectionId, PeerKey};
+use crate::wire::peering_message::PeeringMessage;
+
+fn create_pair() -> Network {
+    let mut network = Network::default();
+    network.add_node(&[]);
+    network.add_node(&[0]);
+    network
+}
+
+fn get_status(network: &Network, index: usize) -> PeeringStatus {
+    network.nodes[index].peering.get_status()
+}
+
+fn get_first_peer(network: &Network, index: usize) -> (ConnectionId, PeerInfo) {
+    network.nodes[index].peers.first_key_value().map(|(id, peer)| (*id, peer.clone())).unwrap()
+}
+
+fn assert_dropped(network: &Network, index: usize, expected: &str) {
+    let status = get_status(network, index);
+    assert!(status.dropped_peers.iter().any(|report| report.reason.contains(expected)), "{status:?}");
+    assert_eq!((status.connected_peer_count, status.banned_peer_count), (0, 0));
+}
+
+#[test]
+fn hello_gives_the_slice_and_the_round_trip_time() {
+    let mut network = create_pair();
+    network.run_for_s(1);
+    let (_, peer) = get_first_peer(&network, 1);
+    assert_eq!((peer.slice, peer.handshake_rtt, peer.is_outbound), (0, RTT, true));
+    assert!(network.nodes[0].peering.is_slice_claimed(1));
+    network.call_node(1, |peering, _, _| peering.set_slice(77));
+    network.run_for_s(1);
+    assert!(network.nodes[0].peering.is_slice_claimed(77) && !network.nodes[0].peering.is_slice_claimed(1));
+}
+
+#[test]
+fn genesis_mismatch_is_named_on_both_sides() {
+    let mut network = Network::default();
+    network.add_node(&[]);
+    network.add_custom_node(create_address(1), vec![create_address(0)], &[], |config| {
+        config.genesis_values[0].1 = "other\nline".to_owned();
+    });
+    network.run_for_s(1);
+    assert_dropped(&network, 0, "genesis value network differs: test at this node, other\u{fffd}line");
+    assert_dropped(&network, 1, "genesis value network differs");
+    assert!(get_status(&network, 1).last_seed_error.unwrap().contains("genesis value network"));
+}
+
+#[test]
+fn version_ranges_must_overlap() {
+    for (versions, expected_peer_count) in [(1..=9, 1), (1..=1, 0), (3..=9, 0)] {
+        let mut network = create_pair();
+        network.nodes[1].rewrite = Some(Box::new(move |message| {
+            if let PeeringMessage::Hello(hello) = message {
+                hello.versions = versions.clone();
+            }
+        }));
+        network.run_for_s(1);
+        assert_eq!(network.nodes[0].peers.len(), expected_peer_count);
+    }
+}
+
+#[test]
+fn message_before_the_hello_closes_the_connection() {
+    let mut network = create_pair();
+    network.nodes[1].rewrite = Some(Box::new(|message| *message = PeeringMessage::Ping));
+    network.run_for_s(1);
+    assert_dropped(&network, 0, "not a hello");
+}
+
+#[test]
+fn simultaneous_dials_leave_one_connection_and_none_to_self() {
+    let mut network = Network::default();
+    network.add_node(&[0, 1]);
+    network.add_node(&[0, 1]);
+    network.run_for_s(100);
+    assert_eq!(get_first_peer(&network, 0).0, get_first_peer(&network, 1).0);
+    assert!(network.nodes.iter().all(|node| node.peers.len() == 1 && node.dialed.len() == 2));
+}
+
+#[test]
+fn dead_connection_is_closed_and_a_quiet_one_is_kept() {
+    let mut network = create_pair();
+    network.run_for_s(200);
+    assert_eq!(get_first_peer(&network, 1).0, ConnectionId(0));
+    network.stop_node(0);
+    network.run_for_s(55);
+    assert_dropped(&network, 1, "no response to a ping");
+}
+
+#[test]
+fn ban_refuses_the_key_but_not_its_ip_address() {
+    let mut network = create_pair();
+    network.run_for_s(1);
+    let (_, liar) = get_first_peer(&network, 0);
+    network.call_node(0, |peering, now, actions| {
+        peering.ban_peer(now, &liar, "bad droplet".to_owned(), actions)
+    });
+    let neighbor = network.add_custom_node(
+        SocketAddr::new(liar.address.ip(), 7001),
+        vec![create_address(0)],
+        &[],
+        |_| {},
+    );
+    network.run_for_s(1000);
+    let status = get_status(&network, 0);
+    assert_eq!((status.connected_peer_count, get_first_peer(&network, 0).1.slice), (1, neighbor as u32));
+    assert_eq!(
+        (&status.banned_peers[0].key, &*status.banned_peers[0].reason),
+        (&liar.key.to_string(), "bad droplet")
+    );
+    assert_eq!(network.nodes[0].peering.get_lie_count(liar.address.ip()), 1);
+    // The delays of 60, 120, 240 and 480 s end within the run.
+    assert_eq!(network.nodes[0].dialed.iter().filter(|address| **address == create_address(1)).count(), 4);
+}
+
+#[test]
+fn ban_count_of_an_address_expires_once_the_liar_has_left() {
+    let mut network = create_pair();
+    network.run_for_s(1);
+    let (_, liar) = get_first_peer(&network, 0);
+    network.call_node(0, |peering, now, actions| peering.ban_peer(now, &liar, String::new(), actions));
+    network.run_for_s(8000);
+    assert!(network.nodes[0].peering.book.get(create_address(1)).unwrap().ban_count > 5);
+    network.stop_node(1);
+    network.run_for_s(4000);
+    assert!(network.nodes[0].peering.book.get(create_address(1)).is_none());
+}
+
+#[test]
+fn ban_list_forgets_its_oldest_key() {
+    let mut bans = BanList::default();
+    let create_key = |index| PeerKey(super::network::create_secret(index));
+    (0..=MAX_BAN_COUNT)
+        .for_each(|index| assert!(bans.insert(create_key(index), create_address(0), String::new())));
+    assert!(!bans.contains(create_key(0)) && bans.contains(create_key(1)));
+    assert_eq!(bans.get_lie_count(create_address(0).ip()) as usize, MAX_BAN_COUNT);
+}
+
+#[test]
+fn dropped_peer_is_dialed_again_later() {
+    let mut network = create_pair();
+    network.run_for_s(2);
+    let (id, _) = get_first_peer(&network, 1);
+    network.call_node(1, |peering, now, actions| peering.drop_peer(now, id, "is slow", actions));
+    network.run_for_s(3);
+    assert_dropped(&network, 0, "closed by the peer: is slow");
+    network.run_for_s(6);
+    assert_eq!(network.nodes[1].peers.len(), 1);
+}
+
+#[test]
+fn eviction_takes_from_the_largest_subnet() {
+    let mut network = Network::default();
+    network.add_custom_node(create_address(0), Vec::new(), &[], |config| config.max_inbound_count = 6);
+    for index in 1..30 {
+        let address = if index <= 3 {
+            create_address(index)
+        } else {
+            SocketAddr::new(create_address(99).ip(), index as u16)
+        };
+        network.add_custom_node(address, vec![create_address(0)], &[], |config| config.listen = None);
+    }
+    network.run_for_s(20);
+    let peers = &network.nodes[0].peers;
+    assert!(peers.len() <= 6);
+    assert_eq!(peers.values().filter(|peer| peer.slice <= 3).count(), 3);
+}
+
+#[test]
+fn own_dial_confirms_only_a_dialable_inbound_peer() {
+    for accepts_inbound in [true, false] {
+        let mut network = create_pair();
+        network.nodes[1].accepts_inbound = accepts_inbound;
+        network.nodes[1].rewrite = Some(Box::new(|message| {
+            if matches!(message, PeeringMessage::DialBack(_)) {
+                *message = PeeringMessage::Pong;
+            }
+        }));
+        network.run_for_s(1);
+        let (id, peer) = get_first_peer(&network, 0);
+        assert!(!network.nodes[0].peering.is_dialable(peer.key));
+        network.call_node(0, |peering, now, _| peering.request_dial(now, peer.key));
+        network.run_for_s(15);
+        assert_eq!(network.nodes[0].peering.is_dialable(peer.key), accepts_inbound);
+        assert_eq!(get_first_peer(&network, 0).0, id);
+    }
+}
+
+#[test]
+fn node_learns_its_address_and_whether_it_is_dialable() {
+    for accepts_inbound in [true, false] {
+        let mut network = Network::default();
+        for _ in 0..8 {
+            network.add_node(&[0]);
+        }
+        let index = network.add_custom_node(create_address(8), vec![create_address(0)], &[], |config| {
+            config.listen = Some("[::]:7000".parse().unwrap());
+        });
+        network.nodes[index].accepts_inbound = accepts_inbound;
+        network.run_for_s(120);
+        let status = get_status(&network, index);
+        assert_eq!((status.is_dialable, status.connected_peer_count), (Some(accepts_inbound), 8));
+        assert_eq!(status.advertised_address, accepts_inbound.then_some(create_address(8)));
+
+        network.nodes[index].accepts_inbound = !accepts_inbound;
+        network.run_for_s(1000);
+        assert_eq!(get_status(&network, index).is_dialable, Some(!accepts_inbound));
+    }
+}
+
+#[test]
+fn first_node_on_a_wildcard_address_dials_only_the_scopes_of_its_inbound_peers() {
+    let mut network = Network::default();
+    network.add_custom_node(create_address(0), Vec::new(), &[], |config| {
+        config.listen = Some("[::]:7000".parse().unwrap());
+    });
+    network.add_node(&[0]);
+    let liar = network.add_node(&[0]);
+    let private_address: SocketAddr = "[fc00::1]:7000".parse().unwrap();
+    let key = ed25519_dalek::SigningKey::from_bytes(&[9; 32]);
+    let record = crate::peers::PeerRecord::sign(&key, private_address, 0, 1);
+    network.nodes[liar].rewrite = Some(Box::new(move |message| {
+        if let PeeringMessage::Records(records) = message {
+            *records = vec![record.clone().into()];
+        }
+    }));
+    network.run_for_s(1);
+    let key = network.nodes[1].peering.key;
+    network.call_node(0, |peering, now, _| peering.request_dial(now, key));
+    network.run_for_s(300);
+    assert!(network.nodes[0].peering.is_dialable(key));
+    assert!(!network.nodes[0].dialed.contains(&private_address));
+}

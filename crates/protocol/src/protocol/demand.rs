@@ -1,0 +1,143 @@
+//! How many peers the node needs, and which of them to replace.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use crate::durability::coverage::get_checked_holder_count;
+use crate::fetch::Peer;
+use crate::peers::Demand;
+use crate::state::context::Context;
+use crate::wire::ids::ConnectionId;
+
+/// The outbound connections of a node that looks for a newer tip or a missing body.
+const SEARCH_OUTBOUND_COUNT: usize = 24;
+/// Those of a node that has capacity to spare and cannot be dialed by the peers that need it.
+const RELAY_OUTBOUND_COUNT: usize = 32;
+const REPLACEMENT_INTERVAL: Duration = Duration::from_secs(1);
+/// While the peers' uplinks limit a rebuild, one connection in this many is replaced in each interval, among the peers
+/// that take this many typical latencies.
+const LIMITED_CONNECTIONS_PER_REPLACEMENT: usize = 8;
+const LIMITED_SLOW_PEER_FACTOR: f64 = 1.0;
+/// The same at other times, when faster peers gain little and a third of the substitutes may lie.
+const CONNECTIONS_PER_REPLACEMENT: usize = 24;
+const SLOW_PEER_FACTOR: f64 = 4.0;
+/// While the current peers suffice, each replacement beyond one in an interval needs this many verified droplets.
+/// A connection costs about as many packets as four droplets, and in a mass join, where every peer is slow, the
+/// substitute is no better (journal/scale-runs.md).
+const DROPLETS_PER_REPLACEMENT: u64 = 32;
+/// The replacements that a node may make before it has verified any droplet.
+const INITIAL_REPLACEMENT_COUNT: u64 = 100;
+const SLOW_REASON: &str = "is slow";
+
+/// The outbound connections of a rebuild: enough for low degrees with a third of them lying.
+const REBUILD_OUTBOUND_COUNT: usize = 400;
+
+/// What the node needs peers for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum PeerNeed {
+    /// Only new blocks, which the current peers supply.
+    Following,
+    /// Clients for an idle uplink, while history fills those of its peers.
+    Relaying,
+    /// A newer tip or a raw body that the current peers lack.
+    Searching,
+    /// Holders of this epoch's slices, to check that it is saved or to audit it.
+    Checking { epoch: u64 },
+    /// Holders of this epoch's slices and of later ones, to rebuild them.
+    Rebuilding { epoch: u64, is_stalled: bool, is_peer_limited: bool },
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct PeerDemand {
+    replace_at: Duration,
+    /// The replacements that verified droplets have paid for.
+    paid_count: u64,
+}
+
+impl PeerDemand {
+    pub(crate) fn poll(&mut self, context: &mut Context, need: PeerNeed) {
+        let (outbound_count, is_short) = match need {
+            PeerNeed::Following => (0, false),
+            PeerNeed::Relaying => (RELAY_OUTBOUND_COUNT, false),
+            PeerNeed::Searching => (SEARCH_OUTBOUND_COUNT, true),
+            PeerNeed::Checking { .. } => (get_checked_holder_count(&context.config.coding), true),
+            PeerNeed::Rebuilding { is_stalled, .. } => (REBUILD_OUTBOUND_COUNT, is_stalled),
+        };
+        context.peering.set_demand(Demand { outbound_count, is_short });
+        if matches!(need, PeerNeed::Following | PeerNeed::Relaying) || context.get_time() < self.replace_at {
+            return;
+        }
+        self.replace_at = context.get_time() + REPLACEMENT_INTERVAL;
+        // A peer is dropped only to make room, so one that may still help is never lost for nothing.
+        // While the current peers suffice, one that was tried before is no better than they are.
+        let has_substitute = if is_short {
+            context.peering.has_undialed_addresses(context.now)
+        } else {
+            context.peering.has_untried_address()
+        };
+        let connected_count = context.peering.get_outbound_count();
+        if connected_count < outbound_count * if is_short { 90 } else { 98 } / 100 || !has_substitute {
+            return;
+        }
+        let (connections_per_replacement, slow_peer_factor) = match need {
+            PeerNeed::Rebuilding { is_stalled: false, is_peer_limited: true, .. } => {
+                (LIMITED_CONNECTIONS_PER_REPLACEMENT, LIMITED_SLOW_PEER_FACTOR)
+            }
+            _ => (CONNECTIONS_PER_REPLACEMENT, SLOW_PEER_FACTOR),
+        };
+        let mut replaced: Vec<(ConnectionId, &str)> = (context.peers.iter())
+            .filter(|(_, peer)| peer.info.is_outbound)
+            .filter_map(|(connection, peer)| {
+                Some((connection, find_replacement_reason(context, peer, need, slow_peer_factor)?))
+            })
+            .collect();
+        // A peer that is only slow still adds to the rate, so it goes after those that supply nothing.
+        // Among such peers the slowest go first.
+        replaced.sort_by_cached_key(|&(connection, reason)| {
+            let time_s = context
+                .peers
+                .get(connection)
+                .map(|peer| peer.speed.get_latency_s(get_droplet_bytes(context)));
+            let slowness = time_s.filter(|_| reason == SLOW_REASON).map(Duration::from_secs_f64);
+            (slowness.map(Reverse), connection)
+        });
+        replaced.truncate(connected_count.div_ceil(connections_per_replacement));
+        if !is_short {
+            let accrued_count =
+                context.verified_bytes / (DROPLETS_PER_REPLACEMENT * get_droplet_bytes(context));
+            let credit_count = INITIAL_REPLACEMENT_COUNT + accrued_count - self.paid_count;
+            replaced.truncate(1 + credit_count as usize);
+            self.paid_count += replaced.len().saturating_sub(1) as u64;
+        }
+        for (connection, reason) in replaced {
+            context.peering.drop_peer(context.now, connection, reason, &mut context.actions);
+        }
+    }
+}
+
+fn get_droplet_bytes(context: &Context) -> u64 {
+    context.config.coding.epoch_bytes.div_ceil(u64::from(context.config.coding.symbol_count))
+}
+
+fn find_replacement_reason(
+    context: &Context,
+    peer: &Peer,
+    need: PeerNeed,
+    slow_peer_factor: f64,
+) -> Option<&'static str> {
+    let request_bytes = get_droplet_bytes(context);
+    let slow_time_s = slow_peer_factor * context.peers.typical.get_latency_s(request_bytes);
+    match need {
+        PeerNeed::Following | PeerNeed::Relaying => None,
+        PeerNeed::Searching => Some("has no block that this node lacks"),
+        PeerNeed::Checking { epoch } | PeerNeed::Rebuilding { epoch, .. } if !peer.has_slice(epoch) => {
+            Some("holds no slice of the epoch in progress")
+        }
+        _ if peer.is_suspect() => Some("failed to send data that it announced"),
+        PeerNeed::Rebuilding { is_stalled: true, .. } => Some("has no droplet that continues the rebuild"),
+        PeerNeed::Rebuilding { .. } => (peer.speed.get_latency_s(request_bytes) > slow_time_s
+            && !peer.is_on_probation())
+        .then_some(SLOW_REASON),
+        PeerNeed::Checking { .. } => None,
+    }
+}

@@ -1,0 +1,83 @@
+//! A snapshot of the state machine for operators.
+
+use cistern_code::SliceId;
+use serde::{Deserialize, Serialize};
+
+use crate::durability::coverage::CoverageStatus;
+use crate::peers::PeeringStatus;
+use crate::state::certificates::CertificateStatus;
+
+/// How a node has verified sealed history.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum HistoryVerification {
+    /// Some epoch is not verified in either way.
+    #[default]
+    Incomplete,
+    /// Of some epochs it has verified only the headers, and its own slice against the manifest.
+    Manifests,
+    /// It has checked every body against its header.
+    Bodies,
+}
+
+/// The state of a node at one instant. A height is `None` where there is none.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Status {
+    /// Whether the delivered prefix is provably within 20 blocks of the true tip.
+    pub ready: bool,
+    /// Why `ready` is false.
+    pub not_ready_reason: Option<String>,
+    /// The newest certified header.
+    pub header_height: Option<u64>,
+    /// The last block written to the output or, with no output, the end of the gapless prefix held.
+    pub delivered_height: Option<u64>,
+    /// The end of the gapless prefix that the node holds raw or as its slice.
+    pub held_height: Option<u64>,
+    /// The end of the gapless prefix of epochs that the node has found to be saved.
+    pub saved_height: Option<u64>,
+    /// The first block that the node needs and its peers cannot supply.
+    pub unavailable_height: Option<u64>,
+    /// Whether the node has itself checked every body up to the last sealed epoch.
+    pub history_verified: bool,
+    /// What the node's trust in sealed history rests on.
+    pub history_verification: HistoryVerification,
+    /// The number of sealed epochs of which the node copied its slice, and has not checked the bodies.
+    pub copied_epoch_count: u64,
+    /// The number of sealed epochs whose manifest the node holds.
+    pub manifest_epoch_count: u64,
+    /// The slice that the node keeps.
+    pub slice_id: SliceId,
+    /// The number of sealed epochs.
+    pub sealed_epoch_count: u64,
+    /// The number of sealed epochs of which the node holds its slice.
+    pub slice_epoch_count: u64,
+    /// The number of sealed epochs whose slice the node lacks and will fetch.
+    pub missing_slice_count: u64,
+    /// The number of sealed epochs that the node keeps raw because they are not saved yet.
+    pub unsaved_epoch_count: u64,
+    /// Why the raw tail keeps growing, once several epochs in a row are not saved.
+    pub tail_alarm: Option<String>,
+    /// The body bytes in sealed epochs.
+    pub sealed_bytes: u64,
+    /// The body bytes in sealed epochs that the node still has to fetch.
+    pub remaining_bytes: u64,
+    /// The bytes that passed verification since the node started.
+    pub verified_bytes: u64,
+    /// The bytes of an existing output file that await verification or repair.
+    #[serde(default)]
+    pub unverified_output_bytes: u64,
+    /// Whether a write to the node's own output has waited for its consumer for seconds.
+    #[serde(default)]
+    pub is_output_blocked: bool,
+    /// The latest fault of this host, while it lasts.
+    pub local_error: Option<String>,
+    /// Optional certificates.
+    #[serde(flatten)]
+    pub certificates: CertificateStatus,
+    /// Audit and repair.
+    #[serde(flatten)]
+    pub coverage: CoverageStatus,
+    /// Connections, bans and reachability.
+    #[serde(flatten)]
+    pub peering: PeeringStatus,
+}

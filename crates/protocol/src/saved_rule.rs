@@ -1,0 +1,247 @@
+//! The one rule for "saved", as pure functions of an epoch's observed holders. See `docs/durability.md`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+use std::ops::{Add, Sub};
+
+use cistern_code::SliceId;
+use cistern_ledger::CodingParameters;
+
+use crate::address::{Scope, Subnet};
+
+/// How many subnets' worth of holders count in one public IPv4 /16 or IPv6 /32.
+const SUBNETS_PER_ALLOCATION: u32 = 8;
+
+/// What a holder has shown, strongest first. One that lied or denied having its sample is no holder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Response {
+    /// It can be dialed, and sent a correct sample that it did not choose.
+    Verified,
+    /// It has only announced the epoch.
+    Claimed,
+    /// It has announced the epoch, and is busy, late or not known to be dialable. The cause may be local.
+    Unresponsive,
+}
+
+/// A peer that announces a slice of an epoch.
+#[derive(Clone, Copy, Debug)]
+pub struct Holder {
+    /// Its slice id.
+    pub slice: SliceId,
+    /// The remote address of its connection.
+    pub ip: IpAddr,
+    /// What it has shown.
+    pub response: Response,
+}
+
+/// The counts of an epoch's holders, within the caps for each address group.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Tally {
+    /// The distinct slices of verified holders.
+    pub verified_count: u32,
+    /// The distinct slices of all holders.
+    pub claimed_count: u32,
+    /// The responsive holders whose slice another holder has too.
+    pub duplicate_count: u32,
+}
+
+/// Whether an epoch survives the loss of any 40% of its holders.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// The verified holders suffice.
+    Saved,
+    /// The holders would not suffice even if every claim were true.
+    NotSaved,
+    /// It depends on holders that are not verified.
+    Unknown,
+}
+
+/// The permission to delete an epoch's raw bodies. Only [`SavedRule::prove_saved`] creates one.
+#[derive(Clone, Copy, Debug)]
+pub struct SavedProof {
+    epoch: u64,
+}
+
+impl SavedProof {
+    /// The epoch that is saved.
+    pub fn get_epoch(&self) -> u64 {
+        self.epoch
+    }
+}
+
+/// The distinct slices that save an epoch with `duplicate_count` duplicate holders.
+///
+/// An adversary spares duplicates, so each requires one more slice. The surcharge ends at half of
+/// `min_saved_slices`: a network that large tolerates its collisions, and liars could otherwise prevent all pruning.
+pub fn count_required_slices(coding: &CodingParameters, duplicate_count: u32) -> u32 {
+    // `validate_coding` accepts so few ids only without the 60% guarantee, and a surcharge could exceed them.
+    if coding.slice_count < coding.symbol_count.into() {
+        return coding.min_saved_slices;
+    }
+    let spare_id_count = coding.slice_count.saturating_sub(coding.min_saved_slices);
+    coding.min_saved_slices + duplicate_count.min(coding.min_saved_slices / 2).min(spare_id_count)
+}
+
+impl Tally {
+    /// The verified slices beyond those required.
+    pub fn get_margin(&self, coding: &CodingParameters) -> i64 {
+        i64::from(self.verified_count) - i64::from(count_required_slices(coding, self.duplicate_count))
+    }
+
+    /// Applies the rule.
+    pub fn get_verdict(&self, coding: &CodingParameters) -> Verdict {
+        if self.get_margin(coding) >= 0 {
+            Verdict::Saved
+        } else if self.claimed_count < count_required_slices(coding, self.duplicate_count) {
+            Verdict::NotSaved
+        } else {
+            Verdict::Unknown
+        }
+    }
+
+    fn combine_counts(self, other: Self, combine: fn(u32, u32) -> u32) -> Self {
+        Self {
+            verified_count: combine(self.verified_count, other.verified_count),
+            claimed_count: combine(self.claimed_count, other.claimed_count),
+            duplicate_count: combine(self.duplicate_count, other.duplicate_count),
+        }
+    }
+}
+
+impl Add for Tally {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        self.combine_counts(other, u32::add)
+    }
+}
+
+impl Sub for Tally {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        self.combine_counts(other, u32::sub)
+    }
+}
+
+/// The settings by which holders are counted.
+#[derive(Clone, Copy, Debug)]
+pub struct SavedRule {
+    /// The coding parameters, with this node's `min_saved_slices`.
+    pub coding: CodingParameters,
+    /// How many holders in one subnet count.
+    pub max_holders_per_subnet: u32,
+    /// The address on which this node listens.
+    pub listen_ip: Option<IpAddr>,
+}
+
+impl SavedRule {
+    /// Returns a proof if the verdict on `holders`, which were observed for `epoch` itself, is [`Verdict::Saved`].
+    pub fn prove_saved(&self, epoch: u64, holders: &[Holder]) -> Option<SavedProof> {
+        let verdict = self.count_holders(holders).get_verdict(&self.coding);
+        (verdict == Verdict::Saved).then_some(SavedProof { epoch })
+    }
+
+    /// Counts `holders` within the caps.
+    pub fn count_holders(&self, holders: &[Holder]) -> Tally {
+        self.list_contributions(holders).into_iter().fold(Tally::default(), Tally::add)
+    }
+
+    /// What each of `holders` adds to their tally. A stronger response takes precedence within a cap and a slice.
+    pub(crate) fn list_contributions(&self, holders: &[Holder]) -> Vec<Tally> {
+        let mut contributions = vec![Tally::default(); holders.len()];
+        let is_verified = |holder: &Holder| holder.response == Response::Verified;
+        let (mut quota, mut slices) = (Quota::new(*self), BTreeSet::new());
+        quota.fit_host_cap(holders.iter().filter(|holder| is_verified(holder)));
+        for (holder, contribution) in holders.iter().zip(&mut contributions) {
+            if is_verified(holder) && !slices.contains(&holder.slice) && quota.admit_holder(holder) {
+                slices.insert(holder.slice);
+                (contribution.verified_count, contribution.claimed_count) = (1, 1);
+            }
+        }
+        quota.fit_host_cap(holders.iter());
+        let mut remaining = Vec::from_iter(holders.iter().zip(&mut contributions));
+        remaining.sort_by_key(|(holder, _)| holder.response);
+        for (holder, contribution) in remaining {
+            if contribution.verified_count == 0 && quota.admit_holder(holder) {
+                if slices.insert(holder.slice) {
+                    contribution.claimed_count = 1;
+                } else if holder.response != Response::Unresponsive {
+                    contribution.duplicate_count = 1;
+                }
+            }
+        }
+        contributions
+    }
+
+    /// Whether `ip` belongs to the operator's own site, where one subnet has all hosts.
+    fn is_on_site(&self, ip: IpAddr) -> bool {
+        match Scope::from_ip(ip) {
+            Some(Scope::Private) => true,
+            Some(Scope::Loopback) => self.listen_ip.map(Subnet::from_ip) == Some(Subnet::from_ip(ip)),
+            _ => false,
+        }
+    }
+}
+
+/// Addresses that one party is assumed to control, or that fail together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum AddressGroup {
+    Host(IpAddr),
+    Subnet(Subnet),
+    /// An IPv4 /16 or an IPv6 /32, named by its first subnet.
+    Allocation(Subnet),
+}
+
+/// The holders admitted so far from each address group. Keys are free, so each group has a cap.
+pub(crate) struct Quota {
+    rule: SavedRule,
+    host_cap: u32,
+    counts: BTreeMap<AddressGroup, u32>,
+}
+
+impl Quota {
+    pub(crate) fn new(rule: SavedRule) -> Self {
+        Self { rule, host_cap: rule.max_holders_per_subnet, counts: BTreeMap::new() }
+    }
+
+    /// Lets each host of the site count as many of `holders` as its median host has, and at most as many as its
+    /// third largest. Equal hosts then count in full, and the loss of any one is within the 40%.
+    pub(crate) fn fit_host_cap<'a>(&mut self, holders: impl Iterator<Item = &'a Holder>) {
+        let mut counts = BTreeMap::<IpAddr, u32>::new();
+        for holder in holders.filter(|holder| self.rule.is_on_site(holder.ip)) {
+            *counts.entry(holder.ip.to_canonical()).or_default() += 1;
+        }
+        let mut counts = Vec::from_iter(counts.into_values());
+        counts.sort_unstable();
+        let typical_count = counts.iter().nth_back((counts.len() / 2).max(2)).copied();
+        self.host_cap = typical_count.unwrap_or(0).max(self.rule.max_holders_per_subnet);
+    }
+
+    /// Returns whether every group of `holder` is below its cap, and if so counts it in them.
+    pub(crate) fn admit_holder(&mut self, holder: &Holder) -> bool {
+        let caps = self.list_caps(holder.ip);
+        let has_room = caps.iter().all(|(group, cap)| self.counts.get(group).unwrap_or(&0) < cap);
+        if has_room {
+            caps.into_iter().for_each(|(group, _)| *self.counts.entry(group).or_default() += 1);
+        }
+        has_room
+    }
+
+    fn list_caps(&self, ip: IpAddr) -> Vec<(AddressGroup, u32)> {
+        if self.rule.is_on_site(ip) {
+            return vec![(AddressGroup::Host(ip.to_canonical()), self.host_cap)];
+        }
+        let (subnet, subnet_cap) = (Subnet::from_ip(ip), self.rule.max_holders_per_subnet);
+        let mut caps = vec![(AddressGroup::Subnet(subnet), subnet_cap)];
+        if Scope::from_ip(ip) != Some(Scope::Loopback) {
+            let first_subnet = match subnet {
+                Subnet::V4([first, second, _]) => Subnet::V4([first, second, 0]),
+                Subnet::V6([first, second, _]) => Subnet::V6([first, second, 0]),
+            };
+            let allocation_cap = subnet_cap.saturating_mul(SUBNETS_PER_ALLOCATION);
+            caps.push((AddressGroup::Allocation(first_subnet), allocation_cap));
+        }
+        caps
+    }
+}

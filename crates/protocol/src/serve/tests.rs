@@ -1,0 +1,272 @@
+//! A server whose uplink is shared equally by its connections, in virtual time.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::time::Duration;
+
+use cistern_code::DropletId;
+
+use super::*;
+use crate::address::Subnet;
+use crate::wire::ids::PeerKey;
+use crate::wire::message::MAX_HEADERS_PER_REQUEST;
+
+const DROPLET_BYTES: u64 = 256 << 10;
+pub(super) const DROPLET: Request = Request::Droplet { epoch: 0, droplet: DropletId { slice: 0, slot: 0 } };
+pub(super) const PEER: PeerInfo = PeerInfo {
+    key: PeerKey([0; 32]),
+    address: SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 1),
+    subnet: Subnet::V4([127, 0, 0]),
+    is_outbound: false,
+    slice: 0,
+    handshake_rtt: Duration::ZERO,
+};
+
+/// A client that keeps `window` droplet requests outstanding.
+#[derive(Default)]
+struct TestClient {
+    window: usize,
+    downlink_bytes_per_s: f64,
+    ignores_busy: bool,
+    /// `None` for a loopback client.
+    public_subnet: Option<u16>,
+    retry_at: Duration,
+    outstanding: BTreeMap<RequestId, Duration>,
+    /// Responses in the driver or the socket, with their unsent bytes and whether the socket has all of those.
+    sending: VecDeque<(RequestId, f64, bool)>,
+    /// The markers that the client has not read yet.
+    echoes: Vec<RequestId>,
+    /// The time from the start of each response to its end.
+    latencies: Vec<Duration>,
+    is_disconnected: bool,
+}
+
+fn create_client(window: usize, downlink_bytes_per_s: f64) -> TestClient {
+    TestClient { window, downlink_bytes_per_s, ..TestClient::default() }
+}
+
+/// Runs for `step_count` steps of `step`. A job takes one step.
+fn run_server(uplink_bytes_per_s: f64, clients: &mut [TestClient], step: Duration, step_count: u32) {
+    let (mut server, mut actions, mut next_id) = (ServeQueue::new(), Actions::default(), 0);
+    let mut jobs = Vec::new();
+    for now in (0..step_count).map(|index| step * index) {
+        for (connection, id) in std::mem::take(&mut jobs) {
+            server.handle_served(
+                now,
+                (connection, id),
+                Ok(vec![0; DROPLET_BYTES as usize].into()),
+                &mut actions,
+            );
+        }
+        let is_reading =
+            |client: &&TestClient| !client.sending.is_empty() && client.downlink_bytes_per_s > 0.0;
+        let share_bytes_per_s = uplink_bytes_per_s / clients.iter().filter(is_reading).count().max(1) as f64;
+        for (index, client) in clients.iter_mut().enumerate() {
+            let connection = ConnectionId(index as u64);
+            let mut budget_bytes = share_bytes_per_s.min(client.downlink_bytes_per_s) * step.as_secs_f64();
+            let mut preceding_bytes = 0.0;
+            client.sending.retain_mut(|(id, unsent_bytes, is_in_socket)| {
+                let sent_bytes = budget_bytes.min(*unsent_bytes);
+                (budget_bytes, *unsent_bytes) = (budget_bytes - sent_bytes, *unsent_bytes - sent_bytes);
+                preceding_bytes += *unsent_bytes;
+                if preceding_bytes <= SOCKET_BUFFER_BYTES as f64 && !std::mem::replace(is_in_socket, true) {
+                    server.handle_sent(now, (connection, *id), &mut actions);
+                }
+                if *unsent_bytes == 0.0 {
+                    client.latencies.push(now - client.outstanding.remove(id).unwrap());
+                }
+                *unsent_bytes > 0.0
+            });
+            let is_read = |id: &mut RequestId| {
+                client.downlink_bytes_per_s > 0.0
+                    && client.sending.iter().all(|sending| sending.0 != *id || !sending.2)
+            };
+            for id in client.echoes.extract_if(.., is_read) {
+                server.handle_echo_reply(now, (connection, id), now.as_millis() as u64, &mut actions);
+            }
+            while client.outstanding.len() < client.window && (client.ignores_busy || now >= client.retry_at)
+            {
+                next_id += 1;
+                client.outstanding.insert(RequestId(next_id), now);
+                let peer = client.public_subnet.map_or(PEER, |subnet| {
+                    let address = SocketAddr::from(([0x2001, 0xdb8, subnet, 0, 0, 0, 0, 1], 1));
+                    PeerInfo { address, subnet: Subnet::from_ip(address.ip()), ..PEER }
+                });
+                server.handle_request(now, (connection, &peer), RequestId(next_id), DROPLET, &mut actions);
+            }
+        }
+        server.poll(now, &mut actions);
+        while let Some(action) = actions.pop() {
+            match action {
+                Action::Run(Job::Serve { connection, id, .. }) => jobs.push((connection, id)),
+                Action::Send { connection, message: Message::Data { id, payload } } => {
+                    clients[connection.0 as usize].sending.push_back((id, payload.len() as f64, false));
+                    clients[connection.0 as usize].outstanding.insert(id, now);
+                }
+                Action::Send {
+                    connection,
+                    message:
+                        Message::Control(Control::Refuse { id, refusal: Refusal::Busy { retry_after_ms } }),
+                } => {
+                    let client = &mut clients[connection.0 as usize];
+                    client.outstanding.remove(&id).expect("each request gets one response");
+                    client.retry_at = now + Duration::from_millis(retry_after_ms.into());
+                }
+                Action::Send { connection, message: Message::Control(Control::Echo { id }) } => {
+                    clients[connection.0 as usize].echoes.push(id)
+                }
+                Action::Disconnect(connection) => {
+                    clients[connection.0 as usize] =
+                        TestClient { is_disconnected: true, ..TestClient::default() };
+                    server.handle_left(now, connection, &mut actions);
+                }
+                other => panic!("unexpected action {other:?}"),
+            }
+        }
+    }
+}
+
+fn count_received_bytes(clients: &[TestClient]) -> f64 {
+    clients.iter().map(|client| client.latencies.len() as f64 * DROPLET_BYTES as f64).sum()
+}
+
+/// Returns the ids of the jobs started and the refusals sent.
+fn drain_actions(actions: &mut Actions) -> (Vec<u64>, Vec<(u64, Refusal)>) {
+    let (mut started, mut refused) = (Vec::new(), Vec::new());
+    while let Some(action) = actions.pop() {
+        match action {
+            Action::Run(Job::Serve { id, .. }) => started.push(id.0),
+            Action::Send { message: Message::Control(Control::Refuse { id, refusal }), .. } => {
+                refused.push((id.0, refusal))
+            }
+            Action::Send { message: Message::Control(Control::Echo { .. }), .. } => {}
+            other => panic!("unexpected action {other:?}"),
+        }
+    }
+    (started, refused)
+}
+
+#[test]
+fn one_client_fills_a_fast_uplink() {
+    let mut clients = [create_client(32, 1e12)];
+    run_server(2e9, &mut clients, Duration::from_micros(200), 2500);
+    assert!(count_received_bytes(&clients) > 0.95 * 1e9, "{}", count_received_bytes(&clients));
+}
+
+#[test]
+fn overload_keeps_the_uplink_full_and_the_latency_bounded() {
+    let mut clients: Vec<_> = (0..100).map(|_| create_client(4, 1e12)).collect();
+    run_server(12.5e6, &mut clients, Duration::from_millis(2), 5000);
+    assert!(count_received_bytes(&clients) > 0.9 * 125e6, "{}", count_received_bytes(&clients));
+    let mut latencies: Vec<_> = clients.iter().flat_map(|client| client.latencies.clone()).collect();
+    latencies.sort_unstable();
+    let p90_latency = latencies[latencies.len() * 9 / 10];
+    assert!(p90_latency < Duration::from_millis(700), "{p90_latency:?}");
+    assert!(clients.iter().all(|client| client.latencies.len() >= 4));
+}
+
+#[test]
+fn greedy_client_gets_no_more_than_its_share() {
+    for uplink_bytes_per_s in [1e6, 12.5e6] {
+        let mut clients: Vec<_> = (0..8).map(|_| create_client(2, 1e12)).collect();
+        clients[0] = TestClient { ignores_busy: true, ..create_client(100, 1e12) };
+        run_server(uplink_bytes_per_s, &mut clients, Duration::from_millis(10), 3000);
+        let greedy_fraction = count_received_bytes(&clients[..1]) / count_received_bytes(&clients);
+        assert!(greedy_fraction < 0.2, "{greedy_fraction}");
+    }
+}
+
+#[test]
+fn clients_that_never_read_or_read_slowly_do_not_block_the_others() {
+    for downlink_bytes_per_s in [0.0, 250e3] {
+        let mut clients: Vec<_> = (0..6).map(|_| create_client(50, downlink_bytes_per_s)).collect();
+        clients.push(create_client(8, 1e12));
+        // Slow clients leave most of their equal share unused, and this model does not pass it on.
+        run_server(70e6, &mut clients, Duration::from_millis(5), 6000);
+        assert!(count_received_bytes(&clients[6..]) > 150e6, "{}", count_received_bytes(&clients[6..]));
+    }
+}
+
+#[test]
+fn many_slow_clients_fill_a_fast_uplink() {
+    let mut clients: Vec<_> = (0..40).map(|_| create_client(2, 500e3)).collect();
+    run_server(10e6, &mut clients, Duration::from_millis(10), 6000);
+    assert!(count_received_bytes(&clients) > 0.7 * 600e6, "{}", count_received_bytes(&clients));
+}
+
+#[test]
+fn memory_in_stalled_responses_is_bounded() {
+    let mut clients: Vec<_> = (0..200).map(|_| create_client(1, 0.0)).collect();
+    run_server(1e6, &mut clients, Duration::from_millis(100), 3000);
+    let disconnected_count = clients.iter().filter(|client| client.is_disconnected).count();
+    assert_eq!(disconnected_count as u64, 200 - MAX_STALLED_BYTES / DROPLET_BYTES);
+}
+
+#[test]
+fn headers_overtake_waiting_droplets() {
+    let (mut server, mut actions, now) = (ServeQueue::new(), Actions::default(), Duration::ZERO);
+    for index in 0..10 {
+        server.handle_request(now, (ConnectionId(index), &PEER), RequestId(index), DROPLET, &mut actions);
+    }
+    assert!(drain_actions(&mut actions).0.len() < 10);
+    server.handle_request(
+        now,
+        (ConnectionId(0), &PEER),
+        RequestId(99),
+        Request::Headers { heights: 0..256 },
+        &mut actions,
+    );
+    assert_eq!(drain_actions(&mut actions), (vec![99], vec![]));
+}
+
+#[test]
+fn cancelled_request_gets_exactly_one_refusal() {
+    let (mut server, mut actions, now) = (ServeQueue::new(), Actions::default(), Duration::ZERO);
+    let connection = ConnectionId(0);
+    (0..2)
+        .for_each(|id| server.handle_request(now, (connection, &PEER), RequestId(id), DROPLET, &mut actions));
+    [0, 1, 1, 7].into_iter().for_each(|id| server.handle_cancel(connection, RequestId(id), &mut actions));
+    server.handle_served(now, (connection, RequestId(0)), Ok(vec![0].into()), &mut actions);
+    assert_eq!(
+        drain_actions(&mut actions),
+        (vec![0], vec![(1, Refusal::Cancelled), (0, Refusal::Cancelled)])
+    );
+    assert_eq!(server.get_next_timeout(), None);
+}
+
+#[test]
+fn background_requests_get_only_idle_capacity() {
+    let (mut server, mut actions) = (ServeQueue::new(), Actions::default());
+    let ids = [RequestId::new(0, true), RequestId::new(1, false), RequestId::new(2, true)];
+    for (index, id) in (0..).zip(ids) {
+        server.handle_request(Duration::ZERO, (ConnectionId(index), &PEER), id, DROPLET, &mut actions);
+    }
+    assert_eq!(drain_actions(&mut actions), (vec![ids[0].0], vec![(ids[2].0, BUSY)]));
+}
+
+#[test]
+fn requests_past_the_limits_are_refused() {
+    let (mut server, mut actions) = (ServeQueue::new(), Actions::default());
+    for request in [
+        Request::Headers { heights: 0..MAX_HEADERS_PER_REQUEST + 1 },
+        Request::Headers { heights: std::ops::Range { start: 5, end: 4 } },
+        Request::Bodies { heights: 0..u64::MAX },
+        Request::Bodies { heights: 3..3 },
+    ] {
+        server.handle_request(Duration::ZERO, (ConnectionId(0), &PEER), RequestId(0), request, &mut actions);
+        assert_eq!(drain_actions(&mut actions), (vec![], vec![(0, Refusal::Unavailable)]));
+    }
+}
+
+#[test]
+fn public_subnet_with_many_connections_gets_one_share() {
+    let create_public_client = |subnet| TestClient {
+        public_subnet: Some(subnet),
+        ignores_busy: subnet == 0,
+        ..create_client(4, 1e12)
+    };
+    let mut clients: Vec<_> = [1, 2, 3].into_iter().chain([0; 32]).map(create_public_client).collect();
+    run_server(12.5e6, &mut clients, Duration::from_millis(2), 5000);
+    let share = count_received_bytes(&clients[3..]) / count_received_bytes(&clients);
+    assert!((0.2..0.4).contains(&share), "32 of 35 connections got a share of {share}");
+}

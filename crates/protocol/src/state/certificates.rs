@@ -1,0 +1,57 @@
+//! The state machine's copy of which optional certificates the store holds.
+
+use cistern_code::certificates::IntervalSummary;
+use rangemap::RangeSet;
+use serde::{Deserialize, Serialize};
+
+/// The certificates of blocks that are neither a checkpoint nor a handover.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct CertificateStatus {
+    /// Those that the node stores whole.
+    pub raw_certificate_count: u64,
+    /// Those of which it stores only a shard.
+    pub coded_certificate_count: u64,
+    /// The bytes beyond their share of the storage cap that stay until the network has saved them.
+    pub unsaved_certificate_bytes: u64,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct LocalCertificates {
+    /// The summary and the weight of each interval.
+    intervals: Vec<(IntervalSummary, u32)>,
+    pub(crate) excess_intervals: RangeSet<u64>,
+    pub(crate) total_weight: u64,
+    pub(crate) status: CertificateStatus,
+}
+
+impl LocalCertificates {
+    pub(crate) fn get_summary(&self, interval: u64) -> IntervalSummary {
+        self.intervals.get(interval as usize).map(|entry| entry.0).unwrap_or_default()
+    }
+
+    pub(crate) fn get_weight(&self, interval: u64) -> u32 {
+        self.intervals.get(interval as usize).map_or(0, |entry| entry.1)
+    }
+
+    pub(crate) fn set_summary(&mut self, interval: u64, summary: IntervalSummary) {
+        let (index, weight) = (interval as usize, summary.compute_weight(interval));
+        self.intervals.resize(self.intervals.len().max(index + 1), Default::default());
+        let (previous, previous_weight) = std::mem::replace(&mut self.intervals[index], (summary, weight));
+        self.total_weight = self.total_weight + u64::from(weight) - u64::from(previous_weight);
+        let update_total = |total: &mut u64, get_value: fn(IntervalSummary) -> u64| {
+            *total = *total + get_value(summary) - get_value(previous);
+        };
+        let status = &mut self.status;
+        update_total(&mut status.raw_certificate_count, |held| held.raw_heights.count_heights().into());
+        update_total(&mut status.coded_certificate_count, |held| {
+            held.get_pruned_heights().count_heights().into()
+        });
+        update_total(&mut status.unsaved_certificate_bytes, |held| held.excess_bytes);
+        if summary.excess_bytes > 0 {
+            self.excess_intervals.insert(interval..interval + 1);
+        } else {
+            self.excess_intervals.remove(interval..interval + 1);
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! What the state machine starts from.
+
+use std::num::NonZeroU64;
+use std::ops::Range;
+use std::time::Duration;
+
+use cistern_code::{EpochSummary, SliceId};
+use cistern_ledger::{ChainId, CodingParameters};
+
+use crate::peers::PeeringConfig;
+use crate::saved_rule::SavedRule;
+use crate::wire::job::Inventory;
+use crate::wire::message::Tip;
+
+/// The settings of one node.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The chain that the node follows.
+    pub chain_id: ChainId,
+    /// The least time between two block timestamps.
+    pub block_interval_ms: u64,
+    /// The result of `Ledger::get_split_alignment`.
+    pub split_alignment: Option<u64>,
+    /// The coding parameters from the genesis file.
+    pub coding: CodingParameters,
+    /// Identity, addresses and connection limits.
+    pub peering: PeeringConfig,
+    /// The heights whose epochs the node fetches for its store; normally `0..u64::MAX`.
+    pub sync_heights: Range<u64>,
+    /// Whether the operator named any seed address.
+    pub has_seeds: bool,
+    /// Whether the node verifies every body of history, even where it could copy its slice.
+    pub is_full_rebuild: bool,
+    /// Whether blocks are delivered without waiting for their optional certificates.
+    pub allows_missing_certificates: bool,
+    /// The memory for droplets and symbols. One epoch is always admitted, even if it is larger.
+    pub decode_budget_bytes: u64,
+    /// The memory for historic reads, in addition. They borrow from `decode_budget_bytes` while that is idle.
+    pub read_budget_bytes: u64,
+    /// How many holders in one subnet count toward `min_saved_slices`.
+    pub max_holders_per_subnet: u32,
+    /// Audit and repair.
+    pub coverage: CoverageConfig,
+    /// Seeds every random choice. Peers must not be able to guess it.
+    pub random_seed: [u8; 32],
+}
+
+impl Config {
+    /// The default of `max_holders_per_subnet`.
+    pub const DEFAULT_MAX_HOLDERS_PER_SUBNET: u32 = 1;
+
+    pub(crate) fn get_saved_rule(&self) -> SavedRule {
+        let listen_ip = self.peering.listen.map(|address| address.ip());
+        SavedRule { coding: self.coding, max_holders_per_subnet: self.max_holders_per_subnet, listen_ip }
+    }
+}
+
+/// The contents of the store when the node starts.
+#[derive(Clone, Debug, Default)]
+pub struct StoredState {
+    /// The newest certified header.
+    pub tip: Option<Tip>,
+    /// Every sealed epoch, in order.
+    pub epochs: Vec<EpochSummary>,
+    /// Slices and raw bodies.
+    pub inventory: Inventory,
+    /// The slice that the operator named or the store holds. The node draws one if there is none.
+    pub slice: Option<SliceId>,
+    /// The bytes of the last `Job::SaveAddressBook`; empty if there was none.
+    pub address_book: Vec<u8>,
+}
+
+/// The settings of audit and repair.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CoverageConfig {
+    /// The mean time between audits. Each downloads about a third of an epoch. Default: 6 hours.
+    pub audit_interval: Duration,
+    /// Whether the node mints repair droplets when an audit finds low coverage. Default: true.
+    pub is_repair_enabled: bool,
+    /// The mean download rate of repairs, whatever peers do. Default: 4 Mbit/s.
+    pub repair_bytes_per_s: NonZeroU64,
+}
+
+impl Default for CoverageConfig {
+    fn default() -> Self {
+        let repair_bytes_per_s = NonZeroU64::new(500_000).expect("the rate is positive");
+        Self { audit_interval: Duration::from_hours(6), is_repair_enabled: true, repair_bytes_per_s }
+    }
+}

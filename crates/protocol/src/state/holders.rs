@@ -1,0 +1,98 @@
+//! Turns connected peers and verified responses into the [`Holder`]s that the rule judges.
+
+use std::collections::BTreeMap;
+
+use cistern_code::{DropletId, SLICE_DROPLET_COUNT};
+
+use super::context::Context;
+use crate::fetch::Peer;
+use crate::saved_rule::{Holder, Response};
+use crate::wire::ids::{ConnectionId, PeerKey};
+use crate::wire::job::Job;
+use crate::wire::message::Announcement;
+use crate::wire::record::PeerRecord;
+
+/// The holders that sent a correct sample of one epoch.
+pub(crate) type VerifiedHolders = BTreeMap<PeerKey, Holder>;
+
+pub(crate) fn is_dialable(context: &Context, peer: &Peer) -> bool {
+    peer.info.is_outbound || context.peering.is_dialable(peer.info.key)
+}
+
+/// The holder that `peer` claims to be.
+pub(crate) fn describe_claim(context: &Context, peer: &Peer) -> Holder {
+    let is_responsive = is_dialable(context, peer) && !peer.is_suspect();
+    let response = if is_responsive { Response::Claimed } else { Response::Unresponsive };
+    Holder { slice: peer.announcement.slice, ip: peer.info.address.ip(), response }
+}
+
+/// The holder that the owner of `record` may be, although it has announced no epoch to this node.
+pub(crate) fn describe_record(record: &PeerRecord) -> Holder {
+    Holder { slice: record.slice, ip: record.address.ip(), response: Response::Unresponsive }
+}
+
+/// The peers whose announcement a saturated link kept from an audit. They count against the alarm for every epoch.
+#[derive(Debug, Default)]
+pub(crate) struct CongestedHolders {
+    /// The dialable peers that were connected during the audit, with `None` for those that have announced.
+    peers: BTreeMap<PeerKey, Option<Holder>>,
+}
+
+impl CongestedHolders {
+    pub(crate) fn record_peers(&mut self, context: &Context) {
+        for (_, peer) in context.peers.iter().filter(|(_, peer)| is_dialable(context, peer)) {
+            let holder = Holder {
+                slice: peer.info.slice,
+                ip: peer.info.address.ip(),
+                response: Response::Unresponsive,
+            };
+            self.peers
+                .entry(peer.info.key)
+                .or_insert(Some(holder))
+                .take_if(|_| peer.announcement != Announcement::default());
+        }
+    }
+
+    pub(crate) fn list_holders(&self, context: &Context) -> Vec<Holder> {
+        let records = context.peering.iter_congested_records(context.now);
+        let mut holders =
+            BTreeMap::from_iter(records.map(|record| (record.key, Some(describe_record(record)))));
+        holders.extend(&self.peers);
+        holders.into_values().flatten().collect()
+    }
+}
+
+/// Lists those of `verified` that are not banned, and the other connected peers that announce `epoch`.
+pub(crate) fn list_holders(context: &Context, epoch: u64, verified: &VerifiedHolders) -> Vec<Holder> {
+    let claims = (context.peers.iter())
+        .filter(|(_, peer)| peer.has_slice(epoch) && !verified.contains_key(&peer.info.key))
+        .map(|(_, peer)| describe_claim(context, peer));
+    let unbanned = verified.iter().filter(|(key, _)| !context.peering.is_banned(**key));
+    unbanned.map(|(_, holder)| Holder { response: Response::Verified, ..*holder }).chain(claims).collect()
+}
+
+/// Returns whether `verified` prove that `epoch` is saved, and if so records the proof.
+pub(crate) fn record_holders(context: &mut Context, epoch: u64, verified: &VerifiedHolders) -> bool {
+    let holders = list_holders(context, epoch, verified);
+    let Some(proof) = context.config.get_saved_rule().prove_saved(epoch, &holders) else { return false };
+    // Bodies that arrive later may restore an epoch that was lost meanwhile, and need a new proof.
+    if context.local.get_raw_epochs().contains(&epoch) {
+        context.proofs.insert(context.now.monotonic, proof);
+    }
+    if !context.local.is_saved(epoch) {
+        context.actions.run_job(Job::MarkSaved(epoch..epoch + 1));
+    }
+    true
+}
+
+/// Takes the verified droplets of a complete rebuild of `epoch` as evidence. A rebuild can take hours, so only
+/// senders that are still connected count.
+pub(crate) fn record_rebuild(context: &mut Context, epoch: u64, sources: &[(ConnectionId, DropletId)]) {
+    // One stored symbol would pass as the plain copy, or as a repair droplet, which its holder chooses.
+    let samples = sources.iter().filter(|(_, droplet)| (1..SLICE_DROPLET_COUNT).contains(&droplet.slot));
+    let verified = samples.filter_map(|&(connection, droplet)| {
+        let peer = context.peers.get(connection).filter(|peer| is_dialable(context, peer))?;
+        (peer.announcement.slice == droplet.slice).then(|| (peer.info.key, describe_claim(context, peer)))
+    });
+    record_holders(context, epoch, &verified.collect());
+}

@@ -1,0 +1,205 @@
+//! What this node holds: the state machine's copy of the store's index.
+
+use std::ops::Range;
+
+use cistern_code::EpochSummary;
+use rangemap::RangeSet;
+
+use super::certificates::LocalCertificates;
+use crate::wire::job::Inventory;
+use crate::wire::message::{MAX_NEW_BLOCK_COUNT, Tip};
+
+#[derive(Debug)]
+pub(crate) struct LocalChain {
+    tip: Option<Tip>,
+    epochs: Vec<EpochSummary>,
+    /// The body bytes of all epochs up to and including each index.
+    cumulative_bytes: Vec<u64>,
+    inventory: Inventory,
+    /// The sealed epochs of which every raw body is stored.
+    complete_raw_epochs: RangeSet<u64>,
+    /// The sealed epochs of which at least one raw body is stored.
+    raw_epochs: RangeSet<u64>,
+    /// The heights whose epochs the node fetches for its store.
+    pub(crate) sync_heights: Range<u64>,
+    pub(crate) certificates: LocalCertificates,
+}
+
+impl LocalChain {
+    pub(crate) fn new(
+        tip: Option<Tip>,
+        epochs: Vec<EpochSummary>,
+        inventory: Inventory,
+        sync_heights: Range<u64>,
+    ) -> Self {
+        let mut chain = Self {
+            tip: None,
+            epochs: Vec::with_capacity(epochs.len()),
+            cumulative_bytes: Vec::with_capacity(epochs.len()),
+            inventory,
+            complete_raw_epochs: RangeSet::new(),
+            raw_epochs: RangeSet::new(),
+            sync_heights,
+            certificates: LocalCertificates::default(),
+        };
+        chain.set_tip(tip, epochs);
+        chain
+    }
+
+    /// Moves the tip. It moves back only when the store has discarded damaged headers.
+    pub(crate) fn set_tip(&mut self, tip: Option<Tip>, sealed: Vec<EpochSummary>) {
+        self.tip = tip;
+        let next_height = self.get_next_height();
+        let kept_count = self.epochs.partition_point(|epoch| epoch.last_height < next_height);
+        self.epochs.truncate(kept_count);
+        self.cumulative_bytes.truncate(kept_count);
+        for epoch in sealed {
+            if epoch.index == self.get_epoch_count() {
+                self.cumulative_bytes.push(self.get_bytes_before(epoch.index) + epoch.body_bytes);
+                self.epochs.push(epoch);
+            }
+        }
+        self.index_raw_epochs();
+    }
+
+    pub(crate) fn set_inventory(&mut self, inventory: Inventory) {
+        self.inventory = inventory;
+        self.index_raw_epochs();
+    }
+
+    fn index_raw_epochs(&mut self) {
+        self.complete_raw_epochs.clear();
+        self.raw_epochs.clear();
+        for heights in self.inventory.raw_heights.iter() {
+            let overlapping = self.find_epoch(heights.start)..self.count_epochs_starting_below(heights.end);
+            let contained = self.find_contained_epochs(heights);
+            if !overlapping.is_empty() {
+                self.raw_epochs.insert(overlapping);
+            }
+            if !contained.is_empty() {
+                self.complete_raw_epochs.insert(contained);
+            }
+        }
+    }
+
+    fn count_epochs_starting_below(&self, height: u64) -> u64 {
+        self.epochs.partition_point(|epoch| epoch.first_height < height) as u64
+    }
+
+    /// The sealed epochs that lie wholly within `heights`.
+    pub(crate) fn find_contained_epochs(&self, heights: &Range<u64>) -> Range<u64> {
+        self.count_epochs_starting_below(heights.start)..self.find_epoch(heights.end)
+    }
+
+    pub(crate) fn get_tip(&self) -> Option<Tip> {
+        self.tip
+    }
+
+    pub(crate) fn get_next_height(&self) -> u64 {
+        self.tip.map_or(0, |tip| tip.height + 1)
+    }
+
+    pub(crate) fn get_inventory(&self) -> &Inventory {
+        &self.inventory
+    }
+
+    pub(crate) fn get_epoch_count(&self) -> u64 {
+        self.epochs.len() as u64
+    }
+
+    pub(crate) fn get_epoch(&self, epoch: u64) -> Option<&EpochSummary> {
+        self.epochs.get(epoch as usize)
+    }
+
+    /// The index of the epoch that contains `height`; the epoch count for any later height.
+    pub(crate) fn find_epoch(&self, height: u64) -> u64 {
+        self.epochs.partition_point(|epoch| epoch.last_height < height) as u64
+    }
+
+    /// The heights of a sealed epoch or, for any later index, of the blocks that are not sealed yet.
+    pub(crate) fn get_heights(&self, epoch: u64) -> Range<u64> {
+        match self.get_epoch(epoch) {
+            Some(summary) => summary.get_heights(),
+            None => self.get_unsealed_heights(),
+        }
+    }
+
+    pub(crate) fn get_unsealed_heights(&self) -> Range<u64> {
+        self.epochs.last().map_or(0, |epoch| epoch.last_height + 1)..self.get_next_height()
+    }
+
+    /// The body bytes of all sealed epochs below the index `epoch`.
+    pub(crate) fn get_bytes_before(&self, epoch: u64) -> u64 {
+        self.cumulative_bytes[..epoch.min(self.get_epoch_count()) as usize].last().copied().unwrap_or(0)
+    }
+
+    pub(crate) fn has_slice(&self, epoch: u64) -> bool {
+        self.inventory.slice_epochs.contains(&epoch)
+    }
+
+    pub(crate) fn is_saved(&self, epoch: u64) -> bool {
+        self.inventory.saved_epochs.contains(&epoch)
+    }
+
+    pub(crate) fn has_all_bodies(&self, epoch: u64) -> bool {
+        self.complete_raw_epochs.contains(&epoch)
+    }
+
+    pub(crate) fn count_missing_bodies(&self, epoch: u64) -> u64 {
+        self.inventory.raw_heights.gaps(&self.get_heights(epoch)).map(|gap| gap.end - gap.start).sum()
+    }
+
+    pub(crate) fn has_most_bodies(&self, epoch: u64) -> bool {
+        let heights = self.get_heights(epoch);
+        2 * self.count_missing_bodies(epoch) <= heights.end - heights.start
+    }
+
+    /// Whether the node has most bodies of `epoch`, and the others are among the newest blocks.
+    pub(crate) fn lacks_only_new_bodies(&self, epoch: u64) -> bool {
+        let first_gap = self.inventory.raw_heights.gaps(&self.get_heights(epoch)).next();
+        first_gap.is_some_and(|gap| gap.start + MAX_NEW_BLOCK_COUNT >= self.get_next_height())
+            && self.has_most_bodies(epoch)
+    }
+
+    pub(crate) fn get_complete_raw_epochs(&self) -> &RangeSet<u64> {
+        &self.complete_raw_epochs
+    }
+
+    pub(crate) fn get_raw_epochs(&self) -> &RangeSet<u64> {
+        &self.raw_epochs
+    }
+
+    /// The sealed epochs of which some raw bodies are stored, and not all.
+    pub(crate) fn iter_partial_raw_epochs(&self) -> impl Iterator<Item = u64> {
+        self.raw_epochs.iter().flat_map(|epochs| self.complete_raw_epochs.gaps(epochs)).flatten()
+    }
+
+    /// The unsealed blocks among `sync_heights`.
+    pub(crate) fn get_unsealed_sync_heights(&self) -> Range<u64> {
+        let heights = self.get_unsealed_heights();
+        heights.start..heights.end.min(self.sync_heights.end).max(heights.start)
+    }
+
+    /// The ranges of sealed epochs that overlap `sync_heights` and whose slice is not stored.
+    pub(crate) fn get_missing_slices(&self) -> Vec<Range<u64>> {
+        let end_epoch =
+            self.epochs.partition_point(|epoch| epoch.first_height < self.sync_heights.end) as u64;
+        let epochs = self.find_epoch(self.sync_heights.start).min(end_epoch)..end_epoch;
+        self.inventory.slice_epochs.gaps(&epochs).collect()
+    }
+
+    /// The first height from the start of `sync_heights` that the node holds neither raw nor as its slice.
+    pub(crate) fn get_first_missing_height(&self) -> u64 {
+        let mut height = self.sync_heights.start.min(self.get_next_height());
+        loop {
+            let slice_end = (self.inventory.slice_epochs.get(&self.find_epoch(height)))
+                .map_or(0, |epochs| self.get_heights(epochs.end).start);
+            let raw_end = self.inventory.raw_heights.get(&height).map_or(0, |heights| heights.end);
+            let end = slice_end.max(raw_end).min(self.get_next_height());
+            if end <= height {
+                return height;
+            }
+            height = end;
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! The repair droplets that peers hold of the epochs in progress.
+//!
+//! A slice id does not tell them, and the ids of all epochs would not fit in an announcement. So a peer
+//! announces the epochs that it has repaired, and is asked for the ids of one epoch at a time.
+
+use std::collections::BTreeMap;
+
+use cistern_code::{DropletId, SLICE_DROPLET_COUNT};
+
+use super::context::Context;
+use crate::fetch::{PendingRequest, Requester};
+use crate::wire::ids::ConnectionId;
+use crate::wire::message::Request;
+
+/// The repair droplets that one node mints for an epoch. With its slice they fill the storage cap.
+pub const MAX_REPAIR_DROPLET_COUNT: usize = 3;
+const SLOT_BYTES: usize = size_of::<u32>();
+
+/// Returns the response to [`Request::RepairList`] of a node that holds `droplets` of the epoch.
+pub fn encode_repair_list(droplets: impl IntoIterator<Item = DropletId>) -> Vec<u8> {
+    let slots = droplets.into_iter().map(|droplet| droplet.slot).filter(|&slot| slot >= SLICE_DROPLET_COUNT);
+    slots.take(MAX_REPAIR_DROPLET_COUNT).flat_map(u32::to_le_bytes).collect()
+}
+
+/// The lists by epoch and peer. A list is empty until its response arrives.
+#[derive(Debug, Default)]
+pub(crate) struct RepairLists(BTreeMap<u64, BTreeMap<ConnectionId, Vec<DropletId>>>);
+
+impl RepairLists {
+    pub(crate) fn get_droplets(&self, epoch: u64, connection: ConnectionId) -> &[DropletId] {
+        self.0.get(&epoch).and_then(|lists| lists.get(&connection)).map_or(&[], Vec::as_slice)
+    }
+
+    pub(crate) fn remove_peer(&mut self, connection: ConnectionId) {
+        self.0.values_mut().for_each(|lists| _ = lists.remove(&connection));
+    }
+
+    /// Lets a request that was refused as busy be sent again.
+    pub(crate) fn handle_failure(&mut self, pending: &PendingRequest, is_unavailable: bool) {
+        if let Request::RepairList { epoch } = pending.request
+            && let Some(lists) = self.0.get_mut(&epoch).filter(|_| !is_unavailable)
+        {
+            lists.remove(&pending.connection);
+        }
+    }
+}
+
+/// Requests the missing lists of `epochs`, and forgets those of all other epochs.
+pub(crate) fn request_repair_lists(context: &mut Context, epochs: &[u64]) {
+    let (now, lists) = (context.get_time(), &mut context.repair_lists.0);
+    lists.retain(|epoch, _| epochs.contains(epoch));
+    if epochs.is_empty() {
+        return;
+    }
+    let mut missing = Vec::new();
+    for (connection, peer) in context.peers.iter().filter(|(_, peer)| peer.is_responsive(now)) {
+        for &epoch in epochs.iter().filter(|epoch| peer.announcement.repair_epochs.contains(epoch)) {
+            lists.entry(epoch).or_default().entry(connection).or_insert_with(|| {
+                missing.push((connection, epoch));
+                Vec::new()
+            });
+        }
+    }
+    for (connection, epoch) in missing {
+        let max_bytes = (MAX_REPAIR_DROPLET_COUNT * SLOT_BYTES) as u64;
+        context.send_request(connection, Requester::RepairLists, Request::RepairList { epoch }, max_bytes);
+    }
+}
+
+/// Stores a response. It is only a claim, so malformed parts are ignored.
+pub(crate) fn store_repair_list(context: &mut Context, connection: ConnectionId, epoch: u64, payload: &[u8]) {
+    let list = context.repair_lists.0.get_mut(&epoch).and_then(|lists| lists.get_mut(&connection));
+    let Some((list, peer)) = list.zip(context.peers.get(connection)) else { return };
+    let slots = payload.as_chunks::<SLOT_BYTES>().0.iter().copied().map(u32::from_le_bytes);
+    *list = (slots.filter(|&slot| slot >= SLICE_DROPLET_COUNT).take(MAX_REPAIR_DROPLET_COUNT))
+        .map(|slot| DropletId { slice: peer.announcement.slice, slot })
+        .collect();
+    list.sort_unstable();
+    list.dedup();
+}

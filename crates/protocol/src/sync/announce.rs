@@ -1,0 +1,274 @@
+//! Telling peers what this node holds. New blocks spread this way: announce, then fetch.
+//!
+//! Each node subscribes to a few of its peers, which announce every change at once. The others announce at a
+//! low rate, so the traffic for a block does not grow with the hundreds of connections of a rebuild.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use rand::seq::{IteratorRandom, SliceRandom};
+use rangemap::RangeSet;
+
+use super::readiness::get_clock_report_interval;
+use crate::fetch::Peer;
+use crate::state::context::Context;
+use crate::wire::ids::ConnectionId;
+use crate::wire::message::{Announcement, Control, Load, MAX_ANNOUNCED_RANGES};
+
+/// With a third of peers lying, all of this many are liars for one node in 500,000.
+const SUBSCRIPTION_COUNT: usize = 12;
+/// The peers that last supplied a header stay subscribed, whatever load others claim.
+const PROTECTED_SUBSCRIPTION_COUNT: usize = 4;
+/// A peer that has not subscribed is told at most once in this many block intervals, or in the maximum.
+const UNSUBSCRIBED_INTERVAL_BLOCKS: u64 = 8;
+const MAX_UNSUBSCRIBED_INTERVAL: Duration = Duration::from_secs(10);
+/// Announcements to such peers are sent together, at most this much late.
+const UNSUBSCRIBED_BATCH_DELAY: Duration = Duration::from_millis(250);
+/// The peers told at once. The others get the then latest state in later rounds, which bounds the rate of
+/// announcements however fast the holdings change.
+const PEERS_PER_ROUND: usize = 24;
+/// The pause that each announcement adds before the next round.
+const PAUSE_PER_ANNOUNCEMENT: Duration = Duration::from_millis(4);
+
+/// The announcement that one peer was last sent.
+#[derive(Debug)]
+struct SentAnnouncement {
+    version: u64,
+    sent_at: Duration,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Announcer {
+    current: Announcement,
+    version: u64,
+    /// The last version that did more than add headers and raw bodies.
+    slice_version: u64,
+    sent: BTreeMap<ConnectionId, SentAnnouncement>,
+    /// The peers that this node has subscribed to; the one that last supplied a header comes last.
+    subscriptions: VecDeque<ConnectionId>,
+    round_at: Option<Duration>,
+    paused_until: Duration,
+    next_clock_report_at: Duration,
+}
+
+impl Announcer {
+    pub(crate) fn new(context: &Context) -> Self {
+        let mut announcer = Self::default();
+        announcer.refresh(context);
+        announcer
+    }
+
+    /// Takes the local holdings after they may have changed.
+    pub(crate) fn refresh(&mut self, context: &Context) {
+        let inventory = context.local.get_inventory();
+        let next = Announcement {
+            tip: context.local.get_tip(),
+            slice: context.slice,
+            slice_epochs: limit_ranges(&inventory.slice_epochs),
+            raw_heights: limit_ranges(&inventory.raw_heights),
+            manifest_epochs: limit_ranges(&inventory.manifest_epochs),
+            repair_epochs: merge_excess_ranges(&inventory.repair_epochs),
+            certificate_weight: context.local.certificates.total_weight,
+            load: self.current.load,
+            ..Announcement::default()
+        };
+        if next == self.current {
+            return;
+        }
+        self.version += 1;
+        let has_pruned = next.raw_heights.first().map(|heights| heights.start)
+            != self.current.raw_heights.first().map(|heights| heights.start);
+        if has_pruned
+            || next.manifest_epochs != self.current.manifest_epochs
+            || next.repair_epochs != self.current.repair_epochs
+            || next.slice != self.current.slice
+            || next.slice_epochs != self.current.slice_epochs
+        {
+            self.slice_version = self.version;
+        }
+        self.current = next;
+        self.schedule_round(context.get_time());
+    }
+
+    /// Takes a change of the certificates alone. It waits for a tick, so that a new header's certificate is announced
+    /// with that header.
+    pub(crate) fn refresh_certificates(&mut self, context: &Context) {
+        if self.current.certificate_weight != context.local.certificates.total_weight {
+            self.refresh(context);
+        }
+    }
+
+    pub(crate) fn set_load(&mut self, context: &Context, load: Load) {
+        if std::mem::replace(&mut self.current.load, load) != load {
+            self.version += 1;
+            self.slice_version = self.version;
+            self.schedule_round(context.get_time());
+        }
+    }
+
+    pub(crate) fn handle_joined(&mut self, context: &mut Context, connection: ConnectionId) {
+        if self.subscriptions.len() < SUBSCRIPTION_COUNT {
+            self.subscriptions.push_back(connection);
+        }
+        self.send_announcement(context, connection);
+    }
+
+    pub(crate) fn handle_left(&mut self, context: &mut Context, connection: ConnectionId) {
+        self.sent.remove(&connection);
+        if self.remove_subscription(connection) {
+            let others = self.sent.keys().filter(|other| !self.subscriptions.contains(other));
+            if let Some(&replacement) = others.choose(&mut context.rng) {
+                self.subscriptions.push_back(replacement);
+                self.send_announcement(context, replacement);
+            }
+        }
+    }
+
+    /// Subscribes to the peer that supplied the newest header, which replaces subscriptions to peers that withhold
+    /// blocks. It also replaces one subscription if another peer has a better rank.
+    pub(crate) fn handle_new_header(&mut self, context: &mut Context, source: ConnectionId) {
+        if self.sent.contains_key(&source) {
+            self.add_subscription(context, source);
+        }
+        let others = self.sent.keys().copied().filter(|other| !self.subscriptions.contains(other));
+        if let Some(best) = others.min_by_key(|&other| rank_publisher(context, other))
+            && let Some(worst) = self.find_worst_subscription(context)
+            && rank_publisher(context, best) < rank_publisher(context, worst)
+        {
+            self.remove_subscription(worst);
+            self.subscriptions.push_front(best);
+            self.send_announcement(context, worst);
+            self.send_announcement(context, best);
+        }
+    }
+
+    fn find_worst_subscription(&self, context: &Context) -> Option<ConnectionId> {
+        let replaceable = self.subscriptions.iter().copied().rev().skip(PROTECTED_SUBSCRIPTION_COUNT);
+        replaceable.max_by_key(|&connection| rank_publisher(context, connection))
+    }
+
+    fn add_subscription(&mut self, context: &mut Context, source: ConnectionId) {
+        let was_subscribed = self.remove_subscription(source);
+        self.subscriptions.push_back(source);
+        if !was_subscribed {
+            self.send_announcement(context, source);
+        }
+        if self.subscriptions.len() > SUBSCRIPTION_COUNT
+            && let Some(replaced) = self.find_worst_subscription(context)
+        {
+            self.remove_subscription(replaced);
+            self.send_announcement(context, replaced);
+        }
+    }
+
+    fn remove_subscription(&mut self, connection: ConnectionId) -> bool {
+        let position = self.subscriptions.iter().position(|subscribed| *subscribed == connection);
+        position.and_then(|position| self.subscriptions.remove(position)).is_some()
+    }
+
+    /// Schedules a round if the peer has subscribed, or now lacks something.
+    pub(crate) fn handle_announcement(&mut self, context: &Context, connection: ConnectionId) {
+        if let Some(due_at) = self.get_due_time(context, connection) {
+            self.schedule_round(due_at);
+        }
+    }
+
+    fn send_announcement(&mut self, context: &mut Context, connection: ConnectionId) {
+        self.sent.insert(connection, SentAnnouncement { version: self.version, sent_at: context.get_time() });
+        let announcement = Announcement {
+            clock_unix_ms: context.now.unix_ms,
+            is_subscribed: self.subscriptions.contains(&connection),
+            ..self.current.clone()
+        };
+        context.actions.send_control(connection, Control::Announce(Box::new(announcement)));
+    }
+
+    /// When to tell a peer, if the current announcement offers it anything that its last one did not.
+    fn get_due_time(&self, context: &Context, connection: ConnectionId) -> Option<Duration> {
+        let sent = self.sent.get(&connection).filter(|sent| sent.version < self.version)?;
+        let peer = (context.peers.get(connection))
+            .filter(|peer| sent.version < self.slice_version || self.has_blocks_for(peer))?;
+        let interval = Duration::from_millis(
+            context.config.block_interval_ms.saturating_mul(UNSUBSCRIBED_INTERVAL_BLOCKS),
+        );
+        let delay = if peer.announcement.is_subscribed {
+            Duration::ZERO
+        } else {
+            interval.min(MAX_UNSUBSCRIBED_INTERVAL)
+        };
+        Some(sent.sent_at + delay)
+    }
+
+    fn has_blocks_for(&self, peer: &Peer) -> bool {
+        let last_heights = self.current.raw_heights.last();
+        self.current.tip.is_some_and(|tip| tip.height >= peer.get_next_height())
+            || self.current.certificate_weight > peer.announcement.certificate_weight
+            || last_heights
+                .is_some_and(|heights| peer.announcement.raw_heights.gaps(heights).next().is_some())
+    }
+
+    fn schedule_round(&mut self, time: Duration) {
+        self.round_at = Some(self.round_at.map_or(time, |round_at| round_at.min(time)));
+    }
+
+    pub(crate) fn get_next_timeout(&self) -> Option<Duration> {
+        self.round_at.map(|round_at| round_at.max(self.paused_until))
+    }
+
+    /// Repeats the announcement to the peers that have had none recently, since they need this node's clock.
+    fn report_clock(&mut self, context: &mut Context) {
+        let (now, interval) =
+            (context.get_time(), get_clock_report_interval(context.config.block_interval_ms));
+        if now >= self.next_clock_report_at {
+            self.next_clock_report_at = now + interval / 4;
+            let due = self.sent.iter().filter(|(_, sent)| now >= sent.sent_at + interval);
+            for connection in Vec::from_iter(due.map(|(&connection, _)| connection)) {
+                self.send_announcement(context, connection);
+            }
+        }
+    }
+
+    pub(crate) fn poll(&mut self, context: &mut Context) {
+        self.report_clock(context);
+        let now = context.get_time();
+        if self.get_next_timeout().is_none_or(|timeout| now < timeout) {
+            return;
+        }
+        let mut outdated: Vec<(Duration, ConnectionId)> = self
+            .sent
+            .keys()
+            .filter_map(|&connection| Some((self.get_due_time(context, connection)?, connection)))
+            .collect();
+        outdated.shuffle(&mut context.rng);
+        // Subscribers come first, and then the peers that have waited longest.
+        let is_subscriber =
+            |connection| context.peers.get(connection).is_some_and(|peer| peer.announcement.is_subscribed);
+        outdated.sort_by_cached_key(|&(due_at, connection)| (!is_subscriber(connection), due_at));
+        let sent_count =
+            outdated.iter().take(PEERS_PER_ROUND).take_while(|(due_at, _)| *due_at <= now).count();
+        self.round_at = outdated
+            .get(sent_count)
+            .map(|&(due_at, _)| if due_at <= now { now } else { due_at + UNSUBSCRIBED_BATCH_DELAY });
+        self.paused_until = now + PAUSE_PER_ANNOUNCEMENT * sent_count as u32;
+        outdated[..sent_count]
+            .iter()
+            .for_each(|&(_, connection)| self.send_announcement(context, connection));
+    }
+}
+
+/// Orders peers by their use as a source of new blocks, best first.
+fn rank_publisher(context: &Context, connection: ConnectionId) -> Option<(bool, Load)> {
+    context.peers.get(connection).map(|peer| (peer.is_suspect(), peer.announcement.load))
+}
+
+/// A superset of `set` in which the ranges beyond the limit are one.
+fn merge_excess_ranges(set: &RangeSet<u64>) -> RangeSet<u64> {
+    let excess = set.iter().nth(MAX_ANNOUNCED_RANGES - 1).zip(set.last());
+    let merged = excess.map(|(first, last)| first.start..last.end);
+    set.iter().take(MAX_ANNOUNCED_RANGES - 1).cloned().chain(merged).collect()
+}
+
+/// The first ranges of `set` and its last one, which holds the newest blocks.
+fn limit_ranges(set: &RangeSet<u64>) -> RangeSet<u64> {
+    set.iter().take(MAX_ANNOUNCED_RANGES - 1).chain(set.last()).cloned().collect()
+}

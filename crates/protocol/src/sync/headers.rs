@@ -1,0 +1,206 @@
+//! Header sync: ranges are fetched from many peers at once and verified in chain order.
+//!
+//! In-order verification needs no assumption about the validator set of a later range, so every failure
+//! is a proven lie. A peer's claimed tip only selects it for a request.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use cistern_code::Buffer;
+use cistern_ledger::CHECKPOINT_INTERVAL;
+use rangemap::RangeSet;
+
+use crate::fetch::{Lateness, Peer, Requester};
+use crate::state::context::Context;
+use crate::wire::ids::ConnectionId;
+use crate::wire::job::{Job, JobError};
+use crate::wire::message::{MAX_HEADERS_PER_REQUEST, Request};
+
+/// Headers are requested this far past the tip at first, and further only while full ranges verify. Peers
+/// that inflate their height thus attract few requests.
+const MIN_LOOKAHEAD_HEIGHTS: u64 = 2 * CHECKPOINT_INTERVAL;
+const MAX_LOOKAHEAD_HEIGHTS: u64 = 32 * MAX_HEADERS_PER_REQUEST;
+/// The lookahead that each verified header adds.
+const LOOKAHEAD_GAIN: u64 = 8;
+/// The most requests on time at peers that are suspect or claim an implausible tip.
+const MAX_SPECULATIVE_COUNT: usize = 2;
+/// The blocks by which a claimed tip may exceed what the local clock allows and still be plausible.
+const PLAUSIBLE_EXCESS_BLOCKS: u64 = 5;
+/// The most payload bytes that wait for earlier headers. Beyond it, such responses are discarded.
+const MAX_BUFFERED_BYTES: usize = 16 << 20;
+/// The assumed size of a compact header, used only for timing.
+const ESTIMATED_HEADER_BYTES: u64 = 44;
+
+#[derive(Debug)]
+struct Response {
+    heights: Range<u64>,
+    source: ConnectionId,
+    payload: Buffer,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct HeaderSync {
+    /// The lookahead beyond the minimum.
+    extra_lookahead: u64,
+    responses: Vec<Response>,
+    /// The heights requested and the size of the response that is being verified.
+    appending: Option<(Range<u64>, u64)>,
+    next_height_before_append: u64,
+    retry_at: Duration,
+    is_poll_due: bool,
+}
+
+impl HeaderSync {
+    pub(crate) fn handle_announcement(&mut self, context: &mut Context, connection: ConnectionId) {
+        let Some(peer) = context.peers.get_mut(connection) else { return };
+        self.is_poll_due |= peer.get_next_height() > context.local.get_next_height();
+        // A longer conflicting chain shows in the next range; one of equal length shows only here. Each claim
+        // is checked once, or a peer could fill `responses` by repeating it and answering with the true header.
+        if let (Some(claimed), Some(tip)) = (peer.announcement.tip, context.local.get_tip())
+            && claimed.height == tip.height
+            && claimed.id != tip.id
+            && peer.can_take_request(context.now.monotonic)
+            && peer.fork_check_height.replace(tip.height) != Some(tip.height)
+        {
+            send_request(context, connection, tip.height..tip.height + 1);
+        }
+    }
+
+    pub(crate) fn handle_response(
+        &mut self,
+        context: &Context,
+        source: ConnectionId,
+        heights: Range<u64>,
+        payload: Buffer,
+    ) {
+        self.is_poll_due = true;
+        let buffered_bytes: usize = self.responses.iter().map(|response| response.payload.len()).sum();
+        if buffered_bytes < MAX_BUFFERED_BYTES || heights.start == context.local.get_next_height() {
+            self.responses.push(Response { heights, source, payload });
+        }
+    }
+
+    /// Schedules a poll, since a request has failed.
+    pub(crate) fn request_poll(&mut self) {
+        self.is_poll_due = true;
+    }
+
+    /// Returns whether `source` supplied the newest header.
+    pub(crate) fn handle_appended(
+        &mut self,
+        context: &mut Context,
+        source: ConnectionId,
+        result: Result<(), JobError>,
+    ) -> bool {
+        let (heights, payload_bytes) = self.appending.take().expect("each AppendHeaders job has one outcome");
+        self.is_poll_due = true;
+        match result {
+            Ok(()) => {
+                let verified_count = context.local.get_next_height().saturating_sub(heights.start);
+                self.extra_lookahead = if verified_count < CHECKPOINT_INTERVAL / 2 {
+                    self.extra_lookahead / 2
+                } else {
+                    (self.extra_lookahead + LOOKAHEAD_GAIN * verified_count).min(MAX_LOOKAHEAD_HEIGHTS)
+                };
+                // Headers are cheap to send, so they add nothing to a peer's trust window.
+                context.peering.note_useful(source);
+                context.verified_bytes += payload_bytes;
+                context.local.get_next_height() > self.next_height_before_append
+            }
+            Err(error) => {
+                self.responses.retain(|response| response.source != source);
+                self.retry_at = context.handle_job_error(source, error);
+                false
+            }
+        }
+    }
+
+    pub(crate) fn poll(&mut self, context: &mut Context, is_tick: bool) {
+        if (std::mem::take(&mut self.is_poll_due) || is_tick) && self.retry_at <= context.get_time() {
+            self.append_next_response(context);
+            self.request_missing_ranges(context);
+        }
+    }
+
+    fn append_next_response(&mut self, context: &mut Context) {
+        let next_height = context.local.get_next_height();
+        let index = self.responses.iter().position(|response| response.heights.start <= next_height);
+        if let (None, Some(index)) = (&self.appending, index) {
+            let Response { heights, source, payload } = self.responses.remove(index);
+            self.appending = Some((heights.clone(), payload.len() as u64));
+            self.next_height_before_append = next_height;
+            context.actions.run_job(Job::AppendHeaders { source, first_height: heights.start, payload });
+        }
+    }
+
+    fn request_missing_ranges(&mut self, context: &mut Context) {
+        let covered: RangeSet<u64> = iter_requested_ranges(context, false)
+            .chain(self.responses.iter().map(|response| &response.heights))
+            .chain(self.appending.iter().map(|(heights, _)| heights))
+            .cloned()
+            .collect();
+        let next_height = context.local.get_next_height();
+        let lookahead = MIN_LOOKAHEAD_HEIGHTS + self.extra_lookahead;
+        let window_end = (next_height + lookahead) / CHECKPOINT_INTERVAL * CHECKPOINT_INTERVAL + 1;
+        for gap in covered.gaps(&(next_height..window_end)) {
+            let mut start = gap.start;
+            while start < gap.end {
+                let last_checkpoint =
+                    (start + MAX_HEADERS_PER_REQUEST - 1) / CHECKPOINT_INTERVAL * CHECKPOINT_INTERVAL;
+                let Some(end) = request_range(context, start..gap.end.min(last_checkpoint + 1)) else {
+                    return;
+                };
+                start = end;
+            }
+        }
+    }
+}
+
+/// Requests a prefix of `heights`, and returns the prefix's end.
+fn request_range(context: &mut Context, heights: Range<u64>) -> Option<u64> {
+    let byte_count = (heights.end - heights.start) * ESTIMATED_HEADER_BYTES;
+    if !context.requests.has_capacity() && iter_requested_ranges(context, false).next().is_some() {
+        return None;
+    }
+    let max_next_height = get_max_plausible_next_height(context);
+    let admits_speculative = iter_requested_ranges(context, true).count() < MAX_SPECULATIVE_COUNT;
+    let connection = context.select_peer(byte_count, |peer| {
+        let is_speculative = is_speculative(peer, max_next_height);
+        (peer.get_next_height() > heights.start && (admits_speculative || !is_speculative))
+            .then_some(is_speculative.into())
+    })?;
+    let end = heights.end.min(context.peers.get(connection)?.get_next_height());
+    send_request(context, connection, heights.start..end);
+    Some(end)
+}
+
+/// Whether a request to `peer` is too unlikely to succeed to keep its heights from being requested elsewhere.
+fn is_speculative(peer: &Peer, max_next_height: u64) -> bool {
+    peer.is_suspect() || peer.get_next_height() > max_next_height
+}
+
+/// The heights of the speculative requests that are on time, or of all other requests.
+fn iter_requested_ranges(context: &Context, are_speculative: bool) -> impl Iterator<Item = &Range<u64>> {
+    let max_next_height = get_max_plausible_next_height(context);
+    context.requests.iter_claims().filter_map(move |claim| {
+        let Request::Headers { heights } = &claim.request else { return None };
+        let is_counted = !are_speculative || claim.lateness == Lateness::OnTime;
+        (is_counted
+            && is_speculative(context.peers.get(claim.connection)?, max_next_height) == are_speculative)
+            .then_some(heights)
+    })
+}
+
+/// The longest chain that the local clock allows. The clock may be slow, so this only ranks peers.
+fn get_max_plausible_next_height(context: &Context) -> u64 {
+    context.local.get_tip().map_or(u64::MAX, |tip| {
+        let elapsed_blocks =
+            context.now.unix_ms.saturating_sub(tip.timestamp_ms) / context.config.block_interval_ms;
+        tip.height + 1 + elapsed_blocks + PLAUSIBLE_EXCESS_BLOCKS
+    })
+}
+
+fn send_request(context: &mut Context, connection: ConnectionId, heights: Range<u64>) {
+    let byte_count = (heights.end - heights.start) * ESTIMATED_HEADER_BYTES;
+    context.send_request(connection, Requester::Headers, Request::Headers { heights }, byte_count);
+}

@@ -1,0 +1,182 @@
+//! Which sealed epochs the node needs next, and whether to fetch each raw or as droplets.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use cistern_code::SLICE_DROPLET_COUNT;
+use rangemap::RangeSet;
+use rustc_hash::FxHashSet;
+
+use super::raw_budget::may_fetch_raw;
+use super::{BodyFetcher, find_offer};
+use crate::history::admission::{Admission, admit_epochs};
+use crate::history::availability::UNAVAILABLE_DELAY;
+use crate::history::reads::ReadNeeds;
+use crate::history::rebuild::{MAX_OPEN_EPOCHS, Rebuild};
+use crate::history::slices::SliceKeeper;
+use crate::history::streams::Streams;
+use crate::state::context::Context;
+use crate::wire::message::MAX_BODY_BATCH_BYTES;
+
+/// Droplets are preferred to raw bodies once peers offer this many percent of the symbol count.
+const PREFERRED_DROPLET_PERCENT: u64 = 150;
+/// A peel that has stalled for this long also takes the bodies of peers that have only part of the epoch.
+const CODED_STALL_TIME: Duration = Duration::from_secs(2);
+/// The same where enough droplets are offered. Bodies must be requested before the block counts as unavailable.
+const SUPPLIED_STALL_TIME: Duration = UNAVAILABLE_DELAY.saturating_sub(Duration::from_secs(1));
+/// A raw fetch has stalled if it gains no body in this time plus this many typical latencies.
+const RAW_STALL_TIME: Duration = Duration::from_secs(5);
+const RAW_STALL_LATENCY_COUNT: f64 = 8.0;
+/// For how long after such a stall every epoch is fetched as droplets first.
+const RAW_DISTRUST_TIME: Duration = Duration::from_secs(30);
+
+/// The sealed epochs to fetch, in order of priority. An epoch whose peel has stalled is in both lists.
+#[derive(Debug, Default)]
+pub(crate) struct Needs {
+    pub(crate) coded_epochs: Vec<u64>,
+    pub(crate) raw_epochs: Vec<u64>,
+    pub(crate) reads: ReadNeeds,
+    /// The first epoch that is fetched only raw with its numbers of missing bodies and of pieces, and since when those hold.
+    raw_progress: Option<((u64, u64, u32), Duration)>,
+    raw_distrusted_until: Duration,
+}
+
+impl Needs {
+    pub(crate) fn update(
+        &mut self,
+        context: &Context,
+        streams: &Streams,
+        rebuild: &Rebuild,
+        slices: &SliceKeeper,
+        deferred_epochs: &RangeSet<u64>,
+        retained_epochs: &BTreeSet<u64>,
+    ) {
+        // An epoch that the output turns out to need would be fetched twice.
+        let store_epochs = iter_store_epochs(context, rebuild, deferred_epochs)
+            .filter(|&epoch| !streams.is_epoch_unscanned(&context.local, epoch));
+        let Admission { whole_epochs, read_ranges } =
+            admit_epochs(context, streams, rebuild, slices, store_epochs);
+        (self.coded_epochs, self.raw_epochs, self.reads.ranges) = (Vec::new(), Vec::new(), read_ranges);
+        let is_raw_trusted = context.get_time() >= self.raw_distrusted_until;
+        for epoch in whole_epochs {
+            // Such bodies would be pruned on arrival, and fetched again.
+            let local = &context.local;
+            let is_prunable =
+                local.has_slice(epoch) && local.is_saved(epoch) && !streams.is_epoch_awaited(local, epoch);
+            let is_raw_preferred = is_raw_trusted
+                && !rebuild.has_fetch(epoch)
+                && !is_prunable
+                && (is_raw_preferred(context, epoch)
+                    || retained_epochs.contains(&epoch) && is_offered_raw(context, epoch))
+                && may_fetch_raw(context, epoch, &self.raw_epochs);
+            if !is_raw_preferred {
+                self.coded_epochs.push(epoch);
+            }
+            if is_raw_preferred
+                || self.needs_raw_fallback(context, rebuild, epoch)
+                    && may_fetch_raw(context, epoch, &self.raw_epochs)
+            {
+                self.raw_epochs.push(epoch);
+            }
+        }
+    }
+
+    /// Whether to add raw bodies to the peel of `epoch`, which is the last of `coded_epochs`.
+    ///
+    /// Where enough droplets are offered, a peel usually stalls only because their holders are busy, also with the
+    /// requests for earlier epochs. Bodies would then put an epoch on disk that the network has saved.
+    fn needs_raw_fallback(&self, context: &Context, rebuild: &Rebuild, epoch: u64) -> bool {
+        let get_stall_time = |epoch| rebuild.get_stall_time(context.get_time(), epoch);
+        let Some(stall_time) = get_stall_time(epoch) else { return false };
+        if !has_enough_droplets(context, epoch) {
+            return stall_time >= CODED_STALL_TIME || is_offered_raw(context, epoch);
+        }
+        (self.coded_epochs.iter().filter(|&&epoch| !rebuild.is_complete(epoch)))
+            .all(|&epoch| get_stall_time(epoch).is_some_and(|time| time >= SUPPLIED_STALL_TIME))
+    }
+
+    /// An offer is only a claim. Peers that offer bodies and never send them must not keep droplets away.
+    pub(crate) fn watch_raw_progress(&mut self, context: &Context, bodies: &BodyFetcher) {
+        let now = context.get_time();
+        let Some(&epoch) = self.raw_epochs.iter().find(|epoch| !self.coded_epochs.contains(epoch)) else {
+            return self.raw_progress = None;
+        };
+        let state = (
+            epoch,
+            context.local.count_missing_bodies(epoch),
+            bodies.count_pieces(context.local.get_heights(epoch)),
+        );
+        let since =
+            self.raw_progress.filter(|(last_state, _)| *last_state == state).map_or(now, |(_, since)| since);
+        self.raw_progress = Some((state, since));
+        let latency_s = context.peers.typical.get_latency_s(MAX_BODY_BATCH_BYTES);
+        if now > since + RAW_STALL_TIME + Duration::from_secs_f64(RAW_STALL_LATENCY_COUNT * latency_s) {
+            self.raw_distrusted_until = now + RAW_DISTRUST_TIME;
+        }
+    }
+}
+
+/// The epochs that the store needs, in order.
+///
+/// The slices of `deferred_epochs` are being copied. A rebuild of one that has started continues.
+fn iter_store_epochs(
+    context: &Context,
+    rebuild: &Rebuild,
+    deferred_epochs: &RangeSet<u64>,
+) -> impl Iterator<Item = u64> {
+    let local = &context.local;
+    let inventory = local.get_inventory();
+    let undeferred_ranges: Vec<_> =
+        local.get_missing_slices().iter().flat_map(|epochs| deferred_epochs.gaps(epochs)).collect();
+    let started_epochs = rebuild.iter_open_epochs().filter(|epoch| deferred_epochs.contains(epoch));
+    // A full rebuild also verifies the epochs whose slice an earlier run copied.
+    let copied_epochs = (inventory.slice_epochs.iter().filter(|_| context.config.is_full_rebuild))
+        .flat_map(|epochs| inventory.verified_epochs.gaps(epochs))
+        .flatten()
+        // These are marked only when they are pruned, and must not keep later ones from being listed.
+        .filter(|&epoch| !local.has_all_bodies(epoch));
+    let missing_slices = started_epochs
+        .chain(undeferred_ranges.into_iter().flatten())
+        .chain(copied_epochs)
+        .filter(|&epoch| !context.slice_backlog.contains(epoch))
+        .take(MAX_OPEN_EPOCHS);
+    // Part of a raw epoch can neither check holders nor be deleted, until the epoch is whole in either form.
+    let partial_epochs = local.iter_partial_raw_epochs().filter(|&epoch| {
+        let can_complete = || {
+            has_enough_droplets(context, epoch)
+                || (!rebuild.is_complete(epoch) && is_raw_preferred(context, epoch))
+        };
+        local.has_slice(epoch) && context.get_proof(epoch).is_none() && can_complete()
+    });
+    missing_slices.chain(partial_epochs.take(MAX_OPEN_EPOCHS)).filter(|&epoch| !local.has_all_bodies(epoch))
+}
+
+/// Whether the epoch is offered raw and either few droplets exist or most bodies are here, or is still being relayed.
+fn is_raw_preferred(context: &Context, epoch: u64) -> bool {
+    if is_offered_raw(context, epoch) {
+        return context.local.has_most_bodies(epoch) || !has_enough_droplets(context, epoch);
+    }
+    // A header spreads faster than its body, so just after a seal no peer has the whole epoch.
+    let first_height = context.local.get_heights(epoch).start;
+    context.local.lacks_only_new_bodies(epoch)
+        && context.peers.iter().any(|(_, peer)| {
+            !peer.is_suspect()
+                && !peer.has_slice(epoch)
+                && peer.announcement.raw_heights.contains(&first_height)
+        })
+}
+
+/// Whether one peer offers all missing bodies of the epoch.
+fn is_offered_raw(context: &Context, epoch: u64) -> bool {
+    let heights = context.local.get_heights(epoch);
+    let gaps: Vec<_> = context.local.get_inventory().raw_heights.gaps(&heights).collect();
+    let offers_gaps = |peer| gaps.iter().all(|gap| find_offer(peer, gap).as_ref() == Some(gap));
+    context.peers.iter().any(|(_, peer)| !peer.is_suspect() && offers_gaps(peer))
+}
+
+pub(crate) fn has_enough_droplets(context: &Context, epoch: u64) -> bool {
+    let holders = context.peers.iter().filter(|(_, peer)| peer.has_slice(epoch));
+    let slices: FxHashSet<_> = holders.map(|(_, peer)| peer.announcement.slice).collect();
+    let droplet_count = slices.len() as u64 * u64::from(SLICE_DROPLET_COUNT);
+    droplet_count * 100 >= u64::from(context.config.coding.symbol_count) * PREFERRED_DROPLET_PERCENT
+}

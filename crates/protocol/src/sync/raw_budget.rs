@@ -1,0 +1,49 @@
+//! Keeps a joiner from storing saved history raw. See `journal/raw-budget.md`.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::fetch::Peer;
+use crate::saved_rule::Verdict;
+use crate::state::context::Context;
+use crate::state::holders::{describe_claim, describe_record};
+
+/// A node that holds this many sealed epochs raw fetches no further one that droplets can rebuild.
+pub const MAX_RETAINED_EPOCH_COUNT: usize = 8;
+
+/// Whether the node may store bodies of `epoch` from peers, besides those of `fetched_epochs`.
+///
+/// Few connected holders do not make an epoch unsaved: discovery may be slow, and one peer with an archive would then
+/// fill the disk. Past the budget, the node therefore waits for droplets or for a prune, unless the epoch is unsaved.
+pub(crate) fn may_fetch_raw(context: &Context, epoch: u64, fetched_epochs: &[u64]) -> bool {
+    let raw_epochs = context.local.get_raw_epochs();
+    let new_epochs = fetched_epochs.iter().copied().filter(|epoch| !raw_epochs.contains(epoch));
+    raw_epochs.contains(&epoch)
+        || raw_epochs.iter().cloned().flatten().chain(new_epochs).count() < MAX_RETAINED_EPOCH_COUNT
+        || is_kept_raw_by_most_holders(context, epoch)
+        || !context.peering.is_discovering() && has_too_few_holders(context, epoch)
+}
+
+/// Made-up addresses and slices cannot hide this. One subnet is no majority, since it may just have answered first.
+fn is_kept_raw_by_most_holders(context: &Context, epoch: u64) -> bool {
+    let heights = context.local.get_heights(epoch);
+    let count_subnets = |is_counted: &dyn Fn(&Peer) -> bool| {
+        let peers = context.peers.iter().filter(|(_, peer)| is_counted(peer));
+        BTreeSet::from_iter(peers.map(|(_, peer)| peer.info.subnet)).len()
+    };
+    let is_raw = |peer: &Peer| peer.announcement.raw_heights.overlaps(&heights);
+    count_subnets(&|_| true) > 1
+        && 2 * count_subnets(&is_raw) > count_subnets(&|peer| is_raw(peer) || peer.has_slice(epoch))
+}
+
+/// Whether `epoch` is not saved even if every address that remains to be dialed is a holder.
+fn has_too_few_holders(context: &Context, epoch: u64) -> bool {
+    let claimants = context.peers.iter().filter(|(_, peer)| peer.has_slice(epoch) && !peer.is_suspect());
+    let mut holders = Vec::from_iter(claimants.map(|(_, peer)| describe_claim(context, peer)));
+    let records =
+        context.peering.iter_undialed_records().chain(context.peering.iter_congested_records(context.now));
+    holders.extend(
+        BTreeMap::from_iter(records.map(|record| (record.key, describe_record(record)))).into_values(),
+    );
+    context.config.get_saved_rule().count_holders(&holders).get_verdict(&context.config.coding)
+        == Verdict::NotSaved
+}

@@ -1,0 +1,154 @@
+//! Estimates of other clocks: those of the peers, and the one that dates certified blocks.
+//!
+//! Each reading is stored as its origin, the clock's value at monotonic time zero, which no step of the wall clock
+//! changes. A delivery delay can only lower an origin, so each estimate is a windowed maximum. The window is short,
+//! so that a wrong reading or an error of the monotonic clock leaves it soon (`journal/readiness.md`).
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::IpAddr;
+use std::time::Duration;
+
+use super::CLOCK_ALLOWANCE_BLOCKS;
+use crate::address::{Scope, Subnet};
+use crate::peers::PeerInfo;
+use crate::wire::ids::{Now, PeerKey};
+
+const WINDOW_SAMPLE_COUNT: usize = 4;
+
+/// Votes outlive their connections, because a third of liars is often a majority of ten peers.
+pub(super) const MAX_VOTE_COUNT: usize = 256;
+const MAX_VOTE_AGE: Duration = Duration::from_secs(3600);
+
+/// The interval at which a node reports its clock to a peer that gets no other announcement.
+pub(crate) fn get_clock_report_interval(block_interval_ms: u64) -> Duration {
+    Duration::from_millis(block_interval_ms.saturating_mul(8)).clamp(Duration::from_secs(5), MAX_VOTE_AGE / 6)
+}
+
+/// Returns what a clock that reads `unix_ms` at `now` read at monotonic time zero.
+pub(super) fn compute_origin_unix_ms(now: Now, unix_ms: u64) -> i128 {
+    i128::from(unix_ms) - now.monotonic.as_millis() as i128
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Sample {
+    pub unix_ms: u64,
+    pub observed_at: Now,
+}
+
+impl Sample {
+    pub(super) fn get_origin_unix_ms(&self) -> i128 {
+        compute_origin_unix_ms(self.observed_at, self.unix_ms)
+    }
+
+    fn get_age(&self, now: Now) -> Duration {
+        now.monotonic.saturating_sub(self.observed_at.monotonic)
+    }
+
+    /// By how much the monotonic clock has advanced more than the wall clock since the observation.
+    fn get_drift_ms(&self, now: Now) -> i128 {
+        compute_origin_unix_ms(self.observed_at, self.observed_at.unix_ms)
+            - compute_origin_unix_ms(now, now.unix_ms)
+    }
+}
+
+/// The latest samples of one clock, oldest first.
+#[derive(Debug, Default)]
+pub(super) struct SampleWindow(pub VecDeque<Sample>);
+
+impl SampleWindow {
+    pub(super) fn push(&mut self, sample: Sample, replaces_latest: bool) {
+        if replaces_latest {
+            self.0.pop_back();
+        } else if self.0.len() == WINDOW_SAMPLE_COUNT {
+            self.0.pop_front();
+        }
+        self.0.push_back(sample);
+    }
+}
+
+/// The owner of one vote.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Voter {
+    Subnet(Subnet),
+    /// A loopback or private host, since a whole local network is often one subnet.
+    Host(IpAddr),
+}
+
+/// The clock of the voter's node that reported last.
+#[derive(Debug)]
+pub(super) struct Vote {
+    key: PeerKey,
+    samples: SampleWindow,
+    reported_at: Duration,
+    pub is_outbound: bool,
+}
+
+impl Vote {
+    fn is_current(&self, now: Now) -> bool {
+        now.monotonic <= self.reported_at + MAX_VOTE_AGE
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct PeerClocks {
+    pub votes: BTreeMap<Voter, Vote>,
+    report_interval: Duration,
+    max_drift_ms: i128,
+}
+
+impl PeerClocks {
+    pub(super) fn new(block_interval_ms: u64) -> Self {
+        Self {
+            votes: BTreeMap::new(),
+            report_interval: get_clock_report_interval(block_interval_ms),
+            max_drift_ms: i128::from(CLOCK_ALLOWANCE_BLOCKS) * i128::from(block_interval_ms),
+        }
+    }
+
+    pub(super) fn observe_clock(&mut self, now: Now, peer: &PeerInfo, unix_ms: u64) {
+        let voter = match Scope::from_ip(peer.address.ip()) {
+            Some(Scope::Public) => Voter::Subnet(peer.subnet),
+            _ => Voter::Host(peer.address.ip()),
+        };
+        let previous = self.votes.remove(&voter);
+        let is_outbound = peer.is_outbound || previous.as_ref().is_some_and(|vote| vote.is_outbound);
+        let mut samples =
+            previous.filter(|vote| vote.key == peer.key).map(|vote| vote.samples).unwrap_or_default();
+        let sample = Sample { unix_ms, observed_at: now };
+        // A burst takes one entry, so the messages that were buffered during a pause do not fill the window.
+        match samples.0.back().filter(|latest| latest.get_age(now) < self.report_interval / 2) {
+            Some(latest) if latest.get_origin_unix_ms() >= sample.get_origin_unix_ms() => {}
+            latest => samples.push(sample, latest.is_some()),
+        }
+        self.votes.insert(voter, Vote { key: peer.key, samples, reported_at: now.monotonic, is_outbound });
+        if self.votes.len() > MAX_VOTE_COUNT {
+            // Anyone can connect, so inbound peers do not displace the peers that this node chose.
+            let evicted = self
+                .votes
+                .iter()
+                .min_by_key(|(_, vote)| (vote.is_outbound && vote.is_current(now), vote.reported_at));
+            let evicted = *evicted.expect("the map is not empty").0;
+            self.votes.remove(&evicted);
+        }
+    }
+
+    /// Of two middle origins this takes the later one, which is the safe direction.
+    pub(super) fn compute_median_origin(&self, now: Now) -> Option<i128> {
+        let mut origins: Vec<i128> = self.iter_origins(now).collect();
+        let middle = origins.len() / 2;
+        (!origins.is_empty()).then(|| *origins.select_nth_unstable(middle).1)
+    }
+
+    /// One origin for each voter that has a usable sample.
+    ///
+    /// A sample's age is unknown if the two local clocks disagree about it. It is then usable only until the next
+    /// report is overdue, so that the connected peers keep their votes whichever clock is wrong.
+    pub(super) fn iter_origins(&self, now: Now) -> impl Iterator<Item = i128> {
+        let is_usable = move |sample: &&Sample| {
+            sample.get_age(now) <= 2 * self.report_interval || sample.get_drift_ms(now) <= self.max_drift_ms
+        };
+        (self.votes.values().filter(move |vote| vote.is_current(now))).filter_map(move |vote| {
+            vote.samples.0.iter().filter(is_usable).map(Sample::get_origin_unix_ms).max()
+        })
+    }
+}

@@ -1,0 +1,97 @@
+//! The jobs and outcomes of certificates.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use cistern_code::Buffer;
+use cistern_code::certificates::{BundleRoot, CertificateShard, HeightMask, IntervalSummary};
+use cistern_ledger::Certificate;
+use serde::{Deserialize, Serialize};
+
+use super::ids::{ConnectionId, RequestId};
+use super::job::{JobError, LocalError};
+use super::message::Request;
+
+/// What a peer claims of one interval in its response to a `Request::CertificateIndex`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IntervalClaim {
+    /// The result of [`IntervalSummary::compute_weight`].
+    pub weight: u32,
+    /// Whether the peer holds any certificate raw.
+    pub has_raw: bool,
+    /// Whether it holds any only as a shard.
+    pub has_pruned: bool,
+}
+
+/// What a peer has shown of one interval in its response to a `Request::CertificateShards`.
+#[derive(Clone, Debug, Default)]
+pub struct IntervalReport {
+    /// The heights that it claims to hold raw. If a sample was requested, it is verified.
+    pub raw_heights: HeightMask,
+    /// Its shards, by the root that each has.
+    pub shards: BTreeMap<BundleRoot, CertificateShard>,
+}
+
+/// Enough distinct shards of one root to decode it.
+#[derive(Debug)]
+pub struct ShardSet {
+    /// The senders.
+    pub sources: Vec<ConnectionId>,
+    /// Their shards.
+    pub shards: Vec<CertificateShard>,
+    /// Whether the network has saved the bundle, so that it replaces the raw certificates of its heights.
+    pub should_prune: bool,
+}
+
+/// Work on certificates. `Cache` and `Evict` take effect before any later job; the others run in any order.
+#[derive(Debug)]
+#[expect(missing_docs, reason = "`source` sent `payload`, and the other fields name what was requested")]
+pub enum CertificateJob {
+    /// Parse the response to a `Request::CertificateIndex`. Gives [`CertificateOutcome::IndexParsed`].
+    ParseIndex { source: ConnectionId, intervals: Range<u64>, payload: Buffer },
+    /// Verify and store the response to a `Request::Certificates`. Gives [`CertificateOutcome::Stored`].
+    Store { source: ConnectionId, interval: u64, payload: Buffer },
+    /// Check the response to a `Request::CertificateShards`. Gives [`CertificateOutcome::ShardsChecked`].
+    CheckShards {
+        source: ConnectionId,
+        id: RequestId,
+        intervals: Range<u64>,
+        sample_offset: Option<u8>,
+        payload: Buffer,
+    },
+    /// Decode and verify bundles, and keep a shard of each. Gives [`CertificateOutcome::Recovered`].
+    Recover { interval: u64, shard_sets: Vec<ShardSet> },
+    /// Let deliveries use recovered certificates. It has no outcome.
+    Cache { interval: u64, certificates: BTreeMap<u64, Certificate> },
+    /// Free the cached certificates of an interval. It has no outcome.
+    Evict(u64),
+}
+
+/// The result of a [`CertificateJob`]. Fields repeat those of the job.
+#[derive(Debug)]
+#[expect(missing_docs, reason = "the fields are documented on `CertificateJob`")]
+pub enum CertificateOutcome {
+    /// The store holds this of these intervals now. It arrives unasked, and at the start for all intervals.
+    Changed(Vec<(u64, IntervalSummary)>),
+    /// The result has the claims of consecutive intervals.
+    IndexParsed { source: ConnectionId, first_interval: u64, result: Result<Vec<IntervalClaim>, JobError> },
+    /// The result is whether any certificate was new.
+    Stored { source: ConnectionId, interval: u64, result: Result<bool, JobError> },
+    /// The result has the reports of a prefix of the intervals.
+    ShardsChecked { source: ConnectionId, id: RequestId, result: Result<Vec<IntervalReport>, JobError> },
+    /// The result has the certificates of the valid bundles. `liars` sent the shards of the others.
+    Recovered {
+        interval: u64,
+        liars: Vec<ConnectionId>,
+        result: Result<BTreeMap<u64, Certificate>, LocalError>,
+    },
+}
+
+/// The size of the response to a request about certificates if each has three signatures. It is used only for timing.
+pub(crate) fn estimate_response_bytes(request: &Request) -> u64 {
+    match request {
+        Request::CertificateIndex { intervals } => (intervals.end - intervals.start) * 7,
+        Request::CertificateShards { intervals, .. } => (intervals.end - intervals.start) * 1200,
+        _ => 52 << 10,
+    }
+}

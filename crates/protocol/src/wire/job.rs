@@ -1,0 +1,285 @@
+//! Work that touches payloads or the disk, which an executor runs for the state machine.
+//!
+//! The jobs that name one epoch's decoder access it in the order given. [`Outcome::DecoderOpened`],
+//! [`Outcome::Decoded`] and [`Outcome::Solved`] keep that order. A delivery or a write of droplets continues on
+//! another thread with the symbols that it took, so its outcome may follow those of later jobs.
+//!
+//! A job that changes the store reports [`Outcome::ChainChanged`] or [`Outcome::InventoryChanged`] before its
+//! own outcome. Those two also arrive unasked, when the ledger submits blocks or a read finds damage.
+
+use std::ops::Range;
+
+use cistern_code::{Buffer, DecodeEvent, DropletId, EpochSummary, Offer, SliceId, SolveResult, SymbolIndex};
+use rangemap::RangeSet;
+
+use super::certificate_job::{CertificateJob, CertificateOutcome};
+use super::ids::{ConnectionId, RequestId, StreamId};
+use super::manifest_job::{ManifestJob, ManifestOutcome};
+use super::message::{Refusal, Request, Tip};
+use super::piece::PieceMask;
+use super::read_job::{ReadJob, ReadOutcome};
+use crate::saved_rule::SavedProof;
+
+/// One unit of work for the executor.
+#[derive(Debug)]
+pub enum Job {
+    /// Verify and store the response to a [`Request::Headers`]. Gives [`Outcome::HeadersAppended`].
+    AppendHeaders {
+        /// The sender.
+        source: ConnectionId,
+        /// The first height requested, which is at most the store's next height.
+        first_height: u64,
+        /// The response.
+        payload: Buffer,
+    },
+    /// Read `body_length` from stored headers. Gives [`Outcome::BodyLengthsLoaded`].
+    LoadBodyLengths(Range<u64>),
+    /// Verify and store the response to a [`Request::Bodies`]. Gives [`Outcome::BodiesStored`].
+    StoreBodies {
+        /// The sender.
+        source: ConnectionId,
+        /// The heights requested.
+        heights: Range<u64>,
+        /// The response.
+        payload: Buffer,
+    },
+    /// Verify the response to a [`Request::BodyPiece`], and serve it from memory until the last piece completes the
+    /// body, which is then stored. Gives [`Outcome::PieceStored`].
+    StorePiece {
+        /// The sender.
+        source: ConnectionId,
+        /// The height requested.
+        height: u64,
+        /// The piece requested.
+        index: u8,
+        /// The response.
+        payload: Buffer,
+    },
+    /// Free the pieces of the body at this height, in order with [`Job::StorePiece`]. It has no outcome.
+    DiscardPieces(u64),
+    /// Compute an epoch's layout and create its decoder. Gives [`Outcome::DecoderOpened`].
+    OpenDecoder {
+        /// The epoch's index.
+        epoch: u64,
+        /// The slice to encode from the symbols as they are verified, if the node lacks it.
+        slice: Option<SliceId>,
+        /// Whether the decoder starts with the symbols that the stored raw bodies fill.
+        uses_raw_bodies: bool,
+    },
+    /// Give a droplet to an open decoder. Gives [`Outcome::Decoded`].
+    Decode {
+        /// The epoch's index.
+        epoch: u64,
+        /// The droplet that was requested.
+        droplet: DropletId,
+        /// The sender.
+        source: ConnectionId,
+        /// The response.
+        payload: Buffer,
+    },
+    /// Continue an open decoder past a stalled peel. Gives [`Outcome::Solved`].
+    Solve {
+        /// The epoch's index.
+        epoch: u64,
+        /// Every droplet that a connected peer offers and has not refused.
+        offers: Vec<Offer>,
+    },
+    /// Free a decoder and its symbols. Gives [`Outcome::DecoderClosed`].
+    CloseDecoder(u64),
+    /// Encode and durably store the node's slice of an epoch. Gives [`Outcome::SliceStored`].
+    StoreSlice {
+        /// The epoch's index.
+        epoch: u64,
+        /// The node's slice. Before the first one is stored, it may differ from that of `OpenDecoder`.
+        slice: SliceId,
+        /// Where the whole epoch is.
+        origin: BlockOrigin,
+    },
+    /// Write blocks to a consumer, waiting while it applies backpressure. Gives [`Outcome::Delivered`].
+    Deliver {
+        /// The consumer.
+        stream: StreamId,
+        /// The blocks, which start at the consumer's next height and lie in one epoch.
+        heights: Range<u64>,
+        /// Where their bodies are.
+        origin: BlockOrigin,
+    },
+    /// Change the cache of historic reads. Some of these give [`Outcome::Read`].
+    Read(ReadJob),
+    /// Compute the symbol size of an epoch. Gives [`Outcome::SymbolSizeLoaded`].
+    LoadSymbolSize(u64),
+    /// Compare responses to [`Request::DropletRange`] with a raw epoch. Gives [`Outcome::SamplesChecked`].
+    CheckSamples {
+        /// The epoch's index.
+        epoch: u64,
+        /// The responses.
+        samples: Vec<Sample>,
+    },
+    /// Durably record that epochs are saved. It changes the inventory and has no outcome of its own.
+    MarkSaved(Range<u64>),
+    /// Continue the scan of the output file, whose certificates are stored or cached now. It has no outcome.
+    ResumeScan,
+    /// Encode droplets from their symbols, and durably add those that fit under the storage cap to the
+    /// stored slice. Gives [`Outcome::RepairDropletsStored`].
+    StoreRepairDroplets {
+        /// The epoch's index.
+        epoch: u64,
+        /// The droplets, most useful first.
+        droplets: Vec<DropletId>,
+        /// Whether the symbols are in the cache of [`Job::Read`], and not in the epoch's decoder.
+        uses_cache: bool,
+    },
+    /// Delete the raw bodies of an epoch whose slice is durable. Gives [`Outcome::Pruned`].
+    Prune(SavedProof),
+    /// Store the raw bodies that this epoch lacks, from its complete decoder. Gives [`Outcome::DecodedBodiesStored`].
+    StoreDecodedBodies(u64),
+    /// Read the data for a peer's request. Gives [`Outcome::Served`].
+    Serve {
+        /// The client.
+        connection: ConnectionId,
+        /// The client's name for the request.
+        id: RequestId,
+        /// The data requested.
+        request: Request,
+    },
+    /// Work on certificates. Most of these give [`Outcome::Certificate`].
+    Certificate(CertificateJob),
+    /// Work on a manifest or a slice copy. Gives [`Outcome::Manifest`].
+    Manifest(ManifestJob),
+    /// Replace the stored address book. It has no outcome.
+    SaveAddressBook(Vec<u8>),
+}
+
+/// Where the verified bodies of a job are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BlockOrigin {
+    /// In the store, raw.
+    Raw,
+    /// In the decoder of the epoch with this index.
+    Decoder(u64),
+    /// In the cached symbols of the epoch with this index. Only [`Job::Deliver`] has this origin.
+    Cache(u64),
+}
+
+/// A holder's response to a [`Request::DropletRange`].
+#[derive(Debug)]
+pub struct Sample {
+    /// The sender.
+    pub source: ConnectionId,
+    /// The droplet that was requested.
+    pub droplet: DropletId,
+    /// The byte offsets that were requested.
+    pub range: Range<u64>,
+    /// The response.
+    pub payload: Buffer,
+}
+
+/// The result of a [`Job`], or a change in the store. Fields repeat those of the job.
+#[derive(Debug)]
+#[expect(missing_docs, reason = "the fields are documented on `Job`")]
+pub enum Outcome {
+    /// The header chain has this tip, and its new headers sealed these epochs.
+    ChainChanged { tip: Option<Tip>, sealed: Vec<EpochSummary> },
+    /// The store holds this now. Snapshots arrive in the order in which they were taken.
+    InventoryChanged(Inventory),
+    /// Answers [`Job::AppendHeaders`].
+    HeadersAppended { source: ConnectionId, result: Result<(), JobError> },
+    /// Answers [`Job::LoadBodyLengths`] with one length for each height.
+    BodyLengthsLoaded { first_height: u64, result: Result<Vec<u64>, LocalError> },
+    /// Answers [`Job::StoreBodies`].
+    BodiesStored { source: ConnectionId, heights: Range<u64>, result: Result<(), JobError> },
+    /// Answers [`Job::StorePiece`] with the body's pieces in memory, which are none once it is stored.
+    PieceStored { source: ConnectionId, height: u64, index: u8, result: Result<PieceMask, JobError> },
+    /// Answers [`Job::OpenDecoder`].
+    DecoderOpened { epoch: u64, result: Result<OpenedDecoder, LocalError> },
+    /// Answers [`Job::Decode`]. A `SourceId` is the number in a [`ConnectionId`].
+    Decoded { epoch: u64, droplet: DropletId, source: ConnectionId, events: Vec<DecodeEvent> },
+    /// Answers [`Job::Solve`]. It fails if the droplets that the solver needs would not fit in memory or on disk.
+    Solved { epoch: u64, result: Result<SolveResult, LocalError> },
+    /// Answers [`Job::CloseDecoder`], once its memory is free.
+    DecoderClosed(u64),
+    /// The decoder of this epoch lost a payload to a local fault, and produces no more events. It precedes the
+    /// outcome of the job that met the fault.
+    DecoderFailed(u64, LocalError),
+    /// Work that has no outcome of its own met a fault of this host.
+    LocalFault(LocalError),
+    /// Answers [`Job::StoreSlice`].
+    SliceStored { epoch: u64, result: Result<(), LocalError> },
+    /// Answers [`Job::Deliver`]. All blocks below `next_height` were written, also if `result` is an error.
+    Delivered { stream: StreamId, next_height: u64, result: Result<(), LocalError> },
+    /// The output file has new needs. During a delivery, this precedes [`Outcome::Delivered`].
+    OutputChecked(OutputNeeds),
+    /// Answers [`Job::Read`].
+    Read(ReadOutcome),
+    /// Answers [`Job::LoadSymbolSize`] with the symbol size in bytes.
+    SymbolSizeLoaded { epoch: u64, result: Result<u64, LocalError> },
+    /// Answers [`Job::CheckSamples`] with each sample's sender and whether it is correct.
+    SamplesChecked { epoch: u64, result: Result<Vec<(ConnectionId, bool)>, LocalError> },
+    /// Answers [`Job::StoreRepairDroplets`] with the number that fit.
+    RepairDropletsStored { epoch: u64, result: Result<usize, LocalError> },
+    /// Answers [`Job::StoreDecodedBodies`].
+    DecodedBodiesStored { epoch: u64, result: Result<(), LocalError> },
+    /// Answers [`Job::Prune`].
+    Pruned { epoch: u64, result: Result<(), LocalError> },
+    /// Answers [`Job::Certificate`].
+    Certificate(CertificateOutcome),
+    /// Answers [`Job::Manifest`].
+    Manifest(ManifestOutcome),
+    /// Answers [`Job::Serve`].
+    Served { connection: ConnectionId, id: RequestId, result: Result<Buffer, Refusal> },
+}
+
+/// The state in which a decoder starts.
+#[derive(Clone, Debug)]
+pub struct OpenedDecoder {
+    /// The size of each symbol and droplet.
+    pub symbol_bytes: u64,
+    /// The symbols that came from raw bodies, such as the tail that a returning node held when it stopped.
+    pub known_symbols: Vec<SymbolIndex>,
+}
+
+/// What the store holds besides headers.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Inventory {
+    /// The epochs whose slice is durable.
+    pub slice_epochs: RangeSet<u64>,
+    /// The heights whose raw body is stored.
+    pub raw_heights: RangeSet<u64>,
+    /// The epochs that this node has once found to be saved. The mark permits no deletion.
+    pub saved_epochs: RangeSet<u64>,
+    /// The epochs of which this node has checked every body itself.
+    pub verified_epochs: RangeSet<u64>,
+    /// The epochs whose manifest is stored.
+    pub manifest_epochs: RangeSet<u64>,
+    /// The epochs for which a validator has submitted a manifest that has no quorum yet.
+    pub draft_epochs: RangeSet<u64>,
+    /// The epochs whose stored slice has repair droplets.
+    pub repair_epochs: RangeSet<u64>,
+}
+
+/// A fault of this host, such as a full disk. It blames no peer, and the job is tried again.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct LocalError(pub String);
+
+/// Why a peer's response was not stored.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum JobError {
+    /// The response is provably false.
+    Lie(String),
+    /// The response holds a certified header that conflicts with a stored one.
+    Conflict(String),
+    /// The response may be correct.
+    Local(LocalError),
+}
+
+/// What the node's own output needs next.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct OutputNeeds {
+    /// The blocks to deliver. All earlier ones are verified in the output. It is empty while a file is scanned.
+    pub heights: Range<u64>,
+    /// The bytes of an existing file that await verification or repair.
+    pub unverified_bytes: u64,
+    /// The blocks whose certificates the scan needs to plan a repair. It waits for [`Job::ResumeScan`].
+    pub certificate_heights: Range<u64>,
+}
