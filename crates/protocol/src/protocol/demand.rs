@@ -14,13 +14,9 @@ const SEARCH_OUTBOUND_COUNT: usize = 24;
 /// Those of a node that has capacity to spare and cannot be dialed by the peers that need it.
 const RELAY_OUTBOUND_COUNT: usize = 32;
 const REPLACEMENT_INTERVAL: Duration = Duration::from_secs(1);
-/// While the peers' uplinks limit a rebuild, one connection in this many is replaced in each interval, among the peers
-/// that take this many typical latencies.
+/// One connection in this many is replaced in each interval: while the peers' uplinks limit a rebuild, and otherwise.
 const LIMITED_CONNECTIONS_PER_REPLACEMENT: usize = 8;
-const LIMITED_SLOW_PEER_FACTOR: f64 = 1.0;
-/// The same at other times, when faster peers gain little and a third of the substitutes may lie.
 const CONNECTIONS_PER_REPLACEMENT: usize = 24;
-const SLOW_PEER_FACTOR: f64 = 4.0;
 /// While the current peers suffice, each replacement beyond one in an interval needs this many verified droplets.
 /// A connection costs about as many packets as four droplets, and in a mass join, where every peer is slow, the
 /// substitute is no better (journal/scale-runs.md).
@@ -76,19 +72,21 @@ impl PeerDemand {
             context.peering.has_untried_address()
         };
         let connected_count = context.peering.get_outbound_count();
-        if connected_count < outbound_count * if is_short { 90 } else { 98 } / 100 || !has_substitute {
+        // Many untried addresses cannot be dialed, so a peer that is only slow stays until all connections are in use.
+        let min_percent = if is_short { 90 } else { 98 };
+        if connected_count < outbound_count * min_percent / 100 || !has_substitute {
             return;
         }
-        let (connections_per_replacement, slow_peer_factor) = match need {
+        let connections_per_replacement = match need {
             PeerNeed::Rebuilding { is_stalled: false, is_peer_limited: true, .. } => {
-                (LIMITED_CONNECTIONS_PER_REPLACEMENT, LIMITED_SLOW_PEER_FACTOR)
+                LIMITED_CONNECTIONS_PER_REPLACEMENT
             }
-            _ => (CONNECTIONS_PER_REPLACEMENT, SLOW_PEER_FACTOR),
+            _ => CONNECTIONS_PER_REPLACEMENT,
         };
         let mut replaced: Vec<(ConnectionId, &str)> = (context.peers.iter())
             .filter(|(_, peer)| peer.info.is_outbound)
             .filter_map(|(connection, peer)| {
-                Some((connection, find_replacement_reason(context, peer, need, slow_peer_factor)?))
+                Some((connection, find_replacement_reason(context, peer, need)?))
             })
             .collect();
         // A peer that is only slow still adds to the rate, so it goes after those that supply nothing.
@@ -119,14 +117,10 @@ fn get_droplet_bytes(context: &Context) -> u64 {
     context.config.coding.epoch_bytes.div_ceil(u64::from(context.config.coding.symbol_count))
 }
 
-fn find_replacement_reason(
-    context: &Context,
-    peer: &Peer,
-    need: PeerNeed,
-    slow_peer_factor: f64,
-) -> Option<&'static str> {
+fn find_replacement_reason(context: &Context, peer: &Peer, need: PeerNeed) -> Option<&'static str> {
     let request_bytes = get_droplet_bytes(context);
-    let slow_time_s = slow_peer_factor * context.peers.typical.get_latency_s(request_bytes);
+    let is_slow =
+        peer.speed.get_latency_s(request_bytes) > context.peers.typical.get_latency_s(request_bytes);
     match need {
         PeerNeed::Following | PeerNeed::Relaying => None,
         PeerNeed::Searching => Some("has no block that this node lacks"),
@@ -135,9 +129,9 @@ fn find_replacement_reason(
         }
         _ if peer.is_suspect() => Some("failed to send data that it announced"),
         PeerNeed::Rebuilding { is_stalled: true, .. } => Some("has no droplet that continues the rebuild"),
-        PeerNeed::Rebuilding { .. } => (peer.speed.get_latency_s(request_bytes) > slow_time_s
-            && !peer.is_on_probation())
-        .then_some(SLOW_REASON),
+        PeerNeed::Rebuilding { is_peer_limited, .. } => {
+            (is_peer_limited && is_slow && !peer.is_on_probation()).then_some(SLOW_REASON)
+        }
         PeerNeed::Checking { .. } => None,
     }
 }

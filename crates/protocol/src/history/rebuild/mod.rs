@@ -32,8 +32,6 @@ pub(crate) struct Rebuild {
     fetches: BTreeMap<u64, EpochFetch>,
     /// The epochs whose decoders the executor has yet to close, with the memory of each.
     closing: Vec<(u64, u64)>,
-    /// The bytes of false droplets.
-    lie_bytes: u64,
     /// The bytes of false droplets from addresses that had lied before.
     repeated_lie_bytes: u64,
     retry_at: Duration,
@@ -191,7 +189,6 @@ impl Rebuild {
         for event in events {
             if let DecodeEvent::Rejected { droplet, source } = *event {
                 let byte_count = self.fetches.get(&epoch).map_or(0, |fetch| fetch.symbol_bytes);
-                self.lie_bytes += byte_count;
                 if context.peers.get(ConnectionId(source)).is_some_and(|peer| peer.count_address_lies() > 0) {
                     self.repeated_lie_bytes += byte_count;
                 }

@@ -10,8 +10,6 @@ use crate::wire::job::Job;
 /// No epoch is opened while this many are complete and wait for a consumer or the disk. Running further ahead
 /// of those would gain no time, and would only touch more memory.
 const MAX_WAITING_EPOCHS: usize = 2;
-/// Untried peers rank like proven ones while false bytes stay under one part in this many verified bytes.
-const VERIFIED_BYTES_PER_FALSE_BYTE: u64 = 100;
 /// New keys at addresses that have lied get requests while their false bytes stay under one part in this many
 /// verified bytes, and otherwise only when the first epoch has no other source.
 const VERIFIED_BYTES_PER_LIE_BYTE: u64 = 400;
@@ -40,7 +38,6 @@ impl Rebuild {
         let limits = Limits {
             allowance_bytes: 0,
             max_open_count: if is_sharing { 1 + open_count / (allowances.len() + 1) } else { usize::MAX },
-            may_explore: self.lie_bytes <= context.verified_bytes / VERIFIED_BYTES_PER_FALSE_BYTE,
             may_ask_lying_addresses: self.repeated_lie_bytes
                 <= context.verified_bytes / VERIFIED_BYTES_PER_LIE_BYTE,
         };

@@ -22,8 +22,8 @@ const MAX_DECODING_BYTES: u64 = 8 << 20;
 const MAX_DEGREE_COST: usize = 16;
 /// Added if the droplet cannot be verified yet, which costs a copy and delays the detection of a liar.
 const UNVERIFIABLE_COST: usize = 16;
-/// Added for a suspect, and for an untried peer once exploration has used its share.
-const UNPROVEN_COST: usize = 12;
+/// Added for a peer that has failed, or whose address has lied.
+const SUSPECT_COST: usize = 12;
 /// A peer that has proven nothing may never answer, so its expected time is multiplied by this.
 const UNPROVEN_TIME_FACTOR: f64 = 2.0;
 /// A peer gets its next request this many typical latencies before it would idle.
@@ -35,9 +35,8 @@ const EARLIEST_FINISH_FACTOR: f64 = 1.5;
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Limits {
     pub(super) allowance_bytes: u64,
+    /// The most droplets that may be requested or being decoded.
     pub(super) max_open_count: usize,
-    /// Whether few enough bytes were false that untried peers need not rank last.
-    pub(super) may_explore: bool,
     /// Whether few enough bytes were false from addresses that had lied before, to ask new keys there.
     pub(super) may_ask_lying_addresses: bool,
 }
@@ -253,11 +252,10 @@ impl EpochFetch {
                     || !peer.is_on_probation())
                 && !self.attempts.contains_key(&(connection, id))
                 && !self.refused.contains(&(connection, id));
-            let is_preferred = is_proven || limits.may_explore && !peer.is_suspect();
             is_admitted.then(|| Candidate {
                 connection,
                 symbol,
-                cost: (droplet_cost + if is_preferred { 0 } else { UNPROVEN_COST }) as u16,
+                cost: (droplet_cost + if peer.is_suspect() { SUSPECT_COST } else { 0 }) as u16,
                 finish_s,
                 is_free: has_trust_capacity
                     && peer.get_backlog_s(now)
