@@ -206,6 +206,12 @@ impl Default for Peers {
 }
 
 impl Peers {
+    /// Whether history fills the uplinks of more peers than can be liars.
+    pub(crate) fn are_loaded(&self) -> bool {
+        3 * self.iter().filter(|(_, peer)| peer.announcement.load == Load::Serving).count()
+            > self.iter().count()
+    }
+
     pub(crate) fn insert(
         &mut self,
         now: Duration,

@@ -34,8 +34,8 @@ pub(super) struct LinkWindow {
     is_trial: bool,
     /// Whether the load filled the window at the end of the last round.
     pub(super) is_full: bool,
-    /// The rates of the last rounds, newest first.
-    recent_bytes_per_s: [f64; PEAK_ROUND_COUNT],
+    /// The rate and the moving average at the end of each of the last rounds, newest first.
+    recent_rates: [(f64, f64); PEAK_ROUND_COUNT],
     round_count: u32,
     /// A round starts once the last change of the window has reached the peers.
     round_start_s: f64,
@@ -95,10 +95,16 @@ impl LinkWindow {
     }
 
     fn finish_round(&mut self, bytes_per_s: f64, load_bytes: f64) {
-        let peak_ratio = bytes_per_s / self.recent_bytes_per_s.into_iter().fold(1.0, f64::max);
-        self.recent_bytes_per_s.rotate_right(1);
-        self.recent_bytes_per_s[0] = bytes_per_s;
-        let is_plateau = (PLATEAU_RATIOS.start..PLATEAU_RATIOS.end).contains(&peak_ratio);
+        let (peak, peak_average) = self
+            .recent_rates
+            .iter()
+            .fold((1.0, 1.0), |peaks, rates| (rates.0.max(peaks.0), rates.1.max(peaks.1)));
+        self.recent_rates.rotate_right(1);
+        self.recent_rates[0] = (bytes_per_s, self.bytes_per_s);
+        // A larger window slows every response on a full link, so few end in the next round. Only the average
+        // shows a real drop.
+        let is_plateau = self.bytes_per_s >= PLATEAU_RATIOS.start * peak_average
+            && bytes_per_s < PLATEAU_RATIOS.end * peak;
         if self.is_trial && !is_plateau {
             self.window_bytes *= 2.0;
         }

@@ -186,6 +186,13 @@ impl Peering {
         }
     }
 
+    /// Notes that a peer fetches history, so that idle connections are evicted before its own.
+    pub(crate) fn note_client(&mut self, id: ConnectionId) {
+        if let Some(connection) = self.connections.get_mut(id) {
+            connection.useful_sequence = connection.useful_sequence.max(1);
+        }
+    }
+
     pub(crate) fn set_demand(&mut self, demand: Demand) {
         let previous_target_count = self.get_target_count();
         let was_short = std::mem::replace(&mut self.demand, demand).is_short;

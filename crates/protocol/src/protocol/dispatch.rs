@@ -102,6 +102,10 @@ impl Protocol {
             Control::Announce(announcement) => self.handle_announcement(connection, *announcement),
             Control::Request { id, request } => {
                 self.rebuild.note_request(&request);
+                // After a seal every node dials hundreds of holders, which must not evict a joiner.
+                if matches!(request, Request::Droplet { .. }) && !id.is_background() {
+                    context.peering.note_client(connection);
+                }
                 if let Some(peer) = context.peers.get(connection) {
                     self.serving.handle_request(
                         now.monotonic,

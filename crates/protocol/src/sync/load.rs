@@ -24,12 +24,9 @@ impl LoadMonitor {
         self.load
     }
 
-    /// Whether this node is idle and nobody has dialed it, while history fills the uplinks of more peers than can be liars.
+    /// Whether this node is idle and nobody has dialed it, while its peers are loaded.
     pub(crate) fn needs_clients(&self, peers: &Peers) -> bool {
-        let serving_count = peers.iter().filter(|(_, peer)| peer.announcement.load == Load::Serving).count();
-        self.load == Load::Idle
-            && peers.iter().all(|(_, peer)| peer.info.is_outbound)
-            && 3 * serving_count > peers.iter().count()
+        self.load == Load::Idle && peers.iter().all(|(_, peer)| peer.info.is_outbound) && peers.are_loaded()
     }
 
     pub(crate) fn update(

@@ -42,6 +42,8 @@ pub(crate) struct Rebuild {
     next_offer_at: Duration,
     /// Until when other joiners count as sources, after one has sent a symbol.
     sharing_until: Duration,
+    /// Whether over a third of the peers announce that history fills their uplinks.
+    are_servers_loaded: bool,
 }
 
 impl Rebuild {

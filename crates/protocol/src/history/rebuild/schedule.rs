@@ -30,8 +30,11 @@ impl Rebuild {
         self.close_unneeded_fetches(context, epochs);
         let allowances = self.divide_memory(context, epochs);
         let (mut missing_bytes, mut later_bytes) = (0, self.count_requestable_bytes(&allowances));
-        let is_sharing = context.get_time() < self.sharing_until;
-        // Among other joiners, requests are spread evenly over the open epochs. A symbol that is requested from a storing
+        if is_tick && !allowances.is_empty() {
+            self.are_servers_loaded = context.peers.are_loaded();
+        }
+        let is_sharing = self.are_servers_loaded && context.get_time() < self.sharing_until;
+        // Where joiners fill the servers, requests are spread over the open epochs. A symbol requested from a storing
         // node cannot come from a joiner, so requests that crowd into one epoch leave little to share.
         let open_count: usize =
             allowances.iter().map(|(epoch, _)| self.fetches[epoch].count_open_attempts()).sum();
