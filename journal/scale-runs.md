@@ -154,3 +154,86 @@ on 1,000 machines had a violation, with 1,000 newcomers together. No test on one
   later changes to the probes, 1 Mbit/s gives 221 s.
 
 A simulation of all 8,000 nodes reached 166 virtual seconds in 33 minutes on 6 threads of a loaded machine, and was stopped.
+
+## Results of commit 9c8b573
+
+The stampede's "limit" below is not a true bound ([limit](limit.md)): the median joiner beat it.
+
+The scenarios and merged reports are in `scenarios/scale/`. Each figure is from one run. Only the stampede's rehearsal has violations;
+the sections above have their fix, which the runs on 1,000 machines include.
+
+The machines are AMD EPYC virtual machines with 1 core and 4 GiB. Their traffic passes through user-space tunnels with
+an MTU of 60,000, which use the same core and apply the delays and caps. A cap drops what exceeds a short queue. Processor
+speeds differ by up to a factor of 2.
+
+### Stampede
+
+`stampede.toml` has 403 MB in 6 epochs on 1,000 machines. 2,000 joiners start within 10 s: 500 empty, and 1,500 with their
+disks, 140 MB (over two sealed epochs) behind.
+
+| Machines | Nodes on each | Cap between each and the joiners | Round trip to the joiners | Lose power |
+| --- | --- | --- | --- | --- |
+| 0 to 159 | 10 honest | 30 Mbit/s | 120 ms | 0 to 13 |
+| 160 to 319 | 10 honest | 60 Mbit/s | 70 ms | 160 to 173 |
+| 320 to 399 | 10 honest | 120 Mbit/s | 30 ms | 394 to 399 |
+| 400 to 599 | 10 poisoners or stallers | 60 Mbit/s | 70 ms | 400 to 407, 592 to 599 |
+| 600 to 999 | 5 joiners | 5 Mbit/s | 2 ms | |
+
+The limit is from `transfer --receivers 600 999 --senders 0 399 --connections 20`, just before each run. The target is a
+p99 within 1.25 times the limit.
+
+| | No fault | 5% of machines lose power 40 s after the first joiner, for good |
+| --- | --- | --- |
+| Ready | 2,000 of 2,000 | 2,000 of 2,000 |
+| Plain transfers, summed | 23,898 Mbit/s | 23,951 Mbit/s |
+| Limit | 139 s | 151 s for the remaining nodes; 138 s for all |
+| Newcomers: p50, p99, slowest | 124, 166, 181 s | 134, 169, 198 s |
+| **Their p99 over the limit** | **1.20** | **1.12**; 1.22 for all |
+| Returning nodes: p50, p99, slowest | 97, 131, 146 s | 107, 136, 166 s |
+| Median `download_ratio`: newcomers, returning | 1.13, 1.21 | 1.13, 1.21 |
+| Peak peer count of a joiner: least, median | 384, about 445 | 369, about 442 |
+| Peak memory of a joiner, under a limit of 384 MiB | 344 MiB | 345 MiB |
+
+- **The joiners' machines are a limit too.** With the power loss, the median one was at least 95% busy for 100 s. The five
+  nodes took about a fifth of the core; most of the rest went to the tunnel, the kernel and steal time.
+- **The honest caps are full and drop packets.** The honest machines put about 150 Mbit/s each into caps of 60 on average,
+  retransmissions included.
+- **The limit counts the honest stored nodes only.** Without a fault they sent 435 GB, and the joiners received 486 GB of
+  which they lacked 414. The rest came from other joiners and from liars, so a joiner can beat the limit.
+
+### Long haul and loss
+
+`long-haul.toml` has 200.9 GB in 2 MB blocks, and 603 storing nodes, a third of them lying, on 201 machines in three
+sites 40, 90 and 120 ms apart. The newcomer is pinned to 2 cores of an 8-core machine, whose link is capped at
+1,600 Mbit/s. Setup takes at most 159 s a machine.
+
+| | Long haul | Loss |
+| --- | --- | --- |
+| Faults | 14 machines lose power for 30 s; a site is cut off for 90 s | The 81 honest machines from `select-loss` (40%) are destroyed before the newcomer starts, so 201 of the 360 remaining nodes lie |
+| Ready, with every block verified | 1,121 s (21.7 h for 14 TB) | 1,041 s |
+| Limit at the cap | 1,004 s | 1,004 s |
+| Ready over limit | 1.12 (target 1.15) | 1.04 |
+| `download_ratio` | 1.009 (target 1.02) | 1.015 |
+| Peak memory, under the default limit of 1 GiB | 906 MiB, constant from 2% of history on | 965 MiB; 925 MiB at 4% and 961 MiB at 16% |
+| CPU | 2.3 s/GB | 2.7 s/GB |
+
+**The cap and the tunnel are the limit, not the newcomer's cores.** A plain transfer from 100 machines reached 1,530 Mbit/s
+under the cap before the loss run, which itself held about 1,595. The long haul has no transfer of its own. It ran on a build from before
+joiners shared symbols and servers probed their uplinks.
+
+### Against the simulator
+
+The simulator gives each node its own link, and has no packet loss and no CPU time for the protocol or a tunnel.
+`scenarios/simulated/stampede-rehearsal.toml` is a tenth of the stampede with the power loss; the whole has not been simulated to its
+end. Times are the newcomers' p99.
+
+| Run | Machines | Simulator | Simulator's `download_ratio`, and the machines' |
+| --- | --- | --- | --- |
+| Long haul, simulated without faults | 1,121 s | 1,010 s | 1.005, 1.009 |
+| Stampede, `--tick-ms 2`, joiners' uplinks of 1 Mbit/s | 169 s on 1,000; 140 s on 100 | 272 s | 1.13, 1.13 |
+| The same with 2 Mbit/s | | 176 s | 1.09, 1.13 |
+
+The simulator is 10% too fast on one full link. In the stampede it depends on the joiners' uplinks: at 1 Mbit/s the data
+that a joiner serves fills its uplink and delays its own requests. On the machines, requests to stored nodes do not pass the
+5 Mbit/s cap, so those runs do not show this. The table is for the build of the stampede on machines; with the later
+changes to the probes, 1 Mbit/s gives 221 s.
