@@ -21,7 +21,7 @@ This entry supersedes [rebuild-scheduler](rebuild-scheduler.md), [rebuild-livene
 
 Each rule was disabled by setting its constant to an extreme value. The set is 22 networks derived from tuning seeds of the
 [sweep](sweep.md), reduced so that each runs in seconds. They are **not** held-out seeds, and are easier than the whole sweep.
-The figure is the geometric mean of the time over the limit. The ablations precede the last two rows of "Failures".
+The figure is the geometric mean of the time over the limit. The ablations precede the last three rows of "Failures".
 
 | Without | Mean | Worst | `download_ratio` |
 | --- | --- | --- | --- |
@@ -57,12 +57,14 @@ Rules against liars gain nothing there, so they were also ablated on 9 scenarios
 | Judging a trial against the previous round, not the peak | Noise only ever raises the window. |
 | Trials that halve the window | `thin-uplink` took 90 to 107 s. |
 | More frequent offers of symbols; ignoring degrees while sharing | No gain. |
-| Taking one slow round as proof that the link is not full | The simulator passed. On processes, a doubled window delays all completions for a round, so the window went from 17 to 268 MB in 1.3 s. `home-link` peaked at 715 and 786 MiB (limit 768) with a ratio of 1.06 to 1.10. |
-| Chosen: the moving average must drop, and the window is bounded by the decode budget | `home-link` on processes: 478 MiB, ratio 1.033. The bound changed no time in four simulated scenarios. |
+| Taking one slow round as proof that the link is not full | The simulator passed. On processes, a doubled window delays all completions for a round, so the window went from 17 to 268 MB in 1.3 s. `home-link` peaked at 715 and 786 MiB (limit 768) with a ratio of 1.06 to 1.10. Requiring a drop of the moving average gave 478 MiB and 1.033. |
+| Bounding the window by an eighth of the decode budget | It idles slow peers where memory is small. With 112 MiB and peers that are throttled for 60 s, the median of 16 seeds was 71 s, against 62 s without it. |
+| Counting requested bytes of later epochs as slack | Requests to dripping peers then delay hedges: seed 2 of that scenario took 88 s. |
 
 ## Open
 
 - The worst seed has 384 MiB of memory on a 10 Gbit/s link. Memory holds little more than one epoch, so the link idles at the end of each.
 - `dunmere` is at 2.4 to 2.7 times its limit. Relaying 2 MB blocks takes about half of the uplinks that joiners can dial; with
   20 KB blocks it takes 120 s (9c8b573: 189 s).
+- After those peers recover, their old speeds are remembered for too long: 2 of 32 seeds took 77 and 78 s. 9c8b573 took 65 to 68 s on 12 seeds.
 - The audit's peel, the backoff of certificate requests and the fallback of reads still have timers of their own.
