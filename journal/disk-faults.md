@@ -28,6 +28,17 @@ the whole device as failed, because the page cache can answer any read.
 | Correct single bits of a frame header | Not built: it does not help with a sector. |
 | Search for later frame headers | Only for raw bodies, each verified against its block header, since a body can imitate a frame. |
 
+## Dead bytes
+
+The black-box check truncated an open 8.4 MB raw log to 2.6 MB. The node appended 1.2 MB at the old end, behind a hole.
+The next start could not reach those frames and copied them to a new file, which exceeded the 1 MiB disk allowance.
+
+| Option | Result |
+| --- | --- |
+| Check the file length before each append, and continue in a new file | Chosen. It costs one `fstat` per frame. |
+| Truncate unreachable bytes once all bodies of the epoch are durable and read back | Chosen, since a damaged frame header also causes such copies. |
+| Rewrite the live frames into one file | Not built: it doubles the epoch's disk use while it runs. |
+
 ## Wrong guesses
 
 - The first retry forgot a header pack that was unreadable at the start, since no read had yet found a hole in it. The

@@ -87,11 +87,12 @@ impl LogSet {
 
     /// Reports a log whose file was deleted or truncated while open as damage, and indexes it again.
     fn check_attached(&self, index: u64) -> Result<()> {
-        if !self.get_log(index)?.is_detached()? {
+        let log = self.get_log(index)?;
+        if !log.is_detached()? {
             return Ok(());
         }
-        self.close_log(index);
-        self.track_log(index, self.get_log(index)?);
+        log.reload_index()?;
+        self.track_log(index, log);
         Err(self.directory.describe_damage(&FileId::new(self.kind, index), FormatError::Truncated))
     }
 

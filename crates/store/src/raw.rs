@@ -142,10 +142,11 @@ impl RawStore {
         })
     }
 
-    /// Checks the log of `epoch`, apart from its payloads.
+    /// Checks the log of `epoch`, apart from its payloads, and frees its unreachable bytes.
     pub fn scrub_structure(&self, epoch: u64) -> Result<()> {
         let _guard = self.removal_lock.read();
-        self.logs.scrub_structure(epoch).map_err(|error| self.record_damage(error, epoch))
+        self.logs.scrub_structure(epoch).map_err(|error| self.record_damage(error, epoch))?;
+        self.reclaim_unreachable_bytes(epoch)
     }
 
     /// Holds the bodies of `epoch` again that are no longer unreadable, or that follow a damaged frame header.
@@ -154,7 +155,7 @@ impl RawStore {
         let heights = self.headers.get_epoch_heights(epoch);
         let heights = heights.start..heights.end.min(self.headers.get_next_height());
         if self.held_heights.read().gaps(&heights).next().is_none() {
-            return Ok(());
+            return self.reclaim_unreachable_bytes(epoch);
         }
         self.logs.recover_log(epoch)?;
         let log = self.logs.get_log(epoch)?;
@@ -164,7 +165,8 @@ impl RawStore {
         });
         self.held_heights.write().extend(log.get_keys());
         self.logs.track_log(epoch, log);
-        result
+        result?;
+        self.reclaim_unreachable_bytes(epoch)
     }
 
     pub fn describe_damage(&self, height: u64, cause: FormatError) -> StoreError {
@@ -180,7 +182,7 @@ impl RawStore {
             tracing::warn!(%error, "cannot sync recovered raw bodies");
         }
         let log = self.logs.get_log(epoch)?;
-        if log.has_lost_frames {
+        if log.has_lost_frames() {
             let heights = self.headers.get_epoch_heights(epoch);
             damage.push(Damage {
                 path: self.directory.get_path(&FileId::new(FileKind::RawLog, epoch)),
@@ -194,9 +196,22 @@ impl RawStore {
         Ok(())
     }
 
-    fn schedule_marker(&self, epoch: u64) {
+    /// Does nothing until `epoch` is complete, because unreachable bytes may hold the only copy of a body.
+    fn reclaim_unreachable_bytes(&self, epoch: u64) -> Result<()> {
+        if !self.directory.is_writable() || !self.is_epoch_complete(epoch) {
+            return Ok(());
+        }
+        self.logs.sync_log(epoch).map_err(|error| self.record_damage(error, epoch))?;
+        self.logs.get_log(epoch)?.reclaim_unreachable_bytes(self.headers.get_epoch_heights(epoch))
+    }
+
+    fn is_epoch_complete(&self, epoch: u64) -> bool {
         let heights = self.headers.get_epoch_heights(epoch);
-        if self.held_heights.read().gaps(&heights).next().is_none() {
+        self.held_heights.read().gaps(&heights).next().is_none()
+    }
+
+    fn schedule_marker(&self, epoch: u64) {
+        if self.is_epoch_complete(epoch) {
             self.unmarked_epochs.lock().insert(epoch);
         }
     }

@@ -104,6 +104,11 @@ impl Scan {
         self.is_interrupted || self.synced_length > self.get_end_offset()
     }
 
+    /// Returns whether bytes follow the last valid frame, and the scan did not end at a media error.
+    pub fn has_unreachable_bytes(&self) -> bool {
+        !self.is_interrupted && self.file_length > self.get_end_offset()
+    }
+
     fn read_frames(&mut self, directory: &Directory, id: &FileId) -> Result<()> {
         let mode = if directory.is_writable() { OpenMode::ReadWrite } else { OpenMode::Read };
         let Some(file) = directory.open_file(id, mode)?.map(Arc::new) else {

@@ -1,10 +1,11 @@
 //! An append-only log of keyed frames, such as header segments, epoch summaries or raw bodies.
 //!
 //! A later frame supersedes an earlier one with the same key. A log is normally one file. A file that had a
-//! media error, or whose confirmed frames are not all reachable, is never written again, because it may hold
+//! media error, or whose confirmed frames are not all reachable, gets no further frames, because it may hold
 //! the only copy of them. The log continues in a file of the next generation, and reads from all of them.
 
 mod log_file;
+mod reclaim;
 mod salvage;
 
 use std::collections::BTreeMap;
@@ -48,6 +49,14 @@ impl Writer {
     fn contains_frame(&self, location: &FrameLocation) -> bool {
         self.file.as_ref().is_some_and(|file| Arc::ptr_eq(file, &location.file))
     }
+
+    /// Returns whether `file` ends before its last frame does. A scan could not reach a frame appended to it.
+    fn is_file_truncated(&self) -> Result<bool> {
+        let Some(file) = self.file.as_ref().filter(|_| self.length > FIRST_FRAME_OFFSET) else {
+            return Ok(false);
+        };
+        Ok(catch_damage(file.get_length())?.is_ok_and(|file_length| file_length < self.length))
+    }
 }
 
 pub(crate) struct FrameLog {
@@ -58,8 +67,7 @@ pub(crate) struct FrameLog {
     frames: RwLock<BTreeMap<u64, FrameLocation>>,
     writer: Mutex<Writer>,
     is_dirty: AtomicBool,
-    /// Whether loading could not reach all confirmed frames of the last file.
-    pub has_lost_frames: bool,
+    has_lost_frames: AtomicBool,
 }
 
 impl FrameLog {
@@ -97,8 +105,24 @@ impl FrameLog {
             frames: RwLock::new(frames),
             writer: Mutex::new(writer),
             is_dirty: AtomicBool::new(is_dirty),
-            has_lost_frames,
+            has_lost_frames: AtomicBool::new(has_lost_frames),
         })
+    }
+
+    /// Indexes the files again under the writer lock, so that a concurrent append never uses stale offsets.
+    pub fn reload_index(&self) -> Result<()> {
+        let mut writer = self.writer.lock();
+        let log = Self::load(self.directory.clone(), self.id.clone())?;
+        self.is_dirty.store(log.is_dirty(), Ordering::SeqCst);
+        self.has_lost_frames.store(log.has_lost_frames(), Ordering::SeqCst);
+        *writer = log.writer.into_inner();
+        *self.frames.write() = log.frames.into_inner();
+        Ok(())
+    }
+
+    /// Returns whether loading could not reach all confirmed frames of the last file.
+    pub fn has_lost_frames(&self) -> bool {
+        self.has_lost_frames.load(Ordering::SeqCst)
     }
 
     pub fn contains_key(&self, key: u64) -> bool {
@@ -120,7 +144,7 @@ impl FrameLog {
         B: DerefMut<Target = [u8]>,
     {
         let Some(location) = self.frames.read().get(&key).cloned() else {
-            if self.has_lost_frames {
+            if self.has_lost_frames() {
                 self.directory.faults.insert_file(&self.id);
             }
             let file_length = self.directory.get_file_length(&self.id).filter(|&length| length > 0);
@@ -256,6 +280,9 @@ impl FrameLog {
 
     /// Returns the file to write to, which ends at `writer.length`.
     fn prepare_file(&self, writer: &mut Writer) -> Result<Arc<File>> {
+        if writer.is_file_truncated()? {
+            writer.file = None;
+        }
         let Some(file) = writer.file.clone().filter(|file| writer.is_new || !file.has_media_error()) else {
             let file =
                 Arc::new(self.directory.create_file(&self.id.with_generation(writer.next_generation))?);

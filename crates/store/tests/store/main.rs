@@ -6,6 +6,7 @@ mod chain;
 mod compatibility;
 mod concurrency;
 mod damage;
+mod dead_bytes;
 mod directories;
 mod faults;
 mod formats;

@@ -1,0 +1,86 @@
+//! The disk use of a raw log after damage.
+
+use cistern_code::BufferPool;
+use cistern_store::format::FRAME_HEADER_BYTES;
+use cistern_store::{Store, StoreError};
+
+use crate::chain::Chain;
+use crate::memory_file_system::{Faults, MemoryFileSystem};
+
+const RAW_LOG: &str = "raw/0000000000.log";
+const FILE_HEADER_BYTES: usize = 40;
+const FRAME_BYTES: usize = FRAME_HEADER_BYTES + 100;
+const BODY_COUNT: u64 = 10;
+
+fn get_frame_offset(height: u64) -> usize {
+    FILE_HEADER_BYTES + height as usize * FRAME_BYTES
+}
+
+fn write_sealed_epoch() -> (Chain, MemoryFileSystem, Store) {
+    let (chain, file_system) = (Chain::new(12, 10), MemoryFileSystem::default());
+    let store = chain.open_with_headers(&file_system);
+    chain.write_bodies(&store, 0..BODY_COUNT);
+    store.sync().unwrap();
+    (chain, file_system, store)
+}
+
+fn assert_no_dead_bytes(chain: &Chain, file_system: &MemoryFileSystem) {
+    let store = chain.open_store(&file_system.copy_after_power_loss(0.0, 0));
+    let report = store.check_integrity().unwrap();
+    assert_eq!((report.body_count, report.damage), (BODY_COUNT, vec![]));
+    assert_eq!(store.get_usage().raw_bytes as usize, get_frame_offset(BODY_COUNT) + FILE_HEADER_BYTES);
+}
+
+#[test]
+fn log_that_is_truncated_while_open_is_not_extended() {
+    let (chain, file_system, store) = write_sealed_epoch();
+    file_system.edit_file(RAW_LOG, |data| data.truncate(get_frame_offset(3)));
+    for height in 3..BODY_COUNT {
+        assert!(matches!(store.read_body(height, &BufferPool::new()), Err(StoreError::Damaged(_))));
+        chain.write_bodies(&store, [height]);
+    }
+    store.sync().unwrap();
+    assert_eq!(file_system.list_files()[RAW_LOG].len(), get_frame_offset(3));
+    assert_no_dead_bytes(&chain, &file_system);
+}
+
+#[test]
+fn append_does_not_hide_a_truncation_from_the_next_sync() {
+    let (chain, file_system, store) = write_sealed_epoch();
+    file_system.edit_file(RAW_LOG, |data| data.truncate(get_frame_offset(3) + 50));
+    assert!(store.read_body(5, &BufferPool::new()).is_err());
+    chain.write_bodies(&store, [5]);
+    assert!(matches!(store.sync(), Err(StoreError::Damaged(_))));
+    assert_eq!(Vec::from_iter(store.get_raw_heights()), [0..3, 5..6]);
+    chain.write_bodies(&store, 0..BODY_COUNT);
+    store.scrub_epoch(0).unwrap();
+    assert_no_dead_bytes(&chain, &file_system);
+}
+
+#[test]
+fn salvaged_frames_are_reclaimed_only_after_their_copies_are_durable() {
+    let (chain, original, _store) = write_sealed_epoch();
+    original.edit_file(RAW_LOG, |data| data[get_frame_offset(3)] ^= 1);
+    let open_and_salvage = |file_system: &MemoryFileSystem| {
+        let store = chain.open_store(file_system);
+        store.check_integrity().unwrap();
+        store.recover_files().unwrap();
+        store
+    };
+    for write_count in 0.. {
+        let file_system = original.copy_after_kill();
+        let store = open_and_salvage(&file_system);
+        chain.write_bodies(&store, [3]);
+        let failing_writes = file_system.get_write_count() + write_count..u64::MAX;
+        file_system.set_faults(Faults { failing_writes, ..Default::default() });
+        let result = store.scrub_epoch(0);
+        for seed in 0..16 {
+            let store = open_and_salvage(&file_system.copy_after_power_loss(0.5, seed));
+            assert!(store.get_raw_heights().gaps(&(0..BODY_COUNT)).all(|gap| gap == (3..4)), "{write_count}");
+            chain.assert_bodies_match(&store);
+        }
+        if result.is_ok() {
+            return assert_no_dead_bytes(&chain, &file_system);
+        }
+    }
+}
