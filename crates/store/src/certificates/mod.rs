@@ -21,6 +21,7 @@ pub use self::record::IntervalRecord;
 use crate::directory::Directory;
 use crate::error::{Damage, Result, StoreError};
 use crate::file_id::{FileId, FileKind};
+use crate::format::FormatError;
 
 /// The summaries are written once this many files have changed, which bounds the reads at the next open.
 const MAX_UNSAVED_SUMMARY_COUNT: usize = 256;
@@ -112,14 +113,21 @@ impl CertificateFiles {
         summaries.entries.values().map(|(length, summary)| length.saturating_sub(summary.excess_bytes)).sum()
     }
 
-    /// A missing file is an empty record. So is a damaged one after its first error, so that the node salvages or
-    /// fetches its contents.
+    /// A file that is damaged, or was held and is missing, gives one error. It is then an empty record, so that the node
+    /// salvages or fetches its contents.
     pub fn read_record(&self, interval: u64) -> Result<IntervalRecord> {
         match self.read_file(interval) {
             Ok(record) if record.compute_summary() == self.get_summary(interval) => Ok(record),
             _ => {
                 let _guard = self.write_lock.lock();
-                self.reload_record(interval)
+                let was_held = self.get_summary(interval) != IntervalSummary::default();
+                let record = self.reload_record(interval)?;
+                if was_held && record == IntervalRecord::default() {
+                    return Err(self
+                        .directory
+                        .describe_damage(&get_file_id(interval), FormatError::MissingFile));
+                }
+                Ok(record)
             }
         }
     }

@@ -4,12 +4,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use cistern_code::EpochSummary;
+use cistern_code::certificates::get_interval;
 use cistern_ledger::{BlockId, Certificate, ChainCursor, Header, HeaderBatch};
 use rangemap::RangeSet;
 
-use super::segment::{HeaderSegment, get_segment_index, split_heights};
+use super::segment::{HeaderSegment, get_segment_heights, get_segment_index, split_heights};
 use super::{HeaderStore, PACK_SEGMENT_COUNT};
-use crate::error::{Result, StoreError};
+use crate::error::{Result, StoreError, catch_damage};
 
 impl HeaderStore {
     pub fn get_cursor(&self) -> ChainCursor {
@@ -121,7 +122,14 @@ impl HeaderStore {
     pub fn read_batch(&self, heights: Range<u64>) -> Result<Option<HeaderBatch>> {
         let mut parts: Vec<HeaderBatch> = Vec::new();
         for (index, part) in split_heights(heights.start..heights.end.min(self.get_next_height())) {
-            let segment = self.read_segment(index)?;
+            let mut segment = self.read_segment(index)?;
+            // A follower delivers a new block before its peers' claims can tell it of a missing certificate.
+            if get_segment_index(heights.start) + 1 >= self.get_complete_segment_count()
+                && part != get_segment_heights(index..index + 1)
+                && let Ok(record) = catch_damage(self.certificates.read_record(get_interval(part.start)))?
+            {
+                Arc::make_mut(&mut segment).add_optional_certificates(record.certificates);
+            }
             let later_certificates = segment.list_certificates(part.end..u64::MAX);
             let last_certificate = segment.list_certificates(part.clone()).last();
             let end_certificate =
@@ -158,7 +166,7 @@ impl HeaderStore {
     pub fn recover_pack(&self, pack: u64) -> Result<()> {
         if !self.get_damaged_heights().is_empty() {
             for segments in self.packs.recover_log(pack)? {
-                self.damaged_heights.lock().remove(super::get_segment_heights(segments));
+                self.damaged_heights.lock().remove(get_segment_heights(segments));
             }
         }
         Ok(())

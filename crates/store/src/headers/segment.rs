@@ -8,6 +8,7 @@
 //!
 //! It carries its own cursor, so it can be read when its neighbors are damaged.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -126,6 +127,16 @@ impl HeaderSegment {
             .iter()
             .filter(move |stored| !stored.is_required && get_interval(stored.height) == interval);
         certificates.map(|stored| (stored.height, stored.certificate.clone()))
+    }
+
+    pub(crate) fn add_optional_certificates(&mut self, certificates: BTreeMap<u64, Certificate>) {
+        let heights = self.get_heights();
+        for (height, certificate) in certificates.into_iter().filter(|entry| heights.contains(&entry.0)) {
+            if let Err(index) = self.certificates.binary_search_by_key(&height, |stored| stored.height) {
+                self.certificates
+                    .insert(index, StoredCertificate { height, certificate, is_required: false });
+            }
+        }
     }
 
     pub(crate) fn remove_optional_certificates(&mut self) {

@@ -146,6 +146,26 @@ fn damaged_certificate_file_is_reported_and_kept_and_loses_only_its_damaged_entr
 }
 
 #[test]
+fn certificate_file_that_is_deleted_while_open_fails_the_first_read() {
+    let (fixture, store) = Fixture::new(1);
+    store.take_changed_intervals();
+    std::fs::remove_file(fixture.directory.path().join("headers/0000000001.certificates")).unwrap();
+    assert!(matches!(store.read_certificates(260..270), Err(StoreError::Damaged(_))));
+    assert_eq!(store.take_changed_intervals(), [(1, Default::default())]);
+    let expected = fixture.certify_heights(260..270);
+    assert!(add_certificates(&store, &expected));
+    assert_eq!(store.read_certificates(260..270).unwrap(), expected);
+}
+
+#[test]
+fn recent_headers_carry_their_optional_certificates_across_a_checkpoint() {
+    let (fixture, store) = Fixture::new(2);
+    add_certificates(&store, &fixture.certify_heights([511, 515].into_iter()));
+    let batch = store.read_header_batch(510..516).unwrap().unwrap();
+    assert_eq!(batch.certificates, fixture.certify_heights([510, 511, 512, 514, 515].into_iter()));
+}
+
+#[test]
 fn every_block_has_a_proof_across_handovers() {
     let (fixture, store) = Fixture::new(50);
     for (height, record) in (0..).zip(&fixture.records) {
