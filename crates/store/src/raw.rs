@@ -19,7 +19,7 @@ use parking_lot::{Mutex, RwLock};
 use rangemap::RangeSet;
 
 use crate::directory::Directory;
-use crate::error::{Damage, LostData, Result, StoreError};
+use crate::error::{Damage, LostData, Result, StoreError, catch_damage};
 use crate::file_id::{FileId, FileKind};
 use crate::format::FormatError;
 use crate::headers::HeaderStore;
@@ -83,6 +83,14 @@ impl RawStore {
         self.logs.append_frame(epoch, height, body.as_bytes())?;
         self.held_heights.write().insert(height..height + 1);
         self.schedule_marker(epoch);
+        if let Err(damage) = catch_damage(self.reclaim_dead_bytes(epoch))? {
+            // The log has been indexed again, and may still be complete.
+            tracing::warn!("{damage}");
+            self.reclaim_dead_bytes(epoch)?;
+            if !self.held_heights.read().contains(&height) {
+                return Err(damage.into());
+            }
+        }
         Ok(())
     }
 
@@ -142,11 +150,11 @@ impl RawStore {
         })
     }
 
-    /// Checks the log of `epoch`, apart from its payloads, and frees its unreachable bytes.
+    /// Checks the log of `epoch`, apart from its payloads, and frees its dead bytes.
     pub fn scrub_structure(&self, epoch: u64) -> Result<()> {
         let _guard = self.removal_lock.read();
         self.logs.scrub_structure(epoch).map_err(|error| self.record_damage(error, epoch))?;
-        self.reclaim_unreachable_bytes(epoch)
+        self.reclaim_dead_bytes(epoch)
     }
 
     /// Holds the bodies of `epoch` again that are no longer unreadable, or that follow a damaged frame header.
@@ -155,7 +163,7 @@ impl RawStore {
         let heights = self.headers.get_epoch_heights(epoch);
         let heights = heights.start..heights.end.min(self.headers.get_next_height());
         if self.held_heights.read().gaps(&heights).next().is_none() {
-            return self.reclaim_unreachable_bytes(epoch);
+            return self.reclaim_dead_bytes(epoch);
         }
         self.logs.recover_log(epoch)?;
         let log = self.logs.get_log(epoch)?;
@@ -166,7 +174,7 @@ impl RawStore {
         self.held_heights.write().extend(log.get_keys());
         self.logs.track_log(epoch, log);
         result?;
-        self.reclaim_unreachable_bytes(epoch)
+        self.reclaim_dead_bytes(epoch)
     }
 
     pub fn describe_damage(&self, height: u64, cause: FormatError) -> StoreError {
@@ -197,12 +205,15 @@ impl RawStore {
     }
 
     /// Does nothing until `epoch` is complete, because unreachable bytes may hold the only copy of a body.
-    fn reclaim_unreachable_bytes(&self, epoch: u64) -> Result<()> {
-        if !self.directory.is_writable() || !self.is_epoch_complete(epoch) {
+    fn reclaim_dead_bytes(&self, epoch: u64) -> Result<()> {
+        if !self.directory.is_writable()
+            || !self.is_epoch_complete(epoch)
+            || !self.logs.get_log(epoch)?.has_earlier_generation()
+        {
             return Ok(());
         }
         self.logs.sync_log(epoch).map_err(|error| self.record_damage(error, epoch))?;
-        self.logs.get_log(epoch)?.reclaim_unreachable_bytes(self.headers.get_epoch_heights(epoch))
+        self.logs.get_log(epoch)?.reclaim_dead_bytes(self.headers.get_epoch_heights(epoch))
     }
 
     fn is_epoch_complete(&self, epoch: u64) -> bool {

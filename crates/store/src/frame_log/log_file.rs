@@ -78,7 +78,7 @@ pub(super) struct Scan {
     pub synced_length: u64,
     pub frames: Vec<FrameLocation>,
     /// Whether the scan ended at a media error, or a listed file is missing.
-    is_interrupted: bool,
+    pub is_interrupted: bool,
 }
 
 impl Scan {
@@ -102,11 +102,6 @@ impl Scan {
     /// Returns whether confirmed frames may follow the last valid one.
     pub fn has_lost_frames(&self) -> bool {
         self.is_interrupted || self.synced_length > self.get_end_offset()
-    }
-
-    /// Returns whether bytes follow the last valid frame, and the scan did not end at a media error.
-    pub fn has_unreachable_bytes(&self) -> bool {
-        !self.is_interrupted && self.file_length > self.get_end_offset()
     }
 
     fn read_frames(&mut self, directory: &Directory, id: &FileId) -> Result<()> {

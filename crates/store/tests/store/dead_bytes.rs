@@ -35,25 +35,34 @@ fn assert_no_dead_bytes(chain: &Chain, file_system: &MemoryFileSystem) {
 fn log_that_is_truncated_while_open_is_not_extended() {
     let (chain, file_system, store) = write_sealed_epoch();
     file_system.edit_file(RAW_LOG, |data| data.truncate(get_frame_offset(3)));
-    for height in 3..BODY_COUNT {
-        assert!(matches!(store.read_body(height, &BufferPool::new()), Err(StoreError::Damaged(_))));
-        chain.write_bodies(&store, [height]);
-    }
+    assert!(matches!(store.read_body(3, &BufferPool::new()), Err(StoreError::Damaged(_))));
+    chain.write_bodies(&store, 3..BODY_COUNT);
     store.sync().unwrap();
     assert_eq!(file_system.list_files()[RAW_LOG].len(), get_frame_offset(3));
     assert_no_dead_bytes(&chain, &file_system);
 }
 
 #[test]
-fn append_does_not_hide_a_truncation_from_the_next_sync() {
+fn repair_of_one_body_reveals_the_whole_truncation() {
     let (chain, file_system, store) = write_sealed_epoch();
     file_system.edit_file(RAW_LOG, |data| data.truncate(get_frame_offset(3) + 50));
     assert!(store.read_body(5, &BufferPool::new()).is_err());
     chain.write_bodies(&store, [5]);
-    assert!(matches!(store.sync(), Err(StoreError::Damaged(_))));
     assert_eq!(Vec::from_iter(store.get_raw_heights()), [0..3, 5..6]);
     chain.write_bodies(&store, 0..BODY_COUNT);
     store.scrub_epoch(0).unwrap();
+    assert_no_dead_bytes(&chain, &file_system);
+}
+
+#[test]
+fn unsynced_frames_that_move_to_a_new_generation_are_not_kept_twice() {
+    let (chain, file_system) = (Chain::new(12, 10), MemoryFileSystem::default());
+    let store = chain.open_with_headers(&file_system);
+    chain.write_bodies(&store, 0..BODY_COUNT - 1);
+    file_system.edit_file(RAW_LOG, |data| data.truncate(get_frame_offset(8) + 50));
+    assert!(store.read_body(8, &BufferPool::new()).is_err());
+    chain.write_bodies(&store, 8..BODY_COUNT);
+    store.sync().unwrap();
     assert_no_dead_bytes(&chain, &file_system);
 }
 
@@ -70,10 +79,9 @@ fn salvaged_frames_are_reclaimed_only_after_their_copies_are_durable() {
     for write_count in 0.. {
         let file_system = original.copy_after_kill();
         let store = open_and_salvage(&file_system);
-        chain.write_bodies(&store, [3]);
         let failing_writes = file_system.get_write_count() + write_count..u64::MAX;
         file_system.set_faults(Faults { failing_writes, ..Default::default() });
-        let result = store.scrub_epoch(0);
+        let result = store.write_body(&chain.verify_body(3));
         for seed in 0..16 {
             let store = open_and_salvage(&file_system.copy_after_power_loss(0.5, seed));
             assert!(store.get_raw_heights().gaps(&(0..BODY_COUNT)).all(|gap| gap == (3..4)), "{write_count}");
