@@ -164,10 +164,16 @@ fn request_range(context: &mut Context, heights: Range<u64>) -> Option<u64> {
     }
     let max_next_height = get_max_plausible_next_height(context);
     let admits_speculative = iter_requested_ranges(context, true).count() < MAX_SPECULATIVE_COUNT;
+    // A request behind a late one would be late at once, and so admit the next without limit.
+    let claims =
+        context.requests.iter_claims().filter(|claim| matches!(claim.request, Request::Headers { .. }));
+    let asked_keys =
+        Vec::from_iter(claims.filter_map(|claim| Some(context.peers.get(claim.connection)?.info.key)));
     let connection = context.select_peer(byte_count, |peer| {
         let is_speculative = is_speculative(peer, max_next_height);
-        (peer.get_next_height() > heights.start && (admits_speculative || !is_speculative))
-            .then_some(is_speculative.into())
+        (peer.get_next_height() > heights.start
+            && (!is_speculative || admits_speculative && !asked_keys.contains(&peer.info.key)))
+        .then_some(is_speculative.into())
     })?;
     let end = heights.end.min(context.peers.get(connection)?.get_next_height());
     send_request(context, connection, heights.start..end);
