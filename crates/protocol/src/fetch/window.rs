@@ -36,6 +36,8 @@ pub(super) struct LinkWindow {
     pub(super) is_full: bool,
     /// The rate and the moving average at the end of each of the last rounds, newest first.
     recent_rates: [(f64, f64); PEAK_ROUND_COUNT],
+    /// The window at the last trial that found the link full, and the peak rate with that window.
+    full_link: Option<(f64, f64)>,
     round_count: u32,
     /// A round starts once the last change of the window has reached the peers.
     round_start_s: f64,
@@ -105,8 +107,16 @@ impl LinkWindow {
         // shows a real drop.
         let is_plateau = self.bytes_per_s >= PLATEAU_RATIOS.start * peak_average
             && bytes_per_s < PLATEAU_RATIOS.end * peak;
-        if self.is_trial && !is_plateau {
-            self.window_bytes *= 2.0;
+        match self.full_link {
+            _ if !is_plateau => self.window_bytes = self.get_window_bytes(),
+            // Growth that only led back to the same rate was caused by noise or by a pause of the link.
+            Some((window_bytes, earlier_peak))
+                if window_bytes < self.window_bytes && peak_average < PLATEAU_RATIOS.end * earlier_peak =>
+            {
+                (self.window_bytes, self.full_link) = (window_bytes, None);
+            }
+            None if !self.is_trial => {}
+            _ => self.full_link = Some((self.window_bytes, peak)),
         }
         // A window that is not used says nothing about the link (RFC 7661).
         self.window_bytes = self.window_bytes.min(4.0 * load_bytes).max(self.min_window_bytes);
