@@ -48,6 +48,8 @@ pub(crate) struct PendingRequest {
     /// The response's size; an estimate for headers and manifests.
     pub(crate) byte_count: u64,
     pub(super) received_bytes: u64,
+    /// The longest that the local link may have delayed the response.
+    pub(super) max_queueing_s: f64,
     /// What the request counts as in the link's window.
     pub(super) load_bytes: f64,
     pub(super) sent_at_s: f64,

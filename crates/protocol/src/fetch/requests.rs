@@ -24,6 +24,8 @@ pub(crate) const LAG_MARGIN_S: f64 = 0.02;
 const LOAD_TIME_FACTOR: f64 = 2.0;
 /// The least timeout of RFC 6298.
 const OVERDUE_MARGIN_S: f64 = 1.0;
+/// This many slow responses say nothing of the local link.
+const SLOW_RESPONSE_COUNT: u64 = 4;
 /// A peer cannot gain a longer timeout than this by answering slowly.
 const MAX_SILENCE_S: f64 = 25.0;
 /// After this much further silence, the connection is closed.
@@ -139,6 +141,7 @@ impl Requests {
             lateness: Lateness::OnTime,
             byte_count,
             received_bytes: 0,
+            max_queueing_s: 0.0,
             load_bytes: 0.0,
             sent_at_s: now_s,
             first_byte_at_s: now_s,
@@ -268,6 +271,12 @@ impl Requests {
         peers.update_speeds(now_s);
         let typical = peers.typical;
         let window_s = self.estimate_transfer_time_s(self.window.get_window_bytes() as u64);
+        // A response may wait on the local link behind those that are arriving.
+        let arriving = self.pending.values().filter(|pending| pending.has_started() && !pending.is_cancelled);
+        let arriving_bytes: u64 = arriving.map(|pending| pending.byte_count).sum();
+        let drain_s = self.estimate_transfer_time_s(
+            arriving_bytes.saturating_sub(SLOW_RESPONSE_COUNT * self.droplet_bytes),
+        );
         self.max_counted_s = LOAD_TIME_FACTOR * window_s.max(typical.get_latency_s(self.droplet_bytes));
         self.load_bytes = 0.0;
         for pending in self.pending.values_mut() {
@@ -277,9 +286,10 @@ impl Requests {
 
             let latency_s =
                 typical.get_latency_s(pending.byte_count).max(peer.speed.get_latency_s(pending.byte_count));
+            pending.max_queueing_s = pending.max_queueing_s.max(drain_s);
             let overdue_s = now_s
                 - peer.silence_start_s
-                - (OVERDUE_FACTOR * latency_s).min(MAX_SILENCE_S)
+                - (OVERDUE_FACTOR * latency_s).max(pending.max_queueing_s).min(MAX_SILENCE_S)
                 - OVERDUE_MARGIN_S;
             let lateness = if overdue_s > 0.0 || pending.lateness == Lateness::Overdue {
                 Lateness::Overdue
@@ -310,6 +320,13 @@ impl Requests {
         });
         report.timed_out_connections.extend(self.list_excess_abandoned_connections());
         report
+    }
+
+    /// The time that the responses to `ids` take from the link. A slow response takes little.
+    pub(crate) fn estimate_link_time_s(&self, ids: impl Iterator<Item = RequestId>) -> f64 {
+        let live_requests =
+            ids.filter_map(|id| self.get(id)).filter(|pending| pending.lateness != Lateness::Overdue);
+        self.window.estimate_delay_s(live_requests.map(|pending| pending.load_bytes).sum())
     }
 
     fn list_excess_abandoned_connections(&self) -> impl Iterator<Item = ConnectionId> {

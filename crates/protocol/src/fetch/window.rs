@@ -47,6 +47,8 @@ pub(super) struct LinkWindow {
     new_bytes: f64,
     /// A moving average over a few rounds.
     bytes_per_s: f64,
+    /// The highest such average, which is the known capacity of the link.
+    max_bytes_per_s: f64,
 }
 
 impl LinkWindow {
@@ -69,6 +71,11 @@ impl LinkWindow {
         self.bytes_per_s
     }
 
+    /// The time by which `byte_count` further bytes delay the others, which is none on a link that is half idle.
+    pub(super) fn estimate_delay_s(&self, byte_count: f64) -> f64 {
+        if 2.0 * self.bytes_per_s > self.max_bytes_per_s { byte_count / self.max_bytes_per_s } else { 0.0 }
+    }
+
     pub(super) fn add_received_bytes(&mut self, byte_count: u64) {
         self.new_bytes += byte_count as f64;
     }
@@ -80,6 +87,7 @@ impl LinkWindow {
         let average_s = AVERAGE_ROUND_COUNT * round_s;
         self.bytes_per_s =
             (self.bytes_per_s * average_s + new_bytes) / (average_s + sample.time_s - previous_s);
+        self.max_bytes_per_s = self.max_bytes_per_s.max(self.bytes_per_s);
         // Twice the bandwidth-delay product needs no trial, and doubles the rate in each round trip.
         self.window_bytes =
             self.window_bytes.max(self.min_window_bytes / 2.0 + 2.0 * sample.round_trip_s * self.bytes_per_s);

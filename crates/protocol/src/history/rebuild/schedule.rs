@@ -1,6 +1,6 @@
 //! The scheduling pass of a rebuild: which epochs are open, and how they share memory and the link.
 
-use super::fetch::{EpochFetch, Stage};
+use super::fetch::{EpochFetch, Role, Stage};
 use super::select::Limits;
 use super::{MAX_OPEN_EPOCHS, Rebuild};
 use crate::fetch::{LAG_MARGIN_S, Lateness};
@@ -21,6 +21,9 @@ const DEADLINE_FRACTION: f64 = 0.7;
 const LATE_DEADLINE_FACTOR: f64 = 2.0;
 const LATE_SLACK_FRACTION: f64 = 0.6;
 const MIN_LATE_LATENCIES: f64 = 1.0;
+/// A replaced response may still arrive. On a full link that makes others late, so a request is replaced only if such
+/// responses take at most this share of its remaining time.
+const MAX_REPLACED_LINK_SHARE: f64 = 0.02;
 /// An epoch is stalled if no droplet is expected within this time beyond the typical latency.
 const MAX_WAIT_S: f64 = 3.0;
 
@@ -54,6 +57,7 @@ impl Rebuild {
                 let slack_s = context.requests.estimate_transfer_time_s(later_bytes);
                 let fast_s = context.peers.fast.get_latency_s(fetch.symbol_bytes);
                 let late_s = (LATE_DEADLINE_FACTOR * due_s + LATE_SLACK_FRACTION * slack_s)
+                    .max(fetch.estimate_replaced_time_s(context) / MAX_REPLACED_LINK_SHARE)
                     .max(MIN_LATE_LATENCIES * fast_s + LAG_MARGIN_S);
                 fetch.compare_methods(context);
                 fetch.review_plan(context, limits, DEADLINE_FRACTION * due_s, late_s);
@@ -131,6 +135,15 @@ impl Rebuild {
 }
 
 impl EpochFetch {
+    fn estimate_replaced_time_s(&self, context: &Context) -> f64 {
+        context.requests.estimate_link_time_s(self.attempts.values().filter_map(|attempt| {
+            match (attempt.role, attempt.stage) {
+                (Role::Replaceable, Stage::Requested(id)) => Some(id),
+                _ => None,
+            }
+        }))
+    }
+
     /// Whether a droplet is with the decoder, or is expected to arrive.
     fn has_live_attempt(&self, context: &Context) -> bool {
         let max_remaining_s = MAX_WAIT_S + context.peers.typical.get_latency_s(self.symbol_bytes);
