@@ -3,7 +3,7 @@
 use rand::{Rng, RngExt};
 
 use crate::spec::{
-    BehaviorKind, ColludeMode, PeerLieMode, RequestClass, StallMode, TipLieMode, WithholdMode,
+    BehaviorKind, ColludeMode, GreedyMode, PeerLieMode, RequestClass, StallMode, TipLieMode, WithholdMode,
 };
 
 /// A [`BehaviorKind`] with no open mode.
@@ -17,7 +17,7 @@ pub(super) enum Lie {
     Withhold(WithholdMode),
     Tip(TipLieMode),
     Peer(PeerLieMode),
-    Greedy,
+    Greedy(GreedyMode),
     Reidentify,
 }
 
@@ -48,7 +48,7 @@ impl Lie {
             BehaviorKind::PeerLie { mode } => {
                 Self::Peer(draw_default(mode, &[OnlyLiars, MadeUp, Impersonate], rng))
             }
-            BehaviorKind::Greedy {} => Self::Greedy,
+            BehaviorKind::Greedy { mode } => Self::Greedy(mode.unwrap_or(GreedyMode::Droplets)),
             BehaviorKind::Reidentify {} => Self::Reidentify,
         }
     }
@@ -66,7 +66,7 @@ impl Lie {
             Self::Collude(_) => &[Droplets],
             Self::Tip(_) => &[Headers],
             Self::Peer(_) => &[Peers],
-            Self::Greedy | Self::Reidentify => &[],
+            Self::Greedy(_) | Self::Reidentify => &[],
         }
     }
 }

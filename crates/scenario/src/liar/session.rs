@@ -81,8 +81,12 @@ impl Session {
             Message::Control(Control::Peering(message)) => self.observe_peering(message),
             Message::Control(_) => {}
         }
-        let greedy_rate = self.find_rate(Lie::Greedy);
-        let requests = greedy_rate.map(|rate| self.greedy.create_requests(rate, &mut self.rng));
+        let greedy_behavior = self.liar.behaviors.iter().find_map(|&(lie, _)| match lie {
+            Lie::Greedy(mode) => Some((mode, self.find_rate(lie)?)),
+            _ => None,
+        });
+        let requests =
+            greedy_behavior.map(|(mode, rate)| self.greedy.create_requests(mode, rate, &mut self.rng));
         let requests = requests.filter(|messages| !messages.is_empty());
         let requests = requests.map(|messages| Delivery { messages, timing: greedy_timing });
         self.renew_announcement().into_iter().chain(requests).chain(false_offer).collect()

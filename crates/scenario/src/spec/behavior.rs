@@ -91,8 +91,8 @@ pub enum BehaviorKind {
     TipLie { mode: Option<TipLieMode> },
     /// Misrepresents the set of peers.
     PeerLie { mode: Option<PeerLieMode> },
-    /// Requests as much data as its peers will send.
-    Greedy {},
+    /// Requests as much data as its peers will send. Without a mode, it requests droplets.
+    Greedy { mode: Option<GreedyMode> },
     /// Returns under a new identity key after a ban.
     Reidentify {},
 }
@@ -179,6 +179,24 @@ pub enum DropletClass {
     Peelable,
     /// Droplets with two or more symbols that are unknown where the honest slices alone stall.
     Unpeelable,
+}
+
+/// What a greedy node requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum GreedyMode {
+    /// Whole droplets.
+    Droplets,
+    /// The first 250,000 bytes of droplets, as if for an audit.
+    DropletRanges,
+    /// The newest headers, as many as a request may name.
+    Headers,
+    /// The newest body.
+    Bodies,
+    /// The first pieces of the newest body.
+    Pieces,
+    /// Certificate shards.
+    Certificates,
 }
 
 /// A request filter.

@@ -155,7 +155,7 @@ fn serves_true_bytes(plan: &NodePlan) -> bool {
     plan.profile
         .behaviors
         .iter()
-        .all(|behavior| matches!(behavior.kind, Greedy {} | PeerLie { .. } | TipLie { .. }))
+        .all(|behavior| matches!(behavior.kind, Greedy { .. } | PeerLie { .. } | TipLie { .. }))
 }
 
 fn get_uplink_rate(plan: &NodePlan) -> f64 {
@@ -164,6 +164,7 @@ fn get_uplink_rate(plan: &NodePlan) -> f64 {
 
 /// Returns the bytes per second of the node's downlink if it is greedy, and else 0.
 fn get_greedy_rate(plan: &NodePlan) -> f64 {
-    let is_greedy = plan.profile.behaviors.iter().any(|behavior| behavior.kind == BehaviorKind::Greedy {});
+    let is_greedy =
+        plan.profile.behaviors.iter().any(|behavior| matches!(behavior.kind, BehaviorKind::Greedy { .. }));
     if is_greedy { get_bytes_per_s(plan.profile.downlink_mbit) } else { 0.0 }
 }
