@@ -155,7 +155,7 @@ impl Directory {
     pub fn get_preamble(&self, id: &FileId) -> Preamble {
         Preamble {
             kind: id.kind as u8,
-            version: FORMAT_VERSION,
+            version: if FileKind::IDENTIFYING.contains(&id.kind) { FORMAT_VERSION } else { 1 },
             network_tag: self.network_tag,
             index: id.index,
         }
@@ -222,7 +222,12 @@ impl Directory {
 
     /// Replaces a record file atomically and durably.
     pub fn write_record(&self, id: &FileId, value: &impl Serialize) -> Result<()> {
-        let bytes = format::encode_record(&self.get_preamble(id), &format::encode_value(value));
+        self.write_payload(id, &format::encode_value(value))
+    }
+
+    /// Like [`write_record`](Self::write_record), for an encoded value.
+    pub fn write_payload(&self, id: &FileId, payload: &[u8]) -> Result<()> {
+        let bytes = format::encode_record(&self.get_preamble(id), payload);
         let staged_file = self.stage_file(id, &[&bytes])?;
         if matches!(id.kind, FileKind::Identity | FileKind::HeaderTip | FileKind::Certificates)
             && self.faults.contains_file(id)

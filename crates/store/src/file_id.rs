@@ -64,6 +64,10 @@ impl FileKind {
         Self::CertificateSummaries,
     ];
 
+    /// The records that identify a directory. Every release accepts any of them in place of a lost `format`, so
+    /// each carries the version of the directory.
+    pub const IDENTIFYING: [Self; 4] = [Self::Format, Self::Identity, Self::State, Self::HeaderTip];
+
     /// Returns the subdirectory, and the file name or, after a dot, the extension of numbered files.
     fn get_location(self) -> (&'static str, &'static str) {
         match self {

@@ -26,8 +26,8 @@ use serde::de::DeserializeOwned;
 pub use crate::headers::{segment::HeaderSegment, tip::HeaderTip};
 pub use crate::slice_file::SliceIndex;
 
-/// The version of all on-disk formats.
-pub const FORMAT_VERSION: u32 = 1;
+/// The version of the data directory. It rises whenever an earlier release would misread the directory.
+pub const FORMAT_VERSION: u32 = 2;
 /// The encoded length of a [`Preamble`].
 pub const PREAMBLE_BYTES: usize = 28;
 /// The encoded length of a [`FrameHeader`].
@@ -71,7 +71,7 @@ impl FormatError {
 pub struct Preamble {
     /// The kind of file.
     pub kind: u8,
-    /// The format version of the writer.
+    /// The version of the directory in the files that identify it, and else that of the file's encoding.
     pub version: u32,
     /// A checksum of the chain id and the coding parameters.
     pub network_tag: u32,
@@ -105,9 +105,11 @@ impl Preamble {
         if preamble.encode() == *bytes { Ok(preamble) } else { Err(FormatError::ChecksumMismatch) }
     }
 
-    /// Checks that `bytes` start with this preamble.
-    pub fn check_prefix(&self, bytes: &[u8]) -> Result<(), FormatError> {
-        if Self::parse(bytes)? == *self { Ok(()) } else { Err(FormatError::WrongPreamble) }
+    /// Returns the preamble at the start of `bytes`, which must be this one or that of an earlier version.
+    pub fn check_prefix(&self, bytes: &[u8]) -> Result<Self, FormatError> {
+        let found = Self::parse(bytes)?;
+        let expected = Self { version: found.version.min(self.version), ..*self };
+        if found == expected { Ok(found) } else { Err(FormatError::WrongPreamble) }
     }
 }
 
@@ -173,8 +175,8 @@ pub fn encode_record(preamble: &Preamble, payload: &[u8]) -> Vec<u8> {
 
 /// Returns the payload of the record at the start of `bytes`.
 pub fn parse_record<'a>(bytes: &'a [u8], preamble: &Preamble) -> Result<&'a [u8], FormatError> {
-    preamble.check_prefix(bytes)?;
-    let header = FrameHeader::parse(&bytes[PREAMBLE_BYTES..], preamble)?;
+    let preamble = preamble.check_prefix(bytes)?;
+    let header = FrameHeader::parse(&bytes[PREAMBLE_BYTES..], &preamble)?;
     let remainder = &bytes[PREAMBLE_BYTES + FRAME_HEADER_BYTES..];
     let payload = remainder.get(..header.payload_bytes as usize).ok_or(FormatError::Truncated)?;
     header.check_payload(payload)?;

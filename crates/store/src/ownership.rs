@@ -4,7 +4,8 @@
 //! format   record: | chain id | epoch_bytes | symbol_count | slice_count | (key, value)* of the genesis |
 //! ```
 //!
-//! Crash behavior: `format` is the first file of a directory, and is durable before any other is created.
+//! Crash behavior: `format` is the first file of a directory, and is durable before any other is created. A
+//! migration replaces it first, so an earlier release refuses the directory before any other file has changed.
 
 use std::any::Any;
 use std::io;
@@ -17,6 +18,7 @@ use crate::error::{
     Damage, LostData, Result, StoreError, catch_damage, ignore_media_error, ignore_not_found, map_io_error,
 };
 use crate::file_id::{FileId, FileKind};
+use crate::file_system::OpenMode;
 use crate::format::{self, FORMAT_VERSION, FormatError, Preamble};
 
 /// What a new directory may contain: a mount point's entry, and the remains of an interrupted creation.
@@ -85,6 +87,30 @@ pub(crate) fn claim_directory(directory: &Directory, genesis: &Genesis) -> Resul
     directory.write_record(&id, &expected).map(|()| None)
 }
 
+/// Raises the version of the identifying records, which is all that version 2 changes. It continues an interrupted
+/// migration, and needs no free space, because a node must start on a full disk.
+pub(crate) fn migrate_directory(directory: &Directory) -> Result<()> {
+    for id in FileKind::IDENTIFYING.map(FileId::from) {
+        let (preamble, Ok(Some(bytes))) =
+            (directory.get_preamble(&id), catch_damage(directory.read_file(&id))?)
+        else {
+            continue;
+        };
+        if !bytes.starts_with(&preamble.encode())
+            && let Ok(payload) = format::parse_record(&bytes, &preamble)
+            && let Err(error) = directory.write_payload(&id, payload)
+            && id.kind == FileKind::Format
+        {
+            // The other records can wait for the next start. If this write is torn, they replace `format`.
+            let file = directory.open_file(&id, OpenMode::ReadWrite)?.ok_or(error)?;
+            file.write_bytes(0, &format::encode_record(&preamble, payload))?;
+            file.sync_data()?;
+            ignore_media_error(directory.sync_subdirectory(id.kind))?;
+        }
+    }
+    Ok(())
+}
+
 /// Makes the entry of a new directory durable, unless the parent is unreadable or read-only. Journaling file
 /// systems commit that entry with the first sync of the directory itself.
 fn sync_parent(directory: &Directory) -> Result<()> {
@@ -103,7 +129,7 @@ fn sync_parent(directory: &Directory) -> Result<()> {
 
 fn parse_format_file(directory: &Directory, bytes: &[u8]) -> Result<Result<FormatFile, FormatError>> {
     match Preamble::parse(bytes) {
-        Ok(preamble) if preamble.version != FORMAT_VERSION => Err(StoreError::UnsupportedVersion {
+        Ok(preamble) if preamble.version > FORMAT_VERSION => Err(StoreError::UnsupportedVersion {
             directory: directory.root.clone(),
             found: preamble.version,
             supported: FORMAT_VERSION,
@@ -129,7 +155,7 @@ fn check_network(directory: &Directory, stored: &FormatFile, expected: &FormatFi
 
 /// Every preamble names the version and the network, so any of them can replace a damaged `format`.
 fn has_own_file(directory: &Directory) -> Result<bool> {
-    for id in [FileKind::Format, FileKind::Identity, FileKind::State, FileKind::HeaderTip].map(FileId::from) {
+    for id in FileKind::IDENTIFYING.map(FileId::from) {
         let bytes = catch_damage(directory.read_file(&id))?.unwrap_or(None);
         if bytes.is_some_and(|bytes| directory.get_preamble(&id).check_prefix(&bytes).is_ok()) {
             return Ok(true);

@@ -1,6 +1,7 @@
 //! The data directories that releases wrote. Every later release must open each of them whole.
 //!
-//! A fixture is never rewritten. `ADD_FIXTURE=1 cargo test -p cistern-cli compatibility` adds that of this version.
+//! A fixture is never rewritten. `ADD_FIXTURE=NAME cargo test -p cistern-cli compatibility` adds that of this build.
+//! Those named after a commit were written by the released binary of that commit.
 
 use std::path::Path;
 use std::process::Command;
@@ -8,6 +9,7 @@ use std::process::Command;
 use cistern_code::{BufferPool, DropletId, VerifiedManifest};
 use cistern_ledger::{CodingParameters, Genesis};
 use cistern_store::Store;
+use cistern_store::format::{FORMAT_VERSION, Preamble};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -83,6 +85,7 @@ fn check_fixture(fixture_path: &Path) {
     let report = run_command(&workspace, "verify --data-dir data");
     assert_eq!(report, b"intact: 260 headers, 1 raw blocks, slices of 1 of 1 sealed epochs\n");
     check_slice(&workspace);
+    assert_eq!(workspace.read_file("data/format"), std::fs::read(fixture_path.join("data/format")).unwrap());
 
     // With this address and no seed, the node may dial nothing that is in its address book.
     let node = RunningNode::start(workspace.create_node_command("node --data-dir data --listen 0.0.0.0:0"));
@@ -100,13 +103,22 @@ fn check_fixture(fixture_path: &Path) {
     for (name, value) in expected.as_object().unwrap() {
         assert_eq!(&status[name], value, "{name} of {}", fixture_path.display());
     }
+    drop(node);
+
+    for name in ["data/format", "data/identity.key", "data/state", "data/headers/tip"] {
+        assert_eq!(Preamble::parse(&workspace.read_file(name)).unwrap().version, FORMAT_VERSION, "{name}");
+    }
+    assert_eq!(run_command(&workspace, "verify --data-dir data"), report);
+    if fixture_path.join("data/headers/0000000000.certificates").exists() {
+        let store = Store::open_read_only(workspace.get_path("data"), workspace.chain.get_genesis()).unwrap();
+        assert_eq!(store.read_certificates(0..256).unwrap().len(), 26);
+    }
 }
 
 #[test]
 fn data_directory_of_every_release_opens_whole() {
-    let own_path = Path::new(FIXTURES_PATH).join(env!("CARGO_PKG_VERSION"));
-    if std::env::var_os("ADD_FIXTURE").is_some() {
-        add_fixture(&own_path);
+    if let Some(name) = std::env::var_os("ADD_FIXTURE") {
+        add_fixture(&Path::new(FIXTURES_PATH).join(name));
     }
     let paths =
         Vec::from_iter(Path::new(FIXTURES_PATH).read_dir().unwrap().map(|entry| entry.unwrap().path()));

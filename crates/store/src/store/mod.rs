@@ -78,7 +78,8 @@ impl Store {
         Self::open_with(directory, genesis, StoreOptions { mode: AccessMode::ReadOnly, ..Default::default() })
     }
 
-    /// Opens `directory`. One that is locked, foreign or of another version is left unchanged.
+    /// Opens `directory`, and migrates it unless the mode is read-only. One that is locked, foreign or of a later
+    /// version is left unchanged.
     pub fn open_with(directory: impl AsRef<Path>, genesis: &Genesis, options: StoreOptions) -> Result<Self> {
         options.slice_id.map(|slice_id| check_slice_id(genesis, slice_id)).transpose()?;
         let network_tag = ownership::compute_network_tag(genesis);
@@ -99,6 +100,9 @@ impl Store {
             }
             (requested, stored) => requested.or(stored),
         };
+        if directory.is_writable() {
+            ownership::migrate_directory(&directory)?;
+        }
         let initial_slice_id =
             required_slice_id.unwrap_or_else(|| rand::random_range(0..genesis.coding.slice_count));
         let node_state =

@@ -7,6 +7,7 @@ use cistern_store::format::{
 };
 use proptest::prelude::*;
 
+use crate::compatibility::{IDENTIFYING_NAMES, replace_version};
 use crate::memory_file_system::MemoryFileSystem;
 use crate::workload::{Promises, Workload};
 
@@ -20,7 +21,11 @@ fn populate_directory(workload: &Workload) -> MemoryFileSystem {
 #[test]
 fn encoding_is_pinned() {
     let (mut hasher, mut certificate_hasher) = (blake3::Hasher::new(), blake3::Hasher::new());
-    for (name, data) in populate_directory(&Workload::new()).list_files() {
+    for (name, mut data) in populate_directory(&Workload::new()).list_files() {
+        // Version 2 differs from version 1 only in the version field of these records.
+        if IDENTIFYING_NAMES.contains(&name.as_str()) {
+            assert_eq!(replace_version(&mut data, 1), 2, "{name}");
+        }
         if name.ends_with(".certificates") {
             // A shard with a random index follows the certificates, and `cistern-code` pins that.
             let payload = parse_record(&data, &Preamble::parse(&data).unwrap()).unwrap();
