@@ -162,6 +162,9 @@ impl<'a> Challenger<'a> {
                         let result = Ok(compare_samples(layout.clone(), &samples, bodies)?);
                         Outcome::SamplesChecked { epoch, result }
                     }
+                    Some(Job::CompareTip { source, tip }) => {
+                        Outcome::TipCompared { source, tip, is_different: false }
+                    }
                     Some(Job::Serve { connection, id, .. }) => {
                         Outcome::Served { connection, id, result: Err(Refusal::Unavailable) }
                     }

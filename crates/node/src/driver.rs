@@ -8,7 +8,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use cistern_code::BufferPool;
-use cistern_protocol::{Action, Event, Now, Outcome, Protocol, StreamId};
+use cistern_protocol::{Action, Event, Job, Now, Outcome, Protocol, StreamId};
 use cistern_store::Store;
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot};
@@ -32,6 +32,9 @@ const MAX_IDLE_TRAFFIC_BYTES: u64 = 8 << 20;
 /// After batches that started this far apart, the runtime gets to collect socket readiness and to run the
 /// handshakes and the HTTP API. A yield after each batch would cost five `epoll_wait` calls for each response.
 const MAX_BUSY_TIME: Duration = Duration::from_micros(500);
+
+/// A node that has halted on a fork answers requests for this long, so that the other branch gets the evidence too.
+const HALT_LINGER_TIME: Duration = Duration::from_secs(3);
 
 /// The bound on open streams of one block. Each may have a thread.
 pub(crate) const MAX_READ_COUNT: usize = 128;
@@ -78,6 +81,8 @@ pub(crate) struct Driver {
     seed_lookups: JoinSet<Event>,
     next_idle_check: Duration,
     traffic_bytes_at_idle_check: u64,
+    /// The exit time and the cause of a halt.
+    halt: Option<(Duration, NodeError)>,
 }
 
 impl Driver {
@@ -91,6 +96,7 @@ impl Driver {
             seed_lookups: JoinSet::new(),
             next_idle_check: now.monotonic + IDLE_CHECK_INTERVAL,
             traffic_bytes_at_idle_check: 0,
+            halt: None,
         }
     }
 
@@ -125,7 +131,7 @@ impl Driver {
             drop((executor, store));
         })
         .await?;
-        result?;
+        self.halt.map_or(result, |(_, error)| Err(error))?;
         // The last jobs and the final sync of the output can fail too.
         std::iter::from_fn(|| reports.try_recv().ok())
             .try_for_each(|report| extract_outcome(report).map(drop))
@@ -162,12 +168,24 @@ impl Driver {
         if is_ready { Poll::Ready(batch) } else { Poll::Pending }
     }
 
-    fn handle_batch(&mut self, batch: Batch) -> Flow {
+    fn handle_batch(&mut self, mut batch: Batch) -> Flow {
         self.now = read_clocks(self.node.clock_offset_ms);
         for report in batch.reports {
             match extract_outcome(report) {
                 Ok(outcome) => self.handle_outcome(outcome),
+                Err(error @ NodeError::Fork(_)) => {
+                    self.halt.get_or_insert((self.now.monotonic + HALT_LINGER_TIME, error));
+                }
                 Err(error) => return ControlFlow::Break(Err(error)),
+            }
+        }
+        if let Some((exit_time, _)) = self.halt {
+            // To its handles and streams, the node has stopped.
+            self.node.commands.close();
+            batch.commands.clear();
+            self.streams.drain().for_each(|(stream, _)| self.node.executor.remove_stream(stream));
+            if self.now.monotonic >= exit_time {
+                return ControlFlow::Break(Ok(()));
             }
         }
         for event in batch.events {
@@ -209,6 +227,8 @@ impl Driver {
                 Action::Request { connection, id, request, max_payload_bytes } => {
                     transport.send_request(connection, id, request, max_payload_bytes);
                 }
+                Action::Run(job) if self.halt.is_some() && !matches!(job, Job::Serve { .. }) => {}
+                Action::Halt(_) if self.halt.is_some() => {}
                 Action::Run(job) => self.node.executor.run_job(job),
                 Action::ReportUnavailable { stream, height } => {
                     self.close_stream(stream, Err(StreamError::Unavailable { height }));

@@ -18,6 +18,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(5);
 const STALL_TIMEOUT: Duration = Duration::from_secs(600);
 /// How long a ready node waits for its output to reach the newest header, which always has a certificate.
 const TIP_WAIT_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a complete rebuild waits for headers that may show a fork. The claims that they answer may be lies.
+const FORK_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 /// A node that is at most this many blocks behind its newest header only follows the tip.
 const MAX_FOLLOWING_LAG: u64 = 20;
 
@@ -158,7 +160,8 @@ impl Monitor {
         if self.has_reached_goal(status) {
             let ready_duration = now - *self.first_ready_time.get_or_insert(now);
             let is_at_end = self.until_height.is_some() || status.delivered_height == status.header_height;
-            return Ok(is_at_end || is_expired || ready_duration >= TIP_WAIT_TIMEOUT);
+            let is_checked = !status.is_checking_tips || ready_duration >= FORK_CHECK_TIMEOUT;
+            return Ok(is_at_end && is_checked || is_expired || ready_duration >= TIP_WAIT_TIMEOUT);
         }
         match &status.local_error {
             _ if !is_expired => Ok(false),
@@ -259,6 +262,16 @@ mod tests {
         let status = Status { ready: true, ..create_status(99, 100) };
         assert!(!monitor.check_done(&status, SECOND).unwrap());
         assert!(monitor.check_done(&status, SECOND + TIP_WAIT_TIMEOUT).unwrap());
+    }
+
+    #[test]
+    fn complete_rebuild_waits_a_bounded_time_for_a_fork_check() {
+        for until_height in [None, Some(50)] {
+            let mut monitor = Monitor::new(until_height, None);
+            let status = Status { ready: true, is_checking_tips: true, ..create_status(100, 100) };
+            assert!(!monitor.check_done(&status, SECOND).unwrap());
+            assert!(monitor.check_done(&status, SECOND + FORK_CHECK_TIMEOUT).unwrap());
+        }
     }
 
     #[test]

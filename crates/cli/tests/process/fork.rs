@@ -127,3 +127,34 @@ fn halt_persists_when_no_byte_can_be_written() {
     assert_eq!(node.wait_for_exit(), Some(2));
     assert_halted_until_cleared(&workspace);
 }
+
+/// Starts a node that holds the first `block_count` blocks of `chain`.
+fn start_branch(workspace: &Workspace, chain: &TestChain, block_count: u64) -> RunningNode {
+    let node = start_node(workspace, &format!("--data-dir branch-{block_count}"));
+    assert_eq!(node.post_blocks(chain.encode_records(0..block_count)).0, 200);
+    node
+}
+
+#[test]
+fn both_branches_halt_whichever_is_longer() {
+    for block_count in [10, 20, 130] {
+        let (workspace, fork) = import_chain();
+        let listener = start_branch(&workspace, &fork, block_count);
+        let dialer = start_node(&workspace, &format!("--data-dir data --peer {}", listener.listen_address));
+        for mut node in [listener, dialer] {
+            assert_eq!(node.wait_for_exit(), Some(1));
+            assert!(node.read_log().contains(CONFLICT_MESSAGE));
+        }
+    }
+}
+
+#[test]
+fn newcomer_that_sees_both_branches_fails() {
+    for arguments in ["", "--until-height 9"] {
+        let (workspace, fork) = (Workspace::new(20), TestChain::new(0, 40));
+        let seeds = [start_branch(&workspace, &fork, 40), start_branch(&workspace, &workspace.chain, 20)];
+        let [first, second] = seeds.each_ref().map(|seed| seed.listen_address);
+        let arguments = format!("rebuild --data-dir data --peer {first} --peer {second} {arguments}");
+        run_expecting(&mut workspace.create_node_command(&arguments), 1, CONFLICT_MESSAGE);
+    }
+}

@@ -25,6 +25,10 @@ impl Executor {
                     Outcome::HeadersAppended { source, result }
                 })
             }
+            Job::CompareTip { source, tip } => self.spawn_job(&self.serve_worker, move |context| {
+                let held_id = context.finish_job(context.store.read_block_id(tip.height)).unwrap_or(None);
+                Outcome::TipCompared { source, tip, is_different: held_id.is_some_and(|id| id != tip.id) }
+            }),
             Job::LoadBodyLengths(heights) => self.spawn_job(&self.chain_worker, move |context| {
                 let result = context.finish_job(chain::load_body_lengths(context, heights.clone()));
                 Outcome::BodyLengthsLoaded { first_height: heights.start, result }

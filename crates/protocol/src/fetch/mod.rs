@@ -9,7 +9,7 @@ mod speed;
 mod tests;
 mod window;
 
-pub(crate) use peer::{Peer, Peers};
+pub(crate) use peer::{ForkCheck, Peer, Peers};
 pub(crate) use pending::{Lateness, PendingRequest, Requester};
 pub(crate) use requests::{LAG_MARGIN_S, Requests};
 pub(crate) use sources::HEDGE_TIME_FRACTION;

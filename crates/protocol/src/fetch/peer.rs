@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use super::speed::{Speed, SpeedEstimate, compute_quantile};
 use crate::peers::PeerInfo;
 use crate::wire::ids::ConnectionId;
-use crate::wire::message::{Announcement, Load, MAX_OUTSTANDING_REQUESTS, Request};
+use crate::wire::message::{Announcement, Load, MAX_OUTSTANDING_REQUESTS, Request, Tip};
 use crate::wire::piece::{PieceMask, PieceOffers};
 
 /// The unverified responses that each verified one adds to a peer's trust window.
@@ -25,13 +25,25 @@ const RECORD_LIFETIME_LATENCIES: f64 = 8.0;
 /// How many former peers stay known, so that a lie found after its sender left is still attributed.
 const MAX_DEPARTED_COUNT: usize = 1024;
 
+/// The comparison of a peer's claimed tip with the local chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ForkCheck {
+    Idle {
+        matched_tip: Option<Tip>,
+        retry_at: Duration,
+    },
+    Comparing,
+    Requested,
+    /// A connection is asked for one response only, so that false claims cannot occupy the verifier.
+    Answered,
+}
+
 #[derive(Debug)]
 pub(crate) struct Peer {
     pub(crate) info: PeerInfo,
     pub(crate) announcement: Announcement,
     pub(crate) piece_offers: PieceOffers,
-    /// The last height at which this peer was asked for a header that it claims to differ from the local one.
-    pub(crate) fork_check_height: Option<u64>,
+    pub(crate) fork_check: ForkCheck,
     pub(super) estimate: SpeedEstimate,
     /// `estimate`, with the median peer's values for what is not measured.
     pub(crate) speed: Speed,
@@ -229,7 +241,7 @@ impl Peers {
             info,
             announcement: Announcement::default(),
             piece_offers: PieceOffers::default(),
-            fork_check_height: None,
+            fork_check: ForkCheck::Idle { matched_tip: None, retry_at: now },
             speed: estimate.get_speed(self.typical),
             estimate,
             address_lie_count: address_lie_count.min(MAX_BACKOFF_EXPONENT),

@@ -18,13 +18,17 @@ const MAX_UNCANCELLED_BYTES: u64 = 64;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Requester {
     Headers,
+    /// Never hedged, since only the peer that claimed a conflicting tip can prove it.
+    ForkCheck,
     Bodies,
     Certificates,
     Reads,
     Rebuild,
     Saving,
     Manifests,
-    Audit { is_background: bool },
+    Audit {
+        is_background: bool,
+    },
     RepairLists,
 }
 

@@ -6,9 +6,10 @@ use super::Protocol;
 use crate::fetch::{PendingRequest, Requester};
 use crate::peers::PeerChange;
 use crate::state::repair_lists::store_repair_list;
+use crate::sync::forks;
 use crate::wire::event::Event;
 use crate::wire::ids::{ConnectionId, Now, RequestId};
-use crate::wire::job::Outcome;
+use crate::wire::job::{JobError, Outcome};
 use crate::wire::message::{Announcement, Control, Message, Refusal, Request};
 
 impl Protocol {
@@ -203,6 +204,7 @@ impl Protocol {
     fn handle_failure(&mut self, pending: &PendingRequest, is_unavailable: bool) {
         match pending.requester {
             Requester::Headers => self.headers.request_poll(),
+            Requester::ForkCheck => forks::schedule_check(&mut self.context, pending.connection, None),
             Requester::Bodies => self.bodies.request_poll(),
             Requester::Certificates => {
                 self.certificates.handle_failure(&self.context, pending, is_unavailable)
@@ -265,9 +267,16 @@ impl Protocol {
                 self.are_needs_outdated = true;
             }
             Outcome::HeadersAppended { source, result } => {
+                // A peer with a longer branch may not have been told this tip, and needs it to halt too.
+                if matches!(result, Err(JobError::Conflict(_))) && context.peers.get(source).is_some() {
+                    self.announcer.send_announcement(context, source);
+                }
                 if self.headers.handle_appended(context, source, result) {
                     self.announcer.handle_new_header(context, source);
                 }
+            }
+            Outcome::TipCompared { source, tip, is_different } => {
+                forks::handle_comparison(context, source, tip, is_different)
             }
             Outcome::BodyLengthsLoaded { first_height, result } => {
                 self.bodies.handle_lengths(context, first_height, result)

@@ -82,6 +82,7 @@ impl Protocol {
             verified_bytes: self.context.verified_bytes,
             unverified_output_bytes,
             is_output_blocked: self.streams.is_output_blocked(now.monotonic),
+            is_checking_tips: self.headers.is_checking_tips(&self.context),
             local_error: self.context.get_local_error(now.monotonic).map(ToString::to_string),
             certificates: local.certificates.status,
             coverage: self.coverage.get_status(&self.context),

@@ -69,6 +69,9 @@ pub struct Status {
     /// Whether a write to the node's own output has waited for its consumer for seconds.
     #[serde(default)]
     pub is_output_blocked: bool,
+    /// Whether headers are under way that may show a fork. It is not part of the HTTP API.
+    #[serde(skip)]
+    pub is_checking_tips: bool,
     /// The latest fault of this host, while it lasts.
     pub local_error: Option<String>,
     /// Optional certificates.

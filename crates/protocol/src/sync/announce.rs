@@ -173,7 +173,7 @@ impl Announcer {
         }
     }
 
-    fn send_announcement(&mut self, context: &mut Context, connection: ConnectionId) {
+    pub(crate) fn send_announcement(&mut self, context: &mut Context, connection: ConnectionId) {
         self.sent.insert(connection, SentAnnouncement { version: self.version, sent_at: context.get_time() });
         let announcement = Announcement {
             clock_unix_ms: context.now.unix_ms,

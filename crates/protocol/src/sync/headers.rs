@@ -10,7 +10,8 @@ use cistern_code::Buffer;
 use cistern_ledger::CHECKPOINT_INTERVAL;
 use rangemap::RangeSet;
 
-use crate::fetch::{Lateness, Peer, Requester};
+use super::forks;
+use crate::fetch::{ForkCheck, Lateness, Peer, Requester};
 use crate::state::context::Context;
 use crate::wire::ids::ConnectionId;
 use crate::wire::job::{Job, JobError};
@@ -54,16 +55,15 @@ impl HeaderSync {
     pub(crate) fn handle_announcement(&mut self, context: &mut Context, connection: ConnectionId) {
         let Some(peer) = context.peers.get_mut(connection) else { return };
         self.is_poll_due |= peer.get_next_height() > context.local.get_next_height();
-        // A longer conflicting chain shows in the next range; one of equal length shows only here. Each claim
-        // is checked once, or a peer could fill `responses` by repeating it and answering with the true header.
-        if let (Some(claimed), Some(tip)) = (peer.announcement.tip, context.local.get_tip())
-            && claimed.height == tip.height
-            && claimed.id != tip.id
-            && peer.can_take_request(context.now.monotonic)
-            && peer.fork_check_height.replace(tip.height) != Some(tip.height)
-        {
-            send_request(context, connection, tip.height..tip.height + 1);
-        }
+        forks::check_tip(context, connection);
+    }
+
+    /// Whether headers are under way that may show a fork.
+    pub(crate) fn is_checking_tips(&self, context: &Context) -> bool {
+        let is_checked = |peer: &Peer| matches!(peer.fork_check, ForkCheck::Comparing | ForkCheck::Requested);
+        self.appending.is_some()
+            || iter_requested_ranges(context, false).next().is_some()
+            || context.peers.iter().any(|(_, peer)| is_checked(peer))
     }
 
     pub(crate) fn handle_response(
@@ -94,6 +94,11 @@ impl HeaderSync {
     ) -> bool {
         let (heights, payload_bytes) = self.appending.take().expect("each AppendHeaders job has one outcome");
         self.is_poll_due = true;
+        if let Some(peer) =
+            context.peers.get_mut(source).filter(|peer| peer.fork_check == ForkCheck::Requested)
+        {
+            peer.fork_check = ForkCheck::Answered;
+        }
         match result {
             Ok(()) => {
                 let verified_count = context.local.get_next_height().saturating_sub(heights.start);
@@ -117,6 +122,7 @@ impl HeaderSync {
 
     pub(crate) fn poll(&mut self, context: &mut Context, is_tick: bool) {
         if (std::mem::take(&mut self.is_poll_due) || is_tick) && self.retry_at <= context.get_time() {
+            forks::check_all_tips(context);
             self.append_next_response(context);
             self.request_missing_ranges(context);
         }

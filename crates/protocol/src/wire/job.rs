@@ -32,6 +32,13 @@ pub enum Job {
         /// The response.
         payload: Buffer,
     },
+    /// Compare a claimed tip with the stored header of its height. Gives [`Outcome::TipCompared`].
+    CompareTip {
+        /// The claimant.
+        source: ConnectionId,
+        /// The claim.
+        tip: Tip,
+    },
     /// Read `body_length` from stored headers. Gives [`Outcome::BodyLengthsLoaded`].
     LoadBodyLengths(Range<u64>),
     /// Verify and store the response to a [`Request::Bodies`]. Gives [`Outcome::BodiesStored`].
@@ -184,6 +191,8 @@ pub enum Outcome {
     InventoryChanged(Inventory),
     /// Answers [`Job::AppendHeaders`].
     HeadersAppended { source: ConnectionId, result: Result<(), JobError> },
+    /// Answers [`Job::CompareTip`]. A header that cannot be read does not differ.
+    TipCompared { source: ConnectionId, tip: Tip, is_different: bool },
     /// Answers [`Job::LoadBodyLengths`] with one length for each height.
     BodyLengthsLoaded { first_height: u64, result: Result<Vec<u64>, LocalError> },
     /// Answers [`Job::StoreBodies`].

@@ -39,6 +39,11 @@ impl Executor {
                     .and_then(|()| append_headers(context, first_height, Payload::from_buffer(&payload)));
                 Outcome::HeadersAppended { source, result }
             }
+            Job::CompareTip { source, tip } => Outcome::TipCompared {
+                source,
+                tip,
+                is_different: chain.get_tip(tip.height + 1).is_some_and(|held| held.id != tip.id),
+            },
             Job::LoadBodyLengths(heights) => {
                 let lengths = heights.clone().map(|height| chain.blocks.get_body_bytes(height..height + 1));
                 Outcome::BodyLengthsLoaded {

@@ -140,7 +140,7 @@ fn estimate_cost(chain: &Chain, job: &Job) -> (Worker, u64) {
             (Worker::State, SYNC_NS)
         }
         Job::Certificate(_) | Job::Manifest(_) | Job::ResumeScan => (Worker::Slice, 0),
-        Job::Serve { .. } => (Worker::Serve, 0),
+        Job::Serve { .. } | Job::CompareTip { .. } => (Worker::Serve, 0),
         Job::MarkSaved(_) | Job::SaveAddressBook(_) => (Worker::State, SYNC_NS),
     }
 }
