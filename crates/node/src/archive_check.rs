@@ -177,6 +177,7 @@ impl<'a> Challenger<'a> {
                 claimed_slice_count: best.claimed_slice_count.max(progress.claimed_slice_count),
                 confirmed_slice_count: best.confirmed_slice_count.max(progress.confirmed_slice_count),
                 required_slice_count: best.required_slice_count.max(progress.required_slice_count),
+                is_limited_by_subnet_cap: best.is_limited_by_subnet_cap || progress.is_limited_by_subnet_cap,
             };
             if next_best != best {
                 (best, progress_at) = (next_best, now.monotonic);

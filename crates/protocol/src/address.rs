@@ -52,6 +52,14 @@ impl Subnet {
             }
         }
     }
+
+    /// Returns the first subnet of the IPv4 /16 or IPv6 /32 that contains this one.
+    pub(crate) fn get_allocation(self) -> Self {
+        match self {
+            Self::V4([first, second, _]) => Self::V4([first, second, 0]),
+            Self::V6([first, second, _]) => Self::V6([first, second, 0]),
+        }
+    }
 }
 
 /// Converts an IPv4-mapped IPv6 address to IPv4, so that each endpoint has one representation.

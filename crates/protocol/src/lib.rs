@@ -14,6 +14,7 @@
 //! | `peers` | Address book, dialing, bans and reachability |
 //! | `wire` | Ids, messages, frames, events and jobs |
 //! | `saved_rule` | The rule for "saved", which alone creates a [`SavedProof`] |
+//! | `witnesses` | How peers are counted |
 //! | `address` | Scopes and subnets of IP addresses |
 //! | `memory` | Memory budgets |
 
@@ -29,8 +30,9 @@ mod serve;
 mod state;
 mod sync;
 pub mod wire;
+mod witnesses;
 
-pub use durability::{ChallengeProgress, coverage};
+pub use durability::{ChallengeProgress, SUBNET_CAP_CAUSE, coverage};
 pub use history::manifests::MAX_SLICE_REDRAW_COUNT;
 pub use history::slices::draw_slice_id;
 pub use protocol::status::{HistoryVerification, Status};

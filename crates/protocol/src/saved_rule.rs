@@ -1,16 +1,13 @@
 //! The one rule for "saved", as pure functions of an epoch's observed holders. See `docs/durability.md`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::ops::{Add, Sub};
 
 use cistern_code::SliceId;
 use cistern_ledger::CodingParameters;
 
-use crate::address::{Scope, Subnet};
-
-/// How many subnets' worth of holders count in one public IPv4 /16 or IPv6 /32.
-const SUBNETS_PER_ALLOCATION: u32 = 8;
+use crate::witnesses::Quota;
 
 /// What a holder has shown, strongest first. One that lied or denied having its sample is no holder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -131,8 +128,6 @@ pub struct SavedRule {
     pub coding: CodingParameters,
     /// How many holders in one subnet count.
     pub max_holders_per_subnet: u32,
-    /// The address on which this node listens.
-    pub listen_ip: Option<IpAddr>,
 }
 
 impl SavedRule {
@@ -151,19 +146,17 @@ impl SavedRule {
     pub(crate) fn list_contributions(&self, holders: &[Holder]) -> Vec<Tally> {
         let mut contributions = vec![Tally::default(); holders.len()];
         let is_verified = |holder: &Holder| holder.response == Response::Verified;
-        let (mut quota, mut slices) = (Quota::new(*self), BTreeSet::new());
-        quota.fit_host_cap(holders.iter().filter(|holder| is_verified(holder)));
+        let (mut quota, mut slices) = (Quota::new(self.max_holders_per_subnet), BTreeSet::new());
         for (holder, contribution) in holders.iter().zip(&mut contributions) {
-            if is_verified(holder) && !slices.contains(&holder.slice) && quota.admit_holder(holder) {
+            if is_verified(holder) && !slices.contains(&holder.slice) && quota.admit_peer(holder.ip) {
                 slices.insert(holder.slice);
                 (contribution.verified_count, contribution.claimed_count) = (1, 1);
             }
         }
-        quota.fit_host_cap(holders.iter());
         let mut remaining = Vec::from_iter(holders.iter().zip(&mut contributions));
         remaining.sort_by_key(|(holder, _)| holder.response);
         for (holder, contribution) in remaining {
-            if contribution.verified_count == 0 && quota.admit_holder(holder) {
+            if contribution.verified_count == 0 && quota.admit_peer(holder.ip) {
                 if slices.insert(holder.slice) {
                     contribution.claimed_count = 1;
                 } else if holder.response != Response::Unresponsive {
@@ -172,76 +165,5 @@ impl SavedRule {
             }
         }
         contributions
-    }
-
-    /// Whether `ip` belongs to the operator's own site, where one subnet has all hosts.
-    fn is_on_site(&self, ip: IpAddr) -> bool {
-        match Scope::from_ip(ip) {
-            Some(Scope::Private) => true,
-            Some(Scope::Loopback) => self.listen_ip.map(Subnet::from_ip) == Some(Subnet::from_ip(ip)),
-            _ => false,
-        }
-    }
-}
-
-/// Addresses that one party is assumed to control, or that fail together.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum AddressGroup {
-    Host(IpAddr),
-    Subnet(Subnet),
-    /// An IPv4 /16 or an IPv6 /32, named by its first subnet.
-    Allocation(Subnet),
-}
-
-/// The holders admitted so far from each address group. Keys are free, so each group has a cap.
-pub(crate) struct Quota {
-    rule: SavedRule,
-    host_cap: u32,
-    counts: BTreeMap<AddressGroup, u32>,
-}
-
-impl Quota {
-    pub(crate) fn new(rule: SavedRule) -> Self {
-        Self { rule, host_cap: rule.max_holders_per_subnet, counts: BTreeMap::new() }
-    }
-
-    /// Lets each host of the site count as many of `holders` as its median host has, and at most as many as its
-    /// third largest. Equal hosts then count in full, and the loss of any one is within the 40%.
-    pub(crate) fn fit_host_cap<'a>(&mut self, holders: impl Iterator<Item = &'a Holder>) {
-        let mut counts = BTreeMap::<IpAddr, u32>::new();
-        for holder in holders.filter(|holder| self.rule.is_on_site(holder.ip)) {
-            *counts.entry(holder.ip.to_canonical()).or_default() += 1;
-        }
-        let mut counts = Vec::from_iter(counts.into_values());
-        counts.sort_unstable();
-        let typical_count = counts.iter().nth_back((counts.len() / 2).max(2)).copied();
-        self.host_cap = typical_count.unwrap_or(0).max(self.rule.max_holders_per_subnet);
-    }
-
-    /// Returns whether every group of `holder` is below its cap, and if so counts it in them.
-    pub(crate) fn admit_holder(&mut self, holder: &Holder) -> bool {
-        let caps = self.list_caps(holder.ip);
-        let has_room = caps.iter().all(|(group, cap)| self.counts.get(group).unwrap_or(&0) < cap);
-        if has_room {
-            caps.into_iter().for_each(|(group, _)| *self.counts.entry(group).or_default() += 1);
-        }
-        has_room
-    }
-
-    fn list_caps(&self, ip: IpAddr) -> Vec<(AddressGroup, u32)> {
-        if self.rule.is_on_site(ip) {
-            return vec![(AddressGroup::Host(ip.to_canonical()), self.host_cap)];
-        }
-        let (subnet, subnet_cap) = (Subnet::from_ip(ip), self.rule.max_holders_per_subnet);
-        let mut caps = vec![(AddressGroup::Subnet(subnet), subnet_cap)];
-        if Scope::from_ip(ip) != Some(Scope::Loopback) {
-            let first_subnet = match subnet {
-                Subnet::V4([first, second, _]) => Subnet::V4([first, second, 0]),
-                Subnet::V6([first, second, _]) => Subnet::V6([first, second, 0]),
-            };
-            let allocation_cap = subnet_cap.saturating_mul(SUBNETS_PER_ALLOCATION);
-            caps.push((AddressGroup::Allocation(first_subnet), allocation_cap));
-        }
-        caps
     }
 }

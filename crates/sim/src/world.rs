@@ -16,7 +16,7 @@ use crate::liar::SimulatedEnvironment;
 use crate::time::{MILLISECOND_NS, NEVER_NS, STEP_NS, TimerQueue, convert_to_ns};
 use crate::transport::Packet;
 
-/// Each node has its own /24 in `10.0.0.0/8`, and some are left for made-up peers.
+/// Each node has its own /24 in `127.0.0.0/8`, and some are left for made-up peers.
 const MAX_NODE_COUNT: usize = 64_000;
 const DEFAULT_TICK_MS: f64 = 0.5;
 const PEER_PORT: u16 = 17_600;
@@ -190,8 +190,9 @@ impl World {
     }
 }
 
-/// Returns the listen address of a node that shares none. Addresses ascend with the index.
+/// Returns the listen address of a node that shares none. Addresses ascend with the index. On loopback, each /24 counts
+/// as an independent holder.
 pub fn derive_address(node: NodeIndex) -> SocketAddr {
     let [high, low] = (node as u16).to_be_bytes();
-    (Ipv4Addr::new(10, high, low, 1), PEER_PORT).into()
+    (Ipv4Addr::new(127, high, low, 1), PEER_PORT).into()
 }

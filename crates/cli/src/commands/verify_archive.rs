@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use cistern_node::internal::{ArchiveCheckConfig, ArchiveVerdict, check_archive};
+use cistern_protocol::SUBNET_CAP_CAUSE;
 use indicatif::MultiProgress;
 
 use super::import::create_input;
@@ -90,6 +91,8 @@ fn describe_verdict(verdict: ArchiveVerdict, min_count: u32) -> Result<String, U
             let mut found = format!("peers claim {}", progress.claimed_slice_count);
             if progress.claimed_slice_count >= required_count {
                 found += &format!(", of which {} passed a challenge", progress.confirmed_slice_count);
+            } else if progress.is_limited_by_subnet_cap {
+                found += &format!(" that count ({SUBNET_CAP_CAUSE})");
             } else if let Some(error) = seed_error {
                 found += &format!(" ({})", super::status::escape_control_characters(&error));
             }

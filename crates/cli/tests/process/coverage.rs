@@ -39,7 +39,7 @@ fn archive_is_saved_only_with_enough_correct_holders_in_enough_subnets() {
         &workspace,
         &format!("{verify} --max-holders-per-subnet 1 --timeout-s 2"),
         3,
-        "Keep the archive",
+        "--max-holders-per-subnet only if you trust the nodes that share a subnet, and they do not fail together). Keep the archive",
     );
     assert_eq!(
         run_command(&workspace, &format!("{verify} --max-holders-per-subnet 10 --timeout-s 60"), 0, ""),

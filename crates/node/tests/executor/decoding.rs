@@ -15,7 +15,7 @@ use crate::harness::{Harness, SOURCE};
 
 fn create_prune_job() -> Job {
     let coding = cistern_ledger::CodingParameters { min_saved_slices: 1, ..Default::default() };
-    let rule = SavedRule { coding, max_holders_per_subnet: 1, listen_ip: None };
+    let rule = SavedRule { coding, max_holders_per_subnet: 1 };
     let holder = Holder { slice: 0, ip: [127, 0, 0, 1].into(), response: Response::Verified };
     Job::Prune(rule.prove_saved(0, &[holder]).unwrap())
 }

@@ -14,7 +14,9 @@ use super::coverage::get_checked_holder_count;
 use crate::fetch::{PendingRequest, Requester};
 use crate::saved_rule::{Holder, Tally, Verdict, count_required_slices};
 use crate::state::context::Context;
-use crate::state::holders::{VerifiedHolders, describe_claim, is_dialable, list_holders, record_holders};
+use crate::state::holders::{
+    VerifiedHolders, describe_claim, is_dialable, is_limited_by_subnet_cap, list_holders, record_holders,
+};
 use crate::wire::ids::{ConnectionId, PeerKey, RequestId};
 use crate::wire::job::{Job, LocalError, Sample};
 use crate::wire::message::Request;
@@ -28,6 +30,10 @@ const SAMPLE_BATCH_DELAY: Duration = Duration::from_secs(2);
 /// The most holders of duplicate slices that one poll disconnects.
 const MAX_REPLACED_COUNT: usize = 4;
 
+/// Describes [`ChallengeProgress::is_limited_by_subnet_cap`] to an operator.
+pub const SUBNET_CAP_CAUSE: &str = "peers claim enough slices, but in too few subnets; raise \
+    --max-holders-per-subnet only if you trust the nodes that share a subnet, and they do not fail together";
+
 /// The distinct slices of one epoch that a challenge has found, within the caps for each address group.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ChallengeProgress {
@@ -37,6 +43,8 @@ pub struct ChallengeProgress {
     pub confirmed_slice_count: u32,
     /// Those that save the epoch, given the duplicates among its holders.
     pub required_slice_count: u32,
+    /// Whether only `max_holders_per_subnet` keeps the claims from sufficing.
+    pub is_limited_by_subnet_cap: bool,
 }
 
 #[derive(Debug)]
@@ -65,6 +73,8 @@ pub(crate) struct Saver {
     poll_at: Duration,
     /// An epoch outside the store. If it is set, no other is challenged.
     archived_epoch: Option<u64>,
+    /// Whether only `max_holders_per_subnet` prevented the last challenge, after the search for holders.
+    pub(crate) is_limited_by_subnet_cap: bool,
 }
 
 impl Saver {
@@ -83,6 +93,7 @@ impl Saver {
             claimed_slice_count: claimed_count,
             confirmed_slice_count: verified_count,
             required_slice_count: count_required_slices(&context.config.coding, duplicate_count),
+            is_limited_by_subnet_cap: self.is_limited_by_subnet_cap,
         }
     }
 
@@ -197,9 +208,13 @@ impl Saver {
 
     /// Starts a challenge if enough peers claim the next epoch. A small network thus sends no samples.
     fn start_challenge(&mut self, context: &mut Context) {
+        self.is_limited_by_subnet_cap = false;
         let Some(epoch) = self.find_unsaved_epoch(context) else { return };
         self.next_epoch = epoch + 1;
         if self.count_holders(context, epoch).get_verdict(&context.config.coding) == Verdict::NotSaved {
+            self.is_limited_by_subnet_cap = (has_all_connections(context)
+                || !context.peering.has_untried_address())
+                && is_limited_by_subnet_cap(context, epoch);
             return replace_duplicates(context, epoch);
         }
         self.is_job_running = true;
@@ -218,10 +233,13 @@ impl Saver {
     }
 }
 
+fn has_all_connections(context: &Context) -> bool {
+    context.peering.get_outbound_count() >= get_checked_holder_count(&context.config.coding)
+}
+
 /// Makes room for untried peers if the connections are full, so that liars with one slice id cannot prevent pruning.
 fn replace_duplicates(context: &mut Context, epoch: u64) {
-    let is_full = context.peering.get_outbound_count() >= get_checked_holder_count(&context.config.coding);
-    if !is_full || !context.peering.has_untried_address() {
+    if !has_all_connections(context) || !context.peering.has_untried_address() {
         return;
     }
     let mut slices = BTreeSet::new();

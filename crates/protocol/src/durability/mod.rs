@@ -8,7 +8,7 @@ mod overlaps;
 mod pruning;
 mod retention;
 
-pub use challenge::ChallengeProgress;
 pub(crate) use challenge::Saver;
+pub use challenge::{ChallengeProgress, SUBNET_CAP_CAUSE};
 pub(crate) use pruning::Pruner;
 pub(crate) use retention::Retention;

@@ -12,9 +12,8 @@ use rangemap::RangeSet;
 use super::overlaps::{select_epochs, sum_overlaps};
 use crate::address::Subnet;
 use crate::history::availability::has_unknown_peer;
-use crate::saved_rule::Verdict;
 use crate::state::context::Context;
-use crate::state::holders::list_holders;
+use crate::state::holders::has_too_few_claims;
 use crate::sync::raw_budget::MAX_RETAINED_EPOCH_COUNT;
 
 /// This many are drawn uniformly, which false offers cannot bias. The others are those with the fewest offers.
@@ -69,7 +68,9 @@ impl Retention {
             &find_epochs(&select_epochs(&offer_counts, |&count| count > 0)) & &unproven_epochs;
         let mut candidates = offered_epochs.clone();
         if !(has_seen_network
-            && offered_epochs.first().is_some_and(|epochs| has_too_few_claims(context, epochs.start)))
+            && offered_epochs.first().is_some_and(|epochs| {
+                has_too_few_claims(context, epochs.start, context.config.max_holders_per_subnet)
+            }))
         {
             candidates.remove(audited_epoch_count..u64::MAX);
             candidates.extend(&find_epochs(&common_heights) & &unproven_epochs);
@@ -101,12 +102,6 @@ impl Retention {
             self.epochs.extend(unselected.into_iter().filter(|epoch| candidates.contains(epoch)));
         }
     }
-}
-
-fn has_too_few_claims(context: &Context, epoch: u64) -> bool {
-    let tally =
-        context.config.get_saved_rule().count_holders(&list_holders(context, epoch, &BTreeMap::new()));
-    tally.get_verdict(&context.config.coding) == Verdict::NotSaved
 }
 
 /// The heights that the peers of each connected subnet offer raw. A suspect's offer is ignored.

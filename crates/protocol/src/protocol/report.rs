@@ -6,6 +6,7 @@ use rangemap::RangeSet;
 
 use super::Protocol;
 use super::status::{HistoryVerification, Status};
+use crate::durability::SUBNET_CAP_CAUSE;
 use crate::history::streams::MISSING_CERTIFICATE_CAUSE;
 use crate::wire::ids::Now;
 
@@ -91,6 +92,9 @@ impl Protocol {
     }
 
     fn describe_tail_alarm(&self, unsaved_epoch_count: u64) -> Option<String> {
+        if unsaved_epoch_count > 0 && self.saver.is_limited_by_subnet_cap {
+            return Some(format!("{unsaved_epoch_count} sealed epochs are kept raw: {SUBNET_CAP_CAUSE}"));
+        }
         (unsaved_epoch_count >= TAIL_ALARM_EPOCH_COUNT).then(|| {
             format!(
                 "{unsaved_epoch_count} sealed epochs are kept raw, because the node has not found dialable holders \

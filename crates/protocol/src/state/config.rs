@@ -50,8 +50,7 @@ impl Config {
     pub const DEFAULT_MAX_HOLDERS_PER_SUBNET: u32 = 1;
 
     pub(crate) fn get_saved_rule(&self) -> SavedRule {
-        let listen_ip = self.peering.listen.map(|address| address.ip());
-        SavedRule { coding: self.coding, max_holders_per_subnet: self.max_holders_per_subnet, listen_ip }
+        SavedRule { coding: self.coding, max_holders_per_subnet: self.max_holders_per_subnet }
     }
 }
 

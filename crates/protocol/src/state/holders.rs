@@ -6,7 +6,7 @@ use cistern_code::{DropletId, SLICE_DROPLET_COUNT};
 
 use super::context::Context;
 use crate::fetch::Peer;
-use crate::saved_rule::{Holder, Response};
+use crate::saved_rule::{Holder, Response, SavedRule, Verdict};
 use crate::wire::ids::{ConnectionId, PeerKey};
 use crate::wire::job::Job;
 use crate::wire::message::Announcement;
@@ -69,6 +69,19 @@ pub(crate) fn list_holders(context: &Context, epoch: u64, verified: &VerifiedHol
         .map(|(_, peer)| describe_claim(context, peer));
     let unbanned = verified.iter().filter(|(key, _)| !context.peering.is_banned(**key));
     unbanned.map(|(_, holder)| Holder { response: Response::Verified, ..*holder }).chain(claims).collect()
+}
+
+/// Whether the connected peers would not save `epoch` even if all of their claims were true.
+pub(crate) fn has_too_few_claims(context: &Context, epoch: u64, max_holders_per_subnet: u32) -> bool {
+    let rule = SavedRule { max_holders_per_subnet, ..context.config.get_saved_rule() };
+    let tally = rule.count_holders(&list_holders(context, epoch, &VerifiedHolders::new()));
+    tally.get_verdict(&rule.coding) == Verdict::NotSaved
+}
+
+/// Whether only `max_holders_per_subnet` makes the claims of `epoch` too few.
+pub(crate) fn is_limited_by_subnet_cap(context: &Context, epoch: u64) -> bool {
+    !has_too_few_claims(context, epoch, u32::MAX)
+        && has_too_few_claims(context, epoch, context.config.max_holders_per_subnet)
 }
 
 /// Returns whether `verified` prove that `epoch` is saved, and if so records the proof.

@@ -123,6 +123,7 @@ fn run_in_directory(scenario: &Scenario, options: &RunOptions, directory: &Path)
         durability: Some(DurabilityMonitor::new(&scenario.ledger, &plans).into()),
         nodes: plans.into_iter().map(Node::new).collect(),
         remote_plans: Vec::new(),
+        uses_host_addresses: false,
         violations: Arc::default(),
         start_time: OnceLock::new(),
         genesis_path,

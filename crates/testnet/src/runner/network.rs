@@ -41,6 +41,8 @@ pub struct Network {
     pub nodes: Vec<Node>,
     /// The nodes on the run's other machines.
     pub remote_plans: Vec<NodePlan>,
+    /// Whether the nodes use the addresses of their machines, and so share subnets.
+    pub uses_host_addresses: bool,
     /// What the checker has found so far.
     pub violations: Arc<ViolationLog>,
     /// `None` on several machines, none of which can see all holders.
@@ -230,6 +232,9 @@ impl Network {
         }
         if let Some(count) = plan.group.min_saved_slices {
             add_option("--min-saved-slices", count.to_string().into());
+        }
+        if self.uses_host_addresses {
+            add_option("--max-holders-per-subnet", self.list_plans().count().to_string().into());
         }
         if let Some(memory_limit) = plan.group.memory_limit {
             add_option("--memory-limit", memory_limit.as_u64().to_string().into());

@@ -13,11 +13,12 @@ use super::report::{AuditResult, AuditSummary};
 use super::sampling::{HolderIndex, SampleGraph};
 use crate::durability::overlaps::sum_overlaps;
 use crate::fetch::{Lateness, Requester};
-use crate::saved_rule::{Holder, Quota, Response, Verdict};
+use crate::saved_rule::{Holder, Response, Verdict};
 use crate::state::context::Context;
 use crate::state::holders::{CongestedHolders, describe_claim, is_dialable};
 use crate::wire::ids::{ConnectionId, PeerKey, RequestId};
 use crate::wire::message::Request;
+use crate::witnesses::Quota;
 
 /// The requests that may be on time or arriving at once. It keeps the queue in front of new blocks short.
 const MAX_ACTIVE_REQUEST_COUNT: usize = 8;
@@ -197,14 +198,12 @@ impl Audit {
         undialed.iter().for_each(|(_, peer)| context.peering.request_dial(context.now, peer.info.key));
         let claims: Vec<Holder> = dialable.iter().map(|(_, peer)| describe_claim(context, peer)).collect();
         // A group has no more candidates than it may count, or a holder that fails could try again under a new key.
-        let mut quota = Quota::new(context.config.get_saved_rule());
+        let mut quota = Quota::new(context.config.max_holders_per_subnet);
         if !claims.is_empty() {
-            let holders = self.candidates.iter().map(|candidate| &candidate.holder);
-            quota.fit_host_cap(holders.clone().chain(&claims));
-            holders.for_each(|holder| _ = quota.admit_holder(holder));
+            self.candidates.iter().for_each(|candidate| _ = quota.admit_peer(candidate.holder.ip));
         }
         for ((connection, peer), holder) in dialable.into_iter().zip(claims) {
-            if self.candidates.len() >= get_size_limit(context) || !quota.admit_holder(&holder) {
+            if self.candidates.len() >= get_size_limit(context) || !quota.admit_peer(holder.ip) {
                 continue;
             }
             self.keys.insert(peer.info.key);

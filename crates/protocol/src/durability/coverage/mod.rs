@@ -30,12 +30,14 @@ use self::estimate::{Tallies, find_lowest};
 use self::repair::Repairer;
 use self::report::AuditResult;
 use self::schedule::{AuditKind, AuditSchedule, iter_unconfirmed_epochs};
+use super::SUBNET_CAP_CAUSE;
 use super::overlaps::select_epochs;
 use crate::fetch::PendingRequest;
 use crate::history::reads::Reads;
 use crate::history::rebuild::Rebuild;
 use crate::saved_rule::{Tally, Verdict, count_required_slices};
 use crate::state::context::Context;
+use crate::state::holders::is_limited_by_subnet_cap;
 use crate::sync::needs::Needs;
 use crate::wire::ids::ConnectionId;
 use crate::wire::job::{Job, LocalError};
@@ -53,6 +55,7 @@ pub(crate) struct Coverage {
     result: Option<Arc<AuditResult>>,
     /// The low tallies of the latest audit or census, and its kind.
     alarm: Option<(Tallies, AuditKind)>,
+    is_limited_by_subnet_cap: bool,
     audited_epoch_count: u64,
     repairer: Repairer,
 }
@@ -68,6 +71,7 @@ impl Coverage {
             audit_count: 0,
             result: None,
             alarm: None,
+            is_limited_by_subnet_cap: false,
             audited_epoch_count: 0,
             repairer: Repairer::default(),
         }
@@ -266,6 +270,7 @@ impl Coverage {
             AuditKind::Census => tally.get_verdict(&coding) == Verdict::NotSaved,
         });
         self.alarm = Some((low_tallies.collect(), kind));
+        self.is_limited_by_subnet_cap = is_limited_by_subnet_cap(context, epoch);
         if kind == AuditKind::Sampling {
             tracing::info!(epoch, live_slice_count, "audited an epoch");
             let unconfirmed_epochs: RangeSet<u64> = iter_unconfirmed_epochs(context).collect();
@@ -304,7 +309,8 @@ impl Coverage {
                 get_alarm_slice_count(coding)
             ),
         };
-        Some(format!("epoch {epoch} has {count}, {comparison}"))
+        let alarm = format!("epoch {epoch} has {count}, {comparison}");
+        Some(if self.is_limited_by_subnet_cap { format!("{alarm}; {SUBNET_CAP_CAUSE}") } else { alarm })
     }
 
     pub(crate) fn get_status(&self, context: &Context) -> CoverageStatus {

@@ -6,6 +6,7 @@ use cistern_protocol::DialFailure;
 
 use super::network::Behavior::*;
 use super::network::*;
+use crate::common::create_stored_state;
 
 fn create_importer() -> Network {
     Network::new(1, create_inventory(0..0))
@@ -22,14 +23,28 @@ fn the_only_holder_of_an_imported_history_raises_the_alarm_until_it_is_saved() {
 }
 
 #[test]
-fn equal_hosts_in_one_private_subnet_raise_no_alarm() {
-    let mut network = create_importer();
-    for slice in 0..12 {
-        network.add_peer(slice.into(), Honest, Some([10, 0, 0, slice % 4].into()), true, false);
+fn one_private_subnet_saves_an_epoch_only_with_a_raised_cap_and_the_alarms_name_it() {
+    for (max_holders_per_subnet, raw_heights) in [(1, 0..0), (12, 0..0), (1, 0..2), (12, 0..2)] {
+        let mut network = Network::with_config(1, create_inventory(raw_heights.clone()), |config| {
+            config.max_holders_per_subnet = max_holders_per_subnet
+        });
+        for slice in 0..12 {
+            network.add_peer(slice.into(), Honest, Some([10, 0, 0, slice % 4].into()), true, false);
+        }
+        network.edit_announcements(|announcement| {
+            announcement.tip = create_stored_state(1, Default::default()).tip
+        });
+        network.protocol.request_audit(None);
+        let status = network.run_for(20).get_status();
+        let alarms = [status.coverage.coverage_alarm, status.tail_alarm];
+        if max_holders_per_subnet == 1 {
+            let alarm = alarms[usize::from(!raw_heights.is_empty())].as_deref().unwrap_or_default();
+            assert!(alarm.contains("--max-holders-per-subnet"), "{raw_heights:?}: {alarms:?}");
+            assert!(status.saved_height.is_none() && network.pruned_epochs.is_empty());
+        } else {
+            assert_eq!((alarms, status.saved_height), ([None, None], Some(1)));
+        }
     }
-    network.protocol.request_audit(None);
-    let status = network.run_for(20).get_status();
-    assert_eq!((status.coverage.coverage_alarm, status.saved_height), (None, Some(1)));
 }
 
 #[test]

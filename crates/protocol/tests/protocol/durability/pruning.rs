@@ -168,8 +168,12 @@ fn an_archived_epoch_is_saved_only_by_its_own_samples() {
     let mut network = Network::new(2, Inventory::default());
     network.protocol.challenge_archived_epoch(0);
     network.add_holders(0..5, Honest).add_holders(5..7, Busy).run_for(3);
-    let expected =
-        ChallengeProgress { claimed_slice_count: 7, confirmed_slice_count: 5, required_slice_count: 6 };
+    let expected = ChallengeProgress {
+        claimed_slice_count: 7,
+        confirmed_slice_count: 5,
+        required_slice_count: 6,
+        is_limited_by_subnet_cap: false,
+    };
     assert_eq!(network.protocol.get_challenge_progress(), expected);
 
     network.protocol.challenge_archived_epoch(1);

@@ -7,8 +7,7 @@ use cistern_protocol::Response::*;
 use cistern_protocol::*;
 
 fn create_rule() -> SavedRule {
-    let listen_ip = Some([127, 0, 0, 1].into());
-    SavedRule { coding: CodingParameters::default(), max_holders_per_subnet: 1, listen_ip }
+    SavedRule { coding: CodingParameters::default(), max_holders_per_subnet: 1 }
 }
 
 /// Judges holders that each have a subnet of their own. A group is a range of slice ids and their response.
@@ -82,24 +81,15 @@ fn public_addresses_are_capped_by_subnet_and_by_allocation() {
 }
 
 #[test]
-fn only_the_own_loopback_subnet_counts_by_host() {
-    assert_eq!(count_addresses(create_rule(), (0..250).map(|index| [127, 0, 0, index])), 250);
-    assert_eq!(count_addresses(create_rule(), (0..250).map(|index| [127, 0, 1, index])), 1);
-}
-
-#[test]
-fn a_private_host_counts_no_more_holders_than_a_typical_one() {
-    for (host_sizes, expected) in [
-        (&[60; 8][..], 480),
-        (&[300], 1),
-        (&[150, 150], 2),
-        (&[200, 100, 70], 210),
-        (&[300, 1, 1, 1, 1], 5),
-        (&[90, 90, 90, 90, 2, 1, 1, 1], 13),
-    ] {
-        let ips = host_sizes.iter().zip(1..).flat_map(|(&size, host)| vec![[10_u8, 0, 0, host]; size]);
-        assert_eq!(count_addresses(create_rule(), ips), expected, "{host_sizes:?}");
+fn private_and_loopback_subnets_are_capped_like_public_ones() {
+    let rule = create_rule();
+    for [first, second] in [[127, 0], [10, 0], [172, 17], [192, 168], [100, 64]] {
+        assert_eq!(count_addresses(rule, (0..250).map(|index| [first, second, 0_u8, index])), 1);
     }
+    assert_eq!(count_addresses(rule, (0..250).map(|index| [172_u8, 17, index, 1])), 8);
+    assert_eq!(count_addresses(rule, (0..250).map(|index| [0xfd00, 0, 0, index, 0, 0, 0, 1])), 1);
+    let rule = SavedRule { max_holders_per_subnet: 240, ..rule };
+    assert_eq!(count_addresses(rule, (0..250).map(|index| [10_u8, 0, 0, index % 4])), 240);
 }
 
 #[test]

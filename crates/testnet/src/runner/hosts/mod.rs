@@ -74,6 +74,7 @@ pub fn run_host(
         chain: Arc::new(prepared.chain),
         nodes: prepared.local_plans.into_iter().map(Node::new).collect(),
         remote_plans: prepared.remote_plans,
+        uses_host_addresses: true,
         violations: Arc::default(),
         genesis_path: prepared.genesis_path,
         testnet_binary: options.testnet_binary.clone(),
