@@ -50,3 +50,11 @@ byte-exact. In a network that has become too small for a proof, a newcomer that 
 - A repair of an output file was planned as soon as headers arrived. Records without their certificates did not fit, and the
   file was refused.
 - One flipped bit deleted the 255 certificates of a file. It is now kept, and each entry that still verifies is stored again.
+
+## New blocks after a checkpoint
+
+Optional certificates leave a segment when it completes, so a follower got the last headers before a checkpoint without
+them, and delivered those blocks before any claim told it so. A certificate file deleted under a running node also read as
+empty. Header responses near the tip now carry the optional certificates, and such a file gives one error. Certificate
+breaches in the black-box check fell from 3 in 12 runs to 0 in 20; the two changes were measured only together. The
+first version read the file for each request. The two newest records are now cached, and checked by their summaries.

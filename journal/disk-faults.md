@@ -18,8 +18,8 @@ or was never repaired. A flipped bit in a frame header made the next append trun
 ## `EIO`
 
 One error cannot tell a bad sector from a loose cable, so the store does not decide. It fetches the data again, deletes
-nothing, and reads the file again every 10 s; whichever succeeds first wins. Only a failed `fsync` of the directory marks
-the whole device as failed, because the page cache can answer any read.
+nothing, and reads the file again every 10 s; whichever succeeds first wins. The whole device counts as failed if
+uncached reads of `format`, `identity.key`, `state` and `headers/tip` all fail.
 
 | Option for a log | Result |
 | --- | --- |
@@ -37,10 +37,14 @@ The next start could not reach those frames and copied them to a new file, which
 | --- | --- |
 | Check the file length before each append, and continue in a new file | Chosen. It costs one `fstat` per frame. |
 | Truncate unreachable bytes once all bodies of the epoch are durable and read back | Chosen, since a damaged frame header also causes such copies. |
+| Free only the bytes that a scan cannot reach | Built first. It left 1 breach of the disk bound in 8 `small` runs of the black-box check. |
+| Also free copied frames, as soon as the epoch is complete | Chosen: 0 breaches in 12 runs. |
 | Rewrite the live frames into one file | Not built: it doubles the epoch's disk use while it runs. |
 
 ## Wrong guesses
 
+- The device probe was an `fsync` of the directory, chosen because the page cache can answer any read. XFS returns 0 for a
+  clean directory without I/O.
 - The first retry forgot a header pack that was unreadable at the start, since no read had yet found a hole in it. The
   test that fails each file in turn found this.
 - With a dead device, `local_error` appeared only for 5 s after each scrub. The store now remembers the failure, and

@@ -30,3 +30,21 @@ first stored, and the true headers after it then looked like a fork.
 | Keep such batches in memory until a later one reaches a known id, or a certificate of the current validators | Chosen. It holds at most an epoch of headers. A contradiction discards them and bans nobody. |
 
 A node that loses its tip as well knows no later validators, and is a newcomer again.
+
+## The longer branch
+
+Only a node that fetched conflicting headers halted, so the longer of two branches ran on, and a newcomer rebuilt it with
+exit code 0. These were compared by argument.
+
+| Option | Result |
+| --- | --- |
+| Request the tip header of every peer that is behind | Not built. Each joiner would upload up to 256 headers to each of 400 peers. |
+| Keep recent ids in the protocol | Not built. It misses a branch that stopped long ago. |
+| Compare the claim with the store, and request only a tip that differs | Chosen: at most one read a second for a peer, and one response for a connection. |
+
+The comparison alone leaves four races, which are closed as follows.
+
+- The shorter branch exited before it was asked. It now announces its tip to the sender, and serves for 3 s.
+- A hedge could move the request to an honest peer of the same branch. This request is never hedged.
+- The other branch's bodies are provably false, and got it banned first. A new peer gets no request during its comparison.
+- `rebuild` could finish first. It waits for the answer, but at most 3 s, since a liar can claim any tip.

@@ -6,6 +6,7 @@ use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
 use cistern_protocol::StreamId;
+use cistern_store::Store;
 use futures_util::{FutureExt, Stream};
 use tokio::sync::{mpsc, oneshot};
 
@@ -23,7 +24,7 @@ pub enum StreamError {
         /// The number of certified headers that the node has.
         next_height: u64,
     },
-    /// The node's peers cannot supply the stream's next block.
+    /// The node's peers cannot supply a block of the stream, or the fault in the status's `local_error` hides it.
     #[error("the block at height {height} is unavailable")]
     Unavailable {
         /// The first block that is missing.
@@ -59,16 +60,29 @@ pub(crate) struct StreamRequest {
 }
 
 impl StreamRequest {
-    /// Returns the heights to deliver, given that the certified headers end before `next_height`.
-    pub(crate) fn get_heights(&self, next_height: u64) -> Result<Range<u64>, StreamError> {
+    /// Returns the heights to deliver from `store`.
+    pub(crate) fn get_heights(&self, store: &Store) -> Result<Range<u64>, StreamError> {
         let mut end_height = self.until_height.map_or(u64::MAX, |height| height.saturating_add(1));
         if !self.should_follow {
+            check_readable(store, &(self.from_height..end_height))?;
+            let next_height = store.get_next_height();
             if self.from_height >= next_height {
                 return Err(StreamError::AboveTip { height: self.from_height, next_height });
             }
             end_height = end_height.min(next_height);
         }
         Ok(self.from_height..end_height.max(self.from_height))
+    }
+}
+
+/// Fails if a fault of `store` hides any of `heights`, so that damage never looks like the end of the chain.
+pub(crate) fn check_readable(store: &Store, heights: &Range<u64>) -> Result<(), StreamError> {
+    let unreadable_heights = store.find_fault().map(|fault| fault.unreadable_heights).unwrap_or_default();
+    let height = heights.start.max(unreadable_heights.start);
+    if height < heights.end.min(unreadable_heights.end) {
+        Err(StreamError::Unavailable { height })
+    } else {
+        Ok(())
     }
 }
 

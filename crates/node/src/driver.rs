@@ -1,7 +1,7 @@
 //! The loop that connects the protocol's state machine to the transport, the executor and the handles.
 
 use std::future::poll_fn;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -15,7 +15,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::{JoinSet, spawn_blocking, yield_now};
 use tokio::time::{Instant, Sleep, sleep};
 
-use crate::block_stream::{BlockStream, StreamError, StreamRequest};
+use crate::block_stream::{BlockStream, StreamError, StreamRequest, check_readable};
 use crate::clock::read_clocks;
 use crate::executor::{Executor, Report, create_channel_sink};
 use crate::handle::{Command, NodeHandle, NodeStatus};
@@ -59,7 +59,8 @@ pub(crate) struct Components {
 
 /// The driver's side of a [`BlockStream`].
 struct OpenStream {
-    end_height: u64,
+    /// The heights that are not delivered yet.
+    heights: Range<u64>,
     is_single_block: bool,
     result: oneshot::Sender<Result<(), StreamError>>,
 }
@@ -172,7 +173,8 @@ impl Driver {
         self.now = read_clocks(self.node.clock_offset_ms);
         for report in batch.reports {
             match extract_outcome(report) {
-                Ok(outcome) => self.handle_outcome(outcome),
+                Ok(Some(outcome)) => self.handle_outcome(outcome),
+                Ok(None) => self.close_unreadable_streams(),
                 Err(error @ NodeError::Fork(_)) => {
                     self.halt.get_or_insert((self.now.monotonic + HALT_LINGER_TIME, error));
                 }
@@ -207,9 +209,24 @@ impl Driver {
         };
         self.node.protocol.handle_event(self.now, Event::Outcome(outcome));
         if let Some((stream, next_height)) = delivered
-            && self.streams.get(&stream).is_some_and(|open| next_height >= open.end_height)
+            && let Some(open) = self.streams.get_mut(&stream)
         {
-            self.close_stream(stream, Ok(()));
+            open.heights.start = next_height;
+            if open.heights.is_empty() {
+                self.close_stream(stream, Ok(()));
+            }
+        }
+    }
+
+    /// Ends the streams whose next block a fault of the store hides. Those at the tip wait as usual.
+    fn close_unreadable_streams(&mut self) {
+        let store = &self.node.store;
+        let errors = self.streams.iter().filter_map(|(&stream, OpenStream { heights, .. })| {
+            let end_height = heights.start.saturating_add(1).min(store.get_next_height());
+            Some((stream, check_readable(store, &(heights.start..end_height)).err()?))
+        });
+        for (stream, error) in Vec::from_iter(errors) {
+            self.close_stream(stream, Err(error));
         }
     }
 
@@ -283,11 +300,11 @@ impl Driver {
             uploaded_bytes: counters.get_uploaded_bytes(),
             listen_address: self.node.handle.get_listen_address(),
         }
+        .add_store_faults(&self.node.store)
     }
 
     fn open_stream(&mut self, request: StreamRequest) -> Result<BlockStream, StreamError> {
-        let header_height = self.node.protocol.get_status(self.now).header_height;
-        let heights = request.get_heights(header_height.map_or(0, |height| height + 1))?;
+        let heights = request.get_heights(&self.node.store)?;
         let is_single_block = request.until_height == Some(request.from_height);
         let (max_count, kind) =
             if is_single_block { (MAX_READ_COUNT, "reads") } else { (self.node.max_stream_count, "streams") };
@@ -301,7 +318,7 @@ impl Driver {
         if heights.is_empty() {
             _ = result.send(Ok(()));
         } else {
-            self.streams.insert(stream, OpenStream { end_height: heights.end, is_single_block, result });
+            self.streams.insert(stream, OpenStream { heights: heights.clone(), is_single_block, result });
             self.node.executor.add_stream(stream, sink);
             self.node.protocol.handle_event(self.now, Event::StreamOpened { stream, heights });
         }
@@ -331,9 +348,11 @@ impl Driver {
     }
 }
 
-fn extract_outcome(report: Report) -> Result<Outcome, NodeError> {
+/// Returns `None` for [`Report::LastingFault`].
+fn extract_outcome(report: Report) -> Result<Option<Outcome>, NodeError> {
     match report {
-        Report::Outcome(outcome) => Ok(outcome),
+        Report::Outcome(outcome) => Ok(Some(outcome)),
+        Report::LastingFault => Ok(None),
         Report::Fatal(cause) => Err(NodeError::Fatal(cause)),
         Report::StoreDetached(error) => Err(error.into()),
         Report::Halted(cause) => Err(cause.into()),

@@ -59,13 +59,17 @@ impl Fork {
         let headers = batch.expand_headers(ledger).ok()?;
         let tip_cursor = store.get_cursor();
         let last_height = batch.get_heights().end.min(tip_cursor.next_height).checked_sub(1)?;
+        let intact_next_height = store.get_damaged_header_heights().first().map(|heights| heights.start);
         let parent = batch.first_height.checked_sub(1).map(|height| (height, batch.parent_id));
         let received_ids = parent.into_iter().chain(headers.iter().map(|header| (header.height, header.id)));
         let (height, held_id, received_id) = received_ids.rev().find_map(|(height, received_id)| {
             let held_id = match store.find_epoch(height) {
                 Some(epoch) if epoch.last_height == height => epoch.last_block_id,
-                // An id commits to all ancestors, and damage starts and ends at checkpoints.
-                _ if height == last_height || height.is_multiple_of(CHECKPOINT_INTERVAL) => {
+                // An id commits to all ancestors, and damage ends at a checkpoint.
+                _ if height == last_height
+                    || height.checked_add(1) == intact_next_height
+                    || height.is_multiple_of(CHECKPOINT_INTERVAL) =>
+                {
                     read_held_id(store, height)?
                 }
                 _ => return None,

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use cistern_ledger::Genesis;
 use cistern_protocol::coverage::{CoverageReport, CoverageSnapshot};
 use cistern_protocol::{LocalError, Status, StreamId};
+use cistern_store::Store;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
@@ -30,6 +31,26 @@ pub struct NodeStatus {
     pub uploaded_bytes: u64,
     /// The address that the node listens on, with the actual port.
     pub listen_address: SocketAddr,
+}
+
+impl NodeStatus {
+    /// Adds the lasting faults of `store`. The protocol knows only of failed jobs.
+    pub(crate) fn add_store_faults(mut self, store: &Store) -> Self {
+        let status = &mut self.protocol;
+        if let Some(fault) = store.find_fault() {
+            status.ready = false;
+            status.not_ready_reason.get_or_insert_with(|| "the data directory has a fault".to_owned());
+            let other_error = status.local_error.take().filter(|error| !fault.cause.contains(error));
+            status.local_error =
+                Some(other_error.iter().fold(fault.cause, |cause, error| format!("{cause}; {error}")));
+        } else if let Some(heights) = store.get_lost_raw_heights().first() {
+            let directory = store.get_directory_path().display();
+            let cause =
+                format!("the raw bodies of heights {heights:?} in {directory} are damaged or missing");
+            status.local_error.get_or_insert(cause);
+        }
+        self
+    }
 }
 
 /// The node has stopped or is stopping.

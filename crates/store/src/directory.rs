@@ -195,6 +195,21 @@ impl Directory {
         Ok(())
     }
 
+    pub fn is_subdirectory_missing(&self, kind: FileKind) -> bool {
+        self.file_system.is_missing(&self.root.join(kind.get_subdirectory()))
+    }
+
+    /// Creates the subdirectory of `kind` durably if it has vanished, and returns whether it had.
+    pub fn restore_subdirectory(&self, kind: FileKind) -> Result<bool> {
+        if !self.is_writable() || !self.is_subdirectory_missing(kind) {
+            return Ok(false);
+        }
+        let path = self.root.join(kind.get_subdirectory());
+        tracing::warn!("{} has vanished", path.display());
+        self.file_system.create_directory(&path).map_err(map_io_error("create", &path))?;
+        self.sync_path(&self.root).map(|()| true)
+    }
+
     pub fn sync_subdirectory(&self, kind: FileKind) -> Result<()> {
         self.sync_path(&self.root.join(kind.get_subdirectory()))
     }

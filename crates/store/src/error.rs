@@ -69,7 +69,7 @@ pub enum StoreError {
         "{} is no longer the data directory that was opened: a file system was mounted or unmounted there, or the directory was replaced",
         directory.display()
     )]
-    DirectoryDetached { directory: PathBuf },
+    DirectoryDetached { directory: PathBuf, durable_header_count: u64 },
     #[error("the store is open read-only")]
     ReadOnly,
 

@@ -10,6 +10,7 @@
 //! headers/tip                the open header segment                         record
 //! headers/<n>.certificates   the optional certificates of interval n         record
 //! headers/certificate-summaries   a cache of what those files hold           record
+//! headers/<n>.partial        the restored start of damaged segment n         record
 //! raw/<epoch>.log            raw bodies                                      frame log
 //! raw/<epoch>.complete       the log holds the whole epoch durably           empty
 //! slices/<epoch>.slice       droplets                                        slice file
@@ -43,10 +44,11 @@ pub(crate) enum FileKind {
     Repair = 12,
     Certificates = 13,
     CertificateSummaries = 14,
+    PartialSegment = 15,
 }
 
 impl FileKind {
-    pub const ALL: [Self; 15] = [
+    pub const ALL: [Self; 16] = [
         Self::Format,
         Self::Identity,
         Self::State,
@@ -62,6 +64,7 @@ impl FileKind {
         Self::Repair,
         Self::Certificates,
         Self::CertificateSummaries,
+        Self::PartialSegment,
     ];
 
     /// The records that identify a directory. Every release accepts any of them in place of a lost `format`, so
@@ -86,6 +89,7 @@ impl FileKind {
             Self::Repair => ("slices", ".repair"),
             Self::Certificates => ("headers", ".certificates"),
             Self::CertificateSummaries => ("headers", "certificate-summaries"),
+            Self::PartialSegment => ("headers", ".partial"),
         }
     }
 

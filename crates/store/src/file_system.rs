@@ -8,8 +8,12 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use rustix::fs::{AtFlags, CWD, Dir, Mode, OFlags, mkdirat, openat, renameat, statat, unlinkat};
+use rustix::fs::{
+    Advice, AtFlags, CWD, Dir, Mode, OFlags, fadvise, mkdirat, openat, renameat, statat, unlinkat,
+};
 use rustix::io::{Errno, ReadWriteFlags, preadv2};
+
+use crate::file_id::{FileId, FileKind};
 
 /// How [`FileSystem::open_file`] opens a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,6 +49,10 @@ pub trait FileSystem: Send + Sync {
     /// Fails with [`io::ErrorKind::NotFound`] if the pinned directory is no longer at its path.
     fn check_path(&self) -> io::Result<()> {
         Ok(())
+    }
+    /// Returns whether `path` is known not to exist.
+    fn is_missing(&self, _path: &Path) -> bool {
+        false
     }
     /// Fails if the whole device of the pinned directory is absent or has failed.
     fn check_device(&self) -> io::Result<()> {
@@ -180,9 +188,29 @@ impl FileSystem for OsFileSystem {
         Ok(())
     }
 
-    // Unlike a read, an `fsync` is not answered from the page cache.
+    fn is_missing(&self, path: &Path) -> bool {
+        let (directory, path) = self.resolve_path(path);
+        statat(directory, path, AtFlags::SYMLINK_NOFOLLOW).is_err_and(|error| error == Errno::NOENT)
+    }
+
+    // Reads files past the page cache until one is readable. An `fsync` of a clean directory may do no I/O.
     fn check_device(&self) -> io::Result<()> {
-        self.pinned.as_ref().map_or(Ok(()), |pinned| self.sync_directory(&pinned.path))
+        let (Some(pinned), mut result) = (&self.pinned, Ok(())) else { return Ok(()) };
+        for id in FileKind::IDENTIFYING.map(FileId::from) {
+            let read_byte = |file: File| {
+                _ = fadvise(&file, 0, None, Advice::DontNeed);
+                file.read_at(&mut [0], 0)
+            };
+            let path = pinned.path.join(id.kind.get_subdirectory()).join(id.name);
+            let Err(error) = self.open_path(&path, OFlags::RDONLY).and_then(read_byte) else { return Ok(()) };
+            if !matches!(
+                Errno::from_io_error(&error),
+                Some(Errno::NOENT | Errno::MFILE | Errno::NFILE | Errno::ACCESS)
+            ) {
+                result = Err(error);
+            }
+        }
+        result
     }
 }
 

@@ -28,4 +28,4 @@ pub use certificates::IntervalRecord;
 pub use error::{Damage, LostData, StoreError};
 pub use integrity::IntegrityReport;
 pub use options::{AccessMode, StoreOptions};
-pub use store::{StorageUsage, Store};
+pub use store::{StorageUsage, Store, StoreFault};

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rangemap::RangeSet;
 
 use crate::directory::Directory;
 use crate::error::Result;
@@ -77,16 +76,8 @@ impl LogSet {
         result
     }
 
-    /// Indexes the frames that are readable again, and returns all keys of the log.
-    pub fn recover_log(&self, index: u64) -> Result<RangeSet<u64>> {
-        let log = self.get_log(index)?;
-        log.recover_frames()?;
-        self.track_log(index, log.clone());
-        Ok(log.get_keys())
-    }
-
     /// Reports a log whose file was deleted or truncated while open as damage, and indexes it again.
-    fn check_attached(&self, index: u64) -> Result<()> {
+    pub fn check_attached(&self, index: u64) -> Result<()> {
         let log = self.get_log(index)?;
         if !log.is_detached()? {
             return Ok(());

@@ -11,6 +11,7 @@
 //! synced: a lost marker costs a scan, and a pruned log that reappears is pruned again.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use cistern_code::{Buffer, BufferPool};
@@ -22,6 +23,7 @@ use crate::directory::Directory;
 use crate::error::{Damage, LostData, Result, StoreError, catch_damage};
 use crate::file_id::{FileId, FileKind};
 use crate::format::FormatError;
+use crate::frame_log::LogScan;
 use crate::headers::HeaderStore;
 use crate::log_set::LogSet;
 
@@ -33,6 +35,7 @@ pub(crate) struct RawStore {
     logs: LogSet,
     /// Never locked during I/O.
     held_heights: RwLock<RangeSet<u64>>,
+    lost_heights: Mutex<RangeSet<u64>>,
     /// Complete epochs that get their marker at the next sync.
     unmarked_epochs: Mutex<BTreeSet<u64>>,
     /// Shared by writes and syncs, exclusive for removals.
@@ -51,6 +54,7 @@ impl RawStore {
             directory,
             headers,
             held_heights: RwLock::default(),
+            lost_heights: Mutex::default(),
             unmarked_epochs: Mutex::default(),
             removal_lock: RwLock::default(),
         };
@@ -61,6 +65,8 @@ impl RawStore {
                 _ => store.scan_log(epoch, damage)?,
             }
         }
+        let orphaned_epochs = markers.iter().filter_map(|&epoch| store.headers.get_epoch(epoch).ok());
+        store.lost_heights.lock().extend(orphaned_epochs.map(|epoch| epoch.get_heights()));
         if store.directory.is_writable() && !markers.is_empty() {
             for epoch in markers {
                 store.directory.remove_file(&FileId::new(FileKind::RawMarker, epoch))?;
@@ -83,15 +89,33 @@ impl RawStore {
         self.logs.append_frame(epoch, height, body.as_bytes())?;
         self.held_heights.write().insert(height..height + 1);
         self.schedule_marker(epoch);
-        if let Err(damage) = catch_damage(self.reclaim_dead_bytes(epoch))? {
-            // The log has been indexed again, and may still be complete.
-            tracing::warn!("{damage}");
-            self.reclaim_dead_bytes(epoch)?;
-            if !self.held_heights.read().contains(&height) {
-                return Err(damage.into());
-            }
+        match catch_damage(self.reclaim_dead_bytes(epoch, LogScan::default()))? {
+            Err(damage) if !self.held_heights.read().contains(&height) => return Err(damage.into()),
+            Err(damage) => tracing::warn!("{damage}"),
+            Ok(()) => {}
         }
         Ok(())
+    }
+
+    /// Returns the bodies that damage has removed, and that were neither stored again nor pruned.
+    pub fn get_lost_heights(&self) -> RangeSet<u64> {
+        let (held_heights, mut lost_heights) = (self.held_heights.read(), self.lost_heights.lock());
+        *lost_heights = lost_heights.iter().flat_map(|heights| held_heights.gaps(heights)).collect();
+        lost_heights.clone()
+    }
+
+    /// Counts every body that is not held as lost, since nothing shows which ones a missing subdirectory held.
+    pub fn mark_all_lost(&self) {
+        self.lost_heights
+            .lock()
+            .extend(Some(0..self.headers.get_next_height()).filter(|all| !all.is_empty()));
+    }
+
+    /// Drops the bodies of `epoch` from the held set if their file was deleted or truncated.
+    pub fn check_log(&self, epoch: u64) -> Result<()> {
+        let _guard = self.removal_lock.read();
+        _ = catch_damage(self.logs.check_attached(epoch))?;
+        self.remove_absent_heights(epoch).map(drop)
     }
 
     pub fn read_body(&self, height: u64, pool: &BufferPool) -> Result<Option<Buffer>> {
@@ -154,27 +178,34 @@ impl RawStore {
     pub fn scrub_structure(&self, epoch: u64) -> Result<()> {
         let _guard = self.removal_lock.read();
         self.logs.scrub_structure(epoch).map_err(|error| self.record_damage(error, epoch))?;
-        self.reclaim_dead_bytes(epoch)
+        self.reclaim_dead_bytes(epoch, LogScan::default())
     }
 
     /// Holds the bodies of `epoch` again that are no longer unreadable, or that follow a damaged frame header.
     pub fn recover_log(&self, epoch: u64, ledger: &dyn Ledger) -> Result<()> {
         let _guard = self.removal_lock.read();
-        let heights = self.headers.get_epoch_heights(epoch);
-        let heights = heights.start..heights.end.min(self.headers.get_next_height());
+        let heights = self.get_stored_heights(epoch);
         if self.held_heights.read().gaps(&heights).next().is_none() {
-            return self.reclaim_dead_bytes(epoch);
+            return self.reclaim_dead_bytes(epoch, LogScan::default());
         }
-        self.logs.recover_log(epoch)?;
         let log = self.logs.get_log(epoch)?;
-        let result = log.salvage_frames(&heights, |height, body| {
+        let scan = log.recover_frames()?;
+        let result = log.salvage_frames(&scan, &heights, |height, body| {
             let headers = self.headers.read_headers(height..height + 1);
             headers.is_ok_and(|headers| ledger.verify_body(&headers[0], body).is_ok())
         });
         self.held_heights.write().extend(log.get_keys());
         self.logs.track_log(epoch, log);
         result?;
-        self.reclaim_dead_bytes(epoch)
+        self.reclaim_dead_bytes(epoch, scan)
+    }
+
+    /// Returns the height after the last durable body beyond the sealed epochs, or 0.
+    pub fn read_durable_end_height(&self) -> Result<u64> {
+        let epochs = self.directory.list_indices(FileKind::RawLog).into_iter();
+        (epochs.filter(|&epoch| self.headers.get_epoch(epoch).is_err())).try_fold(0, |end_height, epoch| {
+            Ok(self.logs.get_log(epoch)?.get_durable_end_key().max(end_height))
+        })
     }
 
     pub fn describe_damage(&self, height: u64, cause: FormatError) -> StoreError {
@@ -191,11 +222,12 @@ impl RawStore {
         }
         let log = self.logs.get_log(epoch)?;
         if log.has_lost_frames() {
-            let heights = self.headers.get_epoch_heights(epoch);
+            let heights = self.get_stored_heights(epoch);
+            self.lost_heights.lock().extend(log.get_keys().gaps(&heights));
             damage.push(Damage {
                 path: self.directory.get_path(&FileId::new(FileKind::RawLog, epoch)),
                 cause: FormatError::MissingFrame,
-                lost: LostData::Bodies(heights.start..heights.end.min(self.headers.get_next_height())),
+                lost: LostData::Bodies(heights),
             });
         }
         self.held_heights.write().extend(log.get_keys());
@@ -205,15 +237,23 @@ impl RawStore {
     }
 
     /// Does nothing until `epoch` is complete, because unreachable bytes may hold the only copy of a body.
-    fn reclaim_dead_bytes(&self, epoch: u64) -> Result<()> {
+    fn reclaim_dead_bytes(&self, epoch: u64, scan: LogScan) -> Result<()> {
         if !self.directory.is_writable()
             || !self.is_epoch_complete(epoch)
             || !self.logs.get_log(epoch)?.has_earlier_generation()
         {
             return Ok(());
         }
-        self.logs.sync_log(epoch).map_err(|error| self.record_damage(error, epoch))?;
-        self.logs.get_log(epoch)?.reclaim_dead_bytes(self.headers.get_epoch_heights(epoch))
+        let sync_log = || self.logs.sync_log(epoch).map_err(|error| self.record_damage(error, epoch));
+        match sync_log() {
+            // The log has been indexed again, and the damage has cost no body.
+            Err(StoreError::Damaged(damage)) if self.is_epoch_complete(epoch) => {
+                tracing::warn!("{damage}");
+                sync_log()?;
+            }
+            result => result?,
+        }
+        self.logs.get_log(epoch)?.reclaim_dead_bytes(self.headers.get_epoch_heights(epoch), scan)
     }
 
     fn is_epoch_complete(&self, epoch: u64) -> bool {
@@ -227,32 +267,44 @@ impl RawStore {
         }
     }
 
-    /// If `error` is damage, removes from the held set every height that the log of `epoch` lacks.
+    /// If `error` is damage, attributes to it the bodies that the log of `epoch` has lost.
     fn record_damage(&self, error: StoreError, epoch: u64) -> StoreError {
         if !matches!(error, StoreError::Damaged(_)) {
             return error;
         }
-        let log = match self.logs.get_log(epoch) {
-            Ok(log) => log,
-            Err(error) => return error,
-        };
-        let heights = self.headers.get_epoch_heights(epoch);
+        match self.remove_absent_heights(epoch) {
+            Ok(heights) => error.attribute_loss(LostData::Bodies(heights)),
+            Err(error) => error,
+        }
+    }
+
+    /// Removes from the held set every height that the log of `epoch` lacks, and returns their span.
+    fn remove_absent_heights(&self, epoch: u64) -> Result<Range<u64>> {
+        let (log, heights) = (self.logs.get_log(epoch)?, self.headers.get_epoch_heights(epoch));
         let lost_heights = {
             // Locked before the keys are read, so that a concurrent write is not removed.
             let mut held_heights = self.held_heights.write();
-            let absent_heights: RangeSet<u64> = log.get_keys().gaps(&heights).collect();
+            let absent_heights: RangeSet<u64> =
+                log.get_keys().gaps(&self.get_stored_heights(epoch)).collect();
             let lost_heights: Vec<_> = held_heights.intersection(&absent_heights).collect();
             lost_heights.iter().for_each(|range| held_heights.remove(range.clone()));
+            self.lost_heights.lock().extend(lost_heights.clone());
             lost_heights
+        };
+        let Some((first, last)) = lost_heights.first().zip(lost_heights.last()) else {
+            return Ok(heights.start..heights.start);
         };
         self.unmarked_epochs.lock().remove(&epoch);
         if self.directory.is_writable() {
             // A stale marker only delays the detection after a restart until the next read.
             let _ = self.directory.remove_file(&FileId::new(FileKind::RawMarker, epoch));
         }
-        match (lost_heights.first(), lost_heights.last()) {
-            (Some(first), Some(last)) => error.attribute_loss(LostData::Bodies(first.start..last.end)),
-            _ => error.attribute_loss(LostData::Bodies(heights.start..heights.start)),
-        }
+        Ok(first.start..last.end)
+    }
+
+    /// Returns the heights of `epoch` that have headers.
+    fn get_stored_heights(&self, epoch: u64) -> Range<u64> {
+        let (next_height, heights) = (self.headers.get_next_height(), self.headers.get_epoch_heights(epoch));
+        heights.start..heights.end.min(next_height).max(heights.start)
     }
 }

@@ -52,12 +52,12 @@ impl ReadFaults {
         })
     }
 
-    /// Fails while a failure of the whole device, which a read has met, lasts. Otherwise it does no I/O.
+    /// Fails while a failure of the whole device, which a read or a probe has met, lasts. Otherwise it does no I/O.
     pub fn recheck_device(&self) -> io::Result<()> {
         if self.has_device_failed.load(Ordering::SeqCst) { self.check_device() } else { Ok(()) }
     }
 
-    fn check_device(&self) -> io::Result<()> {
+    pub fn check_device(&self) -> io::Result<()> {
         let result = self.file_system.check_device();
         self.has_device_failed.store(result.is_err(), Ordering::SeqCst);
         result

@@ -4,8 +4,8 @@ use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use cistern_node::{NodeError, NodeHandle, NodeHooks};
-use cistern_store::StoreError;
+use cistern_node::{NodeConfig, NodeError, NodeHandle, NodeHooks};
+use cistern_store::{Store, StoreError};
 
 use crate::options::{DEFAULT_LISTEN_ADDRESS, NodeOptions};
 use crate::runner::NodeRunner;
@@ -22,15 +22,24 @@ pub(crate) fn run_node(mut options: NodeOptions, hooks: NodeHooks) -> Result<()>
     let runner =
         NodeRunner { config, hooks, api_address: options.api, api_config: options.create_api_config() };
     while let Err(error) = runner.clone().run_until(log_health) {
-        let is_detached =
-            matches!(error.downcast_ref(), Some(NodeError::Store(StoreError::DirectoryDetached { .. })));
-        // A reopened node would repeat blocks within one output stream.
-        if !is_detached || runner.config.output.is_some() {
+        let Some(&NodeError::Store(StoreError::DirectoryDetached { durable_header_count, .. })) =
+            error.downcast_ref()
+        else {
             return Err(error);
+        };
+        let NodeConfig { data_directory, genesis, output, .. } = &runner.config;
+        if output.is_none() {
+            tracing::warn!("{error}; the node reopens it once it is available");
+            if !runner.wait_for_directory()? {
+                break;
+            }
         }
-        tracing::warn!("{error}; the node reopens it once it is available");
-        if !runner.wait_for_directory()? {
-            break;
+        if Store::is_data_directory(data_directory) {
+            Store::open(data_directory, genesis)?.record_hidden_directory(durable_header_count)?;
+        }
+        // A reopened node would repeat blocks within one output stream.
+        if output.is_some() {
+            return Err(error);
         }
     }
     Ok(())

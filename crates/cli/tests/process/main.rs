@@ -6,6 +6,7 @@ mod compatibility;
 mod completions;
 mod config;
 mod coverage;
+mod damage;
 mod disks;
 mod failures;
 mod fork;

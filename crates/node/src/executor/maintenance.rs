@@ -17,6 +17,12 @@ const SCRUB_INTERVAL: Duration = Duration::from_secs(5);
 /// At this rate one pass over the 164 GB slice of a 14 TB chain takes 3.6 days.
 const SCRUB_BYTES_PER_SECOND: u64 = 512 << 10;
 
+/// Headers are checked once after each start, since damage hides all later blocks. 7 million take 7 minutes.
+const HEADERS_PER_TICK: u64 = 16_384;
+
+/// How long an open stream waits for the end of a fault of the store.
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(4);
+
 /// Bounds the headers and bodies that a crash makes the node fetch again.
 const SYNC_INTERVAL: Duration = Duration::from_secs(60);
 
@@ -32,9 +38,19 @@ pub(super) fn run_maintenance(context: &Context, stop_signal: &Receiver<()>) {
     let mut epoch = rand::random_range(0..=context.store.get_epoch_count());
     let mut scrub_at = Instant::now() + SCRUB_INTERVAL;
     let mut sync_at = Instant::now() + SYNC_INTERVAL;
-    let mut recover_at = Instant::now();
+    let (mut recover_at, mut healthy_at) = (Instant::now(), Instant::now());
+    let mut unchecked_heights = (0..context.store.get_next_height()).step_by(HEADERS_PER_TICK as usize);
     while stop_signal.recv_timeout(TICK_INTERVAL) == Err(RecvTimeoutError::Timeout) {
-        match context.store.check_directory() {
+        let is_recovery_due = Instant::now() >= recover_at;
+        let result =
+            if is_recovery_due { context.store.probe_directory() } else { context.store.check_directory() };
+        context.publish_changes();
+        if context.store.find_fault().is_none() {
+            healthy_at = Instant::now();
+        } else if healthy_at.elapsed() >= REPAIR_TIMEOUT {
+            context.send_report(Report::LastingFault);
+        }
+        match result {
             Ok(()) => {}
             Err(error @ StoreError::DirectoryDetached { .. }) => {
                 return context.send_report(Report::StoreDetached(error));
@@ -44,7 +60,13 @@ pub(super) fn run_maintenance(context: &Context, stop_signal: &Receiver<()>) {
                 continue;
             }
         }
-        if Instant::now() >= recover_at {
+        if let Some(height) = unchecked_heights.next() {
+            context.finish_background_task(
+                "scrub",
+                context.store.scrub_headers(height..height + HEADERS_PER_TICK),
+            );
+        }
+        if is_recovery_due {
             context.finish_background_task("recovery of unreadable files", context.store.recover_files());
             recover_at = Instant::now() + RECOVERY_INTERVAL;
         }

@@ -56,7 +56,7 @@ pub use self::output::{
 use self::reads::SymbolCache;
 pub use self::submit::SubmitError;
 use self::worker::Worker;
-use crate::block_stream::{BodyInfo, StreamError};
+use crate::block_stream::{BodyInfo, StreamError, StreamRequest};
 
 /// These workers mostly wait for the disk, so their number does not depend on the cores.
 const MAX_DISK_THREAD_COUNT: usize = 4;
@@ -66,6 +66,8 @@ const MAX_DISK_THREAD_COUNT: usize = 4;
 pub enum Report {
     /// A job finished, or the store changed.
     Outcome(Outcome),
+    /// A fault of the store has outlasted the time in which peers would repair it. It repeats each second.
+    LastingFault,
     /// The node must stop with this error.
     Fatal(String),
     /// The node must stop, because its store no longer uses the data directory.
@@ -154,9 +156,10 @@ impl Executor {
         reply: impl FnOnce(Result<BodyInfo, StreamError>) + Send + 'static,
     ) {
         self.context.spawn_task(&self.serve_worker, move |context| {
-            let next_height = context.store.get_next_height();
-            if height >= next_height {
-                return reply(Err(StreamError::AboveTip { height, next_height }));
+            let request =
+                StreamRequest { from_height: height, until_height: Some(height), should_follow: false };
+            if let Err(error) = request.get_heights(&context.store) {
+                return reply(Err(error));
             }
             let lengths = context.finish_job(chain::load_body_lengths(context, height..height + 1));
             let is_stored = context.store.get_raw_heights().contains(&height);

@@ -4,6 +4,7 @@ use std::num::NonZeroU64;
 use std::ops::Range;
 
 use cistern_ledger::{ChainParameters, rotating};
+use cistern_node::SubmitError;
 use cistern_protocol::{JobError, Request};
 
 use crate::chain::{BLOCK_COUNT, Chain};
@@ -75,4 +76,18 @@ fn retired_validators_cannot_replace_the_first_of_several_lost_segments() {
     }
     assert_eq!((harness.next_height, harness.fatal_errors.len()), (BLOCK_COUNT, 0));
     assert_eq!(harness.store.check_integrity().unwrap().header_count, BLOCK_COUNT);
+}
+
+#[test]
+fn small_submissions_restore_a_segment_of_retired_validators() {
+    let chain = generate_chain(u64::MAX);
+    let mut harness = Harness::with_blocks(&chain);
+    harness.damage_file("headers");
+    harness.store.scrub_headers(0..BLOCK_COUNT).unwrap_err();
+    for (heights, next_height) in [(350..400, 257), (257..300, 300), (300..400, 400), (400..500, 500)] {
+        let expected = SubmitError::Gap { first_height: heights.start, next_height };
+        assert_eq!(harness.submit_blocks(chain.encode_stream(heights)), Err(expected));
+    }
+    assert_eq!(harness.submit_blocks(chain.encode_stream(500..600)), Ok(BLOCK_COUNT));
+    assert_eq!(harness.store.check_integrity().unwrap().body_count, BLOCK_COUNT);
 }

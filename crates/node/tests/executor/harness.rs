@@ -149,6 +149,7 @@ impl Harness {
     fn apply_report(&mut self, report: Report) -> Option<Outcome> {
         match report {
             Report::StoreDetached(error) => panic!("{error}"),
+            Report::LastingFault => {}
             Report::Fatal(cause) => self.fatal_errors.push(cause),
             Report::Halted(cause) => self.fatal_errors.push(cause.to_string()),
             Report::Outcome(Outcome::OutputChecked(needs)) => {

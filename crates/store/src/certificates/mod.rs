@@ -41,6 +41,8 @@ pub(crate) struct CertificateFiles {
     /// Never locked during I/O.
     summaries: Mutex<Summaries>,
     write_lock: Mutex<()>,
+    /// The records of the two newest intervals. Each is valid while its interval has the same summary.
+    recent_records: Mutex<BTreeMap<u64, (IntervalSummary, Arc<IntervalRecord>)>>,
 }
 
 impl CertificateFiles {
@@ -53,7 +55,8 @@ impl CertificateFiles {
         unknown_intervals.retain(|interval| !entries.contains_key(interval));
         let changed_intervals = entries.keys().copied().collect();
         let summaries = Mutex::new(Summaries { entries, changed_intervals, ..Summaries::default() });
-        let files = Self { directory, summaries, write_lock: Mutex::default() };
+        let files =
+            Self { directory, summaries, write_lock: Mutex::default(), recent_records: Mutex::default() };
         for interval in unknown_intervals {
             match files.read_record(interval) {
                 Ok(_) => {}
@@ -130,6 +133,19 @@ impl CertificateFiles {
                 Ok(record)
             }
         }
+    }
+
+    /// Like [`read_record`](Self::read_record), for the intervals that every follower requests. It reads a file once.
+    pub fn read_recent_record(&self, interval: u64) -> Result<Arc<IntervalRecord>> {
+        let entry = self.recent_records.lock().get(&interval).cloned().unwrap_or_default();
+        if entry.0 == self.get_summary(interval) {
+            return Ok(entry.1);
+        }
+        let record = Arc::new(self.read_record(interval)?);
+        let mut records = self.recent_records.lock();
+        records.retain(|&other, _| other.abs_diff(interval) == 1);
+        records.insert(interval, (record.compute_summary(), record.clone()));
+        Ok(record)
     }
 
     /// Applies `update` durably, and returns whether it changed the record.

@@ -82,12 +82,11 @@ pub(super) struct Scan {
 }
 
 impl Scan {
-    /// Indexes the file `id` without changing it.
-    pub fn read_file(directory: &Directory, id: &FileId) -> Result<Self> {
-        let mut scan = Self::default();
-        let damage = catch_damage(scan.read_frames(directory, id))?.err();
-        scan.is_interrupted = damage.is_some_and(|damage| !damage.cause.is_permanent());
-        Ok(scan)
+    /// Indexes the file `id` from the end of the frames found so far, without changing it.
+    pub fn continue_scan(mut self, directory: &Directory, id: &FileId) -> Result<Self> {
+        let damage = catch_damage(self.read_frames(directory, id))?.err();
+        self.is_interrupted = damage.is_some_and(|damage| !damage.cause.is_permanent());
+        Ok(self)
     }
 
     pub fn is_absent(&self) -> bool {

@@ -8,7 +8,7 @@ mod log_file;
 mod reclaim;
 mod salvage;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::DerefMut;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -73,7 +73,7 @@ pub(crate) struct FrameLog {
 impl FrameLog {
     /// Indexes the files without changing them. A log without a file is empty.
     pub fn load(directory: Arc<Directory>, id: FileId) -> Result<Self> {
-        let mut scans = scan_generations(&directory, &id)?;
+        let LogScan(mut scans) = LogScan::default().continue_scan(&directory, &id)?;
         let (mut frames, mut unsynced_frames) = (BTreeMap::new(), Vec::new());
         for scan in &scans {
             frames.extend(scan.frames.iter().map(|location| (location.header.key, location.clone())));
@@ -197,20 +197,11 @@ impl FrameLog {
         Ok(())
     }
 
-    /// Adds to the index the confirmed frames that it lacks and that are readable again.
-    pub fn recover_frames(&self) -> Result<()> {
-        let _writer = self.writer.lock();
-        for scan in scan_generations(&self.directory, &self.id)? {
-            for location in scan.frames {
-                if location.get_end_offset() <= scan.synced_length
-                    && !self.contains_key(location.header.key)
-                    && catch_damage(location.read_payload())?.is_ok()
-                {
-                    self.frames.write().insert(location.header.key, location);
-                }
-            }
-        }
-        Ok(())
+    /// Returns the key after the last one whose frame is durable.
+    pub fn get_durable_end_key(&self) -> u64 {
+        let (writer, frames) = (self.writer.lock(), self.frames.read());
+        let unsynced_keys = BTreeSet::from_iter(writer.unsynced_frames.iter().map(|frame| frame.header.key));
+        frames.keys().rfind(|key| !unsynced_keys.contains(key)).map_or(0, |key| key.saturating_add(1))
     }
 
     /// Returns whether a file was deleted or truncated while it was open. Appends to such a file would
@@ -348,15 +339,21 @@ impl FrameLog {
     }
 }
 
-/// Returns the scan of each generation of the log `id`. It also finds files that could not be listed.
-fn scan_generations(directory: &Directory, id: &FileId) -> Result<Vec<Scan>> {
-    let mut scans = Vec::new();
-    loop {
-        let generation = scans.len() as u32;
-        let scan = Scan::read_file(directory, &id.with_generation(generation))?;
-        if scan.is_absent() && generation >= directory.count_generations(id) {
-            return Ok(scans);
+/// The scan of each generation of a log.
+#[derive(Default)]
+pub(crate) struct LogScan(Vec<Scan>);
+
+impl LogScan {
+    /// Adds the frames and the files of the log `id` that this scan lacks, also files that could not be listed.
+    fn continue_scan(self, directory: &Directory, id: &FileId) -> Result<Self> {
+        let (mut previous_scans, mut scans) = (self.0.into_iter(), Vec::new());
+        loop {
+            let id = id.with_generation(scans.len() as u32);
+            let scan = previous_scans.next().unwrap_or_default().continue_scan(directory, &id)?;
+            if scan.is_absent() && id.generation >= directory.count_generations(&id) {
+                return Ok(Self(scans));
+            }
+            scans.push(scan);
         }
-        scans.push(scan);
     }
 }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::log_file::{FIRST_FRAME_OFFSET, write_file_header};
-use super::{FrameLog, scan_generations};
+use super::{FrameLog, LogScan};
 use crate::error::{Result, catch_damage};
 
 impl FrameLog {
@@ -13,12 +13,12 @@ impl FrameLog {
 
     /// Truncates each earlier generation after its last indexed frame, provided that every key of `keys`
     /// has a durable, reachable and intact frame. `keys` must cover all keys that the log can contain.
-    pub fn reclaim_dead_bytes(&self, keys: Range<u64>) -> Result<()> {
+    pub fn reclaim_dead_bytes(&self, keys: Range<u64>, scan: LogScan) -> Result<()> {
         let _writer = self.writer.lock();
         if self.is_dirty() {
             return Ok(());
         }
-        let (scans, frames) = (scan_generations(&self.directory, &self.id)?, self.frames.read().clone());
+        let (scans, frames) = (scan.continue_scan(&self.directory, &self.id)?.0, self.frames.read().clone());
         let mut live_lengths = vec![FIRST_FRAME_OFFSET; scans.len()];
         for key in keys {
             let Some(location) = frames.get(&key) else { return Ok(()) };

@@ -1,9 +1,9 @@
-//! Recovers the frames that follow a damaged frame header.
+//! Recovers the frames that were unreadable, or that follow a damaged frame header.
 
 use std::ops::Range;
 
 use super::log_file::FrameLocation;
-use super::{FrameLog, scan_generations};
+use super::{FrameLog, LogScan};
 use crate::error::{Result, catch_damage};
 use crate::format::{FRAME_HEADER_BYTES, FrameHeader};
 
@@ -11,10 +11,32 @@ use crate::format::{FRAME_HEADER_BYTES, FrameHeader};
 const PAGE_BYTES: u64 = 4096;
 
 impl FrameLog {
+    /// Adds to the index the confirmed frames that it lacks and that are readable again.
+    pub fn recover_frames(&self) -> Result<LogScan> {
+        let _writer = self.writer.lock();
+        let log_scan = LogScan::default().continue_scan(&self.directory, &self.id)?;
+        for scan in &log_scan.0 {
+            for location in &scan.frames {
+                if location.get_end_offset() <= scan.synced_length
+                    && !self.contains_key(location.header.key)
+                    && catch_damage(location.read_payload())?.is_ok()
+                {
+                    self.frames.write().insert(location.header.key, location.clone());
+                }
+            }
+        }
+        Ok(log_scan)
+    }
+
     /// Searches the unreachable bytes of each file for frames with absent `keys`, and appends them again. A
     /// payload can imitate a frame, so `is_authentic` must verify each one independently of its checksum.
-    pub fn salvage_frames(&self, keys: &Range<u64>, is_authentic: impl Fn(u64, &[u8]) -> bool) -> Result<()> {
-        for scan in scan_generations(&self.directory, &self.id)? {
+    pub fn salvage_frames(
+        &self,
+        scan: &LogScan,
+        keys: &Range<u64>,
+        is_authentic: impl Fn(u64, &[u8]) -> bool,
+    ) -> Result<()> {
+        for scan in &scan.0 {
             let Some(file) = scan.file.as_ref().filter(|_| scan.has_lost_frames()) else { continue };
             // `bytes` end at `offset`, and keep enough of the previous page for a header that spans two.
             let (mut offset, mut bytes) = (scan.get_end_offset(), Vec::new());

@@ -8,7 +8,7 @@ use cistern_ledger::VerifiedCertificate;
 use super::HeaderStore;
 use super::segment::HeaderSegment;
 use crate::certificates::IntervalRecord;
-use crate::error::{Result, StoreError};
+use crate::error::{Result, StoreError, catch_damage};
 use crate::format;
 
 impl HeaderStore {
@@ -59,7 +59,8 @@ impl HeaderStore {
             if record.budget_bytes.is_none() && interval + 1 < self.get_complete_segment_count() {
                 let budget =
                     self.read_segment(interval + 1).and_then(|segment| self.compute_budget(&segment));
-                result = budget.map(|budget_bytes| record.budget_bytes = Some(budget_bytes));
+                // A damaged segment sets the budget when it is restored.
+                result = catch_damage(budget).map(|budget_bytes| record.budget_bytes = budget_bytes.ok());
             }
             update(record);
         })?;

@@ -12,11 +12,11 @@
 
 mod certificates;
 mod read;
+mod restore;
 pub(crate) mod segment;
 pub(crate) mod tip;
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -47,7 +47,12 @@ pub(crate) struct HeaderStore {
     epoch_log: LogSet,
     /// Never locked during I/O.
     state: RwLock<ChainState>,
+    /// Whole segments that their packs lack.
     damaged_heights: Mutex<RangeSet<u64>>,
+    /// The restored starts of those segments, by index.
+    partial_segments: Mutex<BTreeMap<u64, Arc<HeaderSegment>>>,
+    /// Set if the open could not use the tip file: the header count that the file still showed, or else 0.
+    pub lost_tip_height: Option<u64>,
     /// The ids of one segment, by height.
     cached_ids: Mutex<BTreeMap<u64, BlockId>>,
     append_lock: Mutex<()>,
@@ -68,6 +73,8 @@ impl HeaderStore {
             directory,
             state: RwLock::new(ChainState::new(genesis)),
             damaged_heights: Mutex::default(),
+            partial_segments: Mutex::default(),
+            lost_tip_height: Some(0),
             cached_ids: Mutex::default(),
             append_lock: Mutex::default(),
             durable_page_count: Mutex::default(),
@@ -79,12 +86,14 @@ impl HeaderStore {
             Ok(None) => {}
             Ok(Some(tip)) => match catch_damage(store.read_epoch_pages(tip.page_count))? {
                 Ok(epochs) => {
+                    store.lost_tip_height = None;
                     *store.durable_page_count.get_mut() = tip.page_count;
                     *store.durable_height.get_mut() = tip.open_segment.get_heights().end;
                     *store.state.get_mut() = ChainState::from_tip(tip, epochs);
                 }
                 Err(page_damage) => {
                     damage.push(page_damage);
+                    store.lost_tip_height = Some(tip.open_segment.get_heights().end);
                     detached_segment = Some(tip.open_segment);
                 }
             },
@@ -105,6 +114,7 @@ impl HeaderStore {
                 damage.extend(catch_damage(store.read_segment(pack * PACK_SEGMENT_COUNT))?.err());
             }
         }
+        store.load_partial_segments()?;
         store.certificates.mark_changed(get_interval(store.get_next_height().saturating_sub(1)));
         Ok(store)
     }
@@ -155,7 +165,7 @@ impl HeaderStore {
             self.packs.sync_log(pack).map_err(|error| self.record_damage(error, pack, None))?;
         }
         let next_height = tip.open_segment.get_heights().end;
-        if next_height == self.durable_height.load(Ordering::SeqCst) {
+        if next_height == self.get_durable_height() {
             return Ok(());
         }
         for page in *durable_page_count..tip.page_count {
@@ -170,9 +180,13 @@ impl HeaderStore {
         Ok(())
     }
 
+    pub fn get_durable_height(&self) -> u64 {
+        self.durable_height.load(Ordering::SeqCst)
+    }
+
     /// Syncs unless the header at `height` is already durable.
     pub fn sync_through(&self, height: u64) -> Result<()> {
-        if height < self.durable_height.load(Ordering::SeqCst) { Ok(()) } else { self.sync() }
+        if height < self.get_durable_height() { Ok(()) } else { self.sync() }
     }
 
     fn read_epoch_pages(&self, page_count: u64) -> Result<Vec<EpochSummary>> {
@@ -215,24 +229,6 @@ impl HeaderStore {
             return Ok(Some(cursor.parent_id));
         }
         Ok(catch_damage(self.read_headers(height + 1..height + 2))?.ok().map(|child| child[0].parent_id))
-    }
-
-    /// Writes the damaged segments that lie wholly within `heights`.
-    fn restore_segments(&self, headers: &VerifiedHeaders, heights: Range<u64>) -> Result<()> {
-        for (index, part) in split_heights(heights) {
-            if part != get_segment_heights(index..index + 1) || !self.damaged_heights.lock().overlaps(&part) {
-                continue;
-            }
-            let certificates = headers.get_certificates();
-            let checkpoint = certificates.iter().find(|certificate| certificate.height + 1 == part.start);
-            let start_cursor =
-                checkpoint.map_or(headers.get_start_cursor(), |certificate| &certificate.cursor);
-            let mut segment = HeaderSegment::new(start_cursor.clone());
-            segment.extend(headers, part.clone());
-            self.write_segment(segment)?;
-            self.damaged_heights.lock().remove(part);
-        }
-        Ok(())
     }
 
     fn write_segment(&self, mut segment: HeaderSegment) -> Result<()> {

@@ -22,7 +22,9 @@ impl HeaderStore {
     }
 
     pub fn get_damaged_heights(&self) -> RangeSet<u64> {
-        self.damaged_heights.lock().clone()
+        let mut heights = self.damaged_heights.lock().clone();
+        self.partial_segments.lock().values().for_each(|segment| heights.remove(segment.get_heights()));
+        heights
     }
 
     pub fn inspect_epochs<T>(&self, inspect: impl FnOnce(&[EpochSummary]) -> T) -> T {
@@ -67,11 +69,19 @@ impl HeaderStore {
             .map_err(|error| self.record_damage(error, index / PACK_SEGMENT_COUNT, Some(index)))
     }
 
+    /// Like [`read_segment`](Self::read_segment), but the result may end at `end_height`.
+    fn read_segment_through(&self, index: u64, end_height: u64) -> Result<Arc<HeaderSegment>> {
+        let segment = self.partial_segments.lock().get(&index).cloned();
+        segment
+            .filter(|segment| segment.get_heights().end >= end_height)
+            .map_or_else(|| self.read_segment(index), Ok)
+    }
+
     pub fn read_headers(&self, heights: Range<u64>) -> Result<Vec<Header>> {
         self.check_heights(&heights)?;
         let mut headers = Vec::with_capacity(heights.end.saturating_sub(heights.start) as usize);
         for (index, part) in split_heights(heights) {
-            let expanded = self.expand_segment(&*self.read_segment(index)?)?;
+            let expanded = self.expand_segment(&*self.read_segment_through(index, part.end)?)?;
             headers.extend(expanded.into_iter().filter(|header| part.contains(&header.height)));
         }
         Ok(headers)
@@ -81,7 +91,7 @@ impl HeaderStore {
         self.check_heights(&heights)?;
         let mut certificates = Vec::new();
         for (index, part) in split_heights(heights) {
-            certificates.extend(self.read_segment(index)?.list_certificates(part));
+            certificates.extend(self.read_segment_through(index, part.end)?.list_certificates(part));
         }
         Ok(certificates)
     }
@@ -96,7 +106,7 @@ impl HeaderStore {
             return Ok(tip_cursor);
         }
         self.check_heights(&(height..next_height))?;
-        let segment = self.read_segment(get_segment_index(height))?;
+        let segment = self.read_segment_through(get_segment_index(height), next_height)?;
         let mut cursor = segment.get_start_cursor().clone();
         for header in self.expand_segment(&segment)?.iter().take_while(|header| header.height <= height) {
             cursor.advance(&*self.genesis.ledger, header);
@@ -113,7 +123,8 @@ impl HeaderStore {
         }
         let mut cached_ids = self.cached_ids.lock();
         if !cached_ids.contains_key(&height) {
-            let headers = self.expand_segment(&*self.read_segment(get_segment_index(height))?)?;
+            let headers =
+                self.expand_segment(&*self.read_segment_through(get_segment_index(height), height + 1)?)?;
             *cached_ids = headers.iter().map(|header| (header.height, header.id)).collect();
         }
         Ok(cached_ids[&height])
@@ -122,14 +133,7 @@ impl HeaderStore {
     pub fn read_batch(&self, heights: Range<u64>) -> Result<Option<HeaderBatch>> {
         let mut parts: Vec<HeaderBatch> = Vec::new();
         for (index, part) in split_heights(heights.start..heights.end.min(self.get_next_height())) {
-            let mut segment = self.read_segment(index)?;
-            // A follower delivers a new block before its peers' claims can tell it of a missing certificate.
-            if get_segment_index(heights.start) + 1 >= self.get_complete_segment_count()
-                && part != get_segment_heights(index..index + 1)
-                && let Ok(record) = catch_damage(self.certificates.read_record(get_interval(part.start)))?
-            {
-                Arc::make_mut(&mut segment).add_optional_certificates(record.certificates);
-            }
+            let segment = self.read_served_segment(index, &part, heights.start)?;
             let later_certificates = segment.list_certificates(part.end..u64::MAX);
             let last_certificate = segment.list_certificates(part.clone()).last();
             let end_certificate =
@@ -162,14 +166,29 @@ impl HeaderStore {
         Ok(())
     }
 
-    /// Removes from the damaged heights the segments of `pack` that are readable again.
-    pub fn recover_pack(&self, pack: u64) -> Result<()> {
-        if !self.get_damaged_heights().is_empty() {
-            for segments in self.packs.recover_log(pack)? {
-                self.damaged_heights.lock().remove(get_segment_heights(segments));
-            }
+    /// Checks the checksums of the segments that contain `heights`.
+    pub fn scrub_segments(&self, heights: Range<u64>) -> Result<()> {
+        let results = split_heights(heights).map(|(index, _)| self.read_segment(index).map(drop));
+        Vec::from_iter(results).into_iter().collect()
+    }
+
+    /// Adds the optional certificates if `part` is near the tip, because a follower delivers a new block before its
+    /// peers' claims can tell it of a missing certificate.
+    fn read_served_segment(
+        &self,
+        index: u64,
+        part: &Range<u64>,
+        first_height: u64,
+    ) -> Result<Arc<HeaderSegment>> {
+        let mut segment = self.read_segment_through(index, part.end)?;
+        if get_segment_index(first_height) + 1 >= self.get_complete_segment_count()
+            && *part != get_segment_heights(index..index + 1)
+            && let Ok(record) = catch_damage(self.certificates.read_recent_record(get_interval(part.start)))?
+            && !record.certificates.is_empty()
+        {
+            Arc::make_mut(&mut segment).add_optional_certificates(record.certificates.range(part.start..));
         }
-        Ok(())
+        Ok(segment)
     }
 
     /// A whole segment, which is what a syncing peer asks for, needs no hashing.

@@ -8,7 +8,6 @@
 //!
 //! It carries its own cursor, so it can be read when its neighbors are damaged.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -129,12 +128,17 @@ impl HeaderSegment {
         certificates.map(|stored| (stored.height, stored.certificate.clone()))
     }
 
-    pub(crate) fn add_optional_certificates(&mut self, certificates: BTreeMap<u64, Certificate>) {
+    pub(crate) fn add_optional_certificates<'a>(
+        &mut self,
+        certificates: impl Iterator<Item = (&'a u64, &'a Certificate)>,
+    ) {
         let heights = self.get_heights();
-        for (height, certificate) in certificates.into_iter().filter(|entry| heights.contains(&entry.0)) {
+        for (&height, certificate) in certificates.filter(|entry| heights.contains(entry.0)) {
             if let Err(index) = self.certificates.binary_search_by_key(&height, |stored| stored.height) {
-                self.certificates
-                    .insert(index, StoredCertificate { height, certificate, is_required: false });
+                self.certificates.insert(
+                    index,
+                    StoredCertificate { height, certificate: certificate.clone(), is_required: false },
+                );
             }
         }
     }

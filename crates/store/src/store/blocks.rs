@@ -7,13 +7,13 @@ use cistern_ledger::{BlockId, ChainCursor, Header, HeaderBatch, VerifiedBody, Ve
 use rangemap::RangeSet;
 
 use super::{Store, truncate_set};
-use crate::error::{Result, StoreError};
+use crate::error::{Result, StoreError, catch_damage};
 
 impl Store {
     /// Appends `headers` without syncing, and returns the epochs that they seal.
     ///
-    /// Headers that are already stored add only their certificates. Damaged ranges among them are restored,
-    /// in units of the 256 heights that end at a checkpoint.
+    /// Headers that are already stored add only their certificates. Damaged ranges among them are restored
+    /// from their start.
     pub fn append_headers(&self, headers: &VerifiedHeaders) -> Result<Vec<EpochSummary>> {
         self.directory.check_writable()?;
         self.headers.append_headers(headers)
@@ -118,6 +118,26 @@ impl Store {
             return Err(StoreError::MissingSlice { epoch });
         }
         self.raw.remove_epoch(epoch)
+    }
+
+    /// Checks the checksums of the stored headers among `heights`, and returns the first damage.
+    pub fn scrub_headers(&self, heights: Range<u64>) -> Result<()> {
+        self.headers.scrub_segments(heights.start..heights.end.min(self.get_next_height()))
+    }
+
+    /// Reads back the held bodies among `heights`. Those that are damaged or deleted are no longer held afterwards.
+    pub fn scrub_bodies(&self, heights: Range<u64>, pool: &BufferPool) -> Result<()> {
+        let (raw_heights, mut checked_epoch) = (self.get_raw_heights(), None);
+        for height in heights.filter(|height| raw_heights.contains(height)) {
+            if let Some(epoch) = self.headers.find_epoch_index(height)
+                && checked_epoch.replace(epoch) != Some(epoch)
+            {
+                self.raw.check_log(epoch)?;
+            }
+            _ = catch_damage(self.raw.read_body(height, pool))?
+                .inspect_err(|damage| tracing::warn!("{damage}"));
+        }
+        Ok(())
     }
 
     /// Checks the checksums of all that is held of `epoch`, which may be the unsealed one: the slice, the

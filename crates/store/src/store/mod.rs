@@ -3,6 +3,7 @@
 mod blocks;
 mod certificates;
 mod droplets;
+mod faults;
 mod manifests;
 mod recovery;
 
@@ -14,9 +15,11 @@ use std::sync::Arc;
 
 use cistern_code::SliceId;
 use cistern_ledger::Genesis;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use rangemap::RangeSet;
 
+use self::faults::LostTip;
+pub use self::faults::StoreFault;
 use self::manifests::ManifestFiles;
 use crate::directory::Directory;
 use crate::error::{Damage, Result, StoreError, catch_damage};
@@ -51,6 +54,9 @@ pub struct Store {
     /// Shared by slice writes, exclusive for a change of the slice id.
     slice_id_lock: RwLock<()>,
     startup_damage: Vec<Damage>,
+    /// The result of the last check of the directory.
+    directory_fault: Mutex<Option<StoreFault>>,
+    lost_tip: Mutex<LostTip>,
     _directory_lock: Option<Box<dyn Any + Send + Sync>>,
 }
 
@@ -88,6 +94,7 @@ impl Store {
         let directory_lock =
             directory.is_writable().then(|| ownership::lock_directory(&directory)).transpose()?;
         let mut startup_damage = Vec::from_iter(ownership::claim_directory(&directory, genesis)?);
+        let is_raw_missing = directory.is_subdirectory_missing(FileKind::RawLog);
         let unlisted_subdirectories = directory.scan_files()?;
         let headers = Arc::new(HeaderStore::open(directory.clone(), genesis, &mut startup_damage)?);
         directory.find_files_by_name(&unlisted_subdirectories, headers.inspect_epochs(<[_]>::len) as u64)?;
@@ -117,6 +124,9 @@ impl Store {
         }
 
         let raw = RawStore::open(directory.clone(), headers.clone(), &mut startup_damage)?;
+        if is_raw_missing {
+            raw.mark_all_lost();
+        }
         for damage in &startup_damage {
             tracing::warn!("{damage}");
         }
@@ -137,8 +147,11 @@ impl Store {
             node_state,
             slice_id_lock: RwLock::default(),
             startup_damage,
+            directory_fault: Mutex::default(),
+            lost_tip: Mutex::default(),
             _directory_lock: directory_lock,
         };
+        store.load_lost_tip()?;
         // A store must open read-only and on a full disk too. A running node repeats this call.
         _ = store.recover_files();
         Ok(store)

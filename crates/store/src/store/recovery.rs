@@ -3,7 +3,7 @@
 use std::io::ErrorKind;
 use std::path::Path;
 
-use super::Store;
+use super::{Store, StoreFault};
 use crate::error::{Result, StoreError, catch_damage, map_io_error};
 use crate::file_id::{FileId, FileKind};
 
@@ -19,15 +19,56 @@ impl Store {
     /// or the device has failed and can be mounted again only once its descriptors are closed. After any other
     /// error the directory may return.
     pub fn check_directory(&self) -> Result<()> {
+        let mut unreadable_heights = 0..0;
+        let result = self.check_path().and_then(|()| {
+            let result = self.directory.faults.recheck_device();
+            result
+                .inspect_err(|_| unreadable_heights.end = u64::MAX)
+                .map_err(map_io_error("read", &self.directory.root))?;
+            self.restore_subdirectories()
+        });
+        *self.directory_fault.lock() =
+            result.as_ref().err().map(|error| StoreFault { cause: error.to_string(), unreadable_heights });
+        result
+    }
+
+    /// Like [`check_directory`](Self::check_directory), and reads from the disk even if no read has failed.
+    pub fn probe_directory(&self) -> Result<()> {
+        _ = self.directory.faults.check_device();
+        self.check_directory()
+    }
+
+    fn check_path(&self) -> Result<()> {
         let (root, file_system) = (&self.directory.root, &self.directory.file_system);
         file_system.check_path().map_err(|error| {
             let is_replaced = error.kind() == ErrorKind::NotFound && Self::is_data_directory(root);
+            let durable_header_count = self.headers.get_durable_height();
             match is_replaced || file_system.check_device().is_err() {
-                true => StoreError::DirectoryDetached { directory: root.clone() },
+                true => StoreError::DirectoryDetached { directory: root.clone(), durable_header_count },
                 false => map_io_error("access", root)(error),
             }
-        })?;
-        self.directory.faults.recheck_device().map_err(map_io_error("access", root))
+        })
+    }
+
+    /// Replaces each subdirectory that has vanished by an empty one, and counts its files as damaged.
+    fn restore_subdirectories(&self) -> Result<()> {
+        let directory = &self.directory;
+        directory.restore_subdirectory(FileKind::Blob)?;
+        if directory.restore_subdirectory(FileKind::HeaderPack)? {
+            self.headers.handle_missing_files()?;
+        }
+        if directory.restore_subdirectory(FileKind::RawLog)? {
+            directory
+                .list_indices(FileKind::RawLog)
+                .into_iter()
+                .try_for_each(|epoch| self.raw.check_log(epoch))?;
+        }
+        if directory.restore_subdirectory(FileKind::Slice)? {
+            for epoch in directory.list_indices(FileKind::Slice) {
+                _ = catch_damage(self.slices.scrub_file(epoch))?;
+            }
+        }
+        Ok(())
     }
 
     /// Reads the files again that were unreadable or missing, and holds again whatever is intact.

@@ -127,3 +127,29 @@ fn deleted_middle_pack_is_reported_at_open_and_restored() {
     chain.assert_headers_match(&store);
     assert!(store.get_usage().header_bytes < 46 * BLOCK_COUNT);
 }
+
+#[test]
+fn each_restored_part_of_a_segment_is_durable() {
+    let chain = Chain::new(800, 3);
+    let fork = Chain::with_parameters(&build_parameters(300, 4), 600, 101, 1);
+    let mut file_system = MemoryFileSystem::default();
+    drop(chain.open_with_headers(&file_system));
+    file_system.edit_file(PACK_NAME, |data| data[15_000] ^= 1);
+    let mut store = chain.open_store(&file_system);
+    store.scrub_headers(0..800).unwrap_err();
+    for heights in [250..258, 258..300, 290..400] {
+        store.append_headers(&chain.verify_headers(heights.clone())).unwrap();
+        chain.write_bodies(&store, heights.clone());
+        store.sync().unwrap();
+        file_system = file_system.copy_after_power_loss(0.0, 0);
+        store = chain.open_store(&file_system);
+        assert_eq!(store.find_fault().unwrap().unreadable_heights, heights.end..800);
+        assert_eq!(store.read_headers(0..heights.end).unwrap(), chain.get_headers(0..heights.end));
+    }
+    let error = store.append_headers(&fork.verify_headers(400..410)).unwrap_err();
+    assert!(matches!(error, StoreError::HeaderConflict { height: 399, .. }), "{error}");
+    store.append_headers(&chain.verify_headers(400..520)).unwrap();
+    assert_eq!(store.find_fault(), None);
+    assert!(file_system.list_files().keys().all(|name| !name.ends_with(".partial")));
+    chain.assert_headers_match(&chain.open_store(&file_system.copy_after_power_loss(0.0, 0)));
+}

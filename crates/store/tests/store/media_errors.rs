@@ -116,6 +116,8 @@ fn failure_of_the_whole_device_is_not_damage() {
     let store = workload.chain.open_store(&file_system);
     let expected = describe_holdings(&store);
     file_system.set_faults(Faults { is_device_absent: true, ..Default::default() });
+    store.probe_directory().unwrap_err();
+    assert_eq!(store.find_fault().unwrap().unreadable_heights, 0..u64::MAX);
     for epoch in [0, 3, 257] {
         assert!(matches!(store.scrub_epoch(epoch), Err(StoreError::Io { .. })));
     }
@@ -124,6 +126,7 @@ fn failure_of_the_whole_device_is_not_damage() {
     store.check_directory().unwrap_err();
     file_system.set_faults(Faults::default());
     store.check_directory().unwrap();
+    assert_eq!(store.find_fault(), None);
 }
 
 #[test]

@@ -125,6 +125,7 @@ impl Workload {
     /// Asserts that `store` kept `promises`, that all its contents are correct, and that none is damaged.
     pub fn assert_promises_kept(&self, store: &Store, promises: &Promises) {
         assert_eq!(store.get_startup_damage(), []);
+        assert_eq!(store.find_fault(), None);
         assert_eq!(store.get_slice_id(), SLICE_ID);
         assert!(promises.identity_key.is_none_or(|key| key == store.get_identity_key()));
         assert!(store.get_next_height() >= promises.durable_height);

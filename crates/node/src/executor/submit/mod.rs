@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use cistern_ledger::{ChainError, ChainVerifier, HeaderBatch, VerifiedHeaders};
 use cistern_protocol::{JobError, LocalError, SliceOffers};
-use cistern_store::Store;
+use cistern_store::{Damage, LostData, Store, StoreError};
 
 use self::input::{LocatedRecord, RecordInput};
 use self::next_height::find_needed_height;
@@ -21,7 +21,7 @@ const MAX_RETAINED_BYTES: u64 = 4 << 20;
 /// Why submitted blocks were not accepted.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SubmitError {
-    /// The first record does not follow a stored header.
+    /// The first record does not follow an intact header, or later records must confirm it.
     #[error("the first record has height {first_height}, but the next height is {next_height}")]
     Gap {
         /// The height of the first record.
@@ -77,17 +77,22 @@ impl From<io::Error> for SubmitError {
 /// Durably stores the block stream `source`, and returns the first height whose block the node still needs.
 pub(super) fn submit_blocks(
     context: &Context,
-    source: impl Read + Seek,
+    mut source: impl Read + Seek,
     offers: &SliceOffers,
 ) -> Result<u64, SubmitError> {
-    let result = store_records(context, source);
+    context.finish_job(context.store.check_directory())?;
+    let intact_next_height = context.get_intact_next_height();
+    let mut result = store_records(context, &mut source);
+    // The records may be able to restore the damaged headers that they have revealed.
+    if result.is_err() && context.get_intact_next_height() < intact_next_height {
+        result = store_records(context, source);
+    }
     // Peers can fetch the blocks while this node syncs them.
     context.publish_changes();
     // Only this thread writes bodies, so after the sync every raw body that the ledger may skip is durable.
     let confirm_heights = |heights: Range<u64>| {
         context.finish_job(sync_bodies(&context.store, &heights))?;
-        let min_slice_count = context.genesis.coding.min_saved_slices;
-        Ok(find_needed_height(&context.store, offers, min_slice_count, heights.end))
+        Ok(find_needed_height(context, offers, heights.end))
     };
     match result {
         Ok(heights) => confirm_heights(heights),
@@ -117,10 +122,18 @@ fn store_group(
     let certificates =
         prefixes.clone().filter_map(|prefix| Some((prefix.header.height, prefix.certificate.clone()?)));
     let batch = HeaderBatch::from_headers(prefixes.map(|prefix| &prefix.header), certificates.collect())?;
-    let headers = verify_headers(context, &batch)?;
+    // Without the headers before them, the records cannot be stored. The caller corrects `next_height`.
+    let convert_error = |error| match error {
+        BlockError::Unconfirmed
+        | BlockError::Store(StoreError::Damaged(Damage { lost: LostData::Headers(_), .. })) => {
+            SubmitError::Gap { first_height: batch.first_height, next_height: 0 }
+        }
+        error => error.into(),
+    };
+    let headers = verify_headers(context, &batch).map_err(convert_error)?;
     let held_count =
         records.partition_point(|record| record.prefix.header.height < headers.get_heights().start);
-    let repeats = verify_repeats(context, &records[..held_count])?;
+    let repeats = verify_repeats(context, &records[..held_count]).map_err(convert_error)?;
     // Peers must not get a header whose body then turns out to be false, so bodies that do not fit are read twice.
     let (mut bodies, mut body_bytes) = (Vec::new(), 0);
     for record in &records {
@@ -137,6 +150,7 @@ fn store_group(
     let find_epoch = |height| store.find_epoch(height).map_or(store.get_epoch_count(), |epoch| epoch.index);
     let epochs = find_epoch(heights.start)..find_epoch(heights.end - 1) + 1;
     store.unmark_epochs_saved(epochs).map_err(BlockError::from)?;
+    store.scrub_bodies(heights.clone(), &context.pool).map_err(BlockError::from)?;
     let raw_heights = store.get_raw_heights();
     for body in bodies.iter().filter(|body| !raw_heights.contains(&body.get_height())) {
         store.write_body(body).map_err(BlockError::from)?;
@@ -155,7 +169,10 @@ fn verify_repeats(
     records: &[LocatedRecord],
 ) -> Result<Option<VerifiedHeaders>, BlockError> {
     let Some(first) = records.first() else { return Ok(None) };
-    let mut verifier = ChainVerifier::new(context.store.read_cursor(first.prefix.header.height)?);
+    let first_height = first.prefix.header.height;
+    // The response confirms that the stored headers are durable, so they must be intact.
+    context.store.read_headers(first_height..first_height + records.len() as u64)?;
+    let mut verifier = ChainVerifier::new(context.store.read_cursor(first_height)?);
     for LocatedRecord { prefix, .. } in records {
         verifier.push_header(&*context.genesis.ledger, prefix.header.clone(), prefix.certificate.clone())?;
     }
@@ -166,6 +183,7 @@ fn verify_repeats(
 /// marked as saved has had a new proof since they were written.
 fn sync_bodies(store: &Store, heights: &Range<u64>) -> Result<(), HostError> {
     store.sync()?;
+    store.probe_directory()?;
     let (raw_heights, saved_epochs) = (store.get_raw_heights(), store.get_saved_epochs());
     let is_saved = |height| store.find_epoch(height).is_some_and(|epoch| saved_epochs.contains(&epoch.index));
     let lost_height = raw_heights.gaps(heights).flatten().find(|&height| !is_saved(height));

@@ -3,30 +3,28 @@
 use std::ops::Range;
 
 use cistern_protocol::SliceOffers;
-use cistern_store::Store;
 
-/// Returns the first height whose body the node needs from a ledger that has reached `ledger_height`.
+use crate::executor::context::Context;
+
+/// Returns the first height whose header or body the node needs from a ledger that has reached `ledger_height`.
 ///
 /// A header shows only that a body once existed, so every body that is not stored raw is needed. The exception is an
-/// epoch behind the ledger whose slice the node holds, or that was found saved. If part of it is raw, peers must also
-/// still offer it, or that part may be the remainder of the only copy.
+/// epoch behind the ledger whose slice the node holds, or that was found saved. If part of it is raw or was lost to damage,
+/// peers must also still offer it, since this node may have had the only copy.
 ///
 /// No epoch ahead of the ledger is skipped: it may have been lost since it was found saved, and offers may be lies.
-pub(super) fn find_needed_height(
-    store: &Store,
-    offers: &SliceOffers,
-    min_slice_count: u32,
-    ledger_height: u64,
-) -> u64 {
-    let (raw_heights, header_count) = (store.get_raw_heights(), store.get_next_height());
+pub(super) fn find_needed_height(context: &Context, offers: &SliceOffers, ledger_height: u64) -> u64 {
+    let (store, min_slice_count) = (&context.store, context.genesis.coding.min_saved_slices);
+    let (raw_heights, lost_heights) = (store.get_raw_heights(), store.get_lost_raw_heights());
     let (slice_epochs, saved_epochs) = (store.get_slice_epochs(), store.get_saved_epochs());
     let find_in_gap = |gap: Range<u64>| {
         let mut height = gap.start;
         while height < gap.end {
             let Some(epoch) = store.find_epoch(height) else { return Some(height) };
             let heights = epoch.get_heights();
+            let was_raw = raw_heights.overlaps(&heights) || lost_heights.overlaps(&heights);
             let is_coded = (saved_epochs.contains(&epoch.index) || slice_epochs.contains(&epoch.index))
-                && (!raw_heights.overlaps(&heights) || offers.has_slices(epoch.index, min_slice_count));
+                && (!was_raw || offers.has_slices(epoch.index, min_slice_count));
             if height >= ledger_height || !is_coded {
                 return Some(height);
             }
@@ -34,5 +32,7 @@ pub(super) fn find_needed_height(
         }
         None
     };
-    raw_heights.gaps(&(0..header_count)).find_map(find_in_gap).unwrap_or(header_count)
+    let header_count = context.get_intact_next_height();
+    let pending_end = context.pending_headers.get_end_cursor(header_count).map(|cursor| cursor.next_height);
+    raw_heights.gaps(&(0..header_count)).find_map(find_in_gap).or(pending_end).unwrap_or(header_count)
 }

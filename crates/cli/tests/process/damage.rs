@@ -1,0 +1,119 @@
+//! Damage on a node without peers: it is reported, never looks like absence, and a ledger can repair it.
+
+use std::fs;
+use std::path::Path;
+
+use rustix::process::Signal;
+
+use crate::support::{RunningNode, Workspace, wait_until};
+
+const BLOCK_COUNT: u64 = 540;
+
+fn start_node(workspace: &Workspace) -> RunningNode {
+    RunningNode::start(
+        workspace.create_node_command(&format!("node --data-dir data --api {}:7411", workspace.ip)),
+    )
+}
+
+fn start_full_node(workspace: &Workspace) -> RunningNode {
+    let node = start_node(workspace);
+    assert_eq!(node.post_blocks(workspace.chain.encode_records(0..BLOCK_COUNT)).0, 200);
+    node.wait_for_status(|status| status["missing_slice_count"] == 0);
+    node
+}
+
+fn flip_bit(path: &Path, offset: u64) {
+    use std::os::unix::fs::FileExt;
+    let byte = fs::read(path).unwrap()[offset as usize];
+    fs::File::options().write(true).open(path).unwrap().write_all_at(&[byte ^ 1], offset).unwrap();
+}
+
+/// Posts ten blocks at a time from the tip, always at `next_height`, and returns the first `next_height`.
+#[track_caller]
+fn assert_repairable(workspace: &Workspace, node: &RunningNode) -> u64 {
+    let mut heights = vec![BLOCK_COUNT - 1];
+    while let Some(&height) = heights.last().filter(|&&height| height < BLOCK_COUNT) {
+        let (code, body) =
+            node.post_blocks(workspace.chain.encode_records(height..(height + 1).next_multiple_of(10)));
+        assert!(
+            (code == 200 || code == 409 && heights.len() == 1) && heights.len() < 100,
+            "{heights:?}: {body}"
+        );
+        heights.push(body["next_height"].as_u64().unwrap());
+    }
+    workspace.chain.assert_stream(&node.get_bytes("/v1/blocks?from=0"), 0..BLOCK_COUNT);
+    node.wait_for_status(|status| status["local_error"].is_null() && status["ready"] == true);
+    heights[1]
+}
+
+#[test]
+fn damaged_headers_are_reported_across_a_restart_until_they_are_posted_again() {
+    for (name, offset, first_height) in
+        [("0000000000.pack", 2000, 1), ("0000000000.pack", 45, 0), ("tip", 60, 513)]
+    {
+        let workspace = Workspace::new(BLOCK_COUNT);
+        start_full_node(&workspace).stop(Signal::TERM);
+        flip_bit(&workspace.get_path("data/headers").join(name), offset);
+        start_node(&workspace).stop(Signal::TERM);
+        let node = start_node(&workspace);
+        let status = node.wait_for_status(|status| status["local_error"].is_string());
+        assert!(
+            status["local_error"].as_str().unwrap().contains(&format!("heights {first_height}..")),
+            "{status}"
+        );
+        for target in ["/v1/blocks/520", "/v1/blocks/520/proof", "/v1/blocks?from=0", "/v1/blocks?from=520"] {
+            assert_eq!(node.get_json(target).0, 503, "{target}");
+        }
+        assert_eq!(assert_repairable(&workspace, &node), first_height);
+    }
+}
+
+#[test]
+fn vanished_subdirectory_is_reported_until_its_blocks_are_posted_again() {
+    for (name, is_running) in [("raw", true), ("raw", false), ("headers", true), ("headers", false)] {
+        let workspace = Workspace::new(BLOCK_COUNT);
+        let node = Some(start_full_node(&workspace)).filter(|_| is_running);
+        fs::rename(workspace.get_path("data").join(name), workspace.get_path("removed")).unwrap();
+        let node = node.unwrap_or_else(|| start_node(&workspace));
+        node.wait_for_status(|status| status["local_error"].is_string());
+        assert_eq!(assert_repairable(&workspace, &node), 0, "{name}, {is_running}");
+        drop(node);
+        workspace.chain.assert_stream(&start_node(&workspace).get_bytes("/v1/blocks?from=0"), 0..BLOCK_COUNT);
+    }
+}
+
+#[test]
+fn repeated_post_confirms_no_undetected_damage() {
+    let workspace = Workspace::new(BLOCK_COUNT);
+    let node = start_full_node(&workspace);
+    flip_bit(&workspace.get_path("data/headers/0000000000.pack"), 2000);
+    flip_bit(&workspace.get_path("data/raw/0000000001.log"), 2000);
+    fs::remove_file(workspace.get_path("data/raw/0000000004.log")).unwrap();
+    assert_eq!(node.post_blocks(workspace.chain.encode_records(0..BLOCK_COUNT)).0, 200);
+    drop(node);
+    let node = start_node(&workspace);
+    workspace.chain.assert_stream(&node.get_bytes("/v1/blocks?from=0"), 0..BLOCK_COUNT);
+
+    fs::rename(workspace.get_path("data"), workspace.get_path("hidden")).unwrap();
+    fs::create_dir(workspace.get_path("data")).unwrap();
+    assert_eq!(node.post_blocks(workspace.chain.encode_records(0..10)).0, 503);
+    assert_eq!(node.get_status()["ready"], false);
+}
+
+#[test]
+fn blocks_under_a_late_mount_are_reported_across_a_restart_until_they_are_posted_again() {
+    let workspace = Workspace::new(BLOCK_COUNT);
+    assert_eq!(start_node(&workspace).post_blocks(workspace.chain.encode_records(0..530)).0, 200);
+    fs::rename(workspace.get_path("data"), workspace.get_path("volume")).unwrap();
+    let node = start_full_node(&workspace);
+    fs::rename(workspace.get_path("data"), workspace.get_path("hidden")).unwrap();
+    fs::rename(workspace.get_path("volume"), workspace.get_path("data")).unwrap();
+    wait_until(|| (node.read_log().matches("node started").count() == 2).then_some(()));
+    drop(node);
+    let node = start_node(&workspace);
+    let status = node.get_status();
+    assert!(status["ready"] == false && status["local_error"].as_str().unwrap().contains("530..540"));
+    assert_eq!(node.get_json("/v1/blocks/535").0, 503);
+    assert_eq!(assert_repairable(&workspace, &node), 530);
+    assert_eq!(node.get_json("/v1/blocks/540").0, 404);
+}

@@ -1,0 +1,106 @@
+//! The calls of [`Store`] that tell damage from absence: blocks that it once held, and cannot return now.
+//!
+//! ```text
+//! blobs/lost-tip   | the header count that was once durable | why the chain is shorter |
+//! ```
+
+use std::ops::Range;
+
+use rangemap::RangeSet;
+use serde::{Deserialize, Serialize};
+
+use super::Store;
+use crate::error::{Result, catch_damage};
+use crate::format;
+
+const LOST_TIP_BLOB: &str = "lost-tip";
+
+/// A lasting fault of the data directory or of its header chain.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StoreFault {
+    /// What is wrong, for the operator.
+    pub cause: String,
+    /// The blocks that cannot be delivered while it lasts, or be declared absent. It may be empty.
+    pub unreadable_heights: Range<u64>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct LostTip {
+    header_count: u64,
+    cause: String,
+}
+
+impl Store {
+    /// Returns the current fault. That of the directory is the one that its last check found.
+    pub fn find_fault(&self) -> Option<StoreFault> {
+        let (root, next_height) = (self.directory.root.display(), self.get_next_height());
+        let damage = self.get_damaged_header_heights().first().map(|heights| StoreFault {
+            cause: format!("the headers of heights {heights:?} in {root} are damaged"),
+            unreadable_heights: heights.start..next_height,
+        });
+        let truncation = self
+            .describe_lost_tip(next_height)
+            .map(|cause| StoreFault { cause, unreadable_heights: next_height..u64::MAX });
+        let faults =
+            Vec::from_iter([self.directory_fault.lock().clone(), damage, truncation].into_iter().flatten());
+        let ranges =
+            faults.iter().map(|fault| fault.unreadable_heights.clone()).filter(|range| !range.is_empty());
+        let span = ranges.reduce(|left, right| left.start.min(right.start)..left.end.max(right.end));
+        (!faults.is_empty()).then(|| StoreFault {
+            cause: Vec::from_iter(faults.iter().map(|fault| &fault.cause[..])).join("; "),
+            unreadable_heights: span.unwrap_or_default(),
+        })
+    }
+
+    /// Returns the raw bodies that damage has removed, unless they are stored again or their epoch is saved.
+    pub fn get_lost_raw_heights(&self) -> RangeSet<u64> {
+        let mut heights = self.raw.get_lost_heights();
+        let get_first_height = |epoch| self.headers.get_epoch_heights(epoch).start;
+        let saved_heights = self
+            .get_saved_epochs()
+            .into_iter()
+            .map(|epochs| get_first_height(epochs.start)..get_first_height(epochs.end));
+        saved_heights.filter(|saved| !saved.is_empty()).for_each(|saved| heights.remove(saved));
+        heights
+    }
+
+    /// Records durably that this directory replaced one with `header_count` durable headers. That is a fault until
+    /// this one has as many.
+    pub fn record_hidden_directory(&self, header_count: u64) -> Result<()> {
+        self.record_lost_tip(header_count, "were stored in a directory that a mount or a rename has replaced")
+    }
+
+    /// Only the tip file has the newest headers. If it is lost, durable bodies still show how far the chain went.
+    pub(super) fn load_lost_tip(&self) -> Result<()> {
+        if let Ok(Some(bytes)) = catch_damage(self.read_blob(LOST_TIP_BLOB))? {
+            *self.lost_tip.lock() = format::parse_value(&bytes).unwrap_or_default();
+        }
+        if let Some(header_count) = self.headers.lost_tip_height {
+            let header_count = header_count.max(self.raw.read_durable_end_height()?);
+            // A read-only store or a full disk keeps the record in memory.
+            _ = self.record_lost_tip(header_count, "have damaged or missing headers");
+        }
+        Ok(())
+    }
+
+    fn record_lost_tip(&self, header_count: u64, cause: &str) -> Result<()> {
+        if header_count <= self.get_next_height().max(self.lost_tip.lock().header_count) {
+            return Ok(());
+        }
+        let lost_tip = LostTip { header_count, cause: cause.to_owned() };
+        let bytes = format::encode_value(&lost_tip);
+        *self.lost_tip.lock() = lost_tip;
+        self.write_blob(LOST_TIP_BLOB, &bytes)
+    }
+
+    fn describe_lost_tip(&self, next_height: u64) -> Option<String> {
+        let (root, LostTip { header_count, cause }) = (self.directory.root.display(), &*self.lost_tip.lock());
+        if *header_count > next_height {
+            return Some(format!("heights {next_height}..{header_count} of {root} {cause}"));
+        }
+        // A slice is written only after the headers of its epoch are durable.
+        let epoch_count = self.slices.get_held_epochs().last()?.end;
+        (epoch_count > self.get_epoch_count())
+            .then(|| format!("the headers from height {next_height} on in {root} are damaged or missing"))
+    }
+}
