@@ -40,8 +40,22 @@ A power loss could zero the start of a new file, which would then look foreign, 
 After a full disk, the unwritten part of the torn record is kept and written first: a pipe cannot be rewound, and a new
 encoding may have another certificate.
 
+## Decay
+
+Decay changes no file time, so a trusted checkpoint hid it until someone ran `touch`. A scrub now circles through the
+file from a cursor in the checkpoint. These were compared by argument.
+
+| Question | Option | Result |
+| --- | --- | --- |
+| Budget of a start | Bytes | Not built: the time would vary thirtyfold between disks and block sizes. |
+| | 3 s, or one pass | Chosen. |
+| After a find | Verify the whole file | Chosen at a start, since `rebuild` must not exit 0 over a file that is known to decay. |
+| | Repair that region | Chosen for a running node, which would otherwise append nothing for hours at 14 TB. |
+| Cursor | A new checkpoint layout | Not built: the upgrade would read every file in full. |
+| | Appended to the old layout | Chosen. |
+
 ## Limits
 
-- Decay that changes no file time is not found before the checkpoint.
+- One pass of the scrub over 14 TB takes at least 39 days.
 - The scan cannot know that header sync has ended. On a chain that does not grow, unrepairable damage in the last 4,096
   records can end in a warning and the timeout, and not in a refusal.

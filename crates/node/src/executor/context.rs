@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use cistern_code::{Buffer, BufferPool, DropletId, EpochLayout, LayoutError, MissingSymbolsError};
 use cistern_ledger::{Certificate, ChainCursor, Genesis};
@@ -10,6 +10,7 @@ use cistern_protocol::{CertificateOutcome, Inventory, LocalError, Outcome, Store
 use cistern_store::{Store, StoreError};
 use parking_lot::Mutex;
 
+use super::delivery::Stream;
 use super::pieces::PieceCache;
 use super::restoration::PendingHeaders;
 use super::worker::Worker;
@@ -54,6 +55,8 @@ pub(super) struct Context {
     pub(super) store: Arc<Store>,
     pub(super) pending_headers: PendingHeaders,
     pub(super) pieces: PieceCache,
+    /// The stream whose file the maintenance scrubs.
+    pub(super) output_file: Mutex<Weak<Stream>>,
     pub(super) pool: BufferPool,
     pub(super) options: ExecutorOptions,
     /// Certificates that were decoded from shards, by interval and height. The protocol decides which stay.
@@ -82,6 +85,7 @@ impl Context {
             store,
             pending_headers: PendingHeaders::default(),
             pieces: PieceCache::default(),
+            output_file: Mutex::default(),
             pool,
             options,
             recovered_certificates: Mutex::default(),

@@ -72,29 +72,46 @@ impl Stream {
         if !self.is_regular_file {
             return;
         }
+        *context.output_file.lock() = Arc::downgrade(&self);
+        let stream = Arc::clone(&self);
+        context.spawn_task(&self.worker, move |context| stream.run_scan(context));
+    }
+
+    /// Verifies some records of an idle output file again, and reports what it needs if one is damaged.
+    pub(super) fn start_scrub(self: Arc<Self>, context: &Arc<Context>) {
+        if self.sink.is_locked() {
+            return;
+        }
         let stream = Arc::clone(&self);
         context.spawn_task(&self.worker, move |context| {
-            let is_open = || !stream.is_closed.load(Ordering::Relaxed);
-            let (mut sink, mut state) = (stream.sink.lock(), ScanState::Running);
-            while state != ScanState::Finished && is_open() {
-                let header_count = context.get_intact_next_height();
-                state = match sink.scan_records(context) {
-                    Ok(state) => state,
-                    Err(error) => return context.report_fatal(error.to_string()),
-                };
-                report_needs(context, &sink);
-                let is_waiting = || match state {
-                    ScanState::AwaitingHeaders => context.get_intact_next_height() == header_count,
-                    ScanState::AwaitingCertificates => {
-                        !stream.has_scan_certificates.swap(false, Ordering::Acquire)
-                    }
-                    ScanState::Running | ScanState::Finished => false,
-                };
-                while is_waiting() && is_open() {
-                    std::thread::sleep(SCAN_POLL_INTERVAL);
-                }
+            let is_open = !stream.is_closed.load(Ordering::Relaxed);
+            match is_open.then(|| stream.sink.lock().scrub_records(context)) {
+                Some(Ok(true)) => stream.run_scan(context),
+                Some(Err(error)) => context.report_fatal(error.to_string()),
+                Some(Ok(false)) | None => {}
             }
         });
+    }
+
+    fn run_scan(&self, context: &Arc<Context>) {
+        let is_open = || !self.is_closed.load(Ordering::Relaxed);
+        let (mut sink, mut state) = (self.sink.lock(), ScanState::Running);
+        while state != ScanState::Finished && is_open() {
+            let header_count = context.get_intact_next_height();
+            state = match sink.scan_records(context) {
+                Ok(state) => state,
+                Err(error) => return context.report_fatal(error.to_string()),
+            };
+            report_needs(context, &sink);
+            let is_waiting = || match state {
+                ScanState::AwaitingHeaders => context.get_intact_next_height() == header_count,
+                ScanState::AwaitingCertificates => !self.has_scan_certificates.swap(false, Ordering::Acquire),
+                ScanState::Running | ScanState::Finished => false,
+            };
+            while is_waiting() && is_open() {
+                std::thread::sleep(SCAN_POLL_INTERVAL);
+            }
+        }
     }
 
     pub(super) fn resume_scan(&self) {

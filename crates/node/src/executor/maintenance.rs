@@ -1,6 +1,7 @@
 //! Periodic work: a slow scrub that finds damage before a peer needs the data, a sync of the store, and the
 //! detection of a disk that fails or returns.
 
+use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
@@ -33,7 +34,7 @@ const TICK_INTERVAL: Duration = Duration::from_secs(1);
 const RECOVERY_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Runs until the sender of `stop_signal` is dropped.
-pub(super) fn run_maintenance(context: &Context, stop_signal: &Receiver<()>) {
+pub(super) fn run_maintenance(context: &Arc<Context>, stop_signal: &Receiver<()>) {
     // A random start lets a node that restarts often cover every epoch too.
     let mut epoch = rand::random_range(0..=context.store.get_epoch_count());
     let mut scrub_at = Instant::now() + SCRUB_INTERVAL;
@@ -65,6 +66,9 @@ pub(super) fn run_maintenance(context: &Context, stop_signal: &Receiver<()>) {
                 "scrub",
                 context.store.scrub_headers(height..height + HEADERS_PER_TICK),
             );
+        }
+        if let Some(stream) = context.output_file.lock().upgrade() {
+            stream.start_scrub(context);
         }
         if is_recovery_due {
             context.finish_background_task("recovery of unreadable files", context.store.recover_files());

@@ -45,6 +45,22 @@ impl OutputFixture {
         self.chain.encode_stream(0..height).len()
     }
 
+    /// Flips a bit at each of `offsets` as decay would: the checkpoint gets the new file times.
+    fn decay_file(&self, offsets: &[usize]) {
+        let encode_times = || {
+            let file = fs::metadata(&self.path).unwrap();
+            postcard::to_vec(&(file.mtime(), file.mtime_nsec(), file.ctime(), file.ctime_nsec())).unwrap()
+        };
+        let (old_times, store) = (encode_times(), &self.harness.store);
+        let mut content = fs::read(&self.path).unwrap();
+        offsets.iter().for_each(|&offset| content[offset] ^= 1);
+        fs::write(&self.path, content).unwrap();
+        let mut checkpoint = store.read_blob("verified-output").unwrap().unwrap();
+        let index = checkpoint.windows(old_times.len()).position(|window| window == old_times).unwrap();
+        checkpoint.splice(index..index + old_times.len(), encode_times());
+        store.write_blob("verified-output", &checkpoint).unwrap();
+    }
+
     /// Returns the needs before the scan.
     fn open_file(&mut self) -> Result<OutputNeeds, String> {
         let config =
@@ -283,4 +299,34 @@ fn concurrent_change_that_keeps_the_modification_time_is_repaired_at_the_next_st
     fixture.deliver_needs(70).unwrap();
     fixture.complete_file(70).unwrap();
     fixture.chain.assert_stream(&fs::read(&fixture.path).unwrap(), 0..70);
+}
+
+#[test]
+fn start_repairs_decay_that_changes_no_file_time() {
+    let mut fixture = OutputFixture::with_blocks();
+    fixture.complete_file(400).unwrap();
+    // The second start continues at the cursor of the first, so it must wrap around.
+    for heights in [[300, 390], [1, 20]] {
+        fixture.decay_file(&[fixture.get_offset(heights[0]) + 500, fixture.get_offset(heights[1])]);
+        assert_eq!(fixture.open_file().unwrap().heights, 399..399);
+        assert_eq!(fixture.deliver_needs(400).unwrap(), heights.map(|height| height..height + 1));
+        fixture.chain.assert_stream(&fs::read(&fixture.path).unwrap(), 0..400);
+    }
+}
+
+#[test]
+fn running_node_repairs_decay_before_it_appends() {
+    let mut fixture = OutputFixture::with_blocks();
+    fixture.open_file().unwrap();
+    fixture.harness.deliver_blocks(0..400, BlockOrigin::Raw).1.unwrap();
+    let (file, offset) = (File::options().write(true).open(&fixture.path).unwrap(), fixture.get_offset(5));
+    let modification_time = file.metadata().unwrap().modified().unwrap();
+    file.write_all_at(b"decayed", offset as u64 - 7).unwrap();
+    file.set_modified(modification_time).unwrap();
+    fixture
+        .harness
+        .wait_until(|harness| harness.output_needs.as_ref().is_some_and(|needs| needs.heights == (4..5)));
+    assert_eq!(fixture.harness.deliver_blocks(400..410, BlockOrigin::Raw), (4, Ok(())));
+    assert_eq!(fixture.deliver_needs(410).unwrap(), [4..5, 400..410]);
+    fixture.chain.assert_stream(&fs::read(&fixture.path).unwrap(), 0..410);
 }

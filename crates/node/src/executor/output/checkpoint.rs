@@ -48,16 +48,21 @@ pub(super) struct Checkpoint {
     pub(super) first_height: u64,
     /// False while the first scan of the file is incomplete.
     pub(super) is_own_file: bool,
-    /// While the file has `version`, the records before this position need no verification. The record at this
+    /// While the file has `version`, the records before this position are left to the scrub. The record at this
     /// position is verified again, because its id ties them to the store's chain.
     pub(super) resume_position: Position,
     pub(super) version: FileVersion,
+    /// Where the scrub continues. It follows the other fields in the blob, where a migrated directory lacks it.
+    #[serde(skip)]
+    pub(super) scrub_cursor: Option<Position>,
 }
 
 impl Checkpoint {
     /// Returns `None` also for a damaged checkpoint: without one, resuming is only slower.
     pub(super) fn load(store: &Store) -> Option<Self> {
-        postcard::from_bytes(&store.read_blob(CHECKPOINT_BLOB).ok()??).ok()
+        let bytes = store.read_blob(CHECKPOINT_BLOB).ok()??;
+        let (checkpoint, remainder) = postcard::take_from_bytes(&bytes).ok()?;
+        Some(Self { scrub_cursor: postcard::from_bytes(remainder).unwrap_or(None), ..checkpoint })
     }
 }
 
@@ -102,7 +107,8 @@ impl SyncState {
             self.has_failed.store(true, Ordering::Relaxed);
             context.report_fatal(format!("cannot sync the output file: {error}"));
         } else if !self.has_failed.load(Ordering::Relaxed) {
-            let bytes = postcard::to_vec(&checkpoint).expect("a Checkpoint has no unserializable field");
+            let bytes = postcard::to_vec(&(&checkpoint, checkpoint.scrub_cursor))
+                .expect("a Checkpoint has no unserializable field");
             let result = context.store.write_blob(CHECKPOINT_BLOB, &bytes);
             context.finish_background_task("saving the output checkpoint", result);
         }

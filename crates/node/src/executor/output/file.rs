@@ -5,6 +5,7 @@ use std::io::{self, Seek, SeekFrom};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use cistern_ledger::{ChainCursor, Genesis};
 use cistern_protocol::OutputNeeds;
@@ -14,8 +15,12 @@ use super::checkpoint::{Checkpoint, Checkpointer, FileVersion, Position};
 use super::descriptor::DescriptorSink;
 use super::reader::RecordReader;
 use super::scan::{ScanState, Scanner};
+use super::scrub::Scrubber;
 use super::{OutputFault, OutputRecord};
 use crate::executor::context::Context;
+
+/// How often the cursor of the scrub is saved while no block is appended.
+const CURSOR_SAVE_INTERVAL: Duration = Duration::from_secs(60);
 
 pub(super) struct FileSink {
     file: Arc<File>,
@@ -23,6 +28,10 @@ pub(super) struct FileSink {
     /// After the scan, its position is where the next record is appended.
     scanner: Scanner,
     is_scanned: bool,
+    scrubber: Scrubber,
+    /// Where a scan of one damaged region continues after that region.
+    skip_target: Option<Position>,
+    checkpointed_at: Instant,
     /// Whether another program changed only the change time, by a `chmod` or by a write that it then backdated.
     needs_rescan: bool,
     /// The file must not end before this height.
@@ -58,8 +67,9 @@ impl FileSink {
         let reader =
             RecordReader { file: file.clone(), file_bytes: version.length, ledger: genesis.ledger.clone() };
         let first_height = read_first_height(&reader, from_height, is_own_file)?;
-        let position = (saved.filter(|saved| saved.version == version))
-            .map_or(Position { offset: 0, height: first_height }, |saved| saved.resume_position);
+        let first_record = Position { offset: 0, height: first_height };
+        let (position, scrub_cursor) = (saved.filter(|saved| saved.version == version))
+            .map_or((first_record, None), |saved| (saved.resume_position, saved.scrub_cursor));
         let scanner = Scanner {
             content_bytes: if is_own_file { reader.find_content_end()? } else { version.length },
             reader,
@@ -76,6 +86,9 @@ impl FileSink {
             file,
             scanner,
             is_scanned: false,
+            scrubber: Scrubber::new(first_record, scrub_cursor, position.offset),
+            skip_target: None,
+            checkpointed_at: Instant::now(),
             needs_rescan: false,
             from_height,
             checkpoint: Checkpoint {
@@ -84,6 +97,7 @@ impl FileSink {
                 is_own_file,
                 resume_position: position,
                 version,
+                scrub_cursor,
             },
         })
     }
@@ -108,9 +122,26 @@ impl FileSink {
     }
 
     pub(super) fn scan_records(&mut self, context: &Arc<Context>) -> Result<ScanState, OutputFault> {
-        let state = self.scanner.scan_records(context)?;
+        let (repair_count, state) = (self.scanner.repairs.len(), self.scanner.scan_records(context)?);
+        let is_past_damage = state == ScanState::Running && self.scanner.repairs.len() == repair_count;
+        if let Some(target) = self.skip_target.take_if(|_| is_past_damage)
+            && target.offset > self.scanner.position.offset
+        {
+            self.start_scan(target);
+        }
         if state != ScanState::Finished {
             return Ok(state);
+        }
+        if self.scrubber.is_starting() {
+            if self.scrubber.find_damage(context, &self.scanner, self.checkpoint.resume_position)? {
+                tracing::warn!(
+                    "the output file has decayed at height {}; verifying all of it",
+                    self.scrubber.cursor.height
+                );
+                self.scanner.repairs.clear();
+                self.start_scan(Position { offset: 0, height: self.checkpoint.first_height });
+            }
+            return Ok(ScanState::Running);
         }
         let next_height = self.scanner.position.height;
         if next_height < self.from_height {
@@ -121,6 +152,31 @@ impl FileSink {
         (self.is_scanned, self.checkpoint.is_own_file) = (true, true);
         self.queue_checkpoint(context);
         Ok(state)
+    }
+
+    /// Verifies one more batch of a complete file, if that is due. Returns whether a scan must now plan a repair.
+    pub(super) fn scrub_records(&mut self, context: &Arc<Context>) -> Result<bool, OutputFault> {
+        let end = self.scanner.position;
+        let is_complete = self.is_scanned
+            && self.scanner.repairs.is_empty()
+            && end.offset == self.checkpoint.version.length;
+        if !is_complete || !self.scrubber.is_due() {
+            return Ok(false);
+        }
+        self.modify_file(|_| Ok(()))?;
+        (self.scanner.reader.file_bytes, self.scanner.content_bytes) = (end.offset, end.offset);
+        if self.scrubber.find_damage(context, &self.scanner, end)? {
+            self.skip_target = Some(self.scanner.last_record);
+            self.start_scan(self.scrubber.cursor);
+        }
+        if !self.is_scanned || self.checkpointed_at.elapsed() >= CURSOR_SAVE_INTERVAL {
+            self.queue_checkpoint(context);
+        }
+        Ok(!self.is_scanned)
+    }
+
+    fn start_scan(&mut self, position: Position) {
+        (self.scanner.position, self.scanner.last_record, self.is_scanned) = (position, position, false);
     }
 
     /// `records` must start at the first needed height.
@@ -147,6 +203,7 @@ impl FileSink {
             true => Position { offset: 0, height: self.checkpoint.first_height },
             false => repairs.front().map_or(*last_record, |repair| repair.position),
         };
+        (self.checkpoint.scrub_cursor, self.checkpointed_at) = (Some(self.scrubber.cursor), Instant::now());
         self.checkpointer.queue_checkpoint(context, self.checkpoint.clone());
     }
 

@@ -6,6 +6,7 @@ mod descriptor;
 mod file;
 mod reader;
 mod scan;
+mod scrub;
 mod splice;
 mod writev;
 
@@ -108,7 +109,7 @@ pub(super) struct OutputRecord {
 
 /// Why a sink did not take all records.
 pub(super) enum SinkError {
-    /// The stream was removed, or its channel has no receiver.
+    /// The stream was removed, its channel has no receiver, or its file first needs a repair that the scrub has planned.
     Closed,
     /// The delivery can be tried again.
     Host(HostError),
@@ -154,6 +155,9 @@ impl Sink {
                     _ => HostError::Output(error).into(),
                 })
             }
+            SinkKind::File(_, sink) if sink.get_needs().heights.start < *next_height => {
+                Err(SinkError::Closed)
+            }
             SinkKind::File(target, sink) => {
                 sink.write_records(records, next_height).map_err(|cause| match cause {
                     OutputFault::Io(error) => HostError::Output(error).into(),
@@ -176,6 +180,18 @@ impl Sink {
             Err(OutputFault::Store(StoreError::Damaged(_))) => {
                 context.publish_changes();
                 Ok(ScanState::AwaitingHeaders)
+            }
+            result => result.map_err(|cause| target.describe_fault(cause)),
+        }
+    }
+
+    /// Verifies some records of an output file again, and returns whether it needs a scan.
+    pub(super) fn scrub_records(&mut self, context: &Arc<Context>) -> Result<bool, OutputError> {
+        let SinkKind::File(target, sink) = &mut self.0 else { return Ok(false) };
+        match sink.scrub_records(context) {
+            Err(OutputFault::Store(error)) => {
+                context.finish_background_task("scrub of the output", Err(error));
+                Ok(false)
             }
             result => result.map_err(|cause| target.describe_fault(cause)),
         }

@@ -76,18 +76,24 @@ impl Scanner {
         }
         let (cursor, headers) =
             (context.store.read_cursor(height)?, context.store.read_headers(height..end_height)?);
-        self.skip_valid_records(cursor.clone(), &headers)?;
-        if self.position.height > height {
+        if let Some(positions) = self.verify_records(self.position, cursor.clone(), &headers)? {
+            (self.last_record, self.position) = positions;
             return Ok(ScanState::Running);
         }
         self.handle_invalid_record(context, cursor, &headers[0])
     }
 
-    fn skip_valid_records(&mut self, mut cursor: ChainCursor, headers: &[Header]) -> Result<(), OutputFault> {
-        let (ledger, mut offset, mut records) = (&*self.reader.ledger, self.position.offset, Vec::new());
+    /// Verifies one batch from `start`. Returns the start and the end of the last record before any invalid one.
+    pub(super) fn verify_records(
+        &self,
+        start: Position,
+        mut cursor: ChainCursor,
+        headers: &[Header],
+    ) -> Result<Option<(Position, Position)>, OutputFault> {
+        let (ledger, mut offset, mut records) = (&*self.reader.ledger, start.offset, Vec::new());
         for header in headers {
             let prefix = self.reader.read_prefix(offset)?.filter(|prefix| prefix.header == *header);
-            let Some(prefix) = prefix.filter(|_| offset - self.position.offset < BATCH_BYTES) else { break };
+            let Some(prefix) = prefix.filter(|_| offset - start.offset < BATCH_BYTES) else { break };
             let body = self.reader.read_bytes(offset + prefix.byte_count as u64, header.body_length)?;
             offset += get_record_bytes(&prefix);
             records.push((offset, cursor.clone(), prefix, body));
@@ -98,11 +104,9 @@ impl Scanner {
                 || ledger.verify_body(&prefix.header, body).is_err()
                 || !self.is_valid_prefix(cursor.clone(), prefix)
         });
-        for &(offset, ..) in &records[..invalid_index.unwrap_or(records.len())] {
-            self.last_record = self.position;
-            self.position = Position { offset, height: self.position.height + 1 };
-        }
-        Ok(())
+        let get_end = |index: usize| Position { offset: records[index].0, height: headers[index].height + 1 };
+        let last_index = invalid_index.unwrap_or(records.len()).checked_sub(1);
+        Ok(last_index.map(|index| (index.checked_sub(1).map_or(start, get_end), get_end(index))))
     }
 
     /// Accepts any valid certificate, and none where the chain rules require none.
