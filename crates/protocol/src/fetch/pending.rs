@@ -15,10 +15,9 @@ pub(super) const SILENCE_FACTOR: f64 = 1.5;
 const MAX_UNCANCELLED_BYTES: u64 = 64;
 
 /// The component that gets a request's response.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Requester {
     Headers,
-    /// Never hedged, since only the peer that claimed a conflicting tip can prove it.
     ForkCheck,
     Bodies,
     Certificates,
@@ -26,10 +25,23 @@ pub(crate) enum Requester {
     Rebuild,
     Saving,
     Manifests,
-    Audit {
-        is_background: bool,
-    },
+    Audit,
     RepairLists,
+}
+
+impl Requester {
+    pub(super) const COUNT: usize = Self::RepairLists as usize + 1;
+}
+
+/// How a request competes for the link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Priority {
+    /// Like `Bulk`, and a loaded server refuses it.
+    Background,
+    /// It waits for the link's window.
+    Bulk,
+    /// It may also use its consumer's reserve, so that bulk requests cannot starve it.
+    Urgent,
 }
 
 /// How late a request is. A response is used whenever it arrives.
@@ -47,7 +59,10 @@ pub(crate) struct PendingRequest {
     pub(crate) id: RequestId,
     pub(crate) connection: ConnectionId,
     pub(crate) requester: Requester,
+    pub(super) priority: Priority,
     pub(crate) request: Request,
+    /// The deadline; `None` if no other peer can replace the response.
+    pub(super) due_at_s: Option<f64>,
     pub(crate) lateness: Lateness,
     /// The response's size; an estimate for headers and manifests.
     pub(crate) byte_count: u64,
@@ -63,6 +78,10 @@ pub(crate) struct PendingRequest {
 }
 
 impl PendingRequest {
+    pub(super) fn get_key(&self) -> (Requester, ConnectionId, RequestId) {
+        (self.requester, self.connection, self.id)
+    }
+
     pub(crate) fn estimate_remaining_s(&self, now: Duration) -> f64 {
         (self.finish_at_s - now.as_secs_f64()).max(0.0)
     }

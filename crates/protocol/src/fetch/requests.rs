@@ -5,8 +5,10 @@ use std::time::Duration;
 
 use cistern_code::MAX_MANIFEST_BYTES;
 
+use super::claims::PollSchedule;
+use super::needs::Need;
 use super::peer::{Peer, Peers};
-use super::pending::{Lateness, OVERDUE_FACTOR, PendingRequest, Requester, SILENCE_FACTOR};
+use super::pending::{Lateness, OVERDUE_FACTOR, PendingRequest, Priority, Requester, SILENCE_FACTOR};
 use super::speed::Speed;
 use super::window::{LinkSample, LinkWindow};
 use crate::wire::event::{Action, Actions};
@@ -49,9 +51,12 @@ pub(crate) struct DeadlineReport {
 #[derive(Debug)]
 pub(crate) struct Requests {
     window: LinkWindow,
-    pending: BTreeMap<RequestId, PendingRequest>,
-    /// The requests that any holder can answer, unless they are cancelled.
-    claims: BTreeSet<RequestId>,
+    pub(super) pending: BTreeMap<RequestId, PendingRequest>,
+    /// The answered requests whose response is being verified.
+    pub(super) verifying: BTreeMap<RequestId, PendingRequest>,
+    /// An index of `pending` and `verifying`.
+    pub(super) claim_keys: BTreeSet<(Requester, ConnectionId, RequestId)>,
+    pub(crate) polls: PollSchedule,
     next_id: u64,
     droplet_bytes: u64,
     /// The longest latency at which a request counts in full.
@@ -66,7 +71,9 @@ impl Requests {
             droplet_bytes,
             max_counted_s: f64::INFINITY,
             pending: BTreeMap::new(),
-            claims: BTreeSet::new(),
+            verifying: BTreeMap::new(),
+            claim_keys: BTreeSet::new(),
+            polls: PollSchedule::default(),
             next_id: 0,
             load_bytes: 0.0,
         }
@@ -95,22 +102,16 @@ impl Requests {
         byte_count as f64 / self.window.get_bytes_per_s().max(1.0)
     }
 
-    /// The requests for headers, bodies, manifests and slice copies that are still expected to succeed. The engine
-    /// hedges them, so a consumer only requests what none of them covers.
-    pub(crate) fn iter_claims(&self) -> impl Iterator<Item = &PendingRequest> {
-        self.claims.iter().map(|id| &self.pending[id]).filter(|pending| !pending.is_cancelled)
-    }
-
-    pub(crate) fn send_request(
+    pub(super) fn send_request(
         &mut self,
         now: Duration,
         peers: &mut Peers,
-        (connection, requester): (ConnectionId, Requester),
-        request: Request,
-        byte_count: u64,
+        connection: ConnectionId,
+        Need { requester, priority, request, byte_count, .. }: Need,
+        due_at_s: Option<f64>,
         actions: &mut Actions,
     ) -> RequestId {
-        let id = RequestId::new(self.next_id, requester == Requester::Audit { is_background: true });
+        let id = RequestId::new(self.next_id, priority == Priority::Background);
         let now_s = now.as_secs_f64();
         self.next_id += 1;
         let peer = peers.get_mut(connection).expect("requests go to connected peers");
@@ -130,14 +131,13 @@ impl Requests {
             _ => byte_count,
         };
         actions.push(Action::Request { connection, id, request: request.clone(), max_payload_bytes });
-        if matches!(requester, Requester::Headers | Requester::Bodies | Requester::Manifests) {
-            self.claims.insert(id);
-        }
         let mut pending = PendingRequest {
             id,
             connection,
             requester,
+            priority,
             request,
+            due_at_s,
             lateness: Lateness::OnTime,
             byte_count,
             received_bytes: 0,
@@ -149,6 +149,7 @@ impl Requests {
             is_cancelled: false,
         };
         self.load_bytes += pending.update_load(self.max_counted_s);
+        self.claim_keys.insert(pending.get_key());
         self.pending.insert(id, pending);
         id
     }
@@ -202,9 +203,9 @@ impl Requests {
         (peer.service_start_s, peer.silence_start_s) = (now_s, now_s);
         peer.free_at_s = now_s + peer.speed.get_service_time_s(peer.outstanding_bytes);
         (peer.last_latency_s, peer.busy_count) = (now_s - pending.sent_at_s, 0);
-        let copies =
-            self.iter_claims().filter(|claim| claim.request == pending.request).map(|claim| claim.id);
-        Vec::from_iter(copies).into_iter().for_each(|id| self.cancel(id, actions));
+        if pending.due_at_s.is_some() {
+            self.cancel_claims(pending.requester, |claim| claim.request == pending.request, actions);
+        }
         Some(pending)
     }
 
@@ -249,7 +250,8 @@ impl Requests {
     ) -> Option<(PendingRequest, &'a mut Peer)> {
         self.pending.get(&id).filter(|pending| pending.connection == connection)?;
         let (peer, pending) = (peers.get_mut(connection)?, self.pending.remove(&id)?);
-        self.claims.remove(&id);
+        self.claim_keys.remove(&pending.get_key());
+        self.polls.schedule_poll(pending.requester);
         self.load_bytes -= pending.load_bytes;
         peer.outstanding_count -= 1;
         peer.outstanding_bytes -= pending.byte_count;

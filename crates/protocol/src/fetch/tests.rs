@@ -8,7 +8,7 @@ use cistern_code::DropletId;
 use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
 
-use super::{Lateness, Peers, Requester, Requests};
+use super::{Engine, Lateness, Need, Peers, Priority, Requester, Requests};
 use crate::address::Subnet;
 use crate::peers::PeerInfo;
 use crate::wire::event::Actions;
@@ -62,9 +62,10 @@ impl Client {
     }
 
     fn send_request(&mut self, index: usize, requester: Requester, request: Request) -> RequestId {
-        let (source, actions) = ((ConnectionId(index as u64), requester), &mut Actions::default());
-        let id =
-            self.requests.send_request(self.now, &mut self.peers, source, request, REQUEST_BYTES, actions);
+        let (source, actions) = (ConnectionId(index as u64), &mut Actions::default());
+        let need = Need::new(requester, Priority::Bulk, request, REQUEST_BYTES);
+        let due_at_s = (requester == Requester::Manifests).then_some(0.0);
+        let id = self.requests.send_request(self.now, &mut self.peers, source, need, due_at_s, actions);
         self.transfers.insert(index, (id, 0.0));
         id
     }
@@ -169,8 +170,9 @@ fn slow_claim_is_hedged_once_and_only_at_a_holder() {
     let mut list_sources_after = |duration| {
         client.advance_time(duration);
         let rng = &mut Xoshiro256PlusPlus::seed_from_u64(0);
-        client.requests.hedge_claims(client.now, &mut client.peers, rng, &mut Actions::default());
-        Vec::from_iter(client.requests.iter_claims().map(|claim| claim.connection.0))
+        let Client { now, peers, requests, .. } = &mut client;
+        Engine { now: *now, peers, requests, rng, actions: &mut Actions::default() }.hedge_late_requests();
+        Vec::from_iter(client.requests.iter_claims(Requester::Manifests).map(|claim| claim.connection.0))
     };
     assert_eq!(list_sources_after(TICK), [0]);
     let sources = list_sources_after(Duration::from_secs(2));

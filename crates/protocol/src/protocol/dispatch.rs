@@ -6,7 +6,7 @@ use super::Protocol;
 use crate::fetch::{PendingRequest, Requester};
 use crate::peers::PeerChange;
 use crate::state::repair_lists::store_repair_list;
-use crate::sync::forks;
+use crate::sync::{BodyFetcher, forks};
 use crate::wire::event::Event;
 use crate::wire::ids::{ConnectionId, Now, RequestId};
 use crate::wire::job::{JobError, Outcome};
@@ -117,7 +117,9 @@ impl Protocol {
                     );
                 }
             }
-            Control::Signature(signature) => self.manifests.handle_signature(context, connection, *signature),
+            Control::Signature(signature) => {
+                self.manifests.gossip.handle_signature(context, connection, *signature)
+            }
             Control::Echo { id } => context.actions.send_control(
                 connection,
                 Control::EchoReply {
@@ -135,7 +137,7 @@ impl Protocol {
             Control::Pieces { height, pieces } => {
                 if let Some(peer) = context.peers.get_mut(connection) {
                     peer.piece_offers.insert(height, pieces);
-                    self.bodies.request_poll();
+                    context.requests.polls.schedule_poll(Requester::Bodies);
                 }
             }
             Control::Cancel { id } => self.serving.handle_cancel(connection, id, &mut context.actions),
@@ -160,11 +162,10 @@ impl Protocol {
         peer.piece_offers.remove_complete(&announcement.raw_heights);
         peer.announcement = announcement;
         self.announcer.handle_announcement(context, connection);
-        self.headers.handle_announcement(context, connection);
-        self.bodies.request_poll();
-        self.reads.handle_announcement();
+        forks::check_tip(context, connection);
+        context.requests.polls.schedule_all_polls();
         self.rebuild.update_holder(context, connection);
-        self.manifests.handle_announcement(context, connection);
+        self.manifests.join.handle_announcement(context);
     }
 
     fn handle_data(&mut self, connection: ConnectionId, id: RequestId, payload: Buffer) {
@@ -185,17 +186,15 @@ impl Protocol {
             (_, Request::Headers { heights }) => {
                 self.headers.handle_response(context, connection, heights, payload)
             }
-            (Requester::Bodies, request) => {
-                self.bodies.handle_response(context, connection, request, payload)
-            }
+            (Requester::Bodies, _) => BodyFetcher::handle_response(context, &pending, payload),
             (Requester::Certificates, _) => self.certificates.handle_response(context, &pending, payload),
             (Requester::Reads, _) => self.reads.handle_response(&pending, Some(payload)),
             (Requester::Manifests, _) => self.manifests.handle_response(context, &pending, payload),
-            (_, Request::RepairList { epoch }) => {
-                store_repair_list(context, connection, epoch, &payload);
+            (Requester::RepairLists, _) => {
+                store_repair_list(context, &pending, &payload);
                 self.rebuild.update_holder(context, connection);
             }
-            (Requester::Audit { .. }, _) => self.coverage.handle_response(context, &pending, payload),
+            (Requester::Audit, _) => self.coverage.handle_response(context, &pending, payload),
             (Requester::Saving, _) => self.saver.handle_response(&pending, Some(payload)),
             _ => self.rebuild.handle_response(context, &pending, payload),
         }
@@ -203,9 +202,7 @@ impl Protocol {
 
     fn handle_failure(&mut self, pending: &PendingRequest, is_unavailable: bool) {
         match pending.requester {
-            Requester::Headers => self.headers.request_poll(),
             Requester::ForkCheck => forks::schedule_check(&mut self.context, pending.connection, None),
-            Requester::Bodies => self.bodies.request_poll(),
             Requester::Certificates => {
                 self.certificates.handle_failure(&self.context, pending, is_unavailable)
             }
@@ -214,9 +211,9 @@ impl Protocol {
                 self.rebuild.withdraw_offer(pending);
                 self.rebuild.handle_failure(pending, is_unavailable)
             }
-            Requester::Manifests => self.manifests.request_poll(),
-            Requester::Audit { .. } => self.coverage.handle_failure(pending, is_unavailable),
-            Requester::RepairLists => self.context.repair_lists.handle_failure(pending, is_unavailable),
+            Requester::Audit => self.coverage.handle_failure(pending, is_unavailable),
+            Requester::RepairLists if is_unavailable => store_repair_list(&mut self.context, pending, &[]),
+            Requester::Headers | Requester::Bodies | Requester::Manifests | Requester::RepairLists => {}
             Requester::Saving => self.saver.handle_response(pending, None),
         }
     }
@@ -230,12 +227,7 @@ impl Protocol {
         {
             self.certificates.handle_lateness(pending);
         }
-        context.requests.hedge_claims(
-            context.now.monotonic,
-            &mut context.peers,
-            &mut context.rng,
-            &mut context.actions,
-        );
+        context.get_engine().hedge_late_requests();
         for connection in report.timed_out_connections {
             context.peering.drop_peer(context.now, connection, "a request timed out", &mut context.actions);
         }

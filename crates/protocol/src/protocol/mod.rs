@@ -36,7 +36,7 @@ use crate::sync::announce::Announcer;
 use crate::sync::headers::HeaderSync;
 use crate::sync::needs::Needs;
 use crate::sync::readiness::Readiness;
-use crate::sync::{BodyFetcher, LoadMonitor};
+use crate::sync::{BodyFetcher, Claims, LoadMonitor};
 use crate::wire::event::{Action, Actions};
 use crate::wire::ids::Now;
 
@@ -186,7 +186,10 @@ impl Protocol {
         let context = &mut self.context;
         self.serving.set_next_height(context.local.get_next_height());
         self.serving.poll(context.get_time(), &mut context.actions);
-        self.headers.poll(context, is_tick);
+        if is_review_due {
+            context.requests.polls.schedule_all_polls();
+        }
+        self.headers.poll(context);
         self.certificates.poll(context, self.streams.iter_heights(), is_review_due);
         let slice = context.slice;
         self.manifests.poll(context, &mut self.slices, is_review_due);
@@ -223,7 +226,7 @@ impl Protocol {
         }
         self.bodies.poll(context, &self.streams, &self.needs.raw_epochs, self.load.get_load(), is_review_due);
         let is_rebuilding = !self.needs.coded_epochs.is_empty();
-        for epoch in self.reads.poll(context, &self.needs.reads, is_rebuilding, is_review_due) {
+        for epoch in self.reads.poll(context, &self.needs.reads, is_rebuilding) {
             self.streams.mark_unreadable(&context.local, epoch);
             self.coverage.handle_failed_peel(context, epoch);
             self.are_needs_outdated = true;
@@ -257,7 +260,7 @@ impl Protocol {
     }
 
     fn watch_unavailable_blocks(&mut self) {
-        let (rebuild, bodies, needs) = (&self.rebuild, &self.bodies, &self.needs);
+        let (rebuild, needs) = (&self.rebuild, &self.needs);
         let deferred_epochs = self.manifests.join.get_deferred_epochs();
         let get_fetch_state = |context: &Context, height: u64| {
             let (local, now) = (&context.local, context.get_time());
@@ -271,7 +274,7 @@ impl Protocol {
             {
                 return FetchState::Idle;
             }
-            if bodies.is_fetching(context, height)
+            if Claims::new(context).contains(height)
                 || needs.reads.ranges.iter().any(|heights| heights.start == height)
             {
                 return FetchState::Active;

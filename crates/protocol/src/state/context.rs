@@ -10,12 +10,12 @@ use super::local::LocalChain;
 use super::proofs::Proofs;
 use super::repair_lists::RepairLists;
 use super::slice_backlog::SliceBacklog;
-use crate::fetch::{Peer, Peers, Requester, Requests};
+use crate::fetch::{Engine, Need, Peers, PendingRequest, Priority, Requester, Requests};
 use crate::peers::Peering;
 use crate::saved_rule::SavedProof;
 use crate::wire::event::{Action, Actions};
 use crate::wire::ids::{ConnectionId, Now, RequestId};
-use crate::wire::job::{JobError, LocalError};
+use crate::wire::job::{Job, JobError, LocalError};
 use crate::wire::message::Request;
 
 /// How long a job that failed locally waits before it runs again.
@@ -64,35 +64,46 @@ impl Context {
         request: Request,
         byte_count: u64,
     ) -> RequestId {
-        self.requests.send_request(
-            self.now.monotonic,
-            &mut self.peers,
-            (connection, requester),
-            request,
-            byte_count,
-            &mut self.actions,
-        )
+        self.get_engine()
+            .send_unadmitted(Need::new(requester, Priority::Bulk, request, byte_count), connection)
     }
 
-    /// Sends `request` to its best holder, unless it is under way or no holder can take it. A consumer calls this
-    /// at each poll until it has the data.
-    pub(crate) fn request_data(&mut self, requester: Requester, request: Request, byte_count: u64) {
-        if self.requests.has_capacity()
-            && self.requests.iter_claims().all(|claim| claim.request != request)
-            && let Some(connection) =
-                self.select_peer(byte_count, |peer| peer.announcement.offers_response(&request).then_some(0))
-        {
-            self.send_request(connection, requester, request, byte_count);
+    pub(crate) fn get_engine(&mut self) -> Engine<'_> {
+        let Self { now, peers, requests, rng, actions, .. } = self;
+        Engine { now: now.monotonic, peers, requests, rng, actions }
+    }
+
+    /// Returns whether `requester` must state its needs now.
+    pub(crate) fn take_poll(&mut self, requester: Requester) -> bool {
+        self.requests.polls.take_poll(self.now.monotonic, requester)
+    }
+
+    /// Runs `job`, the verifier of the response to `pending`. The need is not requested again before the verdict.
+    pub(crate) fn start_verification(&mut self, pending: &PendingRequest, job: Job) {
+        if self.requests.start_verification(&mut self.peers, pending) {
+            self.actions.run_job(job);
         }
     }
 
-    /// See [`Peers::select_source`].
-    pub(crate) fn select_peer(
+    /// Takes a verdict: credits or bans `source`, or pauses `requester` after a local fault. For a correct response,
+    /// returns the job's value and the response's size.
+    pub(crate) fn end_verification<T>(
         &mut self,
-        request_bytes: u64,
-        get_rank: impl Fn(&Peer) -> Option<u64>,
-    ) -> Option<ConnectionId> {
-        self.peers.select_source(self.now.monotonic, &mut self.rng, request_bytes, get_rank)
+        (requester, source): (Requester, ConnectionId),
+        request: &Request,
+        result: Result<T, JobError>,
+    ) -> Option<(T, u64)> {
+        let byte_count = self.requests.end_verification(&mut self.peers, (requester, source), request);
+        let result = result.map_err(|error| self.handle_job_error(source, error));
+        let value = result.map_err(|retry_at| self.requests.polls.pause_polls(requester, retry_at)).ok()?;
+        self.credit_peer(source, byte_count);
+        Some((value, byte_count))
+    }
+
+    /// Records a fault of this host, and polls `requester` again only after a delay.
+    pub(crate) fn pause_requester(&mut self, requester: Requester, error: LocalError) {
+        let retry_at = self.record_local_error(error);
+        self.requests.polls.pause_polls(requester, retry_at);
     }
 
     pub(crate) fn credit_peer(&mut self, connection: ConnectionId, byte_count: u64) {

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use cistern_code::{DropletId, SLICE_DROPLET_COUNT};
 
 use super::context::Context;
-use crate::fetch::{PendingRequest, Requester};
+use crate::fetch::{Need, PendingRequest, Priority, Requester};
 use crate::wire::ids::ConnectionId;
 use crate::wire::message::Request;
 
@@ -22,7 +22,7 @@ pub fn encode_repair_list(droplets: impl IntoIterator<Item = DropletId>) -> Vec<
     slots.take(MAX_REPAIR_DROPLET_COUNT).flat_map(u32::to_le_bytes).collect()
 }
 
-/// The lists by epoch and peer. A list is empty until its response arrives.
+/// The lists by epoch and peer.
 #[derive(Debug, Default)]
 pub(crate) struct RepairLists(BTreeMap<u64, BTreeMap<ConnectionId, Vec<DropletId>>>);
 
@@ -34,43 +34,30 @@ impl RepairLists {
     pub(crate) fn remove_peer(&mut self, connection: ConnectionId) {
         self.0.values_mut().for_each(|lists| _ = lists.remove(&connection));
     }
-
-    /// Lets a request that was refused as busy be sent again.
-    pub(crate) fn handle_failure(&mut self, pending: &PendingRequest, is_unavailable: bool) {
-        if let Request::RepairList { epoch } = pending.request
-            && let Some(lists) = self.0.get_mut(&epoch).filter(|_| !is_unavailable)
-        {
-            lists.remove(&pending.connection);
-        }
-    }
 }
 
 /// Requests the missing lists of `epochs`, and forgets those of all other epochs.
 pub(crate) fn request_repair_lists(context: &mut Context, epochs: &[u64]) {
-    let (now, lists) = (context.get_time(), &mut context.repair_lists.0);
-    lists.retain(|epoch, _| epochs.contains(epoch));
-    if epochs.is_empty() {
-        return;
-    }
-    let mut missing = Vec::new();
-    for (connection, peer) in context.peers.iter().filter(|(_, peer)| peer.is_responsive(now)) {
-        for &epoch in epochs.iter().filter(|epoch| peer.announcement.repair_epochs.contains(epoch)) {
-            lists.entry(epoch).or_default().entry(connection).or_insert_with(|| {
-                missing.push((connection, epoch));
-                Vec::new()
-            });
+    context.repair_lists.0.retain(|epoch, _| epochs.contains(epoch));
+    let max_bytes = (MAX_REPAIR_DROPLET_COUNT * SLOT_BYTES) as u64;
+    for &epoch in epochs {
+        let need =
+            Need::new(Requester::RepairLists, Priority::Urgent, Request::RepairList { epoch }, max_bytes);
+        for source in context.peers.list_connections(|peer| peer.announcement.repair_epochs.contains(&epoch))
+        {
+            if !context.repair_lists.0.entry(epoch).or_default().contains_key(&source) {
+                context.get_engine().fetch_from(need.clone(), source);
+            }
         }
-    }
-    for (connection, epoch) in missing {
-        let max_bytes = (MAX_REPAIR_DROPLET_COUNT * SLOT_BYTES) as u64;
-        context.send_request(connection, Requester::RepairLists, Request::RepairList { epoch }, max_bytes);
     }
 }
 
 /// Stores a response. It is only a claim, so malformed parts are ignored.
-pub(crate) fn store_repair_list(context: &mut Context, connection: ConnectionId, epoch: u64, payload: &[u8]) {
-    let list = context.repair_lists.0.get_mut(&epoch).and_then(|lists| lists.get_mut(&connection));
-    let Some((list, peer)) = list.zip(context.peers.get(connection)) else { return };
+pub(crate) fn store_repair_list(context: &mut Context, pending: &PendingRequest, payload: &[u8]) {
+    let Request::RepairList { epoch } = pending.request else { return };
+    let lists = context.repair_lists.0.get_mut(&epoch);
+    let Some((lists, peer)) = lists.zip(context.peers.get(pending.connection)) else { return };
+    let list = lists.entry(pending.connection).or_default();
     let slots = payload.as_chunks::<SLOT_BYTES>().0.iter().copied().map(u32::from_le_bytes);
     *list = (slots.filter(|&slot| slot >= SLICE_DROPLET_COUNT).take(MAX_REPAIR_DROPLET_COUNT))
         .map(|slot| DropletId { slice: peer.announcement.slice, slot })

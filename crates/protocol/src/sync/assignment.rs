@@ -8,13 +8,14 @@ use rangemap::RangeSet;
 
 use super::body_lengths::BodyLengths;
 use super::partial_bodies::PartialBodies;
-use crate::fetch::{Peer, Requester};
+use crate::fetch::{Need, Peer, Priority, Requester};
 use crate::state::context::Context;
-use crate::wire::ids::ConnectionId;
-use crate::wire::message::{Load, MAX_BODIES_PER_REQUEST, MAX_BODY_BATCH_BYTES, Request};
+use crate::wire::message::{
+    Load, MAX_BODIES_PER_REQUEST, MAX_BODY_BATCH_BYTES, MAX_NEW_BLOCK_COUNT, Request,
+};
 use crate::wire::piece::{PieceLayout, PieceMask, iter_indices};
 
-/// The urgent bytes that are requested even if the link's window is full, so that a rebuild cannot starve the tip.
+/// The bytes that may be requested for the first partial body beyond `MAX_MEMORY_BYTES`.
 const RESERVED_BYTES: u64 = 2 << 20;
 /// The most bytes that are requested, wait to be stored or belong to partial bodies.
 const MAX_MEMORY_BYTES: u64 = 32 << 20;
@@ -23,69 +24,94 @@ const MAX_WAITING_BODY_COUNT: usize = 4;
 
 /// What is requested or with the executor.
 #[derive(Debug, Default)]
-pub(super) struct Claims {
-    pub(super) whole_heights: RangeSet<u64>,
+pub(crate) struct Claims {
+    whole_heights: RangeSet<u64>,
     pieces: BTreeMap<u64, PieceMask>,
     byte_count: u64,
 }
 
 impl Claims {
-    pub(super) fn insert(&mut self, request: &Request, byte_count: u64) {
-        match request {
-            Request::Bodies { heights } => self.whole_heights.insert(heights.clone()),
-            Request::BodyPiece { height, index } => *self.pieces.entry(*height).or_default() |= 1 << index,
-            _ => return,
+    pub(crate) fn new(context: &Context) -> Self {
+        let mut claims = Self::default();
+        for claim in context.requests.iter_claims(Requester::Bodies) {
+            match &claim.request {
+                Request::Bodies { heights } => claims.whole_heights.insert(heights.clone()),
+                Request::BodyPiece { height, index } => {
+                    *claims.pieces.entry(*height).or_default() |= 1 << index
+                }
+                _ => {}
+            }
+            claims.byte_count += claim.byte_count;
         }
-        self.byte_count += byte_count;
+        claims
     }
 
-    pub(super) fn contains(&self, height: u64) -> bool {
+    pub(crate) fn contains(&self, height: u64) -> bool {
         self.whole_heights.contains(&height) || self.pieces.contains_key(&height)
     }
 }
 
+/// Requests the missing bodies of `ranges` in order, while the link, the memory and the peers have capacity. `load` is
+/// this node's.
+pub(super) fn request_bodies(
+    context: &mut Context,
+    lengths: &mut BodyLengths,
+    partial_bodies: &PartialBodies,
+    ranges: &[Range<u64>],
+    load: Load,
+    priority: Priority,
+) {
+    let raw_heights = &context.local.get_inventory().raw_heights;
+    let missing = Vec::from_iter(ranges.iter().flat_map(|heights| raw_heights.gaps(heights)));
+    let claims = Claims::new(context);
+    let gaps = Vec::from_iter(missing.iter().flat_map(|heights| claims.whole_heights.gaps(heights)));
+    let mut assignment = Assignment { context, claims, partial_bodies, load, priority };
+    gaps.into_iter().for_each(|gap| assignment.request_gap(lengths, gap));
+}
+
 /// One round of requests.
-pub(super) struct Assignment<'a> {
-    pub(super) context: &'a mut Context,
-    pub(super) claims: Claims,
-    pub(super) partial_bodies: &'a PartialBodies,
-    /// This node's load.
-    pub(super) load: Load,
-    pub(super) is_urgent: bool,
+struct Assignment<'a> {
+    context: &'a mut Context,
+    claims: Claims,
+    partial_bodies: &'a PartialBodies,
+    load: Load,
+    priority: Priority,
 }
 
 impl Assignment<'_> {
-    /// Requests the bodies of `gap`, oldest first, while the link, the memory and the peers have capacity.
-    pub(super) fn request_gap(&mut self, lengths: &mut BodyLengths, mut gap: Range<u64>) {
+    fn request_gap(&mut self, lengths: &mut BodyLengths, mut gap: Range<u64>) {
         let mut waiting_count = 0;
         while !gap.is_empty()
             && waiting_count < MAX_WAITING_BODY_COUNT
             && let Some(height) = self.find_offered_height(&gap).filter(|&height| self.has_capacity(height))
             && let Some(lengths) = lengths.get_or_load(self.context, height)
         {
-            gap.start = match PieceLayout::new(lengths[0], self.context.config.split_alignment) {
-                Some(layout) => {
-                    waiting_count += usize::from(!self.request_pieces(height, layout));
-                    height + 1
-                }
-                None => self.request_batch(height..gap.end, lengths).unwrap_or(height + 1),
+            let lengths = &lengths[..lengths.len().min((gap.end - height) as usize)];
+            // A new block is due at once, and an older one when the bodies after it could have arrived.
+            let is_new = height + MAX_NEW_BLOCK_COUNT >= self.context.local.get_next_height();
+            let due_bytes = if is_new { 0 } else { lengths.iter().sum::<u64>().min(MAX_MEMORY_BYTES) };
+            gap.start = height + 1;
+            let is_requested = match PieceLayout::new(lengths[0], self.context.config.split_alignment) {
+                Some(layout) => self.request_pieces(height, layout, due_bytes),
+                None => self.request_batch(height, lengths, due_bytes).map(|end| gap.start = end).is_some(),
             };
+            waiting_count += usize::from(!is_requested);
         }
     }
 
     fn has_capacity(&self, height: u64) -> bool {
-        let is_reserved = self.claims.byte_count < RESERVED_BYTES;
         // A partial body frees its memory when it is complete, so one of them always continues.
         let has_memory = self.partial_bodies.count_bytes() + self.claims.byte_count < MAX_MEMORY_BYTES
-            || (is_reserved && self.partial_bodies.get_first_height() == Some(height));
-        has_memory && ((is_reserved && self.is_urgent) || self.context.requests.has_capacity())
+            || self.claims.byte_count < RESERVED_BYTES
+                && self.partial_bodies.get_first_height() == Some(height);
+        has_memory && self.context.requests.is_admitted(Requester::Bodies, self.priority)
     }
 
-    /// The first height in `gap` of which a peer with capacity offers the body or a piece.
+    /// The first height in `gap` of which a free peer offers the body or a piece.
     fn find_offered_height(&self, gap: &Range<u64>) -> Option<u64> {
-        let now = self.context.get_time();
+        let Context { now, peers, requests, .. } = &*self.context;
         let iter_heights = || {
-            (self.context.peers.iter().filter(|(_, peer)| peer.needs_request(now)))
+            (peers.iter().filter(|&source| requests.is_source_free(now.monotonic, Requester::Bodies, source)))
                 .flat_map(|(_, peer)| {
                     [find_offer(peer, gap).map(|offer| offer.start), peer.piece_offers.find_height(gap)]
                 })
@@ -94,62 +120,71 @@ impl Assignment<'_> {
         iter_heights().find(|&height| height == gap.start).or_else(|| iter_heights().min())
     }
 
-    /// Requests the first bodies of `gap` from one peer, and returns their end.
-    fn request_batch(&mut self, gap: Range<u64>, lengths: &[u64]) -> Option<u64> {
-        let get_rank = |peer: &Peer| {
-            peer.announcement.raw_heights.contains(&gap.start).then_some(peer.is_syncing().into())
+    /// Requests the first of the bodies that start at `height` and have `lengths` from one peer, and returns their end.
+    fn request_batch(&mut self, height: u64, lengths: &[u64], due_bytes: u64) -> Option<u64> {
+        let totals = lengths.iter().take(MAX_BODIES_PER_REQUEST as usize).scan(0, |total_bytes, length| {
+            *total_bytes += length;
+            (*total_bytes <= MAX_BODY_BATCH_BYTES).then_some(*total_bytes)
+        });
+        let mut heights = height..height + totals.count().max(1) as u64;
+        let create_need = |heights: &Range<u64>| {
+            let byte_count = lengths[..(heights.end - height) as usize].iter().sum();
+            let request = Request::Bodies { heights: heights.clone() };
+            Need { due_bytes, ..Need::new(Requester::Bodies, self.priority, request, byte_count) }
         };
-        let source = self.context.select_peer(lengths[0].max(MAX_BODY_BATCH_BYTES), get_rank)?;
-        let offer = find_offer(self.context.peers.get(source)?, &gap)?;
-        let (mut end, mut byte_count) = (gap.start, 0);
-        for length in lengths.iter().take((offer.end - offer.start).min(MAX_BODIES_PER_REQUEST) as usize) {
-            if end > gap.start && byte_count + length > MAX_BODY_BATCH_BYTES {
-                break;
-            }
-            byte_count += length;
-            end += 1;
-        }
-        self.send_request(source, Request::Bodies { heights: gap.start..end }, byte_count);
-        Some(end)
+        let sources =
+            self.context.peers.list_connections(|peer| peer.announcement.raw_heights.contains(&height));
+        self.context.get_engine().fetch_part(create_need(&heights), &sources, |need, peer| {
+            heights = find_offer(peer, &heights).expect("each source holds the first body");
+            *need = create_need(&heights);
+            self.claims.byte_count += need.byte_count;
+        })?;
+        Some(heights.end)
     }
 
-    /// Returns whether every offered piece is now held or requested.
-    fn request_pieces(&mut self, height: u64, layout: PieceLayout) -> bool {
+    /// Returns whether every piece that a reliable peer offers is now held or requested.
+    fn request_pieces(&mut self, height: u64, layout: PieceLayout, due_bytes: u64) -> bool {
         let claimed_pieces = self.claims.pieces.get(&height).copied().unwrap_or(0);
         let mut missing_pieces =
             layout.get_full_mask() & !claimed_pieces & !self.partial_bodies.get_pieces(height);
         if missing_pieces == 0 {
             return true;
         }
-        let (now, load) = (self.context.get_time(), self.load);
+        let (now, peers) = (self.context.get_time(), &self.context.peers);
         // A peer that is far behind gives a follower only the pieces that no other reliable peer offers.
-        let is_last_resort = |peer: &Peer| peer.is_syncing() && load != Load::Syncing;
-        let common_pieces =
-            (self.context.peers.iter().filter(|(_, peer)| peer.is_reliable(now) && !is_last_resort(peer)))
-                .fold(0, |pieces, (_, peer)| pieces | peer.get_pieces(height));
-        let get_pieces = |peer: &Peer| {
-            peer.get_pieces(height) & if is_last_resort(peer) { !common_pieces } else { PieceMask::MAX }
-        };
-        while missing_pieces != 0 && self.has_capacity(height) {
-            let get_rank = |peer: &Peer| {
-                (peer.needs_request(now) && get_pieces(peer) & missing_pieces != 0)
-                    .then_some(peer.is_syncing().into())
-            };
-            let Some(source) = self.context.select_peer(layout.piece_bytes, get_rank) else { break };
-            // In random order, peers hold different pieces and can exchange them.
-            let index = iter_indices(self.context.peers.get(source).map_or(0, get_pieces) & missing_pieces)
-                .choose(&mut self.context.rng)
-                .expect("the source offers a missing piece");
+        let is_last_resort = |peer: &Peer| peer.is_syncing() && self.load != Load::Syncing;
+        let common_pieces = (peers.iter().filter(|(_, peer)| peer.is_reliable(now) && !is_last_resort(peer)))
+            .fold(0, |pieces, (_, peer)| pieces | peer.get_pieces(height));
+        let offers = peers.iter().map(|(connection, peer)| {
+            (
+                connection,
+                peer.get_pieces(height) & if is_last_resort(peer) { !common_pieces } else { PieceMask::MAX },
+            )
+        });
+        let offers = Vec::from_iter(offers.filter(|(_, pieces)| pieces & missing_pieces != 0));
+        let mut untried_pieces = missing_pieces;
+        // In random order, peers hold different pieces and can exchange them.
+        while let Some(index) = iter_indices(untried_pieces).choose(&mut self.context.rng)
+            && self.has_capacity(height)
+        {
             let range = layout.get_range(index).expect("the index is in the full mask");
-            missing_pieces &= !(1 << index);
-            self.send_request(source, Request::BodyPiece { height, index }, range.end - range.start);
+            let request = Request::BodyPiece { height, index };
+            let need = Need {
+                due_bytes,
+                ..Need::new(Requester::Bodies, self.priority, request, range.end - range.start)
+            };
+            let (holders, others): (Vec<_>, Vec<_>) =
+                offers.iter().copied().partition(|(_, pieces)| pieces >> index & 1 == 1);
+            let sources = Vec::from_iter(holders.into_iter().map(|(connection, _)| connection));
+            if self.context.get_engine().fetch_part(need, &sources, |_, _| {}).is_some() {
+                self.claims.byte_count += range.end - range.start;
+                missing_pieces &= !(1 << index);
+                untried_pieces &= missing_pieces;
+            } else {
+                untried_pieces &= others.iter().fold(0, |union, (_, pieces)| union | pieces);
+            }
         }
         missing_pieces & common_pieces == 0
-    }
-
-    fn send_request(&mut self, source: ConnectionId, request: Request, byte_count: u64) {
-        self.claims.insert(&request, byte_count);
-        self.context.send_request(source, Requester::Bodies, request, byte_count);
     }
 }
 

@@ -1,13 +1,13 @@
 //! Fetching raw bodies: new blocks, the tail, and sealed epochs that too few peers have encoded.
 
 use std::ops::Range;
-use std::time::Duration;
 
 use cistern_code::Buffer;
 
-use super::assignment::{Assignment, Claims};
+use super::assignment::{Claims, request_bodies};
 use super::body_lengths::BodyLengths;
 use super::partial_bodies::PartialBodies;
+use crate::fetch::{PendingRequest, Priority, Requester};
 use crate::history::streams::Streams;
 use crate::state::context::Context;
 use crate::wire::ids::ConnectionId;
@@ -15,58 +15,30 @@ use crate::wire::job::{Job, JobError, LocalError};
 use crate::wire::message::{Load, MAX_NEW_BLOCK_COUNT, Request};
 use crate::wire::piece::PieceMask;
 
-/// A response that is with the executor.
-#[derive(Debug)]
-struct Response {
-    source: ConnectionId,
-    request: Request,
-    byte_count: u64,
-}
-
 #[derive(Debug, Default)]
 pub(crate) struct BodyFetcher {
-    responses: Vec<Response>,
     lengths: BodyLengths,
     partial_bodies: PartialBodies,
     /// The blocks that have appeared while the node was following the headers.
     new_heights: Range<u64>,
-    retry_at: Duration,
-    is_poll_due: bool,
     /// What the last poll has left to [`Self::poll_deferred`].
     deferred_heights: Option<Range<u64>>,
 }
 
 impl BodyFetcher {
-    /// Schedules a poll, since a request has failed or a peer's holdings have changed.
-    pub(crate) fn request_poll(&mut self) {
-        self.is_poll_due = true;
-    }
-
-    pub(crate) fn is_fetching(&self, context: &Context, height: u64) -> bool {
-        collect_claims(context, &self.responses).contains(height)
-    }
-
     /// The verified pieces of the incomplete bodies at `heights`.
     pub(crate) fn count_pieces(&self, heights: Range<u64>) -> u32 {
         self.partial_bodies.count_pieces(heights)
     }
 
-    pub(crate) fn handle_response(
-        &mut self,
-        context: &mut Context,
-        source: ConnectionId,
-        request: Request,
-        payload: Buffer,
-    ) {
-        if let Some(peer) = context.peers.get_mut(source) {
-            peer.start_verification();
-        }
-        self.responses.push(Response { source, request: request.clone(), byte_count: payload.len() as u64 });
-        context.actions.run_job(match request {
+    pub(crate) fn handle_response(context: &mut Context, pending: &PendingRequest, payload: Buffer) {
+        let source = pending.connection;
+        let job = match pending.request.clone() {
             Request::Bodies { heights } => Job::StoreBodies { source, heights, payload },
             Request::BodyPiece { height, index } => Job::StorePiece { source, height, index, payload },
-            _ => unreachable!("{request:?} is no request for bodies"),
-        });
+            request => unreachable!("{request:?} is no request for bodies"),
+        };
+        context.start_verification(pending, job);
     }
 
     /// Takes the outcome of the job for a response. The mask in `result` matters only for a piece.
@@ -77,23 +49,11 @@ impl BodyFetcher {
         request: &Request,
         result: Result<PieceMask, JobError>,
     ) {
-        let index = self
-            .responses
-            .iter()
-            .position(|response| response.source == source && response.request == *request);
-        let byte_count = self.responses.swap_remove(index.expect("each job has one outcome")).byte_count;
-        self.is_poll_due = true;
-        if let Some(peer) = context.peers.get_mut(source) {
-            peer.end_verification();
-        }
-        match result {
-            Ok(held_pieces) => {
-                context.credit_peer(source, byte_count);
-                if let Request::BodyPiece { height, .. } = *request {
-                    self.partial_bodies.set_pieces(context.get_time(), height, held_pieces, byte_count);
-                }
-            }
-            Err(error) => self.retry_at = self.retry_at.max(context.handle_job_error(source, error)),
+        if let Some((pieces, byte_count)) =
+            context.end_verification((Requester::Bodies, source), request, result)
+            && let Request::BodyPiece { height, .. } = *request
+        {
+            self.partial_bodies.set_pieces(context.get_time(), height, pieces, byte_count);
         }
     }
 
@@ -103,8 +63,8 @@ impl BodyFetcher {
         first_height: u64,
         result: Result<Vec<u64>, LocalError>,
     ) {
-        self.is_poll_due = true;
-        let result = result.map_err(|error| self.retry_at = context.record_local_error(error));
+        context.requests.polls.schedule_poll(Requester::Bodies);
+        let result = result.map_err(|error| context.pause_requester(Requester::Bodies, error));
         self.lengths.insert(first_height, result.unwrap_or_default());
     }
 
@@ -118,9 +78,8 @@ impl BodyFetcher {
         is_tick: bool,
     ) {
         if is_tick {
-            let is_fetching =
-                |context: &Context, height| collect_claims(context, &self.responses).contains(height);
-            self.partial_bodies.evict_bodies(context, is_fetching);
+            self.partial_bodies
+                .evict_bodies(context, |context, height| Claims::new(context).contains(height));
         }
         if load != Load::Syncing {
             self.partial_bodies.offer_pieces(context);
@@ -129,7 +88,7 @@ impl BodyFetcher {
         if end > std::mem::replace(&mut self.new_heights.end, end) + MAX_NEW_BLOCK_COUNT {
             self.new_heights.start = end - 1;
         }
-        if !(std::mem::take(&mut self.is_poll_due) || is_tick) || context.get_time() < self.retry_at {
+        if !context.take_poll(Requester::Bodies) {
             return;
         }
         let is_awaited =
@@ -147,33 +106,20 @@ impl BodyFetcher {
             epochs.map(|&epoch| local.get_heights(epoch))
         };
         let ranges = Vec::from_iter(iter_heights(true).chain(Some(middle..end)).chain(iter_heights(false)));
-        self.request_bodies(context, &ranges, load, true);
+        request_bodies(context, &mut self.lengths, &self.partial_bodies, &ranges, load, Priority::Urgent);
     }
 
     /// Requests a joiner's older unsealed bodies, which it needs last, with what the rebuild has left of the window.
     pub(crate) fn poll_deferred(&mut self, context: &mut Context) {
         if let Some(heights) = self.deferred_heights.take() {
-            self.request_bodies(context, &[heights], Load::Syncing, false);
+            request_bodies(
+                context,
+                &mut self.lengths,
+                &self.partial_bodies,
+                &[heights],
+                Load::Syncing,
+                Priority::Bulk,
+            );
         }
     }
-
-    fn request_bodies(&mut self, context: &mut Context, ranges: &[Range<u64>], load: Load, is_urgent: bool) {
-        let raw_heights = &context.local.get_inventory().raw_heights;
-        let missing = Vec::from_iter(ranges.iter().flat_map(|heights| raw_heights.gaps(heights)));
-        if missing.is_empty() {
-            return;
-        }
-        let claims = collect_claims(context, &self.responses);
-        let gaps = Vec::from_iter(missing.iter().flat_map(|heights| claims.whole_heights.gaps(heights)));
-        let mut assignment =
-            Assignment { context, claims, partial_bodies: &self.partial_bodies, load, is_urgent };
-        gaps.into_iter().for_each(|gap| assignment.request_gap(&mut self.lengths, gap));
-    }
-}
-
-fn collect_claims(context: &Context, responses: &[Response]) -> Claims {
-    let mut claims = Claims::default();
-    context.requests.iter_claims().for_each(|pending| claims.insert(&pending.request, pending.byte_count));
-    responses.iter().for_each(|response| claims.insert(&response.request, response.byte_count));
-    claims
 }

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use crate::fetch::{ForkCheck, Requester};
+use crate::fetch::{ForkCheck, Need, Priority, Requester};
 use crate::state::context::Context;
 use crate::wire::ids::ConnectionId;
 use crate::wire::job::Job;
@@ -41,12 +41,12 @@ pub(crate) fn check_all_tips(context: &mut Context) {
 pub(crate) fn handle_comparison(context: &mut Context, source: ConnectionId, tip: Tip, is_different: bool) {
     let Some(peer) = context.peers.get_mut(source) else { return };
     peer.end_verification();
-    if !is_different || !peer.has_credit() {
-        return schedule_check(context, source, (!is_different).then_some(tip));
-    }
     peer.fork_check = ForkCheck::Requested;
     let request = Request::Headers { heights: tip.height..tip.height + 1 };
-    context.send_request(source, Requester::ForkCheck, request, ESTIMATED_RESPONSE_BYTES);
+    let need = Need::new(Requester::ForkCheck, Priority::Urgent, request, ESTIMATED_RESPONSE_BYTES);
+    if !is_different || context.get_engine().fetch_from(need, source).is_none() {
+        schedule_check(context, source, (!is_different).then_some(tip));
+    }
 }
 
 /// Ends the current check of `connection`, and allows another for any claim but `matched_tip`.

@@ -4,14 +4,13 @@
 //! is a proven lie. A peer's claimed tip only selects it for a request.
 
 use std::ops::Range;
-use std::time::Duration;
 
 use cistern_code::Buffer;
 use cistern_ledger::CHECKPOINT_INTERVAL;
 use rangemap::RangeSet;
 
 use super::forks;
-use crate::fetch::{ForkCheck, Lateness, Peer, Requester};
+use crate::fetch::{ForkCheck, Lateness, Need, Peer, Priority, Requester};
 use crate::state::context::Context;
 use crate::wire::ids::ConnectionId;
 use crate::wire::job::{Job, JobError};
@@ -47,22 +46,18 @@ pub(crate) struct HeaderSync {
     /// The heights requested and the size of the response that is being verified.
     appending: Option<(Range<u64>, u64)>,
     next_height_before_append: u64,
-    retry_at: Duration,
-    is_poll_due: bool,
 }
 
 impl HeaderSync {
-    pub(crate) fn handle_announcement(&mut self, context: &mut Context, connection: ConnectionId) {
-        let Some(peer) = context.peers.get_mut(connection) else { return };
-        self.is_poll_due |= peer.get_next_height() > context.local.get_next_height();
-        forks::check_tip(context, connection);
-    }
-
     /// Whether headers are under way that may show a fork.
     pub(crate) fn is_checking_tips(&self, context: &Context) -> bool {
         let is_checked = |peer: &Peer| matches!(peer.fork_check, ForkCheck::Comparing | ForkCheck::Requested);
         self.appending.is_some()
-            || iter_requested_ranges(context, false).next().is_some()
+            || (context
+                .requests
+                .iter_claims(Requester::Headers)
+                .filter_map(|claim| context.peers.get(claim.connection)))
+            .any(|peer| !is_speculative(peer, get_max_plausible_next_height(context)))
             || context.peers.iter().any(|(_, peer)| is_checked(peer))
     }
 
@@ -73,16 +68,10 @@ impl HeaderSync {
         heights: Range<u64>,
         payload: Buffer,
     ) {
-        self.is_poll_due = true;
         let buffered_bytes: usize = self.responses.iter().map(|response| response.payload.len()).sum();
         if buffered_bytes < MAX_BUFFERED_BYTES || heights.start == context.local.get_next_height() {
             self.responses.push(Response { heights, source, payload });
         }
-    }
-
-    /// Schedules a poll, since a request has failed.
-    pub(crate) fn request_poll(&mut self) {
-        self.is_poll_due = true;
     }
 
     /// Returns whether `source` supplied the newest header.
@@ -93,7 +82,6 @@ impl HeaderSync {
         result: Result<(), JobError>,
     ) -> bool {
         let (heights, payload_bytes) = self.appending.take().expect("each AppendHeaders job has one outcome");
-        self.is_poll_due = true;
         if let Some(peer) =
             context.peers.get_mut(source).filter(|peer| peer.fork_check == ForkCheck::Requested)
         {
@@ -114,14 +102,15 @@ impl HeaderSync {
             }
             Err(error) => {
                 self.responses.retain(|response| response.source != source);
-                self.retry_at = context.handle_job_error(source, error);
+                let retry_at = context.handle_job_error(source, error);
+                context.requests.polls.pause_polls(Requester::Headers, retry_at);
                 false
             }
         }
     }
 
-    pub(crate) fn poll(&mut self, context: &mut Context, is_tick: bool) {
-        if (std::mem::take(&mut self.is_poll_due) || is_tick) && self.retry_at <= context.get_time() {
+    pub(crate) fn poll(&mut self, context: &mut Context) {
+        if context.take_poll(Requester::Headers) {
             forks::check_all_tips(context);
             self.append_next_response(context);
             self.request_missing_ranges(context);
@@ -140,67 +129,54 @@ impl HeaderSync {
     }
 
     fn request_missing_ranges(&mut self, context: &mut Context) {
-        let covered: RangeSet<u64> = iter_requested_ranges(context, false)
-            .chain(self.responses.iter().map(|response| &response.heights))
-            .chain(self.appending.iter().map(|(heights, _)| heights))
-            .cloned()
-            .collect();
+        let max_next_height = get_max_plausible_next_height(context);
+        let is_speculative = |peer: &Peer| is_speculative(peer, max_next_height);
+        let buffered = self.responses.iter().map(|response| &response.heights);
+        let mut covered =
+            RangeSet::from_iter(buffered.chain(self.appending.iter().map(|entry| &entry.0)).cloned());
+        let (mut speculative_keys, mut speculative_count) = (Vec::new(), 0);
+        for claim in context.requests.iter_claims(Requester::Headers) {
+            if let Some(peer) = context.peers.get(claim.connection).filter(|peer| is_speculative(peer)) {
+                speculative_keys.push(peer.info.key);
+                speculative_count += usize::from(claim.lateness == Lateness::OnTime);
+            } else if let Request::Headers { heights } = &claim.request {
+                covered.insert(heights.clone());
+            }
+        }
         let next_height = context.local.get_next_height();
         let lookahead = MIN_LOOKAHEAD_HEIGHTS + self.extra_lookahead;
         let window_end = (next_height + lookahead) / CHECKPOINT_INTERVAL * CHECKPOINT_INTERVAL + 1;
-        for gap in covered.gaps(&(next_height..window_end)) {
-            let mut start = gap.start;
-            while start < gap.end {
-                let last_checkpoint =
-                    (start + MAX_HEADERS_PER_REQUEST - 1) / CHECKPOINT_INTERVAL * CHECKPOINT_INTERVAL;
-                let Some(end) = request_range(context, start..gap.end.min(last_checkpoint + 1)) else {
-                    return;
-                };
-                start = end;
+        for mut gap in covered.gaps(&(next_height..window_end)) {
+            while !gap.is_empty() && request_prefix(context, &mut gap, |peer| !is_speculative(peer)) {}
+            if !gap.is_empty() {
+                // A request behind a late one would be late at once, and so admit the next without limit.
+                let is_source =
+                    |peer: &Peer| is_speculative(peer) && !speculative_keys.contains(&peer.info.key);
+                if speculative_count < MAX_SPECULATIVE_COUNT {
+                    request_prefix(context, &mut gap, is_source);
+                }
+                return;
             }
         }
     }
 }
 
-/// Requests a prefix of `heights`, and returns the prefix's end.
-fn request_range(context: &mut Context, heights: Range<u64>) -> Option<u64> {
-    let byte_count = (heights.end - heights.start) * ESTIMATED_HEADER_BYTES;
-    if !context.requests.has_capacity() && iter_requested_ranges(context, false).next().is_some() {
-        return None;
-    }
-    let max_next_height = get_max_plausible_next_height(context);
-    let admits_speculative = iter_requested_ranges(context, true).count() < MAX_SPECULATIVE_COUNT;
-    // A request behind a late one would be late at once, and so admit the next without limit.
-    let claims =
-        context.requests.iter_claims().filter(|claim| matches!(claim.request, Request::Headers { .. }));
-    let asked_keys =
-        Vec::from_iter(claims.filter_map(|claim| Some(context.peers.get(claim.connection)?.info.key)));
-    let connection = context.select_peer(byte_count, |peer| {
-        let is_speculative = is_speculative(peer, max_next_height);
-        (peer.get_next_height() > heights.start
-            && (!is_speculative || admits_speculative && !asked_keys.contains(&peer.info.key)))
-        .then_some(is_speculative.into())
-    })?;
-    let end = heights.end.min(context.peers.get(connection)?.get_next_height());
-    send_request(context, connection, heights.start..end);
-    Some(end)
+/// Requests a prefix of `gap` and removes it from `gap`. Returns false if no peer that `is_source` accepts was asked.
+fn request_prefix(context: &mut Context, gap: &mut Range<u64>, is_source: impl Fn(&Peer) -> bool) -> bool {
+    let last_checkpoint =
+        (gap.start + MAX_HEADERS_PER_REQUEST - 1) / CHECKPOINT_INTERVAL * CHECKPOINT_INTERVAL;
+    let (start, end) = (gap.start, gap.end.min(last_checkpoint + 1));
+    let sources = context.peers.list_connections(|peer| peer.get_next_height() > start && is_source(peer));
+    let narrow_need = |need: &mut Need, peer: &Peer| {
+        gap.start = end.min(peer.get_next_height());
+        *need = create_need(start..gap.start);
+    };
+    context.get_engine().fetch_part(create_need(start..end), &sources, narrow_need).is_some()
 }
 
 /// Whether a request to `peer` is too unlikely to succeed to keep its heights from being requested elsewhere.
 fn is_speculative(peer: &Peer, max_next_height: u64) -> bool {
     peer.is_suspect() || peer.get_next_height() > max_next_height
-}
-
-/// The heights of the speculative requests that are on time, or of all other requests.
-fn iter_requested_ranges(context: &Context, are_speculative: bool) -> impl Iterator<Item = &Range<u64>> {
-    let max_next_height = get_max_plausible_next_height(context);
-    context.requests.iter_claims().filter_map(move |claim| {
-        let Request::Headers { heights } = &claim.request else { return None };
-        let is_counted = !are_speculative || claim.lateness == Lateness::OnTime;
-        (is_counted
-            && is_speculative(context.peers.get(claim.connection)?, max_next_height) == are_speculative)
-            .then_some(heights)
-    })
 }
 
 /// The longest chain that the local clock allows. The clock may be slow, so this only ranks peers.
@@ -212,7 +188,7 @@ fn get_max_plausible_next_height(context: &Context) -> u64 {
     })
 }
 
-fn send_request(context: &mut Context, connection: ConnectionId, heights: Range<u64>) {
+fn create_need(heights: Range<u64>) -> Need {
     let byte_count = (heights.end - heights.start) * ESTIMATED_HEADER_BYTES;
-    context.send_request(connection, Requester::Headers, Request::Headers { heights }, byte_count);
+    Need::new(Requester::Headers, Priority::Urgent, Request::Headers { heights }, byte_count)
 }

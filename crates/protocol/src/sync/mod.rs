@@ -12,6 +12,6 @@ mod partial_bodies;
 pub(crate) mod raw_budget;
 pub(crate) mod readiness;
 
-pub(crate) use assignment::find_offer;
+pub(crate) use assignment::{Claims, find_offer};
 pub(crate) use bodies::BodyFetcher;
 pub(crate) use load::LoadMonitor;

@@ -12,7 +12,7 @@ use super::policy::get_audit_target_count;
 use super::report::{AuditResult, AuditSummary};
 use super::sampling::{HolderIndex, SampleGraph};
 use crate::durability::overlaps::sum_overlaps;
-use crate::fetch::{Lateness, Requester};
+use crate::fetch::{Lateness, Need, Priority, Requester};
 use crate::saved_rule::{Holder, Response, Verdict};
 use crate::state::context::Context;
 use crate::state::holders::{CongestedHolders, describe_claim, is_dialable};
@@ -249,8 +249,9 @@ impl Audit {
             candidate.sample =
                 candidate.sample.or(Some(droplet).filter(|id| id.get_class() == DegreeClass::Soliton));
             let request = Request::Droplet { epoch: self.epoch, droplet };
-            let requester = Requester::Audit { is_background: self.is_background };
-            let id = context.send_request(candidate.connection, requester, request, symbol_bytes);
+            let priority = if self.is_background { Priority::Background } else { Priority::Bulk };
+            let need = Need::new(Requester::Audit, priority, request, symbol_bytes);
+            let Some(id) = context.get_engine().fetch_from(need, candidate.connection) else { return };
             candidate.is_in_use = true;
             self.requests.insert(id, index);
             self.request_count += 1;

@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use cistern_code::{Buffer, DROPLET_HASHES_BYTES, DropletId, SLICE_DROPLET_COUNT, SliceId};
+use cistern_code::{DROPLET_HASHES_BYTES, DropletId, SLICE_DROPLET_COUNT, SliceId};
 use rangemap::RangeSet;
 
 use super::run_job;
-use crate::fetch::{Peer, PendingRequest, Requester};
+use super::sync::request_data;
+use crate::fetch::{Peer, Requester};
 use crate::history::slices::SliceKeeper;
 use crate::state::context::Context;
 use crate::wire::ids::ConnectionId;
@@ -18,32 +19,12 @@ use crate::wire::message::Request;
 /// The most epochs in progress. At the default sizes their droplets take 25 MB.
 const MAX_COPY_COUNT: usize = 8;
 
-/// The state of one response that a copy needs.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-enum Part {
-    #[default]
-    Missing,
-    Verifying,
-    Verified,
-}
-
-impl Part {
-    /// Returns whether a response that arrives now is needed, and if so waits for its verification.
-    fn accept_response(&mut self) -> bool {
-        let is_needed = *self == Self::Missing;
-        if is_needed {
-            *self = Self::Verifying;
-        }
-        is_needed
-    }
-}
-
 #[derive(Debug, Default)]
 struct SliceCopy {
-    hashes: Part,
-    /// Known once `hashes` is verified.
-    droplet_bytes: u64,
-    droplets: [Part; SLICE_DROPLET_COUNT as usize],
+    /// Known once the droplet hashes are verified.
+    droplet_bytes: Option<u64>,
+    /// By slot.
+    is_verified: [bool; SLICE_DROPLET_COUNT as usize],
 }
 
 #[derive(Debug, Default)]
@@ -52,8 +33,6 @@ pub(super) struct Copier {
     storing: BTreeSet<CopyId>,
     /// When the last droplet was verified.
     pub(super) progress_at: Duration,
-    retry_at: Duration,
-    is_poll_due: bool,
 }
 
 /// Whether `peer` claims `slice` for any epoch.
@@ -62,31 +41,22 @@ pub(super) fn is_holder(peer: &Peer, slice: SliceId) -> bool {
 }
 
 impl Copier {
-    pub(super) fn handle_response(
-        &mut self,
-        pending: &PendingRequest,
-        payload: Buffer,
-    ) -> Option<ManifestJob> {
-        let source = pending.connection;
-        self.is_poll_due = true;
-        match pending.request {
-            Request::DropletHashes { epoch, slice } => {
-                let copy = CopyId { epoch, slice };
-                let is_needed = self.copies.get_mut(&copy)?.hashes.accept_response();
-                is_needed.then_some(ManifestJob::OpenCopy { source, copy, payload })
-            }
-            Request::Droplet { epoch, droplet } => {
-                let copy = self.copies.get_mut(&CopyId { epoch, slice: droplet.slice })?;
-                let is_needed =
-                    copy.hashes == Part::Verified && copy.droplets[droplet.slot as usize].accept_response();
-                is_needed.then_some(ManifestJob::CopyDroplet { source, epoch, droplet, payload })
-            }
-            _ => None,
-        }
+    /// Whether a response to `request` would advance a copy.
+    pub(super) fn is_needed(&self, request: &Request) -> bool {
+        self.iter_needs().any(|(needed, _)| needed == *request)
     }
 
-    pub(super) fn request_poll(&mut self) {
-        self.is_poll_due = true;
+    /// The missing responses and their sizes. The hashes go first: they cost a round trip and no bandwidth.
+    fn iter_needs(&self) -> impl Iterator<Item = (Request, u64)> {
+        let hashes = (self.copies.iter().filter(|(_, copy)| copy.droplet_bytes.is_none())).map(
+            |(&CopyId { epoch, slice }, _)| {
+                (Request::DropletHashes { epoch, slice }, DROPLET_HASHES_BYTES as u64)
+            },
+        );
+        hashes.chain(self.copies.iter().flat_map(|(&CopyId { epoch, slice }, copy)| {
+            (DropletId::list_slice(slice).filter(|droplet| !copy.is_verified[droplet.slot as usize]))
+                .filter_map(move |droplet| Some((Request::Droplet { epoch, droplet }, copy.droplet_bytes?)))
+        }))
     }
 
     pub(super) fn handle_opened(
@@ -96,14 +66,12 @@ impl Copier {
         id: CopyId,
         result: Result<u64, JobError>,
     ) {
-        match (self.copies.get_mut(&id), &result) {
-            (Some(copy), &Ok(droplet_bytes)) => {
-                (copy.hashes, copy.droplet_bytes) = (Part::Verified, droplet_bytes)
-            }
-            (Some(copy), Err(_)) => copy.hashes = Part::Missing,
-            (None, _) => run_job(context, ManifestJob::CloseCopy(id)),
+        let request = Request::DropletHashes { epoch: id.epoch, slice: id.slice };
+        let droplet_bytes = self.end_verification(context, source, id, &request, result);
+        match self.copies.get_mut(&id) {
+            Some(copy) => copy.droplet_bytes = droplet_bytes,
+            None => run_job(context, ManifestJob::CloseCopy(id)),
         }
-        self.finish_verification(context, source, id, result.map(|_| DROPLET_HASHES_BYTES as u64));
     }
 
     pub(super) fn handle_copied(
@@ -115,16 +83,11 @@ impl Copier {
         result: Result<(), JobError>,
     ) {
         let id = CopyId { epoch, slice: droplet.slice };
-        let mut droplet_bytes = 0;
-        if let Some(copy) = self.copies.get_mut(&id) {
-            copy.droplets[droplet.slot as usize] =
-                if result.is_ok() { Part::Verified } else { Part::Missing };
-            droplet_bytes = copy.droplet_bytes;
+        if self.end_verification(context, source, id, &Request::Droplet { epoch, droplet }, result).is_some()
+            && let Some(copy) = self.copies.get_mut(&id).filter(|copy| copy.droplet_bytes.is_some())
+        {
+            (copy.is_verified[droplet.slot as usize], self.progress_at) = (true, context.get_time());
         }
-        if result.is_ok() {
-            self.progress_at = context.get_time();
-        }
-        self.finish_verification(context, source, id, result.map(|()| droplet_bytes));
     }
 
     pub(super) fn handle_stored(
@@ -134,32 +97,33 @@ impl Copier {
         result: Result<(), LocalError>,
     ) {
         self.storing.remove(&id);
-        self.is_poll_due = true;
         if let Err(error) = result {
-            self.retry_at = context.record_local_error(error);
+            context.pause_requester(Requester::Manifests, error);
         }
     }
 
-    fn finish_verification(
+    fn end_verification<T>(
         &mut self,
         context: &mut Context,
         source: ConnectionId,
         id: CopyId,
-        result: Result<u64, JobError>,
-    ) {
-        self.is_poll_due = true;
-        match result {
-            Ok(byte_count) => context.credit_peer(source, byte_count),
-            Err(JobError::Local(error)) => {
-                // The executor's copy may now differ from this one, so it starts again. If it was closed
-                // before, that is the cause of the error.
-                if self.copies.remove(&id).is_some() {
-                    run_job(context, ManifestJob::CloseCopy(id));
-                    self.retry_at = context.record_local_error(error);
-                }
+        request: &Request,
+        result: Result<T, JobError>,
+    ) -> Option<T> {
+        if matches!(result, Err(JobError::Local(_))) {
+            // The executor's copy may now differ from this one, so it starts again. If it was closed before, that is
+            // the cause of the error.
+            if self.copies.remove(&id).is_none() {
+                context.requests.end_verification(
+                    &mut context.peers,
+                    (Requester::Manifests, source),
+                    request,
+                );
+                return None;
             }
-            Err(error) => _ = context.handle_job_error(source, error),
+            run_job(context, ManifestJob::CloseCopy(id));
         }
+        context.end_verification((Requester::Manifests, source), request, result).map(|(value, _)| value)
     }
 
     /// Opens copies for the first of the `offered` epochs. A copy whose holders have left keeps its droplets
@@ -184,15 +148,10 @@ impl Copier {
                 self.copies.entry(id).or_default();
             }
         }
-        self.is_poll_due = true;
     }
 
     pub(super) fn poll(&mut self, context: &mut Context, slices: &mut SliceKeeper) {
-        if !std::mem::take(&mut self.is_poll_due) || context.get_time() < self.retry_at {
-            return;
-        }
-        let is_complete =
-            |_: &CopyId, copy: &mut SliceCopy| copy.droplets.iter().all(|part| *part == Part::Verified);
+        let is_complete = |_: &CopyId, copy: &mut SliceCopy| !copy.is_verified.contains(&false);
         for (id, _) in self.copies.extract_if(.., is_complete) {
             if id.slice == context.slice {
                 slices.fix_slice();
@@ -202,28 +161,6 @@ impl Copier {
                 run_job(context, ManifestJob::CloseCopy(id));
             }
         }
-        // The hashes go first: they cost a round trip and no bandwidth.
-        for (&CopyId { epoch, slice }, _) in
-            self.copies.iter().filter(|(_, copy)| copy.hashes == Part::Missing)
-        {
-            context.request_data(
-                Requester::Manifests,
-                Request::DropletHashes { epoch, slice },
-                DROPLET_HASHES_BYTES as u64,
-            );
-        }
-        for (&CopyId { epoch, slice }, copy) in
-            self.copies.iter().filter(|(_, copy)| copy.hashes == Part::Verified)
-        {
-            for (droplet, _) in
-                DropletId::list_slice(slice).zip(copy.droplets).filter(|(_, part)| *part == Part::Missing)
-            {
-                context.request_data(
-                    Requester::Manifests,
-                    Request::Droplet { epoch, droplet },
-                    copy.droplet_bytes,
-                );
-            }
-        }
+        self.iter_needs().for_each(|(request, byte_count)| request_data(context, request, byte_count));
     }
 }

@@ -33,7 +33,7 @@ const DRAFTS_PER_RESEND: usize = 16;
 type SignatureKey = (u64, u16);
 
 #[derive(Debug, Default)]
-pub(super) struct SignatureGossip {
+pub(crate) struct SignatureGossip {
     /// When each verified signature may be handled again.
     recent: BTreeMap<SignatureKey, Duration>,
     /// Keyed by sender, so that a false signature in progress cannot displace the true one.
@@ -44,7 +44,7 @@ pub(super) struct SignatureGossip {
 }
 
 impl SignatureGossip {
-    pub(super) fn handle_signature(
+    pub(crate) fn handle_signature(
         &mut self,
         context: &mut Context,
         source: ConnectionId,

@@ -8,7 +8,8 @@ use std::time::Duration;
 use rangemap::RangeSet;
 
 use super::copy::{Copier, is_holder};
-use super::sync::find_offered_manifests;
+use super::sync::{find_offered_manifests, request_manifests};
+use crate::fetch::Requester;
 use crate::history::slices::SliceKeeper;
 use crate::peers::{HolderSearch, SearchState};
 use crate::state::context::Context;
@@ -77,7 +78,7 @@ impl SliceJoin {
             && (has_manifests || self.is_discovering(context) || !self.deferred_epochs.is_empty())
     }
 
-    pub(super) fn handle_announcement(&mut self, context: &Context) {
+    pub(crate) fn handle_announcement(&mut self, context: &Context) {
         self.first_announcement_at.get_or_insert(context.get_time());
         self.is_review_due = self.attempt.is_some();
     }
@@ -90,7 +91,10 @@ impl SliceJoin {
         if self.is_review_due {
             self.review(context, slices);
         }
-        self.copier.poll(context, slices);
+        if context.take_poll(Requester::Manifests) {
+            request_manifests(context);
+            self.copier.poll(context, slices);
+        }
     }
 
     pub(super) fn review(&mut self, context: &mut Context, slices: &mut SliceKeeper) {

@@ -12,40 +12,21 @@ use cistern_code::Buffer;
 use self::gossip::SignatureGossip;
 pub use self::join::MAX_SLICE_REDRAW_COUNT;
 pub(crate) use self::join::SliceJoin;
-use self::sync::ManifestSync;
 use super::slices::SliceKeeper;
-use crate::fetch::PendingRequest;
+use crate::fetch::{PendingRequest, Requester};
 use crate::state::context::Context;
-use crate::wire::ids::ConnectionId;
 use crate::wire::job::Job;
-use crate::wire::manifest_job::{ManifestJob, ManifestOutcome, ManifestSignature};
+use crate::wire::manifest_job::{CopyId, ManifestJob, ManifestOutcome};
 use crate::wire::message::Request;
 
 /// Routes the events of `Requester::Manifests` and of [`ManifestJob`]s.
 #[derive(Debug, Default)]
 pub(crate) struct Manifests {
-    gossip: SignatureGossip,
-    sync: ManifestSync,
+    pub(crate) gossip: SignatureGossip,
     pub(crate) join: SliceJoin,
 }
 
 impl Manifests {
-    pub(crate) fn handle_announcement(&mut self, context: &Context, connection: ConnectionId) {
-        self.join.handle_announcement(context);
-        if context.peers.get(connection).is_some_and(|peer| !peer.announcement.manifest_epochs.is_empty()) {
-            self.sync.request_poll();
-        }
-    }
-
-    pub(crate) fn handle_signature(
-        &mut self,
-        context: &mut Context,
-        source: ConnectionId,
-        signature: ManifestSignature,
-    ) {
-        self.gossip.handle_signature(context, source, signature);
-    }
-
     pub(crate) fn handle_response(
         &mut self,
         context: &mut Context,
@@ -54,36 +35,41 @@ impl Manifests {
     ) {
         let source = pending.connection;
         let job = match pending.request {
-            Request::Manifest { epoch } => self.sync.handle_response(context, source, epoch, payload),
-            _ => self.join.copier.handle_response(pending, payload),
+            Request::Manifest { epoch }
+                if !context.local.get_inventory().manifest_epochs.contains(&epoch) =>
+            {
+                ManifestJob::StoreManifest { source, epoch, payload }
+            }
+            _ if !self.join.copier.is_needed(&pending.request) => return,
+            Request::DropletHashes { epoch, slice } => {
+                ManifestJob::OpenCopy { source, copy: CopyId { epoch, slice }, payload }
+            }
+            Request::Droplet { epoch, droplet } => {
+                ManifestJob::CopyDroplet { source, epoch, droplet, payload }
+            }
+            _ => return,
         };
-        if let Some(job) = job {
-            context.peers.get_mut(source).into_iter().for_each(|peer| peer.start_verification());
-            run_job(context, job);
-        }
-    }
-
-    /// Schedules a poll, since a request has failed.
-    pub(crate) fn request_poll(&mut self) {
-        self.sync.request_poll();
-        self.join.copier.request_poll();
+        context.start_verification(pending, Job::Manifest(job));
     }
 
     pub(crate) fn handle_outcome(&mut self, context: &mut Context, outcome: ManifestOutcome) {
-        if let ManifestOutcome::ManifestStored { source, .. }
-        | ManifestOutcome::CopyOpened { source, .. }
-        | ManifestOutcome::DropletCopied { source, .. } = outcome
-            && let Some(peer) = context.peers.get_mut(source)
-        {
-            peer.end_verification();
-        }
         let copier = &mut self.join.copier;
         match outcome {
+            // The peer may be ahead of this node, or may name a height that will never exist.
+            ManifestOutcome::ManifestStored { source, epoch, result: Ok(false) } => {
+                let Context { now, peers, requests, .. } = context;
+                requests.end_verification(
+                    peers,
+                    (Requester::Manifests, source),
+                    &Request::Manifest { epoch },
+                );
+                peers.get_mut(source).into_iter().for_each(|peer| peer.record_failure(now.monotonic));
+            }
             ManifestOutcome::ManifestStored { source, epoch, result } => {
-                if result == Ok(true) {
+                let request = Request::Manifest { epoch };
+                if context.end_verification((Requester::Manifests, source), &request, result).is_some() {
                     self.join.record_manifest(context);
                 }
-                self.sync.handle_stored(context, source, epoch, result);
             }
             ManifestOutcome::SignatureChecked { source, signature, result } => {
                 self.gossip.handle_checked(context, source, signature, result)
@@ -103,7 +89,6 @@ impl Manifests {
 
     /// `is_review_due` is set at each tick, and when the chain or the inventory has changed.
     pub(crate) fn poll(&mut self, context: &mut Context, slices: &mut SliceKeeper, is_review_due: bool) {
-        self.sync.poll(context, is_review_due);
         if is_review_due {
             self.gossip.poll(context);
             self.join.review(context, slices);

@@ -11,7 +11,7 @@ use cistern_code::{Buffer, DropletGraph, DropletId, SymbolIndex};
 use super::cache::SymbolCache;
 use super::holders::{Holder, HolderTable};
 use super::planner::{PlannedDroplet, ReadPlanner};
-use crate::fetch::{Lateness, PendingRequest, Requester};
+use crate::fetch::{Lateness, Need, PendingRequest, Priority, Requester};
 use crate::state::context::Context;
 use crate::wire::ids::{ConnectionId, RequestId};
 use crate::wire::job::Job;
@@ -22,8 +22,6 @@ use crate::wire::read_job::{ReadJob, ReadStep};
 const MAX_REPLAN_INTERVAL: Duration = Duration::from_millis(200);
 /// The weight of a lagging request's remaining time. The whole read waits for it, and not for each other droplet.
 const LAGGING_TIME_FACTOR: f64 = 2.5;
-/// The requests that a fetch may have even if a rebuild fills the link's window.
-const MIN_REQUEST_COUNT: usize = 32;
 /// Bounds the dials ahead of need that one plan causes.
 const MAX_FALLBACK_DIAL_COUNT: usize = 32;
 /// How long a fetch may have no plan, in case the holders are only busy or not yet known.
@@ -154,13 +152,12 @@ impl SymbolFetch {
         if !self.is_plan_valid || !is_on_time && now >= self.replan_at {
             self.update_plan(context, cache, (max_plan_bytes / self.symbol_bytes.max(1)) as usize);
         }
-        let (mut request_count, mut requested_bytes) = (self.iter_requests(context).count(), 0);
+        let mut requested_bytes = 0;
         for (droplet, holder) in std::mem::take(&mut self.unstarted) {
-            let is_admitted = requested_bytes + self.symbol_bytes <= free_bytes
-                && (request_count < MIN_REQUEST_COUNT || context.requests.has_capacity());
+            let is_admitted = requested_bytes + self.symbol_bytes <= free_bytes;
             if is_admitted && let Some(attempt) = self.start_attempt(context, &droplet, holder) {
                 self.attempts.push(attempt);
-                (request_count, requested_bytes) = (request_count + 1, requested_bytes + self.symbol_bytes);
+                requested_bytes += self.symbol_bytes;
             } else {
                 self.unstarted.push((droplet, holder));
             }
@@ -248,12 +245,13 @@ impl SymbolFetch {
     ) -> Option<Attempt> {
         let (mut sender, mut request) = (None, None);
         if let Some(address) = holder.address {
-            let connection = context.select_peer(self.symbol_bytes, |peer| {
+            let (connection, _) = context.peers.iter().find(|(_, peer)| {
                 let is_holder = peer.info.address == address && peer.announcement.slice == droplet.id.slice;
-                (is_holder && peer.has_slice(self.epoch)).then_some(0)
+                is_holder && peer.has_slice(self.epoch) && peer.can_take_request(context.get_time())
             })?;
             let message = Request::Droplet { epoch: self.epoch, droplet: droplet.id };
-            request = Some(context.send_request(connection, Requester::Reads, message, self.symbol_bytes));
+            let need = Need::new(Requester::Reads, Priority::Urgent, message, self.symbol_bytes);
+            request = Some(context.get_engine().fetch_from(need, connection)?);
             sender = Some((connection, address));
         }
         Some(Attempt { droplet: droplet.clone(), sender, request, payload: None })

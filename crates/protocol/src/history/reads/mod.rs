@@ -10,14 +10,13 @@ mod planner;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::time::Duration;
 
 use cistern_code::Buffer;
 
 use self::cache::SymbolCache;
 pub(crate) use self::cache::SymbolKey;
 use self::fetch::SymbolFetch;
-use crate::fetch::PendingRequest;
+use crate::fetch::{PendingRequest, Requester};
 use crate::state::context::Context;
 use crate::wire::job::LocalError;
 use crate::wire::message::Request;
@@ -47,8 +46,6 @@ impl ReadNeeds {
 pub(crate) struct Reads {
     cache: SymbolCache,
     fetches: BTreeMap<u64, SymbolFetch>,
-    retry_at: Duration,
-    is_poll_due: bool,
     /// The bytes requested in the epoch of a repair, until the repair takes them.
     pub(crate) repair_bytes: u64,
 }
@@ -68,26 +65,20 @@ impl Reads {
         keys.iter().all(|&key| self.cache.contains(key))
     }
 
-    /// Schedules a poll, since a holder that was dialed may have announced itself.
-    pub(crate) fn handle_announcement(&mut self) {
-        self.is_poll_due |= self.is_active();
-    }
-
     /// Ends a request, with `payload` if it was answered.
     pub(crate) fn handle_response(&mut self, pending: &PendingRequest, payload: Option<Buffer>) {
         if let Request::Droplet { epoch, .. } = pending.request
             && let Some(fetch) = self.fetches.get_mut(&epoch)
         {
             fetch.handle_response(pending.id, payload);
-            self.is_poll_due = true;
         }
     }
 
     pub(crate) fn handle_outcome(&mut self, context: &mut Context, outcome: ReadOutcome) {
-        self.is_poll_due = true;
+        context.requests.polls.schedule_poll(Requester::Reads);
         match outcome {
             ReadOutcome::Opened { epoch, result } => {
-                let map = result.map_err(|error| self.retry_at = context.record_local_error(error)).ok();
+                let map = result.map_err(|error| context.pause_requester(Requester::Reads, error)).ok();
                 self.cache.handle_opened(epoch, map);
             }
             ReadOutcome::Resolved { step, result } => self.handle_resolved(context, step, result),
@@ -110,21 +101,15 @@ impl Reads {
             (Ok(false), Some(source)) => context.ban_droplet_sender(source, epoch, droplet),
             (Ok(false), None) => {
                 let error = LocalError(format!("the stored droplet ({droplet}) of epoch {epoch} is false"));
-                self.retry_at = context.record_local_error(error);
+                context.pause_requester(Requester::Reads, error);
             }
-            (Err(error), _) => self.retry_at = context.record_local_error(error),
+            (Err(error), _) => context.pause_requester(Requester::Reads, error),
         }
     }
 
     /// Fetches the symbols of `needs`. Returns the epochs in which that has failed.
-    pub(crate) fn poll(
-        &mut self,
-        context: &mut Context,
-        needs: &ReadNeeds,
-        is_rebuilding: bool,
-        is_review_due: bool,
-    ) -> Vec<u64> {
-        if !(std::mem::take(&mut self.is_poll_due) || is_review_due) || context.get_time() < self.retry_at {
+    pub(crate) fn poll(&mut self, context: &mut Context, needs: &ReadNeeds, is_rebuilding: bool) -> Vec<u64> {
+        if !context.take_poll(Requester::Reads) {
             return Vec::new();
         }
         let borrowed_bytes = context.config.decode_budget_bytes / BORROWED_BUDGET_DIVISOR;

@@ -1,0 +1,107 @@
+//! What each consumer has under way, from a request to its verdict, and when it must state its needs again.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use super::peer::{Peer, Peers};
+use super::pending::{Lateness, PendingRequest, Requester};
+use super::requests::Requests;
+use crate::wire::event::Actions;
+use crate::wire::ids::{ConnectionId, RequestId};
+use crate::wire::message::Request;
+
+/// When each consumer is polled, by [`Requester`].
+#[derive(Debug, Default)]
+pub(crate) struct PollSchedule {
+    is_due: [bool; Requester::COUNT],
+    paused_until: [Duration; Requester::COUNT],
+}
+
+impl PollSchedule {
+    pub(crate) fn schedule_poll(&mut self, requester: Requester) {
+        self.is_due[requester as usize] = true;
+    }
+
+    pub(crate) fn schedule_all_polls(&mut self) {
+        self.is_due.fill(true);
+    }
+
+    /// Polls `requester` no earlier than `resume_at`.
+    pub(crate) fn pause_polls(&mut self, requester: Requester, resume_at: Duration) {
+        self.paused_until[requester as usize] = self.paused_until[requester as usize].max(resume_at);
+    }
+
+    /// Returns whether `requester` must state its needs now.
+    pub(crate) fn take_poll(&mut self, now: Duration, requester: Requester) -> bool {
+        now >= self.paused_until[requester as usize] && std::mem::take(&mut self.is_due[requester as usize])
+    }
+}
+
+impl Requests {
+    /// The requests of `requester` that are still expected to succeed, and its responses that are being verified.
+    pub(crate) fn iter_claims(&self, requester: Requester) -> impl Iterator<Item = &PendingRequest> {
+        self.iter_source_claims(requester, ConnectionId(0)..=ConnectionId(u64::MAX))
+    }
+
+    /// The claims of `requester` at `sources`.
+    pub(crate) fn iter_source_claims(
+        &self,
+        requester: Requester,
+        sources: RangeInclusive<ConnectionId>,
+    ) -> impl Iterator<Item = &PendingRequest> {
+        let keys =
+            (requester, *sources.start(), RequestId(0))..=(requester, *sources.end(), RequestId(u64::MAX));
+        let claims =
+            self.claim_keys.range(keys).map(|(.., id)| self.get(*id).unwrap_or_else(|| &self.verifying[id]));
+        claims.filter(|claim| !claim.is_cancelled)
+    }
+
+    /// Cancels the requests of `requester` that `is_obsolete` accepts.
+    pub(crate) fn cancel_claims(
+        &mut self,
+        requester: Requester,
+        is_obsolete: impl Fn(&PendingRequest) -> bool,
+        actions: &mut Actions,
+    ) {
+        let ids = self.iter_claims(requester).filter(|claim| is_obsolete(claim)).map(|claim| claim.id);
+        Vec::from_iter(ids).into_iter().for_each(|id| self.cancel(id, actions));
+    }
+
+    /// Keeps the answered request `pending` as a claim, and counts it against its sender's trust window, until
+    /// [`Self::end_verification`]. Returns false if it was hedged and the other response is being verified.
+    pub(crate) fn start_verification(&mut self, peers: &mut Peers, pending: &PendingRequest) -> bool {
+        let is_copy = |other: &PendingRequest| {
+            (other.requester, &other.request) == (pending.requester, &pending.request)
+        };
+        if pending.due_at_s.is_some() && self.verifying.values().any(is_copy) {
+            return false;
+        }
+        peers.get_mut(pending.connection).into_iter().for_each(Peer::start_verification);
+        let claim = PendingRequest {
+            lateness: Lateness::OnTime,
+            load_bytes: 0.0,
+            is_cancelled: false,
+            ..pending.clone()
+        };
+        self.claim_keys.insert(claim.get_key());
+        self.verifying.insert(claim.id, claim);
+        true
+    }
+
+    /// Returns the size of the response.
+    pub(crate) fn end_verification(
+        &mut self,
+        peers: &mut Peers,
+        (requester, source): (Requester, ConnectionId),
+        request: &Request,
+    ) -> u64 {
+        let is_match = |_: &RequestId, claim: &mut PendingRequest| {
+            (claim.requester, claim.connection, &claim.request) == (requester, source, request)
+        };
+        let (_, claim) = self.verifying.extract_if(.., is_match).next().expect("each job has one outcome");
+        peers.get_mut(source).into_iter().for_each(Peer::end_verification);
+        self.claim_keys.remove(&claim.get_key());
+        self.polls.schedule_poll(requester);
+        claim.received_bytes
+    }
+}

@@ -1,0 +1,210 @@
+//! Turns needs into requests: admission to the link, the ranking of sources, and hedging.
+//!
+//! A consumer states each need at every poll until it has the data. The engine schedules that poll when a request
+//! ends, so a consumer has no retry, timeout or hedge of its own. `journal/needs.md` has the measurements.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use rand_xoshiro::Xoshiro256PlusPlus;
+
+use super::peer::{Peer, Peers};
+use super::pending::{Lateness, PendingRequest, Priority, Requester};
+use super::requests::Requests;
+use crate::wire::event::Actions;
+use crate::wire::ids::{ConnectionId, RequestId};
+use crate::wire::message::Request;
+
+/// A hedge must be expected to take at most this fraction of the slow request's remaining time.
+pub(crate) const HEDGE_TIME_FRACTION: f64 = 0.7;
+/// No deadline is shorter than this many typical latencies. All peers request a new block at once, so shorter delays
+/// are common, and a hedge would add to them.
+const MIN_DUE_LATENCIES: f64 = 4.0;
+/// A peer with this much work from this node stays busy until the next scheduling pass.
+const MAX_BACKLOG_S: f64 = 0.1;
+/// Each estimate is multiplied by a random factor up to this, which keeps nodes from all choosing the same peer.
+const MAX_NOISE_FACTOR: f64 = 2.0;
+/// The urgent requests that each consumer may have although the link's window is full.
+const RESERVED_REQUEST_COUNT: f64 = 32.0;
+
+/// Data that a consumer lacks.
+#[derive(Clone, Debug)]
+pub(crate) struct Need {
+    /// The consumer, which verifies the response.
+    pub(crate) requester: Requester,
+    pub(crate) priority: Priority,
+    pub(crate) request: Request,
+    /// The response's size, or an estimate of it.
+    pub(crate) byte_count: u64,
+    /// The deadline: the response is due when its sources together could have sent this many bytes.
+    pub(crate) due_bytes: u64,
+}
+
+impl Need {
+    /// A need that is due at once.
+    pub(crate) fn new(requester: Requester, priority: Priority, request: Request, byte_count: u64) -> Self {
+        Self { requester, priority, request, byte_count, due_bytes: 0 }
+    }
+}
+
+impl Peer {
+    /// Whether the peer has delivered before, and nothing suggests that it has stopped.
+    pub(crate) fn is_reliable(&self, now: Duration) -> bool {
+        !self.is_on_probation() && !self.is_suspect() && self.is_responsive(now)
+    }
+}
+
+impl Requests {
+    /// Whether the link admits another request. A slow response takes little of the reserve, as of the window.
+    pub(crate) fn is_admitted(&self, requester: Requester, priority: Priority) -> bool {
+        let get_load = |claim: &PendingRequest| claim.load_bytes / claim.byte_count.max(1) as f64;
+        self.has_capacity()
+            || priority == Priority::Urgent
+                && self.iter_claims(requester).map(get_load).sum::<f64>() < RESERVED_REQUEST_COUNT
+    }
+
+    /// Whether `peer` would soon have no work for `requester`. Data that many peers hold is assigned no earlier.
+    pub(crate) fn is_source_free(
+        &self,
+        now: Duration,
+        requester: Requester,
+        (connection, peer): (ConnectionId, &Peer),
+    ) -> bool {
+        peer.can_take_request(now)
+            && (peer.get_backlog_s(now) <= MAX_BACKLOG_S
+                || self.iter_source_claims(requester, connection..=connection).next().is_none())
+    }
+}
+
+/// The operations that send requests. Each returns the id of the request that it has sent, if any.
+pub(crate) struct Engine<'a> {
+    pub(crate) now: Duration,
+    pub(crate) peers: &'a mut Peers,
+    pub(crate) requests: &'a mut Requests,
+    pub(crate) rng: &'a mut Xoshiro256PlusPlus,
+    pub(crate) actions: &'a mut Actions,
+}
+
+impl Engine<'_> {
+    /// Sends with no admission, for the consumers that state no needs yet.
+    pub(crate) fn send_unadmitted(&mut self, need: Need, source: ConnectionId) -> RequestId {
+        self.requests.send_request(self.now, self.peers, source, need, None, self.actions)
+    }
+
+    /// Asks `source`, whose response no other peer can replace, unless that request is under way or being verified.
+    pub(crate) fn fetch_from(&mut self, need: Need, source: ConnectionId) -> Option<RequestId> {
+        let is_due =
+            self.peers.get(source).is_some_and(|peer| peer.is_responsive(self.now) && peer.has_credit())
+                && (self.requests.iter_source_claims(need.requester, source..=source))
+                    .all(|claim| claim.request != need.request)
+                && self.requests.is_admitted(need.requester, need.priority);
+        is_due.then(|| self.requests.send_request(self.now, self.peers, source, need, None, self.actions))
+    }
+
+    /// Asks the best of `sources`. If the request is under way, this only hedges it when it is late.
+    pub(crate) fn fetch_among(&mut self, need: Need, sources: &[ConnectionId]) -> Option<RequestId> {
+        let (mut remaining_s, mut unstarted_ids) = (f64::INFINITY, Vec::new());
+        for copy in self.requests.iter_claims(need.requester).filter(|claim| claim.request == need.request) {
+            remaining_s = remaining_s.min(self.get_late_time_s(copy)?);
+            unstarted_ids.extend((!copy.has_started()).then_some(copy.id));
+        }
+        let id = self.send_to_best_source(need, sources, HEDGE_TIME_FRACTION * remaining_s, |_, _| {})?;
+        unstarted_ids.into_iter().for_each(|id| self.requests.cancel(id, self.actions));
+        Some(id)
+    }
+
+    /// Like [`Self::fetch_among`], with every peer that announces the data as a source.
+    pub(crate) fn fetch_announced(&mut self, need: Need) -> Option<RequestId> {
+        let sources = self.peers.list_connections(|peer| peer.offers_response(&need.request));
+        self.fetch_among(need, &sources)
+    }
+
+    /// Asks the best of `sources` for data that no claim covers. `narrow_need` cuts it to the part that this peer holds.
+    pub(crate) fn fetch_part(
+        &mut self,
+        need: Need,
+        sources: &[ConnectionId],
+        narrow_need: impl FnOnce(&mut Need, &Peer),
+    ) -> Option<RequestId> {
+        self.send_to_best_source(need, sources, f64::INFINITY, narrow_need)
+    }
+
+    /// Repeats each late request at a faster peer that announces the same data.
+    pub(crate) fn hedge_late_requests(&mut self) {
+        let late = self
+            .requests
+            .pending
+            .values()
+            .filter(|claim| !claim.is_cancelled && self.get_late_time_s(claim).is_some());
+        let needs = late
+            .map(|claim| Need::new(claim.requester, claim.priority, claim.request.clone(), claim.byte_count));
+        Vec::from_iter(needs).into_iter().for_each(|need| _ = self.fetch_announced(need));
+    }
+
+    fn get_min_due_s(&self, byte_count: u64) -> f64 {
+        MIN_DUE_LATENCIES * self.peers.typical.get_latency_s(byte_count).max(MAX_BACKLOG_S)
+    }
+
+    /// The hedging rule: returns the remaining time of `claim` if another source should be asked.
+    fn get_late_time_s(&self, claim: &PendingRequest) -> Option<f64> {
+        let due_at_s = claim.due_at_s.filter(|_| claim.lateness == Lateness::Lagging)?;
+        let tolerance_s = self.get_min_due_s(claim.byte_count).max(due_at_s - self.now.as_secs_f64());
+        let remaining_s = claim.estimate_remaining_s(self.now);
+        (remaining_s >= tolerance_s || !self.peers.get(claim.connection)?.is_reliable(self.now))
+            .then_some(remaining_s)
+    }
+
+    /// The ranking: suspects come last, then peers that are far behind, and otherwise the earliest finish wins.
+    ///
+    /// A source that would miss the deadline is passed over for a much faster one that is occupied. Only reliable
+    /// sources set that bound, so an unproven claim keeps the need from no other source.
+    fn send_to_best_source(
+        &mut self,
+        mut need: Need,
+        sources: &[ConnectionId],
+        max_finish_s: f64,
+        narrow_need: impl FnOnce(&mut Need, &Peer),
+    ) -> Option<RequestId> {
+        if !self.requests.is_admitted(need.requester, need.priority) {
+            return None;
+        }
+        let now = self.now;
+        let sources = sources.iter().filter_map(|&connection| {
+            let peer = self.peers.get(connection)?;
+            Some((connection, peer, self.peers.estimate_wait_s(now, peer, need.byte_count)))
+        });
+        let (mut earliest_s, mut bytes_per_s) = (f64::INFINITY, 0.0);
+        for (_, peer, finish_s) in sources.clone().filter(|(_, peer, _)| peer.is_reliable(now)) {
+            earliest_s = earliest_s.min(finish_s);
+            bytes_per_s += peer.speed.seconds_per_byte.recip();
+        }
+        let due_s = if bytes_per_s > 0.0 { need.due_bytes as f64 / bytes_per_s } else { 0.0 };
+        let max_finish_s = max_finish_s.min(due_s + MAX_NOISE_FACTOR * earliest_s);
+        let (.., connection) = sources
+            .filter(|&(connection, peer, finish_s)| {
+                finish_s < max_finish_s
+                    && self.requests.is_source_free(now, need.requester, (connection, peer))
+            })
+            .map(|(connection, peer, finish_s)| {
+                let finish_us = 1e6 * finish_s * self.rng.random_range(1.0..MAX_NOISE_FACTOR);
+                (peer.is_suspect(), peer.is_syncing(), finish_us as u64, connection)
+            })
+            .min()?;
+        narrow_need(&mut need, self.peers.get(connection)?);
+        let due_at_s = Some(now.as_secs_f64() + due_s);
+        Some(self.requests.send_request(now, self.peers, connection, need, due_at_s, self.actions))
+    }
+}
+
+impl Peers {
+    /// The expected time until `peer` has sent a correct response. Liars have the shortest round trips, so an unproven
+    /// peer counts as no faster than the median.
+    pub(crate) fn estimate_wait_s(&self, now: Duration, peer: &Peer, byte_count: u64) -> f64 {
+        let finish_s = peer.estimate_finish_s(now, byte_count);
+        if peer.is_on_probation() { finish_s.max(self.typical.get_latency_s(byte_count)) } else { finish_s }
+    }
+
+    pub(crate) fn list_connections(&self, is_listed: impl Fn(&Peer) -> bool) -> Vec<ConnectionId> {
+        self.iter().filter(|(_, peer)| is_listed(peer)).map(|(connection, _)| connection).collect()
+    }
+}
