@@ -22,12 +22,10 @@ use crate::wire::piece::MAX_PIECE_PROOF_BYTES;
 const LAG_FACTOR: f64 = 2.0;
 /// Scheduling noise on the hosts.
 pub(crate) const LAG_MARGIN_S: f64 = 0.02;
-/// A request counts in full in the link's window if it takes at most this many times as long as the window does.
+/// A request counts in full in the link's window if it takes at most this many times as long as a typical one.
 const LOAD_TIME_FACTOR: f64 = 2.0;
 /// The least timeout of RFC 6298.
 const OVERDUE_MARGIN_S: f64 = 1.0;
-/// This many slow responses say nothing of the local link.
-const SLOW_RESPONSE_COUNT: u64 = 4;
 /// A peer cannot gain a longer timeout than this by answering slowly.
 const MAX_SILENCE_S: f64 = 25.0;
 /// After this much further silence, the connection is closed.
@@ -272,14 +270,11 @@ impl Requests {
         let (now_s, mut report) = (now.as_secs_f64(), DeadlineReport::default());
         peers.update_speeds(now_s);
         let typical = peers.typical;
-        let window_s = self.estimate_transfer_time_s(self.window.get_window_bytes() as u64);
         // A response may wait on the local link behind those that are arriving.
         let arriving = self.pending.values().filter(|pending| pending.has_started() && !pending.is_cancelled);
         let arriving_bytes: u64 = arriving.map(|pending| pending.byte_count).sum();
-        let drain_s = self.estimate_transfer_time_s(
-            arriving_bytes.saturating_sub(SLOW_RESPONSE_COUNT * self.droplet_bytes),
-        );
-        self.max_counted_s = LOAD_TIME_FACTOR * window_s.max(typical.get_latency_s(self.droplet_bytes));
+        let drain_s = self.window.estimate_queueing_s(arriving_bytes as f64);
+        self.max_counted_s = LOAD_TIME_FACTOR * drain_s.max(typical.get_latency_s(self.droplet_bytes));
         self.load_bytes = 0.0;
         for pending in self.pending.values_mut() {
             let peer = peers.get_mut(pending.connection).expect("a peer's requests end when it leaves");

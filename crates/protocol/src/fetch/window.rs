@@ -1,22 +1,31 @@
 //! How many bytes to keep requested from all peers together.
 //!
 //! Latency cannot tell many slow senders from one full local link, but the total rate can: on a full link it stays
-//! at its peak, whatever the load. So a full window is doubled on trial, and the trial is undone if it finds that.
+//! the same, whatever the load. So the window is twice the load that reached the highest rate. It doubles while the
+//! rate follows, and stops one doubling after the link is full.
 
 use std::time::Duration;
 
-/// The window never holds fewer droplets than this.
+/// The window never holds fewer droplets or bytes than this.
 const MIN_DROPLET_COUNT: f64 = 32.0;
-/// A rate within this range of multiples of the recent peak equals it, given the noise of one round.
-const PLATEAU_RATIOS: std::ops::Range<f64> = 0.8..1.04;
-/// The rounds between two trials while the rate is at its peak.
-const TRIAL_INTERVAL_ROUNDS: u32 = 8;
-const AVERAGE_ROUND_COUNT: f64 = 4.0;
-const PEAK_ROUND_COUNT: usize = 16;
-const MIN_ROUND_S: f64 = 0.2;
-/// A round on a slow link is extended, by a bounded factor, until this many bytes have arrived.
+const MIN_WINDOW_BYTES: f64 = 4e6;
+const WINDOW_GAIN: f64 = 2.0;
+/// The load grows by at most this power of the growth of the rate, so noise in the rate adds little to it.
+const GROWTH_EXPONENT: i32 = 2;
+/// The estimate expires after a round with a full window and below this fraction of its rate.
+const EXPIRY_FRACTION: f64 = 0.9;
+/// Any other round multiplies its load by this, since less may be enough, unless the load arrives within this time.
+const LOAD_DECAY_FACTOR: f64 = 0.97;
+const MIN_DECAYED_TIME_S: f64 = 0.4;
+/// A window counts as full above this fraction of its size, and a round above this fraction of its time.
+const FULL_FRACTION: f64 = 0.8;
+/// A round lasts this many round trips, or one if its rate exceeds the estimate by `CLEAR_GROWTH_FACTOR`.
+const ROUND_TRIPS_PER_ROUND: f64 = 4.0;
+const CLEAR_GROWTH_FACTOR: f64 = 1.25;
+const MIN_ROUND_TRIP_S: f64 = 0.2;
+/// A round on a slow link is extended, up to `MAX_ROUND_S`, until this many bytes have arrived.
 const MIN_ROUND_BYTES: f64 = 1e6;
-const MAX_ROUND_FACTOR: f64 = 10.0;
+const MAX_ROUND_S: f64 = 2.0;
 
 /// What the engine knows of the link at one moment.
 #[derive(Clone, Copy, Debug)]
@@ -26,45 +35,52 @@ pub(super) struct LinkSample {
     pub(super) round_trip_s: f64,
 }
 
+/// The highest recent rate, and the requested bytes that it takes.
+#[derive(Clone, Copy, Debug, Default)]
+struct Capacity {
+    bytes_per_s: f64,
+    load_bytes: f64,
+}
+
+/// One measurement of the rate.
+#[derive(Debug, Default)]
+struct Round {
+    elapsed_s: f64,
+    received_bytes: f64,
+    max_load_bytes: f64,
+    /// The time for which the window was full.
+    full_s: f64,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct LinkWindow {
+    capacity: Capacity,
+    round: Round,
     window_bytes: f64,
     min_window_bytes: f64,
-    /// Whether the window is doubled on trial.
-    is_trial: bool,
-    /// Whether the load filled the window at the end of the last round.
+    /// Whether the load has filled the window within the last round trip.
     pub(super) is_full: bool,
-    /// The rate and the moving average at the end of each of the last rounds, newest first.
-    recent_rates: [(f64, f64); PEAK_ROUND_COUNT],
-    /// The window at the last trial that found the link full, and the peak rate with that window.
-    full_link: Option<(f64, f64)>,
-    round_count: u32,
-    /// A round starts once the last change of the window has reached the peers.
-    round_start_s: f64,
-    round_bytes: f64,
+    full_until_s: f64,
     updated_at_s: f64,
     /// The bytes received since `updated_at_s`.
     new_bytes: f64,
-    /// A moving average over a few rounds.
+    /// A moving average over one round.
     bytes_per_s: f64,
-    /// The highest such average, which is the known capacity of the link.
-    max_bytes_per_s: f64,
 }
 
 impl LinkWindow {
     pub(super) fn new(now: Duration, droplet_bytes: u64) -> Self {
-        let (window_bytes, now_s) = (MIN_DROPLET_COUNT * droplet_bytes as f64, now.as_secs_f64());
+        let window_bytes = MIN_WINDOW_BYTES.max(MIN_DROPLET_COUNT * droplet_bytes as f64);
         Self {
             window_bytes,
             min_window_bytes: window_bytes,
-            round_start_s: now_s,
-            updated_at_s: now_s,
+            updated_at_s: now.as_secs_f64(),
             ..Self::default()
         }
     }
 
     pub(super) fn get_window_bytes(&self) -> f64 {
-        if self.is_trial { 2.0 * self.window_bytes } else { self.window_bytes }
+        self.window_bytes
     }
 
     pub(super) fn get_bytes_per_s(&self) -> f64 {
@@ -73,7 +89,13 @@ impl LinkWindow {
 
     /// The time by which `byte_count` further bytes delay the others, which is none on a link that is half idle.
     pub(super) fn estimate_delay_s(&self, byte_count: f64) -> f64 {
-        if 2.0 * self.bytes_per_s > self.max_bytes_per_s { byte_count / self.max_bytes_per_s } else { 0.0 }
+        let max_bytes_per_s = self.capacity.bytes_per_s.max(1.0);
+        if 2.0 * self.bytes_per_s > max_bytes_per_s { byte_count / max_bytes_per_s } else { 0.0 }
+    }
+
+    /// The time that the link needs for responses of `arriving_bytes`. A few slow ones say nothing of the link.
+    pub(super) fn estimate_queueing_s(&self, arriving_bytes: f64) -> f64 {
+        (arriving_bytes - self.min_window_bytes / 8.0).max(0.0) / self.bytes_per_s.max(1.0)
     }
 
     pub(super) fn add_received_bytes(&mut self, byte_count: u64) {
@@ -81,56 +103,46 @@ impl LinkWindow {
     }
 
     pub(super) fn update(&mut self, sample: LinkSample) {
-        let previous_s = std::mem::replace(&mut self.updated_at_s, sample.time_s);
-        let (new_bytes, round_s) =
-            (std::mem::take(&mut self.new_bytes), sample.round_trip_s.max(MIN_ROUND_S));
-        let average_s = AVERAGE_ROUND_COUNT * round_s;
-        self.bytes_per_s =
-            (self.bytes_per_s * average_s + new_bytes) / (average_s + sample.time_s - previous_s);
-        self.max_bytes_per_s = self.max_bytes_per_s.max(self.bytes_per_s);
-        // Twice the bandwidth-delay product needs no trial, and doubles the rate in each round trip.
-        self.window_bytes =
-            self.window_bytes.max(self.min_window_bytes / 2.0 + 2.0 * sample.round_trip_s * self.bytes_per_s);
-        if previous_s < self.round_start_s {
-            return self.round_start_s = self.round_start_s.max(sample.time_s);
+        let elapsed_s = sample.time_s - std::mem::replace(&mut self.updated_at_s, sample.time_s);
+        let new_bytes = std::mem::take(&mut self.new_bytes);
+        let round_trip_s = sample.round_trip_s.max(MIN_ROUND_TRIP_S);
+        let round_s = ROUND_TRIPS_PER_ROUND * round_trip_s;
+        self.bytes_per_s = (self.bytes_per_s * round_s + new_bytes) / (round_s + elapsed_s);
+        if sample.load_bytes > FULL_FRACTION * self.window_bytes {
+            self.round.full_s += elapsed_s;
+            self.full_until_s = sample.time_s + round_trip_s;
         }
-        self.round_bytes += new_bytes;
-        let elapsed_s = sample.time_s - self.round_start_s;
-        if elapsed_s >= round_s
-            && (self.round_bytes >= MIN_ROUND_BYTES || elapsed_s >= MAX_ROUND_FACTOR * round_s)
-        {
-            self.finish_round(self.round_bytes / elapsed_s, sample.load_bytes);
-            (self.round_start_s, self.round_bytes) = (sample.time_s + 1.5 * sample.round_trip_s, 0.0);
-        }
-    }
+        self.is_full = sample.time_s < self.full_until_s;
 
-    fn finish_round(&mut self, bytes_per_s: f64, load_bytes: f64) {
-        let (peak, peak_average) = self
-            .recent_rates
-            .iter()
-            .fold((1.0, 1.0), |peaks, rates| (rates.0.max(peaks.0), rates.1.max(peaks.1)));
-        self.recent_rates.rotate_right(1);
-        self.recent_rates[0] = (bytes_per_s, self.bytes_per_s);
-        // A larger window slows every response on a full link, so few end in the next round. Only the average
-        // shows a real drop.
-        let is_plateau = self.bytes_per_s >= PLATEAU_RATIOS.start * peak_average
-            && bytes_per_s < PLATEAU_RATIOS.end * peak;
-        match self.full_link {
-            _ if !is_plateau => self.window_bytes = self.get_window_bytes(),
-            // Growth that only led back to the same rate was caused by noise or by a pause of the link.
-            Some((window_bytes, earlier_peak))
-                if window_bytes < self.window_bytes && peak_average < PLATEAU_RATIOS.end * earlier_peak =>
-            {
-                (self.window_bytes, self.full_link) = (window_bytes, None);
-            }
-            None if !self.is_trial => {}
-            _ => self.full_link = Some((self.window_bytes, peak)),
+        let round = &mut self.round;
+        round.elapsed_s += elapsed_s;
+        round.received_bytes += new_bytes;
+        round.max_load_bytes = round.max_load_bytes.max(sample.load_bytes);
+        let has_grown =
+            round.received_bytes > CLEAR_GROWTH_FACTOR * self.capacity.bytes_per_s * round.elapsed_s;
+        if round.elapsed_s >= if has_grown { round_trip_s } else { round_s }
+            && (round.received_bytes >= MIN_ROUND_BYTES || round.elapsed_s >= MAX_ROUND_S)
+        {
+            self.capacity.apply_round(&std::mem::take(round));
         }
+        // Twice the bandwidth-delay product is never too much.
+        let path_bytes = self.min_window_bytes / 2.0 + 2.0 * sample.round_trip_s * self.bytes_per_s;
+        self.window_bytes =
+            (WINDOW_GAIN * self.capacity.load_bytes).max(path_bytes).max(self.min_window_bytes);
+    }
+}
+
+impl Capacity {
+    fn apply_round(&mut self, round: &Round) {
+        let bytes_per_s = round.received_bytes / round.elapsed_s;
+        let growth = bytes_per_s / self.bytes_per_s.max(1.0);
         // A window that is not used says nothing about the link (RFC 7661).
-        self.window_bytes = self.window_bytes.min(4.0 * load_bytes).max(self.min_window_bytes);
-        self.round_count += 1;
-        self.is_full = load_bytes > 0.8 * self.window_bytes;
-        self.is_trial =
-            self.is_full && (!is_plateau || self.round_count.is_multiple_of(TRIAL_INTERVAL_ROUNDS));
+        if growth < EXPIRY_FRACTION && round.full_s > FULL_FRACTION * round.elapsed_s {
+            return *self = Self { bytes_per_s, load_bytes: round.max_load_bytes };
+        }
+        let decay = if self.load_bytes > MIN_DECAYED_TIME_S * bytes_per_s { LOAD_DECAY_FACTOR } else { 1.0 };
+        let factor = decay * growth.max(1.0).powi(GROWTH_EXPONENT);
+        self.load_bytes = round.max_load_bytes.min(factor * self.load_bytes.max(MIN_ROUND_BYTES));
+        self.bytes_per_s = self.bytes_per_s.max(bytes_per_s);
     }
 }
