@@ -115,8 +115,8 @@ impl EpochFetch {
     }
 
     /// Requests what the solver asked for, and runs it once nothing that it could use is under way.
-    pub(super) fn advance_solver(&mut self, context: &mut Context, allowance_bytes: u64) {
-        self.request_needed(context, allowance_bytes);
+    pub(super) fn advance_solver(&mut self, context: &mut Context) {
+        self.request_needed(context);
         let is_under_way = |attempt: &Attempt| match attempt.stage {
             Stage::Requested(_) => attempt.role != Role::Replaceable,
             stage => stage == Stage::Decoding,
@@ -133,15 +133,15 @@ impl EpochFetch {
             _ => false,
         };
         // The solver's plan yields few symbols until all of it has arrived, so it must fit in memory.
-        if is_due && allowance_bytes >= self.get_total_bytes() {
+        if is_due && self.allowance_bytes >= self.get_total_bytes() {
             (self.elimination.phase, self.elimination.is_preferred) = (Phase::Solving, false);
             self.selection.is_plan_current = false;
             context.actions.run_job(Job::Solve { epoch: self.epoch, offers: self.list_offers(context) });
         }
     }
 
-    fn request_needed(&mut self, context: &mut Context, allowance_bytes: u64) {
-        while self.has_capacity(context, allowance_bytes)
+    fn request_needed(&mut self, context: &mut Context) {
+        while self.has_capacity(context)
             && let Some(source @ (connection, droplet)) = self.elimination.needed.pop()
         {
             if let Some(attempt) = self.attempts.get_mut(&source) {

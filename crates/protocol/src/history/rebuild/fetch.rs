@@ -1,8 +1,10 @@
 //! The state of one epoch that is being rebuilt from droplets.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cistern_code::{Buffer, DecodeEvent, DropletId, DropletIndex, EpochSummary, SliceId, SymbolIndex};
+use fixedbitset::FixedBitSet;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::elimination::Elimination;
@@ -62,6 +64,10 @@ pub(super) struct EpochFetch {
     pub(super) encoded_slice: Option<SliceId>,
     pub(super) plan: PeelPlan,
     pub(super) offers: Offers,
+    /// The symbols that each other joiner claims to have verified.
+    pub(super) symbol_offers: BTreeMap<ConnectionId, FixedBitSet>,
+    /// The memory that the epoch may use.
+    pub(super) allowance_bytes: u64,
     pub(super) attempts: FxHashMap<Source, Attempt>,
     /// The number of each peer's attempts that are retained.
     pub(super) retained_counts: FxHashMap<ConnectionId, u32>,
@@ -90,6 +96,8 @@ impl EpochFetch {
             encoded_slice: (!context.local.has_slice(summary.index)).then_some(context.slice),
             plan: PeelPlan::new(context.create_graph(&summary)),
             offers: Offers::default(),
+            symbol_offers: BTreeMap::new(),
+            allowance_bytes: 0,
             attempts: FxHashMap::default(),
             retained_counts: FxHashMap::default(),
             retained_count: 0,
@@ -126,11 +134,6 @@ impl EpochFetch {
         self.symbol_bytes * self.retained_count as u64
     }
 
-    /// The attempts that are requested or being decoded.
-    pub(super) fn count_open_attempts(&self) -> usize {
-        self.attempts.len().saturating_sub(self.retained_count)
-    }
-
     /// The bytes that have yet to arrive.
     pub(super) fn get_missing_bytes(&self) -> u64 {
         self.get_unknown_bytes().saturating_sub(self.get_retained_bytes())
@@ -148,18 +151,15 @@ impl EpochFetch {
 
     /// Applies a peer's announcement or departure.
     pub(super) fn update_holder(&mut self, context: &Context, connection: ConnectionId) {
-        let epoch = self.epoch;
-        self.edit_claim(connection, |claim| match context.peers.get(connection) {
-            Some(peer) => {
-                claim.slice = peer.has_slice(epoch).then_some(peer.announcement.slice);
-                claim.repair_droplets = context.repair_lists.get_droplets(epoch, connection).to_vec();
-            }
-            None => *claim = Claim::default(),
+        let claim = context.peers.get(connection).map(|peer| Claim {
+            slice: peer.has_slice(self.epoch).then_some(peer.announcement.slice),
+            repair_droplets: context.repair_lists.get_droplets(self.epoch, connection).to_vec(),
         });
-    }
-
-    pub(super) fn edit_claim(&mut self, connection: ConnectionId, edit: impl FnOnce(&mut Claim)) {
-        if !self.is_complete() && self.offers.edit_claim(&mut self.plan, connection, edit) {
+        if claim.as_ref().is_none_or(|claim| claim.slice.is_some()) {
+            self.symbol_offers.remove(&connection);
+        }
+        if !self.is_complete() && self.offers.set_claim(&mut self.plan, connection, claim.unwrap_or_default())
+        {
             self.refused.retain(|source| source.0 != connection);
             self.note_free_holder(connection);
         }
@@ -167,8 +167,8 @@ impl EpochFetch {
 
     /// Includes a peer's droplets in the next pass, since it may take another request.
     pub(super) fn note_free_holder(&mut self, connection: ConnectionId) {
-        if !self.is_complete() {
-            self.plan.changed.extend(self.offers.get_droplets(connection));
+        if !self.plan.is_complete() && self.selection.free_holders.last() != Some(&connection) {
+            self.selection.free_holders.push(connection);
         }
     }
 
@@ -188,6 +188,7 @@ impl EpochFetch {
             request,
             self.symbol_bytes,
         ));
+        symbol.into_iter().for_each(|symbol| self.selection.mark_requested(symbol));
         self.attempts.insert((connection, droplet), Attempt { index, symbol, stage, role });
     }
 

@@ -1,8 +1,10 @@
 //! Rebuilding sealed epochs from droplets, several at once within one memory budget.
 
 mod closing;
+mod crowd;
 mod elimination;
 mod fetch;
+mod holders;
 mod offers;
 mod plan;
 mod schedule;
@@ -14,7 +16,9 @@ use std::time::Duration;
 
 use cistern_code::{Buffer, DecodeEvent, DropletId, SliceId, SolveResult};
 
+use self::crowd::Crowd;
 use self::fetch::{EpochFetch, Source};
+use self::holders::Holders;
 use crate::fetch::PendingRequest;
 use crate::state::context::Context;
 use crate::state::holders::record_rebuild;
@@ -40,10 +44,10 @@ pub(crate) struct Rebuild {
     /// The extra delay after the next failure of a decoder.
     failure_delay: Duration,
     next_offer_at: Duration,
-    /// Until when other joiners count as sources, after one has sent a symbol.
-    sharing_until: Duration,
-    /// Whether over a third of the peers announce that history fills their uplinks.
-    are_servers_loaded: bool,
+    holders: Holders,
+    crowd: Crowd,
+    /// The joiners that have sent an offer or a symbol since the last pass.
+    free_joiners: Vec<ConnectionId>,
 }
 
 impl Rebuild {
@@ -160,7 +164,7 @@ impl Rebuild {
         }
         self.fetches.values_mut().for_each(|fetch| fetch.note_free_holder(source));
         if droplet.get_symbol().is_some() {
-            self.sharing_until = context.get_time() + sharing::MAX_IDLE_TIME;
+            self.free_joiners.push(source);
         }
         self.apply_events(context, epoch, events);
     }
@@ -189,6 +193,10 @@ impl Rebuild {
 
     fn apply_events(&mut self, context: &mut Context, epoch: u64, events: &[DecodeEvent]) {
         for event in events {
+            if let DecodeEvent::Resolved { origin: Some((droplet, source)), .. } = *event {
+                self.crowd
+                    .record_symbol(context.get_time(), droplet.get_symbol().map(|_| ConnectionId(source)));
+            }
             if let DecodeEvent::Rejected { droplet, source } = *event {
                 let byte_count = self.fetches.get(&epoch).map_or(0, |fetch| fetch.symbol_bytes);
                 if context.peers.get(ConnectionId(source)).is_some_and(|peer| peer.count_address_lies() > 0) {

@@ -13,8 +13,6 @@ use crate::wire::ids::ConnectionId;
 pub(super) struct Claim {
     pub(super) slice: Option<SliceId>,
     pub(super) repair_droplets: Vec<DropletId>,
-    /// Some of the symbols that it has verified, if it is a joiner.
-    pub(super) symbols: Vec<DropletId>,
 }
 
 impl Claim {
@@ -48,17 +46,10 @@ impl Offers {
         &self.holders[index as usize]
     }
 
-    /// Applies `edit` to a peer's claim, and returns whether that changed it.
-    pub(super) fn edit_claim(
-        &mut self,
-        plan: &mut PeelPlan,
-        connection: ConnectionId,
-        edit: impl FnOnce(&mut Claim),
-    ) -> bool {
-        let previous = self.claims.get(&connection).map(|(claim, _)| claim.clone()).unwrap_or_default();
-        let mut claim = previous.clone();
-        edit(&mut claim);
-        let has_changed = claim != previous;
+    /// Returns whether `claim` differs from the peer's previous one.
+    pub(super) fn set_claim(&mut self, plan: &mut PeelPlan, connection: ConnectionId, claim: Claim) -> bool {
+        let has_changed =
+            *self.claims.get(&connection).map_or(&Claim::default(), |(claim, _)| claim) != claim;
         if has_changed {
             self.replace_claim(plan, connection, claim);
         }
@@ -79,8 +70,7 @@ impl Offers {
             self.holders[index as usize].retain(|holder| *holder != connection);
         }
         let slot_count = if self.has_dense_droplets { SLICE_DROPLET_COUNT } else { SPARSE_SLOT_COUNT };
-        let droplets = claim.iter_droplets(slot_count).chain(claim.symbols.iter().copied());
-        let indices: Vec<_> = droplets.filter_map(|id| plan.add_droplet(id)).collect();
+        let indices: Vec<_> = claim.iter_droplets(slot_count).filter_map(|id| plan.add_droplet(id)).collect();
         self.holders.resize(plan.get_graph().get_droplet_count(), SmallVec::new());
         indices.iter().for_each(|&index| self.holders[index as usize].push(connection));
         if claim != Claim::default() {

@@ -29,6 +29,7 @@ pub(super) struct PeelPlan {
     repair_count: usize,
     /// The droplets that are in the plan.
     members: FixedBitSet,
+    verified: FixedBitSet,
     /// The symbols that are verified, or that peeling the members resolves.
     resolved: FixedBitSet,
     /// The span of the members, if the epoch is to be finished by elimination.
@@ -49,6 +50,7 @@ impl PeelPlan {
             indices,
             repair_count,
             members,
+            verified: resolved.clone(),
             resolved,
             basis,
             changed,
@@ -85,6 +87,7 @@ impl PeelPlan {
 
     pub(super) fn mark_verified(&mut self, symbol: SymbolIndex) {
         self.peel.mark_known(symbol, |index| self.changed.push(index));
+        self.verified.insert(symbol.into());
         self.resolve_symbol(symbol);
     }
 
@@ -94,8 +97,12 @@ impl PeelPlan {
         if droplet.is_covered { 0 } else { droplet.open_count }
     }
 
-    pub(super) fn is_resolved(&self, symbol: SymbolIndex) -> bool {
-        self.resolved[symbol.into()]
+    pub(super) fn get_verified(&self) -> &FixedBitSet {
+        &self.verified
+    }
+
+    pub(super) fn get_resolved(&self) -> &FixedBitSet {
+        &self.resolved
     }
 
     pub(super) fn find_open_neighbor(&self, index: DropletIndex) -> Option<SymbolIndex> {
@@ -145,9 +152,7 @@ impl PeelPlan {
     /// Empties the plan. If `tracks_rank`, droplets that peeling cannot use count too.
     pub(super) fn clear_members(&mut self, tracks_rank: bool) {
         self.members.clear();
-        for symbol in 0..self.graph.get_symbol_count() {
-            self.resolved.set(symbol.into(), self.peel.is_known(symbol));
-        }
+        self.resolved.clone_from(&self.verified);
         for (index, droplet) in (0..).zip(&mut self.droplets) {
             (droplet.open_count, droplet.is_covered) = (self.peel.get_unknown_degree(index) as u16, false);
         }

@@ -1,7 +1,6 @@
 //! The scheduling pass of a rebuild: which epochs are open, and how they share memory and the link.
 
 use super::fetch::{EpochFetch, Role, Stage};
-use super::select::Limits;
 use super::{MAX_OPEN_EPOCHS, Rebuild};
 use crate::fetch::{LAG_MARGIN_S, Lateness};
 use crate::state::context::Context;
@@ -14,13 +13,12 @@ const MAX_WAITING_EPOCHS: usize = 2;
 /// verified bytes, and otherwise only when the first epoch has no other source.
 const VERIFIED_BYTES_PER_LIE_BYTE: u64 = 400;
 /// An epoch is due when its missing bytes, and those of earlier epochs, have arrived at the current rate. A new
-/// request must end within this fraction of that time.
-const DEADLINE_FRACTION: f64 = 0.7;
+/// request must end within this fraction of that time, plus the latency of a fast peer.
+const DEADLINE_FRACTION: f64 = 0.5;
 /// A request is replaced if it ends after a multiple of that time plus a fraction of the slack, which is the time for
-/// the bytes of later epochs that fit in memory, and after the latency of a fast peer.
+/// the bytes of later epochs that fit in memory, plus the latency of a fast peer.
 const LATE_DEADLINE_FACTOR: f64 = 2.0;
 const LATE_SLACK_FRACTION: f64 = 0.6;
-const MIN_LATE_LATENCIES: f64 = 1.0;
 /// A replaced response may still arrive. On a full link that makes others late, so a request is replaced only if such
 /// responses take at most this share of its remaining time.
 const MAX_REPLACED_LINK_SHARE: f64 = 0.02;
@@ -31,69 +29,55 @@ impl Rebuild {
     /// Works on `epochs`, which are in order of priority, and closes all other decoders.
     pub(crate) fn poll(&mut self, context: &mut Context, epochs: &[u64], is_tick: bool) {
         self.close_unneeded_fetches(context, epochs);
-        let allowances = self.divide_memory(context, epochs);
-        let (mut missing_bytes, mut later_bytes) = (0, self.count_requestable_bytes(&allowances));
-        if is_tick && !allowances.is_empty() {
-            self.are_servers_loaded = context.peers.are_loaded();
+        let active_epochs = self.divide_memory(context, epochs);
+        let Some(first_epoch) = active_epochs.first() else { return };
+        if is_tick {
+            self.holders.droplet_bytes = self.fetches[first_epoch].symbol_bytes;
+            self.holders.may_ask_lying_addresses =
+                self.repeated_lie_bytes <= context.verified_bytes / VERIFIED_BYTES_PER_LIE_BYTE;
+            self.crowd.divide_symbols(context, &mut self.holders.own_symbols);
+            self.holders.rank_peers(context);
         }
-        let is_sharing = self.are_servers_loaded && context.get_time() < self.sharing_until;
-        // Where joiners fill the servers, requests are spread over the open epochs. A symbol requested from a storing
-        // node cannot come from a joiner, so requests that crowd into one epoch leave little to share.
-        let open_count: usize =
-            allowances.iter().map(|(epoch, _)| self.fetches[epoch].count_open_attempts()).sum();
-        let limits = Limits {
-            allowance_bytes: 0,
-            max_open_count: if is_sharing { 1 + open_count / (allowances.len() + 1) } else { usize::MAX },
-            may_ask_lying_addresses: self.repeated_lie_bytes
-                <= context.verified_bytes / VERIFIED_BYTES_PER_LIE_BYTE,
-        };
-        for &(epoch, allowance_bytes) in &allowances {
-            let limits = Limits { allowance_bytes, ..limits };
-            later_bytes -= self.count_requestable_bytes(&[(epoch, allowance_bytes)]);
-            let fetch = self.fetches.get_mut(&epoch).expect("allowances name open fetches");
+        let mut missing_bytes = 0;
+        let mut later_bytes: u64 =
+            active_epochs.iter().map(|epoch| self.fetches[epoch].count_requestable_bytes()).sum();
+        let free_joiners = std::mem::take(&mut self.free_joiners);
+        for epoch in &active_epochs {
+            let fetch = self.fetches.get_mut(epoch).expect("active epochs are open");
+            later_bytes -= fetch.count_requestable_bytes();
+            fetch.request_symbols(context, &self.holders, (!is_tick).then_some(&free_joiners));
             if is_tick {
                 missing_bytes += fetch.get_missing_bytes();
                 let due_s = context.requests.estimate_transfer_time_s(missing_bytes);
                 let slack_s = context.requests.estimate_transfer_time_s(later_bytes);
                 let fast_s = context.peers.fast.get_latency_s(fetch.symbol_bytes);
-                let late_s = (LATE_DEADLINE_FACTOR * due_s + LATE_SLACK_FRACTION * slack_s)
-                    .max(fetch.estimate_replaced_time_s(context) / MAX_REPLACED_LINK_SHARE)
-                    .max(MIN_LATE_LATENCIES * fast_s + LAG_MARGIN_S);
+                let late_s =
+                    (LATE_DEADLINE_FACTOR * due_s + LATE_SLACK_FRACTION * slack_s + fast_s + LAG_MARGIN_S)
+                        .max(fetch.estimate_replaced_time_s(context) / MAX_REPLACED_LINK_SHARE);
+                let is_dividing = self.holders.own_symbols.is_some();
                 fetch.compare_methods(context);
-                fetch.review_plan(context, limits, DEADLINE_FRACTION * due_s, late_s);
-                fetch.is_stalled = fetch.has_capacity(context, allowance_bytes)
+                fetch.review_plan(context, &self.holders, DEADLINE_FRACTION * due_s + fast_s, late_s);
+                fetch.is_stalled = fetch.has_capacity(context)
+                    && !is_dividing
                     && !fetch.selection.has_candidate
                     && !fetch.has_live_attempt(context);
             } else {
-                fetch.request_droplets(context, limits);
+                fetch.request_droplets(context, &self.holders);
             }
-        }
-        for &(epoch, allowance_bytes) in &allowances {
-            let fetch = self.fetches.get_mut(&epoch).expect("allowances name open fetches");
-            fetch.request_droplets(context, Limits { allowance_bytes, max_open_count: usize::MAX, ..limits });
-            fetch.advance_solver(context, allowance_bytes);
-            self.is_peer_limited = fetch.has_capacity(context, allowance_bytes);
+            fetch.advance_solver(context);
+            self.is_peer_limited = fetch.has_capacity(context);
         }
     }
 
-    /// The bytes that memory allows and that are not requested yet.
-    fn count_requestable_bytes(&self, allowances: &[(u64, u64)]) -> u64 {
-        let count_bytes = |&(epoch, allowance_bytes): &(u64, u64)| {
-            let fetch = &self.fetches[&epoch];
-            fetch.get_total_bytes().min(allowance_bytes).saturating_sub(fetch.get_used_bytes())
-        };
-        allowances.iter().map(count_bytes).sum()
-    }
-
-    /// Returns the memory that each incomplete epoch may use, and opens the next one if memory is left.
+    /// Returns the incomplete epochs, sets the memory that each may use, and opens the next one if memory is left.
     ///
     /// Each epoch reserves its whole size before a later one gets any, so the first can always finish once
     /// the closed decoders are freed.
-    fn divide_memory(&mut self, context: &mut Context, epochs: &[u64]) -> Vec<(u64, u64)> {
+    fn divide_memory(&mut self, context: &mut Context, epochs: &[u64]) -> Vec<u64> {
         let mut committed_bytes: u64 = self.fetches.values().map(EpochFetch::get_used_bytes).sum();
         committed_bytes += context.slice_backlog.count_bytes();
         committed_bytes += self.closing.iter().map(|(_, byte_count)| byte_count).sum::<u64>();
-        let mut allowances = Vec::new();
+        let mut active_epochs = Vec::new();
         let is_store_ready =
             self.retry_at <= context.get_time() && !context.slice_backlog.is_full(&context.config);
         let mut may_open = is_store_ready && self.fetches.len() < MAX_OPEN_EPOCHS;
@@ -101,7 +85,7 @@ impl Rebuild {
         for (position, &epoch) in epochs.iter().enumerate() {
             let free_bytes = context.config.decode_budget_bytes.saturating_sub(committed_bytes);
             let is_unlimited = position == 0 && self.closing.is_empty();
-            let Some(fetch) = self.fetches.get(&epoch) else {
+            let Some(fetch) = self.fetches.get_mut(&epoch) else {
                 // Raw bodies become symbols as soon as the decoder opens.
                 let has_bodies = context.local.get_raw_epochs().contains(&epoch);
                 let initial_bytes =
@@ -116,10 +100,11 @@ impl Rebuild {
             committed_bytes += fetch.get_total_bytes().saturating_sub(used_bytes);
             may_open &= used_bytes > 0 || fetch.is_stalled;
             if fetch.is_open && !fetch.is_complete() {
-                allowances.push((epoch, if is_unlimited { u64::MAX } else { used_bytes + free_bytes }));
+                fetch.allowance_bytes = if is_unlimited { u64::MAX } else { used_bytes + free_bytes };
+                active_epochs.push(epoch);
             }
         }
-        allowances
+        active_epochs
     }
 
     fn open_fetch(&mut self, context: &mut Context, epoch: u64) {
@@ -135,6 +120,11 @@ impl Rebuild {
 }
 
 impl EpochFetch {
+    /// The bytes that memory allows and that are not requested yet.
+    fn count_requestable_bytes(&self) -> u64 {
+        self.get_total_bytes().min(self.allowance_bytes).saturating_sub(self.get_used_bytes())
+    }
+
     fn estimate_replaced_time_s(&self, context: &Context) -> f64 {
         context.requests.estimate_link_time_s(self.attempts.values().filter_map(|attempt| {
             match (attempt.role, attempt.stage) {

@@ -7,10 +7,12 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use cistern_code::{DropletIndex, SymbolIndex};
+use fixedbitset::FixedBitSet;
 use rand::RngExt;
 
-use super::fetch::{EpochFetch, Role, Stage};
-use crate::fetch::{HEDGE_TIME_FRACTION, Lateness, Peer};
+use super::fetch::{Attempt, EpochFetch, Role, Stage};
+use super::holders::{Holder, Holders};
+use crate::fetch::{HEDGE_TIME_FRACTION, Lateness};
 use crate::state::context::Context;
 use crate::wire::ids::ConnectionId;
 
@@ -22,24 +24,8 @@ const MAX_DECODING_BYTES: u64 = 8 << 20;
 const MAX_DEGREE_COST: usize = 16;
 /// Added if the droplet cannot be verified yet, which costs a copy and delays the detection of a liar.
 const UNVERIFIABLE_COST: usize = 16;
-/// Added for a peer that has failed, or whose address has lied.
-const SUSPECT_COST: usize = 12;
-/// A peer that has proven nothing may never answer, so its expected time is multiplied by this.
-const UNPROVEN_TIME_FACTOR: f64 = 2.0;
-/// A peer gets its next request this many typical latencies before it would idle.
-const MAX_BACKLOG_LATENCIES: f64 = 0.3;
 /// The deadline is at least this multiple of the earliest finish of any useful droplet.
 const EARLIEST_FINISH_FACTOR: f64 = 1.5;
-
-/// What one pass may do for an epoch.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Limits {
-    pub(super) allowance_bytes: u64,
-    /// The most droplets that may be requested or being decoded.
-    pub(super) max_open_count: usize,
-    /// Whether few enough bytes were false from addresses that had lied before, to ask new keys there.
-    pub(super) may_ask_lying_addresses: bool,
-}
 
 /// What has been requested for a symbol that the plan does not resolve.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -59,39 +45,38 @@ pub(super) struct Selection {
     /// Empty before the first review.
     claims: Vec<SymbolClaim>,
     /// The longest time that a new request may take.
-    deadline_s: f64,
+    pub(super) deadline_s: f64,
     /// Whether to request a blocked symbol again. That costs a duplicate, unless it resolves its blocker too.
     may_unblock: bool,
+    /// The peers whose droplets are to be rated, since they may take another request.
+    pub(super) free_holders: Vec<ConnectionId>,
     /// Droplets by cost and a random number. Each is rated again when it is taken.
-    candidates: BinaryHeap<Reverse<(u16, u16, DropletIndex)>>,
+    candidates: BinaryHeap<Reverse<(u16, u16, DropletIndex, ConnectionId)>>,
 }
 
-/// A useful droplet with its best holder.
+/// A useful droplet of one holder.
 #[derive(Clone, Copy, Debug)]
 struct Candidate {
-    connection: ConnectionId,
     symbol: Option<SymbolIndex>,
     cost: u16,
-    finish_s: f64,
     /// Whether the holder can take the request now.
     is_free: bool,
     is_blocked: bool,
-    role: Role,
 }
 
 impl EpochFetch {
-    /// Whether the link's window, the decoders' queue and `allowance_bytes` of memory admit another droplet.
-    pub(super) fn has_capacity(&self, context: &Context, allowance_bytes: u64) -> bool {
+    /// Whether the link's window, the decoders' queue and the memory admit another droplet.
+    pub(super) fn has_capacity(&self, context: &Context) -> bool {
         context.requests.has_capacity()
             && context.decoding_count.saturating_sub(1) * self.symbol_bytes < MAX_DECODING_BYTES
-            && self.get_used_bytes() < allowance_bytes
+            && self.get_used_bytes() < self.allowance_bytes
     }
 
-    /// Takes the requests that would end after `late_s` out of the plan, and rates every droplet again.
+    /// Takes the requests that would end after `late_s` out of the plan, and reconsiders every free peer.
     pub(super) fn review_plan(
         &mut self,
         context: &mut Context,
-        limits: Limits,
+        holders: &Holders,
         deadline_s: f64,
         late_s: f64,
     ) {
@@ -108,15 +93,25 @@ impl EpochFetch {
                 }
             }
         }
+        self.selection.free_holders.clear();
         while !self.plan.is_complete() {
-            self.rate_all_droplets(context, limits, deadline_s);
+            self.restart_selection(context, holders, deadline_s);
             let may_unblock = self.selection.may_unblock;
-            self.request_droplets(context, limits);
+            self.request_droplets(context, holders);
             if may_unblock == self.selection.may_unblock {
                 break;
             }
         }
+        let is_left_to_partner = |attempt: &Attempt, own_symbols: &FixedBitSet| {
+            self.plan.get_id(attempt.index).get_symbol().is_none()
+                && attempt.symbol.is_none_or(|symbol| !own_symbols[symbol.into()])
+        };
         self.cancel_requests(context, |attempt| match attempt.role {
+            _ if !self.elimination.is_busy()
+                && holders.own_symbols.as_ref().is_some_and(|own| is_left_to_partner(attempt, own)) =>
+            {
+                true
+            }
             Role::Replaceable => {
                 self.plan.count_open_neighbors(attempt.index) == 0 || self.plan.is_complete()
             }
@@ -152,123 +147,139 @@ impl EpochFetch {
         }
     }
 
-    /// Sets the deadline to `deadline_s`, or later if no droplet would meet that, and lists the candidates.
-    fn rate_all_droplets(&mut self, context: &mut Context, limits: Limits, deadline_s: f64) {
-        let indices = 0..self.plan.get_graph().get_droplet_count() as DropletIndex;
-        let rated = Vec::from_iter(
-            indices.filter_map(|index| Some((index, self.rate_droplet(context, limits, index)?))),
-        );
-        let [open_s, blocked_s] = [false, true].map(|is_blocked| {
-            let candidates = rated.iter().filter(|(_, candidate)| candidate.is_blocked == is_blocked);
-            candidates.map(|(_, candidate)| candidate.finish_s).fold(f64::INFINITY, f64::min)
-        });
-        self.selection.deadline_s = deadline_s.max(EARLIEST_FINISH_FACTOR * open_s.min(blocked_s));
-        self.selection.may_unblock = open_s > self.selection.deadline_s;
-        self.selection.has_candidate = rated.iter().any(|(_, candidate)| candidate.role == Role::Member);
-        self.selection.candidates.clear();
-        self.plan.changed.clear();
-        rated.into_iter().for_each(|(index, candidate)| self.push_candidate(context, index, candidate));
-    }
-
-    fn is_requestable(&self, candidate: &Candidate) -> bool {
-        candidate.is_free
-            && candidate.finish_s <= self.selection.deadline_s
-            && (self.selection.may_unblock || !candidate.is_blocked)
-    }
-
-    fn push_candidate(&mut self, context: &mut Context, index: DropletIndex, candidate: Candidate) {
-        if self.is_requestable(&candidate) {
-            self.selection.candidates.push(Reverse((candidate.cost, context.rng.random(), index)));
+    /// Sets the deadline to `deadline_s`, or later if no droplet would meet that, and lists the peers that meet it.
+    fn restart_selection(&mut self, context: &Context, holders: &Holders, deadline_s: f64) {
+        let (mut earliest_s, mut open_s, mut has_candidate) = (f64::INFINITY, f64::INFINITY, false);
+        for holder in holders.iter_fastest_first(context) {
+            let droplets = self.offers.get_droplets(holder.connection).iter();
+            for candidate in droplets.filter_map(|&index| self.rate_droplet(&holder, index)) {
+                earliest_s = earliest_s.min(holder.finish_s);
+                open_s = if candidate.is_blocked { open_s } else { open_s.min(holder.finish_s) };
+                has_candidate |= holder.role == Role::Member;
+            }
+            if has_candidate && open_s.is_finite() {
+                break;
+            }
         }
+        let selection = &mut self.selection;
+        selection.deadline_s = deadline_s.max(EARLIEST_FINISH_FACTOR * earliest_s);
+        (selection.may_unblock, selection.has_candidate) = (open_s > selection.deadline_s, has_candidate);
+        selection.candidates.clear();
+        selection.free_holders.extend(holders.iter_free(selection.deadline_s));
+        self.plan.changed.clear();
     }
 
     /// Requests the cheapest candidates while there is capacity.
-    pub(super) fn request_droplets(&mut self, context: &mut Context, limits: Limits) {
+    pub(super) fn request_droplets(&mut self, context: &mut Context, holders: &Holders) {
         while !self.selection.claims.is_empty()
             && !self.plan.is_complete()
             && !self.elimination.is_solving()
-            && self.count_open_attempts() < limits.max_open_count
-            && self.has_capacity(context, limits.allowance_bytes)
+            && self.has_capacity(context)
         {
-            while let Some(index) = self.plan.changed.pop() {
-                if let Some(candidate) = self.rate_droplet(context, limits, index) {
-                    self.push_candidate(context, index, candidate);
-                }
-            }
-            let Some(Reverse((cost, _, index))) = self.selection.candidates.pop() else { return };
-            match self.rate_droplet(context, limits, index).filter(|candidate| self.is_requestable(candidate))
-            {
-                Some(candidate) if candidate.cost > cost => self.push_candidate(context, index, candidate),
-                Some(candidate) => self.request_candidate(context, index, candidate),
-                None => {}
+            self.add_candidates(context, holders);
+            let Some(Reverse((cost, order, index, connection))) = self.selection.candidates.pop() else {
+                return;
+            };
+            let Some(holder) = holders.get(context, connection) else { continue };
+            let Some(candidate) = self.rate_requestable(&holder, index) else { continue };
+            let role = holder.role;
+            if candidate.cost > cost {
+                self.selection.candidates.push(Reverse((candidate.cost, order, index, connection)));
+            } else if role != Role::Member || self.plan.try_add_member(index) {
+                self.selection.may_unblock = false;
+                self.send_request(context, connection, index, candidate.symbol, role);
             }
         }
     }
 
-    fn request_candidate(&mut self, context: &mut Context, index: DropletIndex, candidate: Candidate) {
-        let Candidate { connection, symbol, role, .. } = candidate;
-        if role == Role::Member && !self.plan.try_add_member(index) {
-            return;
+    /// Rates the droplets that have become useful, and those of the peers that have become free.
+    fn add_candidates(&mut self, context: &mut Context, holders: &Holders) {
+        let mut rated = Vec::new();
+        let of_holders = self
+            .selection
+            .free_holders
+            .iter()
+            .map(|&connection| (connection, self.offers.get_droplets(connection)));
+        let changed =
+            self.plan.changed.iter().filter(|&&index| self.plan.count_open_neighbors(index) > 0).flat_map(
+                |index| {
+                    self.offers
+                        .get_holders(*index)
+                        .iter()
+                        .map(|&connection| (connection, std::slice::from_ref(index)))
+                },
+            );
+        for (connection, indices) in of_holders.chain(changed) {
+            if let Some(holder) = holders.get(context, connection).filter(|holder| holder.is_free) {
+                rated.extend(indices.iter().filter_map(|&index| {
+                    Some((self.rate_requestable(&holder, index)?.cost, index, connection))
+                }));
+            }
         }
-        if let Some(symbol) = symbol {
-            self.selection.claims[usize::from(symbol)] = SymbolClaim::FasterThan(0.0);
-        }
-        self.selection.may_unblock = false;
-        self.send_request(context, connection, index, symbol, role);
+        self.selection.free_holders.clear();
+        self.plan.changed.clear();
+        self.selection.candidates.extend(
+            rated
+                .into_iter()
+                .map(|(cost, index, connection)| Reverse((cost, context.rng.random(), index, connection))),
+        );
     }
 
-    /// Returns `None` if the droplet is not useful, or if no holder could supply it.
-    fn rate_droplet(&self, context: &Context, limits: Limits, index: DropletIndex) -> Option<Candidate> {
+    fn rate_requestable(&self, holder: &Holder, index: DropletIndex) -> Option<Candidate> {
+        self.rate_droplet(holder, index).filter(|candidate| {
+            candidate.is_free
+                && holder.finish_s <= self.selection.deadline_s
+                && (self.selection.may_unblock || !candidate.is_blocked)
+        })
+    }
+
+    /// Returns `None` if the droplet is not useful, or if `holder` could not supply it.
+    fn rate_droplet(&self, holder: &Holder, index: DropletIndex) -> Option<Candidate> {
         let symbol = match self.plan.count_open_neighbors(index) {
             1 => self.plan.find_open_neighbor(index),
             2.. if self.elimination.is_preferred => None,
             _ => return None,
         };
-        let claim = symbol.map(|symbol| self.selection.claims[usize::from(symbol)]);
-        let max_finish_s =
-            if let Some(SymbolClaim::FasterThan(time_s)) = claim { time_s } else { f64::INFINITY };
-        let graph = self.plan.get_graph();
+        let (graph, peer, is_proven) = (self.plan.get_graph(), holder.peer, holder.role == Role::Member);
         let (degree, is_verifiable) =
             (graph.get_neighbors(index).len(), graph.get_unknown_degree(index) == 1);
         let droplet_cost = match symbol {
             Some(_) => degree.min(MAX_DEGREE_COST) + if is_verifiable { 0 } else { UNVERIFIABLE_COST },
             None => 4 * MAX_DEGREE_COST + degree,
         };
-        let (now, id, typical) = (context.get_time(), self.plan.get_id(index), context.peers.typical);
-        let candidates = self.offers.get_holders(index).iter().filter_map(|&connection| {
-            let peer = context.peers.get(connection).filter(|peer| peer.is_responsive(now))?;
-            let is_proven = is_proven(peer);
-            let retained_count =
-                if is_verifiable { 0 } else { *self.retained_counts.get(&connection).unwrap_or(&0) };
-            let finish_s = peer.estimate_finish_s(now, self.symbol_bytes)
-                * if is_proven { 1.0 } else { UNPROVEN_TIME_FACTOR };
-            let has_trust_capacity = peer.has_trust_capacity(retained_count);
-            let is_admitted = (is_proven || is_verifiable)
-                && finish_s < max_finish_s
-                && (has_trust_capacity || is_proven && !peer.is_idle())
-                && (limits.may_ask_lying_addresses
-                    || self.is_stalled
-                    || peer.count_address_lies() == 0
-                    || !peer.is_on_probation())
-                && !self.attempts.contains_key(&(connection, id))
-                && !self.refused.contains(&(connection, id));
-            is_admitted.then(|| Candidate {
-                connection,
-                symbol,
-                cost: (droplet_cost + if peer.is_suspect() { SUSPECT_COST } else { 0 }) as u16,
-                finish_s,
-                is_free: has_trust_capacity
-                    && peer.get_backlog_s(now)
-                        <= MAX_BACKLOG_LATENCIES * typical.get_latency_s(self.symbol_bytes),
-                is_blocked: claim == Some(SymbolClaim::Blocked),
-                role: if is_proven { Role::Member } else { Role::Tentative },
-            })
-        });
-        candidates.min_by(|left, right| left.finish_s.total_cmp(&right.finish_s))
+        let source = (holder.connection, self.plan.get_id(index));
+        let retained_count =
+            if is_verifiable { 0 } else { *self.retained_counts.get(&source.0).unwrap_or(&0) };
+        let has_trust_capacity = peer.has_trust_capacity(retained_count);
+        let is_admitted = (is_proven || is_verifiable)
+            && symbol.is_none_or(|symbol| holder.finish_s < self.selection.get_max_finish_s(symbol))
+            && holder.own_symbols.is_none_or(|own| symbol.is_some_and(|symbol| own[symbol.into()]))
+            && (has_trust_capacity || is_proven && !peer.is_idle())
+            && (!holder.is_last_resort || self.is_stalled)
+            && !self.attempts.contains_key(&source)
+            && !self.refused.contains(&source);
+        is_admitted.then(|| Candidate {
+            symbol,
+            cost: (droplet_cost + holder.cost) as u16,
+            is_free: has_trust_capacity && holder.is_free,
+            is_blocked: symbol
+                .is_some_and(|symbol| self.selection.claims[usize::from(symbol)] == SymbolClaim::Blocked),
+        })
     }
 }
 
-/// Whether the peer has sent a verified response, and has no failure or lie against it.
-pub(super) fn is_proven(peer: &Peer) -> bool {
-    !peer.is_on_probation() && !peer.is_suspect()
+impl Selection {
+    /// The time within which a further request for `symbol` would have to end.
+    pub(super) fn get_max_finish_s(&self, symbol: SymbolIndex) -> f64 {
+        match self.claims.get(usize::from(symbol)) {
+            Some(SymbolClaim::FasterThan(time_s)) => *time_s,
+            _ => f64::INFINITY,
+        }
+    }
+
+    pub(super) fn mark_requested(&mut self, symbol: SymbolIndex) {
+        if let Some(claim) = self.claims.get_mut(usize::from(symbol)) {
+            *claim = SymbolClaim::FasterThan(0.0);
+        }
+    }
 }
