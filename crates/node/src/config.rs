@@ -179,10 +179,9 @@ impl NodeConfig {
         limits: SocketLimits,
     ) -> PeeringConfig {
         let defaults = PeeringConfig::new(secret_key, self.genesis.describe(), Some(listen_address));
-        // With too few descriptors, both directions shrink in proportion.
-        let default_count = defaults.max_outbound_count + defaults.max_inbound_count;
-        let scale =
-            |count: usize| count * limits.get_max_connection_count().min(default_count) / default_count;
+        // With too few descriptors, inbound connections keep two fifths of them.
+        let connection_count = limits.get_max_connection_count();
+        let max_inbound_count = defaults.max_inbound_count.min(connection_count * 2 / 5);
         PeeringConfig {
             advertise: self.advertise,
             allowed_scopes: self
@@ -191,8 +190,8 @@ impl NodeConfig {
                 .copied()
                 .chain(iter_literal_scopes(&self.seeds))
                 .collect(),
-            max_outbound_count: scale(defaults.max_outbound_count),
-            max_inbound_count: scale(defaults.max_inbound_count),
+            max_outbound_count: defaults.max_outbound_count.min(connection_count - max_inbound_count),
+            max_inbound_count,
             max_peers_per_public_subnet: self
                 .max_peers_per_subnet
                 .unwrap_or(defaults.max_peers_per_public_subnet),

@@ -9,7 +9,7 @@ use crate::wire::record::PeerRecord;
 
 /// Identity, addresses and connection limits.
 ///
-/// The default limits use at most 800 descriptors, which leaves a reserve under a limit of 1,024.
+/// The default limits use at most 2,880 descriptors, which leaves a reserve under a limit of 4,096.
 #[derive(Clone, Debug)]
 pub struct PeeringConfig {
     /// The key that the transport authenticates. It also signs the node's record.
@@ -24,7 +24,8 @@ pub struct PeeringConfig {
     pub allowed_scopes: Vec<Scope>,
     /// The outbound connections that a node keeps while it fetches no history. Default: 10.
     pub idle_outbound_count: usize,
-    /// The limit on outbound connections, dials in progress included. Default: 480.
+    /// The limit on outbound connections, dials in progress included. Only a long rebuild on a fast link uses over
+    /// 400. Default: 2,560.
     pub max_outbound_count: usize,
     /// The limit on inbound connections; a further one evicts another. Default: 320.
     pub max_inbound_count: usize,
@@ -54,7 +55,7 @@ impl PeeringConfig {
             advertise: None,
             allowed_scopes: Vec::new(),
             idle_outbound_count: 10,
-            max_outbound_count: 480,
+            max_outbound_count: 2560,
             max_inbound_count: 320,
             max_address_count: 4096,
             max_addresses_per_source: 1024,

@@ -20,11 +20,15 @@ const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(5);
 /// The interval of rounds while they are limited by dials in progress or by the dial budget.
 const LIMITED_ROUND_INTERVAL: Duration = Duration::from_millis(250);
 
+/// The dials that a node may make at full speed.
+const DIAL_BURST_COUNT: usize = 3840;
+
 /// A dial that takes longer, and longer than four round trips, is backed up by another.
 const SLOW_DIAL_DELAY: Duration = Duration::from_secs(1);
 
 /// Bounds those additional dials, which would otherwise multiply on an overloaded host.
 const MAX_DIALS_PER_MISSING_PEER: usize = 3;
+const MAX_PENDING_DIAL_COUNT: usize = 480;
 
 /// Once this many dials are slow, the dials in progress are limited to this many, plus a credit for each connection
 /// opened in `DIAL_CREDIT_TIME`. That is about 2 s of what the host completes. Without the limit, hundreds of
@@ -59,11 +63,11 @@ pub(super) struct Dialer {
 }
 
 impl Dialer {
-    pub(super) fn new(now: Duration, max_outbound_count: usize) -> Self {
+    pub(super) fn new(now: Duration) -> Self {
         Self {
             pending: BTreeMap::new(),
             queued_dials: BTreeSet::new(),
-            budget: TokenBucket::new(now, max_outbound_count.saturating_mul(8)),
+            budget: TokenBucket::new(now, DIAL_BURST_COUNT),
             last_round_at: now,
             next_round_at: now,
             next_rotation_at: now + IDLE_ROTATION_INTERVAL / 2,
@@ -197,6 +201,7 @@ impl Peering {
                     .saturating_sub(self.iter_attempt_times().count()),
             )
             .min(self.count_free_descriptors())
+            .min(MAX_PENDING_DIAL_COUNT.saturating_sub(self.iter_attempt_times().count()))
             .min(self.count_free_window(now))
             .min(self.dialer.budget.refill(now, (target_count / 4).max(4)));
         let mut next_round_at = now + LIMITED_ROUND_INTERVAL;

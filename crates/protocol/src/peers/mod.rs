@@ -133,7 +133,7 @@ impl Peering {
             book: AddressBook::load(address_book, &config),
             bans: BanList::default(),
             connections: ConnectionTable::default(),
-            dialer: Dialer::new(now.monotonic, config.max_outbound_count),
+            dialer: Dialer::new(now.monotonic),
             exchange: Exchange::new(now.monotonic),
             reachability: Reachability::new(&config),
             maintenance: Maintenance::new(now.monotonic),

@@ -25,8 +25,14 @@ const DROPLETS_PER_REPLACEMENT: u64 = 32;
 const INITIAL_REPLACEMENT_COUNT: u64 = 100;
 const SLOW_REASON: &str = "is slow";
 
-/// The outbound connections of a rebuild: enough for low degrees with a third of them lying.
-const REBUILD_OUTBOUND_COUNT: usize = 400;
+/// The least outbound connections of a rebuild: enough for low degrees with a third of them lying.
+const MIN_REBUILD_OUTBOUND_COUNT: usize = 400;
+/// A rebuild keeps this many connections for each peer that is sending, so that it can leave out the slow ones.
+const CONNECTIONS_PER_SENDER: u64 = 3;
+/// Each connection beyond the least needs this many droplets that remain to be fetched.
+const DROPLETS_PER_CONNECTION: u64 = 32;
+/// The memory margin, which holds the connections, grows with the decode budget by one connection for this many bytes.
+const DECODE_BYTES_PER_CONNECTION: u64 = 512 << 10;
 
 /// What the node needs peers for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,16 +54,24 @@ pub(crate) struct PeerDemand {
     replace_at: Duration,
     /// The replacements that verified droplets have paid for.
     paid_count: u64,
+    /// The most connections that the current rebuild could use.
+    rebuild_outbound_count: usize,
 }
 
 impl PeerDemand {
     pub(crate) fn poll(&mut self, context: &mut Context, need: PeerNeed) {
+        self.rebuild_outbound_count = match need {
+            PeerNeed::Rebuilding { epoch, .. } => {
+                count_useful_connections(context, epoch).max(self.rebuild_outbound_count)
+            }
+            _ => 0,
+        };
         let (outbound_count, is_short) = match need {
             PeerNeed::Following => (0, false),
             PeerNeed::Relaying => (RELAY_OUTBOUND_COUNT, false),
             PeerNeed::Searching => (SEARCH_OUTBOUND_COUNT, true),
             PeerNeed::Checking { .. } => (get_checked_holder_count(&context.config.coding), true),
-            PeerNeed::Rebuilding { is_stalled, .. } => (REBUILD_OUTBOUND_COUNT, is_stalled),
+            PeerNeed::Rebuilding { is_stalled, .. } => (self.rebuild_outbound_count, is_stalled),
         };
         context.peering.set_demand(Demand { outbound_count, is_short });
         if matches!(need, PeerNeed::Following | PeerNeed::Relaying) || context.get_time() < self.replace_at {
@@ -113,6 +127,21 @@ impl PeerDemand {
     }
 }
 
+/// The link's window admits more senders only while they raise the rate, so the connections follow the senders.
+/// Where joiners fill the servers, a further connection would only take from another joiner.
+fn count_useful_connections(context: &Context, first_epoch: u64) -> usize {
+    let epoch_count = context.local.get_epoch_count().saturating_sub(first_epoch);
+    let max_count = (MIN_REBUILD_OUTBOUND_COUNT as u64
+        + epoch_count * u64::from(context.config.coding.symbol_count) / DROPLETS_PER_CONNECTION)
+        .min(context.config.decode_budget_bytes / DECODE_BYTES_PER_CONNECTION);
+    if context.requests.is_link_limited() || context.peers.are_loaded() {
+        return MIN_REBUILD_OUTBOUND_COUNT;
+    }
+    let senders =
+        context.peers.iter().filter(|(_, peer)| !peer.is_idle() && peer.is_reliable(context.get_time()));
+    MIN_REBUILD_OUTBOUND_COUNT.max((CONNECTIONS_PER_SENDER * senders.count() as u64).min(max_count) as usize)
+}
+
 fn get_droplet_bytes(context: &Context) -> u64 {
     context.config.coding.epoch_bytes.div_ceil(u64::from(context.config.coding.symbol_count))
 }
@@ -130,7 +159,8 @@ fn find_replacement_reason(context: &Context, peer: &Peer, need: PeerNeed) -> Op
         _ if peer.is_suspect() => Some("failed to send data that it announced"),
         PeerNeed::Rebuilding { is_stalled: true, .. } => Some("has no droplet that continues the rebuild"),
         PeerNeed::Rebuilding { is_peer_limited, .. } => {
-            (is_peer_limited && is_slow && !peer.is_on_probation()).then_some(SLOW_REASON)
+            // A peer that is sending still adds to the rate.
+            (is_peer_limited && is_slow && peer.is_idle() && !peer.is_on_probation()).then_some(SLOW_REASON)
         }
         PeerNeed::Checking { .. } => None,
     }
