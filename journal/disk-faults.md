@@ -44,7 +44,8 @@ The next start could not reach those frames and copied them to a new file, which
 ## Wrong guesses
 
 - The device probe was an `fsync` of the directory, chosen because the page cache can answer any read. XFS returns 0 for a
-  clean directory without I/O.
+  clean directory without I/O. With a read as the probe, an idle node reported a failed loop device after 9.6 s on XFS
+  and 9.5 s on ext4.
 - The first retry forgot a header pack that was unreadable at the start, since no read had yet found a hole in it. The
   test that fails each file in turn found this.
 - With a dead device, `local_error` appeared only for 5 s after each scrub. The store now remembers the failure, and

@@ -160,6 +160,7 @@ impl RawStore {
         self.directory.remove_file(&FileId::new(FileKind::RawMarker, epoch))?;
         // The heights leave the held set first, so that concurrent reads do not report damage.
         let heights = self.headers.get_epoch_heights(epoch);
+        self.lost_heights.lock().remove(heights.clone());
         let removed_heights: Vec<_> = {
             let mut held_heights = self.held_heights.write();
             let removed_heights = held_heights.overlapping(&heights).cloned().collect();

@@ -5,6 +5,7 @@ mod availability;
 mod certificates;
 mod common;
 mod durability;
+mod forks;
 mod history;
 mod join;
 mod memory;
