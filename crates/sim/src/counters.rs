@@ -7,8 +7,10 @@ use serde::Serialize;
 #[derive(Clone, Copy, Debug, Enum, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Counter {
-    /// All bytes sent.
+    /// All bytes sent, without retransmissions.
     UploadedBytes,
+    /// Bytes sent again, because a full queue dropped them.
+    RetransmittedBytes,
     /// All bytes received, including framing and the parts of payloads that were never completed.
     DownloadedBytes,
     /// Handshakes and control messages.

@@ -122,7 +122,7 @@ impl<'a> Simulation<'a> {
             })
             .collect();
         let end_ns = self.now_ns + convert_to_ns(self.scenario.duration_s.unwrap_or(self.scenario.timeout_s));
-        let mut series = SeriesRecorder::new(self.scenario, self.now_ns);
+        let mut series = SeriesRecorder::new(self.scenario, &self.world);
         loop {
             let progress = self.publish_progress(&joiners);
             timeline.advance_to(&mut self.world, &mut self.nodes, self.now_ns, progress);

@@ -174,6 +174,8 @@ pub struct GroupSpec {
     /// The round-trip time that the node adds to each of its connections.
     #[serde(default)]
     pub rtt_ms: Distribution<f64>,
+    /// The buffer of the uplink and of the downlink, as the time to empty it. Only the simulator uses it. Default: 55.
+    pub queue_ms: Option<f64>,
     /// Whether a node accepts inbound connections.
     #[serde(default = "get_true")]
     pub inbound: bool,

@@ -85,6 +85,7 @@ fn validate_group(scenario: &Scenario, group: &GroupSpec) -> Result<(), String> 
     validate_time("the magnitude of clock_offset_s", Some(group.clock_offset_s.abs()))?;
     validate_positive("uplink_mbit", group.uplink_mbit.as_ref().map(Distribution::get_max))?;
     validate_positive("downlink_mbit", group.downlink_mbit.as_ref().map(Distribution::get_max))?;
+    validate_positive("queue_ms", group.queue_ms)?;
     if let Some(seed_peers) = group.seed_peers {
         let liar_count: usize =
             scenario.groups.iter().filter(|group| !group.is_honest()).map(|group| group.count).sum();

@@ -17,6 +17,7 @@ use enum_map::EnumMap;
 use rustc_hash::FxHasher;
 use serde::Serialize;
 
+use self::series::GroupSeries;
 pub use self::series::Sample;
 pub(crate) use self::series::SeriesRecorder;
 use crate::counters::{Counter, Counters};
@@ -61,6 +62,11 @@ pub struct GroupProfile {
     pub slowest_node: Option<String>,
     /// The used fraction of the uplinks over the run, for each quarter of the nodes from the slowest to the fastest.
     pub uplink_utilization_quartiles: Vec<f64>,
+    /// The time that a packet of another flow would wait in an uplink, over the running nodes and the time from the
+    /// start of the first joiner.
+    pub uplink_queue_delay_ms: Option<Percentiles>,
+    /// The same in a downlink.
+    pub downlink_queue_delay_ms: Option<Percentiles>,
     /// One sample for each second.
     pub series: Vec<Sample>,
 }
@@ -144,8 +150,8 @@ pub(crate) fn build_report(
         churn: ChurnReport::compute(scenario, &finished, run_s),
         groups,
     };
-    let profiles = (scenario.groups.iter().zip(series.into_groups())).map(|(group, (members, series))| {
-        (group.name.clone(), build_profile(world, &nodes[members], group.is_joiner(), series))
+    let profiles = (scenario.groups.iter().zip(series.into_groups())).map(|(group, series)| {
+        (group.name.clone(), build_profile(world, &nodes[series.members.clone()], group.is_joiner(), series))
     });
     SimulationReport { summary, trace_hash: String::new(), healing: None, profiles: profiles.collect() }
 }
@@ -186,7 +192,10 @@ fn finish_node<'a>(world: &'a World, node: &Node, now_ns: u64, timeout_s: f64) -
     }
 }
 
-fn build_profile(world: &World, nodes: &[Node], is_joiner: bool, series: Vec<Sample>) -> GroupProfile {
+fn build_profile(world: &World, nodes: &[Node], is_joiner: bool, series: GroupSeries) -> GroupProfile {
+    let [uplink_queue_delay_ms, downlink_queue_delay_ms] = [0, 1].map(|link_index| {
+        Percentiles::compute(series.queue_delays_ms.iter().map(|delays_ms| delays_ms[link_index].into()))
+    });
     let get_counters =
         |node: &Node| node.observer.ready_state.filter(|_| is_joiner).map_or(node.counters, |state| state.0);
     GroupProfile {
@@ -202,11 +211,13 @@ fn build_profile(world: &World, nodes: &[Node], is_joiner: bool, series: Vec<Sam
         tip_lag_blocks: Percentiles::compute(
             nodes.iter().flat_map(|node| &node.observer.tip_lags).map(|&lag| lag.into()),
         ),
-        uplink_utilization_quartiles: measure_uplink_quartiles(world, nodes, series.len()),
+        uplink_utilization_quartiles: measure_uplink_quartiles(world, nodes, series.samples.len()),
+        uplink_queue_delay_ms,
+        downlink_queue_delay_ms,
         slowest_node: (nodes.iter())
             .max_by_key(|node| node.observer.milestones_ns[Milestone::Ready].unwrap_or(u64::MAX))
             .map(|node| world.plans[node.index].name.clone()),
-        series,
+        series: series.samples,
     }
 }
 

@@ -8,8 +8,11 @@ use serde::Serialize;
 
 use crate::counters::{Counter, Counters};
 use crate::node::Node;
-use crate::time::{SECOND_NS, convert_to_s};
+use crate::time::{MILLISECOND_NS, SECOND_NS, STEP_NS, convert_to_ns, convert_to_s};
 use crate::world::{NodeIndex, World};
+
+/// A node's queues are sampled once in this many steps. It is prime, so that samples fall in every phase of a block.
+const QUEUE_SAMPLE_STEP_COUNT: usize = 7;
 
 /// The state of a group at the end of one second. Rates and counts are means over its nodes.
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -34,33 +37,46 @@ pub struct Sample {
     pub ready_count: usize,
 }
 
-struct GroupSeries {
-    members: Range<NodeIndex>,
+pub(crate) struct GroupSeries {
+    pub members: Range<NodeIndex>,
+    pub samples: Vec<Sample>,
+    /// The delays in the uplink and the downlink of running members, from the start of the first joiner, if any.
+    pub queue_delays_ms: Vec<[u32; 2]>,
     /// The sums over the members at the last sample.
     totals: Counters,
-    samples: Vec<Sample>,
 }
 
 pub(crate) struct SeriesRecorder {
     next_sample_ns: u64,
+    first_queue_sample_ns: u64,
     groups: Vec<GroupSeries>,
 }
 
 impl SeriesRecorder {
-    pub(crate) fn new(scenario: &Scenario, start_ns: u64) -> Self {
+    pub(crate) fn new(scenario: &Scenario, world: &World) -> Self {
         let groups = scenario.groups.iter().scan(0, |end, group| {
             *end += group.count;
             Some(GroupSeries {
                 members: *end - group.count..*end,
                 totals: Counters::default(),
                 samples: Vec::new(),
+                queue_delays_ms: Vec::new(),
             })
         });
-        Self { next_sample_ns: start_ns + SECOND_NS, groups: groups.collect() }
+        let joiners = world.plans.iter().filter(|plan| plan.group.is_joiner());
+        let first_join_s = joiners.filter_map(|plan| plan.start_s).reduce(f64::min).unwrap_or(0.0);
+        Self {
+            next_sample_ns: world.start_ns + SECOND_NS,
+            first_queue_sample_ns: world.start_ns + convert_to_ns(first_join_s),
+            groups: groups.collect(),
+        }
     }
 
     /// Adds a sample if one is due.
     pub(crate) fn record_sample(&mut self, world: &World, nodes: &[Node], now_ns: u64) {
+        if now_ns >= self.first_queue_sample_ns {
+            self.sample_queues(nodes, now_ns);
+        }
         if now_ns < self.next_sample_ns {
             return;
         }
@@ -91,8 +107,19 @@ impl SeriesRecorder {
         }
     }
 
-    /// Returns the members and the samples of each group, in the scenario's order.
-    pub(crate) fn into_groups(self) -> impl Iterator<Item = (Range<NodeIndex>, Vec<Sample>)> {
-        self.groups.into_iter().map(|group| (group.members, group.samples))
+    /// Returns the groups in the scenario's order.
+    pub(crate) fn into_groups(self) -> Vec<GroupSeries> {
+        self.groups
+    }
+
+    fn sample_queues(&mut self, nodes: &[Node], now_ns: u64) {
+        let first_index = (now_ns / STEP_NS) as usize % QUEUE_SAMPLE_STEP_COUNT;
+        for group in &mut self.groups {
+            let members =
+                nodes[group.members.clone()].iter().skip(first_index).step_by(QUEUE_SAMPLE_STEP_COUNT);
+            group.queue_delays_ms.extend(members.filter(|node| node.is_running()).map(|node| {
+                node.transport.get_queue_delays_ns(now_ns).map(|delay_ns| (delay_ns / MILLISECOND_NS) as u32)
+            }));
+        }
     }
 }

@@ -25,6 +25,15 @@ impl Display for SimulationReport {
             if let Some(lag) = profile.tip_lag_blocks {
                 writeln!(formatter, "  tip lag blocks  p50 {}, p99 {}, max {}", lag.p50, lag.p99, lag.max)?;
             }
+            if let Some((uplink, downlink)) =
+                profile.uplink_queue_delay_ms.zip(profile.downlink_queue_delay_ms)
+            {
+                writeln!(
+                    formatter,
+                    "  queue delay ms  uplink p50 {}, p90 {}; downlink p50 {}, p90 {}",
+                    uplink.p50, uplink.p90, downlink.p50, downlink.p90
+                )?;
+            }
             if group.is_joiner {
                 write_milestones(formatter, profile)?;
                 write_joiner_series(formatter, profile)?;

@@ -6,6 +6,7 @@ use cistern_protocol::{ConnectionId, DialFailure, Event, PeerKey};
 
 use super::endpoint::Endpoint;
 use super::packet::{Body, Socket};
+use super::tcp::Sender;
 use super::{Context, Timer, Transport};
 use crate::counters::Counter;
 use crate::time::SECOND_NS;
@@ -24,7 +25,7 @@ pub enum Handshake {
 impl Transport {
     pub fn dial(&mut self, context: &mut Context, address: SocketAddr) {
         context.counters[Counter::DialCount] += 1;
-        let connection = self.start_handshake(Handshake::Dialing(address));
+        let connection = self.start_handshake(context.now_ns, Handshake::Dialing(address));
         let target = context.world.find_listener(address);
         let (delay_ns, kind) = match target {
             Some(node) => {
@@ -44,7 +45,7 @@ impl Transport {
         let Some(key) = self.key else {
             return self.send_packet(context, ConnectionId(0), remote, Body::Reset);
         };
-        let connection = self.start_handshake(Handshake::Accepting(remote));
+        let connection = self.start_handshake(context.now_ns, Handshake::Accepting(remote));
         self.send_packet(context, connection, remote, Body::Accept(key));
     }
 
@@ -55,13 +56,17 @@ impl Transport {
         remote: Socket,
         key: PeerKey,
     ) {
-        let (address, is_outbound) = match self.handshakes.remove(&connection).zip(self.key) {
-            None => return self.send_packet(context, connection, remote, Body::Reset),
-            Some((Handshake::Accepting(_), _)) => {
+        let Some(((start_ns, handshake), own_key)) = self.handshakes.remove(&connection).zip(self.key) else {
+            return self.send_packet(context, connection, remote, Body::Reset);
+        };
+        let mut rtt_ns = context.now_ns - start_ns;
+        let (address, is_outbound) = match handshake {
+            Handshake::Accepting(_) => {
                 ((context.world.get_address(remote.node).ip(), EPHEMERAL_PORT).into(), false)
             }
-            Some((Handshake::Dialing(address), own_key)) => {
+            Handshake::Dialing(address) => {
                 self.send_packet(context, connection, remote, Body::Finish(own_key));
+                rtt_ns -= 2 * context.world.get_latency_ns(self.node, remote.node);
                 (address, true)
             }
         };
@@ -69,20 +74,23 @@ impl Transport {
             context.counters[counter] += HANDSHAKE_BYTES;
         }
         let session = self.liar.as_ref().map(|liar| liar.start_session(address.ip()));
-        self.endpoints.insert(connection, Box::new(Endpoint::new(remote, session)));
+        self.endpoints.insert(
+            connection,
+            Box::new(Endpoint::new(remote, session, Sender::new(context.now_ns, rtt_ns))),
+        );
         self.events.push_back(Event::Connected { connection, key, address, is_outbound });
     }
 
     pub(super) fn fail_handshake(&mut self, connection: ConnectionId, kind: DialFailure) {
-        if let Some(Handshake::Dialing(address)) = self.handshakes.remove(&connection) {
+        if let Some((_, Handshake::Dialing(address))) = self.handshakes.remove(&connection) {
             let cause = if kind == DialFailure::Rejected { "connection refused" } else { "timed out" };
             self.events.push_back(Event::DialFailed { address, kind, cause: cause.to_owned() });
         }
     }
 
-    fn start_handshake(&mut self, handshake: Handshake) -> ConnectionId {
+    fn start_handshake(&mut self, now_ns: u64, handshake: Handshake) -> ConnectionId {
         self.last_connection.0 += 1;
-        self.handshakes.insert(self.last_connection, handshake);
+        self.handshakes.insert(self.last_connection, (now_ns, handshake));
         self.last_connection
     }
 }

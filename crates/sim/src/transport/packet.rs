@@ -2,6 +2,7 @@
 
 use cistern_protocol::{ConnectionId, Control, PeerKey, RequestId};
 
+use super::tcp::DeliveryState;
 use crate::payload::Payload;
 use crate::world::NodeIndex;
 
@@ -26,22 +27,35 @@ pub enum Body {
     Accept(PeerKey),
     /// The client's half of the TLS handshake.
     Finish(PeerKey),
-    /// The sender has no such connection. This bypasses the links.
+    /// The sender has no such connection.
     Reset,
-    /// The receiver has taken bytes off its downlink, and so allows the stream to advance to this offset.
-    Window(u64),
-    /// The next bytes of the stream.
-    Segment(Segment),
+    /// Bytes of the stream. Other packets wait in the queues of the links too, but take no time on them.
+    Segment(Box<Segment>),
+    /// Returns a segment to its sender, with its frames if it was dropped.
+    Ack(Box<Segment>),
 }
 
+#[derive(Default)]
 pub struct Segment {
-    /// The length on the wire.
+    pub sequence_number: u64,
+    /// The length without TCP and IP headers.
     pub byte_count: u64,
-    pub frame: Frame,
+    /// The frames that end in this segment.
+    pub frames: Vec<Frame>,
+    pub sent_ns: u64,
+    pub delivery: DeliveryState,
+    /// The time that it took on the last link.
+    pub transmission_ns: u64,
+    /// A dropped segment travels on with no length, so that its sender learns of the loss.
+    pub is_dropped: bool,
+    pub is_retransmitted: bool,
+    /// Whether a partition or a pause delayed it or its ACK, so that it measures nothing.
+    pub was_held: bool,
 }
 
 pub enum Frame {
-    Control(Control),
+    /// A message with its length on the wire.
+    Control(u64, Control),
     /// The bytes of `payload` up to `end_offset`.
     Part {
         id: RequestId,

@@ -5,15 +5,11 @@ use cistern_scenario::liar::{Delivery, LiarEnvironment, Timing};
 use cistern_scenario::link_log::LinkRecord;
 
 use super::endpoint::{PROGRESS_INTERVAL_NS, QueuedPayload, RECORD_OVERHEAD_BYTES};
-use super::packet::{Frame, Segment};
+use super::packet::{Body, Frame, Segment};
 use super::{Context, Timer, Transport};
 use crate::counters::Counter;
 use crate::liar::{compact_payload, expand_payload};
 use crate::payload::Payload;
-
-/// A part takes the uplink for this long, within [`PART_BYTES_LIMITS`].
-const PART_DURATION_S: f64 = 0.008;
-const PART_BYTES_LIMITS: (u64, u64) = (16 << 10, 64 << 10);
 
 pub enum OutboundMessage {
     Control(Control),
@@ -64,13 +60,14 @@ impl Transport {
 
     /// Flushes the queued control messages, drops the queued payloads and closes.
     pub fn disconnect(&mut self, context: &mut Context, connection: ConnectionId) {
-        let Some(endpoint) = self.remove_endpoint(context, connection) else { return };
-        let controls =
-            endpoint.controls.into_iter().map(|(byte_count, control)| (byte_count, Frame::Control(control)));
-        for (byte_count, frame) in controls.chain([(RECORD_OVERHEAD_BYTES, Frame::Close)]) {
-            let item = (connection, endpoint.remote, Segment { byte_count, frame });
-            self.uplink.push(context.now_ns, connection, byte_count, item);
+        let Some(mut endpoint) = self.remove_endpoint(context, connection) else { return };
+        for (byte_count, control) in endpoint.controls.drain(..) {
+            endpoint.sender.write_frame(byte_count, Frame::Control(byte_count, control));
         }
+        endpoint.sender.write_frame(RECORD_OVERHEAD_BYTES, Frame::Close);
+        endpoint.payloads.clear();
+        self.closing_endpoints.insert(connection, endpoint);
+        self.fill_socket(context, connection);
     }
 
     /// `original` is the response of the protocol from which the payloads of `delivery` derive.
@@ -138,23 +135,56 @@ impl Transport {
         }
     }
 
-    /// Moves queued bytes to the uplink while the socket and the receiver's window take them.
-    pub(super) fn fill_socket(&mut self, context: &mut Context, connection: ConnectionId) {
-        let Some(endpoint) = self.endpoints.get_mut(&connection) else { return };
-        let max_part_bytes = ((self.uplink.bytes_per_s * PART_DURATION_S) as u64)
-            .clamp(PART_BYTES_LIMITS.0, PART_BYTES_LIMITS.1);
-        let was_pausing = endpoint.is_pausing;
-        while let Some((segment, sent_id)) = endpoint.take_segment(max_part_bytes) {
-            self.events.extend(sent_id.map(|id| Event::DataSent { connection, id }));
-            self.uplink.push(
-                context.now_ns,
-                connection,
-                segment.byte_count,
-                (connection, endpoint.remote, segment),
-            );
+    pub(super) fn handle_ack(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        segment: Box<Segment>,
+    ) {
+        if let Some(endpoint) = self.endpoints.get_mut(&connection) {
+            endpoint.sender.handle_ack(context.now_ns, segment);
+        } else if let Some(endpoint) = self.closing_endpoints.get_mut(&connection) {
+            endpoint.sender.handle_ack(context.now_ns, segment);
+            if endpoint.sender.unacked_bytes == 0 {
+                self.closing_endpoints.remove(&connection);
+            }
         }
+        self.fill_socket(context, connection);
+    }
+
+    /// Moves a segment to the uplink, if pacing and the congestion window allow.
+    pub(super) fn transmit_segment(&mut self, context: &mut Context, connection: ConnectionId) {
+        let endpoint =
+            self.endpoints.get_mut(&connection).or_else(|| self.closing_endpoints.get_mut(&connection));
+        let Some(endpoint) = endpoint else { return };
+        endpoint.sender.has_timer = false;
+        if let Some(mut segment) = endpoint.sender.take_segment(context.now_ns, context.world.tick_ns) {
+            self.uplink.enqueue_segment(context.now_ns, &mut segment);
+            let counter =
+                if segment.is_retransmitted { Counter::RetransmittedBytes } else { Counter::UploadedBytes };
+            context.counters[counter] += segment.byte_count;
+            let remote = endpoint.remote;
+            self.send_packet(context, connection, remote, Body::Segment(segment));
+        }
+        self.fill_socket(context, connection);
+    }
+
+    /// Moves queued bytes to the socket. A timer transmits them, so the messages of one batch share a segment.
+    fn fill_socket(&mut self, context: &mut Context, connection: ConnectionId) {
+        let endpoint =
+            self.endpoints.get_mut(&connection).or_else(|| self.closing_endpoints.get_mut(&connection));
+        let Some(endpoint) = endpoint else { return };
+        let was_pausing = endpoint.is_pausing;
+        endpoint.write_messages(|id| self.events.push_back(Event::DataSent { connection, id }));
         if endpoint.is_pausing && !was_pausing {
             self.timers.push(context.now_ns + PROGRESS_INTERVAL_NS, Timer::ResumeDrip(connection));
+        }
+        if !endpoint.sender.has_timer
+            && let Some(send_ns) = endpoint.sender.get_send_time_ns()
+        {
+            endpoint.sender.has_timer = true;
+            self.timers
+                .push(context.round_down_to_tick(send_ns).max(context.now_ns), Timer::Transmit(connection));
         }
     }
 }
