@@ -30,13 +30,26 @@ impl Outage {
     }
 }
 
+/// A response that a liar's node received for a request of its own, and so not as a greedy client.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RelayPayload {
+    /// The peer that sent it.
+    pub sender: IpAddr,
+    /// When it was complete, on the run's clock.
+    pub time_s: f64,
+    /// Its length.
+    pub byte_count: u64,
+}
+
 /// One observation of a node's link.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum LinkRecord {
-    /// A liar or an undialable node sent a true payload of this length to this peer.
+    /// A liar sent a true payload of this length to this peer.
     TruePayload(IpAddr, u64),
     /// A greedy node received a payload of this length from this peer, while a joiner lacked history.
     GreedyPayload(IpAddr, u64),
+    /// A liar received a payload while a joiner lacked history.
+    RelayPayload(RelayPayload),
     /// An event impaired the node.
     Outage(Outage),
 }
@@ -48,6 +61,9 @@ pub struct LinkHistory {
     pub true_bytes: BTreeMap<IpAddr, u64>,
     /// By sender.
     pub greedy_bytes: BTreeMap<IpAddr, u64>,
+    /// In the order of their arrival.
+    #[serde(default)]
+    pub relay_payloads: Vec<RelayPayload>,
     /// They may overlap.
     pub outages: Vec<Outage>,
 }
@@ -63,6 +79,7 @@ impl LinkLog {
         match record {
             LinkRecord::TruePayload(peer, bytes) => *history.true_bytes.entry(peer).or_default() += bytes,
             LinkRecord::GreedyPayload(peer, bytes) => *history.greedy_bytes.entry(peer).or_default() += bytes,
+            LinkRecord::RelayPayload(payload) => history.relay_payloads.push(payload),
             LinkRecord::Outage(outage) => history.outages.push(outage),
         }
     }

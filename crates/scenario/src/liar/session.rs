@@ -16,7 +16,7 @@ use super::lie::Lie;
 use super::response::{MIN_STALL_TIME, Response};
 use super::trigger::Target;
 use super::{Liar, tip};
-use crate::link_log::LinkRecord;
+use crate::link_log::{LinkRecord, RelayPayload};
 use crate::random::SeededRng;
 use crate::spec::{Behavior, PeerLieMode, TipLieMode};
 
@@ -60,11 +60,8 @@ impl Session {
         let (mut greedy_timing, mut false_offer) = (Timing::Immediate, None);
         match message {
             Message::Data { id, payload } => {
-                if self.greedy.record_response(*id)
-                    && self.liar.environment.get_progress().has_unfinished_joiner()
-                {
-                    self.record_link(LinkRecord::GreedyPayload(self.target.ip, payload.len() as u64));
-                }
+                let is_greedy = self.greedy.record_response(*id);
+                self.record_download(is_greedy, payload.len() as u64);
             }
             Message::Control(Control::Refuse { id, .. }) if self.greedy.record_response(*id) => {
                 greedy_timing = Timing::Delay(GREEDY_RETRY_DELAY);
@@ -148,6 +145,19 @@ impl Session {
             ));
         }
         response.into_delivery()
+    }
+
+    fn record_download(&self, is_greedy: bool, byte_count: u64) {
+        let (progress, sender) = (self.liar.environment.get_progress(), self.target.ip);
+        let Some(start_unix_ms) = progress.start_unix_ms.filter(|_| progress.has_unfinished_joiner()) else {
+            return;
+        };
+        let time_s = self.liar.environment.get_unix_ms().saturating_sub(start_unix_ms) as f64 / 1000.0;
+        self.record_link(if is_greedy {
+            LinkRecord::GreedyPayload(sender, byte_count)
+        } else {
+            LinkRecord::RelayPayload(RelayPayload { sender, time_s, byte_count })
+        });
     }
 
     fn record_link(&self, record: LinkRecord) {

@@ -6,6 +6,7 @@ mod capacity;
 mod demand;
 mod greedy;
 mod honest_supply;
+mod liar_relay;
 #[cfg(test)]
 mod tests;
 
@@ -16,6 +17,7 @@ use self::capacity::Capacity;
 use self::demand::Demand;
 pub(crate) use self::demand::LedgerSizes;
 pub(crate) use self::honest_supply::compute_honest_supply_time_s;
+use self::liar_relay::{LiarRelay, collect_liar_relay};
 use crate::chain::TrueChain;
 use crate::link_log::{LinkLog, Outage};
 use crate::outcome::FinishedNode;
@@ -35,7 +37,7 @@ pub struct FinishedRun<'a> {
     pub plans: &'a [&'a NodePlan],
     /// The honest nodes.
     pub nodes: &'a [FinishedNode<'a>],
-    /// The outages, and the bytes of liars and undialable nodes.
+    /// The outages, and the bytes that liars sent and received.
     pub link_log: &'a LinkLog,
     /// The run's clock at the end.
     pub run_s: f64,
@@ -58,12 +60,23 @@ pub struct SupplyModel<'a> {
     run: FinishedRun<'a>,
     sizes: LedgerSizes<'a>,
     joiners: Vec<&'a FinishedNode<'a>>,
-    /// Each node with the uplink that greedy peers leave it, sorted by slice id.
-    sources: Vec<(&'a NodePlan, Capacity)>,
+    /// Every node, sorted by slice id.
+    sources: Vec<Source<'a>>,
     /// Each honest stored node with the rate at which it needs new blocks.
     followers: Vec<(&'a FinishedNode<'a>, Capacity)>,
     /// The relay that submitters and liars carry.
     outside_relay_bytes_per_s: f64,
+    /// Whether undialable stored nodes serve the joiners that they can connect to. If not, the result is no bound.
+    pub has_undialable_holders: bool,
+}
+
+struct Source<'a> {
+    plan: &'a NodePlan,
+    /// What greedy peers leave of the uplink.
+    uplink: Capacity,
+    liar_relay: LiarRelay,
+    /// Whether it can connect to an honest stored node that is undialable.
+    can_reach_undialable: bool,
 }
 
 /// Some joiners, and how much each of [`SupplyModel::sources`] may give them.
@@ -83,13 +96,20 @@ impl<'a> SupplyModel<'a> {
         let (joiners, stored): (Vec<_>, Vec<_>) =
             run.nodes.iter().partition(|node| node.plan.group.is_joiner());
         let greedy_rates = greedy::compute_greedy_rates(&run, &joiners, growth_bytes_per_s);
+        let mut liar_relays = collect_liar_relay(&run, growth_bytes_per_s);
+        let undialable = Vec::from_iter(stored.iter().filter(|node| !node.plan.group.inbound));
         let create_source = |&plan: &&'a NodePlan| {
             let greedy_bytes_per_s = greedy_rates.get(&plan.profile.address).unwrap_or(&0.0);
             let bytes_per_s = get_bytes_per_s(plan.profile.uplink_mbit) - greedy_bytes_per_s;
-            (plan, Capacity::new(bytes_per_s, get_start_s(plan), run.get_outages(plan)))
+            Source {
+                plan,
+                uplink: Capacity::new(bytes_per_s, get_start_s(plan), run.get_outages(plan)),
+                liar_relay: liar_relays.remove(&plan.profile.address.ip()).unwrap_or_default(),
+                can_reach_undialable: undialable.iter().any(|node| can_connect(plan, node.plan)),
+            }
         };
         let mut sources: Vec<_> = run.plans.iter().map(create_source).collect();
-        sources.sort_by_key(|(plan, _)| plan.slice_id);
+        sources.sort_by_key(|source| source.plan.slice_id);
 
         let create_follower = |&node: &&'a FinishedNode| {
             let capacity =
@@ -102,7 +122,15 @@ impl<'a> SupplyModel<'a> {
         let outside_relay_bytes_per_s =
             SUBMITTER_COUNT as f64 * growth_bytes_per_s + liar_bytes / run.run_s.max(TIME_BOUNDS_S.0);
         let followers = stored.iter().map(create_follower).collect();
-        Self { run, sizes, joiners, sources, followers, outside_relay_bytes_per_s }
+        Self {
+            run,
+            sizes,
+            joiners,
+            sources,
+            followers,
+            outside_relay_bytes_per_s,
+            has_undialable_holders: true,
+        }
     }
 
     /// Returns the least time from its start in which the slowest of `receivers` can be ready, if they are served
@@ -135,14 +163,11 @@ impl<'a> SupplyModel<'a> {
 
     fn create_cut<'b>(&self, receivers: &'b [&FinishedNode], has_forwarding: bool) -> Cut<'b> {
         let receiver_ips = collect_ips(receivers);
-        let can_forward = |plan: &NodePlan| {
-            let can_connect =
-                |other: &NodePlan| other.name != plan.name && (other.group.inbound || plan.group.inbound);
-            receivers.iter().any(|receiver| can_connect(receiver.plan))
-        };
+        let can_reach_receiver = |plan| receivers.iter().any(|receiver| can_connect(plan, receiver.plan));
         let get_max_bytes =
-            |(plan, _): &(&NodePlan, _)| match (plan.group.is_honest(), plan.group.is_joiner()) {
-                (true, true) if !can_forward(plan) => 0.0,
+            |&Source { plan, .. }: &Source<'a>| match (plan.group.is_honest(), plan.group.is_joiner()) {
+                (false, _) => self.run.get_true_bytes(plan, &receiver_ips),
+                (true, _) if !can_reach_receiver(plan) => 0.0,
                 (true, true) if has_forwarding => f64::INFINITY,
                 (true, true) => {
                     let chain = self.run.chain;
@@ -150,8 +175,8 @@ impl<'a> SupplyModel<'a> {
                     chain.get_body_bytes(0..coded_count) as f64 * self.sizes.slice_fraction
                         + chain.get_body_bytes(coded_count..plan.held_block_count) as f64
                 }
-                (true, false) if plan.group.inbound => f64::INFINITY,
-                _ => self.run.get_true_bytes(plan, &receiver_ips),
+                (true, false) if plan.group.inbound || self.has_undialable_holders => f64::INFINITY,
+                (true, false) => 0.0,
             };
         Cut { receivers, max_bytes: self.sources.iter().map(get_max_bytes).collect(), has_forwarding }
     }
@@ -207,13 +232,17 @@ impl<'a> SupplyModel<'a> {
 
     fn can_carry(&self, cut: &Cut, load: &Load, start_s: f64, end_s: f64) -> bool {
         let (mut supply_bytes, mut slice_id, mut unsent_slice_bytes) = (0.0, None, 0.0);
-        for ((plan, uplink), &max_bytes) in self.sources.iter().zip(&cut.max_bytes) {
+        for (source @ Source { plan, uplink, liar_relay, .. }, &max_bytes) in
+            self.sources.iter().zip(&cut.max_bytes)
+        {
             // The holders of one slice id have the same droplets.
             if plan.slice_id != slice_id {
                 (slice_id, unsent_slice_bytes) = (plan.slice_id, load.slice_bytes);
             }
-            let uplink_bytes = uplink.get_bytes(start_s, end_s);
-            let can_relay = plan.group.is_honest() && (plan.group.inbound || !load.is_undialable_only);
+            let uplink_bytes =
+                (uplink.get_bytes(start_s, end_s) - liar_relay.get_bytes(start_s, end_s)).max(0.0);
+            let can_relay =
+                plan.group.is_honest() && (source.can_reach_undialable || !load.is_undialable_only);
             let relay_bytes = if can_relay { uplink_bytes.min(load.relay_bytes) } else { 0.0 };
             let mut joiner_bytes = max_bytes.min(uplink_bytes - relay_bytes);
             if !(cut.has_forwarding && plan.group.is_joiner()) {
@@ -237,8 +266,13 @@ struct Load {
     slice_bytes: f64,
     raw_bytes: f64,
     relay_bytes: f64,
-    /// Whether `relay_bytes` go to undialable nodes, which cannot connect to each other.
+    /// Whether `relay_bytes` go to undialable nodes only.
     is_undialable_only: bool,
+}
+
+/// Returns whether the scenario allows a connection between two nodes, whichever of them dials.
+fn can_connect(first: &NodePlan, second: &NodePlan) -> bool {
+    (first.group.inbound || second.group.inbound) && first.name != second.name
 }
 
 fn get_start_s(plan: &NodePlan) -> f64 {

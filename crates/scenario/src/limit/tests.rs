@@ -5,12 +5,14 @@ use std::path::Path;
 
 use super::*;
 use crate::link_log::LinkRecord::{self, GreedyPayload, TruePayload};
+use crate::link_log::RelayPayload;
 use crate::plan::sample_plans;
 use crate::shared::SharedDirectory;
 use crate::spec::Scenario;
 
 const MB: u64 = 1_000_000;
 const NEWCOMER: &str = "count = 1, state = 'empty'";
+const LIAR: &str = "count = 1, state = 'stored', behaviors = [{ kind = 'corrupt' }]";
 /// 2 MB/s in all.
 const HOLDERS: &str = "count = 20, state = 'stored', uplink_mbit = 0.8";
 
@@ -77,13 +79,38 @@ fn a_slice_id_gives_at_most_one_slice() {
 }
 
 #[test]
-fn liars_and_undialable_nodes_count_for_the_true_bytes_that_joiners_got() {
-    for keys in ["behaviors = [{ kind = 'corrupt' }]", "inbound = false"] {
-        let groups = [NEWCOMER, &format!("count = 1, state = 'stored', {keys}"), HOLDERS];
-        for (receiver, sent_mb, expected_s) in [(0, 0, 50.0), (0, 6, 47.0), (0, 90, 45.0), (5, 6, 50.0)] {
-            let record = TruePayload(get_address(receiver).ip(), sent_mb * MB);
-            assert_near(compute_static_limit_s(&groups, &[(1, record)]), expected_s);
-        }
+fn liars_count_for_the_true_bytes_that_joiners_got() {
+    let groups = [NEWCOMER, LIAR, HOLDERS];
+    for (receiver, sent_mb, expected_s) in [(0, 0, 50.0), (0, 6, 47.0), (0, 90, 45.0), (5, 6, 50.0)] {
+        let record = TruePayload(get_address(receiver).ip(), sent_mb * MB);
+        assert_near(compute_static_limit_s(&groups, &[(1, record)]), expected_s);
+    }
+}
+
+#[test]
+fn an_undialable_holder_counts_in_full_if_it_can_dial_the_joiner() {
+    for (inbound, expected_s) in [(true, 45.0), (false, 50.0)] {
+        let groups = [
+            &format!("{NEWCOMER}, inbound = {inbound}"),
+            "count = 1, state = 'stored', inbound = false",
+            HOLDERS,
+        ];
+        assert_near(compute_static_limit_s(&groups, &[]), expected_s);
+    }
+}
+
+#[test]
+fn a_liar_takes_the_relay_that_honest_nodes_sent_it_up_to_one_copy() {
+    // The ledger grows by 50 KB/s, and honest nodes take 18 copies of that.
+    let groups = ["count = 1, state = 'empty', uplink_mbit = 0.001", HOLDERS, LIAR, LIAR];
+    for (sender_index, kb_per_s, copy_count) in [(1, 25, 0.5), (1, 50, 1.0), (1, 100, 1.0), (22, 50, 0.0)] {
+        let (sender, byte_count) = (get_address(sender_index).ip(), kb_per_s * 1000);
+        let create_record = |time_s| {
+            (21, LinkRecord::RelayPayload(RelayPayload { sender, time_s: f64::from(time_s), byte_count }))
+        };
+        let records = Vec::from_iter((1..=100).map(create_record));
+        let expected_s = 100.0 / (2.0 - (18.0 + copy_count) * 0.05);
+        assert_near(compute_limit_s("live_block_bytes = 5000", &groups, &records), expected_s);
     }
 }
 
@@ -126,7 +153,8 @@ fn relay_uses_first_the_uplinks_that_joiners_cannot() {
         ("live_block_bytes = 5000", "count = 1, state = 'empty', uplink_mbit = 0.001");
     assert_near(compute_limit_s(ledger_keys, &[newcomer, HOLDERS], &[]), 100.0 / (2.0 - 18.0 * 0.05));
     let groups = [newcomer, HOLDERS, "count = 1, state = 'stored', inbound = false"];
-    assert_near(compute_limit_s(ledger_keys, &groups, &[]), 100.0 / (2.0 - 0.05));
+    // The unlimited node has only a tenth of history to give, and carries all new blocks.
+    assert_near(compute_limit_s(ledger_keys, &groups, &[]), 90.0 / 2.0);
 }
 
 #[test]

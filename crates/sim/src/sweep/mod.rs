@@ -137,7 +137,10 @@ impl PlannedRun {
         }
         let plans = &Vec::from_iter(&self.plans);
         let run = FinishedRun { chain: &self.chain, plans, nodes: &nodes, link_log: &link_log, run_s: 1.0 };
-        SupplyModel::new(run).compute_limit_s(&joiners).context("the drawn network cannot supply its joiners")
+        // The workload must fit even if joiners get history from dialable holders alone.
+        let mut model = SupplyModel::new(run);
+        model.has_undialable_holders = false;
+        model.compute_limit_s(&joiners).context("the drawn network cannot supply its joiners")
     }
 
     fn estimate_cost(&self, workload: Workload, limit_s: f64) -> f64 {

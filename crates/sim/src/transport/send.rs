@@ -1,8 +1,7 @@
 //! The path of a message from the protocol, through a liar's session if there is one, to the uplink.
 
 use cistern_protocol::{ConnectionId, Control, Event, Message, Request, RequestId, wire};
-use cistern_scenario::liar::{Delivery, LiarEnvironment, Timing};
-use cistern_scenario::link_log::LinkRecord;
+use cistern_scenario::liar::{Delivery, Timing};
 
 use super::endpoint::{PROGRESS_INTERVAL_NS, QueuedPayload, RECORD_OVERHEAD_BYTES};
 use super::packet::{Body, Frame, Segment};
@@ -37,15 +36,6 @@ impl Transport {
         match &mut message {
             Message::Data { id, payload } => {
                 let symbolic = Payload::from_buffer(payload);
-                let (plans, peer) = (&context.world.plans, endpoint.remote.node);
-                if endpoint.session.is_none()
-                    && !plans[self.node].profile.inbound
-                    && plans[peer].group.is_joiner()
-                {
-                    let record =
-                        LinkRecord::TruePayload(context.world.get_address(peer).ip(), symbolic.byte_count);
-                    context.world.environment.record_link(context.world.get_address(self.node), record);
-                }
                 (original, *payload) = (Some((*id, symbolic)), compact_payload(symbolic));
             }
             Message::Control(Control::Cancel { .. }) => context.counters[Counter::CancelCount] += 1,

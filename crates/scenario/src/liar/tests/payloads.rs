@@ -166,3 +166,16 @@ fn only_complete_true_payloads_are_logged() {
         assert_eq!(true_bytes, expected_bytes, "{behavior}");
     }
 }
+
+#[test]
+fn a_download_is_logged_with_its_time_while_a_joiner_lacks_history() {
+    let run = Run::new();
+    let mut session = run.start_session(1, "{ kind = 'corrupt' }");
+    for (elapsed_s, progress) in [(7, 0.5), (9, 1.0)] {
+        run.publish_progress(elapsed_s, progress);
+        session.handle_inbound(&Message::Data { id: RequestId(7), payload: vec![0; 300].into() });
+    }
+    let sender = get_address(VICTIM_INDEX).ip();
+    let expected = crate::link_log::RelayPayload { sender, time_s: 7.0, byte_count: 300 };
+    assert_eq!(run.0.link_log.lock().0[&get_address(3)].relay_payloads, [expected]);
+}
