@@ -27,6 +27,10 @@ pub fn convert_to_s(time_ns: u64) -> f64 {
     time_ns as f64 / SECOND_NS as f64
 }
 
+pub fn round_down_ns(time_ns: u64, interval_ns: u64) -> u64 {
+    time_ns - time_ns % interval_ns
+}
+
 struct Entry<T> {
     key: Reverse<(u64, u64)>,
     item: T,

@@ -25,7 +25,7 @@ pub use self::packet::Packet;
 use self::packet::{Body, Socket};
 use self::send::OutboundMessage;
 use crate::counters::{Counter, Counters};
-use crate::time::{NEVER_NS, TimerQueue, convert_to_ns};
+use crate::time::{STEP_NS, TimerQueue, convert_to_ns, round_down_ns};
 use crate::world::{NodeIndex, World};
 
 /// A packet's rank has the sender's index above this many bits of sequence number.
@@ -36,12 +36,6 @@ pub struct Context<'a> {
     pub world: &'a World,
     pub now_ns: u64,
     pub counters: &'a mut Counters,
-}
-
-impl Context<'_> {
-    fn round_down_to_tick(&self, time_ns: u64) -> u64 {
-        time_ns - time_ns % self.world.tick_ns
-    }
 }
 
 enum Timer {
@@ -60,6 +54,7 @@ enum Timer {
 /// It outlives the node's processes, as the kernel does.
 pub struct Transport {
     node: NodeIndex,
+    tick_ns: u64,
     /// `None` while no process listens.
     key: Option<PeerKey>,
     pub liar: Option<Arc<Liar>>,
@@ -70,10 +65,9 @@ pub struct Transport {
     endpoints: FxHashMap<ConnectionId, Box<Endpoint>>,
     /// Connections that the process has closed, and whose last bytes are not acknowledged.
     closing_endpoints: FxHashMap<ConnectionId, Box<Endpoint>>,
-    uplink: Link,
-    downlink: Link,
-    /// The packets in the downlink's queue, each with the time at which it leaves.
-    downlink_packets: VecDeque<(u64, Packet)>,
+    /// Each packet with its receiver.
+    uplink: Link<(NodeIndex, Packet)>,
+    downlink: Link<Packet>,
     timers: TimerQueue<Timer>,
     /// The packets that a partition or a pause holds back. They arrive afterwards, as retransmissions would.
     held_packets: Vec<Packet>,
@@ -89,6 +83,7 @@ impl Transport {
         let max_queue_delay_ns = convert_to_ns(queue_ms / 1000.0).max(world.tick_ns);
         Self {
             node,
+            tick_ns: world.tick_ns,
             key: None,
             liar: is_liar.then(|| Liar::new(profile, world.environment.clone())),
             last_connection: ConnectionId(0),
@@ -98,7 +93,6 @@ impl Transport {
             closing_endpoints: FxHashMap::default(),
             uplink: Link::new(get_bytes_per_s(profile.uplink_mbit), max_queue_delay_ns),
             downlink: Link::new(get_bytes_per_s(profile.downlink_mbit), max_queue_delay_ns),
-            downlink_packets: VecDeque::new(),
             timers: TimerQueue::default(),
             held_packets: Vec::new(),
             events: VecDeque::new(),
@@ -126,7 +120,8 @@ impl Transport {
             self.send_packet(context, connection, remote, Body::Reset);
         }
         (self.key, self.timers, self.events) = Default::default();
-        for (_, packet) in std::mem::take(&mut self.downlink_packets) {
+        self.post_packets(context);
+        while let Some((_, packet)) = self.downlink.pop_packet(u64::MAX) {
             self.receive_packet(context, packet);
         }
     }
@@ -135,9 +130,9 @@ impl Transport {
     pub fn apply_faults(&mut self, context: &mut Context, is_paused: bool) {
         let profile = &context.world.plans[self.node].profile;
         let throttle_mbit = context.world.faults.throttles_mbit.get(&profile.address.ip()).copied();
-        self.uplink.bytes_per_s = get_bytes_per_s(profile.uplink_mbit).min(get_bytes_per_s(throttle_mbit));
-        self.downlink.bytes_per_s =
-            get_bytes_per_s(profile.downlink_mbit).min(get_bytes_per_s(throttle_mbit));
+        let get_rate = |rate_mbit| get_bytes_per_s(rate_mbit).min(get_bytes_per_s(throttle_mbit));
+        self.uplink.set_rate(context.now_ns, get_rate(profile.uplink_mbit));
+        self.downlink.set_rate(context.now_ns, get_rate(profile.downlink_mbit));
         for packet in std::mem::take(&mut self.held_packets) {
             self.handle_packet(context, packet, is_paused);
         }
@@ -157,10 +152,9 @@ impl Transport {
             return self.receive_packet(context, packet);
         }
         if let Body::Segment(segment) = &mut packet.body {
-            self.downlink.enqueue_segment(context.now_ns, segment);
+            self.downlink.admit_segment(context.now_ns, segment);
         }
-        let delay_ns = context.round_down_to_tick(self.downlink.get_queue_delay_ns(context.now_ns));
-        self.downlink_packets.push_back((context.now_ns + delay_ns, packet));
+        self.downlink.push_packet(context.now_ns, packet);
     }
 
     fn receive_packet(&mut self, context: &mut Context, packet: Packet) {
@@ -180,9 +174,8 @@ impl Transport {
 
     /// Runs the timers and the links up to the present.
     pub fn advance_links(&mut self, context: &mut Context) {
-        while let Some((_, packet)) =
-            self.downlink_packets.pop_front_if(|(due_ns, _)| *due_ns <= context.now_ns)
-        {
+        self.post_packets(context);
+        while let Some((_, packet)) = self.downlink.pop_packet(context.now_ns + self.tick_ns) {
             self.receive_packet(context, packet);
         }
         while let Some(timer) = self.timers.pop_due(context.now_ns) {
@@ -199,12 +192,13 @@ impl Transport {
     }
 
     pub fn get_due_ns(&self) -> u64 {
-        self.timers.get_due_ns().min(self.downlink_packets.front().map_or(NEVER_NS, |(due_ns, _)| *due_ns))
+        let downlink_ns = round_down_ns(self.downlink.get_due_ns(), self.tick_ns);
+        self.timers.get_due_ns().min(downlink_ns).min(round_down_ns(self.uplink.get_due_ns(), STEP_NS))
     }
 
     /// Returns how long a packet of another flow would wait in the uplink and in the downlink.
     pub fn get_queue_delays_ns(&self, now_ns: u64) -> [u64; 2] {
-        [&self.uplink, &self.downlink].map(|link| link.get_queue_delay_ns(now_ns))
+        [self.uplink.get_queue_delay_ns(now_ns), self.downlink.get_queue_delay_ns(now_ns)]
     }
 
     /// Lists the other end of each connection, in no particular order.
@@ -218,16 +212,25 @@ impl Transport {
     }
 
     fn send_packet(&mut self, context: &Context, connection: ConnectionId, remote: Socket, body: Body) {
-        let latency_count = if matches!(body, Body::Connect) { 3 } else { 1 };
-        let queue_delay_ns = context.round_down_to_tick(self.uplink.get_queue_delay_ns(context.now_ns));
-        let arrival_ns = context.now_ns
-            + queue_delay_ns
-            + latency_count * context.world.get_latency_ns(self.node, remote.node);
-        self.packet_count += 1;
-        let rank = (self.node as u64) << SEQUENCE_BITS | self.packet_count;
         let packet =
             Packet { sender: Socket { node: self.node, connection }, connection: remote.connection, body };
-        context.world.post_packet(remote.node, arrival_ns, rank, packet);
+        self.uplink.push_packet(context.now_ns, (remote.node, packet));
+        self.post_packets(context);
+    }
+
+    /// Posts the packets that leave the uplink in this step, within which no event changes its rate. That saves a timer
+    /// for each. A node without a process has no timers, and so posts all.
+    fn post_packets(&mut self, context: &Context) {
+        let end_ns =
+            if self.key.is_some() { (context.now_ns + 1).next_multiple_of(STEP_NS) } else { u64::MAX };
+        while let Some((time_ns, (receiver, packet))) = self.uplink.pop_packet(end_ns) {
+            let latency_count = if matches!(packet.body, Body::Connect) { 3 } else { 1 };
+            let arrival_ns = round_down_ns(time_ns, self.tick_ns).max(context.now_ns)
+                + latency_count * context.world.get_latency_ns(self.node, receiver);
+            self.packet_count += 1;
+            let rank = (self.node as u64) << SEQUENCE_BITS | self.packet_count;
+            context.world.post_packet(receiver, arrival_ns, rank, packet);
+        }
     }
 
     fn remove_endpoint(&mut self, context: &mut Context, connection: ConnectionId) -> Option<Box<Endpoint>> {

@@ -9,6 +9,7 @@ use super::{Context, Timer, Transport};
 use crate::counters::Counter;
 use crate::liar::{compact_payload, expand_payload};
 use crate::payload::Payload;
+use crate::time::round_down_ns;
 
 pub enum OutboundMessage {
     Control(Control),
@@ -148,8 +149,8 @@ impl Transport {
             self.endpoints.get_mut(&connection).or_else(|| self.closing_endpoints.get_mut(&connection));
         let Some(endpoint) = endpoint else { return };
         endpoint.sender.has_timer = false;
-        if let Some(mut segment) = endpoint.sender.take_segment(context.now_ns, context.world.tick_ns) {
-            self.uplink.enqueue_segment(context.now_ns, &mut segment);
+        if let Some(mut segment) = endpoint.sender.take_segment(context.now_ns, self.tick_ns) {
+            self.uplink.admit_segment(context.now_ns, &mut segment);
             let counter =
                 if segment.is_retransmitted { Counter::RetransmittedBytes } else { Counter::UploadedBytes };
             context.counters[counter] += segment.byte_count;
@@ -174,7 +175,7 @@ impl Transport {
         {
             endpoint.sender.has_timer = true;
             self.timers
-                .push(context.round_down_to_tick(send_ns).max(context.now_ns), Timer::Transmit(connection));
+                .push(round_down_ns(send_ns, self.tick_ns).max(context.now_ns), Timer::Transmit(connection));
         }
     }
 }

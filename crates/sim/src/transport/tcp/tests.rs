@@ -40,7 +40,8 @@ fn measure_link(
     slot_count: usize,
     response_bytes: u64,
 ) -> Measurement {
-    let mut link = Link::new(get_bytes_per_s(Some(rate_mbit)), queue_ms * MILLISECOND_NS);
+    let mut link: Link<(usize, Box<Segment>)> =
+        Link::new(get_bytes_per_s(Some(rate_mbit)), queue_ms * MILLISECOND_NS);
     let create_connection = |index| Connection {
         sender: Sender::new(0, RTT_NS),
         reassembler: Reassembler::default(),
@@ -51,10 +52,9 @@ fn measure_link(
     };
     let mut connections = Vec::from_iter((0..connection_count).map(create_connection));
     let mut idle_indices = VecDeque::from_iter(slot_count..connection_count);
-    let mut acks = VecDeque::<(u64, usize, Box<Segment>)>::new();
     let (mut queue_delays_ms, mut write_times_ms, mut dropped_bytes) = (Vec::new(), Vec::new(), 0);
     for now_ns in (0..DURATION_NS).step_by(TICK_NS as usize) {
-        while let Some((_, index, mut segment)) = acks.pop_front_if(|(due_ns, ..)| *due_ns <= now_ns) {
+        while let Some((_, (index, mut segment))) = link.pop_packet((now_ns + 1).saturating_sub(RTT_NS)) {
             let connection = &mut connections[index];
             if segment.is_dropped {
                 dropped_bytes += segment.byte_count;
@@ -86,15 +86,15 @@ fn measure_link(
                 }
             }
             while let Some(mut segment) = connection.sender.take_segment(now_ns, TICK_NS) {
-                link.enqueue_segment(now_ns, &mut segment);
-                acks.push_back((now_ns + link.get_queue_delay_ns(now_ns) + RTT_NS, index, segment));
+                link.admit_segment(now_ns, &mut segment);
+                link.push_packet(now_ns, (index, segment));
             }
         }
         queue_delays_ms.push((link.get_queue_delay_ns(now_ns) / MILLISECOND_NS) as f64);
     }
     let received_bytes: u64 = connections.iter().map(|connection| connection.received_bytes).sum();
     Measurement {
-        utilization: received_bytes as f64 / convert_to_s(DURATION_NS) / link.bytes_per_s,
+        utilization: received_bytes as f64 / convert_to_s(DURATION_NS) / get_bytes_per_s(Some(rate_mbit)),
         queue_delay_ms: Percentiles::compute(queue_delays_ms).unwrap(),
         write_time_ms: Percentiles::compute(write_times_ms).unwrap().p50,
         retransmitted_fraction: dropped_bytes as f64 / received_bytes as f64,
