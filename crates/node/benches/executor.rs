@@ -224,7 +224,12 @@ fn run_rebuild(
         wait_for_counts(&mut pending_counts, [0, 0]);
         let (heights, origin) = (store.get_epoch(epoch).unwrap().get_heights(), BlockOrigin::Decoder(epoch));
         executor.run_job(Job::StoreSlice { epoch, slice: 0, origin });
-        executor.run_job(Job::Deliver { stream: StreamId::OUTPUT, heights, origin });
+        executor.run_job(Job::Deliver {
+            stream: StreamId::OUTPUT,
+            heights,
+            origin,
+            certified_heights: Vec::new(),
+        });
         executor.run_job(Job::CloseDecoder(epoch));
         pending_counts[1] += 2;
     }

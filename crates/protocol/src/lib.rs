@@ -43,7 +43,7 @@ pub use state::config::{Config, StoredState};
 pub use state::repair_lists::encode_repair_list;
 pub use sync::raw_budget::MAX_RETAINED_EPOCH_COUNT;
 pub use wire::certificate_job::{
-    CertificateJob, CertificateOutcome, IntervalClaim, IntervalReport, ShardSet,
+    CertificateJob, CertificateOutcome, CertificateResponse, IntervalClaim, IntervalReport, ShardSet,
 };
 pub use wire::event::{Action, DialFailure, Event};
 pub use wire::ids::{ConnectionId, Now, PeerKey, RequestId, StreamId};

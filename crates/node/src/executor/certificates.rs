@@ -10,8 +10,8 @@ use cistern_code::certificates::{
 };
 use cistern_ledger::{Certificate, encode_proof_prefix};
 use cistern_protocol::{
-    CertificateJob, CertificateOutcome, IntervalClaim, IntervalReport, JobError, LocalError,
-    MAX_CERTIFICATE_PAYLOAD_BYTES, Outcome, ShardSet,
+    CertificateJob, CertificateOutcome, CertificateResponse, IntervalClaim, IntervalReport, JobError,
+    LocalError, MAX_CERTIFICATE_PAYLOAD_BYTES, Outcome, Request, ShardSet,
 };
 use cistern_store::{Store, StoreError};
 use serde::de::DeserializeOwned;
@@ -81,28 +81,14 @@ impl Context {
 /// Runs a job that needs only the store.
 pub(crate) fn run_store_job(store: &Store, job: CertificateJob) -> Option<CertificateOutcome> {
     Some(match job {
-        CertificateJob::ParseIndex { source, intervals, payload } => CertificateOutcome::IndexParsed {
+        CertificateJob::Verify { source, request, payload } => CertificateOutcome::Verified {
             source,
-            first_interval: intervals.start,
-            result: parse_items(&payload, intervals),
+            result: verify_response(store, &request, &payload),
+            request,
         },
-        CertificateJob::Store { source, interval, payload } => CertificateOutcome::Stored {
-            source,
-            interval,
-            result: store_certificates(store, interval, &payload),
-        },
-        CertificateJob::CheckShards { source, id, intervals, sample_offset, payload } => {
-            let result = parse_items(&payload, intervals.clone()).and_then(|responses| {
-                let responses = intervals.zip(responses);
-                responses
-                    .map(|(interval, response)| check_shards(store, interval, sample_offset, response))
-                    .collect()
-            });
-            CertificateOutcome::ShardsChecked { source, id, result }
-        }
         CertificateJob::Recover { interval, shard_sets } => {
             let (mut liars, mut certificates) = (Vec::new(), BTreeMap::new());
-            let result = shard_sets.into_iter().rev().try_for_each(|shard_set| {
+            let result = shard_sets.into_iter().try_for_each(|shard_set| {
                 match recover_bundle(store, interval, &shard_set) {
                     Ok(bundle) => certificates.extend(bundle.certificates),
                     Err(JobError::Local(error)) => return Err(error),
@@ -113,6 +99,28 @@ pub(crate) fn run_store_job(store: &Store, job: CertificateJob) -> Option<Certif
             CertificateOutcome::Recovered { interval, liars, result: result.map(|()| certificates) }
         }
         CertificateJob::Cache { .. } | CertificateJob::Evict(_) => return None,
+    })
+}
+
+fn verify_response(
+    store: &Store,
+    request: &Request,
+    payload: &[u8],
+) -> Result<CertificateResponse, JobError> {
+    Ok(match request.clone() {
+        Request::CertificateIndex { intervals } => {
+            CertificateResponse::Index(parse_items(payload, intervals)?)
+        }
+        Request::Certificates { interval, .. } => {
+            CertificateResponse::Stored { has_changed: store_certificates(store, interval, payload)? }
+        }
+        Request::CertificateShards { intervals, sample_offset } => {
+            let responses = intervals.clone().zip(parse_items(payload, intervals)?);
+            let reports =
+                responses.map(|(interval, response)| check_shards(store, interval, sample_offset, response));
+            CertificateResponse::Shards(reports.collect::<Result<_, _>>()?)
+        }
+        _ => unreachable!("{request:?} is not about certificates"),
     })
 }
 

@@ -33,6 +33,8 @@ pub(super) enum HostError {
     ScratchFull { droplet_count: usize, limit: usize },
     #[error("the raw body at height {height} is not stored")]
     MissingBody { height: u64 },
+    #[error("the certificate of height {height} is no longer stored")]
+    MissingCertificate { height: u64 },
     #[error("the body at height {height} is not decoded")]
     UndecodedBody { height: u64 },
     #[error("epoch {epoch} has no open decoder")]

@@ -123,11 +123,13 @@ impl Stream {
         context: &Arc<Context>,
         heights: Range<u64>,
         source: BodySource,
+        certified_heights: Vec<u64>,
     ) {
         let stream = Arc::clone(&self);
         context.spawn_task(&self.worker, move |context| {
             let mut next_height = heights.start;
-            let result = stream.write_blocks(context, &mut next_height, heights.end, source);
+            let result =
+                stream.write_blocks(context, &mut next_height, heights.end, source, &certified_heights);
             let result = match result {
                 // A consumer that left is no fault of this host.
                 Ok(()) | Err(SinkError::Closed) => Ok(()),
@@ -176,6 +178,7 @@ impl Stream {
         next_height: &mut u64,
         mut end_height: u64,
         mut source: BodySource,
+        certified_heights: &[u64],
     ) -> Result<(), SinkError> {
         let mut sink = self.sink.lock();
         if let (true, BodySource::Symbols(symbols)) = (sink.is_channel(), &source) {
@@ -191,6 +194,10 @@ impl Stream {
             let (mut batch, mut batch_bytes) = (Vec::new(), 0);
             for header in &headers {
                 let certificate = certificates.next_if(|entry| entry.0 == header.height).map(|entry| entry.1);
+                // Only the first reader of a lost certificate file gets an error.
+                if certificate.is_none() && certified_heights.binary_search(&header.height).is_ok() {
+                    return Err(HostError::MissingCertificate { height: header.height }.into());
+                }
                 let mut prefix = Vec::new();
                 context.genesis.ledger.write_record_prefix(header, certificate.as_ref(), &mut prefix);
                 let mut pieces = vec![Bytes::from(prefix).into()];

@@ -77,7 +77,9 @@ impl Executor {
             Job::StoreRepairDroplets { epoch, droplets, uses_cache } => {
                 self.store_repair_droplets(epoch, droplets, uses_cache)
             }
-            Job::Deliver { stream, heights, origin } => self.deliver_blocks(stream, heights, origin),
+            Job::Deliver { stream, heights, origin, certified_heights } => {
+                self.deliver_blocks(stream, heights, origin, certified_heights)
+            }
             Job::ResumeScan => {
                 self.streams.lock().get(&StreamId::OUTPUT).into_iter().for_each(|stream| stream.resume_scan())
             }
@@ -223,7 +225,13 @@ impl Executor {
         });
     }
 
-    fn deliver_blocks(&self, id: StreamId, heights: Range<u64>, origin: BlockOrigin) {
+    fn deliver_blocks(
+        &self,
+        id: StreamId,
+        heights: Range<u64>,
+        origin: BlockOrigin,
+        certified_heights: Vec<u64>,
+    ) {
         let next_height = heights.start;
         let create_failure =
             move |cause| Outcome::Delivered { stream: id, next_height, result: Err(LocalError(cause)) };
@@ -231,7 +239,7 @@ impl Executor {
             return self.context.report_outcome(create_failure(format!("stream {} is not open", id.0)));
         };
         let deliver = move |context: &Arc<Context>, heights, symbols: Result<_, HostError>| match symbols {
-            Ok(symbols) => stream.deliver_blocks(context, heights, symbols),
+            Ok(symbols) => stream.deliver_blocks(context, heights, symbols, certified_heights),
             Err(error) => context.report_outcome(create_failure(error.to_string())),
         };
         match origin {

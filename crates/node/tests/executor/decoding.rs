@@ -309,7 +309,12 @@ fn stalled_consumer_does_not_keep_a_closed_epoch_in_memory() {
     let (sink, receiver) = create_channel_sink();
     harness.executor.add_stream(StreamId(1), sink);
     let heights = chain.epochs[0].get_heights();
-    harness.executor.run_job(Job::Deliver { stream: StreamId(1), heights, origin: BlockOrigin::Decoder(0) });
+    harness.executor.run_job(Job::Deliver {
+        stream: StreamId(1),
+        heights,
+        origin: BlockOrigin::Decoder(0),
+        certified_heights: Vec::new(),
+    });
     receiver.recv_blocking().unwrap();
 
     harness.run_job(Job::CloseDecoder(0));

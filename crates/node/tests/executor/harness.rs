@@ -240,7 +240,12 @@ impl Harness {
         heights: Range<u64>,
         origin: BlockOrigin,
     ) -> (u64, Result<(), LocalError>) {
-        self.executor.run_job(Job::Deliver { stream: StreamId::OUTPUT, heights, origin });
+        self.executor.run_job(Job::Deliver {
+            stream: StreamId::OUTPUT,
+            heights,
+            origin,
+            certified_heights: Vec::new(),
+        });
         self.wait_for_delivery()
     }
 

@@ -102,6 +102,7 @@ fn shutdown_returns_although_nobody_reads_the_pipe() {
         stream: StreamId::OUTPUT,
         heights: 0..300,
         origin: BlockOrigin::Raw,
+        certified_heights: Vec::new(),
     });
     let read_end = consumer.join().unwrap();
     harness.executor.shutdown();
@@ -128,7 +129,12 @@ fn stalled_channel_blocks_only_its_own_delivery_until_it_is_removed() {
     let mut harness = Harness::with_blocks(&chain);
     let (sink, receiver) = create_channel_sink();
     harness.executor.add_stream(StreamId(1), sink);
-    harness.executor.run_job(Job::Deliver { stream: StreamId(1), heights: 0..300, origin: BlockOrigin::Raw });
+    harness.executor.run_job(Job::Deliver {
+        stream: StreamId(1),
+        heights: 0..300,
+        origin: BlockOrigin::Raw,
+        certified_heights: Vec::new(),
+    });
     receiver.recv_blocking().unwrap();
 
     add_output(&harness, &chain, Path::new("/dev/null"), None).unwrap();
@@ -138,4 +144,25 @@ fn stalled_channel_blocks_only_its_own_delivery_until_it_is_removed() {
     harness.executor.remove_stream(StreamId(1));
     assert_eq!(harness.wait_for_delivery(), (0, Ok(())));
     assert!(receiver.is_closed());
+}
+
+#[test]
+fn delivery_fails_if_an_expected_certificate_is_no_longer_stored() {
+    let chain = Chain::new();
+    let mut harness = Harness::with_blocks(&chain);
+    let consumer = add_fifo(&harness, &chain, 0, |path| fs::read(path).unwrap());
+    let height = (1..BLOCK_COUNT)
+        .find(|&height| harness.store.read_certificates(height..height + 1).unwrap().is_empty())
+        .unwrap();
+    let (stream, origin) = (StreamId::OUTPUT, BlockOrigin::Raw);
+    harness.executor.run_job(Job::Deliver {
+        stream,
+        heights: 0..height + 1,
+        origin,
+        certified_heights: vec![height],
+    });
+    let (next_height, result) = harness.wait_for_delivery();
+    assert_eq!(result.unwrap_err().0, format!("the certificate of height {height} is no longer stored"));
+    harness.executor.shutdown();
+    assert!(next_height == 0 && consumer.join().unwrap().is_empty());
 }

@@ -3,21 +3,21 @@
 //! A claim counts for nothing. A holder counts once this node has dialed it and has compared a random range
 //! of a random droplet with the raw epoch.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 use std::time::Duration;
 
 use cistern_code::{Buffer, DropletId, SLICE_DROPLET_COUNT, SliceId};
 use rand::RngExt;
 
 use super::coverage::get_checked_holder_count;
-use crate::fetch::{PendingRequest, Requester};
+use crate::fetch::{Need, PendingRequest, Priority, Requester};
 use crate::saved_rule::{Holder, Tally, Verdict, count_required_slices};
 use crate::state::context::Context;
 use crate::state::holders::{
     VerifiedHolders, describe_claim, is_dialable, is_limited_by_subnet_cap, list_holders, record_holders,
 };
-use crate::wire::ids::{ConnectionId, PeerKey, RequestId};
+use crate::wire::ids::{ConnectionId, PeerKey};
 use crate::wire::job::{Job, LocalError, Sample};
 use crate::wire::message::Request;
 
@@ -52,12 +52,11 @@ struct Challenge {
     epoch: u64,
     started_at: Duration,
     symbol_bytes: Option<u64>,
-    /// The holders that were asked. One that refuses is removed, and so asked again.
-    challenged: BTreeMap<ConnectionId, (RequestId, PeerKey, Holder)>,
+    /// The holders that have sent a sample.
+    responders: BTreeMap<ConnectionId, (PeerKey, Holder)>,
     /// The droplet and byte range that each slice is asked for. If each request drew its own, a peer with a
     /// small part of a slice could refuse or reconnect until it is asked for that part.
-    sample_locations: BTreeMap<SliceId, (DropletId, Range<u64>)>,
-    outstanding_count: usize,
+    requests: BTreeMap<SliceId, Request>,
     samples: Vec<Sample>,
     checked_at: Duration,
     confirmed: VerifiedHolders,
@@ -118,22 +117,16 @@ impl Saver {
             .or_else(|| Self::iter_unsaved_epochs(context).next())
     }
 
-    /// Ends a request, with its data or with none.
-    pub(crate) fn handle_response(&mut self, pending: &PendingRequest, payload: Option<Buffer>) {
-        let Request::DropletRange { droplet, ref range, .. } = pending.request else { return };
+    pub(crate) fn handle_response(&mut self, context: &Context, pending: &PendingRequest, payload: Buffer) {
         let source = pending.connection;
-        // A response to an earlier challenge may be for another slice than the one that it would confirm.
-        let Some(challenge) = (self.challenge.as_mut())
-            .filter(|challenge| challenge.challenged.get(&source).is_some_and(|(id, ..)| *id == pending.id))
-        else {
-            return;
-        };
-        challenge.outstanding_count -= 1;
-        match payload {
-            Some(payload) => {
-                challenge.samples.push(Sample { source, droplet, range: range.clone(), payload })
-            }
-            None => _ = challenge.challenged.remove(&source),
+        // A response to an earlier challenge is no sample of this one.
+        if let Request::DropletRange { droplet, ref range, .. } = pending.request
+            && let Some((challenge, peer)) = self.challenge.as_mut().zip(context.peers.get(source))
+            && challenge.requests.get(&droplet.slice) == Some(&pending.request)
+            && let Entry::Vacant(entry) = challenge.responders.entry(source)
+        {
+            entry.insert((peer.info.key, Holder { slice: droplet.slice, ..describe_claim(context, peer) }));
+            challenge.samples.push(Sample { source, droplet, range: range.clone(), payload });
         }
     }
 
@@ -151,9 +144,7 @@ impl Saver {
         let Some((challenge, verdicts)) = self.end_job(context, result) else { return };
         for (source, is_correct) in verdicts {
             if is_correct {
-                challenge
-                    .confirmed
-                    .extend(challenge.challenged.get(&source).map(|&(_, key, holder)| (key, holder)));
+                challenge.confirmed.extend(challenge.responders.get(&source).copied());
             } else {
                 context
                     .ban_sender(source, format!("sent a false droplet sample (epoch {})", challenge.epoch));
@@ -196,8 +187,8 @@ impl Saver {
         });
         let Some(challenge) = &mut self.challenge else { return self.start_challenge(context) };
         challenge.request_samples(context);
-        let is_batch_due =
-            challenge.outstanding_count == 0 || now >= challenge.checked_at + SAMPLE_BATCH_DELAY;
+        let is_batch_due = context.requests.iter_claims(Requester::Saving).next().is_none()
+            || now >= challenge.checked_at + SAMPLE_BATCH_DELAY;
         if is_batch_due && !challenge.samples.is_empty() {
             challenge.checked_at = now;
             self.is_job_running = true;
@@ -213,7 +204,7 @@ impl Saver {
         self.next_epoch = epoch + 1;
         if self.count_holders(context, epoch).get_verdict(&context.config.coding) == Verdict::NotSaved {
             self.is_limited_by_subnet_cap = (has_all_connections(context)
-                || !context.peering.has_untried_address())
+                || context.peering.iter_undialed_records().next().is_none())
                 && is_limited_by_subnet_cap(context, epoch);
             return replace_duplicates(context, epoch);
         }
@@ -223,9 +214,8 @@ impl Saver {
             epoch,
             started_at: context.get_time(),
             symbol_bytes: None,
-            challenged: BTreeMap::new(),
-            sample_locations: BTreeMap::new(),
-            outstanding_count: 0,
+            responders: BTreeMap::new(),
+            requests: BTreeMap::new(),
             samples: Vec::new(),
             checked_at: context.get_time(),
             confirmed: VerifiedHolders::new(),
@@ -255,33 +245,29 @@ fn replace_duplicates(context: &mut Context, epoch: u64) {
 impl Challenge {
     fn request_samples(&mut self, context: &mut Context) {
         let Some(symbol_bytes) = self.symbol_bytes else { return };
+        let (epoch, sample_bytes) = (self.epoch, SAMPLE_BYTES.min(symbol_bytes));
         let claimants: Vec<_> = (context.peers.iter())
-            .filter(|(connection, peer)| {
-                peer.has_slice(self.epoch)
-                    && peer.is_responsive(context.get_time())
-                    && !self.challenged.contains_key(connection)
+            .filter(|(source, peer)| {
+                peer.has_slice(epoch)
+                    && !self.responders.contains_key(source)
                     && !self.confirmed.contains_key(&peer.info.key)
             })
-            .map(|(connection, peer)| {
-                (connection, peer.info.key, describe_claim(context, peer), is_dialable(context, peer))
+            .map(|(source, peer)| {
+                (source, peer.info.key, peer.announcement.slice, is_dialable(context, peer))
             })
             .collect();
-        for (connection, key, holder @ Holder { slice, .. }, is_dialable) in claimants {
+        for (source, key, slice, is_dialable) in claimants {
             if !is_dialable {
                 context.peering.request_dial(context.now, key);
                 continue;
             }
-            let sample_bytes = SAMPLE_BYTES.min(symbol_bytes);
-            let (droplet, range) = self.sample_locations.entry(slice).or_insert_with(|| {
+            let request = self.requests.entry(slice).or_insert_with(|| {
                 let droplet = DropletId { slice, slot: context.rng.random_range(0..SLICE_DROPLET_COUNT) };
                 let start = context.rng.random_range(0..=symbol_bytes - sample_bytes);
-                (droplet, start..start + sample_bytes)
+                Request::DropletRange { epoch, droplet, range: start..start + sample_bytes }
             });
-            let request =
-                Request::DropletRange { epoch: self.epoch, droplet: *droplet, range: range.clone() };
-            let id = context.send_request(connection, Requester::Saving, request, sample_bytes);
-            self.challenged.insert(connection, (id, key, holder));
-            self.outstanding_count += 1;
+            let need = Need::new(Requester::Saving, Priority::Urgent, request.clone(), sample_bytes);
+            context.get_engine().fetch_from(need, source);
         }
     }
 }

@@ -38,14 +38,6 @@ fn get_lag_time_s(typical: Speed, byte_count: u64) -> f64 {
     LAG_FACTOR * typical.get_latency_s(byte_count) + LAG_MARGIN_S
 }
 
-/// What [`Requests::check_deadlines`] found.
-#[derive(Debug, Default)]
-pub(crate) struct DeadlineReport {
-    /// The requests whose lateness rose.
-    pub(crate) late_requests: Vec<PendingRequest>,
-    pub(crate) timed_out_connections: Vec<ConnectionId>,
-}
-
 #[derive(Debug)]
 pub(crate) struct Requests {
     window: LinkWindow,
@@ -260,14 +252,14 @@ impl Requests {
         Some((pending, peer))
     }
 
-    /// Updates every estimate, and reports the requests that have become late.
+    /// Updates every estimate and the lateness of each request. Returns the connections that have timed out.
     pub(crate) fn check_deadlines(
         &mut self,
         now: Duration,
         peers: &mut Peers,
         actions: &mut Actions,
-    ) -> DeadlineReport {
-        let (now_s, mut report) = (now.as_secs_f64(), DeadlineReport::default());
+    ) -> Vec<ConnectionId> {
+        let (now_s, mut timed_out_connections) = (now.as_secs_f64(), Vec::new());
         peers.update_speeds(now_s);
         let typical = peers.typical;
         // A response may wait on the local link behind those that are arriving.
@@ -295,19 +287,17 @@ impl Requests {
             } else {
                 Lateness::OnTime
             };
-            if lateness > std::mem::replace(&mut pending.lateness, lateness) {
-                if lateness == Lateness::Overdue {
-                    pending.send_cancel(actions);
-                    // The speed estimate already ranks a peer that has sent data before.
-                    if peer.is_on_probation() {
-                        peer.record_failure(now);
-                    }
+            if lateness > std::mem::replace(&mut pending.lateness, lateness) && lateness == Lateness::Overdue
+            {
+                pending.send_cancel(actions);
+                // The speed estimate already ranks a peer that has sent data before.
+                if peer.is_on_probation() {
+                    peer.record_failure(now);
                 }
-                report.late_requests.push(pending.clone());
             }
             peer.has_overdue_request |= lateness == Lateness::Overdue;
             if overdue_s > DISCONNECT_DELAY_S {
-                report.timed_out_connections.push(pending.connection);
+                timed_out_connections.push(pending.connection);
             }
         }
         self.window.update(LinkSample {
@@ -315,8 +305,8 @@ impl Requests {
             load_bytes: self.load_bytes,
             round_trip_s: typical.round_trip_s,
         });
-        report.timed_out_connections.extend(self.list_excess_abandoned_connections());
-        report
+        timed_out_connections.extend(self.list_excess_abandoned_connections());
+        timed_out_connections
     }
 
     /// The time that the responses to `ids` take from the link. A slow response takes little.

@@ -91,9 +91,7 @@ impl Client {
                         .take_answered(self.now, peers, connection, *id, REQUEST_BYTES, actions)
                         .is_none()
             });
-            self.timed_out.extend(
-                self.requests.check_deadlines(self.now, &mut self.peers, actions).timed_out_connections,
-            );
+            self.timed_out.extend(self.requests.check_deadlines(self.now, &mut self.peers, actions));
         }
     }
 

@@ -21,9 +21,6 @@ const SLOW_DELIVERY_TIME: Duration = Duration::from_secs(2);
 /// A stream that needs at most one block, or one part in this many of an epoch's blocks, does not rebuild it.
 const PARTIAL_READ_DIVISOR: u64 = 8;
 
-pub(crate) const MISSING_CERTIFICATE_CAUSE: &str =
-    "the peers do not supply the certificates; --allow-missing-certificates delivers blocks without them";
-
 /// What one stream needs of the sealed epochs.
 #[derive(Debug)]
 pub(crate) struct StreamWindow {
@@ -49,7 +46,7 @@ struct Stream {
     /// The blocks whose certificates the scan of an output file needs, and those of them that it still awaits.
     scan_heights: Range<u64>,
     awaited_scan_heights: Range<u64>,
-    is_certificate_stalled: bool,
+    certificate_wait: Option<CertificateWait>,
     slow_epoch: Option<u64>,
     unreadable_epoch: Option<u64>,
     retry_at: Duration,
@@ -65,13 +62,13 @@ impl Stream {
     /// Returns the prefix of `heights` whose certificates are at hand, unless it is empty.
     fn limit_to_certified(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         certificates: &mut Certificates,
+        id: StreamId,
         heights: Range<u64>,
     ) -> Option<Range<u64>> {
-        let result = certificates.limit_delivery(context, heights);
-        self.is_certificate_stalled = result == Err(CertificateWait::Stalled);
-        result.ok()
+        let result = certificates.limit_delivery(context, heights, self.heights.end, id == StreamId::OUTPUT);
+        result.map_err(|wait| self.certificate_wait = Some(wait)).ok()
     }
 
     /// The part of `heights` that lies in `epoch`.
@@ -164,8 +161,8 @@ impl Streams {
             .cloned()
     }
 
-    pub(crate) fn is_output_certificate_stalled(&self) -> bool {
-        self.0.get(&StreamId::OUTPUT).is_some_and(|stream| stream.is_certificate_stalled)
+    pub(crate) fn get_output_certificate_wait(&self) -> Option<&CertificateWait> {
+        self.0.get(&StreamId::OUTPUT)?.certificate_wait.as_ref()
     }
 
     /// Whether the node's own output waits for its consumer.
@@ -243,10 +240,10 @@ impl Streams {
         certificates: &mut Certificates,
     ) {
         for (&id, stream) in &mut self.0 {
-            stream.is_certificate_stalled = false;
+            stream.certificate_wait = None;
             while !stream.awaited_scan_heights.is_empty()
                 && let Some(heights) =
-                    stream.limit_to_certified(context, certificates, stream.awaited_scan_heights.clone())
+                    stream.limit_to_certified(context, certificates, id, stream.awaited_scan_heights.clone())
             {
                 stream.awaited_scan_heights.start = heights.end;
                 if stream.awaited_scan_heights.is_empty() {
@@ -271,9 +268,12 @@ impl Streams {
             } else {
                 continue;
             };
-            let Some(heights) = stream.limit_to_certified(context, certificates, heights) else { continue };
+            let Some(heights) = stream.limit_to_certified(context, certificates, id, heights) else {
+                continue;
+            };
             stream.delivery = Some((context.get_time(), origin));
-            context.actions.run_job(Job::Deliver { stream: id, heights, origin });
+            let certified_heights = certificates.list_certified_heights(context, heights.clone());
+            context.actions.run_job(Job::Deliver { stream: id, heights, origin, certified_heights });
         }
     }
 
@@ -287,7 +287,7 @@ impl Streams {
         for (&id, stream) in &mut self.0 {
             let height = stream.heights.start;
             let is_waiting = stream.delivery.is_none() && !stream.heights.is_empty();
-            let state = if stream.is_certificate_stalled {
+            let state = if stream.certificate_wait.as_ref().is_some_and(|wait| wait.is_stalled) {
                 FetchState::Stalled { stall_time: Duration::MAX, has_potential_source: false }
             } else if is_waiting {
                 get_fetch_state(context, height)
@@ -298,8 +298,8 @@ impl Streams {
             if stream.watch.get_unavailable_height().is_some()
                 && stream.reported_height.replace(height) != Some(height)
             {
-                if stream.is_certificate_stalled {
-                    tracing::warn!("height {height} is unavailable: {MISSING_CERTIFICATE_CAUSE}");
+                if let Some(wait) = &stream.certificate_wait {
+                    tracing::warn!("height {height} is unavailable: {wait}");
                 }
                 context.actions.push(Action::ReportUnavailable { stream: id, height });
             }

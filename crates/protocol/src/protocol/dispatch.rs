@@ -4,6 +4,7 @@ use cistern_code::Buffer;
 
 use super::Protocol;
 use crate::fetch::{PendingRequest, Requester};
+use crate::history::certificates::Certificates;
 use crate::peers::PeerChange;
 use crate::state::repair_lists::store_repair_list;
 use crate::sync::{BodyFetcher, forks};
@@ -187,7 +188,7 @@ impl Protocol {
                 self.headers.handle_response(context, connection, heights, payload)
             }
             (Requester::Bodies, _) => BodyFetcher::handle_response(context, &pending, payload),
-            (Requester::Certificates, _) => self.certificates.handle_response(context, &pending, payload),
+            (Requester::Certificates, _) => Certificates::handle_response(context, &pending, payload),
             (Requester::Reads, _) => self.reads.handle_response(&pending, Some(payload)),
             (Requester::Manifests, _) => self.manifests.handle_response(context, &pending, payload),
             (Requester::RepairLists, _) => {
@@ -195,7 +196,7 @@ impl Protocol {
                 self.rebuild.update_holder(context, connection);
             }
             (Requester::Audit, _) => self.coverage.handle_response(context, &pending, payload),
-            (Requester::Saving, _) => self.saver.handle_response(&pending, Some(payload)),
+            (Requester::Saving, _) => self.saver.handle_response(context, &pending, payload),
             _ => self.rebuild.handle_response(context, &pending, payload),
         }
     }
@@ -203,9 +204,6 @@ impl Protocol {
     fn handle_failure(&mut self, pending: &PendingRequest, is_unavailable: bool) {
         match pending.requester {
             Requester::ForkCheck => forks::schedule_check(&mut self.context, pending.connection, None),
-            Requester::Certificates => {
-                self.certificates.handle_failure(&self.context, pending, is_unavailable)
-            }
             Requester::Reads => self.reads.handle_response(pending, None),
             Requester::Rebuild => {
                 self.rebuild.withdraw_offer(pending);
@@ -213,22 +211,21 @@ impl Protocol {
             }
             Requester::Audit => self.coverage.handle_failure(pending, is_unavailable),
             Requester::RepairLists if is_unavailable => store_repair_list(&mut self.context, pending, &[]),
-            Requester::Headers | Requester::Bodies | Requester::Manifests | Requester::RepairLists => {}
-            Requester::Saving => self.saver.handle_response(pending, None),
+            Requester::Headers
+            | Requester::Bodies
+            | Requester::Certificates
+            | Requester::Saving
+            | Requester::Manifests
+            | Requester::RepairLists => {}
         }
     }
 
     pub(super) fn check_deadlines(&mut self) {
         let context = &mut self.context;
-        let report =
+        let timed_out_connections =
             context.requests.check_deadlines(context.now.monotonic, &mut context.peers, &mut context.actions);
-        for pending in
-            report.late_requests.iter().filter(|pending| pending.requester == Requester::Certificates)
-        {
-            self.certificates.handle_lateness(pending);
-        }
         context.get_engine().hedge_late_requests();
-        for connection in report.timed_out_connections {
+        for connection in timed_out_connections {
             context.peering.drop_peer(context.now, connection, "a request timed out", &mut context.actions);
         }
         self.apply_peer_changes();

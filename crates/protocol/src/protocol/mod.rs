@@ -232,6 +232,7 @@ impl Protocol {
             self.are_needs_outdated = true;
         }
         self.streams.deliver_blocks(context, &self.rebuild, &self.reads, &mut self.certificates);
+        self.certificates.poll(context, self.streams.iter_heights(), false);
         let is_joining = self.manifests.join.owns_slice_id(context);
         self.slices.poll(context, &self.rebuild, is_joining);
         self.pruner.poll(context, &self.rebuild, &self.streams);
@@ -338,7 +339,10 @@ impl Protocol {
         } else if !self.manifests.join.get_deferred_epochs().is_empty() {
             // The join finds its own holders, and a search for a newer tip would replace them.
             PeerNeed::Following
-        } else if self.missing_watch.is_stalled() || self.is_tip_stale() {
+        } else if self.missing_watch.is_stalled()
+            || self.is_tip_stale()
+            || self.certificates.needs_witnesses()
+        {
             PeerNeed::Searching
         } else if self.load.needs_clients(&context.peers) {
             PeerNeed::Relaying

@@ -7,7 +7,6 @@ use rangemap::RangeSet;
 use super::Protocol;
 use super::status::{HistoryVerification, Status};
 use crate::durability::SUBNET_CAP_CAUSE;
-use crate::history::streams::MISSING_CERTIFICATE_CAUSE;
 use crate::wire::ids::Now;
 
 /// The newest epoch is unsaved for a short time on every node, so the alarm starts at this many.
@@ -55,12 +54,14 @@ impl Protocol {
             .sum();
         Status {
             ready: not_ready_reason.is_none(),
-            not_ready_reason: not_ready_reason.map(|reason| match unavailable_height {
-                Some(height) if self.streams.is_output_certificate_stalled() => {
-                    format!("{reason}; height {height} is unavailable: {MISSING_CERTIFICATE_CAUSE}")
+            not_ready_reason: not_ready_reason.map(|reason| {
+                match (self.streams.get_output_certificate_wait(), unavailable_height) {
+                    (Some(wait), _) => format!("{reason}; {wait}"),
+                    (None, Some(height)) => {
+                        format!("{reason}; height {height} is unavailable from the connected peers")
+                    }
+                    (None, None) => reason,
                 }
-                Some(height) => format!("{reason}; height {height} is unavailable from the connected peers"),
-                None => reason,
             }),
             header_height: local.get_tip().map(|tip| tip.height),
             delivered_height: next_delivered_height.checked_sub(1),

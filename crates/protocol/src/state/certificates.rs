@@ -1,8 +1,13 @@
 //! The state machine's copy of which optional certificates the store holds.
 
+use std::collections::VecDeque;
+
 use cistern_code::certificates::IntervalSummary;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
+
+/// Covers the age of an announcement, which is up to 10 block intervals.
+const MAX_PAST_WEIGHT_COUNT: usize = 32;
 
 /// The certificates of blocks that are neither a checkpoint nor a handover.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -22,6 +27,8 @@ pub(crate) struct LocalCertificates {
     intervals: Vec<(IntervalSummary, u32)>,
     pub(crate) excess_intervals: RangeSet<u64>,
     pub(crate) total_weight: u64,
+    /// The last values of `total_weight` since a certificate was lost, newest first.
+    past_weights: VecDeque<u64>,
     pub(crate) status: CertificateStatus,
 }
 
@@ -34,7 +41,13 @@ impl LocalCertificates {
         self.intervals.get(interval as usize).map_or(0, |entry| entry.1)
     }
 
-    pub(crate) fn set_summary(&mut self, interval: u64, summary: IntervalSummary) {
+    /// Whether the node has every certificate of a peer that announced `total_weight`.
+    pub(crate) fn has_had_weight(&self, total_weight: u64) -> bool {
+        total_weight == 0 || self.past_weights.contains(&total_weight)
+    }
+
+    /// Returns whether the node has lost a certificate.
+    pub(crate) fn set_summary(&mut self, interval: u64, summary: IntervalSummary) -> bool {
         let (index, weight) = (interval as usize, summary.compute_weight(interval));
         self.intervals.resize(self.intervals.len().max(index + 1), Default::default());
         let (previous, previous_weight) = std::mem::replace(&mut self.intervals[index], (summary, weight));
@@ -53,5 +66,12 @@ impl LocalCertificates {
         } else {
             self.excess_intervals.remove(interval..interval + 1);
         }
+        let lost_heights =
+            (previous.raw_heights | previous.coded_heights) - summary.raw_heights - summary.coded_heights;
+        if weight != previous_weight {
+            self.past_weights.push_front(self.total_weight);
+        }
+        self.past_weights.truncate(if lost_heights.is_empty() { MAX_PAST_WEIGHT_COUNT } else { 1 });
+        !lost_heights.is_empty()
     }
 }

@@ -1,14 +1,13 @@
 //! The jobs and outcomes of certificates.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use cistern_code::Buffer;
 use cistern_code::certificates::{BundleRoot, CertificateShard, HeightMask, IntervalSummary};
 use cistern_ledger::Certificate;
 use serde::{Deserialize, Serialize};
 
-use super::ids::{ConnectionId, RequestId};
+use super::ids::ConnectionId;
 use super::job::{JobError, LocalError};
 use super::message::Request;
 
@@ -21,6 +20,13 @@ pub struct IntervalClaim {
     pub has_raw: bool,
     /// Whether it holds any only as a shard.
     pub has_pruned: bool,
+}
+
+impl IntervalClaim {
+    /// Whether the peer may supply a certificate to a node whose own have `held_weight`.
+    pub(crate) fn may_add_to(&self, held_weight: u32) -> bool {
+        self.has_raw && self.weight != held_weight || self.has_pruned && self.weight > held_weight
+    }
 }
 
 /// What a peer has shown of one interval in its response to a `Request::CertificateShards`.
@@ -47,18 +53,8 @@ pub struct ShardSet {
 #[derive(Debug)]
 #[expect(missing_docs, reason = "`source` sent `payload`, and the other fields name what was requested")]
 pub enum CertificateJob {
-    /// Parse the response to a `Request::CertificateIndex`. Gives [`CertificateOutcome::IndexParsed`].
-    ParseIndex { source: ConnectionId, intervals: Range<u64>, payload: Buffer },
-    /// Verify and store the response to a `Request::Certificates`. Gives [`CertificateOutcome::Stored`].
-    Store { source: ConnectionId, interval: u64, payload: Buffer },
-    /// Check the response to a `Request::CertificateShards`. Gives [`CertificateOutcome::ShardsChecked`].
-    CheckShards {
-        source: ConnectionId,
-        id: RequestId,
-        intervals: Range<u64>,
-        sample_offset: Option<u8>,
-        payload: Buffer,
-    },
+    /// Check the response to a request, and store its certificates. Gives [`CertificateOutcome::Verified`].
+    Verify { source: ConnectionId, request: Request, payload: Buffer },
     /// Decode and verify bundles, and keep a shard of each. Gives [`CertificateOutcome::Recovered`].
     Recover { interval: u64, shard_sets: Vec<ShardSet> },
     /// Let deliveries use recovered certificates. It has no outcome.
@@ -67,18 +63,28 @@ pub enum CertificateJob {
     Evict(u64),
 }
 
+/// A response with no proven lie.
+#[derive(Debug)]
+pub enum CertificateResponse {
+    /// The claims of a prefix of the intervals of a `Request::CertificateIndex`.
+    Index(Vec<IntervalClaim>),
+    /// The response to a `Request::Certificates` is stored.
+    Stored {
+        /// Whether any certificate was new.
+        has_changed: bool,
+    },
+    /// The reports of a prefix of the intervals of a `Request::CertificateShards`.
+    Shards(Vec<IntervalReport>),
+}
+
 /// The result of a [`CertificateJob`]. Fields repeat those of the job.
 #[derive(Debug)]
 #[expect(missing_docs, reason = "the fields are documented on `CertificateJob`")]
 pub enum CertificateOutcome {
     /// The store holds this of these intervals now. It arrives unasked, and at the start for all intervals.
     Changed(Vec<(u64, IntervalSummary)>),
-    /// The result has the claims of consecutive intervals.
-    IndexParsed { source: ConnectionId, first_interval: u64, result: Result<Vec<IntervalClaim>, JobError> },
-    /// The result is whether any certificate was new.
-    Stored { source: ConnectionId, interval: u64, result: Result<bool, JobError> },
-    /// The result has the reports of a prefix of the intervals.
-    ShardsChecked { source: ConnectionId, id: RequestId, result: Result<Vec<IntervalReport>, JobError> },
+    /// The variant of the response is that of the request.
+    Verified { source: ConnectionId, request: Request, result: Result<CertificateResponse, JobError> },
     /// The result has the certificates of the valid bundles. `liars` sent the shards of the others.
     Recovered {
         interval: u64,

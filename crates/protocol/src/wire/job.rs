@@ -110,6 +110,8 @@ pub enum Job {
         heights: Range<u64>,
         /// Where their bodies are.
         origin: BlockOrigin,
+        /// Those of `heights` that must not be written without a certificate, ascending.
+        certified_heights: Vec<u64>,
     },
     /// Change the cache of historic reads. Some of these give [`Outcome::Read`].
     Read(ReadJob),

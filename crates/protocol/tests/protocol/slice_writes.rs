@@ -16,7 +16,12 @@ fn list_decoder_jobs(
     slice: Option<u32>,
     written_epochs: Range<u64>,
 ) -> (Vec<u64>, Vec<u64>) {
-    let config = Config { is_full_rebuild: true, decode_budget_bytes: budget_bytes, ..create_config() };
+    let config = Config {
+        is_full_rebuild: true,
+        has_seeds: false,
+        decode_budget_bytes: budget_bytes,
+        ..create_config()
+    };
     let symbol_count = config.coding.symbol_count;
     let stored = StoredState { slice, ..create_stored_state(EPOCH_COUNT, Inventory::default()) };
     let mut node = Protocol::new(get_clocks(Duration::ZERO), config, stored);

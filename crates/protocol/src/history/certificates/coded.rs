@@ -3,26 +3,26 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use cistern_code::certificates::{
-    DATA_SHARD_COUNT, HeightMask, MAX_BUNDLES_PER_INTERVAL, get_interval_heights,
-};
+use cistern_code::certificates::{DATA_SHARD_COUNT, HeightMask, get_interval_heights};
 use cistern_ledger::Certificate;
 use rand::RngExt;
-use rand::seq::IteratorRandom;
 use rangemap::RangeSet;
 
-use super::run_job;
-use super::survey::{Survey, are_holders_sufficient};
+use super::survey::{Survey, are_holders_sufficient, poll_witnesses};
+use super::sync::claims_more;
+use super::{check_dialability, create_need, draw_peers, run_job};
+use crate::fetch::Requester;
 use crate::state::context::Context;
-use crate::wire::certificate_job::{CertificateJob, ShardSet};
-use crate::wire::ids::{ConnectionId, RequestId};
-use crate::wire::message::MAX_INTERVALS_PER_SURVEY;
+use crate::wire::certificate_job::{CertificateJob, IntervalReport, ShardSet};
+use crate::wire::ids::ConnectionId;
+use crate::wire::job::LocalError;
+use crate::wire::message::{MAX_INTERVALS_PER_SURVEY, Request};
 
 /// Raw certificates may exceed their share of the cap by this part of the fixed 1 MiB that a directory may add.
 const MAX_EXCESS_BYTES: u64 = 256 << 10;
 /// The recovered intervals that stay in memory although no stream is about to need them.
 const MAX_IDLE_CACHED_COUNT: usize = 8;
-/// A survey that has not succeeded by then is discarded, so that only recent answers count.
+/// A survey fails once no further address group has responded for this long.
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(10);
 /// The peers whose raw certificates are merged after a survey has failed.
 const MERGED_PEER_COUNT: usize = 3;
@@ -48,20 +48,36 @@ pub(super) struct CodedCertificates {
     pub(super) read_intervals: RangeSet<u64>,
     /// The intervals in which a peer claims coded heights that this node lacks.
     pub(super) offered_intervals: RangeSet<u64>,
+    /// Those of such claims for which a delivery waits.
+    pub(super) claimed_intervals: BTreeSet<u64>,
     /// The heights of an archive's certificates that are not yet known to be saved, by interval.
     pub(super) archived_heights: BTreeMap<u64, HeightMask>,
     /// The intervals that have a `Recover` job.
     pub(super) busy_intervals: BTreeSet<u64>,
-    /// Oldest first.
-    pub(super) cached_intervals: VecDeque<u64>,
+    /// The recovered heights of each interval, oldest first.
+    cached_intervals: VecDeque<(u64, HeightMask)>,
     surveys: BTreeMap<Goal, Survey>,
     /// Intervals take turns, so that one that fails does not hold back the others.
     next_intervals: [u64; GOALS.len()],
 }
 
 impl CodedCertificates {
-    pub(super) fn find_survey(&mut self, connection: ConnectionId, id: RequestId) -> Option<&mut Survey> {
-        self.surveys.values_mut().find(|survey| survey.has_request(connection, id))
+    pub(super) fn add_response(
+        &mut self,
+        context: &Context,
+        source: ConnectionId,
+        request: &Request,
+        reports: &[IntervalReport],
+    ) {
+        self.surveys.values_mut().for_each(|survey| survey.add_response(context, source, request, reports));
+    }
+
+    pub(super) fn get_cached_heights(&self, interval: u64) -> HeightMask {
+        self.cached_intervals
+            .iter()
+            .find(|entry| entry.0 == interval)
+            .map(|entry| entry.1)
+            .unwrap_or_default()
     }
 
     /// An interval for which many holders are needed, if any.
@@ -69,45 +85,71 @@ impl CodedCertificates {
         GOALS.into_iter().find_map(|goal| self.find_needed_interval(context, goal, 0))
     }
 
-    pub(super) fn cache_certificates(
+    pub(super) fn handle_recovered(
         &mut self,
         context: &mut Context,
         interval: u64,
-        certificates: BTreeMap<u64, Certificate>,
+        liars: Vec<ConnectionId>,
+        result: Result<BTreeMap<u64, Certificate>, LocalError>,
     ) {
+        self.busy_intervals.remove(&interval);
+        for liar in liars {
+            context.ban_sender(liar, format!("sent a shard of false certificates (interval {interval})"));
+            self.surveys.values_mut().for_each(|survey| _ = survey.responses.remove(&liar));
+        }
+        let certificates = result.map_err(|error| context.pause_requester(Requester::Certificates, error));
+        let Some(certificates) = certificates.ok().filter(|certificates| !certificates.is_empty()) else {
+            return;
+        };
+        let heights = self.get_cached_heights(interval) | certificates.keys().copied().collect();
         self.offered_intervals.remove(interval..interval + 1);
-        self.cached_intervals.retain(|&cached| cached != interval);
-        self.cached_intervals.push_back(interval);
+        self.cached_intervals.retain(|entry| entry.0 != interval);
+        self.cached_intervals.push_back((interval, heights));
         run_job(context, CertificateJob::Cache { interval, certificates });
     }
 
-    /// Returns the peers and intervals whose raw certificates may let a failed survey succeed later.
-    pub(super) fn poll(&mut self, context: &mut Context) -> Vec<(ConnectionId, u64)> {
-        let idle_intervals =
-            self.cached_intervals.iter().filter(|cached| !self.read_intervals.contains(cached));
-        for interval in Vec::from_iter(idle_intervals.rev().skip(MAX_IDLE_CACHED_COUNT).copied()) {
-            self.cached_intervals.retain(|&cached| cached != interval);
+    pub(super) fn poll(&mut self, context: &mut Context) {
+        let cached_intervals = self.cached_intervals.iter().map(|entry| entry.0);
+        let idle_intervals = cached_intervals.filter(|interval| !self.read_intervals.contains(interval));
+        for interval in Vec::from_iter(idle_intervals.rev().skip(MAX_IDLE_CACHED_COUNT)) {
+            self.cached_intervals.retain(|entry| entry.0 != interval);
             run_job(context, CertificateJob::Evict(interval));
         }
-        let mut raw_sources = Vec::new();
+        // A survey takes hundreds of connections, which liars alone must not cause without end.
+        if let Some(offered) = self.offered_intervals.first()
+            && !poll_witnesses(context, offered.start, |_, peer| claims_more(context, peer))
+                .1
+                .exceeds_liar_fraction()
+        {
+            self.offered_intervals.clear();
+        }
         for goal in GOALS {
-            if let Some(failed) = self.review_survey(context, goal) {
-                for interval in failed.intervals.clone() {
-                    // Peers that agree on one bundle have no certificate that would change it.
-                    if self.is_needed(context, goal, interval)
-                        && (goal != Goal::Prune || failed.has_several_roots(interval))
-                    {
-                        let holders = failed
-                            .iter_reports(interval)
-                            .filter(|(_, report)| !report.raw_heights.is_empty());
-                        let holders = holders.map(|(source, _)| (source, interval));
-                        raw_sources.extend(holders.sample(&mut context.rng, MERGED_PEER_COUNT));
-                    }
+            if let Some(failed) = self.review_survey(context, goal).filter(|_| goal != Goal::Archive) {
+                self.merge_raw_certificates(context, goal, &failed);
+            }
+            self.request_shards(context, goal);
+        }
+    }
+
+    /// Fetches raw certificates that may let the `failed` survey succeed later.
+    fn merge_raw_certificates(&self, context: &mut Context, goal: Goal, failed: &Survey) {
+        for interval in failed.intervals.clone() {
+            // Peers that agree on one bundle have no certificate that would change it.
+            if self.is_needed(context, goal, interval)
+                && (goal != Goal::Prune || failed.has_several_roots(interval))
+            {
+                let need = create_need(Request::Certificates { interval, heights: !HeightMask::default() });
+                let holders =
+                    failed.iter_reports(interval).filter(|(_, report)| !report.raw_heights.is_empty());
+                let holders = BTreeSet::from_iter(holders.map(|entry| entry.0));
+                for source in draw_peers(context, |_, source, _| holders.contains(&source))
+                    .into_iter()
+                    .take(MERGED_PEER_COUNT)
+                {
+                    context.get_engine().fetch_from(need.clone(), source);
                 }
             }
-            self.start_round(context, goal);
         }
-        raw_sources
     }
 
     fn is_needed(&self, context: &Context, goal: Goal, interval: u64) -> bool {
@@ -118,8 +160,10 @@ impl CodedCertificates {
         !self.busy_intervals.contains(&interval)
             && match goal {
                 Goal::Read => {
-                    let is_pruned = !summary.get_pruned_heights().is_empty();
-                    is_read && (is_offered || is_pruned && !self.cached_intervals.contains(&interval))
+                    let cached_heights = self.get_cached_heights(interval);
+                    let is_claimed =
+                        is_offered && cached_heights.is_empty() || self.claimed_intervals.contains(&interval);
+                    is_read && (is_claimed || !(summary.get_pruned_heights() - cached_heights).is_empty())
                 }
                 Goal::Adopt => is_offered && !is_read,
                 Goal::Prune => {
@@ -146,7 +190,7 @@ impl CodedCertificates {
             .find(|&interval| self.is_needed(context, goal, interval))
     }
 
-    fn start_round(&mut self, context: &mut Context, goal: Goal) {
+    fn request_shards(&mut self, context: &mut Context, goal: Goal) {
         if !self.surveys.contains_key(&goal)
             && let Some(start) =
                 (self.find_needed_interval(context, goal, self.next_intervals[goal as usize]))
@@ -163,76 +207,84 @@ impl CodedCertificates {
             let sample_offset = archived_heights
                 .and_then(|heights| heights.find_next_height(context.rng.random::<u8>().into()))
                 .map(|offset| offset as u8);
-            self.surveys.insert(goal, Survey::new(context.get_time(), start..end, sample_offset));
+            self.surveys.insert(goal, Survey::new(context, start..end, sample_offset));
             self.next_intervals[goal as usize] = start + 1;
         }
-        if let Some(survey) = self.surveys.get_mut(&goal).filter(|survey| survey.is_round_complete()) {
+        if let Some(survey) = self.surveys.get_mut(&goal) {
             let is_proof = matches!(goal, Goal::Prune | Goal::Archive);
-            let peer_count = if is_proof { context.peers.iter().count() } else { DATA_SHARD_COUNT * 3 / 2 };
-            survey.start_round(context, peer_count);
+            survey.request_shards(context, if is_proof { usize::MAX } else { DATA_SHARD_COUNT * 3 / 2 });
         }
     }
 
     /// Ends the survey of `goal` once its first interval is done, or returns it if it has failed.
     fn review_survey(&mut self, context: &mut Context, goal: Goal) -> Option<Survey> {
         let mut survey = self.surveys.remove(&goal)?;
-        if survey.is_round_complete() && survey.take_new_responses() {
+        let is_round_complete = survey.check_round_complete(context);
+        if is_round_complete && std::mem::take(&mut survey.has_new_responses) {
             for interval in survey.intervals.clone() {
                 if !self.is_needed(context, goal, interval) {
                     continue;
                 } else if goal == Goal::Archive {
                     self.confirm_archived_heights(context, &survey, interval);
-                } else if let Some(shard_sets) = select_shard_sets(context, goal, &survey, interval) {
+                } else if let Some(shard_sets) = self.select_shard_sets(context, goal, &survey, interval) {
                     self.busy_intervals.insert(interval);
                     run_job(context, CertificateJob::Recover { interval, shard_sets });
                 }
             }
         }
-        if !self.is_needed(context, goal, survey.intervals.start) {
+        // The responses stay during a decoding, which may show that the shards were false.
+        let start = survey.intervals.start;
+        if !self.is_needed(context, goal, start) && !self.busy_intervals.contains(&start) {
             return None;
         }
-        if survey.is_round_complete() && context.get_time() >= survey.started_at + SURVEY_TIMEOUT {
+        if is_round_complete && context.get_time() >= survey.progress_at + SURVEY_TIMEOUT {
             return Some(survey);
         }
         self.surveys.insert(goal, survey)
     }
 
     fn confirm_archived_heights(&mut self, context: &Context, survey: &Survey, interval: u64) {
-        let saved_groups = survey.list_decodable_groups(interval).into_iter();
+        let saved_groups = survey.list_groups(interval).into_iter();
         let saved_groups = saved_groups.filter(|group| group.is_saved(context, interval));
         let heights =
             saved_groups.fold(self.archived_heights[&interval], |mask, group| mask - group.get_heights());
         let raw_holders =
             survey.iter_reports(interval).filter(|(_, report)| (heights - report.raw_heights).is_empty());
+        let raw_holders = BTreeSet::from_iter(raw_holders.map(|entry| entry.0));
         if heights.is_empty()
-            || are_holders_sufficient(context, interval, &raw_holders.map(|entry| entry.0).collect())
+            || are_holders_sufficient(context, interval, |source| raw_holders.contains(&source))
         {
             self.archived_heights.remove(&interval);
         } else {
             self.archived_heights.insert(interval, heights);
         }
     }
-}
 
-/// Checks which inbound peers can be dialed, and returns whether the peers could prove a bundle saved.
-fn prepare_proof(context: &mut Context, interval: u64) -> bool {
-    context.peers.iter().for_each(|(_, peer)| context.peering.request_dial(context.now, peer.info.key));
-    are_holders_sufficient(context, interval, &context.peers.iter().map(|entry| entry.0).collect())
-}
-
-/// Returns the bundles to decode, if they reach `goal`.
-fn select_shard_sets(context: &Context, goal: Goal, survey: &Survey, interval: u64) -> Option<Vec<ShardSet>> {
-    let (summary, should_prune) = (context.local.certificates.get_summary(interval), goal == Goal::Prune);
-    let mut groups = survey.list_decodable_groups(interval);
-    if should_prune {
-        let raw_heights = summary.raw_heights;
-        groups.retain(|group| {
-            raw_heights - group.get_heights() != raw_heights && group.is_saved(context, interval)
+    /// Returns the bundles to decode, if any brings `goal` closer.
+    fn select_shard_sets(
+        &self,
+        context: &Context,
+        goal: Goal,
+        survey: &Survey,
+        interval: u64,
+    ) -> Option<Vec<ShardSet>> {
+        let (raw_heights, should_prune) =
+            (context.local.certificates.get_summary(interval).raw_heights, goal == Goal::Prune);
+        let groups = survey.list_groups(interval).into_iter().filter(|group| match goal {
+            Goal::Prune => {
+                raw_heights - group.get_heights() != raw_heights && group.is_saved(context, interval)
+            }
+            Goal::Read => !(group.get_heights() - raw_heights - self.get_cached_heights(interval)).is_empty(),
+            _ => true,
         });
+        let shard_sets = groups.filter_map(|group| group.to_shard_set(should_prune));
+        Some(Vec::from_iter(shard_sets.take(if should_prune { 1 } else { usize::MAX })))
+            .filter(|sets| !sets.is_empty())
     }
-    groups.truncate(MAX_BUNDLES_PER_INTERVAL);
-    let missing_heights =
-        groups.iter().fold(summary.get_pruned_heights(), |mask, group| mask - group.get_heights());
-    (!groups.is_empty() && (should_prune || missing_heights.is_empty()))
-        .then(|| groups.iter().map(|group| group.to_shard_set(should_prune)).collect())
+}
+
+/// Returns whether the peers could prove a bundle saved.
+fn prepare_proof(context: &mut Context, interval: u64) -> bool {
+    check_dialability(context);
+    are_holders_sufficient(context, interval, |_| true)
 }

@@ -7,125 +7,156 @@ use std::time::Duration;
 
 use cistern_code::certificates::{BundleRoot, CertificateShard, DATA_SHARD_COUNT, HeightMask};
 
-use super::witnesses::{exceeds_liar_share, iter_witnesses};
-use super::{draw_peers, send_request};
+use super::{create_need, draw_peers, is_witness};
+use crate::fetch::{Lateness, Peer, Requester};
 use crate::saved_rule::{Holder, Response, Verdict};
 use crate::state::context::Context;
-use crate::state::holders::describe_claim;
+use crate::state::holders::{describe_claim, is_dialable};
 use crate::wire::certificate_job::{IntervalReport, ShardSet};
-use crate::wire::ids::{ConnectionId, RequestId};
+use crate::wire::ids::ConnectionId;
 use crate::wire::message::Request;
+use crate::witnesses::{Quota, Votes};
 
-/// The shards with one root, by sender.
-pub(super) struct ShardGroup<'a>(Vec<(ConnectionId, &'a CertificateShard)>);
+/// The shards with one root.
+#[derive(Default)]
+pub(super) struct ShardGroup<'a> {
+    shards: BTreeMap<ConnectionId, &'a CertificateShard>,
+    /// The indices of those whose senders are within the caps of their address groups.
+    counted_indices: Vec<usize>,
+}
 
 impl ShardGroup<'_> {
     pub(super) fn get_heights(&self) -> HeightMask {
-        self.0[0].1.heights
-    }
-
-    fn count_distinct_shards(&self) -> usize {
-        BTreeSet::from_iter(self.0.iter().map(|(_, shard)| shard.get_index())).len()
+        self.shards.values().next().map(|shard| shard.heights).unwrap_or_default()
     }
 
     /// Whether the holders suffice, and keep enough distinct shards if any 40% of them are lost.
     pub(super) fn is_saved(&self, context: &Context, interval: u64) -> bool {
-        self.count_distinct_shards() >= DATA_SHARD_COUNT + self.0.len() * 2 / 5
-            && are_holders_sufficient(context, interval, &self.0.iter().map(|entry| entry.0).collect())
+        BTreeSet::from_iter(&self.counted_indices).len()
+            >= DATA_SHARD_COUNT + self.counted_indices.len() * 2 / 5
+            && are_holders_sufficient(context, interval, |connection| self.shards.contains_key(&connection))
     }
 
-    pub(super) fn to_shard_set(&self, should_prune: bool) -> ShardSet {
-        let distinct = BTreeMap::from_iter(self.0.iter().map(|entry| (entry.1.get_index(), entry)));
-        let entries =
-            distinct.into_values().take(DATA_SHARD_COUNT).map(|&(source, shard)| (source, shard.clone()));
-        let (sources, shards) = entries.unzip();
-        ShardSet { sources, shards, should_prune }
+    /// Returns `None` if too few of the shards are distinct.
+    pub(super) fn to_shard_set(&self, should_prune: bool) -> Option<ShardSet> {
+        let distinct = BTreeMap::from_iter(self.shards.iter().map(|entry| (entry.1.get_index(), entry)));
+        (distinct.len() >= DATA_SHARD_COUNT).then(|| {
+            let entries = distinct.into_values().take(DATA_SHARD_COUNT);
+            let (sources, shards) = entries.map(|(&source, &shard)| (source, shard.clone())).unzip();
+            ShardSet { sources, shards, should_prune }
+        })
     }
 }
 
-/// Whether `holders` would save an epoch, and include most witnesses.
+/// Returns the dialable witnesses of `interval` that `agrees` accepts, and their votes among all of them.
+pub(super) fn poll_witnesses(
+    context: &Context,
+    interval: u64,
+    agrees: impl Fn(ConnectionId, &Peer) -> bool,
+) -> (Vec<&Peer>, Votes) {
+    let witnesses = context
+        .peers
+        .iter()
+        .filter(|(_, peer)| is_witness(context, peer, interval) && is_dialable(context, peer));
+    let answers = Vec::from_iter(witnesses.map(|(connection, peer)| (peer, agrees(connection, peer))));
+    let addresses = answers.iter().map(|&(peer, agrees)| (peer.info.address.ip(), agrees));
+    let votes = Votes::count_answers(context.config.max_holders_per_subnet, addresses);
+    (answers.into_iter().filter_map(|(peer, agrees)| agrees.then_some(peer)).collect(), votes)
+}
+
+/// Whether the holders would save an epoch, and include most witnesses.
 ///
 /// Honest nodes encode an epoch in any case, but need not have a given bundle. Without the second condition, liars
 /// alone could vouch for one that nobody else holds.
 pub(super) fn are_holders_sufficient(
     context: &Context,
     interval: u64,
-    holders: &BTreeSet<ConnectionId>,
+    is_holder: impl Fn(ConnectionId) -> bool,
 ) -> bool {
-    let (members, others): (Vec<_>, Vec<_>) =
-        iter_witnesses(context, interval).partition(|(connection, _)| holders.contains(connection));
-    let holders = members
-        .iter()
-        .map(|(_, peer)| Holder { response: Response::Verified, ..describe_claim(context, peer) });
+    let (holders, votes) = poll_witnesses(context, interval, |connection, _| is_holder(connection));
+    let holders =
+        holders.iter().map(|peer| Holder { response: Response::Verified, ..describe_claim(context, peer) });
     let tally = context.config.get_saved_rule().count_holders(&Vec::from_iter(holders));
-    members.len() > others.len() && tally.get_verdict(&context.config.coding) == Verdict::Saved
+    votes.is_majority() && tally.get_verdict(&context.config.coding) == Verdict::Saved
 }
 
 #[derive(Debug)]
 pub(super) struct Survey {
     pub(super) intervals: Range<u64>,
-    sample_offset: Option<u8>,
-    /// The peers that were asked. One that is busy is removed, and so asked again.
-    requests: BTreeMap<ConnectionId, RequestId>,
-    /// Those whose response is on time or being checked.
+    request: Request,
+    /// The peers that were drawn and have not responded.
+    drawn_peers: BTreeSet<ConnectionId>,
+    /// Those that have been neither late nor busy.
     awaited_peers: BTreeSet<ConnectionId>,
-    responses: BTreeMap<ConnectionId, Vec<IntervalReport>>,
-    has_new_responses: bool,
-    pub(super) started_at: Duration,
+    /// Each peer's reports, and whether `quota` admitted it.
+    pub(super) responses: BTreeMap<ConnectionId, (Vec<IntervalReport>, bool)>,
+    quota: Quota,
+    pub(super) has_new_responses: bool,
+    /// When the survey started, or `quota` last admitted a peer.
+    pub(super) progress_at: Duration,
 }
 
 impl Survey {
-    pub(super) fn new(now: Duration, intervals: Range<u64>, sample_offset: Option<u8>) -> Self {
-        let (requests, awaited_peers, responses) = Default::default();
+    pub(super) fn new(context: &Context, intervals: Range<u64>, sample_offset: Option<u8>) -> Self {
+        let (drawn_peers, awaited_peers, responses, has_new_responses) = Default::default();
+        let request = Request::CertificateShards { intervals: intervals.clone(), sample_offset };
+        let (quota, progress_at) = (Quota::new(context.config.max_holders_per_subnet), context.get_time());
         Self {
             intervals,
-            sample_offset,
-            requests,
+            request,
+            drawn_peers,
             awaited_peers,
             responses,
-            has_new_responses: false,
-            started_at: now,
+            quota,
+            has_new_responses,
+            progress_at,
         }
     }
 
-    pub(super) fn has_request(&self, connection: ConnectionId, id: RequestId) -> bool {
-        self.requests.get(&connection) == Some(&id)
-    }
-
-    pub(super) fn release_claim(&mut self, connection: ConnectionId, should_retry: bool) {
-        self.awaited_peers.remove(&connection);
-        if should_retry {
-            self.requests.remove(&connection);
+    pub(super) fn add_response(
+        &mut self,
+        context: &Context,
+        source: ConnectionId,
+        request: &Request,
+        reports: &[IntervalReport],
+    ) {
+        if *request == self.request
+            && self.drawn_peers.remove(&source)
+            && let Some(info) = context.peers.find_sender(source)
+        {
+            let is_counted = self.quota.admit_peer(info.address.ip());
+            self.responses.insert(source, (reports.to_vec(), is_counted));
+            self.has_new_responses = true;
+            self.progress_at = if is_counted { context.get_time() } else { self.progress_at };
         }
     }
 
-    pub(super) fn add_response(&mut self, source: ConnectionId, reports: Vec<IntervalReport>) {
-        self.awaited_peers.remove(&source);
-        self.responses.insert(source, reports);
-        self.has_new_responses = true;
-    }
-
-    /// Liars answer first, so responses count only once the round has ended.
-    pub(super) fn is_round_complete(&self) -> bool {
+    /// Returns whether no peer is awaited. Liars answer first, so responses count only then.
+    pub(super) fn check_round_complete(&mut self, context: &Context) -> bool {
+        self.drawn_peers.retain(|&source| context.peers.get(source).is_some());
+        self.awaited_peers.retain(|&source| {
+            let mut requests = context.requests.iter_source_claims(Requester::Certificates, source..=source);
+            self.drawn_peers.contains(&source)
+                && context
+                    .peers
+                    .get(source)
+                    .is_some_and(|peer| peer.is_responsive(context.get_time()) && peer.has_credit())
+                && requests.all(|pending| pending.lateness == Lateness::OnTime)
+        });
         self.awaited_peers.is_empty()
     }
 
-    pub(super) fn take_new_responses(&mut self) -> bool {
-        std::mem::take(&mut self.has_new_responses)
-    }
-
-    /// Asks up to `peer_count` further peers.
-    pub(super) fn start_round(&mut self, context: &mut Context, peer_count: usize) {
-        let connections =
-            draw_peers(context, peer_count, |_, connection, _| !self.requests.contains_key(&connection));
-        for connection in connections {
-            let request = Request::CertificateShards {
-                intervals: self.intervals.clone(),
-                sample_offset: self.sample_offset,
-            };
-            let id = send_request(context, connection, request);
-            self.requests.insert(connection, id);
-            self.awaited_peers.insert(connection);
+    /// Asks the drawn peers. After a complete round, it draws up to `peer_count` further ones.
+    pub(super) fn request_shards(&mut self, context: &mut Context, peer_count: usize) {
+        if self.awaited_peers.is_empty() {
+            let is_new =
+                |source| !self.drawn_peers.contains(&source) && !self.responses.contains_key(&source);
+            self.awaited_peers
+                .extend(draw_peers(context, |_, source, _| is_new(source)).iter().take(peer_count));
+            self.drawn_peers.extend(&self.awaited_peers);
+        }
+        for &source in &self.drawn_peers {
+            context.get_engine().fetch_from(create_need(self.request.clone()), source);
         }
     }
 
@@ -134,7 +165,7 @@ impl Survey {
         interval: u64,
     ) -> impl Iterator<Item = (ConnectionId, &IntervalReport)> {
         let index = (interval - self.intervals.start) as usize;
-        self.responses.iter().filter_map(move |(&source, reports)| Some((source, reports.get(index)?)))
+        self.responses.iter().filter_map(move |(&source, (reports, _))| Some((source, reports.get(index)?)))
     }
 
     pub(super) fn has_several_roots(&self, interval: u64) -> bool {
@@ -142,26 +173,20 @@ impl Survey {
             > 1
     }
 
-    /// Returns the groups that can be decoded, largest first. There is none while a group that liars cannot have
-    /// made up still lacks shards, since the others may leave out some of its certificates.
-    pub(super) fn list_decodable_groups(&self, interval: u64) -> Vec<ShardGroup<'_>> {
-        let mut groups = BTreeMap::<&BundleRoot, Vec<_>>::new();
-        let mut holder_count = 0;
+    /// Orders the groups by their number of heights, and then of holders. Only decoding shows which are valid.
+    pub(super) fn list_groups(&self, interval: u64) -> Vec<ShardGroup<'_>> {
+        let mut groups = BTreeMap::<&BundleRoot, ShardGroup>::new();
         for (source, report) in self.iter_reports(interval) {
-            holder_count += usize::from(!report.shards.is_empty());
-            report
-                .shards
-                .iter()
-                .for_each(|(root, shard)| groups.entry(root).or_default().push((source, shard)));
+            for (root, shard) in &report.shards {
+                let group = groups.entry(root).or_default();
+                group.shards.insert(source, shard);
+                group.counted_indices.extend(self.responses[&source].1.then_some(shard.get_index()));
+            }
         }
-        let (mut decodable, others): (Vec<_>, Vec<_>) = groups
-            .into_values()
-            .map(ShardGroup)
-            .partition(|group| group.count_distinct_shards() >= DATA_SHARD_COUNT);
-        if others.iter().any(|group| exceeds_liar_share(group.0.len(), holder_count)) {
-            return Vec::new();
-        }
-        decodable.sort_by_key(|group| Reverse(group.0.len()));
-        decodable
+        let mut groups =
+            Vec::from_iter(groups.into_values().filter(|group| group.shards.len() >= DATA_SHARD_COUNT));
+        groups
+            .sort_by_key(|group| Reverse((group.get_heights().count_heights(), group.counted_indices.len())));
+        groups
     }
 }

@@ -1,80 +1,134 @@
-//! Fetches the raw certificates that peers have and this node lacks.
+//! Finds out which certificates peers claim and this node lacks, and fetches the raw ones.
 //!
 //! Each node announces the summed weight of its intervals. A peer with a higher sum is asked for its index, and
-//! then for the intervals in which it has a higher weight.
+//! then for the intervals in which its weight differs.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
-use cistern_code::certificates::{HeightMask, IntervalSummary, get_interval};
+use cistern_code::certificates::{IntervalSummary, get_interval, get_interval_heights};
 use rand::RngExt;
-use rand::seq::SliceRandom;
+use rangemap::RangeSet;
 
-use super::{draw_peers, send_request};
-use crate::fetch::Peer;
+use super::{create_need, draw_peers};
+use crate::fetch::{Lateness, Peer, Requester};
 use crate::state::context::Context;
 use crate::wire::certificate_job::IntervalClaim;
 use crate::wire::ids::ConnectionId;
 use crate::wire::message::{MAX_INTERVALS_PER_INDEX, Request};
 
-/// With 40% of peers lying, all of this many sources are liars once in 1,500 draws, which costs one more draw.
-const MAX_SOURCE_COUNT: usize = 8;
-/// The most intervals that are requested or being stored.
+/// The most intervals that are requested and on time, or being stored.
 const MAX_ACTIVE_COUNT: usize = 8;
-/// A peer that is further ahead is no source until this node has its headers.
-pub(super) const MAX_SOURCE_LEAD_BLOCKS: u64 = 20;
-/// The pause after a source that supplied nothing. For that peer it doubles with each such attempt.
-const FAILURE_DELAY: Duration = Duration::from_secs(1);
-const MAX_FAILURE_COUNT: u32 = 10;
+/// A peer that is further ahead is not asked for its whole index until this node has its headers.
+const MAX_SOURCE_LEAD_BLOCKS: u64 = 20;
+/// For a delivery, every peer is asked for a page of this many intervals.
+const PAGE_INTERVAL_COUNT: u64 = 64;
+/// The claims taken from one whole index. A peer with twice as many open ones is asked anew.
+const MAX_CLAIM_COUNT: usize = 512;
+/// Whole indexes are requested once a second, and more rarely if they have over this many intervals.
+const INDEXED_INTERVALS_PER_S: u64 = 4096;
+const MAX_INDEX_DELAY: Duration = Duration::from_secs(1024);
+
+/// Whether a peer has a certificate of one interval that this node lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Answer {
+    Denial,
+    /// It has fewer, which may be other ones.
+    Unknown,
+    Claim,
+    /// A claim of raw certificates, for which the peer has not had its turn.
+    QueuedClaim,
+}
+
+impl Answer {
+    pub(super) fn is_claim(self) -> bool {
+        matches!(self, Self::Claim | Self::QueuedClaim)
+    }
+}
 
 #[derive(Debug, Default)]
 struct Source {
-    /// The claimed weight of each interval to fetch. `None` asks also for heights that this node holds.
-    offers: BTreeMap<u64, Option<u32>>,
-    has_supplied: bool,
+    /// The claims that may add to what the node holds, by interval.
+    claims: BTreeMap<u64, IntervalClaim>,
+    /// The heights for which `claims` is complete.
+    indexed_heights: RangeSet<u64>,
+    has_had_request: bool,
+    /// When the whole index was last requested, and the delay until the next time, which doubles while that is in vain.
+    indexed_at: Duration,
+    index_delay: Duration,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct CertificateSync {
-    /// The peers whose index is requested and on time, or is being parsed.
-    indexed_peers: BTreeSet<ConnectionId>,
     sources: BTreeMap<ConnectionId, Source>,
-    /// The intervals that are requested and on time, or are being stored.
-    claims: BTreeMap<u64, ConnectionId>,
-    /// For each peer whose last attempts supplied nothing, their number and the time of the next.
-    failures: BTreeMap<ConnectionId, (u32, Duration)>,
     index_at: Duration,
 }
 
 impl CertificateSync {
-    pub(super) fn has_failed(&self, connection: ConnectionId) -> bool {
-        self.failures.contains_key(&connection)
+    /// The answer for the interval of `last_height`, up to that height.
+    pub(super) fn get_answer(
+        &self,
+        context: &Context,
+        (connection, peer): (ConnectionId, &Peer),
+        last_height: u64,
+    ) -> Answer {
+        let (local, interval) = (&context.local.certificates, get_interval(last_height));
+        let total_weight = peer.announcement.certificate_weight;
+        if local.has_had_weight(total_weight) {
+            return Answer::Denial;
+        }
+        let Some(source) =
+            self.sources.get(&connection).filter(|source| source.indexed_heights.contains(&last_height))
+        else {
+            return if total_weight > local.total_weight { Answer::Claim } else { Answer::Unknown };
+        };
+        let is_queued = !source.has_had_request && peer.can_take_request(context.get_time());
+        match source.claims.get(&interval) {
+            None => Answer::Denial,
+            Some(claim) if claim.weight < local.get_weight(interval) => Answer::Unknown,
+            Some(claim) if claim.has_raw && is_queued => Answer::QueuedClaim,
+            Some(_) => Answer::Claim,
+        }
     }
 
-    /// Lets the data of a late or refused request be requested from another peer.
-    pub(super) fn release_claim(&mut self, connection: ConnectionId, request: &Request) {
-        match *request {
-            Request::Certificates { interval, .. } => {
-                self.claims.retain(|&key, source| (key, *source) != (interval, connection))
+    pub(super) fn has_coded_claim(&self, interval: u64) -> bool {
+        self.sources.values().any(|source| source.claims.get(&interval).is_some_and(|claim| claim.has_pruned))
+    }
+
+    /// Takes the open `claims` of a peer's index of `intervals`.
+    pub(super) fn add_index(
+        &mut self,
+        context: &Context,
+        connection: ConnectionId,
+        intervals: Range<u64>,
+        claims: Vec<(u64, IntervalClaim)>,
+    ) {
+        let source = self.sources.entry(connection).or_default();
+        if source.claims.len() > 2 * MAX_CLAIM_COUNT {
+            (source.claims, source.indexed_heights) = Default::default();
+        }
+        if intervals.end - intervals.start > PAGE_INTERVAL_COUNT {
+            return source
+                .claims
+                .extend(claims.into_iter().filter(|entry| entry.1.has_raw).take(MAX_CLAIM_COUNT));
+        }
+        source.claims.extend(claims);
+        let [start, end] =
+            [intervals.start, intervals.end].map(|interval| get_interval_heights(interval).start);
+        source.indexed_heights.insert(start..context.local.get_next_height().clamp(start + 1, end));
+    }
+
+    /// Removes the claims of `interval` that add nothing to certificates of `held_weight`.
+    pub(super) fn remove_met_claims(&mut self, interval: u64, held_weight: u32) {
+        for Source { claims, .. } in self.sources.values_mut() {
+            if claims.get(&interval).is_some_and(|claim| !claim.may_add_to(held_weight)) {
+                claims.remove(&interval);
             }
-            _ => _ = self.indexed_peers.remove(&connection),
         }
     }
 
-    /// Takes those of a peer's claims that exceed the local weight.
-    pub(super) fn add_source(&mut self, source: ConnectionId, claims: &[(u64, IntervalClaim)]) {
-        if self.indexed_peers.remove(&source) || self.sources.len() < MAX_SOURCE_COUNT {
-            let offers = claims.iter().filter(|(_, claim)| claim.has_raw);
-            let offers = offers.map(|(interval, claim)| (*interval, Some(claim.weight)));
-            self.sources.entry(source).or_default().offers.extend(offers);
-        }
-    }
-
-    /// Fetches all raw certificates that `source` has of `interval`.
-    pub(super) fn add_full_fetch(&mut self, source: ConnectionId, interval: u64) {
-        self.sources.entry(source).or_default().offers.insert(interval, None);
-    }
-
+    /// A response ends at the payload limit, so a claim stays as long as it adds certificates.
     pub(super) fn handle_stored(
         &mut self,
         context: &Context,
@@ -82,94 +136,106 @@ impl CertificateSync {
         interval: u64,
         has_changed: bool,
     ) {
-        self.claims.remove(&interval);
         let Some(source) = self.sources.get_mut(&connection) else { return };
-        source.has_supplied |= has_changed;
-        // A response ends at the payload limit, so an offer stays as long as it adds certificates.
-        let weight = if has_changed { None } else { source.offers.remove(&interval).flatten() };
-        if weight.is_some_and(|weight| weight > context.local.certificates.get_weight(interval)) {
-            self.end_source(context, connection);
+        if has_changed {
+            source.index_delay = Duration::ZERO;
+        } else if let Some(claim) = source.claims.get_mut(&interval) {
+            claim.has_raw = false;
+            self.remove_met_claims(interval, context.local.certificates.get_weight(interval));
         }
     }
 
-    /// Stops asking a peer that is slow, which says nothing about its claim.
-    pub(super) fn suspend_source(&mut self, connection: ConnectionId) {
-        self.sources.remove(&connection);
-    }
-
-    pub(super) fn end_source(&mut self, context: &Context, connection: ConnectionId) {
-        let has_supplied = self.sources.remove(&connection).is_some_and(|source| source.has_supplied);
-        let failure_count = self.failures.remove(&connection).map_or(0, |failure| failure.0);
-        if !has_supplied && context.peers.get(connection).is_some_and(|peer| claims_more(context, peer)) {
-            let (now, failure_count) = (context.get_time(), MAX_FAILURE_COUNT.min(failure_count + 1));
-            self.failures.insert(connection, (failure_count, now + FAILURE_DELAY * (1 << failure_count)));
-            self.index_at = now + FAILURE_DELAY;
-        }
-    }
-
-    pub(super) fn poll(&mut self, context: &mut Context) {
+    /// Deliveries wait for the answers for `last_heights`.
+    pub(super) fn poll(&mut self, context: &mut Context, last_heights: &[u64]) {
         self.sources.retain(|&connection, _| context.peers.get(connection).is_some());
-        self.failures.retain(|&connection, (_, retry_at)| {
-            let peer = context.peers.get(connection);
-            peer.is_some_and(|peer| context.get_time() < *retry_at || claims_more(context, peer))
-        });
-        let mut connections = Vec::from_iter(self.sources.keys().copied());
-        connections.shuffle(&mut context.rng);
-        for connection in connections {
-            self.request_intervals(context, connection);
-        }
-        while self.indexed_peers.len() + self.sources.len() < MAX_SOURCE_COUNT
-            && self.index_at <= context.get_time()
-            && let Some(connection) = self.request_index(context)
-        {
-            self.indexed_peers.insert(connection);
-        }
-    }
-
-    fn request_intervals(&mut self, context: &mut Context, connection: ConnectionId) {
-        let Some(Source { offers, .. }) = self.sources.get_mut(&connection) else { return };
-        let local = &context.local.certificates;
-        let is_needed = |(&interval, weight): (&u64, &Option<u32>)| {
-            weight.is_none_or(|weight| weight > local.get_weight(interval))
-        };
-        while offers.first_key_value().is_some_and(|offer| !is_needed(offer)) {
-            offers.pop_first();
-        }
-        if offers.is_empty() {
-            return self.end_source(context, connection);
-        }
-        let offers = offers.iter().filter(|offer| is_needed(*offer) && !self.claims.contains_key(offer.0));
-        let requests =
-            offers.take(MAX_ACTIVE_COUNT.saturating_sub(self.claims.len())).map(|(&interval, weight)| {
-                let held = local.get_summary(interval);
-                (interval, !weight.map_or(HeightMask::default(), |_| held.raw_heights | held.coded_heights))
-            });
-        for (interval, heights) in Vec::from_iter(requests) {
-            if !context.peers.get(connection).is_some_and(|peer| peer.can_take_request(context.get_time())) {
-                return;
+        self.request_certificates(context, last_heights);
+        for height in last_heights {
+            let start = get_interval(*height) / PAGE_INTERVAL_COUNT * PAGE_INTERVAL_COUNT;
+            let need =
+                create_need(Request::CertificateIndex { intervals: start..start + PAGE_INTERVAL_COUNT });
+            let is_unindexed = |source: Option<&Source>| {
+                source.is_none_or(|source| !source.indexed_heights.contains(height))
+            };
+            for connection in self.draw_sources(context, is_unindexed) {
+                context.get_engine().fetch_from(need.clone(), connection);
             }
-            send_request(context, connection, Request::Certificates { interval, heights });
-            self.claims.insert(interval, connection);
+        }
+        self.request_whole_index(context);
+    }
+
+    /// Draws among the peers that may have certificates which this node lacks.
+    fn draw_sources(
+        &self,
+        context: &mut Context,
+        is_eligible: impl Fn(Option<&Source>) -> bool,
+    ) -> Vec<ConnectionId> {
+        draw_peers(context, |context, connection, peer| {
+            is_eligible(self.sources.get(&connection))
+                && !context.local.certificates.has_had_weight(peer.announcement.certificate_weight)
+        })
+    }
+
+    /// Sources are drawn and not ranked, since liars answer first.
+    fn request_certificates(&mut self, context: &mut Context, last_heights: &[u64]) {
+        let requests = context.requests.iter_claims(Requester::Certificates);
+        let mut active_intervals =
+            BTreeSet::from_iter(requests.filter_map(|pending| match pending.request {
+                Request::Certificates { interval, .. } if pending.lateness == Lateness::OnTime => {
+                    Some(interval)
+                }
+                _ => None,
+            }));
+        for connection in
+            self.draw_sources(context, |source| source.is_some_and(|source| !source.claims.is_empty()))
+        {
+            let Source { claims, has_had_request, .. } = self.sources.entry(connection).or_default();
+            let awaited_claims =
+                last_heights.iter().filter_map(|&height| claims.get_key_value(&get_interval(height)));
+            for (&interval, _) in
+                awaited_claims.chain(&*claims).filter(|entry| entry.1.has_raw).take(2 * MAX_ACTIVE_COUNT)
+            {
+                if active_intervals.len() >= MAX_ACTIVE_COUNT {
+                    return;
+                }
+                let held = context.local.certificates.get_summary(interval);
+                let need = create_need(Request::Certificates {
+                    interval,
+                    heights: !(held.raw_heights | held.coded_heights),
+                });
+                if !active_intervals.contains(&interval)
+                    && context.get_engine().fetch_among(need, &[connection]).is_some()
+                {
+                    active_intervals.insert(interval);
+                    *has_had_request = true;
+                }
+            }
         }
     }
 
-    fn request_index(&self, context: &mut Context) -> Option<ConnectionId> {
+    fn request_whole_index(&mut self, context: &mut Context) -> Option<()> {
+        let now = Some(context.get_time()).filter(|&now| now >= self.index_at)?;
         let interval_count = get_interval(context.local.get_tip()?.height) + 1;
-        let now = context.get_time();
-        // A random draw, since liars answer first.
-        let connection = draw_peers(context, 1, |context, connection, peer| {
+        let connections = draw_peers(context, |context, connection, peer| {
             claims_more(context, peer)
                 && peer.get_next_height() <= context.local.get_next_height() + MAX_SOURCE_LEAD_BLOCKS
-                && !self.indexed_peers.contains(&connection)
-                && !self.sources.contains_key(&connection)
-                && self.failures.get(&connection).is_none_or(|failure| failure.1 <= now)
-        })
-        .pop()?;
-        let page = context.rng.random_range(0..interval_count.div_ceil(MAX_INTERVALS_PER_INDEX));
-        let intervals =
-            page * MAX_INTERVALS_PER_INDEX..interval_count.min((page + 1) * MAX_INTERVALS_PER_INDEX);
-        send_request(context, connection, Request::CertificateIndex { intervals });
-        Some(connection)
+                && self
+                    .sources
+                    .get(&connection)
+                    .is_none_or(|source| source.indexed_at + source.index_delay <= now)
+        });
+        let connection = *connections.first()?;
+        let start = context.rng.random_range(0..interval_count.div_ceil(MAX_INTERVALS_PER_INDEX))
+            * MAX_INTERVALS_PER_INDEX;
+        let intervals = start..interval_count.min(start + MAX_INTERVALS_PER_INDEX);
+        context.get_engine().fetch_from(create_need(Request::CertificateIndex { intervals }), connection)?;
+        let (source, delay) = (
+            self.sources.entry(connection).or_default(),
+            Duration::from_secs(1 + interval_count / INDEXED_INTERVALS_PER_S),
+        );
+        (source.indexed_at, source.index_delay) =
+            (now, (2 * source.index_delay).max(delay).min(MAX_INDEX_DELAY));
+        self.index_at = now + delay;
+        Some(())
     }
 }
 
