@@ -28,6 +28,7 @@ pub(crate) const BEHAVIOR_KINDS: [&str; 10] = [
     "greedy",
     "reidentify",
 ];
+const CERTIFICATE_LIE: &str = "{ kind = \"certificate_lie\" }";
 const ACTIONS: [&str; 8] = ["kill", "restart", "pause", "wipe", "damage", "throttle", "isolate", "partition"];
 
 /// A generated run.
@@ -104,7 +105,7 @@ impl Generator {
             let count = self.rng.random_range(1..=honest_count / 4);
             self.write_group(name, count, "\"stored\"")?;
             self.groups.pop();
-            self.write_behaviors(duration_s)?;
+            self.write_behaviors(duration_s, None)?;
         }
         if has_shared_slices {
             let count = self.rng.random_range(1..=3);
@@ -126,6 +127,17 @@ impl Generator {
         }
         if self.rng.random_bool(0.2) {
             self.write_reinstalls(honest_count, duration_s)?;
+        }
+        if self.rng.random_bool(0.25) {
+            self.write_group("forger", honest_count / 4, "\"stored\"")?;
+            writeln!(self.text, "behaviors = [{CERTIFICATE_LIE}]")?;
+        }
+        if self.rng.random_bool(0.25) {
+            // The larger count has enough keys for the shards of a forged bundle.
+            let key_count = self.choose(&[2 * honest_count, 2 * honest_count, 110]);
+            self.write_group("lying-host", key_count, "\"stored\"")?;
+            writeln!(self.text, "shared_address = true")?;
+            self.write_behaviors(duration_s, Some(CERTIFICATE_LIE))?;
         }
         Ok(())
     }
@@ -225,7 +237,7 @@ impl Generator {
         )
     }
 
-    fn write_behaviors(&mut self, duration_s: u32) -> std::fmt::Result {
+    fn write_behaviors(&mut self, duration_s: u32, fixed_behavior: Option<&str>) -> std::fmt::Result {
         let behaviors: Vec<String> = (0..self.rng.random_range(1..=3))
             .map(|_| {
                 let (kind, rate) = (self.choose(&BEHAVIOR_KINDS), self.choose(&[1.0, 1.0, 0.5, 0.1]));
@@ -238,6 +250,7 @@ impl Generator {
                 };
                 format!("{{ kind = \"{kind}\", rate = {rate:.1}{option} }}")
             })
+            .chain(fixed_behavior.map(str::to_owned))
             .collect();
         writeln!(self.text, "behaviors = [{}]", behaviors.join(", "))
     }

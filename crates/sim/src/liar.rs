@@ -5,11 +5,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use cistern_code::Buffer;
-use cistern_scenario::liar::LiarEnvironment;
+use cistern_protocol::Request;
+use cistern_scenario::liar::{CertificateForgery, LiarEnvironment};
 use cistern_scenario::link_log::{LinkLog, LinkRecord};
 use cistern_scenario::shared::{AddressList, CodingState, RunProgress};
 use parking_lot::{Mutex, RwLock};
 
+use crate::certificates::encode_forgery;
 use crate::payload::{CONTENT_BYTES, Payload};
 
 /// A liar sees a payload as its content followed by its real length.
@@ -59,6 +61,13 @@ impl LiarEnvironment for SimulatedEnvironment {
 
     fn record_link(&self, address: SocketAddr, record: LinkRecord) {
         self.link_log.lock().add_record(address, record);
+    }
+
+    fn forge_certificates(&self, forgery: CertificateForgery, _: &Request, payload: &mut Vec<u8>) {
+        payload
+            .iter_mut()
+            .zip(encode_forgery(forgery).to_le_bytes())
+            .for_each(|(byte, forged)| *byte = forged);
     }
 
     fn fork_headers(&self, payload: &mut Vec<u8>) {

@@ -14,6 +14,7 @@ use rand::seq::IteratorRandom;
 use rand::{Rng, RngExt};
 use rangemap::RangeSet;
 
+use crate::certificates::EMPTY_RESPONSE;
 use crate::chain::Chain;
 use crate::manifests::{encode_droplet_hashes, encode_manifest};
 use crate::payload::Payload;
@@ -141,7 +142,7 @@ impl Store {
             &Request::Droplet { epoch, droplet } => Some(find_epoch(epoch, droplet)?.encode_droplet(droplet)),
             Request::CertificateIndex { .. }
             | Request::Certificates { .. }
-            | Request::CertificateShards { .. } => None,
+            | Request::CertificateShards { .. } => Some(EMPTY_RESPONSE),
             &Request::Manifest { epoch } => {
                 self.inventory.manifest_epochs.contains(&epoch).then(|| encode_manifest(chain, epoch))
             }

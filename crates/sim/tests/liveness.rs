@@ -84,3 +84,14 @@ fn the_solver_does_without_slow_honest_peers() {
     // One of these needs 50 s for its droplets of an epoch.
     assert_ready_within(&[write_peers("honest", 12, 20.0), write_peers("slow", 2, 0.5)], 20.0);
 }
+
+#[test]
+fn false_certificate_claims_cost_one_waiting_budget() {
+    for mode in ["raw_claims", "one_shard", "forged_bundle"] {
+        let behaviors = format!("behaviors = [{{ kind = 'certificate_lie', mode = {mode:?} }}]\n");
+        let host = write_peers("host", 100, 20.0) + "shared_address = true\n" + &behaviors;
+        assert_ready_within(&[write_peers("honest", 30, 20.0), host], 10.0 + 10.0);
+        let subnets = write_peers("forger", 20, 20.0) + &behaviors;
+        assert_ready_within(&[write_peers("honest", 30, 20.0), subnets], 25.0 + 10.0);
+    }
+}

@@ -3,6 +3,9 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use cistern_protocol::Request;
+
+use super::CertificateForgery;
 use crate::link_log::LinkRecord;
 use crate::shared::{AddressList, CodingState, RunProgress};
 
@@ -28,4 +31,9 @@ pub trait LiarEnvironment: Send + Sync {
 
     /// Changes a header batch into one of an uncertified fork.
     fn fork_headers(&self, payload: &mut Vec<u8>);
+
+    /// Replaces the response to a `request` for a certificate index or for shards.
+    fn forge_certificates(&self, forgery: CertificateForgery, request: &Request, payload: &mut Vec<u8>) {
+        *payload = forgery.encode_response(request);
+    }
 }

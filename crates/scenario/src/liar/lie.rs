@@ -2,8 +2,10 @@
 
 use rand::{Rng, RngExt};
 
+use super::CertificateForgery;
 use crate::spec::{
-    BehaviorKind, ColludeMode, GreedyMode, PeerLieMode, RequestClass, StallMode, TipLieMode, WithholdMode,
+    BehaviorKind, CertificateLieMode, ColludeMode, GreedyMode, PeerLieMode, RequestClass, StallMode,
+    TipLieMode, WithholdMode,
 };
 
 /// A [`BehaviorKind`] with no open mode.
@@ -17,6 +19,7 @@ pub(super) enum Lie {
     Withhold(WithholdMode),
     Tip(TipLieMode),
     Peer(PeerLieMode),
+    Certificate(CertificateForgery),
     Greedy(GreedyMode),
     Reidentify,
 }
@@ -24,6 +27,7 @@ pub(super) enum Lie {
 impl Lie {
     /// Colluders must agree, so their mode comes from `group_rng`. Every other mode differs by node.
     pub(super) fn draw_mode(kind: BehaviorKind, rng: &mut impl Rng, group_rng: &mut impl Rng) -> Self {
+        use CertificateLieMode::*;
         use ColludeMode::*;
         use PeerLieMode::*;
         use StallMode::*;
@@ -48,6 +52,14 @@ impl Lie {
             BehaviorKind::PeerLie { mode } => {
                 Self::Peer(draw_default(mode, &[OnlyLiars, MadeUp, Impersonate], rng))
             }
+            BehaviorKind::CertificateLie { mode } => {
+                let shard_index = match draw_default(mode, &[RawClaims, OneShard, ForgedBundle], rng) {
+                    RawClaims => None,
+                    OneShard => Some(0),
+                    ForgedBundle => Some(rng.random()),
+                };
+                Self::Certificate(CertificateForgery { shard_index })
+            }
             BehaviorKind::Greedy { mode } => Self::Greedy(mode.unwrap_or(GreedyMode::Droplets)),
             BehaviorKind::Reidentify {} => Self::Reidentify,
         }
@@ -64,7 +76,7 @@ impl Lie {
             }
             Self::Stall(_) => &[Droplets, Blocks],
             Self::Collude(_) => &[Droplets],
-            Self::Tip(_) => &[Headers],
+            Self::Tip(_) | Self::Certificate(_) => &[Headers],
             Self::Peer(_) => &[Peers],
             Self::Greedy(_) | Self::Reidentify => &[],
         }

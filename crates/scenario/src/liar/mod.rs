@@ -4,6 +4,7 @@
 //! the droplet graphs, the slices of the honest nodes and each joiner's progress. The nodes of a group
 //! coordinate through their common seed, without messages.
 
+mod certificates;
 mod delivery;
 mod environment;
 mod graphs;
@@ -25,6 +26,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rand::SeedableRng;
 
+pub use self::certificates::CertificateForgery;
 pub use self::delivery::{Delivery, Timing};
 pub use self::environment::LiarEnvironment;
 use self::graphs::EpochGraphs;

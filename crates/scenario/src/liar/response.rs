@@ -56,6 +56,9 @@ impl Session {
             Lie::Tip(mode) => self.falsify_headers(mode, response),
             Lie::Withhold(WithholdMode::AuditOnly) if is_audit(&response.request) => {}
             Lie::Withhold(_) => response.result = Err(Refusal::Unavailable),
+            Lie::Certificate(_) if matches!(response.request, Request::Certificates { .. }) => {
+                response.result = Err(Refusal::Unavailable)
+            }
             Lie::Duplicate if self.rng.random() => response.copy_count *= 2,
             _ => {
                 if let Ok(payload) = &mut response.result {
@@ -70,6 +73,10 @@ impl Session {
         match (lie, request) {
             (Lie::Corrupt, _) => payload::corrupt_payload(payload, &mut self.rng),
             (Lie::Mislabel | Lie::Duplicate, _) => liar.served.lock().replace_payload(request, payload),
+            (
+                Lie::Certificate(forgery),
+                Request::CertificateIndex { .. } | Request::CertificateShards { .. },
+            ) => liar.environment.forge_certificates(forgery, request, payload),
             (Lie::Collude(mode), &Request::Droplet { epoch, droplet }) => {
                 let symbols = match mode {
                     ColludeMode::Cancel => vec![0],

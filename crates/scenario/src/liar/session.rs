@@ -204,6 +204,7 @@ impl Session {
         for (lie, behavior) in self.iter_announcement_lies() {
             match *lie {
                 Lie::Tip(mode) => tips.falsify_announcement(mode, &mut announcement),
+                Lie::Certificate(_) => announcement.certificate_weight = u64::MAX,
                 _ => tip::claim_all_holdings(&mut announcement, behavior.droplets.is_none()),
             }
         }
@@ -239,7 +240,8 @@ impl Session {
     /// These ignore `rate`, because a claim that comes and goes would contradict itself.
     fn iter_announcement_lies(&self) -> impl Iterator<Item = &(Lie, Behavior)> {
         self.liar.behaviors.iter().filter(|(lie, behavior)| {
-            matches!(lie, Lie::Tip(_) | Lie::Withhold(_)) && self.liar.is_triggered(behavior, self.target)
+            matches!(lie, Lie::Tip(_) | Lie::Withhold(_) | Lie::Certificate(_))
+                && self.liar.is_triggered(behavior, self.target)
         })
     }
 

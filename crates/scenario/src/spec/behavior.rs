@@ -91,6 +91,8 @@ pub enum BehaviorKind {
     TipLie { mode: Option<TipLieMode> },
     /// Misrepresents the set of peers.
     PeerLie { mode: Option<PeerLieMode> },
+    /// Claims certificates that do not exist.
+    CertificateLie { mode: Option<CertificateLieMode> },
     /// Requests as much data as its peers will send. Without a mode, it requests droplets.
     Greedy { mode: Option<GreedyMode> },
     /// Returns under a new identity key after a ban.
@@ -159,6 +161,18 @@ pub enum PeerLieMode {
     MadeUp,
     /// Claims another node's identity.
     Impersonate,
+}
+
+/// What backs a false claim of certificates.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CertificateLieMode {
+    /// Nothing: the node claims them raw, and refuses them.
+    RawClaims,
+    /// The same false shard on every node, which never decodes.
+    OneShard,
+    /// Distinct shards that decode to false certificates.
+    ForgedBundle,
 }
 
 /// A droplet filter.

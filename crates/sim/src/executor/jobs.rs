@@ -10,6 +10,7 @@ use cistern_scenario::checks::ViolationKind;
 use rand::RngExt;
 
 use super::Executor;
+use crate::certificates::execute_certificate_job;
 use crate::counters::{Counter, Counters};
 use crate::observer::Observer;
 use crate::payload::Payload;
@@ -115,7 +116,7 @@ impl Executor {
                 });
                 Outcome::SliceStored { epoch, result }
             }
-            Job::Deliver { stream, heights, origin } => {
+            Job::Deliver { stream, heights, origin, .. } => {
                 let result = disk.and_then(|()| self.find_bodies(context, &heights, origin));
                 let next_height = if result.is_ok() { heights.end } else { heights.start };
                 context.observer.record_delivery(
@@ -201,7 +202,7 @@ impl Executor {
                 Outcome::Served { connection, id, result: result.map(Payload::to_buffer) }
             }
             Job::ResumeScan => unreachable!("simulated nodes have no output file"),
-            Job::Certificate(_) => unreachable!("simulated nodes announce no optional certificates"),
+            Job::Certificate(job) => Outcome::Certificate(execute_certificate_job(job)),
             Job::Manifest(job) => Outcome::Manifest(self.copies.execute_job(context, job, disk)?),
             Job::SaveAddressBook(bytes) => {
                 disk.ok()?;

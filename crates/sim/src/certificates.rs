@@ -1,0 +1,51 @@
+//! Symbolic responses about optional certificates. Simulated chains have none, so every claim and shard is forged.
+
+use cistern_protocol::{
+    CertificateJob, CertificateOutcome, CertificateResponse, IntervalReport, JobError, Request,
+};
+use cistern_scenario::liar::CertificateForgery;
+
+use crate::payload::{CONTENT_BYTES, Payload};
+
+/// What an honest node answers.
+pub const EMPTY_RESPONSE: Payload = Payload { byte_count: CONTENT_BYTES as u64, content: 0 };
+const RAW_CLAIM_CONTENT: u128 = 1;
+const FIRST_SHARD_CONTENT: u128 = 2;
+
+/// Returns the content of a forged response.
+pub fn encode_forgery(forgery: CertificateForgery) -> u128 {
+    forgery.shard_index.map_or(RAW_CLAIM_CONTENT, |index| FIRST_SHARD_CONTENT + u128::from(index))
+}
+
+pub fn execute_certificate_job(job: CertificateJob) -> CertificateOutcome {
+    match job {
+        CertificateJob::Verify { source, request, payload } => {
+            let result = verify_response(&request, Payload::from_buffer(&payload).content);
+            CertificateOutcome::Verified { source, request, result }
+        }
+        CertificateJob::Recover { interval, shard_sets } => {
+            let liars = shard_sets.into_iter().flat_map(|shard_set| shard_set.sources).collect();
+            CertificateOutcome::Recovered { interval, liars, result: Ok(Default::default()) }
+        }
+        CertificateJob::Cache { .. } | CertificateJob::Evict(_) => unreachable!("no bundle is valid"),
+    }
+}
+
+fn verify_response(request: &Request, content: u128) -> Result<CertificateResponse, JobError> {
+    let shard_index = content.checked_sub(FIRST_SHARD_CONTENT).map(u16::try_from).transpose();
+    let shard_index =
+        shard_index.map_err(|_| JobError::Lie("sent a malformed certificate response".into()))?;
+    let forgery = (content != EMPTY_RESPONSE.content).then_some(CertificateForgery { shard_index });
+    Ok(match request.clone() {
+        Request::CertificateIndex { intervals } => {
+            CertificateResponse::Index(intervals.map_while(|_| Some(forgery?.get_claim())).collect())
+        }
+        Request::CertificateShards { intervals, .. } => {
+            let shards =
+                forgery.and_then(CertificateForgery::create_shard).map(|shard| (shard.compute_root(), shard));
+            let report = IntervalReport { shards: shards.into_iter().collect(), ..IntervalReport::default() };
+            CertificateResponse::Shards(intervals.map(|_| report.clone()).collect())
+        }
+        _ => CertificateResponse::Stored { has_changed: false },
+    })
+}
