@@ -106,11 +106,15 @@ fn create_components(config: NodeConfig, hooks: NodeHooks) -> Result<Components,
     let pool = BufferPool::with_epoch_bytes(config.genesis.coding.epoch_bytes);
     let transport = config.bind_transport(secret_key, socket_limits, hooks.connection_hook, pool.clone())?;
     let listen_address = transport.get_listen_address();
-    let output = config
+    let mut output = config
         .output
         .as_ref()
         .map(|output| open_output(output, config.get_sync_heights().end, &config.genesis, &store))
         .transpose()?;
+    // A certificate may be posted after its block, which must not keep a follower from restarting.
+    if config.is_full_rebuild && !config.allows_missing_certificates {
+        output.iter_mut().for_each(|(sink, _)| sink.require_certificates());
+    }
 
     let decode_budget_bytes = config.get_decode_budget_bytes();
     let options = ExecutorOptions { decode_budget_bytes, scratch_directory: config.data_directory.clone() };

@@ -71,6 +71,51 @@ fn new_node_repairs_an_output_file_whose_damage_covers_certificates() {
 }
 
 #[test]
+fn resumed_rebuild_refuses_a_file_that_lacks_a_certificate_of_the_network() {
+    const BLOCK_COUNT: u64 = 1100;
+    let workspace = Workspace::new(BLOCK_COUNT);
+    let (seed, stream) =
+        (start_node(&workspace, "seed", None), workspace.chain.encode_records(0..BLOCK_COUNT));
+    assert_eq!(seed.post_blocks(&stream).0, 200);
+    let run_rebuild = |options: &str, exit_code, cause: &str| {
+        let arguments =
+            format!("rebuild --output out --timeout-s 60 --peer {} {options}", seed.listen_address);
+        run_expecting(&mut workspace.create_node_command(&arguments), exit_code, cause);
+    };
+    (0..2).for_each(|_| run_rebuild("--data-dir own", 0, ""));
+
+    let record = workspace.chain.encode_certified_record(300);
+    assert_eq!(seed.post_blocks(&record).0, 200);
+    let offset = workspace.chain.encode_records(0..300).len();
+    let cause = format!("height 300 at offset {offset} is the first without a certificate");
+    run_rebuild("--data-dir own", 1, &cause);
+    run_rebuild("--data-dir other", 1, &cause);
+    run_rebuild("--data-dir own --allow-missing-certificates", 0, "");
+    assert!(workspace.read_file("out") == stream);
+
+    // The file ends within a header, which makes the scan wait for certificates too.
+    workspace.write_file("out", &stream[..offset + 50]);
+    run_rebuild("--data-dir own", 0, "");
+    assert!(
+        workspace.read_file("out")
+            == [&stream[..offset], &record, &workspace.chain.encode_records(301..BLOCK_COUNT)].concat()
+    );
+}
+
+#[test]
+fn rebuild_that_reaches_no_peer_names_the_heights_whose_certificates_it_cannot_know() {
+    let workspace = Workspace::new(20);
+    let node = start_node(&workspace, "data", None);
+    assert_eq!(node.post_blocks(workspace.chain.encode_records(0..20)).0, 200);
+    let arguments = format!(
+        "rebuild --data-dir data --output out --until-height 19 --timeout-s 2 --peer {}",
+        node.listen_address
+    );
+    drop(node);
+    run_expecting(&mut workspace.create_node_command(&arguments), 3, "certificates of heights 1 to 18");
+}
+
+#[test]
 fn second_import_refuses_a_false_certificate() {
     let workspace = Workspace::new(20);
     let mut record = workspace.chain.encode_certified_record(5);

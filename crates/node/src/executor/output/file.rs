@@ -11,6 +11,7 @@ use cistern_ledger::{ChainCursor, Genesis};
 use cistern_protocol::OutputNeeds;
 use cistern_store::Store;
 
+use super::certificates::CertificateCheck;
 use super::checkpoint::{Checkpoint, Checkpointer, FileVersion, Position};
 use super::descriptor::DescriptorSink;
 use super::reader::RecordReader;
@@ -29,6 +30,7 @@ pub(super) struct FileSink {
     scanner: Scanner,
     is_scanned: bool,
     scrubber: Scrubber,
+    certificate_check: Option<CertificateCheck>,
     /// Where a scan of one damaged region continues after that region.
     skip_target: Option<Position>,
     checkpointed_at: Instant,
@@ -87,6 +89,7 @@ impl FileSink {
             scanner,
             is_scanned: false,
             scrubber: Scrubber::new(first_record, scrub_cursor, position.offset),
+            certificate_check: None,
             skip_target: None,
             checkpointed_at: Instant::now(),
             needs_rescan: false,
@@ -102,13 +105,24 @@ impl FileSink {
         })
     }
 
+    pub(super) fn require_certificates(&mut self) {
+        let position = Position { offset: 0, height: self.checkpoint.first_height };
+        self.certificate_check = Some(CertificateCheck {
+            position,
+            unchanged_end_height: self.scanner.position.height,
+            is_running: false,
+        });
+    }
+
     pub(super) fn get_needs(&self) -> OutputNeeds {
         let Scanner { position, end_height, ref repairs, ref reader, .. } = self.scanner;
         let repair_bytes: u64 = repairs.iter().map(|repair| repair.record_bytes).sum();
         let height = repairs.front().map_or(position.height, |repair| repair.position.height);
         let (end_height, unscanned_bytes) = if !self.is_scanned {
             // The last record counts until the scan has accepted the whole file.
-            (height, reader.file_bytes - self.scanner.last_record.offset)
+            let check = self.certificate_check.as_ref().filter(|check| check.is_running);
+            let checked_bytes = check.map_or(u64::MAX, |check| check.position.offset);
+            (height, reader.file_bytes - self.scanner.last_record.offset.min(checked_bytes))
         } else if repairs.is_empty() {
             (end_height.max(height), 0)
         } else {
@@ -122,6 +136,16 @@ impl FileSink {
     }
 
     pub(super) fn scan_records(&mut self, context: &Arc<Context>) -> Result<ScanState, OutputFault> {
+        self.certificate_check
+            .take_if(|check| check.is_running && check.position.height >= self.scanner.position.height);
+        if let Some(check) = self.certificate_check.as_mut().filter(|check| check.is_running) {
+            let (height, state) = (check.position.height, check.check_batch(context, &mut self.scanner)?);
+            check.is_running = state.is_some();
+            if state.is_none() {
+                self.restart_scan(height);
+            }
+            return Ok(state.unwrap_or(ScanState::Running));
+        }
         let (repair_count, state) = (self.scanner.repairs.len(), self.scanner.scan_records(context)?);
         let is_past_damage = state == ScanState::Running && self.scanner.repairs.len() == repair_count;
         if let Some(target) = self.skip_target.take_if(|_| is_past_damage)
@@ -134,13 +158,12 @@ impl FileSink {
         }
         if self.scrubber.is_starting() {
             if self.scrubber.find_damage(context, &self.scanner, self.checkpoint.resume_position)? {
-                tracing::warn!(
-                    "the output file has decayed at height {}; verifying all of it",
-                    self.scrubber.cursor.height
-                );
-                self.scanner.repairs.clear();
-                self.start_scan(Position { offset: 0, height: self.checkpoint.first_height });
+                self.restart_scan(self.scrubber.cursor.height);
             }
+            return Ok(ScanState::Running);
+        }
+        if let Some(check) = &mut self.certificate_check {
+            check.is_running = true;
             return Ok(ScanState::Running);
         }
         let next_height = self.scanner.position.height;
@@ -173,6 +196,14 @@ impl FileSink {
             self.queue_checkpoint(context);
         }
         Ok(!self.is_scanned)
+    }
+
+    fn restart_scan(&mut self, decayed_height: u64) {
+        tracing::warn!(
+            "the output file has decayed at height {decayed_height} or later; verifying all of it"
+        );
+        self.scanner.repairs.clear();
+        self.start_scan(Position { offset: 0, height: self.checkpoint.first_height });
     }
 
     fn start_scan(&mut self, position: Position) {

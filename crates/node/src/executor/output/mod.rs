@@ -1,5 +1,6 @@
 //! The sinks of block streams: the node's own output, and channels for HTTP responses and embedders.
 
+mod certificates;
 mod channel;
 mod checkpoint;
 mod descriptor;
@@ -164,6 +165,13 @@ impl Sink {
                     cause => target.describe_fault(cause).into(),
                 })
             }
+        }
+    }
+
+    /// Makes the scan of an output file refuse records that lack a certificate which the network keeps.
+    pub(crate) fn require_certificates(&mut self) {
+        if let SinkKind::File(_, sink) = &mut self.0 {
+            sink.require_certificates();
         }
     }
 

@@ -28,10 +28,14 @@ impl RecordReader {
         let max_prefix_bytes = self.ledger.get_max_prefix_bytes();
         let mut bytes = self.read_bytes(offset, max_prefix_bytes)?;
         bytes.resize(max_prefix_bytes as usize, 0);
-        Ok(match self.ledger.parse_record_prefix(&bytes) {
+        Ok(self.parse_prefix(&bytes))
+    }
+
+    pub(super) fn parse_prefix(&self, bytes: &[u8]) -> Option<RecordPrefix> {
+        match self.ledger.parse_record_prefix(bytes) {
             Ok(Parsed::Complete(prefix)) => Some(prefix),
             Ok(Parsed::Incomplete { .. }) | Err(_) => None,
-        })
+        }
     }
 
     /// Returns the offset after the last byte that is not zero.
