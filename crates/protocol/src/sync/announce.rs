@@ -107,6 +107,8 @@ impl Announcer {
     }
 
     pub(crate) fn handle_joined(&mut self, context: &mut Context, connection: ConnectionId) {
+        // An outdated weight would deny a certificate that was just posted.
+        self.refresh_certificates(context);
         if self.subscriptions.len() < SUBSCRIPTION_COUNT {
             self.subscriptions.push_back(connection);
         }
