@@ -110,7 +110,7 @@ pub(crate) struct NodeOptions {
     #[arg(long, value_name = "RATE", help_heading = "Coverage")]
     repair_limit: Option<Rate>,
 
-    /// The bound on resident memory, such as `512MiB` [default: 1GiB]
+    /// The bound on resident memory and socket buffers, such as `512MiB` [default: by machine and cgroup, up to 4GiB]
     #[arg(long, value_name = "SIZE", help_heading = "Limits")]
     pub(crate) memory_limit: Option<Size>,
 

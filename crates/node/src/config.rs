@@ -10,18 +10,16 @@ use cistern_code::{BufferPool, SliceId, validate_coding};
 use cistern_ledger::Genesis;
 use cistern_protocol::Config;
 use cistern_protocol::coverage::CoverageConfig;
-pub use cistern_protocol::memory::DEFAULT_MEMORY_LIMIT_BYTES;
-use cistern_protocol::memory::{compute_decode_budget_bytes, compute_read_budget_bytes};
+pub use cistern_protocol::memory::{DEFAULT_MEMORY_LIMIT_BYTES, MIN_MEMORY_LIMIT_BYTES};
+use cistern_protocol::memory::{MemoryBudget, compute_min_memory_limit};
 use cistern_protocol::peers::{PeeringConfig, Scope};
 
 use crate::executor::OutputConfig;
 use crate::hooks::ConnectionHook;
+use crate::machine_memory::MachineMemory;
 use crate::node::NodeError;
 use crate::seeds::{is_valid_seed, iter_literal_scopes};
 use crate::transport::{SocketLimits, Transport, TransportConfig};
-
-/// The least [`NodeConfig::memory_limit_bytes`] that a node accepts.
-pub const MIN_MEMORY_LIMIT_BYTES: u64 = 64 << 20;
 
 /// The default of [`NodeConfig::max_holders_per_subnet`].
 pub const DEFAULT_MAX_HOLDERS_PER_SUBNET: u32 = Config::DEFAULT_MAX_HOLDERS_PER_SUBNET;
@@ -43,7 +41,7 @@ pub struct NodeConfig {
     pub seeds: Vec<String>,
     /// The slice to keep. The default is the stored one, or else a random one.
     pub slice_id: Option<SliceId>,
-    /// The bound on the process's peak resident memory.
+    /// The bound on the process's resident memory and its socket buffers. The default follows [`MachineMemory`].
     pub memory_limit_bytes: u64,
     /// The bound on bytes written to peer sockets per second. The default is no bound.
     pub upload_limit: Option<NonZeroU64>,
@@ -73,6 +71,8 @@ pub struct NodeConfig {
 impl NodeConfig {
     /// Returns the default settings, with which a node dials no one.
     pub fn new(genesis: Genesis, data_directory: impl Into<PathBuf>) -> Self {
+        // `validate` reports invalid coding parameters.
+        let min_limit_bytes = validate_coding(&genesis).map_or(0, |()| compute_min_memory_limit(&genesis));
         Self {
             genesis,
             data_directory: data_directory.into(),
@@ -80,7 +80,7 @@ impl NodeConfig {
             advertise: None,
             seeds: Vec::new(),
             slice_id: None,
-            memory_limit_bytes: DEFAULT_MEMORY_LIMIT_BYTES,
+            memory_limit_bytes: MachineMemory::read().compute_node_limit(min_limit_bytes),
             upload_limit: None,
             download_limit: None,
             max_holders_per_subnet: DEFAULT_MAX_HOLDERS_PER_SUBNET,
@@ -97,8 +97,16 @@ impl NodeConfig {
     pub(crate) fn validate(&self) -> Result<(), NodeError> {
         validate_coding(&self.genesis)?;
         let slice_count = self.genesis.coding.slice_count;
-        let cause = if self.memory_limit_bytes < MIN_MEMORY_LIMIT_BYTES {
-            format!("the memory limit of {} bytes is below {MIN_MEMORY_LIMIT_BYTES}", self.memory_limit_bytes)
+        let min_limit_bytes = compute_min_memory_limit(&self.genesis);
+        let cause = if self.memory_limit_bytes < min_limit_bytes {
+            format!(
+                "the memory limit of {} bytes is below {min_limit_bytes}, the least for a max_block_bytes of {} and a \
+                 coding.epoch_bytes of {}; set --memory-limit to at least {}MiB",
+                self.memory_limit_bytes,
+                self.genesis.ledger.get_max_block_bytes(),
+                self.genesis.coding.epoch_bytes,
+                min_limit_bytes >> 20
+            )
         } else if let Some(slice_id) = self.slice_id.filter(|&slice_id| slice_id >= slice_count) {
             format!("slice id {slice_id} is not below the slice_count of {slice_count}")
         } else if let Some(seed) = self.seeds.iter().find(|seed| !is_valid_seed(seed)) {
@@ -120,13 +128,21 @@ impl NodeConfig {
 
     /// Returns the memory for droplets and symbols.
     pub fn get_decode_budget_bytes(&self) -> u64 {
-        compute_decode_budget_bytes(self.memory_limit_bytes)
+        self.get_memory_budget().decode_bytes
+    }
+
+    pub(crate) fn get_memory_budget(&self) -> MemoryBudget {
+        MemoryBudget::new(self.memory_limit_bytes, &self.genesis)
     }
 
     /// Returns the bound on open streams of more than one block. A stuck one keeps 8 MiB, or two large blocks.
     pub(crate) fn get_max_stream_count(&self) -> usize {
-        let stream_bytes = self.genesis.ledger.get_max_block_bytes().saturating_mul(4).max(32 << 20);
-        (self.memory_limit_bytes / stream_bytes).clamp(4, 128) as usize
+        // The memory budget reserves the blocks of the first stream.
+        let affordable_count =
+            1 + self.get_decode_budget_bytes() / (2 * self.genesis.ledger.get_max_block_bytes());
+        let stream_count = (self.memory_limit_bytes / (32 << 20)).clamp(4, 128);
+        let has_large_blocks = self.genesis.ledger.get_max_block_bytes() > 4 << 20;
+        (if has_large_blocks { stream_count.min(affordable_count) } else { stream_count }) as usize
     }
 
     pub(crate) fn bind_transport(
@@ -154,14 +170,16 @@ impl NodeConfig {
         listen_address: SocketAddr,
         limits: SocketLimits,
     ) -> Config {
+        let budget = self.get_memory_budget();
         Config {
             chain_id: self.genesis.ledger.get_chain_id(),
             block_interval_ms: self.genesis.ledger.get_block_interval_ms(),
             split_alignment: self.genesis.ledger.get_split_alignment(),
             coding: self.genesis.coding,
             peering: self.create_peering_config(secret_key, listen_address, limits),
-            decode_budget_bytes: self.get_decode_budget_bytes(),
-            read_budget_bytes: compute_read_budget_bytes(self.memory_limit_bytes),
+            decode_budget_bytes: budget.decode_bytes,
+            read_budget_bytes: budget.read_bytes,
+            payload_limits: budget.payload_limits,
             max_holders_per_subnet: self.max_holders_per_subnet,
             sync_heights: self.get_sync_heights(),
             coverage: self.coverage,
@@ -179,8 +197,9 @@ impl NodeConfig {
         limits: SocketLimits,
     ) -> PeeringConfig {
         let defaults = PeeringConfig::new(secret_key, self.genesis.describe(), Some(listen_address));
-        // With too few descriptors, inbound connections keep two fifths of them.
-        let connection_count = limits.get_max_connection_count();
+        // With too few descriptors or too little memory, inbound connections keep two fifths.
+        let connection_count =
+            limits.get_max_connection_count().min(self.get_memory_budget().connection_count);
         let max_inbound_count = defaults.max_inbound_count.min(connection_count * 2 / 5);
         PeeringConfig {
             advertise: self.advertise,

@@ -13,6 +13,7 @@ mod fork;
 mod handle;
 mod hooks;
 mod import;
+mod machine_memory;
 pub mod manifests;
 mod node;
 mod seeds;
@@ -26,6 +27,7 @@ pub use executor::{OutputConfig, OutputError, OutputTarget, SubmitError};
 pub use fork::ForkError;
 pub use handle::{NodeHandle, NodeStatus, NodeStopped};
 pub use hooks::NodeHooks;
+pub use machine_memory::MachineMemory;
 pub use node::{Node, NodeError};
 
 /// What this workspace's commands, test network, benchmarks and tests need. It may change in any release.

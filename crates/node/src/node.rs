@@ -103,7 +103,8 @@ fn create_components(config: NodeConfig, hooks: NodeHooks) -> Result<Components,
     let mut stored = load_stored_state(&store)?;
     stored.slice = config.slice_id.or(stored.slice);
     let secret_key = hooks.secret_key.unwrap_or_else(|| store.get_identity_key());
-    let pool = BufferPool::with_epoch_bytes(config.genesis.coding.epoch_bytes);
+    let pool = BufferPool::with_epoch_bytes(config.genesis.coding.epoch_bytes)
+        .with_resident_limit(config.get_memory_budget().pool_bytes);
     let transport = config.bind_transport(secret_key, socket_limits, hooks.connection_hook, pool.clone())?;
     let listen_address = transport.get_listen_address();
     let mut output = config

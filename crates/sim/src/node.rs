@@ -6,9 +6,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use cistern_code::SliceId;
-use cistern_protocol::memory::{
-    DEFAULT_MEMORY_LIMIT_BYTES, compute_decode_budget_bytes, compute_read_budget_bytes,
-};
+use cistern_protocol::memory::MemoryBudget;
 use cistern_protocol::peers::PeeringConfig;
 use cistern_protocol::{Action, Config, Event, Now, Outcome, PeerKey, Protocol, Status, StreamId};
 use cistern_scenario::checks::ViolationKind;
@@ -311,8 +309,7 @@ impl Node {
 
     fn create_config(&mut self, world: &World, has_seeds: bool) -> Config {
         let (plan, genesis) = (&world.plans[self.index], world.chain.blocks.get_genesis());
-        let memory_limit_bytes =
-            plan.group.memory_limit.map_or(DEFAULT_MEMORY_LIMIT_BYTES, |size| size.as_u64());
+        let budget = MemoryBudget::new(plan.group.get_memory_limit_bytes(), genesis);
         let new_key = self.transport.liar.as_ref().and_then(|liar| liar.identity.get_secret_key());
         let mut peering = PeeringConfig::new(
             new_key.unwrap_or(self.store.secret_key),
@@ -335,8 +332,9 @@ impl Node {
             has_seeds,
             is_full_rebuild: plan.is_rebuilding(),
             allows_missing_certificates: false,
-            read_budget_bytes: compute_read_budget_bytes(memory_limit_bytes),
-            decode_budget_bytes: compute_decode_budget_bytes(memory_limit_bytes),
+            read_budget_bytes: budget.read_bytes,
+            decode_budget_bytes: budget.decode_bytes,
+            payload_limits: budget.payload_limits,
             max_holders_per_subnet: Config::DEFAULT_MAX_HOLDERS_PER_SUBNET,
             coverage: plan.coverage.unwrap_or_default(),
             random_seed: self.rng.random(),

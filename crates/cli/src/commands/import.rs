@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use cistern_node::DEFAULT_MEMORY_LIMIT_BYTES;
+use cistern_node::MachineMemory;
 use cistern_node::internal::{ImportConfig, ImportInput, ImportProgress, ImportSummary, import_blocks};
 use indicatif::MultiProgress;
 
@@ -20,7 +20,7 @@ pub(crate) struct ImportOptions {
     #[arg(long, value_name = "ID")]
     slice_id: Option<u32>,
 
-    /// The bound on the memory in which blocks from a pipe wait; the rest wait on disk [default: 1GiB]
+    /// The bound on the memory in which blocks from a pipe wait; the rest wait on disk [default: as for `node`]
     #[arg(long, value_name = "SIZE")]
     memory_limit: Option<Size>,
 
@@ -40,7 +40,7 @@ pub(crate) fn run_import(options: ImportOptions, progress_bars: &MultiProgress) 
         memory_limit_bytes: options
             .memory_limit
             .or(settings.memory_limit)
-            .map_or(DEFAULT_MEMORY_LIMIT_BYTES, |size| size.byte_count),
+            .map_or_else(|| MachineMemory::read().compute_default_limit(), |size| size.byte_count),
     };
     let mut reporter = ProgressReporter::new(progress_bars);
     let summary = import_blocks(config, move |progress| reporter.update(|| describe_progress(progress)))?;

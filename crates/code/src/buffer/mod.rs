@@ -23,12 +23,18 @@ const SIZE_CLASS_BITS: u32 = 5;
 pub struct BufferPool {
     slabs: Arc<Mutex<Vec<Arc<Slab>>>>,
     slab_bytes: usize,
+    resident_limit_bytes: usize,
     partition: Option<u64>,
 }
 
 impl Default for BufferPool {
     fn default() -> Self {
-        Self { slabs: Arc::default(), slab_bytes: MAX_SLAB_BYTES, partition: None }
+        Self {
+            slabs: Arc::default(),
+            slab_bytes: MAX_SLAB_BYTES,
+            resident_limit_bytes: usize::MAX,
+            partition: None,
+        }
     }
 }
 
@@ -42,6 +48,12 @@ impl BufferPool {
     pub fn with_epoch_bytes(epoch_bytes: u64) -> Self {
         let slab_bytes = (epoch_bytes / SLABS_PER_EPOCH).clamp(1, MAX_SLAB_BYTES as u64) as usize;
         Self { slab_bytes: slab_bytes.next_multiple_of(HUGE_PAGE_BYTES), ..Self::default() }
+    }
+
+    /// Makes the pool release unused pages whenever it grows beyond `limit_bytes`. Only buffers in use exceed that.
+    pub fn with_resident_limit(self, limit_bytes: u64) -> Self {
+        let slab_bytes = self.slab_bytes.min(Self::with_epoch_bytes(limit_bytes).slab_bytes);
+        Self { slab_bytes, resident_limit_bytes: limit_bytes.try_into().unwrap_or(usize::MAX), ..self }
     }
 
     /// Returns a view of the pool whose buffers share no slab with those of any other `partition`. Only they
@@ -65,13 +77,16 @@ impl BufferPool {
         }
         let capacity = Self::get_capacity(byte_count);
         let mut slabs = self.slabs.lock();
-        let allocate = |slab: &Arc<Slab>| {
-            slab.allocate_range(capacity).map(|range| Storage::Pooled(slab.clone(), range))
-        };
-        let storage = (slabs.iter().filter(|slab| slab.partition == self.partition).find_map(allocate))
+        let allocate = |slab: &Arc<Slab>| slab.allocate_range(capacity).map(|range| (slab.clone(), range));
+        let allocation = slabs.iter().filter(|slab| slab.partition == self.partition).find_map(allocate);
+        let needs_slab = allocation.is_none();
+        let (slab, range) = allocation
             .or_else(|| allocate(self.claim_slab(&mut slabs, capacity)))
             .expect("an empty slab holds at least `capacity` bytes");
-        Buffer { storage, byte_count }
+        if slab.mark_resident(&range) || needs_slab {
+            release_excess(&mut slabs, self.resident_limit_bytes);
+        }
+        Buffer { storage: Storage::Pooled(slab, range), byte_count }
     }
 
     /// Assigns an empty slab of at least `capacity` bytes to this partition.
@@ -103,14 +118,31 @@ impl BufferPool {
     /// Returns the pages that no buffer uses to the operating system. Reusing them costs page faults, so call
     /// this when idle, not per epoch.
     pub fn release_idle(&self) {
-        let mut slabs = self.slabs.lock();
-        slabs.retain(|slab| Arc::strong_count(slab) > 1);
-        slabs.iter().for_each(|slab| slab.release_pages());
+        release_excess(&mut self.slabs.lock(), 0);
     }
 
     /// Returns the address space of all slabs, an upper bound of the pool's resident memory.
     pub fn get_mapped_bytes(&self) -> usize {
         self.slabs.lock().iter().map(|slab| slab.get_usable_bytes()).sum()
+    }
+}
+
+/// Unmaps empty slabs, and then releases the free pages of the others, until at most `limit_bytes` are resident.
+/// First fit reuses the last slabs least, so they go first.
+fn release_excess(slabs: &mut Vec<Arc<Slab>>, limit_bytes: usize) {
+    let mut resident_bytes: usize = slabs.iter().map(|slab| slab.count_resident_bytes()).sum();
+    while resident_bytes > limit_bytes
+        && let Some(index) = slabs.iter().rposition(|slab| Arc::strong_count(slab) == 1)
+    {
+        resident_bytes -= slabs.remove(index).count_resident_bytes();
+    }
+    for slab in slabs.iter().rev() {
+        if resident_bytes <= limit_bytes {
+            return;
+        }
+        resident_bytes -= slab.count_resident_bytes();
+        slab.release_pages();
+        resident_bytes += slab.count_resident_bytes();
     }
 }
 

@@ -16,6 +16,8 @@ pub(super) struct Slab {
     mapping: MmapRaw,
     usable_range: Range<usize>,
     free_ranges: Mutex<RangeSet<usize>>,
+    /// The free ranges whose pages were returned to the operating system.
+    released_ranges: Mutex<RangeSet<usize>>,
     /// The only partition that allocates from the slab. It changes only while no buffer exists.
     pub(super) partition: Option<u64>,
     /// Whether no range may be allocated any more. It is set while a buffer still owns the range that must
@@ -35,11 +37,31 @@ impl Slab {
         let _ = mapping.advise_range(memmap2::Advice::HugePage, start, byte_count);
         let usable_range = start..start + byte_count;
         let free_ranges = Mutex::new(std::iter::once(usable_range.clone()).collect());
-        Self { mapping: mapping.into(), usable_range, free_ranges, partition: None, is_frozen: false.into() }
+        Self {
+            mapping: mapping.into(),
+            usable_range,
+            free_ranges,
+            released_ranges: Mutex::default(),
+            partition: None,
+            is_frozen: false.into(),
+        }
     }
 
     pub(super) fn get_usable_bytes(&self) -> usize {
         self.usable_range.len()
+    }
+
+    /// Returns an upper bound of the slab's resident memory.
+    pub(super) fn count_resident_bytes(&self) -> usize {
+        self.get_usable_bytes() - self.released_ranges.lock().iter().map(Range::len).sum::<usize>()
+    }
+
+    /// Counts the allocated `range` as resident, and returns whether any of it was released.
+    pub(super) fn mark_resident(&self, range: &Range<usize>) -> bool {
+        let mut released_ranges = self.released_ranges.lock();
+        let was_released = released_ranges.overlaps(range);
+        released_ranges.remove(range.clone());
+        was_released
     }
 
     /// First fit in address order, which keeps the touched part of the pool compact.
@@ -67,14 +89,19 @@ impl Slab {
     }
 
     pub(super) fn release_pages(&self) {
-        let free_ranges = self.free_ranges.lock();
+        let (free_ranges, mut released_ranges) = (self.free_ranges.lock(), self.released_ranges.lock());
         for range in free_ranges.iter() {
             // `usable_range` starts at a page, so an offset from there has the alignment of its address.
             let base = self.usable_range.start;
             let start = (range.start - base).next_multiple_of(RELEASE_ALIGNMENT);
             let byte_count =
                 ((range.end - base) / RELEASE_ALIGNMENT * RELEASE_ALIGNMENT).saturating_sub(start);
-            if byte_count > 0 {
+            let pages = base + start..base + start + byte_count;
+            if byte_count > 0 && released_ranges.gaps(&pages).next().is_some() {
+                // A fault or `khugepaged` would otherwise make the whole huge page resident again.
+                #[cfg(target_os = "linux")]
+                let _ = self.mapping.advise_range(memmap2::Advice::NoHugePage, base, self.get_usable_bytes());
+                released_ranges.insert(pages);
                 // SAFETY: the range is page-aligned and free, and the lock keeps it free. A failure only leaves
                 // the pages resident.
                 let _ = unsafe {

@@ -91,3 +91,21 @@ fn empty_slab_passes_to_another_partition_with_new_pages_if_it_was_frozen() {
     let _other_buffer = pool.select_partition(4).take(MIB);
     assert_eq!(pool.get_mapped_bytes(), 4 * MIB);
 }
+
+#[test]
+fn growth_beyond_the_resident_limit_releases_unused_memory() {
+    let pool = BufferPool::new().with_resident_limit(10 << 20);
+    let fill_pool = || Vec::from_iter((0..10).map(|_| pool.take_copy(&[7; MIB])));
+    let mut buffers = fill_pool();
+    // One buffer stays in each slab, so another partition cannot reuse any.
+    let mut index = 0..;
+    buffers.retain(|_| index.next().unwrap() % 2 == 0);
+    assert_eq!(pool.take(MIB)[0], 7, "unused pages stay within the limit");
+    let symbols = pool.select_partition(1).take(5 * MIB);
+    assert!(Vec::from_iter((0..5).map(|_| pool.take(MIB))).iter().all(|buffer| buffer[0] == 0));
+    assert!(buffers.iter().all(|buffer| buffer.iter().all(|&byte| byte == 7)));
+
+    drop((buffers, symbols));
+    (6..10).for_each(|size_mib| drop(pool.take(size_mib * MIB)));
+    assert_eq!(pool.get_mapped_bytes(), 9 * MIB);
+}

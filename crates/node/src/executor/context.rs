@@ -8,7 +8,7 @@ use cistern_code::{Buffer, BufferPool, DropletId, EpochLayout, LayoutError, Miss
 use cistern_ledger::{Certificate, ChainCursor, Genesis};
 use cistern_protocol::{CertificateOutcome, Inventory, LocalError, Outcome, StoredState, Tip};
 use cistern_store::{Store, StoreError};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use super::delivery::Stream;
 use super::pieces::PieceCache;
@@ -17,6 +17,9 @@ use super::worker::Worker;
 use super::{ExecutorOptions, Report};
 
 pub(super) const ADDRESS_BOOK_BLOB: &str = "address-book";
+
+/// Workers take turns with whole bodies if a block can exceed one part in this many of the decode budget.
+const CONCURRENT_BODY_DIVISOR: u64 = 256;
 
 /// A failure that blames no peer.
 #[derive(Debug, thiserror::Error)]
@@ -66,6 +69,19 @@ pub(super) struct Context {
     report: Box<dyn Fn(Report) + Send + Sync>,
     /// Locked from taking a snapshot until it is reported, so that snapshots arrive in order.
     published: Mutex<Published>,
+    body_permit: Mutex<()>,
+}
+
+/// A body that keeps the permit of [`Context::acquire_body_permit`] until its memory is freed.
+struct ExclusiveBody<'a> {
+    body: Buffer,
+    _permit: Option<MutexGuard<'a, ()>>,
+}
+
+impl AsRef<[u8]> for ExclusiveBody<'_> {
+    fn as_ref(&self) -> &[u8] {
+        &self.body
+    }
 }
 
 impl Context {
@@ -93,6 +109,7 @@ impl Context {
             recovered_certificates: Mutex::default(),
             report,
             published,
+            body_permit: Mutex::default(),
         }
     }
 
@@ -193,6 +210,18 @@ impl Context {
         let unsealed = || StoreError::UnsealedEpoch { epoch, epoch_count: self.store.get_epoch_count() };
         let heights = self.store.get_epoch(epoch).ok_or_else(unsealed)?.get_heights();
         Ok(Arc::new(EpochLayout::new(&self.genesis, self.store.read_headers(heights)?)?))
+    }
+
+    /// Waits for the memory that the budget reserves for processing one body, unless blocks are small.
+    pub(super) fn acquire_body_permit(&self) -> Option<MutexGuard<'_, ()>> {
+        let concurrent_bytes = self.options.decode_budget_bytes / CONCURRENT_BODY_DIVISOR;
+        (self.genesis.ledger.get_max_block_bytes() > concurrent_bytes).then(|| self.body_permit.lock())
+    }
+
+    /// Like [`read_body`](Self::read_body), with the permit. The caller must not hold it already.
+    pub(super) fn read_exclusive_body(&self, height: u64) -> Result<impl AsRef<[u8]>, HostError> {
+        let permit = self.acquire_body_permit();
+        Ok(ExclusiveBody { body: self.read_body(height)?, _permit: permit })
     }
 
     pub(super) fn read_body(&self, height: u64) -> Result<Buffer, HostError> {

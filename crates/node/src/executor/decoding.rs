@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::thread::available_parallelism;
 
+use bytes::{BufMut, Bytes};
 use cistern_code::{
     Buffer, BufferPool, DecodeEvent, Decoder, DropletId, EpochLayout, KnownSymbol, Offer, SliceEncoder,
     SliceId, SolveResult, SourceId, SymbolBuilder, SymbolIndex, VerifiedDroplet, VerifiedSymbol,
@@ -93,7 +94,7 @@ impl EpochDecoder {
         let mut builder = SymbolBuilder::new(self.layout.clone(), &context.pool.select_partition(epoch));
         let raw_heights = context.store.get_raw_heights();
         for height in self.layout.get_heights().filter(|height| raw_heights.contains(height)) {
-            builder.add_body(height, &context.read_body(height)?, |symbol| {
+            builder.add_body(height, context.read_exclusive_body(height)?.as_ref(), |symbol| {
                 _ = self.decoder.add_symbol(symbol)
             })?;
         }
@@ -233,9 +234,9 @@ impl DecodedSymbols {
     pub(super) fn store_missing_bodies(&self, context: &Context) -> Result<(), HostError> {
         for heights in context.store.get_raw_heights().gaps(&self.layout.get_heights()) {
             for header in context.store.read_headers(heights)? {
-                let pieces = self.get_body_pieces(header.height, false, &context.pool)?;
-                let bytes = Vec::from_iter(pieces.iter().map(|piece| &piece.bytes[..])).concat();
-                let body = VerifiedBody::verify(&*context.genesis.ledger, &header, bytes.into());
+                let _permit = context.acquire_body_permit();
+                let bytes = Bytes::from_owner(self.copy_body(header.height, &context.pool)?);
+                let body = VerifiedBody::verify(&*context.genesis.ledger, &header, bytes);
                 context
                     .store
                     .write_body(&body.map_err(|_| HostError::UndecodedBody { height: header.height })?)?;
@@ -244,25 +245,43 @@ impl DecodedSymbols {
         Ok(())
     }
 
+    /// Returns a copy of the body at `height`. Only one spilled symbol is in memory at a time.
+    pub(super) fn copy_body(&self, height: u64, pool: &BufferPool) -> Result<Buffer, HostError> {
+        let pieces = self.iter_body_pieces(height, false, pool)?;
+        let mut body = pool.take(self.get_body_length(height));
+        let mut unwritten = &mut body[..];
+        for piece in pieces {
+            unwritten.put_slice(&piece?.bytes);
+        }
+        Ok(body)
+    }
+
+    /// Returns the length of the body at `height`, or 0 if it is in another epoch.
+    pub(super) fn get_body_length(&self, height: u64) -> usize {
+        let index = height.checked_sub(self.layout.get_heights().start);
+        index
+            .and_then(|index| self.layout.get_headers().get(index as usize))
+            .map_or(0, |header| header.body_length as usize)
+    }
+
     /// Returns the body at `height` in pieces that share the memory of the symbols.
-    pub(super) fn get_body_pieces(
+    pub(super) fn iter_body_pieces(
         &self,
         height: u64,
         can_splice: bool,
         pool: &BufferPool,
-    ) -> Result<Vec<OutputPiece>, HostError> {
+    ) -> Result<impl Iterator<Item = Result<OutputPiece, HostError>>, HostError> {
         if !self.layout.get_heights().contains(&height) {
             return Err(HostError::UndecodedBody { height });
         }
         let mut last_symbol = self.last_symbol.lock();
-        let pieces = self.layout.list_pieces(height).map(|piece| {
+        Ok(self.layout.list_pieces(height).map(move |piece| {
             let known = self.symbols.get(&piece.symbol).ok_or(HostError::UndecodedBody { height })?;
             let symbol = match last_symbol.take().filter(|symbol| symbol.get_index() == piece.symbol) {
                 Some(symbol) => symbol,
                 None => known.load_symbol(pool).map_err(HostError::Scratch)?,
             };
             Ok(OutputPiece::from_symbol(last_symbol.insert(symbol), piece.data_range, can_splice))
-        });
-        pieces.collect()
+        }))
     }
 }

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use bytes::{BufMut, Bytes};
+use bytes::Bytes;
 use cistern_code::Buffer;
 use cistern_protocol::{Outcome, StreamId};
 use parking_lot::Mutex;
@@ -227,16 +227,11 @@ fn copy_bodies(
 ) -> Result<VecDeque<Buffer>, HostError> {
     let (mut bodies, mut total_bytes) = (VecDeque::new(), 0);
     for height in heights {
-        let pieces = symbols.get_body_pieces(height, false, &context.pool)?;
-        let body_bytes = pieces.iter().map(|piece| piece.bytes.len()).sum();
-        total_bytes += body_bytes;
+        total_bytes += symbols.get_body_length(height);
         if total_bytes > MAX_COPIED_BYTES && !bodies.is_empty() {
             break;
         }
-        let mut body = context.pool.take(body_bytes);
-        let mut unwritten = &mut body[..];
-        pieces.iter().for_each(|piece| unwritten.put_slice(&piece.bytes));
-        bodies.push_back(body);
+        bodies.push_back(symbols.copy_body(height, &context.pool)?);
     }
     Ok(bodies)
 }
@@ -257,7 +252,9 @@ impl BodySource {
         can_splice: bool,
     ) -> Result<Vec<OutputPiece>, HostError> {
         let body = match self {
-            Self::Symbols(symbols) => return symbols.get_body_pieces(height, can_splice, &context.pool),
+            Self::Symbols(symbols) => {
+                return symbols.iter_body_pieces(height, can_splice, &context.pool)?.collect();
+            }
             Self::Copies(bodies) => bodies.pop_front().ok_or(HostError::UndecodedBody { height })?,
             Self::Store => context.read_body(height)?,
         };

@@ -82,6 +82,7 @@ pub(super) fn store_piece(
             return Ok(held_pieces);
         }
         // The last piece is not kept, so after a failed write it is requested again, which repeats the write.
+        let _permit = context.acquire_body_permit();
         let mut body = context.pool.take(header.body_length as usize);
         let mut proofs = Vec::new();
         for (index, range) in (0..).zip(layout.iter_ranges()) {
@@ -116,6 +117,7 @@ pub(super) fn read_piece(context: &Context, height: u64, index: u8) -> Result<Op
     }
     let header = context.store.read_headers(height..height + 1)?.remove(0);
     let Some((layout, _)) = locate_piece(context, &header, index) else { return Ok(None) };
+    let _permit = context.acquire_body_permit();
     // If the piece above failed its proof, this read reports the damage.
     let Some(body) = context.store.read_body(height, &context.pool)? else { return Ok(None) };
     if let Ok(proofs) =

@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use cistern_code::{Buffer, KnownSymbol};
 use cistern_protocol::{
-    MAX_BODIES_PER_REQUEST, MAX_BODY_BATCH_BYTES, MAX_HEADER_PAYLOAD_BYTES, MAX_HEADERS_PER_REQUEST, Refusal,
-    Request, encode_repair_list,
+    MAX_BODIES_PER_REQUEST, MAX_BODY_BATCH_BYTES, MAX_HEADER_PAYLOAD_BYTES, MAX_HEADERS_PER_REQUEST,
+    PieceLayout, Refusal, Request, encode_repair_list,
 };
 use cistern_store::StoreError;
 
@@ -15,6 +15,9 @@ use super::pieces::read_piece;
 
 /// How long a client waits after a local fault of this node, such as `EMFILE`.
 const LOCAL_FAULT_RETRY_MS: u32 = 1000;
+
+/// A larger body is served only in pieces, so that a client cannot make the node hold all of it in memory.
+const MAX_WHOLE_BODY_BYTES: u64 = 2 << 20;
 
 /// `None` if the data is not held or the request exceeds a limit.
 type ReadResult = Result<Option<Buffer>, StoreError>;
@@ -106,6 +109,15 @@ fn read_headers(context: &Context, mut heights: Range<u64>) -> ReadResult {
 }
 
 fn read_bodies(context: &Context, heights: Range<u64>) -> ReadResult {
+    if !context.store.get_raw_heights().contains(&(heights.end - 1)) {
+        return Ok(None);
+    }
+    let body_bytes: u64 =
+        context.store.read_headers(heights.clone())?.iter().map(|header| header.body_length).sum();
+    let has_pieces = PieceLayout::new(body_bytes, context.genesis.ledger.get_split_alignment()).is_some();
+    if body_bytes > MAX_WHOLE_BODY_BYTES && (has_pieces || heights.end - heights.start > 1) {
+        return Ok(None);
+    }
     if heights.end - heights.start == 1 {
         return context.store.read_body(heights.start, &context.pool);
     }

@@ -36,7 +36,9 @@ pub(super) fn encode_raw_epoch(
     slice: SliceId,
 ) -> Result<Vec<VerifiedDroplet>, HostError> {
     let layout = context.load_layout(epoch)?;
-    encode_bodies(layout, DropletId::list_slice(slice), &context.pool, |height| context.read_body(height))
+    encode_bodies(layout, DropletId::list_slice(slice), &context.pool, |height| {
+        context.read_exclusive_body(height)
+    })
 }
 
 /// Durably stores a slice that was encoded from a wholly verified epoch.
@@ -98,7 +100,7 @@ pub(super) fn check_samples(
     samples: &[Sample],
 ) -> Result<Vec<(ConnectionId, bool)>, HostError> {
     let layout = context.load_layout(epoch)?;
-    let bodies = layout.get_heights().map(|height| context.read_body(height));
+    let bodies = layout.get_heights().map(|height| context.read_exclusive_body(height));
     compare_samples(layout, samples, bodies)
 }
 

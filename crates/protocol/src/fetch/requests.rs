@@ -11,6 +11,7 @@ use super::peer::{Peer, Peers};
 use super::pending::{Lateness, OVERDUE_FACTOR, PendingRequest, Priority, Requester, SILENCE_FACTOR};
 use super::speed::Speed;
 use super::window::{LinkSample, LinkWindow};
+use crate::memory::PayloadLimits;
 use crate::wire::event::{Action, Actions};
 use crate::wire::ids::{ConnectionId, RequestId};
 use crate::wire::message::{
@@ -30,9 +31,6 @@ const OVERDUE_MARGIN_S: f64 = 1.0;
 const MAX_SILENCE_S: f64 = 25.0;
 /// After this much further silence, the connection is closed.
 const DISCONNECT_DELAY_S: f64 = 20.0;
-/// The most memory in the partial payloads of cancelled and overdue requests, which no budget counts. Past it, the
-/// peer with the largest one is disconnected.
-const MAX_ABANDONED_BYTES: u64 = 32 << 20;
 
 fn get_lag_time_s(typical: Speed, byte_count: u64) -> f64 {
     LAG_FACTOR * typical.get_latency_s(byte_count) + LAG_MARGIN_S
@@ -52,10 +50,13 @@ pub(crate) struct Requests {
     /// The longest latency at which a request counts in full.
     max_counted_s: f64,
     load_bytes: f64,
+    limits: PayloadLimits,
+    /// The size of the pending requests that were not cancelled at the last check.
+    requested_bytes: u64,
 }
 
 impl Requests {
-    pub(crate) fn new(now: Duration, droplet_bytes: u64) -> Self {
+    pub(crate) fn new(now: Duration, droplet_bytes: u64, limits: PayloadLimits) -> Self {
         Self {
             window: LinkWindow::new(now, droplet_bytes),
             droplet_bytes,
@@ -65,6 +66,8 @@ impl Requests {
             claim_keys: BTreeSet::new(),
             polls: PollSchedule::default(),
             next_id: 0,
+            limits,
+            requested_bytes: 0,
             load_bytes: 0.0,
         }
     }
@@ -77,9 +80,9 @@ impl Requests {
         self.pending.get(&id)
     }
 
-    /// Whether the link's window admits another request.
+    /// Whether the link's window and the memory admit another request.
     pub(crate) fn has_capacity(&self) -> bool {
-        self.load_bytes < self.window.get_window_bytes()
+        self.load_bytes < self.window.get_window_bytes() && self.requested_bytes < self.limits.requested_bytes
     }
 
     /// Whether the link's window has lately been the limit, and not the peers.
@@ -140,6 +143,7 @@ impl Requests {
         };
         self.load_bytes += pending.update_load(self.max_counted_s);
         self.claim_keys.insert(pending.get_key());
+        self.requested_bytes += byte_count;
         self.pending.insert(id, pending);
         id
     }
@@ -243,6 +247,7 @@ impl Requests {
         self.claim_keys.remove(&pending.get_key());
         self.polls.schedule_poll(pending.requester);
         self.load_bytes -= pending.load_bytes;
+        self.requested_bytes -= if pending.is_cancelled { 0 } else { pending.byte_count };
         peer.outstanding_count -= 1;
         peer.outstanding_bytes -= pending.byte_count;
         peer.service_start_s = peer.service_start_s.max(pending.sent_at_s + peer.speed.round_trip_s);
@@ -300,6 +305,8 @@ impl Requests {
                 timed_out_connections.push(pending.connection);
             }
         }
+        let live_requests = self.pending.values().filter(|pending| !pending.is_cancelled);
+        self.requested_bytes = live_requests.map(|pending| pending.byte_count).sum();
         self.window.update(LinkSample {
             time_s: now_s,
             load_bytes: self.load_bytes,
@@ -316,16 +323,17 @@ impl Requests {
         self.window.estimate_delay_s(live_requests.map(|pending| pending.load_bytes).sum())
     }
 
+    /// A response takes its whole buffer with its first byte. Past the limit, those furthest from their end go first.
     fn list_excess_abandoned_connections(&self) -> impl Iterator<Item = ConnectionId> {
-        let mut abandoned: Vec<_> = (self.pending.values())
-            .filter(|pending| pending.is_cancelled)
-            .map(|pending| (pending.received_bytes, pending.connection))
-            .collect();
-        abandoned.sort_unstable();
+        let mut abandoned: Vec<_> =
+            (self.pending.values()).filter(|pending| pending.is_cancelled && pending.has_started()).collect();
+        abandoned.sort_by_key(|pending| {
+            (pending.lateness, pending.byte_count.saturating_sub(pending.received_bytes))
+        });
         let mut total_bytes = 0;
-        abandoned.into_iter().filter_map(move |(received_bytes, connection)| {
-            total_bytes += received_bytes;
-            (total_bytes > MAX_ABANDONED_BYTES).then_some(connection)
+        abandoned.into_iter().filter_map(move |pending| {
+            total_bytes += pending.byte_count.max(pending.received_bytes);
+            (total_bytes > self.limits.abandoned_bytes.max(pending.byte_count)).then_some(pending.connection)
         })
     }
 }

@@ -10,6 +10,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 
 use super::{Engine, Lateness, Need, Peers, Priority, Requester, Requests};
 use crate::address::Subnet;
+use crate::memory::{DEFAULT_MEMORY_LIMIT_BYTES, PayloadLimits};
 use crate::peers::PeerInfo;
 use crate::wire::event::Actions;
 use crate::wire::ids::{ConnectionId, PeerKey, RequestId};
@@ -47,8 +48,10 @@ impl Client {
         let mut peers = Peers::default();
         (0..uplinks_bytes_per_s.len() as u64)
             .for_each(|index| peers.insert(now, ConnectionId(index), info.clone(), 0));
-        let (requests, (transfers, received_bytes, timed_out)) =
-            (Requests::new(now, REQUEST_BYTES), Default::default());
+        let (requests, (transfers, received_bytes, timed_out)) = (
+            Requests::new(now, REQUEST_BYTES, PayloadLimits::new(DEFAULT_MEMORY_LIMIT_BYTES)),
+            Default::default(),
+        );
         Self {
             now,
             peers,

@@ -101,6 +101,7 @@ impl Protocol {
             requests: Requests::new(
                 now.monotonic,
                 config.coding.epoch_bytes.div_ceil(config.coding.symbol_count.into()),
+                config.payload_limits,
             ),
             repair_lists: RepairLists::default(),
             slice_backlog: SliceBacklog::default(),

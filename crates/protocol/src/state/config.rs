@@ -7,6 +7,7 @@ use std::time::Duration;
 use cistern_code::{EpochSummary, SliceId};
 use cistern_ledger::{ChainId, CodingParameters};
 
+use crate::memory::PayloadLimits;
 use crate::peers::PeeringConfig;
 use crate::saved_rule::SavedRule;
 use crate::wire::job::Inventory;
@@ -37,6 +38,8 @@ pub struct Config {
     pub decode_budget_bytes: u64,
     /// The memory for historic reads, in addition. They borrow from `decode_budget_bytes` while that is idle.
     pub read_budget_bytes: u64,
+    /// The bounds on payloads in transit.
+    pub payload_limits: PayloadLimits,
     /// How many holders in one subnet count toward `min_saved_slices`.
     pub max_holders_per_subnet: u32,
     /// Audit and repair.

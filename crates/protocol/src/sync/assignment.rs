@@ -15,10 +15,6 @@ use crate::wire::message::{
 };
 use crate::wire::piece::{PieceLayout, PieceMask, iter_indices};
 
-/// The bytes that may be requested for the first partial body beyond `MAX_MEMORY_BYTES`.
-const RESERVED_BYTES: u64 = 2 << 20;
-/// The most bytes that are requested, wait to be stored or belong to partial bodies.
-const MAX_MEMORY_BYTES: u64 = 32 << 20;
 /// The scan of a gap ends after this many bodies whose holders are all occupied.
 const MAX_WAITING_BODY_COUNT: usize = 4;
 
@@ -89,7 +85,11 @@ impl Assignment<'_> {
             let lengths = &lengths[..lengths.len().min((gap.end - height) as usize)];
             // A new block is due at once, and an older one when the bodies after it could have arrived.
             let is_new = height + MAX_NEW_BLOCK_COUNT >= self.context.local.get_next_height();
-            let due_bytes = if is_new { 0 } else { lengths.iter().sum::<u64>().min(MAX_MEMORY_BYTES) };
+            let due_bytes = if is_new {
+                0
+            } else {
+                lengths.iter().sum::<u64>().min(self.context.config.payload_limits.body_bytes)
+            };
             gap.start = height + 1;
             let is_requested = match PieceLayout::new(lengths[0], self.context.config.split_alignment) {
                 Some(layout) => self.request_pieces(height, layout, due_bytes),
@@ -101,9 +101,9 @@ impl Assignment<'_> {
 
     fn has_capacity(&self, height: u64) -> bool {
         // A partial body frees its memory when it is complete, so one of them always continues.
-        let has_memory = self.partial_bodies.count_bytes() + self.claims.byte_count < MAX_MEMORY_BYTES
-            || self.claims.byte_count < RESERVED_BYTES
-                && self.partial_bodies.get_first_height() == Some(height);
+        let has_memory = self.partial_bodies.count_bytes() + self.claims.byte_count
+            < self.context.config.payload_limits.body_bytes
+            || self.partial_bodies.get_first_height() == Some(height);
         has_memory && self.context.requests.is_admitted(Requester::Bodies, self.priority)
     }
 

@@ -26,8 +26,6 @@ const LOOKAHEAD_GAIN: u64 = 8;
 const MAX_SPECULATIVE_COUNT: usize = 2;
 /// The blocks by which a claimed tip may exceed what the local clock allows and still be plausible.
 const PLAUSIBLE_EXCESS_BLOCKS: u64 = 5;
-/// The most payload bytes that wait for earlier headers. Beyond it, such responses are discarded.
-const MAX_BUFFERED_BYTES: usize = 16 << 20;
 /// The assumed size of a compact header, used only for timing.
 const ESTIMATED_HEADER_BYTES: u64 = 44;
 
@@ -69,7 +67,9 @@ impl HeaderSync {
         payload: Buffer,
     ) {
         let buffered_bytes: usize = self.responses.iter().map(|response| response.payload.len()).sum();
-        if buffered_bytes < MAX_BUFFERED_BYTES || heights.start == context.local.get_next_height() {
+        if (buffered_bytes as u64) < context.config.payload_limits.body_bytes
+            || heights.start == context.local.get_next_height()
+        {
             self.responses.push(Response { heights, source, payload });
         }
     }

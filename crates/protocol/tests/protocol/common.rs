@@ -26,6 +26,7 @@ pub fn create_config() -> Config {
         decode_budget_bytes: u64::MAX,
         split_alignment: Some(1024),
         read_budget_bytes: 0,
+        payload_limits: memory::PayloadLimits::new(2 << 30),
         max_holders_per_subnet: 1,
         random_seed: [2; 32],
     }

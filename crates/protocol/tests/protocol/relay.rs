@@ -157,7 +157,7 @@ fn bodies_that_nobody_completes_take_bounded_memory_and_are_evicted() {
     node.events
         .extend((0..32).map(|height| receive_control(Control::Pieces { height, pieces: ALL_PIECES - 1 })));
     node.run_for(20);
-    assert!(node.partial_bodies.len() >= 16);
+    assert!((16..=18).contains(&node.partial_bodies.len()));
     node.events.push_back(Event::Disconnected(LIAR));
     node.add_peer(2, announce_bodies(32..33, Load::Idle));
     node.run_for(35);

@@ -212,6 +212,11 @@ pub struct GroupSpec {
 }
 
 impl GroupSpec {
+    /// Returns `memory_limit`, whose default is the same on every machine.
+    pub fn get_memory_limit_bytes(&self) -> u64 {
+        self.memory_limit.map_or(cistern_protocol::memory::DEFAULT_MEMORY_LIMIT_BYTES, |size| size.as_u64())
+    }
+
     /// Returns whether the group has no lying behavior.
     pub fn is_honest(&self) -> bool {
         self.behaviors.is_empty()

@@ -236,9 +236,7 @@ impl Network {
         if self.uses_host_addresses {
             add_option("--max-holders-per-subnet", self.list_plans().count().to_string().into());
         }
-        if let Some(memory_limit) = plan.group.memory_limit {
-            add_option("--memory-limit", memory_limit.as_u64().to_string().into());
-        }
+        add_option("--memory-limit", plan.group.get_memory_limit_bytes().to_string().into());
         if let Some(progress) = node.progress.get().filter(|_| plan.has_output()) {
             add_option("--output", "-".into());
             add_option("--from-height", progress.get_next_height().to_string().into());

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
 use anyhow::Result;
-use cistern_node::DEFAULT_MEMORY_LIMIT_BYTES;
 use cistern_scenario::checks::ViolationKind;
 use cistern_scenario::outcome::FinishedNode;
 use rangemap::RangeSet;
@@ -59,7 +58,7 @@ pub fn finish_network<'a>(
             record_finding(ViolationKind::FalseReady.describe(message));
         }
         let peak_rss_bytes = state.get_totals().resources.peak_rss_bytes;
-        let limit_bytes = plan.group.memory_limit.map_or(DEFAULT_MEMORY_LIMIT_BYTES, |limit| limit.as_u64());
+        let limit_bytes = plan.group.get_memory_limit_bytes();
         if peak_rss_bytes > limit_bytes {
             let message = format!("peak resident memory is {peak_rss_bytes} bytes, limit {limit_bytes}");
             record_finding(ViolationKind::MemoryUse.describe(message));

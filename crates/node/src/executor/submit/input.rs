@@ -2,6 +2,8 @@
 
 use std::io::{self, BufReader, Read, Seek, SeekFrom};
 
+use bytes::Bytes;
+use cistern_code::BufferPool;
 use cistern_ledger::{
     CHECKPOINT_INTERVAL, ChainError, FormatError, Ledger, Parsed, RecordPrefix, VerifiedBody,
 };
@@ -70,11 +72,15 @@ impl<'a, Source: Read + Seek> RecordInput<'a, Source> {
     }
 
     /// Reads the body of `record`, whose header must be verified.
-    pub(super) fn read_body(&mut self, record: &LocatedRecord) -> Result<VerifiedBody, SubmitError> {
+    pub(super) fn read_body(
+        &mut self,
+        record: &LocatedRecord,
+        pool: &BufferPool,
+    ) -> Result<VerifiedBody, SubmitError> {
         let header = &record.prefix.header;
-        let mut body = vec![0; header.body_length as usize];
+        let mut body = pool.take(header.body_length as usize);
         self.read_at(record.body_offset, &mut body)?;
-        VerifiedBody::verify(self.ledger, header, body.into())
+        VerifiedBody::verify(self.ledger, header, Bytes::from_owner(body))
             .map_err(|error| SubmitError::Invalid(error.to_string()))
     }
 

@@ -137,7 +137,7 @@ fn store_group(
     // Peers must not get a header whose body then turns out to be false, so bodies that do not fit are read twice.
     let (mut bodies, mut body_bytes) = (Vec::new(), 0);
     for record in &records {
-        let body = input.read_body(record)?;
+        let body = input.read_body(record, &context.pool)?;
         body_bytes += record.prefix.header.body_length;
         bodies.extend((body_bytes <= MAX_RETAINED_BYTES || records.len() == 1).then_some(body));
     }
@@ -158,7 +158,7 @@ fn store_group(
     for record in
         records[bodies.len()..].iter().filter(|record| !raw_heights.contains(&record.prefix.header.height))
     {
-        store.write_body(&input.read_body(record)?).map_err(BlockError::from)?;
+        store.write_body(&input.read_body(record, &context.pool)?).map_err(BlockError::from)?;
     }
     Ok(heights)
 }

@@ -20,14 +20,12 @@ use self::crowd::Crowd;
 use self::fetch::{EpochFetch, Source};
 use self::holders::Holders;
 use crate::fetch::PendingRequest;
+pub(crate) use crate::memory::MAX_OPEN_EPOCHS;
 use crate::state::context::Context;
 use crate::state::holders::record_rebuild;
 use crate::wire::ids::ConnectionId;
 use crate::wire::job::{LocalError, OpenedDecoder};
 use crate::wire::message::Request;
-
-/// The most decoders that are open at once, which bounds the time of a scheduling pass.
-pub(crate) const MAX_OPEN_EPOCHS: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Rebuild {

@@ -68,7 +68,8 @@ impl EpochFetch {
     /// Whether the link's window, the decoders' queue and the memory admit another droplet.
     pub(super) fn has_capacity(&self, context: &Context) -> bool {
         context.requests.has_capacity()
-            && context.decoding_count.saturating_sub(1) * self.symbol_bytes < MAX_DECODING_BYTES
+            && context.decoding_count.saturating_sub(1) * self.symbol_bytes
+                < MAX_DECODING_BYTES.min(context.config.decode_budget_bytes / 4 + 1)
             && self.get_used_bytes() < self.allowance_bytes
     }
 
