@@ -50,18 +50,10 @@ pub struct NodePlan {
 }
 
 impl NodePlan {
-    /// Returns the heights of the epoch of history that the node starts with partly raw, since it stopped
-    /// before the epoch was sealed.
+    /// Returns the blocks of history that the node starts with raw, since it stopped before they were sealed.
     pub fn get_old_tail(&self, chain: &TrueChain) -> Option<Range<u64>> {
         let held_count = self.held_block_count.min(chain.get_history_block_count());
-        if chain.get_coded_block_count(held_count) == held_count {
-            return None;
-        }
-        chain
-            .get_epochs()
-            .iter()
-            .map(|epoch| epoch.summary.get_heights())
-            .find(|heights| heights.contains(&held_count))
+        Some(chain.get_coded_block_count(held_count)..held_count).filter(|tail| !tail.is_empty())
     }
 
     /// Returns the value of `--data-dir`.

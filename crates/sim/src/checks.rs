@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use cistern_code::SLICE_DROPLET_COUNT;
-use cistern_scenario::checks::{DurabilityMonitor, Holdings, ViolationKind};
+use cistern_scenario::checks::{DurabilityMonitor, Holdings, ViolationKind, must_be_saved};
 use rangemap::RangeSet;
 
 use crate::chain::Chain;
@@ -59,13 +59,17 @@ pub fn find_missing_progress(
     node: &Node,
     now_ns: u64,
     block_count: u64,
-    can_save_epochs: bool,
+    supply: SliceSupply,
 ) -> Option<String> {
     let (plan, inventory) = (&world.plans[node.index], &node.store.inventory);
     let status = node.get_status(now_ns).expect("healing starts every node");
     let epochs = 0..world.chain.count_epochs(block_count);
+    let has_found_slices =
+        node.count_claimed_slices() >= world.chain.blocks.get_genesis().coding.min_saved_slices;
+    let must_prune =
+        supply == SliceSupply::Sufficient || supply == SliceSupply::Duplicated && !has_found_slices;
     let is_unpruned = |&epoch: &u64| {
-        (inventory.saved_epochs.contains(&epoch) || can_save_epochs)
+        (inventory.saved_epochs.contains(&epoch) || must_prune)
             && inventory.raw_heights.overlaps(&world.chain.summaries[epoch as usize].get_heights())
     };
     // A fast clock rightly keeps a node from being ready.
@@ -85,13 +89,29 @@ pub fn find_missing_progress(
     }
 }
 
-/// Returns whether each node can find enough other honest holders to prove that an epoch is saved.
-pub fn can_save_epochs(world: &World, nodes: &[Node]) -> bool {
-    let iter_slices = || iter_source_stores(world, nodes).filter_map(|store| store.slice);
-    let slice_count = iter_slices().collect::<BTreeSet<_>>().len() as u32;
-    let duplicate_count = iter_slices().count() as u32 - slice_count;
-    slice_count
-        > cistern_protocol::count_required_slices(&world.chain.blocks.get_genesis().coding, duplicate_count)
+/// What the slices of the honest, dialable nodes allow each other node to prove.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum SliceSupply {
+    /// At most `min_saved_slices` are distinct.
+    Insufficient,
+    /// More are distinct, but too few for their duplicates. A node must find them, and may then keep its raw blocks.
+    Duplicated,
+    /// Every node must prune.
+    Sufficient,
+}
+
+pub fn classify_slice_supply(world: &World, nodes: &[Node]) -> SliceSupply {
+    let coding = &world.chain.blocks.get_genesis().coding;
+    let mut slices = Vec::from_iter(iter_source_stores(world, nodes).filter_map(|store| store.slice));
+    if BTreeSet::from_iter(&slices).len() <= coding.min_saved_slices as usize {
+        return SliceSupply::Insufficient;
+    }
+    // A node does not count itself.
+    let is_sufficient = (0..slices.len()).all(|index| {
+        slices.swap(0, index);
+        must_be_saved(coding, slices[1..].iter().copied())
+    });
+    if is_sufficient { SliceSupply::Sufficient } else { SliceSupply::Duplicated }
 }
 
 /// Returns whether the honest nodes that can be dialed hold every block, raw or in enough distinct slices.

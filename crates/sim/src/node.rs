@@ -170,6 +170,13 @@ impl Node {
         Some(self.process.as_ref()?.protocol.get_status(self.read_clocks(now_ns)))
     }
 
+    /// Returns the distinct slices that the node's peers claim of the raw epoch that it checks.
+    pub fn count_claimed_slices(&self) -> u32 {
+        self.process
+            .as_ref()
+            .map_or(0, |process| process.protocol.get_challenge_progress().claimed_slice_count)
+    }
+
     /// Checks readiness and bans, if the node is honest and running.
     pub fn check_status(&mut self, world: &World, now_ns: u64) {
         let has_true_clock = |node: NodeIndex| {

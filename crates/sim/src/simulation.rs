@@ -15,7 +15,7 @@ use cistern_scenario::shared::{CodingState, RunProgress};
 use cistern_scenario::spec::Scenario;
 use rayon::prelude::*;
 
-use crate::checks::{can_save_epochs, check_durability, find_missing_progress, is_chain_recoverable};
+use crate::checks::{check_durability, classify_slice_supply, find_missing_progress, is_chain_recoverable};
 use crate::counters::Counters;
 use crate::manifests::Validators;
 use crate::node::Node;
@@ -155,7 +155,7 @@ impl<'a> Simulation<'a> {
             .collect();
         while !stalled.is_empty() && self.now_ns < end_ns {
             (0..SECOND_NS / STEP_NS).for_each(|_| self.advance_step());
-            let can_save = can_save_epochs(&self.world, &self.nodes);
+            let supply = classify_slice_supply(&self.world, &self.nodes);
             let check_node = |(index, _): &(NodeIndex, _)| {
                 Some((
                     *index,
@@ -164,7 +164,7 @@ impl<'a> Simulation<'a> {
                         &self.nodes[*index],
                         self.now_ns,
                         block_count,
-                        can_save,
+                        supply,
                     )?,
                 ))
             };

@@ -74,11 +74,9 @@ impl SignedNetwork {
         origin
     }
 
-    /// Starts a node that has found both epochs saved. It would otherwise also fetch them raw from an origin.
     async fn start_joiner(&self, index: u8, seeds: &[&Node], is_full_rebuild: bool) -> Node {
         let config =
             NodeConfig { slice_id: Some(SLICE), is_full_rebuild, ..self.network.create_config(index, seeds) };
-        Store::open(&config.data_directory, &config.genesis).unwrap().mark_epochs_saved(0..2).unwrap();
         Node::start(config, NodeHooks::default()).await.unwrap()
     }
 

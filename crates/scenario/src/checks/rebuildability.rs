@@ -27,11 +27,14 @@ pub fn count_independent_slices(holders: &[Holder]) -> usize {
 
 /// Returns whether nodes must find an epoch saved whose honest, dialable holders have `slices`.
 ///
-/// Each duplicate may require one more distinct slice, up to half of `min_saved_slices`.
+/// That takes `min_saved_slices` distinct slices. An adversary spares duplicates, so `docs/durability.md` lets a node
+/// wait for one more slice for each, up to half as many again. A network with too few ids for that bound may not.
 pub fn must_be_saved(coding: &CodingParameters, slices: impl IntoIterator<Item = SliceId>) -> bool {
     let (slices, min_count) = (Vec::from_iter(slices), coding.min_saved_slices as usize);
     let distinct_count = BTreeSet::from_iter(&slices).len();
-    distinct_count >= min_count + (slices.len() - distinct_count).min(min_count / 2)
+    let has_loss_bound = coding.slice_count >= coding.symbol_count.into();
+    let duplicate_count = if has_loss_bound { (slices.len() - distinct_count).min(min_count / 2) } else { 0 };
+    distinct_count >= (min_count + duplicate_count).min(coding.slice_count as usize).max(min_count)
 }
 
 /// Returns the reliable holders, or `None` if more than 40% of the hosts have none.
@@ -85,4 +88,35 @@ pub fn compute_rank(graph: &DropletGraph, slices: impl IntoIterator<Item = Slice
         rows_by_pivot.extend(row.minimum().map(|pivot| (pivot, row)));
     }
     rows_by_pivot.len()
+}
+
+#[cfg(test)]
+mod tests {
+    use cistern_ledger::{BlockId, ChainId};
+
+    use super::*;
+
+    /// The liveness check must never require a prune that the safety check reports.
+    #[test]
+    fn prune_is_required_at_min_saved_slices_unless_duplicates_make_it_unsafe() {
+        let coding = CodingParameters::default();
+        let graph = DropletGraph::new(ChainId([1; 32]), BlockId([2; 32]), coding.symbol_count);
+        for (distinct_count, duplicate_count, expected) in
+            [(200, 0, true), (200, 100, false), (300, 100, true)]
+        {
+            let slices = (0..distinct_count).chain(std::iter::repeat_n(0, duplicate_count));
+            let create_holder = |(index, slice): (u32, _)| Holder {
+                host: index.to_be_bytes().into(),
+                slice,
+                is_reliable: true,
+                has_raw_copy: false,
+            };
+            let holders = Vec::from_iter((0..).zip(slices.clone()).map(create_holder));
+            let survivors = list_survivors(&graph, &holders, true).unwrap();
+            let rank = compute_rank(&graph, survivors.iter().map(|holder| holder.slice));
+            assert_eq!((must_be_saved(&coding, slices), rank == 1024), (expected, expected));
+        }
+        assert!(!must_be_saved(&coding, 0..199));
+        assert!(must_be_saved(&coding, (0..300).chain(0..300)));
+    }
 }

@@ -73,8 +73,8 @@ impl Network {
         self.nodes.iter().filter(move |node| node.plan.group.is_selected_by(name))
     }
 
-    /// Returns the blocks of history that `node` may hold raw: its old tail, and every other node's unless
-    /// enough holders have run without a fault for history to be saved.
+    /// Returns the blocks of history that `node` may hold raw: exactly its old tail if enough holders have run
+    /// without a fault for history to be saved, and else the unsaved epochs of which any node has a part.
     pub fn list_old_tails(&self, node: &Node) -> RangeSet<u64> {
         let is_unimpaired = |node: &&Node| {
             let (is_up, state) = (node.is_up(), node.state.lock());
@@ -85,8 +85,17 @@ impl Network {
             plans.filter(|plan| plan.group.is_honest() && plan.group.inbound && !plan.group.is_joiner());
         let is_saved =
             must_be_saved(&self.chain.get_genesis().coding, holders.filter_map(|plan| plan.slice_id));
-        let sources = self.list_plans().filter(|plan| !is_saved || plan.name == node.plan.name);
-        sources.filter_map(|plan| plan.get_old_tail(&self.chain)).collect()
+        if is_saved {
+            return node.plan.get_old_tail(&self.chain).into_iter().collect();
+        }
+        let old_tails: RangeSet<u64> =
+            self.list_plans().filter_map(|plan| plan.get_old_tail(&self.chain)).collect();
+        let epochs = self.chain.get_epochs();
+        epochs
+            .iter()
+            .map(|epoch| epoch.summary.get_heights())
+            .filter(|heights| old_tails.overlaps(heights))
+            .collect()
     }
 
     /// Starts a process for `node`, unless it has one.

@@ -64,8 +64,7 @@ fn past_the_budget_a_joiner_keeps_a_random_part_and_raises_the_alarm() {
 #[test]
 fn a_bare_majority_of_raw_offers_suffices_once_the_headers_have_arrived() {
     for (offered_height_count, expected_heights) in [(100, 0..2), (300, 0..0)] {
-        let mut network =
-            Network::with_config(1, create_inventory(0..0), |config| config.coding.min_saved_slices = 20);
+        let mut network = Network::new(1, create_inventory(0..0));
         network.add_raw_holders(0..5, Honest).edit_announcements(|announcement| {
             announcement.raw_heights = create_set(0..offered_height_count)
         });
