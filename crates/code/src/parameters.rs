@@ -1,5 +1,6 @@
 //! Checks the `[coding]` table of a genesis against the storage cap and the durability promise.
 
+use crate::packing::BodyOffsets;
 use crate::{MAX_MANIFEST_BYTES, SLICE_DROPLET_COUNT, SLICE_HASH_BYTES, get_max_symbol_bytes};
 use cistern_ledger::{CodingParameters, Genesis};
 
@@ -8,6 +9,14 @@ const STORAGE_CAP_PER_MILLE: u64 = 15;
 /// A symbol is held in memory and sent in one frame.
 const MAX_SYMBOL_BYTES: u64 = 256 << 20;
 const DISK_BLOCK_BYTES: u64 = 4096;
+/// The storage cap is promised from this mean block size on. Below it, the headers are too large a share.
+pub const MIN_MEAN_BLOCK_BYTES: u64 = 16_000;
+/// A stored header of a built-in ledger, with its share of a checkpoint's certificate and of a certificate shard.
+const STORED_HEADER_BYTES: u64 = 48;
+/// The index, the checksums and the droplet hashes of a small slice file.
+const SLICE_INDEX_BYTES: u64 = 600;
+/// An epoch of more blocks is not packed on trial. The bound on its symbol size is tight enough.
+const MAX_PACKED_BLOCK_COUNT: u64 = 1 << 15;
 
 /// The coding parameters of a genesis cannot keep Cistern's guarantees.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -77,6 +86,51 @@ pub fn validate_coding(genesis: &Genesis) -> Result<(), CodingError> {
         return Err(CodingError::TooManyDuplicates { slice_count, symbol_count });
     }
     Ok(())
+}
+
+/// Slices and headers together exceed the storage cap.
+#[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
+#[error(
+    "with a coding.epoch_bytes of {epoch_bytes} and blocks of {block_bytes} bytes, a node stores {percent:.2}% of \
+     history, more than the cap of 1.5%; {}",
+    min_epoch_mib.map_or("expected a larger coding.symbol_count".into(), |mib| format!("expected epochs of at least {mib}MiB"))
+)]
+pub struct StorageCapError {
+    epoch_bytes: u64,
+    block_bytes: u64,
+    /// The share of history that a node stores.
+    pub percent: f64,
+    /// The next larger epoch size that keeps the cap, if there is one.
+    pub min_epoch_mib: Option<u64>,
+}
+
+/// Checks the storage cap, with headers, for a chain whose blocks have `block_bytes`. [`validate_coding`] counts only
+/// the slice, and must go on accepting the networks that exist. `genesis` must have passed it.
+pub fn check_storage_cap(genesis: &Genesis, block_bytes: u64) -> Result<(), StorageCapError> {
+    let (epoch_bytes, max_percent) = (genesis.coding.epoch_bytes, STORAGE_CAP_PER_MILLE as f64 / 10.0);
+    if !(MIN_MEAN_BLOCK_BYTES..=genesis.ledger.get_max_block_bytes()).contains(&block_bytes) {
+        return Ok(());
+    }
+    let percent = compute_stored_percent(genesis, epoch_bytes, block_bytes);
+    if percent <= max_percent {
+        return Ok(());
+    }
+    let min_epoch_mib = std::iter::successors(Some((epoch_bytes >> 20) + 1), |mib| Some(mib + 1 + mib / 64))
+        .take_while(|mib| mib << 20 < MAX_SYMBOL_BYTES * u64::from(genesis.coding.symbol_count))
+        .find(|mib| compute_stored_percent(genesis, mib << 20, block_bytes) <= max_percent);
+    Err(StorageCapError { epoch_bytes, block_bytes, percent, min_epoch_mib })
+}
+
+fn compute_stored_percent(genesis: &Genesis, epoch_bytes: u64, block_bytes: u64) -> f64 {
+    let block_count = epoch_bytes.div_ceil(block_bytes);
+    let body_bytes = block_count * block_bytes;
+    let packing = (block_count <= MAX_PACKED_BLOCK_COUNT).then(|| {
+        BodyOffsets::new(std::iter::repeat_n(block_bytes, block_count as usize)).find_packing(genesis)
+    });
+    let symbol_bytes =
+        packing.flatten().map_or_else(|| get_max_symbol_bytes(genesis, body_bytes), |(size, _)| size);
+    let slice_bytes = u64::from(SLICE_DROPLET_COUNT) * symbol_bytes + SLICE_INDEX_BYTES;
+    (slice_bytes + block_count * STORED_HEADER_BYTES) as f64 * 100.0 / body_bytes as f64
 }
 
 /// A network's manifests do not fit beside its slices.

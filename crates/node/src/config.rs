@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use cistern_code::{BufferPool, SliceId, validate_coding};
+use cistern_code::{BufferPool, MIN_MEAN_BLOCK_BYTES, SliceId, check_storage_cap, validate_coding};
 use cistern_ledger::Genesis;
 use cistern_protocol::Config;
 use cistern_protocol::coverage::CoverageConfig;
@@ -96,6 +96,9 @@ impl NodeConfig {
 
     pub(crate) fn validate(&self) -> Result<(), NodeError> {
         validate_coding(&self.genesis)?;
+        if let Err(error) = check_storage_cap(&self.genesis, MIN_MEAN_BLOCK_BYTES) {
+            tracing::warn!("{error}");
+        }
         let slice_count = self.genesis.coding.slice_count;
         let min_limit_bytes = compute_min_memory_limit(&self.genesis);
         let cause = if self.memory_limit_bytes < min_limit_bytes {

@@ -106,7 +106,12 @@ fn create_genesis_file(options: &InitOptions, keys: &[ValidatorKey]) -> Result<G
             ..defaults
         },
     };
-    cistern_code::validate_coding(&file.build_genesis()?)?;
+    let genesis = file.build_genesis()?;
+    cistern_code::validate_coding(&genesis)?;
+    cistern_code::check_storage_cap(&genesis, max_block_bytes)?;
+    if let Err(error) = cistern_code::check_storage_cap(&genesis, cistern_code::MIN_MEAN_BLOCK_BYTES) {
+        tracing::warn!("{error}");
+    }
     Ok(file)
 }
 

@@ -50,6 +50,7 @@ fn invalid_parameters_write_nothing() {
     for (flags, cause) in [
         ("--validator-count 0", "validators has 0 keys"),
         ("--epoch-bytes 1KiB", "epoch_bytes is 1024"),
+        ("--epoch-bytes 5MiB --max-block-bytes 16KB", "a node stores 1.64% of history"),
         ("--max-block-bytes 5GB", "--max-block-bytes is 5000000000"),
         ("--ledger other", "unknown ledger"),
     ] {

@@ -68,7 +68,8 @@ impl SignedNetwork {
 
     /// Starts a node that holds every block raw, and another slice than `SLICE`.
     async fn start_origin(&self, index: u8, seeds: &[&Node]) -> Node {
-        let config = NodeConfig { slice_id: Some(SLICE + 1), ..self.network.create_config(index, seeds) };
+        let mut config = NodeConfig { slice_id: Some(SLICE + 1), ..self.network.create_config(index, seeds) };
+        config.genesis.coding.min_saved_slices = config.genesis.coding.slice_count + 1;
         let origin = Node::start(config, NodeHooks::default()).await.unwrap();
         self.network.submit_records(&origin, 0..BLOCK_COUNT).await;
         origin
@@ -174,7 +175,9 @@ async fn joiner_copies_its_slice_and_repairs_it_the_same_way() {
 
 #[tokio::test]
 async fn only_an_epoch_with_no_manifest_is_fetched_whole_until_a_full_rebuild() {
-    let signed = SignedNetwork::new();
+    // Nodes fetch an unsaved epoch raw. So one holder saves an epoch for all but the origin, which never prunes.
+    let mut signed = SignedNetwork::new();
+    signed.network.genesis.coding.min_saved_slices = 1;
     let holder = signed.start_holder(1).await;
     signed.certify_epochs(&holder, 1).await;
     let origin = signed.start_origin(2, &[&holder]).await;

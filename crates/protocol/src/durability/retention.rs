@@ -59,7 +59,8 @@ impl Retention {
             self.discovery_ended_at.is_some_and(|ended_at| now >= ended_at + DISCOVERY_DELAY);
         let offers = collect_offers(context);
         let offer_counts = sum_overlaps(offers.values().map(|heights| (heights, 1)), u64::MAX);
-        let common_heights = select_epochs(&offer_counts, |&count| 2 * count > offers.len());
+        // One subnet is no majority, since it may just have answered first.
+        let common_heights = select_epochs(&offer_counts, |&count| count > 1 && 2 * count > offers.len());
         let find_epochs = |heights: &RangeSet<u64>| -> RangeSet<u64> {
             let epochs = heights.iter().map(|heights| local.find_contained_epochs(heights));
             epochs.filter(|epochs| !epochs.is_empty()).collect()

@@ -1,5 +1,7 @@
 //! Which epochs a joiner keeps raw.
 
+use std::time::Duration;
+
 use cistern_protocol::*;
 
 use super::network::Behavior::*;
@@ -63,13 +65,18 @@ fn past_the_budget_a_joiner_keeps_a_random_part_and_raises_the_alarm() {
 
 #[test]
 fn a_bare_majority_of_raw_offers_suffices_once_the_headers_have_arrived() {
-    for (offered_height_count, expected_heights) in [(100, 0..2), (300, 0..0)] {
+    for (offer_count, offered_height_count, is_fetch_expected) in
+        [(5, 100, true), (4, 100, false), (5, 300, false)]
+    {
         let mut network = Network::new(1, create_inventory(0..0));
-        network.add_raw_holders(0..5, Honest).edit_announcements(|announcement| {
+        network.add_raw_holders(0..offer_count, Honest).edit_announcements(|announcement| {
             announcement.raw_heights = create_set(0..offered_height_count)
         });
+        // Nine holders save the epoch, so the node would prune it again as soon as it has checked their samples.
+        network.check_delay = Duration::from_secs(10);
+        let expected_heights = if is_fetch_expected { 0..2 } else { 0..0 };
         assert_eq!(
-            network.add_holders(5..9, Honest).run_for(3).inventory.raw_heights,
+            network.add_holders(offer_count..9, Honest).run_for(3).inventory.raw_heights,
             create_set(expected_heights)
         );
     }
