@@ -86,11 +86,6 @@ pub(crate) struct Engine<'a> {
 }
 
 impl Engine<'_> {
-    /// Sends with no admission, for the consumers that state no needs yet.
-    pub(crate) fn send_unadmitted(&mut self, need: Need, source: ConnectionId) -> RequestId {
-        self.requests.send_request(self.now, self.peers, source, need, None, self.actions)
-    }
-
     /// Asks `source`, whose response no other peer can replace, unless that request is under way or being verified.
     pub(crate) fn fetch_from(&mut self, need: Need, source: ConnectionId) -> Option<RequestId> {
         let is_due =

@@ -5,12 +5,14 @@ use std::time::Duration;
 use super::peer::Peer;
 use crate::wire::event::Actions;
 use crate::wire::ids::{ConnectionId, RequestId};
-use crate::wire::message::{Control, Request};
+use crate::wire::message::{Control, Load, Request};
 
 /// A peer's requests are overdue if it sends no byte for this many latencies, plus a margin.
 pub(super) const OVERDUE_FACTOR: f64 = 4.0;
 /// A silent peer is expected to stay so for this multiple of its silence so far.
 pub(super) const SILENCE_FACTOR: f64 = 1.5;
+/// A request waits in the queue of a loaded peer for this fraction of its service time, which is no silence.
+const QUEUED_FRACTION: f64 = 0.8;
 /// A response of this size costs no more than its cancellation.
 const MAX_UNCANCELLED_BYTES: u64 = 64;
 
@@ -105,7 +107,11 @@ impl PendingRequest {
         } else {
             service_s
         };
-        let silence_s = (now_s - peer.silence_start_s).max(0.0);
+        let is_queued =
+            !self.has_started() && !peer.is_on_probation() && peer.announcement.load == Load::Serving;
+        let silence_s =
+            (now_s - peer.silence_start_s - if is_queued { QUEUED_FRACTION * service_s } else { 0.0 })
+                .max(0.0);
         self.finish_at_s = peer.free_at_s.max(now_s) + remaining_s.max(SILENCE_FACTOR * silence_s);
         peer.free_at_s = self.finish_at_s;
     }

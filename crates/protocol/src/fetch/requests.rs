@@ -197,6 +197,10 @@ impl Requests {
         (peer.service_start_s, peer.silence_start_s) = (now_s, now_s);
         peer.free_at_s = now_s + peer.speed.get_service_time_s(peer.outstanding_bytes);
         (peer.last_latency_s, peer.busy_count) = (now_s - pending.sent_at_s, 0);
+        if 2 * payload_bytes >= self.droplet_bytes {
+            self.window.last_delivered_request_s =
+                self.window.last_delivered_request_s.max(pending.sent_at_s);
+        }
         if pending.due_at_s.is_some() {
             self.cancel_claims(pending.requester, |claim| claim.request == pending.request, actions);
         }

@@ -4,6 +4,8 @@
 const MIN_RATE_SAMPLE_BYTES: u64 = 4 << 10;
 /// The weight of a new sample in the moving average of the service time.
 const SAMPLE_WEIGHT: f64 = 0.3;
+/// The average is at most this multiple of the last sample. A greater difference means that an overload has ended.
+const MAX_SAMPLE_RATIO: f64 = 8.0;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Speed {
@@ -53,7 +55,7 @@ impl SpeedEstimate {
         if byte_count >= MIN_RATE_SAMPLE_BYTES {
             let sample = time_s.max(1e-6) / byte_count as f64;
             let mean = self.seconds_per_byte.get_or_insert(sample);
-            *mean += SAMPLE_WEIGHT * (sample - *mean);
+            *mean = (*mean + SAMPLE_WEIGHT * (sample - *mean)).min(MAX_SAMPLE_RATIO * sample);
         }
     }
 

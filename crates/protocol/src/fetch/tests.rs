@@ -101,7 +101,9 @@ impl Client {
     /// Keeps the window full for 60 s, and returns the mean rate and the largest number of requests.
     fn measure_download(&mut self) -> (f64, usize) {
         let (mut indices, mut max_count) = ((0..self.uplinks_bytes_per_s.len()).cycle(), 0);
-        while self.now.as_secs() < 60 {
+        let end_time = self.now + Duration::from_secs(60);
+        self.received_bytes = 0.0;
+        while self.now < end_time {
             for _ in 0..self.uplinks_bytes_per_s.len() {
                 if self.requests.has_capacity()
                     && let Some(index) = indices.next().filter(|index| !self.transfers.contains_key(index))
@@ -135,6 +137,42 @@ fn silent_and_dripping_peers_do_not_close_the_window() {
         let (bytes_per_s, _) = Client::new(20e6, uplinks).measure_download();
         assert!(bytes_per_s > 0.8 * 20e6, "{bytes_per_s}");
     }
+}
+
+#[test]
+fn dripping_peers_pass_for_a_slow_link_only_until_another_peer_is_faster() {
+    const DRIPPER_COUNT: usize = 40;
+    let mut client = Client::new(1e9, [vec![2e3; DRIPPER_COUNT], vec![10e6]].concat());
+    let ids = Vec::from_iter(
+        (0..DRIPPER_COUNT).map(|index| client.send_request(index, Requester::Rebuild, DROPLET)),
+    );
+    let list_requests =
+        |client: &Client| Vec::from_iter(ids.iter().map(|&id| client.requests.get(id).unwrap().clone()));
+    client.advance_time(Duration::from_secs(1));
+    assert!(!client.requests.has_capacity());
+    client.advance_time(Duration::from_secs(9));
+    for pending in list_requests(&client) {
+        assert!(!pending.is_cancelled && pending.load_bytes == REQUEST_BYTES as f64, "{pending:?}");
+    }
+    assert!(client.requests.has_capacity());
+
+    client.send_request(DRIPPER_COUNT, Requester::Rebuild, DROPLET);
+    client.advance_time(3 * TICK);
+    for pending in list_requests(&client) {
+        assert!(
+            pending.lateness == Lateness::Lagging && pending.load_bytes < REQUEST_BYTES as f64 / 100.0,
+            "{pending:?}"
+        );
+    }
+}
+
+#[test]
+fn window_grows_again_after_the_peers_have_slowed_down() {
+    let mut client = Client::new(20e6, vec![2e6; 400]);
+    client.measure_download();
+    client.uplinks_bytes_per_s.fill(40e3);
+    let (bytes_per_s, _) = client.measure_download();
+    assert!(bytes_per_s > 0.9 * 400.0 * 40e3, "{bytes_per_s}");
 }
 
 #[test]

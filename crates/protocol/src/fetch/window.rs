@@ -26,6 +26,8 @@ const MIN_ROUND_TRIP_S: f64 = 0.2;
 /// A round on a slow link is extended, up to `MAX_ROUND_S`, until this many bytes have arrived.
 const MIN_ROUND_BYTES: f64 = 1e6;
 const MAX_ROUND_S: f64 = 2.0;
+/// A full link delays no response more than this many times as long as another.
+const MAX_UNFAIRNESS: f64 = 8.0;
 
 /// What the engine knows of the link at one moment.
 #[derive(Clone, Copy, Debug)]
@@ -61,6 +63,8 @@ pub(super) struct LinkWindow {
     /// Whether the load has filled the window within the last round trip.
     pub(super) is_full: bool,
     full_until_s: f64,
+    /// When the newest request was sent that has delivered a droplet's size.
+    pub(super) last_delivered_request_s: f64,
     updated_at_s: f64,
     /// The bytes received since `updated_at_s`.
     new_bytes: f64,
@@ -75,6 +79,7 @@ impl LinkWindow {
             window_bytes,
             min_window_bytes: window_bytes,
             updated_at_s: now.as_secs_f64(),
+            last_delivered_request_s: f64::NEG_INFINITY,
             ..Self::default()
         }
     }
@@ -93,9 +98,11 @@ impl LinkWindow {
         if 2.0 * self.bytes_per_s > max_bytes_per_s { byte_count / max_bytes_per_s } else { 0.0 }
     }
 
-    /// The time that the link needs for responses of `arriving_bytes`. A few slow ones say nothing of the link.
+    /// The time that the link needs for responses of `arriving_bytes`. A few slow ones say nothing of the link, and
+    /// neither do many that a later response has overtaken.
     pub(super) fn estimate_queueing_s(&self, arriving_bytes: f64) -> f64 {
-        (arriving_bytes - self.min_window_bytes / 8.0).max(0.0) / self.bytes_per_s.max(1.0)
+        let drain_s = (arriving_bytes - self.min_window_bytes / 8.0).max(0.0) / self.bytes_per_s.max(1.0);
+        drain_s.min(MAX_UNFAIRNESS * (self.updated_at_s - self.last_delivered_request_s).max(0.0))
     }
 
     pub(super) fn add_received_bytes(&mut self, byte_count: u64) {

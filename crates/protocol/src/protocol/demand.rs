@@ -1,35 +1,26 @@
 //! How many peers the node needs, and which of them to replace.
 
-use std::cmp::Reverse;
 use std::time::Duration;
 
 use crate::durability::coverage::get_checked_holder_count;
 use crate::fetch::Peer;
 use crate::peers::Demand;
 use crate::state::context::Context;
-use crate::wire::ids::ConnectionId;
 
 /// The outbound connections of a node that looks for a newer tip or a missing body.
 const SEARCH_OUTBOUND_COUNT: usize = 24;
 /// Those of a node that has capacity to spare and cannot be dialed by the peers that need it.
 const RELAY_OUTBOUND_COUNT: usize = 32;
 const REPLACEMENT_INTERVAL: Duration = Duration::from_secs(1);
-/// One connection in this many is replaced in each interval: while the peers' uplinks limit a rebuild, and otherwise.
-const LIMITED_CONNECTIONS_PER_REPLACEMENT: usize = 8;
+/// One connection in this many is replaced in each interval.
 const CONNECTIONS_PER_REPLACEMENT: usize = 24;
-/// While the current peers suffice, each replacement beyond one in an interval needs this many verified droplets.
-/// A connection costs about as many packets as four droplets, and in a mass join, where every peer is slow, the
-/// substitute is no better (journal/scale-runs.md).
-const DROPLETS_PER_REPLACEMENT: u64 = 32;
-/// The replacements that a node may make before it has verified any droplet.
-const INITIAL_REPLACEMENT_COUNT: u64 = 100;
-const SLOW_REASON: &str = "is slow";
 
 /// The least outbound connections of a rebuild: enough for low degrees with a third of them lying.
 const MIN_REBUILD_OUTBOUND_COUNT: usize = 400;
 /// A rebuild keeps this many connections for each peer that is sending, so that it can leave out the slow ones.
 const CONNECTIONS_PER_SENDER: u64 = 3;
-/// Each connection beyond the least needs this many droplets that remain to be fetched.
+/// Each connection beyond the least needs this many droplets that remain to be fetched. It costs about as many
+/// packets as four droplets (journal/scale-runs.md).
 const DROPLETS_PER_CONNECTION: u64 = 32;
 /// The memory margin, which holds the connections, grows with the decode budget by one connection for this many bytes.
 const DECODE_BYTES_PER_CONNECTION: u64 = 512 << 10;
@@ -52,8 +43,6 @@ pub(crate) enum PeerNeed {
 #[derive(Debug, Default)]
 pub(crate) struct PeerDemand {
     replace_at: Duration,
-    /// The replacements that verified droplets have paid for.
-    paid_count: u64,
     /// The most connections that the current rebuild could use.
     rebuild_outbound_count: usize,
 }
@@ -91,35 +80,20 @@ impl PeerDemand {
         if connected_count < outbound_count * min_percent / 100 || !has_substitute {
             return;
         }
-        let connections_per_replacement = match need {
-            PeerNeed::Rebuilding { is_stalled: false, is_peer_limited: true, .. } => {
-                LIMITED_CONNECTIONS_PER_REPLACEMENT
-            }
-            _ => CONNECTIONS_PER_REPLACEMENT,
-        };
-        let mut replaced: Vec<(ConnectionId, &str)> = (context.peers.iter())
-            .filter(|(_, peer)| peer.info.is_outbound)
-            .filter_map(|(connection, peer)| {
-                Some((connection, find_replacement_reason(context, peer, need)?))
-            })
-            .collect();
-        // A peer that is only slow still adds to the rate, so it goes after those that supply nothing.
-        // Among such peers the slowest go first.
-        replaced.sort_by_cached_key(|&(connection, reason)| {
-            let time_s = context
-                .peers
-                .get(connection)
-                .map(|peer| peer.speed.get_latency_s(get_droplet_bytes(context)));
-            let slowness = time_s.filter(|_| reason == SLOW_REASON).map(Duration::from_secs_f64);
-            (slowness.map(Reverse), connection)
-        });
-        replaced.truncate(connected_count.div_ceil(connections_per_replacement));
-        if !is_short {
-            let accrued_count =
-                context.verified_bytes / (DROPLETS_PER_REPLACEMENT * get_droplet_bytes(context));
-            let credit_count = INITIAL_REPLACEMENT_COUNT + accrued_count - self.paid_count;
-            replaced.truncate(1 + credit_count as usize);
-            self.paid_count += replaced.len().saturating_sub(1) as u64;
+        let outbound = || context.peers.iter().filter(|(_, peer)| peer.info.is_outbound);
+        let useless = outbound()
+            .filter_map(|(connection, peer)| Some((connection, find_replacement_reason(peer, need)?)));
+        let mut replaced =
+            Vec::from_iter(useless.take(connected_count.div_ceil(CONNECTIONS_PER_REPLACEMENT)));
+        // A peer that idles while the peers are the limit is too slow for every deadline.
+        if matches!(need, PeerNeed::Rebuilding { is_stalled: false, is_peer_limited: true, .. })
+            && replaced.is_empty()
+        {
+            let idle = outbound().filter(|(_, peer)| {
+                peer.is_idle() && peer.speed.seconds_per_byte > context.peers.typical.seconds_per_byte
+            });
+            let slowest = idle.max_by_key(|(_, peer)| peer.speed.seconds_per_byte.to_bits());
+            replaced.extend(slowest.map(|(connection, _)| (connection, "is slow")));
         }
         for (connection, reason) in replaced {
             context.peering.drop_peer(context.now, connection, reason, &mut context.actions);
@@ -142,26 +116,16 @@ fn count_useful_connections(context: &Context, first_epoch: u64) -> usize {
     MIN_REBUILD_OUTBOUND_COUNT.max((CONNECTIONS_PER_SENDER * senders.count() as u64).min(max_count) as usize)
 }
 
-fn get_droplet_bytes(context: &Context) -> u64 {
-    context.config.coding.epoch_bytes.div_ceil(u64::from(context.config.coding.symbol_count))
-}
-
-fn find_replacement_reason(context: &Context, peer: &Peer, need: PeerNeed) -> Option<&'static str> {
-    let request_bytes = get_droplet_bytes(context);
-    let is_slow =
-        peer.speed.get_latency_s(request_bytes) > context.peers.typical.get_latency_s(request_bytes);
+fn find_replacement_reason(peer: &Peer, need: PeerNeed) -> Option<&'static str> {
     match need {
-        PeerNeed::Following | PeerNeed::Relaying => None,
         PeerNeed::Searching => Some("has no block that this node lacks"),
+        _ if peer.is_suspect() => Some("failed to send data that it announced"),
+        PeerNeed::Rebuilding { is_stalled: true, .. } => Some("has no droplet that continues the rebuild"),
+        // Another joiner supplies symbols.
+        PeerNeed::Rebuilding { .. } if peer.is_syncing() && !peer.is_on_probation() => None,
         PeerNeed::Checking { epoch } | PeerNeed::Rebuilding { epoch, .. } if !peer.has_slice(epoch) => {
             Some("holds no slice of the epoch in progress")
         }
-        _ if peer.is_suspect() => Some("failed to send data that it announced"),
-        PeerNeed::Rebuilding { is_stalled: true, .. } => Some("has no droplet that continues the rebuild"),
-        PeerNeed::Rebuilding { is_peer_limited, .. } => {
-            // A peer that is sending still adds to the rate.
-            (is_peer_limited && is_slow && peer.is_idle() && !peer.is_on_probation()).then_some(SLOW_REASON)
-        }
-        PeerNeed::Checking { .. } => None,
+        _ => None,
     }
 }

@@ -10,11 +10,11 @@ use super::local::LocalChain;
 use super::proofs::Proofs;
 use super::repair_lists::RepairLists;
 use super::slice_backlog::SliceBacklog;
-use crate::fetch::{Engine, Need, Peers, PendingRequest, Priority, Requester, Requests};
+use crate::fetch::{Engine, Peers, PendingRequest, Requester, Requests};
 use crate::peers::Peering;
 use crate::saved_rule::SavedProof;
 use crate::wire::event::{Action, Actions};
-use crate::wire::ids::{ConnectionId, Now, RequestId};
+use crate::wire::ids::{ConnectionId, Now};
 use crate::wire::job::{Job, JobError, LocalError};
 use crate::wire::message::Request;
 
@@ -55,17 +55,6 @@ impl Context {
 
     pub(crate) fn create_graph(&self, summary: &EpochSummary) -> DropletGraph {
         DropletGraph::new(self.config.chain_id, summary.last_block_id, self.config.coding.symbol_count)
-    }
-
-    pub(crate) fn send_request(
-        &mut self,
-        connection: ConnectionId,
-        requester: Requester,
-        request: Request,
-        byte_count: u64,
-    ) -> RequestId {
-        self.get_engine()
-            .send_unadmitted(Need::new(requester, Priority::Bulk, request, byte_count), connection)
     }
 
     pub(crate) fn get_engine(&mut self) -> Engine<'_> {

@@ -17,6 +17,8 @@ const PEELED_DROPLETS_PER_SLICE: f64 = 8.2;
 const ELIMINATED_DROPLETS_PER_SLICE: f64 = SLICE_DROPLET_COUNT as f64;
 /// The rate at which one core finishes an epoch by elimination.
 const ELIMINATION_BYTES_PER_S: f64 = 100e6;
+/// Elimination must be expected to be this much faster, since noise in the peers' speeds looks like a gain.
+const MIN_SPEEDUP: f64 = 1.2;
 /// More holders are expected until none has appeared for this long plus the round trips of a dial.
 const DISCOVERY_TIME_S: f64 = 0.5;
 const DIAL_ROUND_TRIP_COUNT: f64 = 4.0;
@@ -97,8 +99,8 @@ impl EpochFetch {
         let [peel_s, elimination_s] = [PEELED_DROPLETS_PER_SLICE, ELIMINATED_DROPLETS_PER_SLICE]
             .map(|max_count| estimate_supply_time_s(&times_s, max_count, self.symbol_count.into()));
         let cpu_s = (self.symbol_bytes * u64::from(self.symbol_count)) as f64 / ELIMINATION_BYTES_PER_S;
-        let is_faster =
-            elimination_s + cpu_s < peel_s && (!context.requests.is_link_limited() || peel_s.is_infinite());
+        let is_faster = MIN_SPEEDUP * elimination_s + cpu_s < peel_s
+            && (!context.requests.is_link_limited() || peel_s.is_infinite());
         match state.phase {
             Phase::Peeling if is_faster || self.is_stalled => {
                 (state.phase, self.selection.is_plan_current) = (Phase::Collecting, false);
@@ -149,8 +151,7 @@ impl EpochFetch {
             } else if self.can_request(context, &source)
                 && let Some(index) = self.plan.find_index(droplet)
             {
-                self.plan.try_add_member(index);
-                self.send_request(context, connection, index, None, Role::Member);
+                self.start_attempt(context, (connection, index), None, Role::Member);
             }
         }
     }

@@ -10,8 +10,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::elimination::Elimination;
 use super::offers::{Claim, Offers};
 use super::plan::PeelPlan;
-use super::select::Selection;
-use crate::fetch::Requester;
+use super::select::{Selection, SymbolClaim};
+use crate::fetch::{Need, Priority, Requester};
 use crate::state::context::Context;
 use crate::wire::ids::{ConnectionId, RequestId};
 use crate::wire::job::Job;
@@ -172,24 +172,30 @@ impl EpochFetch {
         }
     }
 
-    pub(super) fn send_request(
+    /// Returns `false`, and requests nothing, if the droplet is a sum of members or the engine declines it.
+    pub(super) fn start_attempt(
         &mut self,
         context: &mut Context,
-        connection: ConnectionId,
-        index: DropletIndex,
+        (connection, index): (ConnectionId, DropletIndex),
         symbol: Option<SymbolIndex>,
         role: Role,
-    ) {
+    ) -> bool {
+        if role == Role::Member && !self.plan.try_add_member(index) && !self.elimination.is_busy() {
+            return false;
+        }
         let droplet = self.plan.get_id(index);
         let request = Request::Droplet { epoch: self.epoch, droplet };
-        let stage = Stage::Requested(context.send_request(
-            connection,
-            Requester::Rebuild,
-            request,
-            self.symbol_bytes,
-        ));
-        symbol.into_iter().for_each(|symbol| self.selection.mark_requested(symbol));
-        self.attempts.insert((connection, droplet), Attempt { index, symbol, stage, role });
+        let need = Need::new(Requester::Rebuild, Priority::Bulk, request, self.symbol_bytes);
+        let Some(id) = context.get_engine().fetch_from(need, connection) else {
+            self.selection.is_plan_current = false;
+            return false;
+        };
+        if let Some(claim) = symbol.and_then(|symbol| self.selection.claims.get_mut(usize::from(symbol))) {
+            *claim = SymbolClaim::default();
+        }
+        self.attempts
+            .insert((connection, droplet), Attempt { index, symbol, stage: Stage::Requested(id), role });
+        true
     }
 
     /// Whether `id` is this fetch's request for `source`, and not one of an earlier fetch of the epoch.

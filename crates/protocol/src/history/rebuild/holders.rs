@@ -1,5 +1,6 @@
 //! What the selection needs to know of each peer. It is the same for all epochs, so peers are ranked once a tick.
 
+use cistern_code::SymbolIndex;
 use fixedbitset::FixedBitSet;
 
 use super::fetch::Role;
@@ -15,7 +16,7 @@ const MAX_BACKLOG_LATENCIES: f64 = 0.3;
 /// The cost, in XORs, of a peer that has failed or whose address has lied.
 const SUSPECT_COST: usize = 12;
 /// That of each typical latency that a request takes. A slow request keeps its whole epoch in memory.
-const LATENCY_COST: f64 = 16.0;
+const LATENCY_COST: f64 = 8.0;
 
 /// A responsive peer at this moment.
 pub(super) struct Holder<'a> {
@@ -31,7 +32,7 @@ pub(super) struct Holder<'a> {
     pub(super) is_last_resort: bool,
     /// The role of a request to it.
     pub(super) role: Role,
-    pub(super) own_symbols: Option<&'a FixedBitSet>,
+    pub(super) holders: &'a Holders,
 }
 
 #[derive(Debug, Default)]
@@ -47,15 +48,7 @@ pub(super) struct Holders {
 
 impl Holders {
     pub(super) fn get<'a>(&'a self, context: &'a Context, connection: ConnectionId) -> Option<Holder<'a>> {
-        self.describe_peer(context, connection, context.peers.get(connection)?)
-    }
-
-    fn describe_peer<'a>(
-        &'a self,
-        context: &Context,
-        connection: ConnectionId,
-        peer: &'a Peer,
-    ) -> Option<Holder<'a>> {
+        let peer = context.peers.get(connection)?;
         let (now, typical_s) = (context.get_time(), context.peers.typical.get_latency_s(self.droplet_bytes));
         let (role, time_factor) =
             if peer.is_reliable(now) { (Role::Member, 1.0) } else { (Role::Tentative, UNPROVEN_TIME_FACTOR) };
@@ -72,15 +65,17 @@ impl Holders {
                 && peer.count_address_lies() > 0
                 && peer.is_on_probation(),
             role,
-            own_symbols: self.own_symbols.as_ref(),
+            holders: self,
         })
     }
 
+    /// Whether this node may ask storing nodes for `symbol`. `None` stands for a droplet for elimination.
+    pub(super) fn is_own(&self, symbol: Option<SymbolIndex>) -> bool {
+        self.own_symbols.as_ref().is_none_or(|own| symbol.is_some_and(|symbol| own[symbol.into()]))
+    }
+
     pub(super) fn rank_peers(&mut self, context: &Context) {
-        let holders = context
-            .peers
-            .iter()
-            .filter_map(|(connection, peer)| self.describe_peer(context, connection, peer));
+        let holders = context.peers.iter().filter_map(|(connection, _)| self.get(context, connection));
         self.ranking = holders.map(|holder| (holder.finish_s, holder.connection, holder.is_free)).collect();
         self.ranking.sort_unstable_by(|left, right| left.0.total_cmp(&right.0));
     }

@@ -101,8 +101,8 @@ impl PeelPlan {
         &self.verified
     }
 
-    pub(super) fn get_resolved(&self) -> &FixedBitSet {
-        &self.resolved
+    pub(super) fn is_resolved(&self, symbol: SymbolIndex) -> bool {
+        self.resolved[symbol.into()]
     }
 
     pub(super) fn find_open_neighbor(&self, index: DropletIndex) -> Option<SymbolIndex> {

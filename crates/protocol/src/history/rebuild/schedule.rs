@@ -45,7 +45,6 @@ impl Rebuild {
         for epoch in &active_epochs {
             let fetch = self.fetches.get_mut(epoch).expect("active epochs are open");
             later_bytes -= fetch.count_requestable_bytes();
-            fetch.request_symbols(context, &self.holders, (!is_tick).then_some(&free_joiners));
             if is_tick {
                 missing_bytes += fetch.get_missing_bytes();
                 let due_s = context.requests.estimate_transfer_time_s(missing_bytes);
@@ -55,6 +54,11 @@ impl Rebuild {
                     (LATE_DEADLINE_FACTOR * due_s + LATE_SLACK_FRACTION * slack_s + fast_s + LAG_MARGIN_S)
                         .max(fetch.estimate_replaced_time_s(context) / MAX_REPLACED_LINK_SHARE);
                 let is_dividing = self.holders.own_symbols.is_some();
+                fetch.request_symbols(
+                    context,
+                    &self.holders,
+                    &Vec::from_iter(fetch.symbol_offers.keys().copied()),
+                );
                 fetch.compare_methods(context);
                 fetch.review_plan(context, &self.holders, DEADLINE_FRACTION * due_s + fast_s, late_s);
                 fetch.is_stalled = fetch.has_capacity(context)
@@ -62,6 +66,7 @@ impl Rebuild {
                     && !fetch.selection.has_candidate
                     && !fetch.has_live_attempt(context);
             } else {
+                fetch.request_symbols(context, &self.holders, &free_joiners);
                 fetch.request_droplets(context, &self.holders);
             }
             fetch.advance_solver(context);

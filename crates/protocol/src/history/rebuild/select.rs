@@ -7,7 +7,6 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use cistern_code::{DropletIndex, SymbolIndex};
-use fixedbitset::FixedBitSet;
 use rand::RngExt;
 
 use super::fetch::{Attempt, EpochFetch, Role, Stage};
@@ -26,14 +25,18 @@ const MAX_DEGREE_COST: usize = 16;
 const UNVERIFIABLE_COST: usize = 16;
 /// The deadline is at least this multiple of the earliest finish of any useful droplet.
 const EARLIEST_FINISH_FACTOR: f64 = 1.5;
+/// A request that has not started moves to a joiner that takes this fraction of its remaining time.
+const TAKEOVER_TIME_FRACTION: f64 = 0.25;
 
-/// What has been requested for a symbol that the plan does not resolve.
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum SymbolClaim {
-    /// A droplet for it must take less than this many seconds.
-    FasterThan(f64),
-    /// A member was requested for it, but depends on a symbol that has left the plan since.
-    Blocked,
+/// What the attempts for a symbol require of a further one.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct SymbolClaim {
+    /// If the plan does not resolve the symbol, it must take less than this.
+    pub(super) max_finish_s: f64,
+    /// A joiner that takes less than this is asked whatever the plan resolves.
+    pub(super) max_takeover_s: Option<f64>,
+    /// Whether a member was requested for it. Unless the plan resolves the symbol, that depends on a late one.
+    is_blocked: bool,
 }
 
 #[derive(Debug, Default)]
@@ -43,7 +46,7 @@ pub(super) struct Selection {
     /// Whether a proven peer had a useful droplet at the last review, even if that peer was busy.
     pub(super) has_candidate: bool,
     /// Empty before the first review.
-    claims: Vec<SymbolClaim>,
+    pub(super) claims: Vec<SymbolClaim>,
     /// The longest time that a new request may take.
     pub(super) deadline_s: f64,
     /// Whether to request a blocked symbol again. That costs a duplicate, unless it resolves its blocker too.
@@ -81,7 +84,7 @@ impl EpochFetch {
         deadline_s: f64,
         late_s: f64,
     ) {
-        self.update_roles(context, late_s);
+        self.update_roles(context, late_s, holders.own_symbols.is_some());
         self.selection.has_candidate = false;
         if !std::mem::replace(&mut self.selection.is_plan_current, true) {
             self.plan.clear_members(self.elimination.tracks_rank());
@@ -103,16 +106,11 @@ impl EpochFetch {
                 break;
             }
         }
-        let is_left_to_partner = |attempt: &Attempt, own_symbols: &FixedBitSet| {
-            self.plan.get_id(attempt.index).get_symbol().is_none()
-                && attempt.symbol.is_none_or(|symbol| !own_symbols[symbol.into()])
+        let is_left_to_partner = |attempt: &Attempt| {
+            !holders.is_own(attempt.symbol) && self.plan.get_id(attempt.index).get_symbol().is_none()
         };
         self.cancel_requests(context, |attempt| match attempt.role {
-            _ if !self.elimination.is_busy()
-                && holders.own_symbols.as_ref().is_some_and(|own| is_left_to_partner(attempt, own)) =>
-            {
-                true
-            }
+            _ if is_left_to_partner(attempt) && !self.elimination.is_busy() => true,
             Role::Replaceable => {
                 self.plan.count_open_neighbors(attempt.index) == 0 || self.plan.is_complete()
             }
@@ -120,10 +118,13 @@ impl EpochFetch {
         });
     }
 
-    fn update_roles(&mut self, context: &Context, late_s: f64) {
+    fn update_roles(&mut self, context: &Context, late_s: f64, is_dividing: bool) {
         let Selection { claims, is_plan_current, .. } = &mut self.selection;
         claims.clear();
-        claims.resize(self.symbol_count.into(), SymbolClaim::FasterThan(f64::INFINITY));
+        claims.resize(
+            self.symbol_count.into(),
+            SymbolClaim { max_finish_s: f64::INFINITY, ..SymbolClaim::default() },
+        );
         for attempt in self.attempts.values_mut() {
             let pending =
                 if let Stage::Requested(id) = attempt.stage { context.requests.get(id) } else { None };
@@ -138,13 +139,16 @@ impl EpochFetch {
                 *is_plan_current &= std::mem::replace(&mut attempt.role, Role::Replaceable) != Role::Member;
             }
             let Some(claim) = attempt.symbol.map(|symbol| &mut claims[usize::from(symbol)]) else { continue };
-            *claim = match (attempt.role, *claim) {
-                (Role::Tentative, _) | (_, SymbolClaim::FasterThan(0.0)) => SymbolClaim::FasterThan(0.0),
-                (Role::Replaceable, SymbolClaim::FasterThan(time_s)) => {
-                    SymbolClaim::FasterThan(time_s.min(remaining_s * HEDGE_TIME_FRACTION))
+            match attempt.role {
+                Role::Member => claim.is_blocked = true,
+                Role::Tentative => claim.max_finish_s = 0.0,
+                Role::Replaceable => {
+                    claim.max_finish_s = claim.max_finish_s.min(HEDGE_TIME_FRACTION * remaining_s)
                 }
-                _ => SymbolClaim::Blocked,
-            };
+            }
+            let is_movable = is_dividing || pending.is_some_and(|pending| !pending.has_started());
+            let takeover_s = if is_movable { TAKEOVER_TIME_FRACTION * remaining_s } else { 0.0 };
+            claim.max_takeover_s = Some(takeover_s.min(claim.max_takeover_s.unwrap_or(f64::INFINITY)));
         }
     }
 
@@ -186,9 +190,8 @@ impl EpochFetch {
             let role = holder.role;
             if candidate.cost > cost {
                 self.selection.candidates.push(Reverse((candidate.cost, order, index, connection)));
-            } else if role != Role::Member || self.plan.try_add_member(index) {
+            } else if self.start_attempt(context, (connection, index), candidate.symbol, role) {
                 self.selection.may_unblock = false;
-                self.send_request(context, connection, index, candidate.symbol, role);
             }
         }
     }
@@ -248,13 +251,14 @@ impl EpochFetch {
             Some(_) => degree.min(MAX_DEGREE_COST) + if is_verifiable { 0 } else { UNVERIFIABLE_COST },
             None => 4 * MAX_DEGREE_COST + degree,
         };
+        let claim = symbol.map(|symbol| self.selection.claims[usize::from(symbol)]);
         let source = (holder.connection, self.plan.get_id(index));
         let retained_count =
             if is_verifiable { 0 } else { *self.retained_counts.get(&source.0).unwrap_or(&0) };
         let has_trust_capacity = peer.has_trust_capacity(retained_count);
         let is_admitted = (is_proven || is_verifiable)
-            && symbol.is_none_or(|symbol| holder.finish_s < self.selection.get_max_finish_s(symbol))
-            && holder.own_symbols.is_none_or(|own| symbol.is_some_and(|symbol| own[symbol.into()]))
+            && claim.is_none_or(|claim| holder.finish_s < claim.max_finish_s)
+            && holder.holders.is_own(symbol)
             && (has_trust_capacity || is_proven && !peer.is_idle())
             && (!holder.is_last_resort || self.is_stalled)
             && !self.attempts.contains_key(&source)
@@ -263,24 +267,7 @@ impl EpochFetch {
             symbol,
             cost: (droplet_cost + holder.cost) as u16,
             is_free: has_trust_capacity && holder.is_free,
-            is_blocked: symbol
-                .is_some_and(|symbol| self.selection.claims[usize::from(symbol)] == SymbolClaim::Blocked),
+            is_blocked: claim.is_some_and(|claim| claim.is_blocked),
         })
-    }
-}
-
-impl Selection {
-    /// The time within which a further request for `symbol` would have to end.
-    pub(super) fn get_max_finish_s(&self, symbol: SymbolIndex) -> f64 {
-        match self.claims.get(usize::from(symbol)) {
-            Some(SymbolClaim::FasterThan(time_s)) => *time_s,
-            _ => f64::INFINITY,
-        }
-    }
-
-    pub(super) fn mark_requested(&mut self, symbol: SymbolIndex) {
-        if let Some(claim) = self.claims.get_mut(usize::from(symbol)) {
-            *claim = SymbolClaim::FasterThan(0.0);
-        }
     }
 }

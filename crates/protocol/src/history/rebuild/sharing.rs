@@ -3,15 +3,15 @@
 //! A symbol is a droplet of degree one, so an offer only adds to the ripple, and a false symbol names its sender
 //! like any droplet. The sender limits its load by offering to one peer at a time while its uplink has room.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cistern_code::{DropletId, SymbolIndex};
+use rand::RngExt;
 use rand::seq::IteratorRandom;
 
 use super::Rebuild;
-use super::fetch::{EpochFetch, Role, Stage};
-use super::holders::Holders;
+use super::fetch::{EpochFetch, Role};
+use super::holders::{Holder, Holders};
 use crate::fetch::PendingRequest;
 use crate::state::context::Context;
 use crate::wire::ids::ConnectionId;
@@ -19,8 +19,6 @@ use crate::wire::message::{Control, Request, SymbolOffer};
 
 const OFFER_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_OFFERED_EPOCHS: usize = 8;
-/// A request moves to a joiner that is this many times as fast. Its response may start before the cancellation arrives.
-const TAKEOVER_SPEEDUP: f64 = 4.0;
 /// An epoch that gains no symbol for this long ignores offers. Each false one would start a request, and the solver
 /// waits until there is none.
 const MAX_IDLE_TIME: Duration = Duration::from_secs(2);
@@ -82,80 +80,55 @@ impl Rebuild {
 }
 
 impl EpochFetch {
-    /// Requests offered symbols from `joiners`, or from all joiners, until each is busy.
+    /// Requests offered symbols from each of `joiners` until it is busy.
     pub(super) fn request_symbols(
         &mut self,
         context: &mut Context,
         holders: &Holders,
-        joiners: Option<&[ConnectionId]>,
+        joiners: &[ConnectionId],
     ) {
         let is_idle = context.get_time() > self.progress_at + MAX_IDLE_TIME;
-        for connection in
-            joiners.map_or_else(|| Vec::from_iter(self.symbol_offers.keys().copied()), Vec::from)
-        {
+        for &connection in joiners {
             while !self.elimination.is_solving()
                 && self.has_capacity(context)
-                && let Some(holder) = holders.get(context, connection)
-                && holder.is_free
-                && !holder.is_last_resort
-                && (holder.role == Role::Member || !is_idle)
-                && holder.finish_s <= self.selection.deadline_s
-                && let (role, finish_s) = (holder.role, holder.finish_s)
-                && let Some(symbol) = self.take_offered_symbol(context, connection, finish_s, holders)
+                && let Some(Holder { role, finish_s, is_free: true, is_last_resort: false, .. }) =
+                    holders.get(context, connection)
+                && (role == Role::Member || !is_idle)
+                && finish_s <= self.selection.deadline_s
+                && let Some(symbol) = self.choose_offered_symbol(connection, finish_s, context.rng.random())
                 && let Some(index) = self.plan.add_droplet(DropletId::new_symbol(symbol))
             {
-                let is_member = role == Role::Member && self.plan.try_add_member(index);
-                if role == Role::Member {
-                    self.cancel_requests(context, |attempt| attempt.symbol == Some(symbol));
+                self.cancel_requests(context, |attempt| {
+                    role == Role::Member && attempt.symbol == Some(symbol)
+                });
+                let role = if self.plan.is_resolved(symbol) || self.plan.is_complete() {
+                    Role::Tentative
+                } else {
+                    role
+                };
+                if !self.start_attempt(context, (connection, index), Some(symbol), role) {
+                    break;
                 }
-                self.send_request(
-                    context,
-                    connection,
-                    index,
-                    Some(symbol),
-                    if is_member { role } else { Role::Tentative },
-                );
             }
         }
     }
 
-    /// Chooses a symbol that the plan lacks, or else one that would otherwise arrive much later than `finish_s`.
-    fn take_offered_symbol(
-        &mut self,
-        context: &mut Context,
+    /// Prefers a symbol that the plan lacks to one that would only arrive much later than `finish_s`.
+    fn choose_offered_symbol(
+        &self,
         connection: ConnectionId,
         finish_s: f64,
-        holders: &Holders,
+        random_mask: u16,
     ) -> Option<SymbolIndex> {
-        let offer = self.symbol_offers.get_mut(&connection)?;
-        offer.difference_with(self.plan.get_verified());
-        if offer.is_clear() {
-            return self.symbol_offers.remove(&connection).and(None);
-        }
-        let is_new = |symbol| !self.attempts.contains_key(&(connection, DropletId::new_symbol(symbol)));
-        let is_unclaimed =
-            |&symbol: &SymbolIndex| finish_s < self.selection.get_max_finish_s(symbol) && is_new(symbol);
-        let unplanned = offer.difference(self.plan.get_resolved()).map(|symbol| symbol as SymbolIndex);
-        unplanned.filter(is_unclaimed).choose(&mut context.rng).or_else(|| {
-            // The least remaining time of the requests for each symbol; 0 if it is too late to cancel one.
-            let mut times_s = BTreeMap::new();
-            for attempt in self.attempts.values() {
-                let Some(symbol) = attempt.symbol.filter(|&symbol| offer.contains(symbol.into())) else {
-                    continue;
-                };
-                let time_s = match attempt.stage {
-                    Stage::Requested(id) => (context.requests.get(id))
-                        .filter(|pending| !pending.has_started() || holders.own_symbols.is_some())
-                        .map_or(0.0, |pending| pending.estimate_remaining_s(context.get_time())),
-                    _ => 0.0,
-                };
-                times_s.entry(symbol).and_modify(|least_s| *least_s = time_s.min(*least_s)).or_insert(time_s);
-            }
-            let slow = times_s
-                .into_iter()
-                .filter(|(symbol, time_s)| *time_s > TAKEOVER_SPEEDUP * finish_s && is_new(*symbol));
-            slow.max_by(|left, right| left.1.total_cmp(&right.1)).map(|(symbol, _)| symbol)
-        })
+        let unknown = self.symbol_offers.get(&connection)?.difference(self.plan.get_verified());
+        let useful = unknown.filter_map(|index| {
+            let (symbol, claim) = (index as SymbolIndex, self.selection.claims.get(index)?);
+            let is_lacking = !self.plan.is_resolved(symbol) && finish_s < claim.max_finish_s;
+            let is_useful = (is_lacking || claim.max_takeover_s.is_some_and(|time_s| finish_s < time_s))
+                && !self.attempts.contains_key(&(connection, DropletId::new_symbol(symbol)));
+            is_useful.then_some((is_lacking, symbol ^ random_mask))
+        });
+        useful.max().map(|(_, masked_symbol)| masked_symbol ^ random_mask)
     }
 
     fn create_offer(&self) -> SymbolOffer {
