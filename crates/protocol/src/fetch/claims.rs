@@ -73,7 +73,7 @@ impl Requests {
         let is_copy = |other: &PendingRequest| {
             (other.requester, &other.request) == (pending.requester, &pending.request)
         };
-        if pending.due_at_s.is_some() && self.verifying.values().any(is_copy) {
+        if pending.due_bytes.is_some() && self.verifying.values().any(is_copy) {
             return false;
         }
         peers.get_mut(pending.connection).into_iter().for_each(Peer::start_verification);

@@ -9,7 +9,7 @@ use rand::RngExt;
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use super::peer::{Peer, Peers};
-use super::pending::{Lateness, PendingRequest, Priority, Requester};
+use super::pending::{PendingRequest, Priority, Requester};
 use super::requests::Requests;
 use crate::wire::event::Actions;
 use crate::wire::ids::{ConnectionId, RequestId};
@@ -17,9 +17,12 @@ use crate::wire::message::Request;
 
 /// A hedge must be expected to take at most this fraction of the slow request's remaining time.
 pub(crate) const HEDGE_TIME_FRACTION: f64 = 0.7;
-/// No deadline is shorter than this many typical latencies. All peers request a new block at once, so shorter delays
-/// are common, and a hedge would add to them.
-const MIN_DUE_LATENCIES: f64 = 4.0;
+/// A hedge must be expected to end this many times sooner than the request that it repeats.
+const HEDGE_SPEEDUP: f64 = 2.5;
+/// The same for a request at a reliable peer, whose response will probably arrive too.
+const RELIABLE_HEDGE_SPEEDUP: f64 = 8.0;
+/// No hedge counts as faster than this, given the scheduling noise on the hosts.
+const MIN_HEDGE_WAIT_S: f64 = 0.05;
 /// A peer with this much work from this node stays busy until the next scheduling pass.
 const MAX_BACKLOG_S: f64 = 0.1;
 /// Each estimate is multiplied by a random factor up to this, which keeps nodes from all choosing the same peer.
@@ -93,17 +96,20 @@ impl Engine<'_> {
                 && (self.requests.iter_source_claims(need.requester, source..=source))
                     .all(|claim| claim.request != need.request)
                 && self.requests.is_admitted(need.requester, need.priority);
-        is_due.then(|| self.requests.send_request(self.now, self.peers, source, need, None, self.actions))
+        is_due.then(|| self.requests.send_request(self.now, self.peers, source, need, false, self.actions))
     }
 
     /// Asks the best of `sources`. If the request is under way, this only hedges it when it is late.
     pub(crate) fn fetch_among(&mut self, need: Need, sources: &[ConnectionId]) -> Option<RequestId> {
-        let (mut remaining_s, mut unstarted_ids) = (f64::INFINITY, Vec::new());
+        let (mut max_wait_s, mut unstarted_ids) = (f64::INFINITY, Vec::new());
         for copy in self.requests.iter_claims(need.requester).filter(|claim| claim.request == need.request) {
-            remaining_s = remaining_s.min(self.get_late_time_s(copy)?);
+            max_wait_s = max_wait_s.min(self.get_max_hedge_wait_s(copy)?);
+            if copy.finish_at_s - copy.sent_at_s <= self.estimate_due_s(&need, sources) {
+                return None;
+            }
             unstarted_ids.extend((!copy.has_started()).then_some(copy.id));
         }
-        let id = self.send_to_best_source(need, sources, HEDGE_TIME_FRACTION * remaining_s, |_, _| {})?;
+        let id = self.send_to_best_source(need, sources, max_wait_s, |_, _| {})?;
         unstarted_ids.into_iter().for_each(|id| self.requests.cancel(id, self.actions));
         Some(id)
     }
@@ -126,27 +132,27 @@ impl Engine<'_> {
 
     /// Repeats each late request at a faster peer that announces the same data.
     pub(crate) fn hedge_late_requests(&mut self) {
-        let late = self
-            .requests
-            .pending
-            .values()
-            .filter(|claim| !claim.is_cancelled && self.get_late_time_s(claim).is_some());
-        let needs = late
-            .map(|claim| Need::new(claim.requester, claim.priority, claim.request.clone(), claim.byte_count));
+        let claims = self.requests.pending.values().filter(|claim| !claim.is_cancelled);
+        let needs = claims.filter(|claim| self.get_max_hedge_wait_s(claim).is_some()).map(|claim| Need {
+            due_bytes: claim.due_bytes.unwrap_or(0),
+            ..Need::new(claim.requester, claim.priority, claim.request.clone(), claim.byte_count)
+        });
         Vec::from_iter(needs).into_iter().for_each(|need| _ = self.fetch_announced(need));
     }
 
-    fn get_min_due_s(&self, byte_count: u64) -> f64 {
-        MIN_DUE_LATENCIES * self.peers.typical.get_latency_s(byte_count).max(MAX_BACKLOG_S)
+    /// The hedging rule: returns the time within which a hedge of `claim` must end, unless none is worth sending.
+    fn get_max_hedge_wait_s(&self, claim: &PendingRequest) -> Option<f64> {
+        let remaining_s = claim.due_bytes.map(|_| claim.estimate_remaining_s(self.now))?;
+        let is_reliable = self.peers.get(claim.connection)?.is_reliable(self.now);
+        let speedup = if is_reliable { RELIABLE_HEDGE_SPEEDUP } else { HEDGE_SPEEDUP };
+        Some(remaining_s / speedup).filter(|&wait_s| wait_s > MIN_HEDGE_WAIT_S)
     }
 
-    /// The hedging rule: returns the remaining time of `claim` if another source should be asked.
-    fn get_late_time_s(&self, claim: &PendingRequest) -> Option<f64> {
-        let due_at_s = claim.due_at_s.filter(|_| claim.lateness == Lateness::Lagging)?;
-        let tolerance_s = self.get_min_due_s(claim.byte_count).max(due_at_s - self.now.as_secs_f64());
-        let remaining_s = claim.estimate_remaining_s(self.now);
-        (remaining_s >= tolerance_s || !self.peers.get(claim.connection)?.is_reliable(self.now))
-            .then_some(remaining_s)
+    /// The time from a request to the deadline of `need`. False claims can only shorten it.
+    fn estimate_due_s(&self, need: &Need, sources: &[ConnectionId]) -> f64 {
+        let peers = sources.iter().filter_map(|&connection| self.peers.get(connection));
+        let bytes_per_s: f64 = peers.map(|peer| peer.speed.seconds_per_byte.recip()).sum();
+        need.due_bytes as f64 / bytes_per_s.max(1.0)
     }
 
     /// The ranking: suspects come last, then peers that are far behind, and otherwise the earliest finish wins.
@@ -163,17 +169,13 @@ impl Engine<'_> {
         if !self.requests.is_admitted(need.requester, need.priority) {
             return None;
         }
-        let now = self.now;
+        let (now, due_s) = (self.now, self.estimate_due_s(&need, sources));
         let sources = sources.iter().filter_map(|&connection| {
             let peer = self.peers.get(connection)?;
             Some((connection, peer, self.peers.estimate_wait_s(now, peer, need.byte_count)))
         });
-        let (mut earliest_s, mut bytes_per_s) = (f64::INFINITY, 0.0);
-        for (_, peer, finish_s) in sources.clone().filter(|(_, peer, _)| peer.is_reliable(now)) {
-            earliest_s = earliest_s.min(finish_s);
-            bytes_per_s += peer.speed.seconds_per_byte.recip();
-        }
-        let due_s = if bytes_per_s > 0.0 { need.due_bytes as f64 / bytes_per_s } else { 0.0 };
+        let reliable = sources.clone().filter(|(_, peer, _)| peer.is_reliable(now));
+        let earliest_s = reliable.map(|(.., finish_s)| finish_s).fold(f64::INFINITY, f64::min);
         let max_finish_s = max_finish_s.min(due_s + MAX_NOISE_FACTOR * earliest_s);
         let (.., connection) = sources
             .filter(|&(connection, peer, finish_s)| {
@@ -186,8 +188,7 @@ impl Engine<'_> {
             })
             .min()?;
         narrow_need(&mut need, self.peers.get(connection)?);
-        let due_at_s = Some(now.as_secs_f64() + due_s);
-        Some(self.requests.send_request(now, self.peers, connection, need, due_at_s, self.actions))
+        Some(self.requests.send_request(now, self.peers, connection, need, true, self.actions))
     }
 }
 

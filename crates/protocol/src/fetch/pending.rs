@@ -63,8 +63,8 @@ pub(crate) struct PendingRequest {
     pub(crate) requester: Requester,
     pub(super) priority: Priority,
     pub(crate) request: Request,
-    /// The deadline; `None` if no other peer can replace the response.
-    pub(super) due_at_s: Option<f64>,
+    /// The deadline of its need; `None` if no other peer can replace the response.
+    pub(super) due_bytes: Option<u64>,
     pub(crate) lateness: Lateness,
     /// The response's size; an estimate for headers and manifests.
     pub(crate) byte_count: u64,

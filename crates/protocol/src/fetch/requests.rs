@@ -100,8 +100,8 @@ impl Requests {
         now: Duration,
         peers: &mut Peers,
         connection: ConnectionId,
-        Need { requester, priority, request, byte_count, .. }: Need,
-        due_at_s: Option<f64>,
+        Need { requester, priority, request, byte_count, due_bytes }: Need,
+        is_hedged: bool,
         actions: &mut Actions,
     ) -> RequestId {
         let id = RequestId::new(self.next_id, priority == Priority::Background);
@@ -130,7 +130,7 @@ impl Requests {
             requester,
             priority,
             request,
-            due_at_s,
+            due_bytes: is_hedged.then_some(due_bytes),
             lateness: Lateness::OnTime,
             byte_count,
             received_bytes: 0,
@@ -201,7 +201,7 @@ impl Requests {
             self.window.last_delivered_request_s =
                 self.window.last_delivered_request_s.max(pending.sent_at_s);
         }
-        if pending.due_at_s.is_some() {
+        if pending.due_bytes.is_some() {
             self.cancel_claims(pending.requester, |claim| claim.request == pending.request, actions);
         }
         Some(pending)

@@ -67,8 +67,8 @@ impl Client {
     fn send_request(&mut self, index: usize, requester: Requester, request: Request) -> RequestId {
         let (source, actions) = (ConnectionId(index as u64), &mut Actions::default());
         let need = Need::new(requester, Priority::Bulk, request, REQUEST_BYTES);
-        let due_at_s = (requester == Requester::Manifests).then_some(0.0);
-        let id = self.requests.send_request(self.now, &mut self.peers, source, need, due_at_s, actions);
+        let is_hedged = requester == Requester::Manifests;
+        let id = self.requests.send_request(self.now, &mut self.peers, source, need, is_hedged, actions);
         self.transfers.insert(index, (id, 0.0));
         id
     }

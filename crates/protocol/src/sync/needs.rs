@@ -151,10 +151,10 @@ fn iter_store_epochs(
     missing_slices.chain(partial_epochs.take(MAX_OPEN_EPOCHS)).filter(|&epoch| !local.has_all_bodies(epoch))
 }
 
-/// Whether the epoch is offered raw and either few droplets exist or most bodies are here, or is still being relayed.
+/// Whether the epoch is still being relayed, or is offered raw while few droplets are.
 fn is_raw_preferred(context: &Context, epoch: u64) -> bool {
     if is_offered_raw(context, epoch) {
-        return context.local.has_most_bodies(epoch) || !has_enough_droplets(context, epoch);
+        return context.local.lacks_only_new_bodies(epoch) || !has_enough_droplets(context, epoch);
     }
     // A header spreads faster than its body, so just after a seal no peer has the whole epoch.
     let first_height = context.local.get_heights(epoch).start;
