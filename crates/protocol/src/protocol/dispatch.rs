@@ -195,7 +195,9 @@ impl Protocol {
                 store_repair_list(context, &pending, &payload);
                 self.rebuild.update_holder(context, connection);
             }
-            (Requester::Audit, _) => self.coverage.handle_response(context, &pending, payload),
+            (Requester::Audit, _) => {
+                self.coverage.handle_response(context, &mut self.reads, &pending, payload)
+            }
             (Requester::Saving, _) => self.saver.handle_response(context, &pending, payload),
             _ => self.rebuild.handle_response(context, &pending, payload),
         }
@@ -276,14 +278,8 @@ impl Protocol {
             Outcome::PieceStored { source, height, index, result } => {
                 self.bodies.handle_stored(context, source, &Request::BodyPiece { height, index }, result)
             }
-            Outcome::DecoderOpened { epoch, result } if self.coverage.expects_opened(epoch) => {
-                self.coverage.handle_opened(context, result.map(|decoder| decoder.symbol_bytes))
-            }
-            Outcome::Decoded { epoch, source, events, .. } if self.coverage.expects_decoded(epoch) => {
-                self.coverage.handle_decoded(context, source, &events)
-            }
             Outcome::RepairDropletsStored { epoch, result } => {
-                self.coverage.handle_repair_stored(context, epoch, result)
+                self.coverage.repairer.handle_stored(context, epoch, result)
             }
             Outcome::DecoderOpened { epoch, result } => self.rebuild.handle_opened(context, epoch, result),
             Outcome::Decoded { epoch, droplet, source, events } => {
@@ -295,7 +291,10 @@ impl Protocol {
                 self.rebuild.handle_decoder_failure(context, epoch, error)
             }
             Outcome::DecoderClosed(epoch) => self.rebuild.handle_closed(epoch),
-            Outcome::Read(outcome) => self.reads.handle_outcome(context, outcome),
+            Outcome::Read(outcome) => {
+                self.coverage.handle_read_outcome(context, &outcome);
+                self.reads.handle_outcome(context, outcome);
+            }
             Outcome::SliceStored { epoch, result } => self.slices.handle_stored(context, epoch, result),
             Outcome::Pruned { epoch, result } => self.pruner.handle_pruned(context, epoch, result),
             Outcome::DecodedBodiesStored { result, .. } => self.pruner.handle_result(context, result),

@@ -163,7 +163,7 @@ impl Protocol {
         let is_joining = !self.manifests.join.get_deferred_epochs().is_empty();
         if self.context.requests.is_empty()
             && !self.rebuild.is_active()
-            && !self.reads.is_active()
+            && !self.reads.is_active
             && !is_joining
         {
             return self.last_tick_at + IDLE_TICK_INTERVAL;
@@ -208,7 +208,7 @@ impl Protocol {
                 retained_epochs,
             );
             self.needs.watch_raw_progress(context, &self.bodies);
-            self.coverage.review_needs(context, &self.rebuild, &mut self.needs);
+            self.coverage.review_needs(context, &mut self.needs);
             if self.needs.coded_epochs.is_empty() && self.needs.raw_epochs.is_empty() {
                 self.needs.raw_epochs.extend(retained_epochs.first());
             }
@@ -229,7 +229,7 @@ impl Protocol {
         let is_rebuilding = !self.needs.coded_epochs.is_empty();
         for epoch in self.reads.poll(context, &self.needs.reads, is_rebuilding) {
             self.streams.mark_unreadable(&context.local, epoch);
-            self.coverage.handle_failed_peel(context, epoch);
+            self.coverage.repairer.handle_failed_peel(context, epoch);
             self.are_needs_outdated = true;
         }
         self.streams.deliver_blocks(context, &self.rebuild, &self.reads, &mut self.certificates);

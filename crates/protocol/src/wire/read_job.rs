@@ -66,11 +66,11 @@ pub enum ReadOutcome {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SymbolMap {
     /// The length of every symbol and droplet.
-    pub(crate) symbol_bytes: u64,
+    pub symbol_bytes: u64,
     /// The height of the epoch's first block.
-    first_height: u64,
+    pub first_height: u64,
     /// The symbols of each block, in height order.
-    pub(crate) block_symbols: Vec<Range<SymbolIndex>>,
+    pub block_symbols: Vec<Range<SymbolIndex>>,
 }
 
 impl SymbolMap {

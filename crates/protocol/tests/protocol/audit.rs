@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::common::*;
-use cistern_code::{DecodeEvent, DropletGraph, DropletId};
+use cistern_code::DropletId;
 use cistern_protocol::*;
 use rangemap::RangeSet;
 
@@ -16,7 +16,6 @@ const PEER_COUNT: u8 = 8;
 fn audit_busy_peers(max_holders_per_subnet: u32) -> BTreeMap<ConnectionId, Vec<DropletId>> {
     let mut config = Config { max_holders_per_subnet, ..create_config() };
     config.coding.symbol_count = SYMBOL_COUNT;
-    let graph = DropletGraph::new(config.chain_id, BLOCK_ID, SYMBOL_COUNT);
     let held = RangeSet::from_iter(Some(0..1));
     let mut node =
         create_protocol(config, 1, Inventory { slice_epochs: held.clone(), ..Inventory::default() });
@@ -39,9 +38,9 @@ fn audit_busy_peers(max_holders_per_subnet: u32) -> BTreeMap<ConnectionId, Vec<D
         events.drain(..).for_each(|event| node.handle_event(now, event));
         while let Some(action) = node.poll_action(now) {
             events.push(match action {
-                Action::Run(Job::OpenDecoder { epoch, .. }) => {
-                    let decoder = OpenedDecoder { symbol_bytes: 8, known_symbols: Vec::new() };
-                    Event::Outcome(Outcome::DecoderOpened { epoch, result: Ok(decoder) })
+                Action::Run(Job::Read(job)) => {
+                    let Some(outcome) = execute_read_job(job, 8) else { continue };
+                    Event::Outcome(outcome)
                 }
                 Action::Request { connection, id, request: Request::Droplet { droplet, .. }, .. } => {
                     if droplet.slot == 0 {
@@ -56,11 +55,6 @@ fn audit_busy_peers(max_holders_per_subnet: u32) -> BTreeMap<ConnectionId, Vec<D
                             Control::Refuse { id, refusal: Refusal::Busy { retry_after_ms: 0 } },
                         )
                     }
-                }
-                Action::Run(Job::Decode { epoch, droplet, source, .. }) => {
-                    let (symbol, origin) = (graph.get_neighbors(droplet)[0], Some((droplet, source.0)));
-                    let events = vec![DecodeEvent::Resolved { symbol, origin }];
-                    Event::Outcome(Outcome::Decoded { epoch, droplet, source, events })
                 }
                 _ => continue,
             });

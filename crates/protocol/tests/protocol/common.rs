@@ -53,6 +53,20 @@ pub fn create_stored_state(epoch_count: u64, inventory: Inventory) -> StoredStat
     }
 }
 
+/// Runs a job of the symbol cache, for epochs with no readable block. A payload is correct if it starts with 0.
+pub fn execute_read_job(job: ReadJob, symbol_bytes: u64) -> Option<Outcome> {
+    Some(Outcome::Read(match job {
+        ReadJob::Open(epoch) => {
+            let map = SymbolMap { symbol_bytes, first_height: 0, block_symbols: Vec::new() };
+            ReadOutcome::Opened { epoch, result: Ok(map) }
+        }
+        ReadJob::Resolve { step, payload } => {
+            ReadOutcome::Resolved { step, result: Ok(payload.is_none_or(|payload| payload[0] == 0)) }
+        }
+        ReadJob::Evict { .. } | ReadJob::Close(_) => return None,
+    }))
+}
+
 pub fn get_address(index: u16) -> SocketAddr {
     ([127, 0, 0, 1], 1000 + index).into()
 }

@@ -1,23 +1,31 @@
-//! One audit: sampling the dialable holders of one epoch, with the requests and the decoder of a rebuild.
+//! One audit: sampling the dialable holders of one epoch, by peeling a part of it.
+//!
+//! A plain copy verifies against the headers, but shows little: a liar could keep that one droplet of twelve.
+//! A soliton droplet verifies once all its neighbors but one are known, and then makes that one known. So a few
+//! plain copies start a peel that passes through one soliton droplet of almost every holder.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use cistern_code::{DecodeEvent, DegreeClass, DropletGraph, DropletId, SLICE_DROPLET_COUNT, SliceId};
+use cistern_code::{
+    DegreeClass, DropletGraph, DropletId, SLICE_DROPLET_COUNT, SPARSE_SLOT_COUNT, SliceId, SymbolIndex,
+};
 use rand::seq::IteratorRandom;
 use rangemap::RangeSet;
 
 use super::estimate::{LiveHolder, Tallies};
 use super::policy::get_audit_target_count;
 use super::report::{AuditResult, AuditSummary};
-use super::sampling::{HolderIndex, SampleGraph};
+use super::schedule::AuditKind;
 use crate::durability::overlaps::sum_overlaps;
-use crate::fetch::{Lateness, Need, Priority, Requester};
+use crate::fetch::{Lateness, Need, PendingRequest, Priority, Requester};
+use crate::history::reads::PeelSession;
 use crate::saved_rule::{Holder, Response, Verdict};
 use crate::state::context::Context;
 use crate::state::holders::{CongestedHolders, describe_claim, is_dialable};
 use crate::wire::ids::{ConnectionId, PeerKey, RequestId};
 use crate::wire::message::Request;
+use crate::wire::read_job::ReadStep;
 use crate::witnesses::Quota;
 
 /// The requests that may be on time or arriving at once. It keeps the queue in front of new blocks short.
@@ -61,22 +69,24 @@ struct Candidate {
     /// refuse as busy until it is asked for that part.
     sample: Option<DropletId>,
     busy_count: u8,
-    /// Whether a droplet is requested or being verified.
-    is_in_use: bool,
+    /// The droplet that is requested or being verified.
+    attempt: Option<(RequestId, DropletId)>,
+    /// The plain copy and then the soliton droplets, each with its neighbors.
+    droplets: Vec<(DropletId, Vec<SymbolIndex>)>,
 }
 
 pub(super) struct Audit {
     pub(super) epoch: u64,
+    pub(super) kind: AuditKind,
     /// Whether a loaded holder refuses its requests.
     pub(super) is_background: bool,
     epoch_count: u64,
-    graph: SampleGraph,
+    graph: DropletGraph,
     candidates: Vec<Candidate>,
     /// The slices of the holders that have passed. Other candidates with those are skipped.
     passed_slices: BTreeSet<SliceId>,
     keys: BTreeSet<PeerKey>,
     congested_holders: CongestedHolders,
-    requests: BTreeMap<RequestId, HolderIndex>,
     /// The requests that were not refused as busy.
     request_count: usize,
     received_bytes: u64,
@@ -91,17 +101,23 @@ pub(super) struct Audit {
 }
 
 impl Audit {
-    pub(super) fn new(context: &Context, epoch: u64, graph: DropletGraph, is_background: bool) -> Self {
+    pub(super) fn new(
+        context: &Context,
+        epoch: u64,
+        graph: DropletGraph,
+        kind: AuditKind,
+        is_background: bool,
+    ) -> Self {
         Self {
             epoch,
+            kind,
             is_background,
             epoch_count: context.local.get_epoch_count(),
-            graph: SampleGraph::new(graph),
+            graph,
             candidates: Vec::new(),
             passed_slices: BTreeSet::new(),
             keys: BTreeSet::new(),
             congested_holders: CongestedHolders::default(),
-            requests: BTreeMap::new(),
             request_count: 0,
             received_bytes: 0,
             started_at: context.get_time(),
@@ -122,16 +138,22 @@ impl Audit {
         self.is_background && busy_holders.count() >= MAX_ACTIVE_REQUEST_COUNT.max(2 * self.request_count)
     }
 
-    /// Returns whether the response was still expected, and so must go to the decoder.
-    pub(super) fn accept_response(&mut self, id: RequestId, byte_count: u64) -> bool {
-        self.requests.remove(&id).inspect(|_| self.received_bytes += byte_count).is_some()
+    fn find_requested_candidate(&self, id: RequestId) -> Option<usize> {
+        self.candidates.iter().position(|candidate| candidate.attempt.is_some_and(|attempt| attempt.0 == id))
+    }
+
+    /// Returns the droplet of a response, if this audit has requested it.
+    pub(super) fn accept_response(&mut self, id: RequestId, byte_count: u64) -> Option<DropletId> {
+        let (_, droplet) = self.candidates[self.find_requested_candidate(id)?].attempt?;
+        self.received_bytes += byte_count;
+        Some(droplet)
     }
 
     /// Ends a request with no data. Unless `is_failure`, the holder was busy or has left.
     pub(super) fn handle_failure(&mut self, id: RequestId, is_failure: bool) {
-        let Some(index) = self.requests.remove(&id) else { return };
+        let Some(index) = self.find_requested_candidate(id) else { return };
         let candidate = &mut self.candidates[index];
-        (candidate.is_in_use, self.is_selection_due) = (false, true);
+        (candidate.attempt, self.is_selection_due) = (None, true);
         if is_failure {
             self.fail_candidate(index);
         } else {
@@ -140,32 +162,24 @@ impl Audit {
         }
     }
 
-    pub(super) fn handle_decoded(
+    pub(super) fn handle_verdict(
         &mut self,
-        context: &mut Context,
-        source: ConnectionId,
-        events: &[DecodeEvent],
+        context: &Context,
+        ReadStep { source, droplet, .. }: ReadStep,
+        is_correct: bool,
     ) {
-        let Some(index) = self.candidates.iter().position(|candidate| candidate.connection == source) else {
-            return;
+        let is_sender = |candidate: &Candidate| {
+            Some(candidate.connection) == source
+                && candidate.attempt.is_some_and(|attempt| attempt.1 == droplet)
         };
+        let Some(index) = self.candidates.iter().position(is_sender) else { return };
         let candidate = &mut self.candidates[index];
-        (candidate.is_in_use, self.is_selection_due) = (false, true);
-        self.progress_at = context.get_time();
-        let droplet = match events.first() {
-            Some(&DecodeEvent::Resolved { symbol, origin: Some((droplet, _)) }) => {
-                self.graph.mark_known(symbol);
-                droplet
-            }
-            Some(&DecodeEvent::Redundant { droplet, .. }) => droplet,
-            Some(DecodeEvent::Rejected { droplet, .. }) => {
-                self.fail_candidate(index);
-                return context.ban_droplet_sender(source, self.epoch, *droplet);
-            }
-            _ => return,
-        };
-        if droplet.slot >= SLICE_DROPLET_COUNT {
-            candidate.live.repair_droplets = context.repair_lists.get_droplets(self.epoch, source).to_vec();
+        (candidate.attempt, self.is_selection_due, self.progress_at) = (None, true, context.get_time());
+        if !is_correct {
+            self.fail_candidate(index);
+        } else if droplet.slot >= SLICE_DROPLET_COUNT {
+            candidate.live.repair_droplets =
+                context.repair_lists.get_droplets(self.epoch, candidate.connection).to_vec();
         } else if candidate.sample == Some(droplet) {
             candidate.state = SampleState::Passed;
             self.passed_slices.insert(candidate.holder.slice);
@@ -173,7 +187,7 @@ impl Audit {
         }
     }
 
-    fn fail_candidate(&mut self, index: HolderIndex) {
+    fn fail_candidate(&mut self, index: usize) {
         let candidate = &mut self.candidates[index];
         if std::mem::replace(&mut candidate.state, SampleState::Failed) == SampleState::Passed {
             self.passed_slices.remove(&candidate.holder.slice);
@@ -207,7 +221,7 @@ impl Audit {
                 continue;
             }
             self.keys.insert(peer.info.key);
-            self.graph.add_holder(holder.slice);
+            let droplets = DropletId::list_slice(holder.slice).take(SPARSE_SLOT_COUNT as usize);
             let live = LiveHolder {
                 slice: holder.slice,
                 epochs: peer.announcement.slice_epochs.clone(),
@@ -221,7 +235,8 @@ impl Audit {
                 state,
                 sample: None,
                 busy_count: 0,
-                is_in_use: false,
+                attempt: None,
+                droplets: droplets.map(|id| (id, self.graph.get_neighbors(id))).collect(),
             });
             self.progress_at = context.get_time();
         }
@@ -231,81 +246,101 @@ impl Audit {
         self.is_selection_due = true;
     }
 
-    pub(super) fn request_droplets(&mut self, context: &mut Context, symbol_bytes: u64) {
-        if !self.is_selection_due {
+    pub(super) fn request_droplets(&mut self, context: &mut Context, session: &PeelSession) {
+        if !self.is_selection_due || self.has_reached_target {
             return;
         }
-        let active_count = self.count_live_requests(context, Lateness::OnTime);
+        let priority = if self.is_background { Priority::Background } else { Priority::Bulk };
         let max_request_count =
             get_size_limit(context).min(MAX_REQUESTS_PER_CANDIDATE * self.candidates.len());
-        for active_count in active_count..MAX_ACTIVE_REQUEST_COUNT {
-            if self.request_count >= max_request_count || !context.requests.has_capacity() {
+        for active_count in self.count_live_attempts(context, Lateness::OnTime)..MAX_ACTIVE_REQUEST_COUNT {
+            if self.request_count >= max_request_count
+                || !context.requests.is_admitted(Requester::Audit, priority)
+            {
                 return;
             }
-            let Some((index, droplet)) = self.select_droplet(context, active_count) else {
+            let Some((index, droplet)) = self.select_droplet(context, session, active_count) else {
                 return self.is_selection_due = false;
             };
             let candidate = &mut self.candidates[index];
             candidate.sample =
                 candidate.sample.or(Some(droplet).filter(|id| id.get_class() == DegreeClass::Soliton));
             let request = Request::Droplet { epoch: self.epoch, droplet };
-            let priority = if self.is_background { Priority::Background } else { Priority::Bulk };
-            let need = Need::new(Requester::Audit, priority, request, symbol_bytes);
-            let Some(id) = context.get_engine().fetch_from(need, candidate.connection) else { return };
-            candidate.is_in_use = true;
-            self.requests.insert(id, index);
+            let need = Need::new(Requester::Audit, priority, request, session.map.symbol_bytes);
+            candidate.attempt =
+                context.get_engine().fetch_from(need, candidate.connection).zip(Some(droplet));
             self.request_count += 1;
         }
     }
 
     /// Prefers a sample of a slice, then one of repair droplets, then a droplet that makes a sample verifiable.
-    fn select_droplet(&self, context: &mut Context, active_count: usize) -> Option<(HolderIndex, DropletId)> {
+    /// Returns the candidate's index too.
+    fn select_droplet(
+        &self,
+        context: &mut Context,
+        session: &PeelSession,
+        active_count: usize,
+    ) -> Option<(usize, DropletId)> {
         let (now, peers, rng) = (context.get_time(), &context.peers, &mut context.rng);
-        let is_available = |index: HolderIndex| {
-            let Candidate { connection, state, busy_count, is_in_use, .. } = self.candidates[index];
-            !is_in_use
-                && state != SampleState::Failed
-                && busy_count < MAX_BUSY_COUNT
-                && peers.get(connection).is_some_and(|peer| peer.is_responsive(now))
-        };
-        let iter_available = |state| {
-            let candidates = self.candidates.iter().enumerate();
-            candidates.filter(move |(index, candidate)| candidate.state == state && is_available(*index))
-        };
-        let pending: Vec<HolderIndex> = iter_available(SampleState::Pending)
-            .filter(|(_, candidate)| !self.passed_slices.contains(&candidate.holder.slice))
-            .map(|(index, _)| index)
-            .collect();
-        let sample = pending.iter().find_map(|&index| {
-            Some((index, self.candidates[index].sample.or_else(|| self.graph.draw_sample(index, rng))?))
+        let count_unknown = |neighbors: &[SymbolIndex]| session.iter_unknown(neighbors).take(3).count();
+        let available = self.candidates.iter().enumerate().filter(|(_, candidate)| {
+            candidate.attempt.is_none()
+                && candidate.state != SampleState::Failed
+                && candidate.busy_count < MAX_BUSY_COUNT
+                && peers
+                    .get(candidate.connection)
+                    .is_some_and(|peer| peer.is_responsive(now) && peer.has_credit())
+        });
+        let pending = available.clone().filter(|(_, candidate)| {
+            candidate.state == SampleState::Pending && !self.passed_slices.contains(&candidate.holder.slice)
+        });
+        let sample = pending.clone().find_map(|(index, candidate)| {
+            let verifiable =
+                candidate.droplets[1..].iter().filter(|(_, neighbors)| count_unknown(neighbors) <= 1);
+            Some((index, candidate.sample.or_else(|| Some(verifiable.choose(rng)?.0))?))
         });
         let draw_repair_sample = || {
-            let mut unchecked = iter_available(SampleState::Passed)
-                .filter(|(_, candidate)| candidate.live.repair_droplets.is_empty());
+            let mut unchecked = available.clone().filter(|(_, candidate)| {
+                candidate.state == SampleState::Passed && candidate.live.repair_droplets.is_empty()
+            });
             unchecked.find_map(|(index, candidate)| {
                 let droplets = context.repair_lists.get_droplets(self.epoch, candidate.connection).iter();
-                Some((index, *droplets.filter(|&&droplet| self.graph.is_verifiable(droplet)).choose(rng)?))
+                Some((
+                    index,
+                    *droplets.filter(|&&id| count_unknown(&self.graph.get_neighbors(id)) <= 1).choose(rng)?,
+                ))
             })
         };
         sample.or_else(draw_repair_sample).or_else(|| {
             // The symbols that are about to arrive may make these requests unnecessary.
-            if pending.is_empty() || active_count >= MAX_ACTIVE_REQUEST_COUNT / 4 {
-                return None;
+            pending.clone().next().filter(|_| active_count < MAX_ACTIVE_REQUEST_COUNT / 4)?;
+            // How many samples each symbol would make verifiable.
+            let mut sample_counts = vec![0_u32; self.graph.get_symbol_count().into()];
+            for (_, neighbors) in pending.flat_map(|(_, candidate)| &candidate.droplets[1..]) {
+                if count_unknown(neighbors) == 2 {
+                    session
+                        .iter_unknown(neighbors)
+                        .for_each(|symbol| sample_counts[usize::from(symbol)] += 1);
+                }
             }
-            let dependency =
-                pending.iter().find_map(|&index| self.graph.find_dependency(index, is_available));
-            dependency.or_else(|| self.graph.find_singleton(is_available))
+            let droplets =
+                available.flat_map(|(index, candidate)| std::iter::repeat(index).zip(&candidate.droplets));
+            let (index, &(droplet, _)) = (droplets
+                .filter(|(_, (_, neighbors))| count_unknown(neighbors) == 1))
+            .max_by_key(|(_, (_, neighbors))| {
+                session.iter_unknown(neighbors).next().map(|symbol| sample_counts[usize::from(symbol)])
+            })?;
+            Some((index, droplet))
         })
     }
 
-    /// Counts the requests whose response is arriving, or whose lateness is at most `max_lateness`.
-    fn count_live_requests(&self, context: &Context, max_lateness: Lateness) -> usize {
-        (self.requests.keys().filter_map(|&id| context.requests.get(id)))
-            .filter(|pending| {
-                pending.lateness <= max_lateness
-                    || pending.has_started() && pending.lateness != Lateness::Overdue
-            })
-            .count()
+    /// Counts the droplets that are being verified or arriving, or whose lateness is at most `max_lateness`.
+    fn count_live_attempts(&self, context: &Context, max_lateness: Lateness) -> usize {
+        let is_live = |pending: &PendingRequest| {
+            pending.lateness <= max_lateness || pending.has_started() && pending.lateness != Lateness::Overdue
+        };
+        let attempts = self.candidates.iter().filter_map(|candidate| candidate.attempt);
+        attempts.filter(|&(id, _)| context.requests.get(id).is_none_or(is_live)).count()
     }
 
     /// Returns the tally of each epoch, and the verified holders that count.
@@ -342,14 +377,9 @@ impl Audit {
             keys.any(|key| !self.keys.contains(&key))
         };
         let is_quiet = (is_exhausted || now >= self.progress_at + QUIET_TIME)
-            && self.candidates.iter().filter(|candidate| candidate.is_in_use).count() == self.requests.len()
-            && self.count_live_requests(context, Lateness::Lagging) == 0
+            && self.count_live_attempts(context, Lateness::Lagging) == 0
             && (now >= self.started_at + MAX_DIAL_WAIT || !is_connecting());
         self.has_reached_target || is_quiet || now >= self.started_at + AUDIT_TIMEOUT
-    }
-
-    pub(super) fn cancel_requests(&self, context: &mut Context) {
-        self.requests.keys().for_each(|&id| context.requests.cancel(id, &mut context.actions));
     }
 
     pub(super) fn summarize(&self, context: &Context) -> AuditResult {
@@ -366,7 +396,8 @@ impl Audit {
             claimed_holder_count: self.candidates.len() as u32,
             failed_holder_count: count_candidates(&|candidate| candidate.state == SampleState::Failed),
             busy_holder_count: count_candidates(&|candidate| {
-                candidate.state == SampleState::Pending && (candidate.busy_count > 0 || candidate.is_in_use)
+                candidate.state == SampleState::Pending
+                    && (candidate.busy_count > 0 || candidate.attempt.is_some())
             }),
             live_slice_count: holders.len() as u32,
             repair_droplet_count: holders.iter().map(|holder| holder.repair_droplets.len() as u32).sum(),

@@ -1,18 +1,16 @@
 //! Auditing how many distinct slices are live, raising the alarm, and repairing. See `docs/coverage.md`.
 
 mod audit;
-mod decoder;
 mod estimate;
 mod policy;
 mod repair;
 mod report;
-mod sampling;
 mod schedule;
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use cistern_code::{Buffer, DecodeEvent};
+use cistern_code::Buffer;
 use rand::RngExt;
 use rangemap::RangeSet;
 
@@ -25,29 +23,25 @@ pub use crate::state::config::CoverageConfig;
 pub use crate::state::repair_lists::MAX_REPAIR_DROPLET_COUNT;
 
 use self::audit::Audit;
-use self::decoder::PartialDecoder;
 use self::estimate::{Tallies, find_lowest};
 use self::repair::Repairer;
 use self::report::AuditResult;
 use self::schedule::{AuditKind, AuditSchedule, iter_unconfirmed_epochs};
 use super::SUBNET_CAP_CAUSE;
 use super::overlaps::select_epochs;
-use crate::fetch::PendingRequest;
+use crate::fetch::{PendingRequest, Requester};
 use crate::history::reads::Reads;
 use crate::history::rebuild::Rebuild;
 use crate::saved_rule::{Tally, Verdict, count_required_slices};
 use crate::state::context::Context;
 use crate::state::holders::is_limited_by_subnet_cap;
 use crate::sync::needs::Needs;
-use crate::wire::ids::ConnectionId;
-use crate::wire::job::{Job, LocalError};
+use crate::wire::job::Job;
+use crate::wire::read_job::{ReadOutcome, ReadStep};
 
 /// At most one audit or repair runs at a time.
 pub(crate) struct Coverage {
     audit: Option<Audit>,
-    /// The kind of `audit`. A census opens no decoder.
-    audit_kind: AuditKind,
-    decoder: PartialDecoder,
     schedule: AuditSchedule,
     /// An audit that the operator asked for, with its epoch if one was named.
     requested_audit: Option<Option<u64>>,
@@ -57,15 +51,13 @@ pub(crate) struct Coverage {
     alarm: Option<(Tallies, AuditKind)>,
     is_limited_by_subnet_cap: bool,
     audited_epoch_count: u64,
-    repairer: Repairer,
+    pub(crate) repairer: Repairer,
 }
 
 impl Coverage {
     pub(crate) fn new(context: &mut Context) -> Self {
         Self {
             audit: None,
-            audit_kind: AuditKind::Sampling,
-            decoder: PartialDecoder::default(),
             schedule: AuditSchedule::new(context),
             requested_audit: None,
             audit_count: 0,
@@ -92,32 +84,18 @@ impl Coverage {
         self.audited_epoch_count
     }
 
-    /// Whether the next [`Outcome::DecoderOpened`](crate::Outcome::DecoderOpened) of `epoch` belongs here.
-    pub(crate) fn expects_opened(&self, epoch: u64) -> bool {
-        self.decoder.expects_opened(epoch)
-    }
-
-    /// Whether the next [`Outcome::Decoded`](crate::Outcome::Decoded) of `epoch` belongs here.
-    pub(crate) fn expects_decoded(&self, epoch: u64) -> bool {
-        self.decoder.expects_decoded(epoch)
-    }
-
-    pub(crate) fn handle_opened(&mut self, context: &mut Context, result: Result<u64, LocalError>) {
-        self.decoder.handle_opened(result.as_ref().ok().copied());
-        if let Err(error) = result {
-            context.record_local_error(error);
-            self.end_audit(context);
-        }
-    }
-
     pub(crate) fn handle_response(
         &mut self,
         context: &mut Context,
+        reads: &mut Reads,
         pending: &PendingRequest,
         payload: Buffer,
     ) {
-        if self.audit.as_mut().is_some_and(|audit| audit.accept_response(pending.id, payload.len() as u64)) {
-            self.decoder.decode_response(context, pending, payload);
+        if let Some(audit) = &mut self.audit
+            && let Some(session) = reads.sessions.get_mut(&audit.epoch)
+            && let Some(droplet) = audit.accept_response(pending.id, payload.len() as u64)
+        {
+            session.verify_droplet(context, droplet, Some((pending.connection, payload)));
         }
     }
 
@@ -128,48 +106,37 @@ impl Coverage {
         }
     }
 
-    pub(crate) fn handle_failed_peel(&mut self, context: &Context, epoch: u64) {
-        self.repairer.handle_failed_peel(context, epoch);
-    }
-
-    pub(crate) fn handle_decoded(
-        &mut self,
-        context: &mut Context,
-        source: ConnectionId,
-        events: &[DecodeEvent],
-    ) {
-        self.decoder.handle_decoded();
-        if let Some(audit) = &mut self.audit {
-            audit.handle_decoded(context, source, events);
+    pub(crate) fn handle_read_outcome(&mut self, context: &mut Context, outcome: &ReadOutcome) {
+        let (ReadOutcome::Opened { epoch, .. } | ReadOutcome::Resolved { step: ReadStep { epoch, .. }, .. }) =
+            *outcome;
+        let Some(audit) = self.audit.as_mut().filter(|audit| audit.epoch == epoch) else { return };
+        match *outcome {
+            ReadOutcome::Opened { result: Ok(_), .. } => {}
+            ReadOutcome::Resolved { step, result: Ok(is_correct) } => {
+                audit.handle_verdict(context, step, is_correct)
+            }
+            _ => self.end_audit(context),
         }
     }
 
-    pub(crate) fn handle_repair_stored(
-        &mut self,
-        context: &mut Context,
-        epoch: u64,
-        result: Result<usize, LocalError>,
-    ) {
-        self.repairer.handle_stored(context, epoch, result);
-    }
-
     /// Starts or interrupts background work according to the node's other `needs`, and adds its own.
-    pub(crate) fn review_needs(&mut self, context: &mut Context, rebuild: &Rebuild, needs: &mut Needs) {
+    pub(crate) fn review_needs(&mut self, context: &mut Context, needs: &mut Needs) {
         if !needs.coded_epochs.is_empty() {
             self.end_audit(context);
             self.repairer.end_repair();
         } else if needs.raw_epochs.is_empty()
             && self.audit.is_none()
-            && self.decoder.is_idle()
             && !self.repairer.is_repairing()
             && context.local.get_missing_slices().is_empty()
         {
             let due_kind = self.schedule.poll_due(context);
             match self.requested_audit.map(|_| AuditKind::Sampling).or(due_kind) {
-                Some(kind) => self.start_audit(context, rebuild, kind),
+                Some(kind) => self.start_audit(context, kind),
                 None => self.repairer.start_repair(context),
             }
         }
+        needs.reads.audit_epoch =
+            self.audit.as_ref().filter(|audit| audit.kind == AuditKind::Sampling).map(|audit| audit.epoch);
         self.repairer.add_needs(needs);
     }
 
@@ -189,34 +156,29 @@ impl Coverage {
         if is_tick {
             audit.add_candidates(context);
         }
-        if let Some(symbol_bytes) = self.decoder.get_symbol_bytes().filter(|_| !audit.has_reached_target) {
-            audit.request_droplets(context, symbol_bytes);
+        if let Some(session) = reads.sessions.get(&audit.epoch).filter(|_| audit.kind == AuditKind::Sampling)
+        {
+            audit.request_droplets(context, session);
         }
         if (is_tick || audit.has_reached_target) && audit.is_finished(context) {
-            let result = audit.summarize(context);
+            let (result, kind) = (audit.summarize(context), audit.kind);
             self.end_audit(context);
-            self.apply_result(context, result);
+            self.apply_result(context, result, kind);
         }
     }
 
-    fn start_audit(&mut self, context: &mut Context, rebuild: &Rebuild, kind: AuditKind) {
+    fn start_audit(&mut self, context: &mut Context, kind: AuditKind) {
         if context.local.get_epoch_count() == 0 {
             return;
         }
         let epoch = self.requested_audit.flatten().unwrap_or_else(|| self.draw_epoch(context));
-        if rebuild.has_fetch(epoch) {
-            return;
-        }
         let is_background = self.requested_audit.take().is_none()
             && kind == AuditKind::Sampling
             && !self.schedule.is_periodic_due(context.get_time());
         let Some(graph) = context.local.get_epoch(epoch).map(|summary| context.create_graph(summary)) else {
             return;
         };
-        if kind == AuditKind::Sampling {
-            self.decoder.open(context, epoch);
-        }
-        (self.audit, self.audit_kind) = (Some(Audit::new(context, epoch, graph, is_background)), kind);
+        self.audit = Some(Audit::new(context, epoch, graph, kind, is_background));
     }
 
     /// Draws uniformly, except that half of the audits check an epoch with an alarming estimate.
@@ -235,20 +197,17 @@ impl Coverage {
 
     fn end_audit(&mut self, context: &mut Context) {
         let Some(audit) = self.audit.take() else { return };
-        audit.cancel_requests(context);
-        if self.audit_kind == AuditKind::Sampling {
-            self.decoder.close(context);
-            self.audit_count += 1;
-        }
-        self.schedule.record_end(self.audit_kind, audit.is_finished(context));
-        if self.audit_kind == AuditKind::Sampling && !audit.is_background {
+        context.requests.cancel_claims(Requester::Audit, |_| true, &mut context.actions);
+        self.audit_count += u64::from(audit.kind == AuditKind::Sampling);
+        self.schedule.record_end(audit.kind, audit.is_finished(context));
+        if audit.kind == AuditKind::Sampling && !audit.is_background {
             self.schedule.postpone_periodic_audit(context);
         }
     }
 
-    fn apply_result(&mut self, context: &mut Context, result: AuditResult) {
+    fn apply_result(&mut self, context: &mut Context, result: AuditResult, kind: AuditKind) {
         let AuditSummary { epoch, epoch_count, live_slice_count, busy_holder_count, .. } = result.summary;
-        let (coding, kind) = (context.config.coding, self.audit_kind);
+        let coding = context.config.coding;
         let select_verdict =
             |verdict| select_epochs(&result.tallies, |tally| tally.get_verdict(&coding) == verdict);
         let is_unknown = select_verdict(Verdict::Unknown).contains(&epoch);

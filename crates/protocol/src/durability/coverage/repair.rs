@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use cistern_code::DropletId;
+use cistern_code::{DropletId, SymbolIndex};
 use rand::RngExt;
 use rangemap::RangeSet;
 
 use super::policy::{compute_repair_probability, is_coverage_low, select_repair_droplets};
 use super::report::AuditResult;
 use crate::durability::overlaps::select_epochs;
-use crate::history::reads::{Reads, SymbolKey};
+use crate::history::reads::Reads;
 use crate::history::rebuild::Rebuild;
 use crate::state::context::Context;
 use crate::sync::needs::Needs;
@@ -23,11 +23,11 @@ struct Repair {
     epoch: u64,
     droplets: Vec<DropletId>,
     /// The symbols of `droplets`; `None` if peeling cannot reach them, so that the whole epoch is rebuilt.
-    symbols: Option<Vec<SymbolKey>>,
+    symbols: Option<Vec<SymbolIndex>>,
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Repairer {
+pub(crate) struct Repairer {
     /// The epochs to repair before the next audit.
     queue: RangeSet<u64>,
     /// The queue is taken in ascending order from this epoch on, and then from its start.
@@ -51,9 +51,11 @@ impl Repairer {
     }
 
     pub(super) fn add_needs(&self, needs: &mut Needs) {
-        needs.reads.repair_symbols.clear();
+        needs.reads.repair = None;
         match &self.repair {
-            Some(Repair { symbols: Some(symbols), .. }) => needs.reads.repair_symbols.extend(symbols),
+            Some(Repair { epoch, symbols: Some(symbols), .. }) => {
+                needs.reads.repair = Some((*epoch, symbols.clone()))
+            }
             Some(repair) => needs.coded_epochs.push(repair.epoch),
             None => {}
         }
@@ -100,15 +102,16 @@ impl Repairer {
         });
         let live_droplets = offers.chain(DropletId::list_slice(context.slice));
         let droplets = select_repair_droplets(&graph, context.slice, live_droplets, &mut context.rng);
-        let neighbors = droplets.iter().flat_map(|&droplet| graph.get_neighbors(droplet));
-        let symbols = Some(neighbors.map(|symbol| (epoch, symbol)).collect());
+        let symbols = Some(droplets.iter().flat_map(|&droplet| graph.get_neighbors(droplet)).collect());
         (self.repair, self.next_start_at) = (Some(Repair { epoch, droplets, symbols }), context.get_time());
     }
 
     /// Mints the repair's droplets once the read cache or a decoder has their symbols.
     pub(super) fn poll(&mut self, context: &mut Context, rebuild: &Rebuild, reads: &mut Reads) {
         let Some(&Repair { epoch, ref symbols, .. }) = self.repair.as_ref() else { return };
-        let has_symbols = symbols.as_ref().map_or(rebuild.is_complete(epoch), |keys| reads.has_symbols(keys));
+        let has_symbols = symbols.as_ref().map_or(rebuild.is_complete(epoch), |symbols| {
+            reads.sessions.get(&epoch).is_some_and(|session| session.iter_unknown(symbols).next().is_none())
+        });
         self.charge_download(context, std::mem::take(&mut reads.repair_bytes));
         if let Some(Repair { droplets, symbols, .. }) = self.repair.take_if(|_| has_symbols) {
             context.actions.run_job(Job::StoreRepairDroplets {
@@ -127,7 +130,7 @@ impl Repairer {
     }
 
     /// Makes a repair in `epoch` rebuild it whole.
-    pub(super) fn handle_failed_peel(&mut self, context: &Context, epoch: u64) {
+    pub(crate) fn handle_failed_peel(&mut self, context: &Context, epoch: u64) {
         if self.repair.as_mut().is_some_and(|repair| repair.epoch == epoch && repair.symbols.take().is_some())
         {
             self.charge_download(
@@ -147,7 +150,7 @@ impl Repairer {
         self.next_start_at += Duration::from_secs_f64(byte_count as f64 / bytes_per_s as f64);
     }
 
-    pub(super) fn handle_stored(
+    pub(crate) fn handle_stored(
         &mut self,
         context: &mut Context,
         epoch: u64,

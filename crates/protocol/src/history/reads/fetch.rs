@@ -1,22 +1,19 @@
-//! The targeted peel: fetches some symbols of one epoch. All reads and the repair in the epoch share one plan.
+//! Fetches the missing targets of a [`PeelSession`] by one plan.
 //!
-//! Every droplet of the plan is requested at once. One that arrives before its other neighbors waits here, so
-//! each is checked against verified symbols only, and a false one names its sender exactly.
+//! Every droplet of the plan is requested at once. One that arrives before its other neighbors waits here.
 
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use cistern_code::{Buffer, DropletGraph, DropletId, SymbolIndex};
 
-use super::cache::SymbolCache;
+use super::PeelSession;
 use super::holders::{Holder, HolderTable};
 use super::planner::{PlannedDroplet, ReadPlanner};
 use crate::fetch::{Lateness, Need, PendingRequest, Priority, Requester};
 use crate::state::context::Context;
 use crate::wire::ids::{ConnectionId, RequestId};
-use crate::wire::job::Job;
 use crate::wire::message::Request;
-use crate::wire::read_job::{ReadJob, ReadStep};
 
 /// While a droplet lags or waits for its holder, plans follow at half a typical latency, and at most at this interval.
 const MAX_REPLAN_INTERVAL: Duration = Duration::from_millis(200);
@@ -40,8 +37,6 @@ struct Attempt {
 }
 
 pub(super) struct SymbolFetch {
-    epoch: u64,
-    symbol_bytes: u64,
     planner: ReadPlanner,
     targets: Vec<SymbolIndex>,
     /// Since when some of `targets` have been missing, and which.
@@ -56,10 +51,8 @@ pub(super) struct SymbolFetch {
 }
 
 impl SymbolFetch {
-    pub(super) fn new(now: Duration, epoch: u64, symbol_bytes: u64, graph: DropletGraph) -> Self {
+    pub(super) fn new(now: Duration, graph: DropletGraph) -> Self {
         Self {
-            epoch,
-            symbol_bytes,
             planner: ReadPlanner::new(graph),
             targets: Vec::new(),
             oldest_targets: (now, Vec::new()),
@@ -82,14 +75,14 @@ impl SymbolFetch {
     }
 
     /// The symbols that planned droplets depend on or resolve, which must stay in the cache.
-    pub(super) fn iter_pinned_symbols(&self) -> impl Iterator<Item = SymbolIndex> {
+    pub(super) fn iter_planned_symbols(&self) -> impl Iterator<Item = SymbolIndex> {
         let unstarted = self.unstarted.iter().map(|(droplet, _)| droplet);
         let droplets = self.attempts.iter().map(|attempt| &attempt.droplet).chain(unstarted);
         droplets.flat_map(|droplet| droplet.neighbors.iter().copied())
     }
 
-    pub(super) fn get_attempt_bytes(&self) -> u64 {
-        self.attempts.len() as u64 * self.symbol_bytes
+    pub(super) fn count_attempts(&self) -> usize {
+        self.attempts.len()
     }
 
     fn iter_requests<'a>(&self, context: &'a Context) -> impl Iterator<Item = &'a PendingRequest> {
@@ -104,12 +97,8 @@ impl SymbolFetch {
                 && self.iter_requests(context).all(|pending| pending.lateness == Lateness::Overdue)
     }
 
-    pub(super) fn note_progress(&mut self, now: Duration) {
-        self.progress_at = now;
-    }
-
-    pub(super) fn note_failure(&mut self) {
-        self.is_plan_valid = false;
+    pub(super) fn handle_verdict(&mut self, now: Duration, is_correct: bool) {
+        if is_correct { self.progress_at = now } else { self.is_plan_valid = false }
     }
 
     /// Ends the request `id`, with `payload` if it was answered.
@@ -121,12 +110,17 @@ impl SymbolFetch {
             (self.attempts[index].request, self.attempts[index].payload) = (None, payload);
         } else {
             self.attempts.swap_remove(index);
-            self.note_failure();
+            self.is_plan_valid = false;
         }
     }
 
-    pub(super) fn cancel_requests(&self, context: &mut Context) {
-        for id in self.attempts.iter().filter_map(|attempt| attempt.request) {
+    pub(super) fn cancel_attempts(
+        &mut self,
+        context: &mut Context,
+        is_obsolete: impl Fn(&PlannedDroplet) -> bool,
+    ) {
+        let attempts = self.attempts.extract_if(.., |attempt| is_obsolete(&attempt.droplet));
+        for id in attempts.filter_map(|attempt| attempt.request) {
             context.requests.cancel(id, &mut context.actions);
         }
     }
@@ -136,12 +130,12 @@ impl SymbolFetch {
     pub(super) fn request_droplets(
         &mut self,
         context: &mut Context,
-        cache: &SymbolCache,
+        session: &PeelSession,
         free_bytes: u64,
         max_plan_bytes: u64,
     ) -> u64 {
         let now = context.get_time();
-        if free_bytes < self.symbol_bytes {
+        if free_bytes < session.map.symbol_bytes {
             // Waiting for memory is no failure of the holders.
             (self.progress_at, self.unplanned_since) = (now, None);
             return 0;
@@ -150,14 +144,14 @@ impl SymbolFetch {
             && self.unplanned_since.is_none()
             && self.iter_requests(context).map(|pending| pending.lateness).max() == Some(Lateness::OnTime);
         if !self.is_plan_valid || !is_on_time && now >= self.replan_at {
-            self.update_plan(context, cache, (max_plan_bytes / self.symbol_bytes.max(1)) as usize);
+            self.update_plan(context, session, (max_plan_bytes / session.map.symbol_bytes.max(1)) as usize);
         }
         let mut requested_bytes = 0;
         for (droplet, holder) in std::mem::take(&mut self.unstarted) {
-            let is_admitted = requested_bytes + self.symbol_bytes <= free_bytes;
-            if is_admitted && let Some(attempt) = self.start_attempt(context, &droplet, holder) {
+            let is_admitted = requested_bytes + session.map.symbol_bytes <= free_bytes;
+            if is_admitted && let Some(attempt) = self.start_attempt(context, session, &droplet, holder) {
                 self.attempts.push(attempt);
-                requested_bytes += self.symbol_bytes;
+                requested_bytes += session.map.symbol_bytes;
             } else {
                 self.unstarted.push((droplet, holder));
             }
@@ -166,13 +160,16 @@ impl SymbolFetch {
     }
 
     /// Plans for as many of the first targets as `max_droplet_count` droplets reach, and dials the holders.
-    fn update_plan(&mut self, context: &mut Context, cache: &SymbolCache, max_droplet_count: usize) {
-        let (now, epoch) = (context.get_time(), self.epoch);
-        let holders =
-            HolderTable::new(context, epoch, self.symbol_bytes, (now - self.oldest_targets.0).as_secs_f64());
+    fn update_plan(&mut self, context: &mut Context, session: &PeelSession, max_droplet_count: usize) {
+        let (now, epoch) = (context.get_time(), session.epoch);
+        let holders = HolderTable::new(
+            context,
+            epoch,
+            session.map.symbol_bytes,
+            (now - self.oldest_targets.0).as_secs_f64(),
+        );
         self.planner.add_droplets(&holders);
-        let is_cached =
-            |symbol| cache.contains((epoch, symbol)) || cache.resolving.contains(&(epoch, symbol));
+        let is_cached = |symbol| session.symbols.contains_key(&symbol) || session.resolving.contains(&symbol);
         let get_cost = |id| Some(self.select_source(context, &holders, id)?.0);
         let mut targets = &self.targets[..];
         let plan = loop {
@@ -201,11 +198,9 @@ impl SymbolFetch {
         }
         // The attempts of earlier plans may still help, so they stay while they fit.
         if self.attempts.len() + unstarted.len() > max_droplet_count {
-            let is_obsolete =
-                |attempt: &mut Attempt| plan.iter().flatten().all(|droplet| droplet.id != attempt.droplet.id);
-            for id in self.attempts.extract_if(.., is_obsolete).filter_map(|attempt| attempt.request) {
-                context.requests.cancel(id, &mut context.actions);
-            }
+            self.cancel_attempts(context, |attempt| {
+                plan.iter().flatten().all(|droplet| droplet.id != attempt.id)
+            });
         }
         self.unplanned_since = plan.is_none().then(|| self.unplanned_since.unwrap_or(now));
         (self.unstarted, self.is_plan_valid) = (unstarted, true);
@@ -240,6 +235,7 @@ impl SymbolFetch {
     fn start_attempt(
         &self,
         context: &mut Context,
+        session: &PeelSession,
         droplet: &PlannedDroplet,
         holder: Holder,
     ) -> Option<Attempt> {
@@ -247,10 +243,10 @@ impl SymbolFetch {
         if let Some(address) = holder.address {
             let (connection, _) = context.peers.iter().find(|(_, peer)| {
                 let is_holder = peer.info.address == address && peer.announcement.slice == droplet.id.slice;
-                is_holder && peer.has_slice(self.epoch) && peer.can_take_request(context.get_time())
+                is_holder && peer.has_slice(session.epoch) && peer.can_take_request(context.get_time())
             })?;
-            let message = Request::Droplet { epoch: self.epoch, droplet: droplet.id };
-            let need = Need::new(Requester::Reads, Priority::Urgent, message, self.symbol_bytes);
+            let message = Request::Droplet { epoch: session.epoch, droplet: droplet.id };
+            let need = Need::new(Requester::Reads, Priority::Urgent, message, session.map.symbol_bytes);
             request = Some(context.get_engine().fetch_from(need, connection)?);
             sender = Some((connection, address));
         }
@@ -258,27 +254,17 @@ impl SymbolFetch {
     }
 
     /// Starts a job for each received droplet with one unknown neighbor, and drops those that have none.
-    pub(super) fn resolve_droplets(&mut self, context: &mut Context, cache: &mut SymbolCache) {
-        let epoch = self.epoch;
+    pub(super) fn resolve_droplets(&mut self, context: &mut Context, session: &mut PeelSession) {
+        self.cancel_attempts(context, |droplet| session.iter_unknown(&droplet.neighbors).next().is_none());
         self.attempts.retain_mut(|attempt| {
-            let neighbors = attempt.droplet.neighbors.iter().copied();
-            let unknown: Vec<_> =
-                neighbors.filter(|&symbol| !cache.contains((epoch, symbol))).take(2).collect();
-            match unknown[..] {
-                [] => {
-                    attempt.request.inspect(|&id| context.requests.cancel(id, &mut context.actions));
-                    false
-                }
-                [symbol] if attempt.request.is_none() && cache.resolving.insert((epoch, symbol)) => {
-                    let source = attempt.sender.map(|(connection, _)| connection);
-                    let step = ReadStep { epoch, droplet: attempt.droplet.id, symbol, source };
-                    context
-                        .actions
-                        .run_job(Job::Read(ReadJob::Resolve { step, payload: attempt.payload.take() }));
-                    false
-                }
-                _ => true,
+            let unknown = Vec::from_iter(session.iter_unknown(&attempt.droplet.neighbors));
+            let is_ready =
+                attempt.request.is_none() && unknown.len() == 1 && !session.resolving.contains(&unknown[0]);
+            if is_ready {
+                let response = attempt.sender.map(|(connection, _)| connection).zip(attempt.payload.take());
+                session.verify_droplet(context, attempt.droplet.id, response);
             }
+            !is_ready
         });
     }
 }

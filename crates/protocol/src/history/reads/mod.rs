@@ -1,26 +1,25 @@
-//! Historic reads and repairs: a few symbols of a sealed epoch, from only the droplets that they depend on.
+//! Historic reads, repairs and audits: a few symbols of a sealed epoch, from only the droplets that they depend on.
 //!
 //! A read plans over every peer in the address book, and dials the holders that its plan names.
 //! `journal/historic-reads.md` has the measurements.
 
-mod cache;
 mod fetch;
 mod holders;
 mod planner;
+mod session;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::ops::Range;
 
-use cistern_code::Buffer;
+use cistern_code::{Buffer, SymbolIndex};
 
-use self::cache::SymbolCache;
-pub(crate) use self::cache::SymbolKey;
-use self::fetch::SymbolFetch;
+pub(crate) use self::session::PeelSession;
 use crate::fetch::{PendingRequest, Requester};
 use crate::state::context::Context;
-use crate::wire::job::LocalError;
+use crate::wire::job::{Job, LocalError};
 use crate::wire::message::Request;
-use crate::wire::read_job::{ReadOutcome, ReadStep};
+use crate::wire::read_job::{ReadJob, ReadOutcome, ReadStep};
 
 /// The most epochs that are read at once. Each has a graph of up to about 500 KB.
 const MAX_ACTIVE_EPOCHS: usize = 32;
@@ -32,43 +31,34 @@ const BORROWED_BUDGET_DIVISOR: u64 = 4;
 pub(crate) struct ReadNeeds {
     /// Each lies in one sealed epoch.
     pub(crate) ranges: Vec<Range<u64>>,
-    /// All lie in one epoch.
-    pub(crate) repair_symbols: Vec<SymbolKey>,
-}
-
-impl ReadNeeds {
-    fn get_repair_epoch(&self) -> Option<u64> {
-        self.repair_symbols.first().map(|&(epoch, _)| epoch)
-    }
+    /// An epoch and the symbols of its repair.
+    pub(crate) repair: Option<(u64, Vec<SymbolIndex>)>,
+    /// An epoch that keeps all its symbols. They take the memory of a rebuild, which never runs beside an audit.
+    pub(crate) audit_epoch: Option<u64>,
 }
 
 #[derive(Default)]
 pub(crate) struct Reads {
-    cache: SymbolCache,
-    fetches: BTreeMap<u64, SymbolFetch>,
+    pub(crate) sessions: BTreeMap<u64, PeelSession>,
+    /// The epochs whose layout the executor computes.
+    opening_epochs: BTreeSet<u64>,
     /// The bytes requested in the epoch of a repair, until the repair takes them.
     pub(crate) repair_bytes: u64,
+    pub(crate) is_active: bool,
 }
 
 impl Reads {
-    pub(crate) fn is_active(&self) -> bool {
-        !self.fetches.is_empty()
-    }
-
     /// Whether the executor can deliver `heights`, which lie in `epoch`, from its cache.
     pub(crate) fn has_blocks(&self, epoch: u64, heights: &Range<u64>) -> bool {
-        (self.cache.get_map(epoch))
-            .is_some_and(|map| map.iter_symbols(heights).all(|symbol| self.cache.contains((epoch, symbol))))
-    }
-
-    pub(crate) fn has_symbols(&self, keys: &[SymbolKey]) -> bool {
-        keys.iter().all(|&key| self.cache.contains(key))
+        self.sessions.get(&epoch).is_some_and(|session| {
+            session.map.iter_symbols(heights).all(|symbol| session.symbols.contains_key(&symbol))
+        })
     }
 
     /// Ends a request, with `payload` if it was answered.
     pub(crate) fn handle_response(&mut self, pending: &PendingRequest, payload: Option<Buffer>) {
         if let Request::Droplet { epoch, .. } = pending.request
-            && let Some(fetch) = self.fetches.get_mut(&epoch)
+            && let Some(PeelSession { fetch: Some(fetch), .. }) = self.sessions.get_mut(&epoch)
         {
             fetch.handle_response(pending.id, payload);
         }
@@ -78,8 +68,15 @@ impl Reads {
         context.requests.polls.schedule_poll(Requester::Reads);
         match outcome {
             ReadOutcome::Opened { epoch, result } => {
-                let map = result.map_err(|error| context.pause_requester(Requester::Reads, error)).ok();
-                self.cache.handle_opened(epoch, map);
+                self.opening_epochs.remove(&epoch);
+                match (result, context.local.get_epoch(epoch)) {
+                    (Ok(map), Some(summary)) => {
+                        self.sessions
+                            .insert(epoch, PeelSession::new(epoch, context.create_graph(summary), map));
+                    }
+                    (Ok(_), None) => context.actions.run_job(Job::Read(ReadJob::Close(epoch))),
+                    (Err(error), _) => context.pause_requester(Requester::Reads, error),
+                }
             }
             ReadOutcome::Resolved { step, result } => self.handle_resolved(context, step, result),
         }
@@ -87,16 +84,15 @@ impl Reads {
 
     fn handle_resolved(&mut self, context: &mut Context, step: ReadStep, result: Result<bool, LocalError>) {
         let ReadStep { epoch, droplet, symbol, source } = step;
-        self.cache.resolving.remove(&(epoch, symbol));
-        if let Some(fetch) = self.fetches.get_mut(&epoch) {
-            if result == Ok(true) { fetch.note_progress(context.get_time()) } else { fetch.note_failure() }
+        let session = self.sessions.get_mut(&epoch).expect("a session outlasts its jobs");
+        session.resolving.extract_if(.., |resolving| *resolving == symbol).next();
+        if let Some(fetch) = &mut session.fetch {
+            fetch.handle_verdict(context.get_time(), result == Ok(true));
         }
         match (result, source) {
             (Ok(true), _) => {
-                self.cache.touch_symbol((epoch, symbol));
-                if let Some(source) = source {
-                    context.credit_peer(source, self.cache.get_symbol_bytes(epoch));
-                }
+                session.symbols.entry(symbol).or_insert(session.fetch.as_ref().map(|_| context.get_time()));
+                source.inspect(|&source| context.credit_peer(source, session.map.symbol_bytes));
             }
             (Ok(false), Some(source)) => context.ban_droplet_sender(source, epoch, droplet),
             (Ok(false), None) => {
@@ -114,91 +110,83 @@ impl Reads {
         }
         let borrowed_bytes = context.config.decode_budget_bytes / BORROWED_BUDGET_DIVISOR;
         let budget_bytes = context.config.read_budget_bytes + if is_rebuilding { 0 } else { borrowed_bytes };
-        let (epochs, targets) = self.collect_targets(context, needs);
-        self.update_fetches(context, &epochs, &targets);
-        self.advance_fetches(context, needs, &epochs, &targets, budget_bytes);
-        let pinned = self.collect_pinned_symbols(&targets);
-        let limit_bytes = budget_bytes.saturating_sub(self.count_attempt_bytes());
-        self.cache.evict_symbols(limit_bytes, &pinned, &mut context.actions);
-        self.cache.close_empty_epochs(|epoch| epochs.contains(&epoch), &mut context.actions);
-        self.fetches.iter().filter(|(_, fetch)| fetch.has_failed(context)).map(|(&epoch, _)| epoch).collect()
-    }
-
-    /// Returns the active epochs and the symbols to fetch or keep, both in order of priority.
-    fn collect_targets(&mut self, context: &mut Context, needs: &ReadNeeds) -> (Vec<u64>, Vec<SymbolKey>) {
-        let reads = needs.ranges.iter().map(|heights| (context.local.find_epoch(heights.start), heights));
-        let mut epochs = Vec::new();
-        for epoch in reads.clone().map(|(epoch, _)| epoch).chain(needs.get_repair_epoch()) {
-            if !epochs.contains(&epoch) && epochs.len() < MAX_ACTIVE_EPOCHS {
-                epochs.push(epoch);
-                self.cache.open_epoch(epoch, &mut context.actions);
-            }
-        }
-        let read_symbols = reads.filter_map(|(epoch, heights)| {
-            Some(self.cache.get_map(epoch)?.iter_symbols(heights).map(move |symbol| (epoch, symbol)))
-        });
-        let repair_symbols = needs.repair_symbols.iter().filter(|key| self.cache.get_map(key.0).is_some());
-        let targets = Vec::from_iter(read_symbols.flatten().chain(repair_symbols.copied()));
-        for &key in &targets {
-            if self.cache.contains(key) {
-                self.cache.touch_symbol(key);
-            }
-        }
-        (epochs, targets)
-    }
-
-    /// Keeps a fetch for exactly the epochs that lack a target.
-    fn update_fetches(&mut self, context: &mut Context, epochs: &[u64], targets: &[SymbolKey]) {
-        let mut previous = std::mem::take(&mut self.fetches);
-        for &epoch in epochs {
-            let keys = targets.iter().filter(|key| key.0 == epoch);
-            let missing: Vec<_> = keys.filter(|&&key| !self.cache.contains(key)).map(|key| key.1).collect();
-            let Some(summary) = context.local.get_epoch(epoch).filter(|_| !missing.is_empty()) else {
-                continue;
-            };
-            let mut fetch = previous.remove(&epoch).unwrap_or_else(|| {
-                let graph = context.create_graph(summary);
-                SymbolFetch::new(context.get_time(), epoch, self.cache.get_symbol_bytes(epoch), graph)
-            });
-            fetch.set_targets(context.get_time(), missing);
-            self.fetches.insert(epoch, fetch);
-        }
-        previous.values().for_each(|fetch| fetch.cancel_requests(context));
-    }
-
-    /// The first fetch may exceed the memory that is free, so that one read always finishes.
-    fn advance_fetches(
-        &mut self,
-        context: &mut Context,
-        needs: &ReadNeeds,
-        epochs: &[u64],
-        targets: &[SymbolKey],
-        budget_bytes: u64,
-    ) {
-        let pinned = self.collect_pinned_symbols(targets).into_iter();
-        let held = pinned.filter(|&key| self.cache.contains(key)).chain(self.cache.resolving.iter().copied());
-        let held_bytes: u64 = held.map(|key| self.cache.get_symbol_bytes(key.0)).sum();
-        let mut free_bytes = budget_bytes.saturating_sub(held_bytes + self.count_attempt_bytes());
-        let mut is_first = true;
-        for epoch in epochs {
-            let Some(fetch) = self.fetches.get_mut(epoch) else { continue };
-            let allowance_bytes = if std::mem::take(&mut is_first) { u64::MAX } else { free_bytes };
-            let requested_bytes = fetch.request_droplets(context, &self.cache, allowance_bytes, budget_bytes);
+        let mut epochs = self.set_targets(context, needs);
+        let count_pinned_bytes = |session: &PeelSession| {
+            session.count_payload_bytes() - session.iter_unpinned().count() as u64 * session.map.symbol_bytes
+        };
+        let mut free_bytes =
+            budget_bytes.saturating_sub(self.sessions.values().map(count_pinned_bytes).sum());
+        self.is_active = false;
+        epochs.retain(|epoch| {
+            let Some(session) = self.sessions.get_mut(epoch) else { return false };
+            let Some(mut fetch) = session.fetch.take() else { return false };
+            // The first fetch may exceed the memory that is free, so that one read always finishes.
+            let allowance_bytes =
+                if std::mem::replace(&mut self.is_active, true) { free_bytes } else { u64::MAX };
+            let requested_bytes = fetch.request_droplets(context, session, allowance_bytes, budget_bytes);
             free_bytes = free_bytes.saturating_sub(requested_bytes);
-            if needs.get_repair_epoch() == Some(*epoch) {
+            if needs.repair.as_ref().is_some_and(|repair| repair.0 == *epoch) {
                 self.repair_bytes += requested_bytes;
             }
-            fetch.resolve_droplets(context, &mut self.cache);
+            fetch.resolve_droplets(context, session);
+            session.fetch.insert(fetch).has_failed(context)
+        });
+        self.evict_symbols(context, needs.audit_epoch, budget_bytes);
+        epochs
+    }
+
+    /// Opens and closes sessions, and gives each its targets. Returns the needed epochs in order of priority.
+    fn set_targets(&mut self, context: &mut Context, needs: &ReadNeeds) -> Vec<u64> {
+        let reads = needs.ranges.iter().map(|heights| {
+            let epoch = context.local.find_epoch(heights.start);
+            (
+                epoch,
+                self.sessions
+                    .get(&epoch)
+                    .map_or(Vec::new(), |session| session.map.iter_symbols(heights).collect()),
+            )
+        });
+        let (mut epochs, mut targets) = (Vec::new(), BTreeMap::<u64, Vec<SymbolIndex>>::new());
+        for (epoch, symbols) in
+            reads.chain(needs.repair.clone()).chain(needs.audit_epoch.zip(Some(Vec::new())))
+        {
+            if let Some(earlier_symbols) = targets.get_mut(&epoch) {
+                earlier_symbols.extend(symbols);
+            } else if epochs.len() < MAX_ACTIVE_EPOCHS || needs.audit_epoch == Some(epoch) {
+                epochs.push(epoch);
+                targets.insert(epoch, symbols);
+                if !self.sessions.contains_key(&epoch) && self.opening_epochs.insert(epoch) {
+                    context.actions.run_job(Job::Read(ReadJob::Open(epoch)));
+                }
+            }
         }
+        self.sessions.retain(|epoch, session| {
+            session.set_targets(context, targets.remove(epoch).unwrap_or_default());
+            let is_kept = epochs.contains(epoch) || session.count_payload_bytes() > 0;
+            if !is_kept {
+                context.actions.run_job(Job::Read(ReadJob::Close(*epoch)));
+            }
+            is_kept
+        });
+        epochs
     }
 
-    fn collect_pinned_symbols(&self, targets: &[SymbolKey]) -> BTreeSet<SymbolKey> {
-        let planned = (self.fetches.iter())
-            .flat_map(|(&epoch, fetch)| fetch.iter_pinned_symbols().map(move |symbol| (epoch, symbol)));
-        planned.chain(targets.iter().copied()).collect()
-    }
-
-    fn count_attempt_bytes(&self) -> u64 {
-        self.fetches.values().map(SymbolFetch::get_attempt_bytes).sum()
+    /// Evicts the unpinned symbols of an ended audit, and then the least recently used until at most `budget_bytes` remain.
+    fn evict_symbols(&mut self, context: &mut Context, audit_epoch: Option<u64>, budget_bytes: u64) {
+        let (mut byte_count, mut unpinned) = (0, Vec::new());
+        for (&epoch, session) in self.sessions.iter().filter(|entry| Some(*entry.0) != audit_epoch) {
+            byte_count += session.count_payload_bytes() + session.count_layout_bytes();
+            unpinned
+                .extend(session.iter_unpinned().map(|(used_at, symbol)| Reverse((used_at, epoch, symbol))));
+        }
+        let mut unpinned = BinaryHeap::from(unpinned);
+        while let Some(Reverse((used_at, epoch, symbol))) = unpinned.pop()
+            && (byte_count > budget_bytes || used_at.is_none())
+            && let Some(session) = self.sessions.get_mut(&epoch)
+        {
+            session.symbols.remove(&symbol);
+            byte_count -= session.map.symbol_bytes;
+            context.actions.run_job(Job::Read(ReadJob::Evict { epoch, symbol }));
+        }
     }
 }

@@ -289,6 +289,7 @@ impl Network {
                 self.inventory.slice_epochs.insert(epoch..epoch + 1);
                 Outcome::SliceStored { epoch, result: Ok(()) }
             }
+            Job::Read(job) => return execute_read_job(job, SYMBOL_BYTES),
             job => return self.execute_decoder_job(job),
         })
     }
