@@ -12,13 +12,14 @@ use cistern_code::{
     SliceId, SolveResult, SourceId, SymbolBuilder, SymbolIndex, VerifiedDroplet, VerifiedSymbol,
 };
 use cistern_ledger::VerifiedBody;
-use cistern_protocol::OpenedDecoder;
+use cistern_protocol::{ConnectionId, OpenedDecoder, Sample};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use super::context::{Context, HostError};
 use super::output::OutputPiece;
 use super::scratch::ScratchFile;
+use super::slices::compare_samples;
 use super::worker::Worker;
 
 /// With two, a long `solve` does not stop every epoch. Four decode faster than one I/O thread receives.
@@ -228,6 +229,17 @@ impl DecodedSymbols {
             encoder.add_symbol(&symbol.load_symbol(pool).map_err(HostError::Scratch)?);
         }
         Ok(encoder.finish()?)
+    }
+
+    /// Returns each sample's sender, and whether the sample is correct. It needs all symbols of the epoch.
+    pub(super) fn check_samples(
+        &self,
+        context: &Context,
+        samples: &[Sample],
+    ) -> Result<Vec<(ConnectionId, bool)>, HostError> {
+        let _permit = context.acquire_body_permit();
+        let bodies = self.layout.get_heights().map(|height| self.copy_body(height, &context.pool));
+        compare_samples(self.layout.clone(), samples, bodies)
     }
 
     /// Stores the bodies of the epoch that are not held raw.

@@ -92,7 +92,13 @@ impl Executor {
                 let result = context.load_layout(epoch).map(|layout| layout.get_symbol_bytes() as u64);
                 Outcome::SymbolSizeLoaded { epoch, result: context.finish_job(result) }
             }),
-            Job::CheckSamples { epoch, samples } => self.spawn_job(&self.slice_worker, move |context| {
+            Job::CheckSamples { epoch, origin: BlockOrigin::Decoder(_), samples } => {
+                self.spawn_symbol_job(epoch, move |context, symbols| {
+                    let result = symbols.and_then(|symbols| symbols.check_samples(context, &samples));
+                    Outcome::SamplesChecked { epoch, result: context.finish_job(result) }
+                })
+            }
+            Job::CheckSamples { epoch, samples, .. } => self.spawn_job(&self.slice_worker, move |context| {
                 let result = context.finish_job(slices::check_samples(context, epoch, &samples));
                 Outcome::SamplesChecked { epoch, result }
             }),

@@ -223,10 +223,18 @@ fn raw_epoch_is_encoded_sampled_and_pruned() {
         range: 100..164,
         payload: response.into(),
     };
-    let outcome = harness
-        .run_job(Job::CheckSamples { epoch: 0, samples: (0..).zip(responses).map(create_sample).collect() });
-    let expected = [(ConnectionId(0), true), (ConnectionId(1), false), (ConnectionId(2), false)];
-    assert!(matches!(outcome, Outcome::SamplesChecked { result: Ok(verdicts), .. } if verdicts == expected));
+    let mut decoding_harness = Harness::with_headers(&chain);
+    decoding_harness.decode_epoch(&chain, 0, None);
+    for (harness, origin) in
+        [(&mut harness, BlockOrigin::Raw), (&mut decoding_harness, BlockOrigin::Decoder(0))]
+    {
+        let samples = (0..).zip(responses.clone()).map(create_sample).collect();
+        let outcome = harness.run_job(Job::CheckSamples { epoch: 0, origin, samples });
+        let expected = [(ConnectionId(0), true), (ConnectionId(1), false), (ConnectionId(2), false)];
+        assert!(
+            matches!(outcome, Outcome::SamplesChecked { result: Ok(verdicts), .. } if verdicts == expected)
+        );
+    }
 
     harness.executor.run_job(Job::MarkSaved(0..1));
     harness.wait_until(|harness| harness.inventory.saved_epochs.contains(&0));

@@ -12,13 +12,14 @@ use rand::RngExt;
 
 use super::coverage::get_checked_holder_count;
 use crate::fetch::{Need, PendingRequest, Priority, Requester};
+use crate::history::rebuild::Rebuild;
 use crate::saved_rule::{Holder, Tally, Verdict, count_required_slices};
 use crate::state::context::Context;
 use crate::state::holders::{
     VerifiedHolders, describe_claim, is_dialable, is_limited_by_subnet_cap, list_holders, record_holders,
 };
 use crate::wire::ids::{ConnectionId, PeerKey};
-use crate::wire::job::{Job, LocalError, Sample};
+use crate::wire::job::{BlockOrigin, Job, LocalError, Sample};
 use crate::wire::message::Request;
 
 const SAMPLE_BYTES: u64 = 256;
@@ -27,6 +28,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const CHALLENGE_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long samples wait for those of slower holders. Each check reads the whole raw epoch.
 const SAMPLE_BATCH_DELAY: Duration = Duration::from_secs(2);
+/// A decoded epoch is stored raw if no further slice is claimed or verified for this long.
+const DECODED_STALL_TIMEOUT: Duration = Duration::from_secs(4);
 /// The most holders of duplicate slices that one poll disconnects.
 const MAX_REPLACED_COUNT: usize = 4;
 
@@ -62,6 +65,16 @@ struct Challenge {
     confirmed: VerifiedHolders,
 }
 
+/// A partly raw epoch that is checked against its complete decoder.
+#[derive(Clone, Copy, Debug)]
+struct DecodedEpoch {
+    epoch: u64,
+    started_at: Duration,
+    /// The most claimed plus verified slices so far.
+    evidence_count: u32,
+    progress_at: Duration,
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Saver {
     challenge: Option<Challenge>,
@@ -72,6 +85,7 @@ pub(crate) struct Saver {
     poll_at: Duration,
     /// An epoch outside the store. If it is set, no other is challenged.
     archived_epoch: Option<u64>,
+    decoded_epoch: Option<DecodedEpoch>,
     /// Whether only `max_holders_per_subnet` prevented the last challenge, after the search for holders.
     pub(crate) is_limited_by_subnet_cap: bool,
 }
@@ -98,7 +112,11 @@ impl Saver {
 
     fn count_holders(&self, context: &Context, epoch: u64) -> Tally {
         let no_holders = VerifiedHolders::new();
-        let confirmed = self.challenge.as_ref().map_or(&no_holders, |challenge| &challenge.confirmed);
+        let confirmed = self
+            .challenge
+            .as_ref()
+            .filter(|challenge| challenge.epoch == epoch)
+            .map_or(&no_holders, |challenge| &challenge.confirmed);
         context.config.get_saved_rule().count_holders(&list_holders(context, epoch, confirmed))
     }
 
@@ -113,8 +131,33 @@ impl Saver {
         let find_next = || Self::iter_unsaved_epochs(context).find(|&epoch| epoch >= self.next_epoch);
         (self.challenge.as_ref().map(|challenge| challenge.epoch))
             .or(self.archived_epoch)
+            .or(self.decoded_epoch.map(|decoded| decoded.epoch))
             .or_else(find_next)
             .or_else(|| Self::iter_unsaved_epochs(context).next())
+    }
+
+    /// Challenges the holders of a partly raw epoch while its decoder is open, so that a saved one never reaches the
+    /// disk. Returns the epoch if it must be stored raw, since no proof is in sight.
+    pub(crate) fn review_decoded_epoch(&mut self, context: &Context, rebuild: &Rebuild) -> Option<u64> {
+        let (now, epoch) = (context.get_time(), rebuild.find_unproven_partial_epoch(context));
+        if let Some(closed) = self.decoded_epoch.take_if(|decoded| Some(decoded.epoch) != epoch)
+            && !context.local.has_all_bodies(closed.epoch)
+        {
+            self.challenge.take_if(|challenge| challenge.epoch == closed.epoch);
+        }
+        let epoch = epoch?;
+        let tally = if now >= self.poll_at { self.count_holders(context, epoch) } else { Tally::default() };
+        let decoded = (self.decoded_epoch).get_or_insert(DecodedEpoch {
+            epoch,
+            started_at: now,
+            progress_at: now,
+            evidence_count: 0,
+        });
+        if tally.claimed_count + tally.verified_count > decoded.evidence_count {
+            (decoded.evidence_count, decoded.progress_at) = (tally.claimed_count + tally.verified_count, now);
+        }
+        let is_stalled = now > decoded.progress_at + DECODED_STALL_TIMEOUT && !self.is_job_running;
+        (is_stalled || now > decoded.started_at + CHALLENGE_TIMEOUT).then_some(epoch)
     }
 
     pub(crate) fn handle_response(&mut self, context: &Context, pending: &PendingRequest, payload: Buffer) {
@@ -193,7 +236,10 @@ impl Saver {
             challenge.checked_at = now;
             self.is_job_running = true;
             let samples = std::mem::take(&mut challenge.samples);
-            context.actions.run_job(Job::CheckSamples { epoch: challenge.epoch, samples });
+            let epoch = challenge.epoch;
+            let is_decoded = self.decoded_epoch.is_some_and(|decoded| decoded.epoch == epoch);
+            let origin = if is_decoded { BlockOrigin::Decoder(epoch) } else { BlockOrigin::Raw };
+            context.actions.run_job(Job::CheckSamples { epoch, origin, samples });
         }
     }
 

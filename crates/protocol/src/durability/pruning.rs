@@ -34,7 +34,14 @@ impl Pruner {
         }
     }
 
-    pub(crate) fn poll(&mut self, context: &mut Context, rebuild: &Rebuild, streams: &Streams) {
+    /// `partial_epoch` is completed from its decoder: a part may be all that damage has left of the only raw copy.
+    pub(crate) fn poll(
+        &mut self,
+        context: &mut Context,
+        rebuild: &Rebuild,
+        streams: &Streams,
+        partial_epoch: Option<u64>,
+    ) {
         let (now, local) = (context.get_time(), &context.local);
         if self.is_job_running || now < self.retry_at {
             return;
@@ -46,13 +53,7 @@ impl Pruner {
         };
         let mut prunable_epochs = context.proofs.iter_epochs().filter(is_prunable);
         let proof = prunable_epochs.find_map(|epoch| context.get_proof(epoch));
-        // A part may be all that damage has left of the only raw copy, and only a whole epoch can check samples.
-        let find_partial_epoch = || {
-            (local.iter_partial_raw_epochs())
-                .find(|&epoch| rebuild.is_complete(epoch) && context.get_proof(epoch).is_none())
-        };
-        if let Some(job) = proof.map(Job::Prune).or_else(|| find_partial_epoch().map(Job::StoreDecodedBodies))
-        {
+        if let Some(job) = proof.map(Job::Prune).or(partial_epoch.map(Job::StoreDecodedBodies)) {
             self.is_job_running = true;
             context.actions.run_job(job);
         }

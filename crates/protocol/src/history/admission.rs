@@ -16,7 +16,8 @@ const CONSUMER_BYTES: u64 = 8 << 20;
 /// A claim on memory for one epoch. Earlier variants rank higher, and then smaller distances.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Claim {
-    /// The executor holds its symbols until its slice is written, so closing it would free nothing.
+    /// The executor holds its symbols until its slice is written, so closing it would free nothing. Or it is
+    /// partly raw, and its symbols are needed to prove it saved or to complete it.
     Pinned,
     NextOfOutput,
     /// Of a stream that has no other way to get its next block.
@@ -59,10 +60,14 @@ pub(crate) fn admit_epochs(
         (if is_next { Claim::NextOfStore } else { Claim::StoreLookahead }, epoch)
     });
     let pinned_epochs = slices.iter_pinned_epochs(context).filter(|&epoch| rebuild.is_complete(epoch));
-    let mut claims: Vec<(Claim, u64)> = (pinned_epochs.map(|epoch| (Claim::Pinned, epoch)))
-        .chain(windows.iter().flat_map(|window| list_claims(window, rebuild)))
-        .chain(store_claims)
-        .collect();
+    let partial_epoch = rebuild
+        .find_unproven_partial_epoch(context)
+        .filter(|_| context.get_local_error(context.get_time()).is_none());
+    let mut claims: Vec<(Claim, u64)> =
+        (pinned_epochs.chain(partial_epoch).map(|epoch| (Claim::Pinned, epoch)))
+            .chain(windows.iter().flat_map(|window| list_claims(window, rebuild)))
+            .chain(store_claims)
+            .collect();
     claims.sort_by_key(|(claim, _)| *claim);
 
     let consumer_count = streams.count_buffering_consumers(local);

@@ -236,7 +236,8 @@ impl Protocol {
         self.certificates.poll(context, self.streams.iter_heights(), false);
         let is_joining = self.manifests.join.owns_slice_id(context);
         self.slices.poll(context, &self.rebuild, is_joining);
-        self.pruner.poll(context, &self.rebuild, &self.streams);
+        let partial_epoch = self.saver.review_decoded_epoch(context, &self.rebuild);
+        self.pruner.poll(context, &self.rebuild, &self.streams, partial_epoch);
         if context.slice != slice {
             self.announcer.refresh(context);
         }

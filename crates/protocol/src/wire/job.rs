@@ -117,10 +117,12 @@ pub enum Job {
     Read(ReadJob),
     /// Compute the symbol size of an epoch. Gives [`Outcome::SymbolSizeLoaded`].
     LoadSymbolSize(u64),
-    /// Compare responses to [`Request::DropletRange`] with a raw epoch. Gives [`Outcome::SamplesChecked`].
+    /// Compare responses to [`Request::DropletRange`] with an epoch. Gives [`Outcome::SamplesChecked`].
     CheckSamples {
         /// The epoch's index.
         epoch: u64,
+        /// Where its bodies are.
+        origin: BlockOrigin,
         /// The responses.
         samples: Vec<Sample>,
     },

@@ -132,11 +132,10 @@ impl Executor {
                 epoch,
                 result: disk.map(|()| chain.get_epoch(epoch).get_real_symbol_bytes()),
             },
-            Job::CheckSamples { epoch, samples } => {
+            Job::CheckSamples { epoch, origin, samples } => {
                 let symbols = chain.get_epoch(epoch);
-                let result = disk.and_then(|()| {
-                    self.find_bodies(context, &symbols.summary.get_heights(), BlockOrigin::Raw)
-                });
+                let result =
+                    disk.and_then(|()| self.find_bodies(context, &symbols.summary.get_heights(), origin));
                 let check_sample = |Sample { source, droplet, range, payload }| {
                     (source, Payload::from_buffer(&payload) == symbols.encode_sample(droplet, &range))
                 };

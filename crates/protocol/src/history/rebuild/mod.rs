@@ -61,6 +61,12 @@ impl Rebuild {
         self.fetches.keys().copied()
     }
 
+    /// The first epoch that is complete here, partly raw, and not proven saved.
+    pub(crate) fn find_unproven_partial_epoch(&self, context: &Context) -> Option<u64> {
+        (context.local.iter_partial_raw_epochs())
+            .find(|&epoch| self.is_complete(epoch) && context.get_proof(epoch).is_none())
+    }
+
     /// Whether every symbol of the epoch is verified and in its decoder.
     pub(crate) fn is_complete(&self, epoch: u64) -> bool {
         self.fetches.get(&epoch).is_some_and(EpochFetch::is_complete)

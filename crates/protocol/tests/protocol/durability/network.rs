@@ -250,7 +250,7 @@ impl Network {
         let get_heights = |epoch| epoch * BLOCKS_PER_EPOCH..(epoch + 1) * BLOCKS_PER_EPOCH;
         Some(match job {
             Job::LoadSymbolSize(epoch) => Outcome::SymbolSizeLoaded { epoch, result: Ok(SYMBOL_BYTES) },
-            Job::CheckSamples { epoch, samples } => {
+            Job::CheckSamples { epoch, samples, .. } => {
                 let verdicts = samples.iter().map(|sample| (sample.source, sample.payload[0] == 0));
                 let outcome = Outcome::SamplesChecked { epoch, result: Ok(verdicts.collect()) };
                 self.delayed_events.push((self.elapsed + self.check_delay, Event::Outcome(outcome)));

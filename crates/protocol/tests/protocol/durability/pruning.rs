@@ -139,6 +139,22 @@ fn a_damaged_raw_copy_is_restored_and_not_deleted() {
 }
 
 #[test]
+fn a_partly_raw_epoch_reaches_the_disk_only_if_its_holders_fail_the_challenge() {
+    for (behavior, expected_heights) in [(Honest, 0..0), (Silent, 0..2)] {
+        // The rebuild's 16 droplets verify too few holders.
+        let mut network =
+            Network::with_config(1, create_inventory(0..1), |config| config.coding.min_saved_slices = 20);
+        network.check_delay = Duration::from_secs(2);
+        network.add_holders(0..19, Honest).add_holders(19..20, behavior);
+        let was_stored = (0..15).any(|_| network.run_for(1).inventory.raw_heights.contains(&1));
+        assert_eq!(
+            (was_stored, network.inventory.raw_heights),
+            (behavior == Silent, create_set(expected_heights))
+        );
+    }
+}
+
+#[test]
 fn an_epoch_without_holders_does_not_block_later_ones() {
     let inventory = Inventory { slice_epochs: create_set(0..3), ..create_inventory(0..6) };
     let mut network = Network::new(3, inventory);
