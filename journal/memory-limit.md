@@ -41,3 +41,33 @@ long solve when memory is plentiful.
 
 On an earlier build, `fat-pipe.toml` with 1.4 GB of history and a limit of 384 MiB peaked at 343 MiB, and at 342 MiB with a
 consumer that read 0.08 GB/s (medians of three runs).
+
+## One budget for everything
+
+A fixed margin of 56 MiB stood for the program and for four queues of 16 to 32 MiB each. Sampling `smaps` and `ss -m` in
+`small-memory.toml` showed 13 MiB of code, 6 of heap, 64 of pool and up to 21 in sockets.
+
+| Cause | Fix |
+| --- | --- |
+| An epoch that is decoded on disk had no bound on its requests | Requested bytes are bounded. That also bounds what the kernel can receive, with no `SO_RCVBUF`, which would slow long paths. |
+| A cancelled response counted its received bytes, but held its whole buffer | It counts in full. |
+| Free pages stayed resident in slabs of another size or partition | The pool releases them when it grows past its share. |
+| Up to nine threads each read a whole body, and a client could ask for one | Threads take turns with large bodies, which are served only in pieces. |
+| Each open epoch has a graph of about 6 MiB. Newcomers in `stampede.toml` had 37 to 53 MiB of heap | The budget subtracts them. |
+
+| Scenario | Limit, MiB | Peak before | Peak after | With sockets, before | After |
+| --- | --- | --- | --- | --- | --- |
+| `small-memory.toml` | 64 | 85, 89, 84 | 39 | 93 | 39 |
+| `fat-pipe.toml`, 2 GiB of history | 384 | 350, 356 | 304 | 358 | 306 |
+| `large-blocks.toml` | 128 before, the least after | 408 | 196 | | 197 |
+
+Keeping 128 MiB with 32 MB blocks would take reads, streams and outputs that pass a body in parts. That was not built, and
+the limit is refused instead. The decode budget at 1 GiB fell from 872 to about 790 MiB.
+
+A wrong guess: a liveness test failed after the change, and the lower bound on cancelled responses looked guilty. Removing
+that bound changed none of 12 seeds. The cause was old speed estimates.
+
+## The default
+
+`sysinfo` reads the machine's memory and the cgroup's limit. Its `System::cgroup_limits` reads only the root cgroup, so
+the node asks for its own process's, which covers systemd units and ancestors.

@@ -38,3 +38,19 @@ ratio that the default does not have.
 
 The vectors in `crates/code/tests/code/vectors.rs` were computed by a separate Python implementation of
 `docs/coding.md`, with a linear search for the size. The Rust code matched them on the first run.
+
+## Small epochs and the storage cap
+
+The check of the coding parameters let the slice alone take 1.5%. Imports of 134 MB in blocks of 16,000 bytes stored 0.28%
+in headers, and these slices:
+
+| Epoch, MiB | 5 | 8 | 16 | 32 | 64 |
+| --- | --- | --- | --- | --- | --- |
+| Slice, % | 1.342 | 1.291 | 1.229 | 1.187 | 1.183 |
+
+| Option | Result |
+| --- | --- |
+| Smaller symbols | Not possible: their size is part of the wire format. |
+| Refuse such a genesis in `node` | An existing network could add no node. |
+| Refuse by the worst-case symbol size | It refuses 8 MiB epochs of 40 KB blocks, which keep the cap. |
+| Pack an epoch on trial, refuse in `init-network`, and warn in `node` | Chosen. It predicts 1.64% where 1.62% was measured. A genesis file from another tool can still break the cap. |

@@ -43,8 +43,9 @@ impl FromStr for Rate {
     }
 }
 
+/// A size that was copied from a web page may have a no-break space before its unit.
 fn parse_positive(text: &str) -> Option<NonZeroU64> {
-    NonZeroU64::new(text.parse::<ByteSize>().ok()?.as_u64())
+    NonZeroU64::new(text.replace(char::is_whitespace, " ").parse::<ByteSize>().ok()?.as_u64())
 }
 
 fn parse_bytes_per_s(text: &str) -> Option<NonZeroU64> {
@@ -104,7 +105,9 @@ mod tests {
 
     #[test]
     fn size_accepts_binary_and_decimal_units() {
-        for (text, expected) in [("512 MiB", 512 << 20), ("1.5GB", 1_500_000_000), ("4096", 4096)] {
+        for (text, expected) in
+            [("512 MiB", 512 << 20), ("1.5GB", 1_500_000_000), ("2\u{a0}KiB", 2048), ("4096", 4096)]
+        {
             assert_eq!(text.parse(), Ok(Size { byte_count: expected }), "{text}");
         }
     }

@@ -111,3 +111,22 @@ async fn closed_output_pipe_is_a_fatal_error() {
     _ = node.get_handle().submit_blocks(network.encode_records(0..10)).await;
     assert!(matches!(node.wait().await, Err(NodeError::Fatal(_))));
 }
+
+#[tokio::test]
+async fn least_memory_limit_grows_with_the_blocks_and_is_named() {
+    use cistern_ledger::ChainParameters;
+    use cistern_ledger::reference::ChainBuilder;
+
+    for (max_block_bytes, expected_mib) in [(2_000_000, 64), (32_000_000, 284)] {
+        let builder = ChainBuilder::new(&ChainParameters { max_block_bytes, ..Default::default() }).unwrap();
+        let directory = tempfile::TempDir::new().unwrap();
+        let start_node = |memory_limit_bytes| {
+            let defaults = NodeConfig::new(builder.get_genesis().clone(), directory.path());
+            let config = NodeConfig { memory_limit_bytes, listen: ([127, 0, 0, 1], 0).into(), ..defaults };
+            Node::start(config, NodeHooks::default())
+        };
+        let error = start_node((expected_mib << 20) - 1).await.err().unwrap().to_string();
+        assert!(error.ends_with(&format!("--memory-limit to at least {expected_mib}MiB")), "{error}");
+        stop_node(start_node(expected_mib << 20).await.unwrap()).await;
+    }
+}
