@@ -48,6 +48,28 @@ impl Quota {
     }
 }
 
+/// Returns the vote of each of `ips`. Those of a subnet share as many votes as [`Quota`] admits of them.
+fn share_votes(subnet_cap: u32, ips: impl Iterator<Item = IpAddr> + Clone) -> impl Iterator<Item = f64> {
+    let mut quota = Quota::new(subnet_cap);
+    ips.clone().for_each(|ip| _ = quota.admit_peer(ip));
+    ips.map(move |ip| {
+        let (admitted_count, offered_count) = quota.subnet_counts[&Subnet::from_ip(ip)];
+        f64::from(admitted_count) / f64::from(offered_count)
+    })
+}
+
+/// Returns the median of the values that witnesses report, by their votes. Of two middle values it takes the greater.
+pub(crate) fn compute_median<T: Copy + Ord>(subnet_cap: u32, reports: &[(T, IpAddr)]) -> Option<T> {
+    let votes = Vec::from_iter(share_votes(subnet_cap, reports.iter().map(|report| report.1)));
+    let mut remaining_votes = votes.iter().sum::<f64>() / 2.0 + VOTE_TOLERANCE;
+    let mut values = Vec::from_iter(reports.iter().map(|report| report.0).zip(votes));
+    values.sort_unstable_by_key(|entry| entry.0);
+    values.into_iter().find_map(|(value, vote)| {
+        remaining_votes -= vote;
+        (remaining_votes < 0.0).then_some(value)
+    })
+}
+
 /// The answers of *witnesses* to one question. Witnesses are selected regardless of their answers, since liars answer
 /// first. One that is silent, late or gone does not agree, and stays in the total.
 #[derive(Clone, Copy, Debug, Default)]
@@ -57,17 +79,15 @@ pub(crate) struct Votes {
 }
 
 impl Votes {
-    /// Takes the address of each witness and whether it agrees. Those of a subnet share the votes that [`Quota`] admits.
+    /// Takes the address of each witness and whether it agrees.
     pub(crate) fn count_answers(
         subnet_cap: u32,
         answers: impl Iterator<Item = (IpAddr, bool)> + Clone,
     ) -> Self {
-        let mut quota = Quota::new(subnet_cap);
-        answers.clone().for_each(|(ip, _)| _ = quota.admit_peer(ip));
-        answers.fold(Self::default(), |Self { agreeing, total }, (ip, agrees)| {
-            let (admitted_count, offered_count) = quota.subnet_counts[&Subnet::from_ip(ip)];
-            let vote = f64::from(admitted_count) / f64::from(offered_count);
-            Self { agreeing: agreeing + vote * f64::from(agrees), total: total + vote }
+        let votes = share_votes(subnet_cap, answers.clone().map(|(ip, _)| ip));
+        answers.zip(votes).fold(Self::default(), |Self { agreeing, total }, ((_, agrees), vote)| Self {
+            agreeing: agreeing + vote * f64::from(agrees),
+            total: total + vote,
         })
     }
 

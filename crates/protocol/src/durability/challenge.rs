@@ -21,6 +21,7 @@ use crate::state::holders::{
 use crate::wire::ids::{ConnectionId, PeerKey};
 use crate::wire::job::{BlockOrigin, Job, LocalError, Sample};
 use crate::wire::message::Request;
+use crate::witnesses::Quota;
 
 const SAMPLE_BYTES: u64 = 256;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -30,7 +31,7 @@ const CHALLENGE_TIMEOUT: Duration = Duration::from_secs(30);
 const SAMPLE_BATCH_DELAY: Duration = Duration::from_secs(2);
 /// A decoded epoch is stored raw if no further slice is claimed or verified for this long.
 const DECODED_STALL_TIMEOUT: Duration = Duration::from_secs(4);
-/// The most holders of duplicate slices that one poll disconnects.
+/// The most uncounted holders that one poll disconnects.
 const MAX_REPLACED_COUNT: usize = 4;
 
 /// Describes [`ChallengeProgress::is_limited_by_subnet_cap`] to an operator.
@@ -240,6 +241,8 @@ impl Saver {
             let is_decoded = self.decoded_epoch.is_some_and(|decoded| decoded.epoch == epoch);
             let origin = if is_decoded { BlockOrigin::Decoder(epoch) } else { BlockOrigin::Raw };
             context.actions.run_job(Job::CheckSamples { epoch, origin, samples });
+        } else if now >= challenge.started_at + CHALLENGE_TIMEOUT / 3 {
+            replace_uncounted_holders(context, challenge.epoch);
         }
     }
 
@@ -252,7 +255,7 @@ impl Saver {
             self.is_limited_by_subnet_cap = (has_all_connections(context)
                 || context.peering.iter_undialed_records().next().is_none())
                 && is_limited_by_subnet_cap(context, epoch);
-            return replace_duplicates(context, epoch);
+            return replace_uncounted_holders(context, epoch);
         }
         self.is_job_running = true;
         context.actions.run_job(Job::LoadSymbolSize(epoch));
@@ -273,18 +276,25 @@ fn has_all_connections(context: &Context) -> bool {
     context.peering.get_outbound_count() >= get_checked_holder_count(&context.config.coding)
 }
 
-/// Makes room for untried peers if the connections are full, so that liars with one slice id cannot prevent pruning.
-fn replace_duplicates(context: &mut Context, epoch: u64) {
-    if !has_all_connections(context) || !context.peering.has_untried_address() {
+/// Makes room for further holders if the connections are full, so that liars with one slice id, or with many keys in
+/// one address group, cannot prevent pruning.
+fn replace_uncounted_holders(context: &mut Context, epoch: u64) {
+    if !has_all_connections(context) {
         return;
     }
-    let mut slices = BTreeSet::new();
-    let duplicates = context.peers.iter().filter(|(_, peer)| {
-        peer.info.is_outbound && peer.has_slice(epoch) && !slices.insert(peer.announcement.slice)
+    let (mut slices, mut quota) = (BTreeSet::new(), Quota::new(context.config.max_holders_per_subnet));
+    let mut add_holder = |slice, ip| !slices.contains(&slice) && quota.admit_peer(ip) && slices.insert(slice);
+    let uncounted = context.peers.iter().filter(|(_, peer)| {
+        peer.info.is_outbound
+            && peer.has_slice(epoch)
+            && !add_holder(peer.announcement.slice, peer.info.address.ip())
     });
-    let connections: Vec<_> = duplicates.map(|(connection, _)| connection).take(MAX_REPLACED_COUNT).collect();
-    for connection in connections {
-        context.peering.drop_peer(context.now, connection, "holds a duplicate slice", &mut context.actions);
+    let connections = Vec::from_iter(uncounted.map(|(connection, _)| connection));
+    if context.peering.iter_undialed_records().any(|record| add_holder(record.slice, record.address.ip())) {
+        for connection in connections.into_iter().take(MAX_REPLACED_COUNT) {
+            let reason = "duplicates the slice or the subnet of another holder";
+            context.peering.drop_peer(context.now, connection, reason, &mut context.actions);
+        }
     }
 }
 

@@ -4,8 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use rand::seq::IteratorRandom;
-
 use super::config::PeeringConfig;
 use super::{Peering, send_message};
 use crate::address::{Scope, Subnet, canonicalize_address};
@@ -13,6 +11,7 @@ use crate::wire::event::Actions;
 use crate::wire::ids::{ConnectionId, Now, PeerKey};
 use crate::wire::peering_message::PeeringMessage;
 use crate::wire::record::PeerRecord;
+use crate::witnesses::draw_by_subnet;
 
 /// The failed dial-backs after which a node stops advertising its address.
 const FAILED_DIAL_BACK_LIMIT: u32 = 3;
@@ -159,7 +158,11 @@ impl Peering {
         let outbound = self.connections.iter_joined().filter(|(_, connection)| connection.info.is_outbound);
         if now >= state.next_dial_back_at
             && let Some(record) = &state.record
-            && let Some((id, _)) = outbound.choose(&mut self.random)
+            && let Some(&id) = draw_by_subnet(
+                outbound.map(|(id, connection)| (connection.info.subnet, id)),
+                &mut self.random,
+            )
+            .first()
         {
             send_message(actions, id, PeeringMessage::DialBack(record.address.port()));
             state.dial_back_peers.retain(|id| self.connections.get(*id).is_some());

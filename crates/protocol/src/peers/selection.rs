@@ -86,7 +86,8 @@ pub(super) fn rank_candidates(
     let mut ranked: Vec<_> = due
         .iter()
         .map(|&(address, entry)| {
-            let is_subnet_used = usage.outbound_subnets.contains(&Subnet::from_ip(address.ip()));
+            // One address of each subnet comes first, however many keys it has.
+            let is_subnet_used = !usage.outbound_subnets.insert(Subnet::from_ip(address.ip()));
             (
                 entry.source,
                 (entry.ban_count, entry.failure_count, is_subnet_used, entry.draw_rank(random)),

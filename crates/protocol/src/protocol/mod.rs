@@ -87,7 +87,7 @@ impl Protocol {
     pub fn new(now: Now, config: Config, stored: StoredState) -> Self {
         let mut rng = Xoshiro256PlusPlus::from_seed(config.random_seed);
         let slice = stored.slice.unwrap_or_else(|| draw_slice_id(&config.coding, &mut rng));
-        let mut readiness = Readiness::new(config.block_interval_ms);
+        let mut readiness = Readiness::new(config.block_interval_ms, config.max_holders_per_subnet);
         if let Some(tip) = stored.tip {
             readiness.observe_certified_timestamp(now, tip.timestamp_ms);
         }

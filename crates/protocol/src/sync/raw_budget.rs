@@ -19,15 +19,16 @@ pub(crate) fn may_fetch_raw(context: &Context, epoch: u64, fetched_epochs: &[u64
     let new_epochs = fetched_epochs.iter().copied().filter(|epoch| !raw_epochs.contains(epoch));
     raw_epochs.contains(&epoch)
         || raw_epochs.iter().cloned().flatten().chain(new_epochs).count() < MAX_RETAINED_EPOCH_COUNT
-        || is_kept_raw_by_most_holders(context, epoch)
+        || is_kept_raw_by_most_holders(context, epoch, |_| true)
+        || is_kept_raw_by_most_holders(context, epoch, |peer| peer.info.is_outbound)
         || !context.peering.is_discovering() && has_too_few_holders(context, epoch)
 }
 
 /// Made-up addresses and slices cannot hide this. One subnet is no majority, since it may just have answered first.
-fn is_kept_raw_by_most_holders(context: &Context, epoch: u64) -> bool {
+fn is_kept_raw_by_most_holders(context: &Context, epoch: u64, is_witness: fn(&Peer) -> bool) -> bool {
     let heights = context.local.get_heights(epoch);
     let count_subnets = |is_counted: &dyn Fn(&Peer) -> bool| {
-        let peers = context.peers.iter().filter(|(_, peer)| is_counted(peer));
+        let peers = context.peers.iter().filter(|(_, peer)| is_witness(peer) && is_counted(peer));
         BTreeSet::from_iter(peers.map(|(_, peer)| peer.info.subnet)).len()
     };
     let is_raw = |peer: &Peer| peer.announcement.raw_heights.overlaps(&heights);

@@ -12,6 +12,7 @@ use super::CLOCK_ALLOWANCE_BLOCKS;
 use crate::address::{Scope, Subnet};
 use crate::peers::PeerInfo;
 use crate::wire::ids::{Now, PeerKey};
+use crate::witnesses::{Votes, compute_median};
 
 const WINDOW_SAMPLE_COUNT: usize = 4;
 
@@ -66,11 +67,11 @@ impl SampleWindow {
     }
 }
 
-/// The owner of one vote.
+/// The owner of one stored clock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Voter {
     Subnet(Subnet),
-    /// A loopback or private host, since a whole local network is often one subnet.
+    /// A loopback or private host, which shares the vote of its subnet with the other hosts.
     Host(IpAddr),
 }
 
@@ -78,6 +79,7 @@ pub(super) enum Voter {
 #[derive(Debug)]
 pub(super) struct Vote {
     key: PeerKey,
+    ip: IpAddr,
     samples: SampleWindow,
     reported_at: Duration,
     pub is_outbound: bool,
@@ -94,11 +96,13 @@ pub(super) struct PeerClocks {
     pub votes: BTreeMap<Voter, Vote>,
     report_interval: Duration,
     max_drift_ms: i128,
+    subnet_cap: u32,
 }
 
 impl PeerClocks {
-    pub(super) fn new(block_interval_ms: u64) -> Self {
+    pub(super) fn new(block_interval_ms: u64, subnet_cap: u32) -> Self {
         Self {
+            subnet_cap,
             votes: BTreeMap::new(),
             report_interval: get_clock_report_interval(block_interval_ms),
             max_drift_ms: i128::from(CLOCK_ALLOWANCE_BLOCKS) * i128::from(block_interval_ms),
@@ -120,7 +124,10 @@ impl PeerClocks {
             Some(latest) if latest.get_origin_unix_ms() >= sample.get_origin_unix_ms() => {}
             latest => samples.push(sample, latest.is_some()),
         }
-        self.votes.insert(voter, Vote { key: peer.key, samples, reported_at: now.monotonic, is_outbound });
+        self.votes.insert(
+            voter,
+            Vote { key: peer.key, ip: peer.address.ip(), samples, reported_at: now.monotonic, is_outbound },
+        );
         if self.votes.len() > MAX_VOTE_COUNT {
             // Anyone can connect, so inbound peers do not displace the peers that this node chose.
             let evicted = self
@@ -132,23 +139,41 @@ impl PeerClocks {
         }
     }
 
-    /// Of two middle origins this takes the later one, which is the safe direction.
+    /// Of two middle origins this takes the later one, which is the safe direction. Inbound peers do not count against
+    /// the local clock once the drawn ones confirm it.
     pub(super) fn compute_median_origin(&self, now: Now) -> Option<i128> {
-        let mut origins: Vec<i128> = self.iter_origins(now).collect();
-        let middle = origins.len() / 2;
-        (!origins.is_empty()).then(|| *origins.select_nth_unstable(middle).1)
+        let max_origin = compute_origin_unix_ms(now, now.unix_ms) + self.max_drift_ms;
+        let list_reports = |is_counted: fn(&Vote) -> bool| {
+            Vec::from_iter(
+                self.iter_origins(now)
+                    .filter_map(|(origin, vote)| is_counted(vote).then_some((origin, vote.ip))),
+            )
+        };
+        let median = compute_median(self.subnet_cap, &list_reports(|_| true));
+        if median > Some(max_origin) {
+            let drawn = list_reports(|vote| vote.is_outbound);
+            if Votes::count_answers(
+                self.subnet_cap,
+                drawn.iter().map(|&(origin, ip)| (ip, origin <= max_origin)),
+            )
+            .is_conclusive()
+            {
+                return compute_median(self.subnet_cap, &drawn);
+            }
+        }
+        median
     }
 
     /// One origin for each voter that has a usable sample.
     ///
     /// A sample's age is unknown if the two local clocks disagree about it. It is then usable only until the next
     /// report is overdue, so that the connected peers keep their votes whichever clock is wrong.
-    pub(super) fn iter_origins(&self, now: Now) -> impl Iterator<Item = i128> {
+    pub(super) fn iter_origins(&self, now: Now) -> impl Iterator<Item = (i128, &Vote)> {
         let is_usable = move |sample: &&Sample| {
             sample.get_age(now) <= 2 * self.report_interval || sample.get_drift_ms(now) <= self.max_drift_ms
         };
         (self.votes.values().filter(move |vote| vote.is_current(now))).filter_map(move |vote| {
-            vote.samples.0.iter().filter(is_usable).map(Sample::get_origin_unix_ms).max()
+            Some((vote.samples.0.iter().filter(is_usable).map(Sample::get_origin_unix_ms).max()?, vote))
         })
     }
 }

@@ -42,10 +42,10 @@ pub(crate) struct Readiness {
 }
 
 impl Readiness {
-    pub(crate) fn new(block_interval_ms: u64) -> Self {
+    pub(crate) fn new(block_interval_ms: u64, max_holders_per_subnet: u32) -> Self {
         Self {
             block_interval_ms: block_interval_ms.max(1),
-            peer_clocks: PeerClocks::new(block_interval_ms),
+            peer_clocks: PeerClocks::new(block_interval_ms, max_holders_per_subnet),
             certified: SampleWindow::default(),
             is_tip_in_future: false,
             first_peers_deadline: None,
@@ -190,15 +190,18 @@ mod tests {
         is_outbound: bool,
         clock_unix_ms: u64,
     ) {
-        let address = SocketAddr::from(([0x2001, 0xdb8, subnet, 0, 0, 0, 0, host], 1));
+        let address = SocketAddr::from(([0x3fff, subnet, 0, 0, 0, 0, 0, host], 1));
+        readiness.observe_peer_clock(START, &create_peer(address, is_outbound), clock_unix_ms);
+    }
+
+    fn create_peer(address: SocketAddr, is_outbound: bool) -> PeerInfo {
         let (key, subnet) = (PeerKey([0; 32]), Subnet::from_ip(address.ip()));
-        let peer = PeerInfo { key, address, subnet, is_outbound, slice: 0, handshake_rtt: Duration::ZERO };
-        readiness.observe_peer_clock(START, &peer, clock_unix_ms);
+        PeerInfo { key, address, subnet, is_outbound, slice: 0, handshake_rtt: Duration::ZERO }
     }
 
     /// Six correct peers, and three subnets of 100 liars each.
     fn create_readiness(liar_clock_unix_ms: u64) -> Readiness {
-        let mut readiness = Readiness::new(INTERVAL_MS);
+        let mut readiness = Readiness::new(INTERVAL_MS, 1);
         (0..6).for_each(|subnet| observe_clock(&mut readiness, subnet, 1, true, TRUE_TIME_MS));
         (0..300).for_each(|host| observe_clock(&mut readiness, 6 + host % 3, host, true, liar_clock_unix_ms));
         Readiness { first_peers_deadline: None, ..readiness }
@@ -217,6 +220,31 @@ mod tests {
                 assert!(check_age(&readiness, now, 15_001).is_err());
             }
         }
+    }
+
+    #[test]
+    fn hosts_of_one_private_subnet_do_not_move_the_age_limit() {
+        for liar_clock_unix_ms in [0, u64::MAX] {
+            let mut readiness = create_readiness(TRUE_TIME_MS);
+            for host in 0..200 {
+                readiness.observe_peer_clock(
+                    START,
+                    &create_peer(([172, 17, 0, host], 1).into(), true),
+                    liar_clock_unix_ms,
+                );
+            }
+            assert_eq!(check_age(&readiness, SLOW_START, 15_000), Ok(()));
+            assert!(check_age(&readiness, SLOW_START, 15_001).is_err());
+        }
+    }
+
+    #[test]
+    fn inbound_clocks_do_not_outvote_a_conclusive_draw() {
+        let mut readiness = create_readiness(TRUE_TIME_MS);
+        (100..300).for_each(|subnet| observe_clock(&mut readiness, subnet, 1, false, u64::MAX));
+        assert!(check_age(&readiness, START, 0).is_err());
+        (9..16).for_each(|subnet| observe_clock(&mut readiness, subnet, 1, true, TRUE_TIME_MS));
+        assert_eq!(check_age(&readiness, START, 0), Ok(()));
     }
 
     #[test]
@@ -243,14 +271,14 @@ mod tests {
 
     #[test]
     fn stored_tip_needs_a_peer_clock_if_peers_are_expected() {
-        let readiness = Readiness::new(INTERVAL_MS);
+        let readiness = Readiness::new(INTERVAL_MS, 1);
         assert!(check_age(&readiness, SLOW_START, 60_000).unwrap_err().contains("clock"));
         assert_eq!(readiness.check(START, Some((100, TRUE_TIME_MS)), Some(100), false), Ok(()));
     }
 
     #[test]
     fn certified_timestamp_ages_while_the_local_clock_stands_still() {
-        let mut readiness = Readiness::new(INTERVAL_MS);
+        let mut readiness = Readiness::new(INTERVAL_MS, 1);
         readiness.observe_certified_timestamp(START, TRUE_TIME_MS);
         let later = Now { monotonic: Duration::from_secs(16), ..START };
         readiness.observe_certified_timestamp(later, TRUE_TIME_MS);

@@ -7,7 +7,6 @@ use cistern_protocol::*;
 
 use super::network::Behavior::*;
 use super::network::*;
-use crate::common::get_address;
 
 fn create_raw_holder() -> Network {
     Network::new(1, create_inventory(0..2))
@@ -199,15 +198,24 @@ fn an_archived_epoch_is_saved_only_by_its_own_samples() {
 }
 
 #[test]
+fn keys_of_one_host_are_replaced_only_for_holders_in_other_subnets() {
+    for record_count in [0, 200] {
+        let mut network = create_raw_holder();
+        network.add_holders(0..3, Honest).add_records(50..50 + record_count);
+        (3..12)
+            .for_each(|slice| _ = network.add_peer(slice, Honest, Some([127, 9, 9, 1].into()), true, false));
+        assert_eq!(network.run_for(1).disconnect_count > 0, record_count > 0);
+    }
+}
+
+#[test]
 fn duplicates_are_replaced_only_if_the_connections_are_full_and_an_address_is_untried() {
     for (duplicate_count, address_count, expects_replacement) in
         [(6, 200, true), (3, 200, false), (6, 0, false)]
     {
         let mut network = create_raw_holder();
         network.add_holders(0..6, Honest).add_holders(0..duplicate_count, Honest);
-        network.events.push(Event::SeedsResolved(
-            (100..100 + address_count).map(get_address).collect::<Vec<_>>().into(),
-        ));
+        network.add_records(50..50 + address_count);
         assert_eq!(
             network.run_for(1).disconnect_count > 0,
             expects_replacement,
