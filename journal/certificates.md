@@ -19,7 +19,7 @@ Only the last row was built. The others were rejected on paper.
 
 Sparse heights do not fit in the 256 ranges of an announcement, and a digest does not say which side lacks something. Nodes
 announce one sum that grows with each height instead. A delivery that waited for every peer with a higher sum could be
-stalled by one liar, so it waits only while over 40% claim more.
+stalled by one liar, so it first waited only while over 40% of connections claimed more. [Witnesses](witnesses.md) replaced that.
 
 ## Costs
 

@@ -38,7 +38,7 @@ prune now consumes it.
 
 | Cause | Change | Result |
 | --- | --- | --- |
-| One candidate for a whole private /24, so no peel | A cap for each host. No cap would let one host save an epoch; a cap of 1 counts 8 hosts as 8. | 480 processes on 8 addresses: no alarm, all saved |
+| One candidate for a whole private /24, so no peel | A cap for each host. No cap would let one host save an epoch; a cap of 1 counts 8 hosts as 8. This lost data, and was [removed](witnesses.md). | 480 processes on 8 addresses: no alarm, all saved |
 | Late responses counted as failures, and the late requests left the window, so more piled up | They stay in the window and are accepted | 270 processes, `--download-limit 8Mbit/s`: 260 verified, 0 failed, in 78 s |
 | The audit ended before deferred dials and slow announcements | It waits up to 60 s for them | 64 simulated nodes, 24 at 1 Mbit/s: the first alarm came at 8 s, at 46 s with the previous change, and now never |
 
