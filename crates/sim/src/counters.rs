@@ -7,9 +7,9 @@ use serde::Serialize;
 #[derive(Clone, Copy, Debug, Enum, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Counter {
-    /// All bytes sent, without retransmissions.
+    /// All bytes sent and acknowledged.
     UploadedBytes,
-    /// Bytes sent again, because a full queue dropped them.
+    /// Bytes sent that a full queue dropped.
     RetransmittedBytes,
     /// All bytes received, including framing and the parts of payloads that were never completed.
     DownloadedBytes,

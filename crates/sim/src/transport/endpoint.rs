@@ -81,23 +81,29 @@ impl Endpoint {
 
     /// Writes queued messages while the socket takes them, and passes on each request whose `DataSent` is due.
     pub fn write_messages(&mut self, mut handle_sent: impl FnMut(RequestId)) {
-        while self.has_frame() && self.sender.poll_writable() {
-            if let Some((byte_count, control)) = self.controls.pop_front() {
+        while !self.is_truncated {
+            if let Some((byte_count, control)) =
+                self.controls.pop_front_if(|(byte_count, _)| self.sender.poll_writable(*byte_count))
+            {
                 self.sender.write_frame(byte_count, Frame::Control(byte_count, control));
                 continue;
             }
-            let Some(queued) = self.payloads.front_mut() else { return };
+            let is_next = self.controls.is_empty() && !self.is_pausing;
+            let Some(queued) = self.payloads.front_mut().filter(|_| is_next) else { return };
             let (id, payload) = (queued.id, queued.payload);
             let remaining_bytes = payload.byte_count - queued.sent_bytes;
             let max_part_bytes = match queued.timing {
                 Timing::Drip(duration) => {
-                    self.is_pausing = true;
                     payload.byte_count.div_ceil((duration.as_nanos() as u64 / PROGRESS_INTERVAL_NS).max(1))
                 }
                 Timing::Truncate if remaining_bytes <= MAX_RECORD_BYTES => return self.is_truncated = true,
                 _ => MAX_RECORD_BYTES,
             };
             let part_bytes = remaining_bytes.min(max_part_bytes);
+            if !self.sender.poll_writable(part_bytes + RECORD_OVERHEAD_BYTES) {
+                return;
+            }
+            self.is_pausing = matches!(queued.timing, Timing::Drip(_));
             queued.sent_bytes += part_bytes;
             let frame = Frame::Part { id, payload, end_offset: queued.sent_bytes };
             self.sender.write_frame(part_bytes + RECORD_OVERHEAD_BYTES, frame);
@@ -106,10 +112,5 @@ impl Endpoint {
                 handle_sent(id);
             }
         }
-    }
-
-    fn has_frame(&self) -> bool {
-        let has_part = !self.payloads.is_empty() && !self.is_pausing;
-        !self.is_truncated && (has_part || !self.controls.is_empty())
     }
 }

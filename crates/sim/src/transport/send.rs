@@ -132,6 +132,8 @@ impl Transport {
         connection: ConnectionId,
         segment: Box<Segment>,
     ) {
+        let counter = if segment.is_dropped { Counter::RetransmittedBytes } else { Counter::UploadedBytes };
+        context.counters[counter] += segment.byte_count;
         if let Some(endpoint) = self.endpoints.get_mut(&connection) {
             endpoint.sender.handle_ack(context.now_ns, segment);
         } else if let Some(endpoint) = self.closing_endpoints.get_mut(&connection) {
@@ -151,9 +153,6 @@ impl Transport {
         endpoint.sender.has_timer = false;
         if let Some(mut segment) = endpoint.sender.take_segment(context.now_ns, self.tick_ns) {
             self.uplink.admit_segment(context.now_ns, &mut segment);
-            let counter =
-                if segment.is_retransmitted { Counter::RetransmittedBytes } else { Counter::UploadedBytes };
-            context.counters[counter] += segment.byte_count;
             let remote = endpoint.remote;
             self.send_packet(context, connection, remote, Body::Segment(segment));
         }

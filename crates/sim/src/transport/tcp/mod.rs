@@ -23,6 +23,8 @@ const MAX_SEGMENT_PACKETS: u64 = 45;
 const MAX_UNSENT_BYTES: u64 = 64 << 10;
 /// Linux wakes a blocked writer below half of `TCP_NOTSENT_LOWAT`.
 const WAKE_UNSENT_BYTES: u64 = 32 << 10;
+/// Linux compares the unsent bytes with those limits only before it allocates another buffer of this size.
+const ALLOCATION_BYTES: u64 = MAX_SEGMENT_PACKETS * PACKET_BYTES;
 /// The default maximum of `net.ipv4.tcp_wmem`.
 const SEND_BUFFER_BYTES: u64 = 4 << 20;
 
@@ -46,6 +48,7 @@ pub struct Sender {
     /// Each frame with the bytes of it that are not sent.
     unsent_frames: VecDeque<(u64, Frame)>,
     unsent_bytes: u64,
+    free_allocation_bytes: u64,
     is_writer_blocked: bool,
     lost_segments: VecDeque<Box<Segment>>,
     next_sequence_number: u64,
@@ -65,6 +68,7 @@ impl Sender {
             bbr: Bbr::new(now_ns, rtt_ns),
             unsent_frames: VecDeque::new(),
             unsent_bytes: 0,
+            free_allocation_bytes: 0,
             is_writer_blocked: false,
             lost_segments: VecDeque::new(),
             next_sequence_number: 0,
@@ -75,10 +79,11 @@ impl Sender {
         }
     }
 
-    /// Returns whether the socket takes a frame that the caller has ready.
-    pub fn poll_writable(&mut self) -> bool {
+    /// Returns whether the socket takes a frame of `byte_count` bytes. If not, the writer counts as blocked.
+    pub fn poll_writable(&mut self, byte_count: u64) -> bool {
         let limit_bytes = if self.is_writer_blocked { WAKE_UNSENT_BYTES } else { MAX_UNSENT_BYTES };
-        let is_writable = self.unsent_bytes < limit_bytes && self.unacked_bytes < SEND_BUFFER_BYTES;
+        let is_writable = self.unacked_bytes < SEND_BUFFER_BYTES
+            && (byte_count <= self.free_allocation_bytes || self.unsent_bytes < limit_bytes);
         self.is_writer_blocked |= !is_writable;
         is_writable
     }
@@ -92,6 +97,9 @@ impl Sender {
             self.mark_app_limited();
         }
         self.unsent_frames.push_back((byte_count, frame));
+        self.free_allocation_bytes +=
+            byte_count.saturating_sub(self.free_allocation_bytes).next_multiple_of(ALLOCATION_BYTES);
+        self.free_allocation_bytes -= byte_count;
         self.unsent_bytes += byte_count;
         self.unacked_bytes += byte_count;
         self.is_writer_blocked = false;
@@ -183,6 +191,9 @@ impl Sender {
         let (byte_count, sequence_number) = (self.compute_segment_bytes(), self.next_sequence_number);
         self.next_sequence_number += 1;
         self.unsent_bytes -= byte_count;
+        if self.unsent_bytes == 0 {
+            self.free_allocation_bytes = 0;
+        }
         let (mut frames, mut remaining_bytes) = (Vec::new(), byte_count);
         while let Some((frame_bytes, frame)) =
             self.unsent_frames.pop_front_if(|(frame_bytes, _)| *frame_bytes <= remaining_bytes)
