@@ -22,8 +22,6 @@ const CONNECTIONS_PER_SENDER: u64 = 3;
 /// Each connection beyond the least needs this many droplets that remain to be fetched. It costs about as many
 /// packets as four droplets (journal/scale-runs.md).
 const DROPLETS_PER_CONNECTION: u64 = 32;
-/// The memory margin, which holds the connections, grows with the decode budget by one connection for this many bytes.
-const DECODE_BYTES_PER_CONNECTION: u64 = 512 << 10;
 
 /// What the node needs peers for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -105,9 +103,8 @@ impl PeerDemand {
 /// Where joiners fill the servers, a further connection would only take from another joiner.
 fn count_useful_connections(context: &Context, first_epoch: u64) -> usize {
     let epoch_count = context.local.get_epoch_count().saturating_sub(first_epoch);
-    let max_count = (MIN_REBUILD_OUTBOUND_COUNT as u64
-        + epoch_count * u64::from(context.config.coding.symbol_count) / DROPLETS_PER_CONNECTION)
-        .min(context.config.decode_budget_bytes / DECODE_BYTES_PER_CONNECTION);
+    let droplet_count = epoch_count * u64::from(context.config.coding.symbol_count);
+    let max_count = MIN_REBUILD_OUTBOUND_COUNT as u64 + droplet_count / DROPLETS_PER_CONNECTION;
     if context.requests.is_link_limited() || context.peers.are_loaded() {
         return MIN_REBUILD_OUTBOUND_COUNT;
     }

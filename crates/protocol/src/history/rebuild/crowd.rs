@@ -1,80 +1,109 @@
-//! Joiners that supply each other faster than the storing nodes do divide the symbols among themselves.
+//! Joiners that can supply each other much faster than the storing nodes do divide the droplets among themselves.
 //!
-//! Each requests only its own symbols from storing nodes, so those send one copy for the whole crowd. That needs no
-//! agreement: a symbol that this node leaves to a partner may be left by that one to a third, but never in a circle.
-//! It needs no trust either, since it lasts only while verified symbols arrive faster than they did without it.
+//! Each requests only its own droplets, so a storing node sends a droplet once for the whole crowd. That needs no
+//! agreement: a droplet that this node leaves to a partner may be left by that one to a third, but never in a circle.
+//! It needs no trust either, since it lasts only while verified symbols keep up with the rate that they had without it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use fixedbitset::FixedBitSet;
+use cistern_code::{DropletId, SLICE_DROPLET_COUNT};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
+use super::fetch::EpochFetch;
 use crate::state::context::Context;
 use crate::wire::ids::ConnectionId;
 
-/// The time constant of the moving counts.
-const AVERAGE_TIME_S: f64 = 5.0;
+/// The time constant of the moving rate.
+const AVERAGE_TIME_S: f64 = 8.0;
+/// A joiner stays a partner for this long after its last symbol.
+const PARTNER_TIMEOUT_S: f64 = 30.0;
 /// The rate of the storing nodes cannot be measured during a division. It is assumed to grow with this time constant.
 const EXPIRY_TIME_S: f64 = 100.0;
-/// A joiner stays a partner for this long after its last symbol.
-const PARTNER_TIMEOUT: Duration = Duration::from_secs(5);
+/// The partners' speeds must sum to this multiple of that rate.
+const MIN_PARTNER_SPEEDUP: f64 = 8.0;
+/// A division ends when it has fallen this part of an epoch behind that rate, which takes at most `MAX_STALL_S` without
+/// symbols. A peel yields most of its symbols last.
+const MAX_DEFICIT_EPOCHS: f64 = 0.5;
+const MAX_STALL_S: f64 = 60.0;
+/// Each later symbol repays this much of the deficit, so false partners waste at most this fraction of the time.
+const REPAYMENT_FRACTION: f64 = 0.1;
+const BUCKET_COUNT: usize = 1021;
 
 #[derive(Debug, Default)]
 pub(super) struct Crowd {
     /// When each partner last supplied a new symbol.
     partners: BTreeMap<ConnectionId, Duration>,
-    have_partners_changed: bool,
-    /// Moving counts of the new symbols from partners, and of those from storing nodes without a division.
-    shared_count: f64,
-    stored_count: f64,
-    new_stored_count: f64,
+    /// Whether each bucket of droplets is this node's. Empty without a division.
+    own_buckets: Vec<bool>,
+    /// The partners from which `own_buckets` was computed.
+    bucket_partners: Vec<ConnectionId>,
+    /// The new symbols a second from storing nodes, without a division.
+    stored_rate: f64,
+    /// The symbols by which divisions have fallen behind that rate.
+    deficit_count: f64,
     updated_at: Duration,
 }
 
 impl Crowd {
-    /// Counts a new verified symbol. `joiner` is `None` if a storing node supplied it.
-    pub(super) fn record_symbol(&mut self, now: Duration, joiner: Option<ConnectionId>) {
-        let Some(connection) = joiner else { return self.new_stored_count += 1.0 };
-        self.shared_count += 1.0;
-        self.have_partners_changed |= self.partners.insert(connection, now).is_none();
+    pub(super) fn is_divided(&self) -> bool {
+        !self.own_buckets.is_empty()
     }
 
-    /// Sets `own_symbols` to this node's share, or to `None` if a division gains nothing.
-    pub(super) fn divide_symbols(&mut self, context: &Context, own_symbols: &mut Option<FixedBitSet>) {
-        let (now, partner_count) = (context.get_time(), self.partners.len());
-        let elapsed_s = (now - std::mem::replace(&mut self.updated_at, now)).as_secs_f64();
-        let (decay, new_count) =
-            ((-elapsed_s / AVERAGE_TIME_S).exp(), std::mem::take(&mut self.new_stored_count));
-        self.shared_count *= decay;
-        self.stored_count = match own_symbols {
-            Some(_) => self.stored_count * (1.0 + (elapsed_s / EXPIRY_TIME_S).min(1.0)),
-            None => self.stored_count * decay + new_count,
-        };
-        self.partners.retain(|_, supplied_at| now < *supplied_at + PARTNER_TIMEOUT);
-        let has_changed =
-            std::mem::take(&mut self.have_partners_changed) || self.partners.len() < partner_count;
-        let are_holders_limiting = || !context.requests.is_link_limited() && context.peers.are_loaded();
-        if self.shared_count <= self.stored_count || self.partners.is_empty() {
-            *own_symbols = None;
-        } else if own_symbols.as_ref().map_or_else(are_holders_limiting, |_| has_changed) {
-            *own_symbols = Some(self.compute_own_symbols(context));
+    /// Whether `droplet` is not left to a partner.
+    pub(super) fn is_own(&self, droplet: DropletId) -> bool {
+        let index = droplet.slice.wrapping_mul(SLICE_DROPLET_COUNT).wrapping_add(droplet.slot) as usize;
+        !self.is_divided() || droplet.get_symbol().is_some() || self.own_buckets[index % BUCKET_COUNT]
+    }
+
+    /// Counts a new verified symbol.
+    pub(super) fn record_symbol(&mut self, now: Duration, source: ConnectionId, droplet: DropletId) {
+        self.deficit_count =
+            (self.deficit_count - if self.is_divided() { 1.0 } else { REPAYMENT_FRACTION }).max(0.0);
+        if droplet.get_symbol().is_some() {
+            self.partners.insert(source, now);
+        } else if !self.is_divided() {
+            self.stored_rate += AVERAGE_TIME_S.recip();
         }
     }
 
-    /// Rendezvous hashing: a symbol belongs to the joiner whose key draws the highest number for it.
-    fn compute_own_symbols(&self, context: &Context) -> FixedBitSet {
-        let peers = self.partners.keys().filter_map(|&connection| context.peers.get(connection));
-        let mut partner_rngs =
-            Vec::from_iter(peers.map(|peer| Xoshiro256PlusPlus::from_seed(peer.info.key.0)));
+    pub(super) fn update_division(&mut self, context: &Context, first: &EpochFetch) {
+        let now = context.get_time();
+        let elapsed_s = (now - std::mem::replace(&mut self.updated_at, now)).as_secs_f64();
+        self.partners.retain(|&connection, supplied_at| {
+            (now - *supplied_at).as_secs_f64() < PARTNER_TIMEOUT_S
+                && context.peers.get(connection).is_some_and(|peer| !peer.has_slice(first.epoch))
+        });
+        let partners = self.partners.keys().filter_map(|&connection| context.peers.get(connection));
+        let partner_rate: f64 =
+            partners.clone().map(|peer| peer.speed.get_latency_s(first.symbol_bytes).recip()).sum();
+        if self.is_divided() {
+            let max_deficit_count = MAX_DEFICIT_EPOCHS * f64::from(context.config.coding.symbol_count);
+            self.stored_rate *= 1.0 + elapsed_s / EXPIRY_TIME_S;
+            let due_count = elapsed_s * self.stored_rate.max(max_deficit_count / MAX_STALL_S);
+            self.deficit_count = max_deficit_count.min(self.deficit_count + due_count);
+            if self.deficit_count == max_deficit_count || partner_rate <= self.stored_rate {
+                return self.own_buckets.clear();
+            } else if self.partners.keys().eq(&self.bucket_partners) {
+                return;
+            }
+        } else {
+            self.stored_rate *= (-elapsed_s / AVERAGE_TIME_S).exp();
+            if partner_rate <= MIN_PARTNER_SPEEDUP * self.stored_rate
+                || self.deficit_count > 0.0
+                || context.requests.is_link_limited()
+                || !context.peers.are_loaded()
+            {
+                return;
+            }
+        }
+        // Rendezvous hashing: a bucket belongs to the joiner whose key draws the highest number for it.
+        let mut rngs = Vec::from_iter(partners.map(|peer| Xoshiro256PlusPlus::from_seed(peer.info.key.0)));
         let mut own_rng =
             Xoshiro256PlusPlus::from_seed(context.config.peering.signing_key.verifying_key().to_bytes());
-        let mut own_symbols = FixedBitSet::with_capacity(context.config.coding.symbol_count.into());
-        for symbol in 0..own_symbols.len() {
-            own_symbols
-                .set(symbol, Some(own_rng.next_u64()) > partner_rngs.iter_mut().map(Rng::next_u64).max());
-        }
-        own_symbols
+        let draw_bucket = |_| Some(own_rng.next_u64()) > rngs.iter_mut().map(Rng::next_u64).max();
+        self.own_buckets = (0..BUCKET_COUNT).map(draw_bucket).collect();
+        self.bucket_partners = self.partners.keys().copied().collect();
     }
 }

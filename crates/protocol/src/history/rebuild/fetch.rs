@@ -191,7 +191,7 @@ impl EpochFetch {
             return false;
         };
         if let Some(claim) = symbol.and_then(|symbol| self.selection.claims.get_mut(usize::from(symbol))) {
-            *claim = SymbolClaim::default();
+            *claim = SymbolClaim { is_shared: droplet.get_symbol().is_some(), ..SymbolClaim::default() };
         }
         self.attempts
             .insert((connection, droplet), Attempt { index, symbol, stage: Stage::Requested(id), role });

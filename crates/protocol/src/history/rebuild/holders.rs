@@ -1,8 +1,6 @@
 //! What the selection needs to know of each peer. It is the same for all epochs, so peers are ranked once a tick.
 
-use cistern_code::SymbolIndex;
-use fixedbitset::FixedBitSet;
-
+use super::crowd::Crowd;
 use super::fetch::Role;
 use crate::fetch::Peer;
 use crate::state::context::Context;
@@ -32,7 +30,7 @@ pub(super) struct Holder<'a> {
     pub(super) is_last_resort: bool,
     /// The role of a request to it.
     pub(super) role: Role,
-    pub(super) holders: &'a Holders,
+    pub(super) crowd: &'a Crowd,
 }
 
 #[derive(Debug, Default)]
@@ -40,8 +38,7 @@ pub(super) struct Holders {
     pub(super) droplet_bytes: u64,
     /// Whether few enough bytes were false from addresses that had lied before, to ask new keys there.
     pub(super) may_ask_lying_addresses: bool,
-    /// The only symbols to request from storing nodes, while a crowd divides the work.
-    pub(super) own_symbols: Option<FixedBitSet>,
+    pub(super) crowd: Crowd,
     /// Each peer's `finish_s`, in ascending order, and `is_free`.
     ranking: Vec<(f64, ConnectionId, bool)>,
 }
@@ -65,13 +62,8 @@ impl Holders {
                 && peer.count_address_lies() > 0
                 && peer.is_on_probation(),
             role,
-            holders: self,
+            crowd: &self.crowd,
         })
-    }
-
-    /// Whether this node may ask storing nodes for `symbol`. `None` stands for a droplet for elimination.
-    pub(super) fn is_own(&self, symbol: Option<SymbolIndex>) -> bool {
-        self.own_symbols.as_ref().is_none_or(|own| symbol.is_some_and(|symbol| own[symbol.into()]))
     }
 
     pub(super) fn rank_peers(&mut self, context: &Context) {

@@ -16,7 +16,6 @@ use std::time::Duration;
 
 use cistern_code::{Buffer, DecodeEvent, DropletId, SliceId, SolveResult};
 
-use self::crowd::Crowd;
 use self::fetch::{EpochFetch, Source};
 use self::holders::Holders;
 use crate::fetch::PendingRequest;
@@ -43,7 +42,6 @@ pub(crate) struct Rebuild {
     failure_delay: Duration,
     next_offer_at: Duration,
     holders: Holders,
-    crowd: Crowd,
     /// The joiners that have sent an offer or a symbol since the last pass.
     free_joiners: Vec<ConnectionId>,
 }
@@ -198,8 +196,7 @@ impl Rebuild {
     fn apply_events(&mut self, context: &mut Context, epoch: u64, events: &[DecodeEvent]) {
         for event in events {
             if let DecodeEvent::Resolved { origin: Some((droplet, source)), .. } = *event {
-                self.crowd
-                    .record_symbol(context.get_time(), droplet.get_symbol().map(|_| ConnectionId(source)));
+                self.holders.crowd.record_symbol(context.get_time(), ConnectionId(source), droplet);
             }
             if let DecodeEvent::Rejected { droplet, source } = *event {
                 let byte_count = self.fetches.get(&epoch).map_or(0, |fetch| fetch.symbol_bytes);

@@ -19,6 +19,8 @@ const DEADLINE_FRACTION: f64 = 0.5;
 /// the bytes of later epochs that fit in memory, plus the latency of a fast peer.
 const LATE_DEADLINE_FACTOR: f64 = 2.0;
 const LATE_SLACK_FRACTION: f64 = 0.6;
+/// While joiners fill the servers, every duplicate delays one of them. This many typical latencies then apply instead.
+const LOADED_HEDGE_LATENCIES: f64 = 2.0;
 /// A replaced response may still arrive. On a full link that makes others late, so a request is replaced only if such
 /// responses take at most this share of its remaining time.
 const MAX_REPLACED_LINK_SHARE: f64 = 0.02;
@@ -35,9 +37,13 @@ impl Rebuild {
             self.holders.droplet_bytes = self.fetches[first_epoch].symbol_bytes;
             self.holders.may_ask_lying_addresses =
                 self.repeated_lie_bytes <= context.verified_bytes / VERIFIED_BYTES_PER_LIE_BYTE;
-            self.crowd.divide_symbols(context, &mut self.holders.own_symbols);
+            self.holders.crowd.update_division(context, &self.fetches[first_epoch]);
             self.holders.rank_peers(context);
         }
+        let [fast_s, typical_s] = [context.peers.fast, context.peers.typical]
+            .map(|speed| speed.get_latency_s(self.holders.droplet_bytes));
+        let hedge_s =
+            if is_tick && context.peers.are_loaded() { LOADED_HEDGE_LATENCIES * typical_s } else { fast_s };
         let mut missing_bytes = 0;
         let mut later_bytes: u64 =
             active_epochs.iter().map(|epoch| self.fetches[epoch].count_requestable_bytes()).sum();
@@ -49,11 +55,9 @@ impl Rebuild {
                 missing_bytes += fetch.get_missing_bytes();
                 let due_s = context.requests.estimate_transfer_time_s(missing_bytes);
                 let slack_s = context.requests.estimate_transfer_time_s(later_bytes);
-                let fast_s = context.peers.fast.get_latency_s(fetch.symbol_bytes);
                 let late_s =
-                    (LATE_DEADLINE_FACTOR * due_s + LATE_SLACK_FRACTION * slack_s + fast_s + LAG_MARGIN_S)
+                    (LATE_DEADLINE_FACTOR * due_s + LATE_SLACK_FRACTION * slack_s + hedge_s + LAG_MARGIN_S)
                         .max(fetch.estimate_replaced_time_s(context) / MAX_REPLACED_LINK_SHARE);
-                let is_dividing = self.holders.own_symbols.is_some();
                 fetch.request_symbols(
                     context,
                     &self.holders,
@@ -62,7 +66,7 @@ impl Rebuild {
                 fetch.compare_methods(context);
                 fetch.review_plan(context, &self.holders, DEADLINE_FRACTION * due_s + fast_s, late_s);
                 fetch.is_stalled = fetch.has_capacity(context)
-                    && !is_dividing
+                    && !self.holders.crowd.is_divided()
                     && !fetch.selection.has_candidate
                     && !fetch.has_live_attempt(context);
             } else {

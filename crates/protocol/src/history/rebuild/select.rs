@@ -9,7 +9,7 @@ use std::collections::BinaryHeap;
 use cistern_code::{DropletIndex, SymbolIndex};
 use rand::RngExt;
 
-use super::fetch::{Attempt, EpochFetch, Role, Stage};
+use super::fetch::{EpochFetch, Role, Stage};
 use super::holders::{Holder, Holders};
 use crate::fetch::{HEDGE_TIME_FRACTION, Lateness};
 use crate::state::context::Context;
@@ -25,18 +25,18 @@ const MAX_DEGREE_COST: usize = 16;
 const UNVERIFIABLE_COST: usize = 16;
 /// The deadline is at least this multiple of the earliest finish of any useful droplet.
 const EARLIEST_FINISH_FACTOR: f64 = 1.5;
-/// A request that has not started moves to a joiner that takes this fraction of its remaining time.
-const TAKEOVER_TIME_FRACTION: f64 = 0.25;
+/// A divided crowd requests droplets with up to this many open neighbors, since partners will resolve the others.
+const MAX_CROWD_OPEN_COUNT: u32 = 3;
 
 /// What the attempts for a symbol require of a further one.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct SymbolClaim {
     /// If the plan does not resolve the symbol, it must take less than this.
     pub(super) max_finish_s: f64,
-    /// A joiner that takes less than this is asked whatever the plan resolves.
-    pub(super) max_takeover_s: Option<f64>,
+    /// Whether a joiner is sending it in time.
+    pub(super) is_shared: bool,
     /// Whether a member was requested for it. Unless the plan resolves the symbol, that depends on a late one.
-    is_blocked: bool,
+    pub(super) is_blocked: bool,
 }
 
 #[derive(Debug, Default)]
@@ -84,7 +84,7 @@ impl EpochFetch {
         deadline_s: f64,
         late_s: f64,
     ) {
-        self.update_roles(context, late_s, holders.own_symbols.is_some());
+        self.update_roles(context, late_s);
         self.selection.has_candidate = false;
         if !std::mem::replace(&mut self.selection.is_plan_current, true) {
             self.plan.clear_members(self.elimination.tracks_rank());
@@ -106,11 +106,10 @@ impl EpochFetch {
                 break;
             }
         }
-        let is_left_to_partner = |attempt: &Attempt| {
-            !holders.is_own(attempt.symbol) && self.plan.get_id(attempt.index).get_symbol().is_none()
-        };
         self.cancel_requests(context, |attempt| match attempt.role {
-            _ if is_left_to_partner(attempt) && !self.elimination.is_busy() => true,
+            _ if !holders.crowd.is_own(self.plan.get_id(attempt.index)) && !self.elimination.is_busy() => {
+                true
+            }
             Role::Replaceable => {
                 self.plan.count_open_neighbors(attempt.index) == 0 || self.plan.is_complete()
             }
@@ -118,14 +117,14 @@ impl EpochFetch {
         });
     }
 
-    fn update_roles(&mut self, context: &Context, late_s: f64, is_dividing: bool) {
+    fn update_roles(&mut self, context: &Context, late_s: f64) {
         let Selection { claims, is_plan_current, .. } = &mut self.selection;
         claims.clear();
         claims.resize(
             self.symbol_count.into(),
             SymbolClaim { max_finish_s: f64::INFINITY, ..SymbolClaim::default() },
         );
-        for attempt in self.attempts.values_mut() {
+        for (source, attempt) in &mut self.attempts {
             let pending =
                 if let Stage::Requested(id) = attempt.stage { context.requests.get(id) } else { None };
             let remaining_s = match pending {
@@ -146,9 +145,7 @@ impl EpochFetch {
                     claim.max_finish_s = claim.max_finish_s.min(HEDGE_TIME_FRACTION * remaining_s)
                 }
             }
-            let is_movable = is_dividing || pending.is_some_and(|pending| !pending.has_started());
-            let takeover_s = if is_movable { TAKEOVER_TIME_FRACTION * remaining_s } else { 0.0 };
-            claim.max_takeover_s = Some(takeover_s.min(claim.max_takeover_s.unwrap_or(f64::INFINITY)));
+            claim.is_shared |= attempt.role != Role::Replaceable && source.1.get_symbol().is_some();
         }
     }
 
@@ -241,6 +238,9 @@ impl EpochFetch {
     fn rate_droplet(&self, holder: &Holder, index: DropletIndex) -> Option<Candidate> {
         let symbol = match self.plan.count_open_neighbors(index) {
             1 => self.plan.find_open_neighbor(index),
+            count @ 2.. if holder.crowd.is_divided() => {
+                (u32::from(count) <= MAX_CROWD_OPEN_COUNT).then_some(None)?
+            }
             2.. if self.elimination.is_preferred => None,
             _ => return None,
         };
@@ -258,7 +258,7 @@ impl EpochFetch {
         let has_trust_capacity = peer.has_trust_capacity(retained_count);
         let is_admitted = (is_proven || is_verifiable)
             && claim.is_none_or(|claim| holder.finish_s < claim.max_finish_s)
-            && holder.holders.is_own(symbol)
+            && holder.crowd.is_own(source.1)
             && (has_trust_capacity || is_proven && !peer.is_idle())
             && (!holder.is_last_resort || self.is_stalled)
             && !self.attempts.contains_key(&source)

@@ -89,23 +89,16 @@ impl EpochFetch {
     ) {
         let is_idle = context.get_time() > self.progress_at + MAX_IDLE_TIME;
         for &connection in joiners {
+            let random_mask = context.rng.random();
             while !self.elimination.is_solving()
                 && self.has_capacity(context)
-                && let Some(Holder { role, finish_s, is_free: true, is_last_resort: false, .. }) =
-                    holders.get(context, connection)
-                && (role == Role::Member || !is_idle)
+                && let Some(holder @ Holder { role, finish_s, .. }) = holders.get(context, connection)
+                && (holder.is_free && !holder.is_last_resort && (role == Role::Member || !is_idle))
                 && finish_s <= self.selection.deadline_s
-                && let Some(symbol) = self.choose_offered_symbol(connection, finish_s, context.rng.random())
+                && let Some(symbol) = self.choose_offered_symbol(&holder, random_mask)
                 && let Some(index) = self.plan.add_droplet(DropletId::new_symbol(symbol))
             {
-                self.cancel_requests(context, |attempt| {
-                    role == Role::Member && attempt.symbol == Some(symbol)
-                });
-                let role = if self.plan.is_resolved(symbol) || self.plan.is_complete() {
-                    Role::Tentative
-                } else {
-                    role
-                };
+                let role = if holders.crowd.is_divided() { Role::Tentative } else { role };
                 if !self.start_attempt(context, (connection, index), Some(symbol), role) {
                     break;
                 }
@@ -113,22 +106,18 @@ impl EpochFetch {
         }
     }
 
-    /// Prefers a symbol that the plan lacks to one that would only arrive much later than `finish_s`.
-    fn choose_offered_symbol(
-        &self,
-        connection: ConnectionId,
-        finish_s: f64,
-        random_mask: u16,
-    ) -> Option<SymbolIndex> {
-        let unknown = self.symbol_offers.get(&connection)?.difference(self.plan.get_verified());
-        let useful = unknown.filter_map(|index| {
-            let (symbol, claim) = (index as SymbolIndex, self.selection.claims.get(index)?);
-            let is_lacking = !self.plan.is_resolved(symbol) && finish_s < claim.max_finish_s;
-            let is_useful = (is_lacking || claim.max_takeover_s.is_some_and(|time_s| finish_s < time_s))
-                && !self.attempts.contains_key(&(connection, DropletId::new_symbol(symbol)));
-            is_useful.then_some((is_lacking, symbol ^ random_mask))
-        });
-        useful.max().map(|(_, masked_symbol)| masked_symbol ^ random_mask)
+    /// Chooses a symbol that the plan lacks. In a divided crowd, a joiner is faster than any planned droplet.
+    fn choose_offered_symbol(&self, holder: &Holder, random_mask: u16) -> Option<SymbolIndex> {
+        let unknown = self.symbol_offers.get(&holder.connection)?.difference(self.plan.get_verified());
+        let is_planned = self.plan.is_complete();
+        let is_useful = |&symbol: &SymbolIndex| {
+            let claim = self.selection.claims.get(usize::from(symbol)).copied().unwrap_or_default();
+            let is_lacking =
+                !is_planned && !self.plan.is_resolved(symbol) && holder.finish_s < claim.max_finish_s;
+            (is_lacking || holder.crowd.is_divided() && !claim.is_shared)
+                && !self.attempts.contains_key(&(holder.connection, DropletId::new_symbol(symbol)))
+        };
+        unknown.map(|index| index as SymbolIndex).filter(is_useful).max_by_key(|symbol| symbol ^ random_mask)
     }
 
     fn create_offer(&self) -> SymbolOffer {
