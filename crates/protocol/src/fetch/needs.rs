@@ -15,7 +15,7 @@ use crate::wire::event::Actions;
 use crate::wire::ids::{ConnectionId, RequestId};
 use crate::wire::message::Request;
 
-/// A hedge must be expected to take at most this fraction of the slow request's remaining time.
+/// A rebuild replaces a late droplet by one that takes at most this fraction of its remaining time.
 pub(crate) const HEDGE_TIME_FRACTION: f64 = 0.7;
 /// A hedge must be expected to end this many times sooner than the request that it repeats.
 const HEDGE_SPEEDUP: f64 = 2.5;
@@ -150,8 +150,8 @@ impl Engine<'_> {
 
     /// The time from a request to the deadline of `need`. False claims can only shorten it.
     fn estimate_due_s(&self, need: &Need, sources: &[ConnectionId]) -> f64 {
-        let peers = sources.iter().filter_map(|&connection| self.peers.get(connection));
-        let bytes_per_s: f64 = peers.map(|peer| peer.speed.seconds_per_byte.recip()).sum();
+        let bytes_per_s: f64 =
+            self.peers.iter_listed(sources).map(|(_, peer)| peer.speed.seconds_per_byte.recip()).sum();
         need.due_bytes as f64 / bytes_per_s.max(1.0)
     }
 
@@ -170,9 +170,8 @@ impl Engine<'_> {
             return None;
         }
         let (now, due_s) = (self.now, self.estimate_due_s(&need, sources));
-        let sources = sources.iter().filter_map(|&connection| {
-            let peer = self.peers.get(connection)?;
-            Some((connection, peer, self.peers.estimate_wait_s(now, peer, need.byte_count)))
+        let sources = (self.peers.iter_listed(sources)).map(|(connection, peer)| {
+            (connection, peer, self.peers.estimate_wait_s(now, peer, need.byte_count))
         });
         let reliable = sources.clone().filter(|(_, peer, _)| peer.is_reliable(now));
         let earliest_s = reliable.map(|(.., finish_s)| finish_s).fold(f64::INFINITY, f64::min);
@@ -198,6 +197,14 @@ impl Peers {
     pub(crate) fn estimate_wait_s(&self, now: Duration, peer: &Peer, byte_count: u64) -> f64 {
         let finish_s = peer.estimate_finish_s(now, byte_count);
         if peer.is_on_probation() { finish_s.max(self.typical.get_latency_s(byte_count)) } else { finish_s }
+    }
+
+    /// Those of `connections` that are still open, with their peers.
+    pub(crate) fn iter_listed(
+        &self,
+        connections: &[ConnectionId],
+    ) -> impl Iterator<Item = (ConnectionId, &Peer)> + Clone {
+        connections.iter().filter_map(|&connection| Some((connection, self.get(connection)?)))
     }
 
     pub(crate) fn list_connections(&self, is_listed: impl Fn(&Peer) -> bool) -> Vec<ConnectionId> {

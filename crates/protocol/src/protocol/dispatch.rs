@@ -227,6 +227,7 @@ impl Protocol {
         let timed_out_connections =
             context.requests.check_deadlines(context.now.monotonic, &mut context.peers, &mut context.actions);
         context.get_engine().hedge_late_requests();
+        forks::check_all_tips(context);
         for connection in timed_out_connections {
             context.peering.drop_peer(context.now, connection, "a request timed out", &mut context.actions);
         }
@@ -241,6 +242,7 @@ impl Protocol {
                     self.readiness.observe_certified_timestamp(context.now, tip.timestamp_ms);
                 }
                 context.local.set_tip(tip, sealed);
+                forks::check_all_tips(context);
                 self.announcer.refresh(context);
                 self.are_needs_outdated = true;
             }

@@ -6,10 +6,12 @@ use std::ops::Range;
 use rand::seq::IteratorRandom;
 use rangemap::RangeSet;
 
+use super::BodyFetcher;
 use super::body_lengths::BodyLengths;
 use super::partial_bodies::PartialBodies;
 use crate::fetch::{Need, Peer, Priority, Requester};
 use crate::state::context::Context;
+use crate::wire::ids::ConnectionId;
 use crate::wire::message::{
     Load, MAX_BODIES_PER_REQUEST, MAX_BODY_BATCH_BYTES, MAX_NEW_BLOCK_COUNT, Request,
 };
@@ -47,29 +49,37 @@ impl Claims {
     }
 }
 
-/// Requests the missing bodies of `ranges` in order, while the link, the memory and the peers have capacity. `load` is
-/// this node's.
-pub(super) fn request_bodies(
-    context: &mut Context,
-    lengths: &mut BodyLengths,
-    partial_bodies: &PartialBodies,
-    ranges: &[Range<u64>],
-    load: Load,
-    priority: Priority,
-) {
-    let raw_heights = &context.local.get_inventory().raw_heights;
-    let missing = Vec::from_iter(ranges.iter().flat_map(|heights| raw_heights.gaps(heights)));
-    let claims = Claims::new(context);
-    let gaps = Vec::from_iter(missing.iter().flat_map(|heights| claims.whole_heights.gaps(heights)));
-    let mut assignment = Assignment { context, claims, partial_bodies, load, priority };
-    gaps.into_iter().for_each(|gap| assignment.request_gap(lengths, gap));
+impl BodyFetcher {
+    /// Requests the missing bodies of `ranges` in order, while the link, the memory and the peers have capacity.
+    pub(super) fn request_bodies(
+        &mut self,
+        context: &mut Context,
+        ranges: &[Range<u64>],
+        load: Load,
+        priority: Priority,
+    ) {
+        let (raw_heights, claims) = (&context.local.get_inventory().raw_heights, Claims::new(context));
+        let missing = Vec::from_iter(ranges.iter().flat_map(|heights| raw_heights.gaps(heights)));
+        let gaps = Vec::from_iter(missing.iter().flat_map(|heights| claims.whole_heights.gaps(heights)));
+        let Some(start) = gaps.iter().map(|gap| gap.start).min() else { return };
+        let holders = context.peers.list_connections(|peer| {
+            peer.announcement.raw_heights.last().is_some_and(|heights| heights.end > start)
+                || peer.piece_offers.find_height(&(start..u64::MAX)).is_some()
+        });
+        let mut assignment =
+            Assignment { context, claims, holders, partial_bodies: &self.partial_bodies, load, priority };
+        gaps.into_iter().for_each(|gap| assignment.request_gap(&mut self.lengths, gap));
+    }
 }
 
 /// One round of requests.
 struct Assignment<'a> {
     context: &'a mut Context,
     claims: Claims,
+    /// The peers that may offer a missing body. For a new block they are few.
+    holders: Vec<ConnectionId>,
     partial_bodies: &'a PartialBodies,
+    /// This node's load.
     load: Load,
     priority: Priority,
 }
@@ -85,11 +95,8 @@ impl Assignment<'_> {
             let lengths = &lengths[..lengths.len().min((gap.end - height) as usize)];
             // A new block is due at once, and an older one when the bodies after it could have arrived.
             let is_new = height + MAX_NEW_BLOCK_COUNT >= self.context.local.get_next_height();
-            let due_bytes = if is_new {
-                0
-            } else {
-                lengths.iter().sum::<u64>().min(self.context.config.payload_limits.body_bytes)
-            };
+            let max_bytes = self.context.config.payload_limits.body_bytes;
+            let due_bytes = if is_new { 0 } else { max_bytes.min(lengths.iter().sum()) };
             gap.start = height + 1;
             let is_requested = match PieceLayout::new(lengths[0], self.context.config.split_alignment) {
                 Some(layout) => self.request_pieces(height, layout, due_bytes),
@@ -110,14 +117,21 @@ impl Assignment<'_> {
     /// The first height in `gap` of which a free peer offers the body or a piece.
     fn find_offered_height(&self, gap: &Range<u64>) -> Option<u64> {
         let Context { now, peers, requests, .. } = &*self.context;
-        let iter_heights = || {
-            (peers.iter().filter(|&source| requests.is_source_free(now.monotonic, Requester::Bodies, source)))
-                .flat_map(|(_, peer)| {
-                    [find_offer(peer, gap).map(|offer| offer.start), peer.piece_offers.find_height(gap)]
-                })
-                .flatten()
-        };
-        iter_heights().find(|&height| height == gap.start).or_else(|| iter_heights().min())
+        let mut end = gap.end;
+        for (connection, peer) in peers.iter_listed(&self.holders) {
+            let heights = gap.start..end;
+            let offers = [
+                find_offer(peer, &heights).map(|offer| offer.start),
+                peer.piece_offers.find_height(&heights),
+            ];
+            let is_free =
+                |_: &u64| requests.is_source_free(now.monotonic, Requester::Bodies, (connection, peer));
+            end = offers.into_iter().flatten().min().filter(is_free).unwrap_or(end);
+            if end == gap.start {
+                break;
+            }
+        }
+        (end < gap.end).then_some(end)
     }
 
     /// Requests the first of the bodies that start at `height` and have `lengths` from one peer, and returns their end.
@@ -153,15 +167,15 @@ impl Assignment<'_> {
         let (now, peers) = (self.context.get_time(), &self.context.peers);
         // A peer that is far behind gives a follower only the pieces that no other reliable peer offers.
         let is_last_resort = |peer: &Peer| peer.is_syncing() && self.load != Load::Syncing;
-        let common_pieces = (peers.iter().filter(|(_, peer)| peer.is_reliable(now) && !is_last_resort(peer)))
-            .fold(0, |pieces, (_, peer)| pieces | peer.get_pieces(height));
-        let offers = peers.iter().map(|(connection, peer)| {
-            (
-                connection,
-                peer.get_pieces(height) & if is_last_resort(peer) { !common_pieces } else { PieceMask::MAX },
-            )
-        });
-        let offers = Vec::from_iter(offers.filter(|(_, pieces)| pieces & missing_pieces != 0));
+        let offers =
+            peers.iter_listed(&self.holders).map(|(source, peer)| (source, peer, peer.get_pieces(height)));
+        let offers = Vec::from_iter(offers.filter(|(.., pieces)| pieces & missing_pieces != 0));
+        let common_pieces =
+            (offers.iter().filter(|(_, peer, _)| peer.is_reliable(now) && !is_last_resort(peer)))
+                .fold(0, |union, (.., pieces)| union | pieces);
+        let offers = Vec::from_iter(offers.into_iter().map(|(source, peer, pieces)| {
+            (source, if is_last_resort(peer) { pieces & !common_pieces } else { pieces })
+        }));
         let mut untried_pieces = missing_pieces;
         // In random order, peers hold different pieces and can exchange them.
         while let Some(index) = iter_indices(untried_pieces).choose(&mut self.context.rng)

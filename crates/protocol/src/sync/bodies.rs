@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use cistern_code::Buffer;
 
-use super::assignment::{Claims, request_bodies};
+use super::assignment::Claims;
 use super::body_lengths::BodyLengths;
 use super::partial_bodies::PartialBodies;
 use crate::fetch::{PendingRequest, Priority, Requester};
@@ -17,8 +17,8 @@ use crate::wire::piece::PieceMask;
 
 #[derive(Debug, Default)]
 pub(crate) struct BodyFetcher {
-    lengths: BodyLengths,
-    partial_bodies: PartialBodies,
+    pub(super) lengths: BodyLengths,
+    pub(super) partial_bodies: PartialBodies,
     /// The blocks that have appeared while the node was following the headers.
     new_heights: Range<u64>,
     /// What the last poll has left to [`Self::poll_deferred`].
@@ -106,20 +106,13 @@ impl BodyFetcher {
             epochs.map(|&epoch| local.get_heights(epoch))
         };
         let ranges = Vec::from_iter(iter_heights(true).chain(Some(middle..end)).chain(iter_heights(false)));
-        request_bodies(context, &mut self.lengths, &self.partial_bodies, &ranges, load, Priority::Urgent);
+        self.request_bodies(context, &ranges, load, Priority::Urgent);
     }
 
     /// Requests a joiner's older unsealed bodies, which it needs last, with what the rebuild has left of the window.
     pub(crate) fn poll_deferred(&mut self, context: &mut Context) {
         if let Some(heights) = self.deferred_heights.take() {
-            request_bodies(
-                context,
-                &mut self.lengths,
-                &self.partial_bodies,
-                &[heights],
-                Load::Syncing,
-                Priority::Bulk,
-            );
+            self.request_bodies(context, &[heights], Load::Syncing, Priority::Bulk);
         }
     }
 }

@@ -9,7 +9,6 @@ use cistern_code::Buffer;
 use cistern_ledger::CHECKPOINT_INTERVAL;
 use rangemap::RangeSet;
 
-use super::forks;
 use crate::fetch::{ForkCheck, Lateness, Need, Peer, Priority, Requester};
 use crate::state::context::Context;
 use crate::wire::ids::ConnectionId;
@@ -111,7 +110,6 @@ impl HeaderSync {
 
     pub(crate) fn poll(&mut self, context: &mut Context) {
         if context.take_poll(Requester::Headers) {
-            forks::check_all_tips(context);
             self.append_next_response(context);
             self.request_missing_ranges(context);
         }

@@ -55,7 +55,8 @@ impl HolderTable {
             announced_addresses.insert(peer.info.address);
             if peer.has_slice(epoch) && peer.is_responsive(now) {
                 // Reads ask a peer so seldom that its speed has usually expired.
-                let finish_s = peer.estimate_finish_s(now, symbol_bytes).max(peer.last_latency_s);
+                let finish_s =
+                    context.peers.estimate_wait_s(now, peer, symbol_bytes).max(peer.last_latency_s);
                 let cost = table.compute_request_cost(
                     finish_s,
                     !peer.is_on_probation(),
@@ -100,8 +101,6 @@ impl HolderTable {
     fn compute_request_cost(&self, finish_s: f64, is_proven: bool, failure_count: u32) -> u32 {
         let attempt_count =
             if is_proven { 1.0 } else { self.unproven_attempt_count } + f64::from(failure_count);
-        // Liars have the shortest round trips.
-        let finish_s = if is_proven { finish_s } else { finish_s.max(self.typical_latency_s) };
         (attempt_count * DROPLET_COST + self.compute_delay_cost(attempt_count * finish_s)) as u32
     }
 
