@@ -42,3 +42,10 @@ fn false_pieces_ban_only_their_senders() {
     let group = &report.summary.groups["honest"];
     assert!(group.liar_banned_count > 0 && group.honest_banned_count == 0, "{report}");
 }
+
+#[test]
+fn false_raw_offers_do_not_keep_a_returning_node_from_droplets() {
+    let scenario = Scenario::parse(include_str!("../../../scenarios/false-raw-offer.toml")).unwrap();
+    let report = run_simulation(&scenario, &Options { tick_ms: Some(5.0), ..Options::default() }).unwrap();
+    assert!(report.has_passed() && report.summary.groups["returning"].ready_s.max < 12.0, "{report}");
+}

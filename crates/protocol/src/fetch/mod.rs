@@ -2,6 +2,8 @@
 
 mod claims;
 mod needs;
+#[cfg(test)]
+mod needs_tests;
 mod peer;
 mod pending;
 mod requests;

@@ -16,15 +16,15 @@ use crate::wire::event::Actions;
 use crate::wire::ids::{ConnectionId, PeerKey, RequestId};
 use crate::wire::message::Request;
 
-const REQUEST_BYTES: u64 = 256 << 10;
-const DROPLET: Request = Request::Droplet { epoch: 0, droplet: DropletId { slice: 0, slot: 0 } };
+pub(super) const REQUEST_BYTES: u64 = 256 << 10;
+pub(super) const DROPLET: Request = Request::Droplet { epoch: 0, droplet: DropletId { slice: 0, slot: 0 } };
 const TICK: Duration = Duration::from_millis(20);
 
 /// Peer `n` has the connection `n`, and at most one request.
-struct Client {
-    now: Duration,
-    peers: Peers,
-    requests: Requests,
+pub(super) struct Client {
+    pub(super) now: Duration,
+    pub(super) peers: Peers,
+    pub(super) requests: Requests,
     downlink_bytes_per_s: f64,
     uplinks_bytes_per_s: Vec<f64>,
     /// The request of each peer, with its received bytes.
@@ -34,7 +34,7 @@ struct Client {
 }
 
 impl Client {
-    fn new(downlink_bytes_per_s: f64, uplinks_bytes_per_s: Vec<f64>) -> Self {
+    pub(super) fn new(downlink_bytes_per_s: f64, uplinks_bytes_per_s: Vec<f64>) -> Self {
         let (address, now) = (SocketAddr::from(([127, 0, 0, 1], 1)), Duration::ZERO);
         let subnet = Subnet::from_ip(address.ip());
         let info = PeerInfo {
@@ -64,7 +64,7 @@ impl Client {
         }
     }
 
-    fn send_request(&mut self, index: usize, requester: Requester, request: Request) -> RequestId {
+    pub(super) fn send_request(&mut self, index: usize, requester: Requester, request: Request) -> RequestId {
         let (source, actions) = (ConnectionId(index as u64), &mut Actions::default());
         let need = Need::new(requester, Priority::Bulk, request, REQUEST_BYTES);
         let is_hedged = requester == Requester::Manifests;
@@ -73,7 +73,7 @@ impl Client {
         id
     }
 
-    fn advance_time(&mut self, duration: Duration) {
+    pub(super) fn advance_time(&mut self, duration: Duration) {
         for _ in 0..duration.as_millis() / TICK.as_millis() {
             self.now += TICK;
             let offered: f64 = self.transfers.keys().map(|&index| self.uplinks_bytes_per_s[index]).sum();
