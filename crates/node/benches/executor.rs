@@ -209,7 +209,7 @@ fn run_rebuild(
         }
     };
     for (epoch, droplets) in (0..).zip(epochs) {
-        executor.run_job(Job::OpenDecoder { epoch, slice: Some(0), uses_raw_bodies: true });
+        executor.run_job(Job::OpenDecoder { epoch, slice: Some(0) });
         pending_counts[0] += 1;
         for droplet in droplets {
             executor.run_job(Job::Decode {

@@ -50,9 +50,7 @@ impl Executor {
             Job::DiscardPieces(height) => self
                 .context
                 .spawn_task(&self.chain_worker, move |context| context.pieces.discard_pieces(height)),
-            Job::OpenDecoder { epoch, slice, uses_raw_bodies } => {
-                self.open_decoder(epoch, slice, uses_raw_bodies)
-            }
+            Job::OpenDecoder { epoch, slice } => self.open_decoder(epoch, slice),
             Job::Decode { epoch, droplet, source, payload } => {
                 self.spawn_decoder_job(epoch, move |context, decoders| {
                     let events = decoders
@@ -169,12 +167,10 @@ impl Executor {
         });
     }
 
-    fn open_decoder(&self, epoch: u64, slice: Option<SliceId>, uses_raw_bodies: bool) {
+    fn open_decoder(&self, epoch: u64, slice: Option<SliceId>) {
         self.spawn_decoder_job(epoch, move |context, decoders| {
             let result = EpochDecoder::open(context, epoch, slice).and_then(|mut decoder| {
-                if uses_raw_bodies {
-                    decoder.add_raw_symbols(context, epoch)?;
-                }
+                decoder.add_raw_symbols(context, epoch)?;
                 Ok(decoders.entry(epoch).insert_entry(decoder).get().describe_state())
             });
             Outcome::DecoderOpened { epoch, result: context.finish_job(result) }

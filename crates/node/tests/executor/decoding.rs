@@ -58,7 +58,7 @@ fn decoder_starts_with_the_symbols_of_raw_bodies() {
     let raw_heights = heights.start..heights.start.midpoint(heights.end);
     harness.store_bodies(raw_heights.clone(), chain.concatenate_bodies(raw_heights)).unwrap();
 
-    let outcome = harness.run_job(Job::OpenDecoder { epoch: 1, slice: None, uses_raw_bodies: true });
+    let outcome = harness.run_job(Job::OpenDecoder { epoch: 1, slice: None });
     let Outcome::DecoderOpened { result: Ok(decoder), .. } = outcome else {
         panic!("unexpected {outcome:?}")
     };
@@ -95,7 +95,7 @@ fn only_the_verified_symbols_of_an_open_decoder_are_served() {
     let heights = chain.epochs[1].get_heights();
     let raw_heights = heights.start..heights.start.midpoint(heights.end);
     server.store_bodies(raw_heights.clone(), chain.concatenate_bodies(raw_heights)).unwrap();
-    server.run_job(Job::OpenDecoder { epoch: 1, slice: None, uses_raw_bodies: true });
+    server.run_job(Job::OpenDecoder { epoch: 1, slice: None });
     let create_request = |symbol| Request::Droplet { epoch: 1, droplet: DropletId::new_symbol(symbol) };
     let payload = server.serve_request(create_request(5)).unwrap();
     for unknown_symbol in [1000, u16::MAX] {
@@ -105,7 +105,7 @@ fn only_the_verified_symbols_of_an_open_decoder_are_served() {
     assert!(matches!(server.serve_request(create_request(5)), Err(Refusal::Busy { .. })));
 
     let mut client = Harness::with_headers(&chain);
-    client.run_job(Job::OpenDecoder { epoch: 1, slice: None, uses_raw_bodies: false });
+    client.run_job(Job::OpenDecoder { epoch: 1, slice: None });
     let job = Job::Decode {
         epoch: 1,
         droplet: DropletId::new_symbol(5),
@@ -136,7 +136,7 @@ fn slice_is_encoded_again_after_a_full_disk_and_after_a_redraw() {
 #[test]
 fn solver_needs_a_scratch_file_only_for_droplets_beyond_its_memory() {
     let mut harness = Harness::with_headers(&Chain::new());
-    harness.run_job(Job::OpenDecoder { epoch: 0, slice: None, uses_raw_bodies: false });
+    harness.run_job(Job::OpenDecoder { epoch: 0, slice: None });
     let create_offer = |droplet: DropletId| Offer { droplet, source: droplet.slice.into(), suspicion: 0 };
     let offers: Vec<Offer> = (0..100).flat_map(DropletId::list_slice).map(create_offer).collect();
     let solve = |harness: &mut Harness| match harness.run_job(Job::Solve { epoch: 0, offers: offers.clone() })
@@ -181,7 +181,7 @@ fn epoch_that_is_decoded_without_a_slice_is_recorded_as_verified() {
 fn jobs_that_cannot_run_still_get_their_outcome() {
     let chain = Chain::new();
     let mut harness = Harness::with_headers(&chain);
-    let outcome = harness.run_job(Job::OpenDecoder { epoch: 99, slice: None, uses_raw_bodies: true });
+    let outcome = harness.run_job(Job::OpenDecoder { epoch: 99, slice: None });
     assert!(matches!(outcome, Outcome::DecoderOpened { epoch: 99, result: Err(_) }));
     let droplet = DropletId { slice: 0, slot: 0 };
     let create_job = |epoch| Job::Decode { epoch, droplet, source: SOURCE, payload: vec![1; 10].into() };
@@ -190,7 +190,7 @@ fn jobs_that_cannot_run_still_get_their_outcome() {
     assert!(matches!(harness.run_job(create_prune_job()), Outcome::Pruned { result: Err(_), .. }));
     assert!(matches!(harness.deliver_blocks(0..5, BlockOrigin::Raw), (0, Err(_))));
 
-    harness.run_job(Job::OpenDecoder { epoch: 0, slice: Some(1), uses_raw_bodies: true });
+    harness.run_job(Job::OpenDecoder { epoch: 0, slice: Some(1) });
     let expected_events = [DecodeEvent::Rejected { droplet, source: SOURCE.0 }];
     assert!(
         matches!(harness.run_job(create_job(0)), Outcome::Decoded { events, .. } if events == expected_events)

@@ -258,7 +258,7 @@ impl Harness {
 
     /// Opens a decoder and gives it the droplets of 200 slices.
     pub fn decode_epoch(&mut self, chain: &Chain, epoch: u64, slice: Option<u32>) {
-        let outcome = self.run_job(Job::OpenDecoder { epoch, slice, uses_raw_bodies: true });
+        let outcome = self.run_job(Job::OpenDecoder { epoch, slice });
         assert!(matches!(outcome, Outcome::DecoderOpened { result: Ok(_), .. }), "unexpected {outcome:?}");
         let droplets =
             chain.encode_droplets(epoch, (0..200).flat_map(|slice| DropletId::list_slice(slice).take(10)));

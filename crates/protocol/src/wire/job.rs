@@ -64,14 +64,12 @@ pub enum Job {
     },
     /// Free the pieces of the body at this height, in order with [`Job::StorePiece`]. It has no outcome.
     DiscardPieces(u64),
-    /// Compute an epoch's layout and create its decoder. Gives [`Outcome::DecoderOpened`].
+    /// Create an epoch's decoder, with the symbols that the stored raw bodies fill. Gives [`Outcome::DecoderOpened`].
     OpenDecoder {
         /// The epoch's index.
         epoch: u64,
         /// The slice to encode from the symbols as they are verified, if the node lacks it.
         slice: Option<SliceId>,
-        /// Whether the decoder starts with the symbols that the stored raw bodies fill.
-        uses_raw_bodies: bool,
     },
     /// Give a droplet to an open decoder. Gives [`Outcome::Decoded`].
     Decode {

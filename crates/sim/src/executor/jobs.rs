@@ -68,14 +68,13 @@ impl Executor {
                 self.partial_bodies.remove(&height);
                 return None;
             }
-            Job::OpenDecoder { epoch, uses_raw_bodies, .. } => {
+            Job::OpenDecoder { epoch, .. } => {
                 let symbols = chain.get_epoch(epoch);
                 let result = disk.map(|()| {
                     let mut decoder =
                         Decoder::new(symbols.get_graph().clone(), symbols.clone(), &BufferPool::new());
                     let raw_heights = &context.store.inventory.raw_heights;
-                    let known_symbols =
-                        if uses_raw_bodies { symbols.list_raw_symbols(raw_heights) } else { Vec::new() };
+                    let known_symbols = symbols.list_raw_symbols(raw_heights);
                     known_symbols
                         .iter()
                         .for_each(|&index| _ = decoder.add_symbol(symbols.create_verified_symbol(index)));

@@ -119,11 +119,7 @@ impl Rebuild {
     fn open_fetch(&mut self, context: &mut Context, epoch: u64) {
         let Some(&summary) = context.local.get_epoch(epoch) else { return };
         let fetch = EpochFetch::new(context, summary);
-        context.actions.run_job(Job::OpenDecoder {
-            epoch,
-            slice: fetch.encoded_slice,
-            uses_raw_bodies: true,
-        });
+        context.actions.run_job(Job::OpenDecoder { epoch, slice: fetch.encoded_slice });
         self.fetches.insert(epoch, fetch);
     }
 }
