@@ -70,10 +70,10 @@ fn false_symbols_and_false_offers_harm_no_honest_node() {
 }
 
 #[test]
-fn returning_nodes_get_a_larger_share_than_nodes_that_started_earlier() {
+fn returning_nodes_get_a_larger_share() {
     let report = run_network(&[
         write_joiners("newcomer", 20, "'empty'", "inbound = false"),
-        write_joiners("returning", 3, "{ behind = '6 MB' }", "inbound = false\nstart_s = 12"),
+        write_joiners("returning", 3, "{ behind = '6 MB' }", "inbound = false"),
     ]);
     let equal_share_s = 6e6 * 8.0 / (24.0 * 3e6 / 23.0);
     assert!(get_slowest_time_s(&report, "returning") < 0.8 * equal_share_s, "{report}");

@@ -20,7 +20,7 @@ pub(crate) const HEDGE_TIME_FRACTION: f64 = 0.7;
 /// A hedge must be expected to end this many times sooner than the request that it repeats.
 const HEDGE_SPEEDUP: f64 = 2.5;
 /// The same for a request at a reliable peer, whose response will probably arrive too.
-const RELIABLE_HEDGE_SPEEDUP: f64 = 8.0;
+const RELIABLE_HEDGE_SPEEDUP: f64 = 16.0;
 /// No hedge counts as faster than this, given the scheduling noise on the hosts.
 const MIN_HEDGE_WAIT_S: f64 = 0.05;
 /// A peer with this much work from this node stays busy until the next scheduling pass.

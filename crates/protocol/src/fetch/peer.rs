@@ -299,7 +299,7 @@ impl Peers {
         self.get(connection).map(|peer| &peer.info).or_else(find_departed)
     }
 
-    pub(crate) fn iter(&self) -> impl Iterator<Item = (ConnectionId, &Peer)> {
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (ConnectionId, &Peer)> + Clone {
         self.connected.iter().map(|(connection, peer)| (*connection, peer))
     }
 }

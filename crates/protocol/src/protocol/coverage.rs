@@ -49,7 +49,6 @@ impl Protocol {
     }
 
     pub(super) fn run_challenge_pass(&mut self, epoch: u64) {
-        self.serving.poll(self.context.get_time(), &mut self.context.actions);
         self.saver.poll(&mut self.context);
         self.certificates.poll(&mut self.context, std::iter::empty(), true);
         self.demand.poll(&mut self.context, PeerNeed::Checking { epoch });

@@ -45,6 +45,11 @@ impl Protocol {
                 context.peering.handle_dial_failed(now, address, kind, cause)
             }
             Event::Disconnected(connection) => context.peering.handle_disconnected(now, connection),
+            // Echoes are frequent, and concern no other component.
+            Event::Received {
+                connection,
+                message: Message::Control(control @ (Control::Echo { .. } | Control::EchoReply { .. })),
+            } => return self.handle_control(connection, control),
             Event::Received { connection, message: Message::Control(control) } => {
                 self.handle_control(connection, control)
             }
@@ -52,7 +57,7 @@ impl Protocol {
                 self.handle_data(connection, id, payload)
             }
             Event::DataSent { connection, id } => {
-                self.serving.handle_sent(now.monotonic, (connection, id), &mut context.actions)
+                return self.serving.handle_sent(now.monotonic, (connection, id), &mut context.actions);
             }
             Event::Outcome(outcome) => self.handle_outcome(outcome),
             Event::StreamOpened { stream, heights } => {

@@ -116,6 +116,7 @@ impl Protocol {
         Self {
             announcer: Announcer::new(&context),
             coverage: Coverage::new(&mut context),
+            serving: ServeQueue::new(context.config.payload_limits.served_bytes),
             context,
             bodies: BodyFetcher::default(),
             certificates: Certificates::default(),
@@ -129,7 +130,6 @@ impl Protocol {
             pruner: Pruner::default(),
             retention: Retention::default(),
             saver: Saver::default(),
-            serving: ServeQueue::new(),
             slices: SliceKeeper::new(stored.slice.is_some()),
             streams: Streams::default(),
             missing_watch: UnavailableWatch::default(),
@@ -144,7 +144,13 @@ impl Protocol {
 
     /// Returns the next thing that the driver must do.
     pub fn poll_action(&mut self, now: Now) -> Option<Action> {
-        if self.context.actions.is_empty() && (self.is_pass_due || now.monotonic >= self.get_next_timeout()) {
+        let Context { actions, peers, .. } = &mut self.context;
+        if actions.is_empty() {
+            let peers =
+                peers.iter().map(|(connection, peer)| (connection, &peer.info, peer.announcement.load));
+            self.serving.poll(now.monotonic, peers, actions);
+        }
+        if actions.is_empty() && (self.is_pass_due || now.monotonic >= self.get_next_pass()) {
             self.is_pass_due = false;
             self.context.now = now;
             self.run_pass();
@@ -154,9 +160,12 @@ impl Protocol {
 
     /// The monotonic time at which to call [`poll_action`](Self::poll_action) if no event comes first.
     pub fn get_next_timeout(&self) -> Duration {
-        let optional_timeouts = [self.announcer.get_next_timeout(), self.serving.get_next_timeout()];
+        self.get_next_pass().min(self.serving.get_next_timeout().unwrap_or(Duration::MAX))
+    }
+
+    fn get_next_pass(&self) -> Duration {
         let timeout = self.get_next_tick().min(self.context.peering.get_next_timeout());
-        optional_timeouts.into_iter().flatten().fold(timeout, Duration::min)
+        timeout.min(self.announcer.get_next_timeout().unwrap_or(Duration::MAX))
     }
 
     fn get_next_tick(&self) -> Duration {
@@ -185,8 +194,7 @@ impl Protocol {
         }
         let is_review_due = std::mem::take(&mut self.are_needs_outdated) || is_tick;
         let context = &mut self.context;
-        self.serving.set_next_height(context.local.get_next_height());
-        self.serving.poll(context.get_time(), &mut context.actions);
+        self.serving.set_chain(context.local.get_next_height(), context.local.get_epoch_count());
         if is_review_due {
             context.requests.polls.schedule_all_polls();
         }
@@ -243,7 +251,7 @@ impl Protocol {
         }
         self.rebuild.poll(context, &self.needs.coded_epochs, is_tick);
         self.bodies.poll_deferred(context);
-        if self.serving.has_spare_capacity() {
+        if !self.serving.has_bulk_backlog() {
             self.rebuild.offer_symbols(context);
         }
         self.saver.poll(context);

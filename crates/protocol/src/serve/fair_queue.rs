@@ -1,60 +1,31 @@
-//! The requests that wait for the uplink. The flow that has been served least of late goes first.
+//! The requests that wait for the uplink, in the order of weighted fair queueing.
 //!
-//! Flows that always have a request thus get equal shares, however many they send, and a short job ends before a
-//! long one without having to say that it is short.
+//! Each flow has a tag: the virtual time at which its next response would start if all flows were served at once.
+//! The response that would then end first goes first. Virtual time only advances, so no request starves.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
+use std::ops::RangeInclusive;
 
 use rustc_hash::FxHashMap;
 
-use super::class::Class;
-use crate::address::{Scope, Subnet};
-use crate::peers::PeerInfo;
+use super::class::{Class, ClassifiedRequest, FlowId};
 use crate::wire::ids::{ConnectionId, RequestId};
-use crate::wire::message::Request;
 
-/// The time constant with which a flow's usage decays.
-const USAGE_TIME_CONSTANT_S: f64 = 20.0;
-/// Urgent requests go first until their flow has used this many shares, so that they cannot starve other flows.
-const URGENT_SHARE_COUNT: f64 = 32.0;
-/// The usage of idle flows is kept, so that a new connection does not reset it. Beyond this count, half is dropped.
-const MAX_USAGE_COUNT: usize = 2048;
+/// The tag of an idle flow is kept, so that a new connection does not reset it. Past this count, the tags that
+/// virtual time has passed are dropped.
+const MAX_TAG_COUNT: usize = 4096;
+/// The most credit that idle time earns. A client below its share, such as a read or an audit, thus goes first.
+const MAX_CREDIT_BYTES: f64 = (1 << 20) as f64;
 
-#[derive(Debug)]
-pub(super) struct QueuedRequest {
-    pub id: RequestId,
-    pub request: Request,
-    pub flow: FlowId,
-    pub class: Class,
-    pub estimated_bytes: u64,
-}
-
-/// The owner of one share of the uplink.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(super) enum FlowId {
-    /// All clients in a public subnet, since keys and connections are free.
-    Subnet(Subnet),
-    /// A loopback or private client, since a whole local network is often one subnet.
-    Connection(ConnectionId),
-}
-
-impl FlowId {
-    pub(super) fn new(connection: ConnectionId, peer: &PeerInfo) -> Self {
-        match Scope::from_ip(peer.address.ip()) {
-            Some(Scope::Public) => Self::Subnet(peer.subnet),
-            _ => Self::Connection(connection),
-        }
-    }
-}
+pub(super) type QueueKey = (ConnectionId, Class);
 
 #[derive(Debug, Default)]
 pub(super) struct FairQueue {
-    /// Has no empty queue. Urgent requests come first in each.
-    queues: BTreeMap<ConnectionId, VecDeque<QueuedRequest>>,
-    /// The bytes served to each flow, decayed up to `decayed_at`.
-    usages: FxHashMap<FlowId, f64>,
-    decayed_at: Duration,
+    /// Has no empty queue.
+    queues: BTreeMap<QueueKey, VecDeque<ClassifiedRequest>>,
+    tags: FxHashMap<FlowId, f64>,
+    /// The bytes that a flow of weight 1 would have got if it had always had a request.
+    virtual_time: f64,
 }
 
 impl FairQueue {
@@ -62,79 +33,105 @@ impl FairQueue {
         self.queues.is_empty()
     }
 
-    pub(super) fn count_clients(&self) -> usize {
-        self.queues.len()
-    }
-
-    pub(super) fn has_bulk_request(&self) -> bool {
-        self.queues.values().filter_map(VecDeque::back).any(|queued| queued.class == Class::Bulk)
+    pub(super) fn iter_keys(&self) -> impl ExactSizeIterator<Item = QueueKey> {
+        self.queues.keys().copied()
     }
 
     pub(super) fn count_requests(&self, connection: ConnectionId) -> usize {
-        self.queues.get(&connection).map_or(0, VecDeque::len)
+        self.queues.range(get_key_range(connection)).map(|(_, queue)| queue.len()).sum()
     }
 
-    pub(super) fn push(&mut self, connection: ConnectionId, request: QueuedRequest) {
-        let queue = self.queues.entry(connection).or_default();
-        let index =
-            queue.partition_point(|queued| queued.class == Class::Urgent || request.class == Class::Bulk);
-        queue.insert(index, request);
+    pub(super) fn push(&mut self, connection: ConnectionId, request: ClassifiedRequest) {
+        let flow = request.get_flow();
+        if self.tags.len() > MAX_TAG_COUNT {
+            self.tags.retain(|_, tag| *tag > self.virtual_time);
+        }
+        let key = (connection, request.class);
+        if !self.queues.contains_key(&key) {
+            let min_tag = self.virtual_time - MAX_CREDIT_BYTES;
+            self.tags.entry(flow).and_modify(|tag| *tag = tag.max(min_tag)).or_insert(min_tag);
+        }
+        self.queues.entry(key).or_default().push_back(request);
     }
 
-    /// Removes the next request among those that `is_eligible` accepts, and charges its flow.
-    pub(super) fn pop_next(
+    /// Returns the queue whose first request would end first, among those that `is_eligible` accepts.
+    pub(super) fn find_first(
+        &self,
+        is_eligible: impl Fn(ConnectionId, &ClassifiedRequest) -> bool,
+    ) -> Option<QueueKey> {
+        let ends = self
+            .iter_heads(is_eligible)
+            .map(|(key, head, start)| (start + head.byte_count as f64 / head.weight, key));
+        ends.min_by(|left, right| left.0.total_cmp(&right.0)).map(|(_, key)| key)
+    }
+
+    /// Like [`Self::find_first`], where the other requests wait for their own clients, so virtual time passes them.
+    pub(super) fn find_next(
         &mut self,
-        now: Duration,
-        is_eligible: impl Fn(ConnectionId, &QueuedRequest) -> bool,
-    ) -> Option<(ConnectionId, QueuedRequest)> {
-        self.decay_usages(now);
-        let heads = self.queues.iter().map(|(&connection, queue)| (connection, &queue[0]));
-        let ranked =
-            heads.filter(|(connection, head)| is_eligible(*connection, head)).map(|(connection, head)| {
-                let usage = self.usages.get(&head.flow).unwrap_or(&0.0) + head.estimated_bytes as f64;
-                (if head.class == Class::Urgent { usage / URGENT_SHARE_COUNT } else { usage }, connection)
-            });
-        let (_, connection) = ranked.min_by(|left, right| left.0.total_cmp(&right.0))?;
-        let request = self.remove_request(connection, self.queues[&connection][0].id)?;
-        self.charge_flow(request.flow, request.estimated_bytes as f64);
-        Some((connection, request))
+        is_eligible: impl Fn(ConnectionId, &ClassifiedRequest) -> bool,
+    ) -> Option<QueueKey> {
+        let min_start = self.iter_heads(&is_eligible).map(|(_, _, start)| start).reduce(f64::min)?;
+        self.virtual_time = self.virtual_time.max(min_start);
+        self.find_first(is_eligible)
     }
 
-    /// Adds to the usage of `flow`. A negative `byte_count` corrects an estimate.
-    pub(super) fn charge_flow(&mut self, flow: FlowId, byte_count: f64) {
-        let usage = self.usages.entry(flow).or_default();
-        *usage = (*usage + byte_count).max(0.0);
+    fn iter_heads(
+        &self,
+        is_eligible: impl Fn(ConnectionId, &ClassifiedRequest) -> bool,
+    ) -> impl Iterator<Item = (QueueKey, &ClassifiedRequest, f64)> {
+        let heads = self.queues.iter().map(|(&key, queue)| (key, &queue[0]));
+        heads
+            .filter(move |(key, head)| is_eligible(key.0, head))
+            .map(|(key, head)| (key, head, self.get_tag(head.get_flow())))
+    }
+
+    /// Removes the first request of a queue, and charges its flow.
+    pub(super) fn pop(&mut self, key: QueueKey) -> Option<ClassifiedRequest> {
+        let request = self.remove_at(key, 0)?;
+        let cost = request.byte_count as f64 / request.weight;
+        // A flow that has waited for its own client keeps no more credit than an idle one.
+        let tag = (self.get_tag(request.get_flow()) + cost).max(self.virtual_time - MAX_CREDIT_BYTES);
+        self.tags.insert(request.get_flow(), tag);
+        Some(request)
+    }
+
+    /// Corrects the charge for a request whose size was estimated at `estimated_bytes`.
+    pub(super) fn correct_charge(&mut self, request: &ClassifiedRequest, estimated_bytes: u64) {
+        if let Some(tag) = self.tags.get_mut(&request.get_flow()) {
+            *tag += (request.byte_count as f64 - estimated_bytes as f64) / request.weight;
+        }
     }
 
     pub(super) fn remove_request(
         &mut self,
         connection: ConnectionId,
         id: RequestId,
-    ) -> Option<QueuedRequest> {
-        let queue = self.queues.get_mut(&connection)?;
-        let request = queue.remove(queue.iter().position(|queued| queued.id == id)?);
+    ) -> Option<ClassifiedRequest> {
+        let (key, index) = self
+            .queues
+            .range(get_key_range(connection))
+            .find_map(|(&key, queue)| Some((key, queue.iter().position(|queued| queued.id == id)?)))?;
+        self.remove_at(key, index)
+    }
+
+    pub(super) fn remove_client(&mut self, connection: ConnectionId) {
+        self.queues.extract_if(get_key_range(connection), |_, _| true).for_each(drop);
+    }
+
+    fn remove_at(&mut self, key: QueueKey, index: usize) -> Option<ClassifiedRequest> {
+        let queue = self.queues.get_mut(&key)?;
+        let request = queue.remove(index);
         if queue.is_empty() {
-            self.queues.remove(&connection);
+            self.queues.remove(&key);
         }
         request
     }
 
-    pub(super) fn remove_client(&mut self, connection: ConnectionId) {
-        self.queues.remove(&connection);
+    fn get_tag(&self, flow: FlowId) -> f64 {
+        self.tags.get(&flow).copied().unwrap_or(self.virtual_time)
     }
+}
 
-    fn decay_usages(&mut self, now: Duration) {
-        let elapsed_s = now.saturating_sub(self.decayed_at).as_secs_f64();
-        if elapsed_s < 1.0 {
-            return;
-        }
-        self.decayed_at = now;
-        let factor = (-elapsed_s / USAGE_TIME_CONSTANT_S).exp();
-        self.usages.values_mut().for_each(|usage| *usage *= factor);
-        if self.usages.len() > MAX_USAGE_COUNT {
-            let mut usages = Vec::from_iter(self.usages.drain());
-            usages.sort_by(|left, right| right.1.total_cmp(&left.1));
-            self.usages.extend(usages.into_iter().take(MAX_USAGE_COUNT / 2));
-        }
-    }
+fn get_key_range(connection: ConnectionId) -> RangeInclusive<QueueKey> {
+    (connection, Class::Relay)..=(connection, Class::Bulk)
 }

@@ -12,6 +12,8 @@ use crate::wire::ids::PeerKey;
 use crate::wire::message::MAX_HEADERS_PER_REQUEST;
 
 const DROPLET_BYTES: u64 = 256 << 10;
+pub(super) const MAX_UNSENT_BYTES: u64 = 32 << 20;
+const SOCKET_BUFFER_BYTES: u64 = 64 << 10;
 pub(super) const DROPLET: Request = Request::Droplet { epoch: 0, droplet: DropletId { slice: 0, slot: 0 } };
 pub(super) const PEER: PeerInfo = PeerInfo {
     key: PeerKey([0; 32]),
@@ -22,6 +24,16 @@ pub(super) const PEER: PeerInfo = PeerInfo {
     handshake_rtt: Duration::ZERO,
 };
 
+/// A loopback client with an address of its own.
+pub(super) fn create_peer(connection: ConnectionId) -> PeerInfo {
+    PeerInfo { address: SocketAddr::from(([127, 1, 0, connection.0 as u8], 1)), ..PEER }
+}
+
+/// Lets `server` measure its uplink through the first `peer_count` connections.
+pub(super) fn poll_server(server: &mut ServeQueue, now: Duration, peer_count: u64, actions: &mut Actions) {
+    server.poll(now, (0..peer_count).map(|index| (ConnectionId(index), &PEER, Load::Idle)), actions);
+}
+
 /// A client that keeps `window` droplet requests outstanding.
 #[derive(Default)]
 struct TestClient {
@@ -31,13 +43,18 @@ struct TestClient {
     /// `None` for a loopback client.
     public_subnet: Option<u16>,
     retry_at: Duration,
+    /// The time from each response to the next request.
+    pause: Duration,
     outstanding: BTreeMap<RequestId, Duration>,
     /// Responses in the driver or the socket, with their unsent bytes and whether the socket has all of those.
     sending: VecDeque<(RequestId, f64, bool)>,
     /// The markers that the client has not read yet.
     echoes: Vec<RequestId>,
-    /// The time from the start of each response to its end.
+    /// The time from each request to the end of its response.
     latencies: Vec<Duration>,
+    started: BTreeMap<RequestId, Duration>,
+    /// The time from the start of each response to its end.
+    durations: Vec<Duration>,
     is_disconnected: bool,
 }
 
@@ -47,7 +64,7 @@ fn create_client(window: usize, downlink_bytes_per_s: f64) -> TestClient {
 
 /// Runs for `step_count` steps of `step`. A job takes one step.
 fn run_server(uplink_bytes_per_s: f64, clients: &mut [TestClient], step: Duration, step_count: u32) {
-    let (mut server, mut actions, mut next_id) = (ServeQueue::new(), Actions::default(), 0);
+    let (mut server, mut actions, mut next_id) = (ServeQueue::new(MAX_UNSENT_BYTES), Actions::default(), 0);
     let mut jobs = Vec::new();
     for now in (0..step_count).map(|index| step * index) {
         for (connection, id) in std::mem::take(&mut jobs) {
@@ -74,6 +91,8 @@ fn run_server(uplink_bytes_per_s: f64, clients: &mut [TestClient], step: Duratio
                 }
                 if *unsent_bytes == 0.0 {
                     client.latencies.push(now - client.outstanding.remove(id).unwrap());
+                    client.durations.push(now - client.started.remove(id).unwrap());
+                    client.retry_at = client.retry_at.max(now + client.pause);
                 }
                 *unsent_bytes > 0.0
             });
@@ -88,20 +107,20 @@ fn run_server(uplink_bytes_per_s: f64, clients: &mut [TestClient], step: Duratio
             {
                 next_id += 1;
                 client.outstanding.insert(RequestId(next_id), now);
-                let peer = client.public_subnet.map_or(PEER, |subnet| {
+                let peer = client.public_subnet.map_or(create_peer(connection), |subnet| {
                     let address = SocketAddr::from(([0x2001, 0xdb8, subnet, 0, 0, 0, 0, 1], 1));
                     PeerInfo { address, subnet: Subnet::from_ip(address.ip()), ..PEER }
                 });
                 server.handle_request(now, (connection, &peer), RequestId(next_id), DROPLET, &mut actions);
             }
         }
-        server.poll(now, &mut actions);
+        poll_server(&mut server, now, clients.len() as u64, &mut actions);
         while let Some(action) = actions.pop() {
             match action {
                 Action::Run(Job::Serve { connection, id, .. }) => jobs.push((connection, id)),
                 Action::Send { connection, message: Message::Data { id, payload } } => {
                     clients[connection.0 as usize].sending.push_back((id, payload.len() as f64, false));
-                    clients[connection.0 as usize].outstanding.insert(id, now);
+                    clients[connection.0 as usize].started.insert(id, now);
                 }
                 Action::Send {
                     connection,
@@ -153,16 +172,39 @@ fn one_client_fills_a_fast_uplink() {
     assert!(count_received_bytes(&clients) > 0.95 * 1e9, "{}", count_received_bytes(&clients));
 }
 
+fn compute_p90<'times>(times: impl Iterator<Item = &'times Duration>) -> Duration {
+    let mut times = Vec::from_iter(times);
+    times.sort_unstable();
+    *times[times.len() * 9 / 10]
+}
+
 #[test]
 fn overload_keeps_the_uplink_full_and_the_latency_bounded() {
+    const MAX_LATENCY: Duration = Duration::from_millis(700);
     let mut clients: Vec<_> = (0..100).map(|_| create_client(4, 1e12)).collect();
     run_server(12.5e6, &mut clients, Duration::from_millis(2), 5000);
     assert!(count_received_bytes(&clients) > 0.9 * 125e6, "{}", count_received_bytes(&clients));
-    let mut latencies: Vec<_> = clients.iter().flat_map(|client| client.latencies.clone()).collect();
-    latencies.sort_unstable();
-    let p90_latency = latencies[latencies.len() * 9 / 10];
-    assert!(p90_latency < Duration::from_millis(700), "{p90_latency:?}");
+    let p90_duration = compute_p90(clients.iter().flat_map(|client| &client.durations));
+    assert!(p90_duration < MAX_LATENCY, "{p90_duration:?}");
     assert!(clients.iter().all(|client| client.latencies.len() >= 4));
+    // By Little's law, 400 outstanding requests take this long on average at any server that refuses none.
+    let mean_latency = Duration::from_secs_f64(400.0 * DROPLET_BYTES as f64 / 12.5e6);
+    let max_latency = *clients.iter().flat_map(|client| &client.latencies).max().unwrap();
+    assert!(max_latency < mean_latency + MAX_LATENCY, "{max_latency:?}");
+}
+
+#[test]
+fn overload_does_not_delay_clients_below_their_share() {
+    let create_light_client = |index| TestClient {
+        retry_at: Duration::from_millis(370) * index,
+        pause: Duration::from_secs(5),
+        ..create_client(1, 1e12)
+    };
+    let mut clients: Vec<_> = (0..100).map(|_| create_client(4, 1e12)).collect();
+    clients.extend((10..20).map(create_light_client));
+    run_server(12.5e6, &mut clients, Duration::from_millis(2), 15_000);
+    let p90_latency = compute_p90(clients[100..].iter().flat_map(|client| &client.latencies));
+    assert!(p90_latency < Duration::from_millis(700), "{p90_latency:?}");
 }
 
 #[test]
@@ -199,12 +241,13 @@ fn memory_in_stalled_responses_is_bounded() {
     let mut clients: Vec<_> = (0..200).map(|_| create_client(1, 0.0)).collect();
     run_server(1e6, &mut clients, Duration::from_millis(100), 3000);
     let disconnected_count = clients.iter().filter(|client| client.is_disconnected).count();
-    assert_eq!(disconnected_count as u64, 200 - MAX_STALLED_BYTES / DROPLET_BYTES);
+    assert_eq!(disconnected_count as u64, 200 - MAX_UNSENT_BYTES / DROPLET_BYTES);
 }
 
 #[test]
 fn headers_overtake_waiting_droplets() {
-    let (mut server, mut actions, now) = (ServeQueue::new(), Actions::default(), Duration::ZERO);
+    let (mut server, mut actions, now) =
+        (ServeQueue::new(MAX_UNSENT_BYTES), Actions::default(), Duration::ZERO);
     for index in 0..10 {
         server.handle_request(now, (ConnectionId(index), &PEER), RequestId(index), DROPLET, &mut actions);
     }
@@ -221,7 +264,8 @@ fn headers_overtake_waiting_droplets() {
 
 #[test]
 fn cancelled_request_gets_exactly_one_refusal() {
-    let (mut server, mut actions, now) = (ServeQueue::new(), Actions::default(), Duration::ZERO);
+    let (mut server, mut actions, now) =
+        (ServeQueue::new(MAX_UNSENT_BYTES), Actions::default(), Duration::ZERO);
     let connection = ConnectionId(0);
     (0..2)
         .for_each(|id| server.handle_request(now, (connection, &PEER), RequestId(id), DROPLET, &mut actions));
@@ -236,7 +280,7 @@ fn cancelled_request_gets_exactly_one_refusal() {
 
 #[test]
 fn background_requests_get_only_idle_capacity() {
-    let (mut server, mut actions) = (ServeQueue::new(), Actions::default());
+    let (mut server, mut actions) = (ServeQueue::new(MAX_UNSENT_BYTES), Actions::default());
     let ids = [RequestId::new(0, true), RequestId::new(1, false), RequestId::new(2, true)];
     for (index, id) in (0..).zip(ids) {
         server.handle_request(Duration::ZERO, (ConnectionId(index), &PEER), id, DROPLET, &mut actions);
@@ -246,7 +290,7 @@ fn background_requests_get_only_idle_capacity() {
 
 #[test]
 fn requests_past_the_limits_are_refused() {
-    let (mut server, mut actions) = (ServeQueue::new(), Actions::default());
+    let (mut server, mut actions) = (ServeQueue::new(MAX_UNSENT_BYTES), Actions::default());
     for request in [
         Request::Headers { heights: 0..MAX_HEADERS_PER_REQUEST + 1 },
         Request::Headers { heights: std::ops::Range { start: 5, end: 4 } },
@@ -269,4 +313,111 @@ fn public_subnet_with_many_connections_gets_one_share() {
     run_server(12.5e6, &mut clients, Duration::from_millis(2), 5000);
     let share = count_received_bytes(&clients[3..]) / count_received_bytes(&clients);
     assert!((0.2..0.4).contains(&share), "32 of 35 connections got a share of {share}");
+}
+
+/// Starts a first response, and queues `requests` of the given clients behind it. Returns their indices in the order served.
+fn list_served_indices(requests: &[(u64, Request)]) -> Vec<u64> {
+    let (mut server, actions, mut now) =
+        (ServeQueue::new(MAX_UNSENT_BYTES), &mut Actions::default(), Duration::ZERO);
+    server.set_chain(1000, 100);
+    let first_id = RequestId(requests.len() as u64);
+    server.handle_request(now, (ConnectionId(first_id.0), &PEER), first_id, DROPLET, actions);
+    // Each request has a connection of its own, as under a new key.
+    for (index, (client, request)) in (0..).zip(requests) {
+        let peer = create_peer(ConnectionId(*client));
+        server.handle_request(now, (ConnectionId(index), &peer), RequestId(index), request.clone(), actions);
+    }
+    let mut order = Vec::new();
+    for _ in 0..=requests.len() {
+        for index in drain_actions(actions).0 {
+            let key = (ConnectionId(index), RequestId(index));
+            server.responses.finish_response(now, key);
+            order.push(index);
+        }
+        now += Duration::from_secs(60);
+        poll_server(&mut server, now, 0, actions);
+    }
+    order.split_off(1)
+}
+
+#[test]
+fn new_piece_passes_history_only_once_for_each_host() {
+    let piece = |index| Request::BodyPiece { height: 999, index };
+    let (mut server, mut actions) = (ServeQueue::new(MAX_UNSENT_BYTES), Actions::default());
+    server.set_chain(1000, 100);
+    let range =
+        Request::DropletRange { epoch: 0, droplet: DropletId { slice: 0, slot: 0 }, range: 0..250_000 };
+    let whole = Request::Bodies { heights: 999..1000 };
+    let requests =
+        [(1, DROPLET), (2, piece(0)), (2, piece(0)), (2, piece(1)), (3, piece(0)), (3, whole), (4, range)];
+    for (index, (client, request)) in (0..).zip(requests) {
+        let peer = create_peer(ConnectionId(client));
+        server.handle_request(
+            Duration::ZERO,
+            (ConnectionId(index), &peer),
+            RequestId(index),
+            request,
+            &mut actions,
+        );
+        server.handle_sent(Duration::ZERO, (ConnectionId(index), RequestId(index)), &mut actions);
+    }
+    assert_eq!(drain_actions(&mut actions), (vec![0, 1, 3, 4], vec![]));
+}
+
+#[test]
+fn recent_droplet_passes_an_old_one_only_once_for_each_host() {
+    let recent = |slot| Request::Droplet { epoch: 99, droplet: DropletId { slice: 0, slot } };
+    let requests =
+        [(1, DROPLET), (1, DROPLET), (2, recent(0)), (2, recent(1)), (2, recent(2)), (2, recent(0))];
+    assert_eq!(list_served_indices(&requests), [2, 3, 4, 0, 5, 1]);
+}
+
+#[test]
+fn reply_must_match_the_connection_and_a_sent_response() {
+    let (mut server, actions, now) =
+        (ServeQueue::new(MAX_UNSENT_BYTES), &mut Actions::default(), Duration::ZERO);
+    let [first, second] = [0, 1].map(|index| (ConnectionId(index), RequestId(index)));
+    for (connection, id) in [first, second] {
+        server.handle_request(now, (connection, &create_peer(connection)), id, DROPLET, actions);
+    }
+    server.handle_echo_reply(now, first, 0, actions);
+    server.handle_sent(now, first, actions);
+    for key in [(second.0, first.1), (first.0, second.1), (first.0, REFLECTOR_ECHO_ID)] {
+        server.handle_echo_reply(now, key, 0, actions);
+    }
+    assert_eq!(drain_actions(actions).0, [0]);
+    server.handle_echo_reply(now, first, 0, actions);
+    assert_eq!(drain_actions(actions).0, [1]);
+}
+
+#[test]
+fn short_queue_gives_a_client_half_of_its_share_beside_greedy_ones_with_four_shares() {
+    let push_request = |queue: &mut FairQueue, index, weight| {
+        let (connection, id, class) = (ConnectionId(index), RequestId(0), Class::Bulk);
+        let group = ClientGroup::from_ip(create_peer(connection).address.ip());
+        queue.push(
+            connection,
+            class::ClassifiedRequest {
+                id,
+                request: DROPLET,
+                group,
+                class,
+                weight,
+                byte_count: DROPLET_BYTES,
+            },
+        );
+    };
+    for greedy_count in [3, 40] {
+        let (mut queue, mut served_count) = (FairQueue::default(), 0);
+        for step in 0..100 * (4 * greedy_count + 1) {
+            (1..=greedy_count).for_each(|index| push_request(&mut queue, index, 4.0));
+            if step % 3 == 0 && queue.count_requests(ConnectionId(0)) == 0 {
+                push_request(&mut queue, 0, 1.0);
+            }
+            let key = queue.find_next(|_, _| true).unwrap();
+            queue.pop(key);
+            served_count += u32::from(key.0 == ConnectionId(0));
+        }
+        assert!((50..=100).contains(&served_count), "{served_count} of 100 beside {greedy_count} clients");
+    }
 }

@@ -253,7 +253,7 @@ impl Audit {
         let priority = if self.is_background { Priority::Background } else { Priority::Bulk };
         let max_request_count =
             get_size_limit(context).min(MAX_REQUESTS_PER_CANDIDATE * self.candidates.len());
-        for active_count in self.count_live_attempts(context, Lateness::OnTime)..MAX_ACTIVE_REQUEST_COUNT {
+        for active_count in self.count_live_attempts(context)..MAX_ACTIVE_REQUEST_COUNT {
             if self.request_count >= max_request_count
                 || !context.requests.is_admitted(Requester::Audit, priority)
             {
@@ -334,10 +334,12 @@ impl Audit {
         })
     }
 
-    /// Counts the droplets that are being verified or arriving, or whose lateness is at most `max_lateness`.
-    fn count_live_attempts(&self, context: &Context, max_lateness: Lateness) -> usize {
+    /// Counts the droplets that are on time, arriving or being verified. A holder that keeps a request in its queue,
+    /// while it answers others, counts as busy and cannot prolong the audit.
+    fn count_live_attempts(&self, context: &Context) -> usize {
         let is_live = |pending: &PendingRequest| {
-            pending.lateness <= max_lateness || pending.has_started() && pending.lateness != Lateness::Overdue
+            pending.lateness == Lateness::OnTime
+                || pending.has_started() && pending.lateness != Lateness::Overdue
         };
         let attempts = self.candidates.iter().filter_map(|candidate| candidate.attempt);
         attempts.filter(|&(id, _)| context.requests.get(id).is_none_or(is_live)).count()
@@ -377,7 +379,7 @@ impl Audit {
             keys.any(|key| !self.keys.contains(&key))
         };
         let is_quiet = (is_exhausted || now >= self.progress_at + QUIET_TIME)
-            && self.count_live_attempts(context, Lateness::Lagging) == 0
+            && self.count_live_attempts(context) == 0
             && (now >= self.started_at + MAX_DIAL_WAIT || !is_connecting());
         self.has_reached_target || is_quiet || now >= self.started_at + AUDIT_TIMEOUT
     }

@@ -1,0 +1,1 @@
+"""Measures a serving node behind a `tc tbf` uplink, on kernel TCP."""

@@ -1,0 +1,83 @@
+//! A server whose sockets drain at once into the first-in first-out queue of a modem, in virtual time.
+
+use std::collections::VecDeque;
+
+use super::tests::{DROPLET, MAX_UNSENT_BYTES, create_peer, poll_server};
+use super::*;
+
+const RESPONSE_BYTES: usize = 32 << 10;
+const CLIENT_COUNT: u64 = 31;
+const ROUND_TRIP_TIME: Duration = Duration::from_millis(50);
+const MAX_QUEUE_TIME: Duration = Duration::from_millis(500);
+
+/// Serves clients with 16 outstanding requests each for 20 s, through an uplink that is busy until `free_at`.
+/// Returns the used fraction of the uplink and its longest queue in the last 10 s.
+fn run_uplink(
+    bytes_per_s: f64,
+    mut free_at: Duration,
+    is_replying: impl Fn(ConnectionId) -> bool,
+) -> (f64, Duration) {
+    let (mut server, actions) = (ServeQueue::new(MAX_UNSENT_BYTES), &mut Actions::default());
+    // Each entry is a request, or the reply to an echo.
+    let mut arrivals: VecDeque<_> = (0..16 * CLIENT_COUNT)
+        .map(|index| (Duration::ZERO, ConnectionId(index % CLIENT_COUNT), None))
+        .collect();
+    let (mut max_queue_time, mut sent_bytes, mut next_id) = (Duration::ZERO, 0, 0);
+    for now in (0..20_000).map(Duration::from_millis) {
+        while let Some((_, connection, echo_id)) = arrivals.pop_front_if(|arrival| arrival.0 <= now) {
+            next_id += 1;
+            match echo_id {
+                Some(id) => server.handle_echo_reply(now, (connection, id), now.as_millis() as u64, actions),
+                None => {
+                    let id = RequestId::new(next_id, false);
+                    server.handle_request(now, (connection, &create_peer(connection)), id, DROPLET, actions)
+                }
+            }
+        }
+        poll_server(&mut server, now, CLIENT_COUNT, actions);
+        free_at = free_at.max(now);
+        while let Some(action) = actions.pop() {
+            match action {
+                Action::Run(Job::Serve { connection, id, .. }) => {
+                    server.handle_served(now, (connection, id), Ok(vec![0; RESPONSE_BYTES].into()), actions)
+                }
+                Action::Send { connection, message: Message::Data { id, .. } } => {
+                    sent_bytes += RESPONSE_BYTES;
+                    free_at += Duration::from_secs_f64(RESPONSE_BYTES as f64 / bytes_per_s);
+                    arrivals.push_back((free_at + ROUND_TRIP_TIME, connection, None));
+                    server.handle_sent(now, (connection, id), actions);
+                }
+                Action::Send { connection, message: Message::Control(Control::Echo { id }) } => {
+                    let reply = (free_at + ROUND_TRIP_TIME, connection, Some(id));
+                    arrivals.extend(is_replying(connection).then_some(reply));
+                }
+                other => panic!("unexpected action {other:?}"),
+            }
+        }
+        if now.as_secs() >= 10 {
+            max_queue_time = max_queue_time.max(free_at - now);
+        }
+    }
+    (sent_bytes as f64 / bytes_per_s / 20.0, max_queue_time)
+}
+
+#[test]
+fn window_fills_any_uplink_with_a_short_queue() {
+    let results = [300e3, 3e6, 100e6].map(|bytes_per_s| run_uplink(bytes_per_s, Duration::ZERO, |_| true));
+    for (utilization, max_queue_time) in results {
+        assert!(utilization > 0.95 && max_queue_time < MAX_QUEUE_TIME, "{results:?}");
+    }
+}
+
+#[test]
+fn queue_that_is_longer_than_the_timeout_drains() {
+    let (utilization, max_queue_time) = run_uplink(300e3, Duration::from_secs(2), |_| true);
+    assert!(utilization > 0.8 && max_queue_time < MAX_QUEUE_TIME, "{utilization}, {max_queue_time:?}");
+}
+
+#[test]
+fn clients_that_do_not_reply_do_not_close_the_window() {
+    let (third_silent, _) = run_uplink(3e6, Duration::ZERO, |connection| connection.0 % 3 != 0);
+    let (all_silent, _) = run_uplink(3e6, Duration::ZERO, |_| false);
+    assert!(third_silent > 0.9 && all_silent > 0.7, "utilizations {third_silent} and {all_silent}");
+}

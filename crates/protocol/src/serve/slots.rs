@@ -1,0 +1,121 @@
+//! Upload slots: how many bytes of history may be under way (`journal/serving-policy.md`).
+//!
+//! TCP controls congestion. Slots only keep the other requests in the fair queue, where they can be ordered and
+//! cancelled. They grow whenever an echo finds the uplink idle while a request waits, whatever the cause, and shrink
+//! slowly while it finds a queue. The uplink is thus rarely idle, with a buffer of any depth.
+
+use std::time::Duration;
+
+use super::queue_delay::QueueDelay;
+use super::responses::Responses;
+
+const INITIAL_BYTES: f64 = (128 << 10) as f64;
+const MIN_BYTES: f64 = (16 << 10) as f64;
+/// A delay below this is jitter.
+const IDLE_DELAY_S: f64 = 0.01;
+/// The relative growth per second on an uplink that is always idle.
+const MAX_GROWTH_PER_S: f64 = 1.6;
+/// The relative decline per second grows with the square of the delay, up to this value at `MAX_DECLINE_DELAY_S`.
+const MAX_DECLINE_PER_S: f64 = 0.8;
+const MAX_DECLINE_DELAY_S: f64 = 0.25;
+/// The decline once the queue has not emptied for several time constants. A short buffer shows overload only so.
+const STANDING_DECLINE_PER_S: f64 = 0.06;
+const STANDING_EXPONENT: i32 = 8;
+const BUSY_TIME_CONSTANT_S: f64 = 1.0;
+/// The longest time for which one echo counts.
+const MAX_SAMPLE_S: f64 = 0.5;
+/// Below this busy fraction, the capacity is unknown.
+const MAX_SLOW_START_BUSY_FRACTION: f64 = 0.1;
+/// Above this one, echoes evidently wait in the uplink's queue.
+const MIN_VISIBLE_BUSY_FRACTION: f64 = 0.5;
+/// The decline drains this node's own queue sooner than this. A delay that remains is that of a longer route or of
+/// another upload, and becomes part of the base delays.
+const MAX_QUEUE_LIFETIME: Duration = Duration::from_secs(30);
+/// Responses may always take this long.
+const MIN_OVERLOAD_DURATION: Duration = Duration::from_millis(200);
+
+#[derive(Debug, Default)]
+pub(super) struct Slots {
+    byte_count: f64,
+    sampled_at: Duration,
+    /// The moving average of the fraction of time in which echoes find a queue.
+    busy_fraction: f64,
+    /// When one last found none.
+    idle_at: Duration,
+    queue_visible_until: Duration,
+    /// The least duration of a response to the current clients.
+    base_duration: Option<Duration>,
+    /// Since when responses take over twice as long.
+    overloaded_since: Option<Duration>,
+}
+
+impl Slots {
+    pub(super) fn new() -> Self {
+        Self { byte_count: INITIAL_BYTES, ..Self::default() }
+    }
+
+    /// A response starts while fewer bytes than this are under way, so one always does.
+    pub(super) fn get_byte_count(&self) -> u64 {
+        self.byte_count as u64
+    }
+
+    pub(super) fn is_in_slow_start(&self) -> bool {
+        self.busy_fraction < MAX_SLOW_START_BUSY_FRACTION
+    }
+
+    /// Records that a client has got a response while a request waited for a slot.
+    pub(super) fn record_delivery(&mut self, byte_count: u64) {
+        if self.is_in_slow_start() && self.overloaded_since.is_none() {
+            self.byte_count += byte_count as f64;
+        }
+    }
+
+    /// Takes the delay in `queue` after an echo. `is_limiting` tells whether a request waits for a slot.
+    pub(super) fn add_sample(
+        &mut self,
+        now: Duration,
+        queue: &mut QueueDelay,
+        responses: &Responses,
+        is_limiting: bool,
+    ) {
+        if now > self.idle_at + MAX_QUEUE_LIFETIME {
+            queue.reset_bases();
+        }
+        let elapsed_s = (now - std::mem::replace(&mut self.sampled_at, now)).as_secs_f64().min(MAX_SAMPLE_S);
+        let delay_s = queue.get_delay_s(now);
+        let is_busy = delay_s >= IDLE_DELAY_S;
+        self.busy_fraction += elapsed_s / BUSY_TIME_CONSTANT_S * (f64::from(is_busy) - self.busy_fraction);
+        if !is_busy {
+            self.idle_at = now;
+        }
+        self.detect_hidden_overload(now, responses);
+        let change_per_s = match (is_busy, is_limiting, self.overloaded_since) {
+            // New blocks or the household cause a queue that holds no history.
+            (true, ..) if !responses.has_history() => 0.0,
+            (true, ..) => -f64::max(
+                MAX_DECLINE_PER_S * (delay_s / MAX_DECLINE_DELAY_S).min(1.0).powi(2),
+                STANDING_DECLINE_PER_S * self.busy_fraction.powi(STANDING_EXPONENT),
+            ),
+            (false, false, _) => 0.0,
+            (false, true, Some(_)) => -MAX_DECLINE_PER_S,
+            (false, true, None) => MAX_GROWTH_PER_S * (1.0 - self.busy_fraction),
+        };
+        self.byte_count = (self.byte_count * (change_per_s * elapsed_s).exp()).max(MIN_BYTES);
+    }
+
+    /// Echoes pass the queue of an upload limit, and of a router with fair queueing. Only longer responses then show
+    /// that the uplink is full. If fewer slots do not shorten them, their clients are the cause.
+    fn detect_hidden_overload(&mut self, now: Duration, responses: &Responses) {
+        if self.busy_fraction > MIN_VISIBLE_BUSY_FRACTION {
+            self.queue_visible_until = now + MAX_QUEUE_LIFETIME;
+        }
+        let Some(duration) = responses.typical_duration else { return };
+        let is_base_valid =
+            self.overloaded_since.is_none_or(|since| now < since + 2 * responses.get_stall_timeout());
+        let base_duration = self.base_duration.filter(|_| is_base_valid).unwrap_or(duration).min(duration);
+        self.base_duration = Some(base_duration);
+        let is_overloaded =
+            now >= self.queue_visible_until && duration > (2 * base_duration).max(MIN_OVERLOAD_DURATION);
+        self.overloaded_since = is_overloaded.then(|| self.overloaded_since.unwrap_or(now));
+    }
+}
