@@ -72,6 +72,9 @@ ready after 26 s.
 
 - The first version remembered 64 claimants that had left. When 120 silent ones timed out, 80 deniers outvoted them. It is 256.
 - A node announced the certificates of a POST only at its next tick, so a rebuild that connected at once took the old sum for a denial.
+- Checked by another model: with 3 of 4 seeds paused from the start, their handshakes timed out and the fourth decided alone,
+  so a rebuild lacked 2,588 of 2,600 certificates. Another lacked 2,333 because its only peer was still fetching them. Such
+  seeds now stay in the total, and such a peer announces `Syncing`.
 - The first fuzz run with 110 keys on one host found a node that never pruned: the keys held its 58 connections, and each had a new slice id.
 - The /16 cap for private addresses stopped all pruning in the simulator, whose nodes were in 10.0.0.0/16. They are on loopback now.
 - Inserting a certificate into an output file would move all later records, so a rebuild refuses the file. One read for each

@@ -7,7 +7,7 @@ use std::time::Duration;
 use cistern_code::SliceId;
 
 use super::Peering;
-use super::entry::Entry;
+use super::entry::{Entry, Source};
 use crate::wire::event::{Actions, DialFailure};
 use crate::wire::ids::{Now, PeerKey};
 use crate::wire::record::PeerRecord;
@@ -73,6 +73,16 @@ impl Peering {
             _ => is_saturated,
         });
         timeouts.chain(handshakes).filter(|record| !self.is_dialable(record.key))
+    }
+
+    /// The seeds and former peers whose hosts accept a connection, and do not complete the handshake in time.
+    pub(crate) fn iter_silent_addresses(&self) -> impl Iterator<Item = SocketAddr> {
+        let silent = self.book.iter().filter(|(address, entry)| {
+            entry.get_last_failure() == Some(DialFailure::HandshakeTimeout)
+                && (self.book.get_seeds().contains(address)
+                    || entry.source == Source::Reached && entry.get_failure_duration() < MAX_CONGESTION_TIME)
+        });
+        silent.map(|(address, _)| address)
     }
 
     /// One prompt peer refutes it, so liars that delay their hellos cannot feign it.

@@ -39,6 +39,7 @@ use crate::sync::readiness::Readiness;
 use crate::sync::{BodyFetcher, Claims, LoadMonitor};
 use crate::wire::event::{Action, Actions};
 use crate::wire::ids::Now;
+use crate::wire::message::Load;
 
 /// The time between deadline checks is half a typical latency, within these bounds.
 const MIN_TICK_INTERVAL: Duration = Duration::from_millis(10);
@@ -231,7 +232,9 @@ impl Protocol {
                 is_fetching_history,
                 self.serving.has_bulk_backlog(),
             );
-            self.announcer.set_load(context, self.load.get_load());
+            let is_catching_up = self.certificates.is_catching_up(context.get_time());
+            self.announcer
+                .set_load(context, if is_catching_up { Load::Syncing } else { self.load.get_load() });
         }
         self.bodies.poll(context, &self.streams, &self.needs.raw_epochs, self.load.get_load(), is_review_due);
         let is_rebuilding = !self.needs.coded_epochs.is_empty();

@@ -100,6 +100,7 @@ impl Announcer {
 
     pub(crate) fn set_load(&mut self, context: &Context, load: Load) {
         if std::mem::replace(&mut self.current.load, load) != load {
+            self.refresh_certificates(context);
             self.version += 1;
             self.slice_version = self.version;
             self.schedule_round(context.get_time());

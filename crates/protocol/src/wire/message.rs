@@ -263,7 +263,7 @@ pub enum Load {
     Idle,
     /// Requests for history wait for the uplink.
     Serving,
-    /// The node is far behind the tip.
+    /// The node is far behind the tip, or is still receiving older certificates.
     Syncing,
 }
 

@@ -73,6 +73,11 @@ impl Certificates {
         heights.find_next_height(get_interval_heights(interval).start)
     }
 
+    /// Whether the node must not count as a witness, since it is still receiving certificates.
+    pub(crate) fn is_catching_up(&self, now: Duration) -> bool {
+        self.sync.is_catching_up(now)
+    }
+
     pub(crate) fn needs_witnesses(&self) -> bool {
         self.omissions.iter_open_queries().next().is_some()
     }

@@ -16,6 +16,7 @@ use crate::history::availability::has_unknown_peer;
 use crate::peers::PeerInfo;
 use crate::state::context::Context;
 use crate::wire::ids::ConnectionId;
+use crate::wire::message::Announcement;
 use crate::witnesses::Votes;
 
 /// The waiting time of each subnet, and that for further witnesses. A verified certificate restores its sender's.
@@ -44,7 +45,7 @@ pub(super) struct Query {
     pub(super) end_height: u64,
     pub(super) started_at: Duration,
     pub(super) is_denied: bool,
-    /// Whether a node with no peer must wait for one.
+    /// Whether the node waits for a peer that is not catching up, and counts those that it cannot connect to.
     needs_peer: bool,
     /// A claimant of each subnet, and its announced weight. A claimant that disconnects refutes nothing.
     claimants: BTreeMap<Subnet, (ConnectionId, PeerInfo, u64)>,
@@ -115,8 +116,9 @@ impl Omissions {
             if answer != Answer::Denial {
                 dissenters.push((Budget::Subnet(peer.info.subnet), answer));
             }
-            if answer != Answer::Denial || is_witness(context, peer, interval) {
-                witnesses.push((&peer.info, answer == Answer::Denial));
+            let denies = answer == Answer::Denial && peer.announcement != Announcement::default();
+            if !denies || is_witness(context, peer, interval) {
+                witnesses.push((&peer.info, denies));
             }
             if answer.is_claim() && query.claimants.len() < MAX_REMEMBERED_CLAIMANT_COUNT {
                 query.claimants.insert(
@@ -151,10 +153,13 @@ impl Omissions {
         if !context.config.has_seeds || witnesses.iter().any(|(info, _)| is_dialable(info)) {
             witnesses.retain(|(info, _)| is_dialable(info));
         }
-        let dissent = witnesses.iter().map(|&(info, denies)| (info.address.ip(), !denies));
-        if Votes::count_answers(subnet_cap, dissent).is_majority()
-            || query.needs_peer
-                && context.peers.iter().all(|(_, peer)| peer.announcement == Default::default())
+        let mut dissent =
+            Vec::from_iter(witnesses.iter().map(|&(info, denies)| (info.address.ip(), !denies)));
+        if query.needs_peer {
+            dissent.extend(context.peering.iter_silent_addresses().map(|address| (address.ip(), true)));
+        }
+        if Votes::count_answers(subnet_cap, dissent.into_iter()).is_majority()
+            || query.needs_peer && context.peers.iter().all(|(_, peer)| peer.is_syncing())
         {
             return Vec::new();
         }

@@ -11,7 +11,7 @@ use cistern_code::certificates::{IntervalSummary, get_interval, get_interval_hei
 use rand::RngExt;
 use rangemap::RangeSet;
 
-use super::{create_need, draw_peers};
+use super::{DELIVERY_TIMEOUT, create_need, draw_peers};
 use crate::fetch::{Lateness, Peer, Requester};
 use crate::state::context::Context;
 use crate::wire::certificate_job::IntervalClaim;
@@ -53,10 +53,19 @@ struct Source {
     claims: BTreeMap<u64, IntervalClaim>,
     /// The heights for which `claims` is complete.
     indexed_heights: RangeSet<u64>,
+    was_syncing: bool,
     has_had_request: bool,
+    supplied_at: Option<Duration>,
     /// When the whole index was last requested, and the delay until the next time, which doubles while that is in vain.
     indexed_at: Duration,
     index_delay: Duration,
+}
+
+impl Source {
+    /// The index of a peer that was catching up is void once it has caught up.
+    fn has_indexed(&self, peer: &Peer, height: u64) -> bool {
+        self.indexed_heights.contains(&height) && (!self.was_syncing || peer.is_syncing())
+    }
 }
 
 #[derive(Debug, Default)]
@@ -79,7 +88,7 @@ impl CertificateSync {
             return Answer::Denial;
         }
         let Some(source) =
-            self.sources.get(&connection).filter(|source| source.indexed_heights.contains(&last_height))
+            self.sources.get(&connection).filter(|source| source.has_indexed(peer, last_height))
         else {
             return if total_weight > local.total_weight { Answer::Claim } else { Answer::Unknown };
         };
@@ -90,6 +99,14 @@ impl CertificateSync {
             Some(claim) if claim.has_raw && is_queued => Answer::QueuedClaim,
             Some(_) => Answer::Claim,
         }
+    }
+
+    /// Whether a peer that has just supplied certificates claims further raw ones.
+    pub(super) fn is_catching_up(&self, now: Duration) -> bool {
+        self.sources.values().any(|source| {
+            source.supplied_at.is_some_and(|time| now < time + DELIVERY_TIMEOUT)
+                && source.claims.values().any(|claim| claim.has_raw)
+        })
     }
 
     pub(super) fn has_coded_claim(&self, interval: u64) -> bool {
@@ -105,7 +122,10 @@ impl CertificateSync {
         claims: Vec<(u64, IntervalClaim)>,
     ) {
         let source = self.sources.entry(connection).or_default();
-        if source.claims.len() > 2 * MAX_CLAIM_COUNT {
+        let is_syncing = context.peers.get(connection).is_some_and(Peer::is_syncing);
+        if std::mem::replace(&mut source.was_syncing, is_syncing) != is_syncing
+            || source.claims.len() > 2 * MAX_CLAIM_COUNT
+        {
             (source.claims, source.indexed_heights) = Default::default();
         }
         if intervals.end - intervals.start > PAGE_INTERVAL_COUNT {
@@ -138,7 +158,7 @@ impl CertificateSync {
     ) {
         let Some(source) = self.sources.get_mut(&connection) else { return };
         if has_changed {
-            source.index_delay = Duration::ZERO;
+            (source.index_delay, source.supplied_at) = (Duration::ZERO, Some(context.get_time()));
         } else if let Some(claim) = source.claims.get_mut(&interval) {
             claim.has_raw = false;
             self.remove_met_claims(interval, context.local.certificates.get_weight(interval));
@@ -153,8 +173,8 @@ impl CertificateSync {
             let start = get_interval(*height) / PAGE_INTERVAL_COUNT * PAGE_INTERVAL_COUNT;
             let need =
                 create_need(Request::CertificateIndex { intervals: start..start + PAGE_INTERVAL_COUNT });
-            let is_unindexed = |source: Option<&Source>| {
-                source.is_none_or(|source| !source.indexed_heights.contains(height))
+            let is_unindexed = |peer: &Peer, source: Option<&Source>| {
+                source.is_none_or(|source| !source.has_indexed(peer, *height))
             };
             for connection in self.draw_sources(context, is_unindexed) {
                 context.get_engine().fetch_from(need.clone(), connection);
@@ -167,10 +187,10 @@ impl CertificateSync {
     fn draw_sources(
         &self,
         context: &mut Context,
-        is_eligible: impl Fn(Option<&Source>) -> bool,
+        is_eligible: impl Fn(&Peer, Option<&Source>) -> bool,
     ) -> Vec<ConnectionId> {
         draw_peers(context, |context, connection, peer| {
-            is_eligible(self.sources.get(&connection))
+            is_eligible(peer, self.sources.get(&connection))
                 && !context.local.certificates.has_had_weight(peer.announcement.certificate_weight)
         })
     }
@@ -186,7 +206,7 @@ impl CertificateSync {
                 _ => None,
             }));
         for connection in
-            self.draw_sources(context, |source| source.is_some_and(|source| !source.claims.is_empty()))
+            self.draw_sources(context, |_, source| source.is_some_and(|source| !source.claims.is_empty()))
         {
             let Source { claims, has_had_request, .. } = self.sources.entry(connection).or_default();
             let awaited_claims =

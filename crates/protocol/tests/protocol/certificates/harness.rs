@@ -36,6 +36,8 @@ pub enum Behavior {
     Busy,
     /// It sends its index, and then no certificate.
     Empty,
+    /// Each response adds a certificate, and none of the stream.
+    Gradual,
 }
 
 #[derive(Clone, Default)]
@@ -45,6 +47,7 @@ pub struct ScriptedPeer {
     /// By default each peer has a subnet of its own.
     pub shared_subnet: Option<u8>,
     pub is_inbound: bool,
+    pub load: Load,
 }
 
 impl ScriptedPeer {
@@ -73,6 +76,8 @@ pub struct Harness {
     /// The root of each decoded bundle, and whether it pruned.
     pub decoded_bundles: Vec<([u8; 32], bool)>,
     summary: IntervalSummary,
+    pub dial_failure: DialFailure,
+    pub announced_load: Load,
     pub has_delivered: bool,
     pub has_delivered_certificate: bool,
     pub is_unavailable: bool,
@@ -94,6 +99,7 @@ impl Harness {
                 slice_epochs: inventory.slice_epochs.clone(),
                 certificate_weight: peer.get_summary().compute_weight(0).into(),
                 clock_unix_ms: 1,
+                load: peer.load,
                 ..Announcement::default()
             };
             let mut handshake_events = list_peer_handshake_events(index, !peer.is_inbound);
@@ -113,6 +119,8 @@ impl Harness {
             now: Duration::ZERO,
             decoded_bundles: Vec::new(),
             summary,
+            dial_failure: DialFailure::Rejected,
+            announced_load: Load::Idle,
             has_delivered: false,
             has_delivered_certificate: false,
             is_unavailable: false,
@@ -156,6 +164,7 @@ impl Harness {
                 );
                 CertificateResponse::Shards(vec![peer.report])
             }
+            _ if peer.behavior == Behavior::Gradual => CertificateResponse::Stored { has_changed: true },
             _ if peer.behavior == Behavior::Empty => CertificateResponse::Stored { has_changed: false },
             _ => {
                 let has_changed = !(claimed.raw_heights - self.summary.raw_heights).is_empty();
@@ -175,16 +184,12 @@ impl Harness {
                     Behavior::Silent => return None,
                     Behavior::Refusing => create_refusal(Refusal::Unavailable),
                     Behavior::Busy => create_refusal(Refusal::Busy { retry_after_ms: 0 }),
-                    Behavior::Honest | Behavior::Empty => Message::Data { id, payload: vec![0].into() },
+                    _ => Message::Data { id, payload: vec![0].into() },
                 };
                 (connection, message)
             }
             Action::Dial(address) => {
-                return Some(Event::DialFailed {
-                    address,
-                    kind: DialFailure::Rejected,
-                    cause: String::new(),
-                });
+                return Some(Event::DialFailed { address, kind: self.dial_failure, cause: String::new() });
             }
             Action::Send {
                 connection,
@@ -192,6 +197,7 @@ impl Harness {
             } => (connection, Message::Control(Control::Peering(PeeringMessage::Pong))),
             Action::Send { message: Message::Control(Control::Announce(announcement)), .. } => {
                 assert_ne!(announcement.certificate_weight, 0, "every tested node holds certificates");
+                self.announced_load = announcement.load;
                 return None;
             }
             Action::Run(Job::Certificate(CertificateJob::Verify { source, request, .. })) => {

@@ -3,10 +3,13 @@
 use std::time::Duration;
 
 use cistern_code::certificates::{HeightMask, IntervalSummary};
-use cistern_protocol::{CertificateOutcome, ConnectionId, Event, IntervalReport};
+use cistern_protocol::{
+    Announcement, CertificateOutcome, ConnectionId, DialFailure, Event, IntervalReport, Load,
+};
 
 use super::harness::Behavior::*;
 use super::harness::*;
+use crate::common::receive_announcement;
 
 const SECOND: Duration = Duration::from_secs(1);
 const HELD_HEIGHTS: [u64; 2] = [1, 2];
@@ -117,4 +120,39 @@ fn lost_certificate_is_awaited_from_peers_that_had_the_same_ones() {
     harness.events.push_back(create_outcome(CertificateOutcome::Changed(vec![(0, create_summary(&[1]))])));
     harness.peers.iter_mut().for_each(|peer| peer.behavior = Busy);
     assert!(!harness.open_stream().run_for(60 * SECOND).has_delivered);
+}
+
+#[test]
+fn seeds_whose_handshakes_time_out_count_against_a_denial() {
+    for (dial_failure, expects_delivery) in
+        [(DialFailure::HandshakeTimeout, false), (DialFailure::Rejected, true)]
+    {
+        let mut harness = start_read(&[list_deniers(1)]);
+        harness.dial_failure = dial_failure;
+        let seeds = Vec::from_iter((0..3).map(|subnet| ([127, 3, subnet, 1], 1000).into()));
+        harness.events.push_back(Event::SeedsResolved(seeds.into()));
+        assert_eq!(harness.run_for(60 * SECOND).has_delivered, expects_delivery);
+    }
+}
+
+#[test]
+fn node_that_is_receiving_certificates_waits_for_them_and_is_no_witness() {
+    let mut harness = start_read(&[list_deniers(3), list_claimants(1, Gradual)]);
+    assert!(!harness.run_for(60 * SECOND).has_delivered);
+    assert_eq!(harness.announced_load, Load::Syncing);
+    assert_eq!(start_read(&[list_claimants(1, Refusing)]).run_for(SECOND).announced_load, Load::Idle);
+
+    let syncing_peer = ScriptedPeer { load: Load::Syncing, ..Default::default() };
+    assert!(!start_read(&[vec![syncing_peer]]).run_for(60 * SECOND).has_delivered);
+}
+
+#[test]
+fn peer_that_has_caught_up_is_asked_again() {
+    let syncing_peer = ScriptedPeer { load: Load::Syncing, ..list_raw_holders(1, &[1], Honest).remove(0) };
+    let mut harness = start_read(&[vec![syncing_peer]]);
+    harness.run_for(5 * SECOND);
+    harness.peers = list_claimants(1, Honest);
+    let announcement = Announcement { certificate_weight: u64::MAX, clock_unix_ms: 1, ..Default::default() };
+    harness.events.push_back(receive_announcement(1, announcement));
+    assert!(harness.run_for(5 * SECOND).has_delivered_certificate);
 }
