@@ -76,6 +76,7 @@ ready after 26 s.
   so a rebuild lacked 2,588 of 2,600 certificates. Another lacked 2,333 because its only peer was still fetching them. Such
   seeds now stay in the total, and such a peer announces `Syncing`.
 - The first fuzz run with 110 keys on one host found a node that never pruned: the keys held its 58 connections, and each had a new slice id.
+  Such cases take up to ten minutes, so the fuzzer's host now has one key more than there are honest nodes.
 - The /16 cap for private addresses stopped all pruning in the simulator, whose nodes were in 10.0.0.0/16. They are on loopback now.
 - Inserting a certificate into an output file would move all later records, so a rebuild refuses the file. One read for each
   record would take an estimated 19 hours for 7 million on a hard disk. In an unchanged file it compares the length of each

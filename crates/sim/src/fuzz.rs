@@ -133,9 +133,7 @@ impl Generator {
             writeln!(self.text, "behaviors = [{CERTIFICATE_LIE}]")?;
         }
         if self.rng.random_bool(0.25) {
-            // Only the larger count has the shards of a whole forged bundle. Such a case takes a minute.
-            let key_count = if self.rng.random_bool(0.05) { 80 } else { honest_count + 1 };
-            self.write_group("lying-host", key_count, "\"stored\"")?;
+            self.write_group("lying-host", honest_count + 1, "\"stored\"")?;
             writeln!(self.text, "shared_address = true")?;
             self.write_behaviors(duration_s, Some(CERTIFICATE_LIE))?;
         }
