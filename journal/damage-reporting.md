@@ -24,8 +24,30 @@ These were compared by argument, not measured.
 | A vanished subdirectory | Reopen the store | Not built. During `rm -r` of the whole directory, the node would close its ports and report nothing. |
 | | Create it again, and count its files as damaged | Chosen. |
 
+## What a second check found
+
+Another model damaged each file in seven ways, and posted blocks again under a running node. The first design had two wrong
+assumptions: that a frame which reads back through the index survives a restart, and that a missing file leaves a trace.
+A zeroed first sector lost 770 headers after a 200, and a deleted certificate file gave a clean stream without 255
+certificates. Reading the code showed a third: a log with a zeroed first sector was truncated as if it had never been synced.
+
+| Question | Option | Result |
+| --- | --- | --- |
+| Unreachable frames | Restore frame headers from the index | Kept, but not enough: a frame with a damaged payload has left the index. |
+| | Scan at every sync | Only for packs, which change once in 256 blocks. A raw log would cost a read for each body at each POST. |
+| | Scan after any damage, and copy what the scan misses | Chosen. |
+| | Scan before the unsynced frames are written again | Failed a fault test: after a failed `fsync`, each sync reported only one lost frame. |
+| A deleted raw log | Infer it from a slice without a saved mark | Not built. Every joiner and importer has such slices. |
+| | Record the raw heights | Not built. Each POST would take two more `fsync` calls. |
+| | Record the raw epochs and the lost heights | Chosen. It changes twice an epoch. |
+| A deleted certificate file | Save all summaries at each change | Not built. They take 2 MB at 7 million blocks. |
+| | Record only which files exist | Not built. Nothing would show when peers have restored all of a sparse interval. |
+| | Record the heights of the intervals that are unsaved or incomplete | Chosen: up to 9 KB without damage. |
+
+After the changes, its 94 cases of damage and 42 of repeated POSTs pass.
+
 ## Limits
 
 - Damage that nothing has read is unknown. Headers are checked at 16,384 a second after a start, and then by the scrub.
-- Lost bodies are tracked in memory. After a second restart, a sealed epoch whose whole log was deleted looks imported.
+- A file that is lost together with `blobs/holdings`, or before a migrated directory first syncs, may go unreported.
 - Intact blocks after a damaged header get 503 too, since the protocol delivers only from a gapless chain.

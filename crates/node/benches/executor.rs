@@ -129,7 +129,11 @@ fn start_executor(
     pool: &BufferPool,
 ) -> (Executor, mpsc::Receiver<Outcome>) {
     let (sender, outcomes) = mpsc::channel();
-    let options = ExecutorOptions { decode_budget_bytes: u64::MAX, scratch_directory: std::env::temp_dir() };
+    let options = ExecutorOptions {
+        decode_budget_bytes: u64::MAX,
+        scratch_directory: std::env::temp_dir(),
+        allows_missing_certificates: false,
+    };
     let executor =
         Executor::start(genesis.clone(), store.clone(), pool.clone(), options, move |report| match report {
             Report::Outcome(Outcome::ChainChanged { .. } | Outcome::InventoryChanged(_)) => {}

@@ -222,6 +222,9 @@ impl Driver {
     fn close_unreadable_streams(&mut self) {
         let store = &self.node.store;
         let errors = self.streams.iter().filter_map(|(&stream, OpenStream { heights, .. })| {
+            if self.node.executor.is_certificate_lost(heights.start) {
+                return Some((stream, StreamError::Unavailable { height: heights.start }));
+            }
             let end_height = heights.start.saturating_add(1).min(store.get_next_height());
             Some((stream, check_readable(store, &(heights.start..end_height)).err()?))
         });

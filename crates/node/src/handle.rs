@@ -36,7 +36,7 @@ pub struct NodeStatus {
 impl NodeStatus {
     /// Adds the lasting faults of `store`. The protocol knows only of failed jobs.
     pub(crate) fn add_store_faults(mut self, store: &Store) -> Self {
-        let status = &mut self.protocol;
+        let (status, directory) = (&mut self.protocol, store.get_directory_path().display());
         if let Some(fault) = store.find_fault() {
             status.ready = false;
             status.not_ready_reason.get_or_insert_with(|| "the data directory has a fault".to_owned());
@@ -44,9 +44,11 @@ impl NodeStatus {
             status.local_error =
                 Some(other_error.iter().fold(fault.cause, |cause, error| format!("{cause}; {error}")));
         } else if let Some(heights) = store.get_lost_raw_heights().first() {
-            let directory = store.get_directory_path().display();
             let cause =
                 format!("the raw bodies of heights {heights:?} in {directory} are damaged or missing");
+            status.local_error.get_or_insert(cause);
+        } else if let Some(height) = store.find_lost_certificate(0..u64::MAX) {
+            let cause = format!("certificates from height {height} on in {directory} are damaged or missing");
             status.local_error.get_or_insert(cause);
         }
         self

@@ -118,7 +118,11 @@ fn create_components(config: NodeConfig, hooks: NodeHooks) -> Result<Components,
     }
 
     let decode_budget_bytes = config.get_decode_budget_bytes();
-    let options = ExecutorOptions { decode_budget_bytes, scratch_directory: config.data_directory.clone() };
+    let options = ExecutorOptions {
+        decode_budget_bytes,
+        scratch_directory: config.data_directory.clone(),
+        allows_missing_certificates: config.allows_missing_certificates,
+    };
     // Each report answers a job or a submission, so their number is bounded. The last ones have no reader.
     let (report_sender, reports) = mpsc::unbounded_channel();
     let send_report = move |report| _ = report_sender.send(report);

@@ -292,6 +292,12 @@ impl Directory {
         value.map(Some).map_err(|cause| self.describe_damage(id, cause))
     }
 
+    /// Returns whether the record file exists and matches its checksums.
+    pub fn has_intact_record(&self, id: &FileId) -> Result<bool> {
+        let bytes = catch_damage(self.read_file(id))?.unwrap_or(None);
+        Ok(bytes.is_some_and(|bytes| format::parse_record(&bytes, &self.get_preamble(id)).is_ok()))
+    }
+
     /// Returns the unchecked bytes of a record file, or `None` if it does not exist.
     pub fn read_file(&self, id: &FileId) -> Result<Option<Vec<u8>>> {
         let Some(file) = self.open_file(id, OpenMode::Read)? else { return Ok(None) };

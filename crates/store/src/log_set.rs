@@ -1,6 +1,7 @@
 //! The frame logs of one kind, of which a bounded number are open.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -67,11 +68,13 @@ impl LogSet {
         Ok(())
     }
 
-    /// Finds the damage that reads through an open descriptor and a cached index would miss.
-    pub fn scrub_structure(&self, index: u64) -> Result<()> {
+    /// Finds the damage that reads through an open descriptor and a cached index would miss. `keys` limits the
+    /// reads of an intact log to those frames.
+    pub fn scrub_structure(&self, index: u64, keys: Option<Range<u64>>) -> Result<()> {
         self.check_attached(index)?;
         let log = self.get_log(index)?;
-        let result = log.repair_frame_headers();
+        let result =
+            keys.map_or_else(|| log.repair_structure(.., true), |keys| log.repair_structure(keys, false));
         self.track_log(index, log);
         result
     }

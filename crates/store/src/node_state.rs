@@ -102,7 +102,7 @@ impl NodeStateStore {
     }
 }
 
-fn get_blob_id(name: &str) -> Result<FileId> {
+pub(crate) fn get_blob_id(name: &str) -> Result<FileId> {
     FileId::from_blob_name(name).ok_or_else(|| StoreError::InvalidBlobName { name: name.to_owned() })
 }
 

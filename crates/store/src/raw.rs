@@ -104,17 +104,16 @@ impl RawStore {
         lost_heights.clone()
     }
 
-    /// Counts every body that is not held as lost, since nothing shows which ones a missing subdirectory held.
-    pub fn mark_all_lost(&self) {
-        self.lost_heights
-            .lock()
-            .extend(Some(0..self.headers.get_next_height()).filter(|all| !all.is_empty()));
+    /// Counts the bodies of `heights` as lost, unless they are held.
+    pub fn mark_lost(&self, heights: Range<u64>) {
+        self.lost_heights.lock().extend(Some(heights).filter(|heights| !heights.is_empty()));
     }
 
-    /// Drops the bodies of `epoch` from the held set if their file was deleted or truncated.
-    pub fn check_log(&self, epoch: u64) -> Result<()> {
+    /// Drops the bodies of `epoch` from the held set if their file was deleted or truncated, and repairs the frame
+    /// headers of `heights`.
+    pub fn check_log(&self, epoch: u64, heights: Range<u64>) -> Result<()> {
         let _guard = self.removal_lock.read();
-        _ = catch_damage(self.logs.check_attached(epoch))?;
+        _ = catch_damage(self.logs.scrub_structure(epoch, Some(heights)))?;
         self.remove_absent_heights(epoch).map(drop)
     }
 
@@ -178,7 +177,7 @@ impl RawStore {
     /// Checks the log of `epoch`, apart from its payloads, and frees its dead bytes.
     pub fn scrub_structure(&self, epoch: u64) -> Result<()> {
         let _guard = self.removal_lock.read();
-        self.logs.scrub_structure(epoch).map_err(|error| self.record_damage(error, epoch))?;
+        self.logs.scrub_structure(epoch, None).map_err(|error| self.record_damage(error, epoch))?;
         self.reclaim_dead_bytes(epoch, LogScan::default())
     }
 
@@ -304,7 +303,7 @@ impl RawStore {
     }
 
     /// Returns the heights of `epoch` that have headers.
-    fn get_stored_heights(&self, epoch: u64) -> Range<u64> {
+    pub fn get_stored_heights(&self, epoch: u64) -> Range<u64> {
         let (next_height, heights) = (self.headers.get_next_height(), self.headers.get_epoch_heights(epoch));
         heights.start..heights.end.min(next_height).max(heights.start)
     }

@@ -1,6 +1,7 @@
 //! Damage on a node without peers: it is reported, never looks like absence, and a ledger can repair it.
 
 use std::fs;
+use std::io::{Read, Write};
 use std::path::Path;
 
 use rustix::process::Signal;
@@ -116,4 +117,98 @@ fn blocks_under_a_late_mount_are_reported_across_a_restart_until_they_are_posted
     assert_eq!(node.get_json("/v1/blocks/535").0, 503);
     assert_eq!(assert_repairable(&workspace, &node), 530);
     assert_eq!(node.get_json("/v1/blocks/540").0, 404);
+}
+
+fn zero_first_sector(path: &Path) {
+    fs::File::options().write(true).open(path).unwrap().write_all(&[0; 4096]).unwrap();
+}
+
+fn delete_file(path: &Path) {
+    fs::remove_file(path).unwrap();
+}
+
+#[test]
+fn repeated_post_survives_a_restart_after_any_damage_under_the_running_node() {
+    for name in ["headers/0000000000.pack", "headers/tip", "raw/0000000004.log"] {
+        for damage_file in [zero_first_sector, delete_file, |path: &Path| flip_bit(path, 45)] {
+            let workspace = Workspace::new(BLOCK_COUNT);
+            let node = start_full_node(&workspace);
+            damage_file(&workspace.get_path("data").join(name));
+            assert_eq!(node.post_blocks(workspace.chain.encode_records(0..BLOCK_COUNT)).0, 200, "{name}");
+            drop(node);
+            let node = start_node(&workspace);
+            assert!(node.get_status()["local_error"].is_null(), "{name}");
+            workspace.chain.assert_stream(&node.get_bytes("/v1/blocks?from=0"), 0..BLOCK_COUNT);
+        }
+    }
+}
+
+#[test]
+fn zeroed_first_sector_of_a_raw_log_costs_one_body() {
+    let workspace = Workspace::new(BLOCK_COUNT);
+    drop(start_full_node(&workspace));
+    zero_first_sector(&workspace.get_path("data/raw/0000000004.log"));
+    let node = start_node(&workspace);
+    assert!(node.get_status()["local_error"].as_str().unwrap().contains("heights 512..513"));
+    workspace.chain.assert_stream(&node.get_bytes("/v1/blocks?from=513"), 513..BLOCK_COUNT);
+}
+
+#[test]
+fn deleted_bodies_and_certificates_are_reported_across_restarts_until_they_are_posted_again() {
+    for (names, cause, first_height) in [
+        (&["raw/0000000001.log", "raw/0000000001.complete"][..], "bodies of heights 128..256", 128),
+        (&["raw/0000000001.log"], "bodies of heights 128..256", 128),
+        (&["raw/0000000004.log"], "bodies of heights 512..540", 512),
+        (&["headers/0000000001.certificates"], "certificates from height 259", 259),
+    ] {
+        let workspace = Workspace::new(BLOCK_COUNT);
+        drop(start_full_node(&workspace));
+        names.iter().for_each(|name| delete_file(&workspace.get_path("data").join(name)));
+        start_node(&workspace).stop(Signal::TERM);
+        let node = start_node(&workspace);
+        let error = node.get_status()["local_error"].to_string();
+        assert!(error.contains(cause), "{names:?}: {error}");
+        assert_eq!(assert_repairable(&workspace, &node), first_height);
+    }
+}
+
+#[test]
+fn open_stream_is_aborted_at_a_damaged_header_or_a_lost_certificate() {
+    for (name, end_height) in [("0000000000.pack", 0), ("0000000001.certificates", 259)] {
+        let workspace = Workspace::new(BLOCK_COUNT);
+        let node = start_full_node(&workspace);
+        zero_first_sector(&workspace.get_path("data/headers").join(name));
+        let (mut response, mut stream) =
+            (node.send_request("GET", "/v1/blocks?from=0&follow=true", &[], ()), Vec::new());
+        response.body_mut().as_reader().read_to_end(&mut stream).unwrap_err();
+        workspace.chain.assert_stream(&stream, 0..end_height);
+        wait_until(|| node.read_log().contains(&format!("height {end_height} is unavailable")).then_some(()));
+    }
+}
+
+#[test]
+fn lost_certificate_withholds_its_block_unless_that_is_allowed_or_a_peer_restores_it() {
+    let workspace = Workspace::new(BLOCK_COUNT);
+    drop(start_full_node(&workspace));
+    delete_file(&workspace.get_path("data/headers/0000000000.certificates"));
+    let start_with =
+        |arguments: &str| RunningNode::start(workspace.create_node_command(&format!("node {arguments}")));
+    assert_eq!(start_node(&workspace).get_json("/v1/blocks/9").0, 503);
+    let record = start_with("--data-dir data --allow-missing-certificates").get_bytes("/v1/blocks/9");
+    assert!(record.len() < workspace.chain.encode_records(9..10).len());
+
+    let peer = start_with("--data-dir peer");
+    assert_eq!(peer.post_blocks(workspace.chain.encode_records(0..BLOCK_COUNT)).0, 200);
+    let node = start_with(&format!("--data-dir data --peer {}", peer.listen_address));
+    node.wait_for_status(|status| status["local_error"].is_null());
+    workspace.chain.assert_stream(&node.get_bytes("/v1/blocks?from=0"), 0..BLOCK_COUNT);
+}
+
+#[test]
+fn ledger_that_lacks_a_lost_certificate_is_not_sent_back_again() {
+    let workspace = Workspace::new(BLOCK_COUNT);
+    assert_eq!(start_full_node(&workspace).post_blocks(workspace.chain.encode_certified_record(3)).0, 200);
+    delete_file(&workspace.get_path("data/headers/0000000000.certificates"));
+    assert_eq!(assert_repairable(&workspace, &start_node(&workspace)), 3);
+    assert!(start_node(&workspace).get_status()["local_error"].is_null());
 }

@@ -48,6 +48,11 @@ impl Executor {
         }
     }
 
+    /// Returns whether the block at `height` waits for a certificate that the store has lost.
+    pub(crate) fn is_certificate_lost(&self, height: u64) -> bool {
+        self.context.find_lost_certificate(height..height.saturating_add(1)).is_some()
+    }
+
     /// Calls `reply` with the bytes that precede the record of `height` in its proof.
     pub fn read_proof_prefix(
         &self,
@@ -62,6 +67,11 @@ impl Executor {
 }
 
 impl Context {
+    /// Returns the first of `heights` that is not delivered until its lost certificate is restored.
+    pub(super) fn find_lost_certificate(&self, heights: Range<u64>) -> Option<u64> {
+        self.store.find_lost_certificate(heights).filter(|_| !self.options.allows_missing_certificates)
+    }
+
     /// Returns the stored and the recovered certificates of `heights`.
     pub(super) fn read_certificates(
         &self,

@@ -189,13 +189,19 @@ impl Stream {
         while *next_height < end_height {
             let heights = *next_height..end_height.min(*next_height + HEADERS_PER_READ);
             let headers = context.store.read_headers(heights.clone()).map_err(HostError::from)?;
+            // The read may find a loss, and another thread may end one during it.
+            let earlier_lost_height = context.find_lost_certificate(heights.clone());
             let certificates = context.read_certificates(heights.clone()).map_err(HostError::from)?;
             let mut certificates = certificates.into_iter().peekable();
+            let lost_height =
+                context.find_lost_certificate(heights.clone()).into_iter().chain(earlier_lost_height).min();
             let (mut batch, mut batch_bytes) = (Vec::new(), 0);
             for header in &headers {
                 let certificate = certificates.next_if(|entry| entry.0 == header.height).map(|entry| entry.1);
                 // Only the first reader of a lost certificate file gets an error.
-                if certificate.is_none() && certified_heights.binary_search(&header.height).is_ok() {
+                if lost_height == Some(header.height)
+                    || certificate.is_none() && certified_heights.binary_search(&header.height).is_ok()
+                {
                     return Err(HostError::MissingCertificate { height: header.height }.into());
                 }
                 let mut prefix = Vec::new();
@@ -204,7 +210,7 @@ impl Stream {
                 pieces.extend(source.read_body_pieces(context, header.height, sink.can_splice())?);
                 batch.push(OutputRecord { pieces });
                 batch_bytes += header.body_length;
-                if batch_bytes < BATCH_BYTES && header.height + 1 < heights.end {
+                if batch_bytes < BATCH_BYTES && header.height + 1 < lost_height.unwrap_or(heights.end) {
                     continue;
                 }
                 if self.is_closed.load(Ordering::Relaxed) {

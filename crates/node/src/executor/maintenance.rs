@@ -46,7 +46,7 @@ pub(super) fn run_maintenance(context: &Arc<Context>, stop_signal: &Receiver<()>
         let result =
             if is_recovery_due { context.store.probe_directory() } else { context.store.check_directory() };
         context.publish_changes();
-        if context.store.find_fault().is_none() {
+        if context.store.find_fault().is_none() && context.find_lost_certificate(0..u64::MAX).is_none() {
             healthy_at = Instant::now();
         } else if healthy_at.elapsed() >= REPAIR_TIMEOUT {
             context.send_report(Report::LastingFault);

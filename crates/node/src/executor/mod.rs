@@ -83,6 +83,8 @@ pub struct ExecutorOptions {
     pub decode_budget_bytes: u64,
     /// Where unnamed scratch files are created; normally the data directory.
     pub scratch_directory: PathBuf,
+    /// Whether blocks are delivered without a certificate that the store has lost.
+    pub allows_missing_certificates: bool,
 }
 
 /// The worker threads of one node. Only [`start`](Self::start) and [`shutdown`](Self::shutdown) block.

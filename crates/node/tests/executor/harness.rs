@@ -301,7 +301,11 @@ fn start_executor(
     decode_budget_bytes: u64,
     scratch_directory: &TempDir,
 ) -> (Executor, mpsc::Receiver<Report>) {
-    let options = ExecutorOptions { decode_budget_bytes, scratch_directory: scratch_directory.path().into() };
+    let options = ExecutorOptions {
+        decode_budget_bytes,
+        scratch_directory: scratch_directory.path().into(),
+        allows_missing_certificates: false,
+    };
     let (sender, reports) = mpsc::channel();
     let send_report = move |report| _ = sender.send(report);
     let executor = Executor::start(genesis.clone(), store.clone(), pool.clone(), options, send_report);

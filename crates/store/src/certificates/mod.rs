@@ -8,13 +8,14 @@
 //! Crash behavior: each file is replaced atomically and durably. The summaries only save time: opening reads every
 //! file whose length differs from its entry, and any later read corrects an entry.
 
+mod losses;
 mod record;
 mod salvage;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use cistern_code::certificates::IntervalSummary;
+use cistern_code::certificates::{HeightMask, IntervalSummary};
 use parking_lot::Mutex;
 
 pub use self::record::IntervalRecord;
@@ -30,6 +31,8 @@ const MAX_UNSAVED_SUMMARY_COUNT: usize = 256;
 struct Summaries {
     /// The length and the summary of each file.
     entries: BTreeMap<u64, (u64, IntervalSummary)>,
+    /// The heights that were ever held, for the intervals that lack some or whose summary is not saved.
+    expected_heights: BTreeMap<u64, HeightMask>,
     changed_intervals: BTreeSet<u64>,
     /// The intervals with a preserved file that is not salvaged yet.
     damaged_intervals: BTreeSet<u64>,
@@ -50,11 +53,17 @@ impl CertificateFiles {
     pub fn open(directory: Arc<Directory>, damage: &mut Vec<Damage>) -> Self {
         let saved = directory.read_record(&FileKind::CertificateSummaries.into());
         let mut entries: BTreeMap<u64, (u64, IntervalSummary)> = saved.ok().flatten().unwrap_or_default();
-        entries.retain(|&interval, entry| directory.get_file_length(&get_file_id(interval)) == Some(entry.0));
+        let expected_heights = entries
+            .extract_if(.., |&interval, entry| {
+                directory.get_file_length(&get_file_id(interval)) != Some(entry.0)
+            })
+            .map(|(interval, (_, summary))| (interval, summary.raw_heights | summary.coded_heights))
+            .collect();
         let mut unknown_intervals = directory.list_indices(FileKind::Certificates);
         unknown_intervals.retain(|interval| !entries.contains_key(interval));
         let changed_intervals = entries.keys().copied().collect();
-        let summaries = Mutex::new(Summaries { entries, changed_intervals, ..Summaries::default() });
+        let summaries =
+            Mutex::new(Summaries { entries, expected_heights, changed_intervals, ..Summaries::default() });
         let files =
             Self { directory, summaries, write_lock: Mutex::default(), recent_records: Mutex::default() };
         for interval in unknown_intervals {
@@ -176,7 +185,7 @@ impl CertificateFiles {
         let _guard = self.write_lock.lock();
         let entries = self.summaries.lock().entries.clone();
         self.directory.write_record(&FileKind::CertificateSummaries.into(), &entries)?;
-        self.summaries.lock().unsaved_count = 0;
+        self.summaries.lock().mark_saved();
         Ok(())
     }
 
@@ -206,6 +215,9 @@ impl CertificateFiles {
         let entry = (self.directory.get_file_length(&get_file_id(interval)).unwrap_or(0), summary);
         let mut summaries = self.summaries.lock();
         if summaries.entries.get(&interval).copied().unwrap_or_default() != entry {
+            let heights = summaries.get_held_heights(interval) | summary.raw_heights | summary.coded_heights;
+            let expected = summaries.expected_heights.entry(interval).or_default();
+            *expected = *expected | heights;
             summaries.entries.insert(interval, entry);
             summaries.changed_intervals.insert(interval);
             summaries.unsaved_count += 1;

@@ -103,6 +103,12 @@ impl Scan {
         self.is_interrupted || self.synced_length > self.get_end_offset()
     }
 
+    /// Like [`has_lost_frames`](Self::has_lost_frames), and also if the synced length is invalid: damage to the first
+    /// sector cannot be told from a crash before the first sync.
+    pub fn may_hide_frames(&self) -> bool {
+        self.has_lost_frames() || self.synced_length == 0 && self.file_length > self.get_end_offset()
+    }
+
     fn read_frames(&mut self, directory: &Directory, id: &FileId) -> Result<()> {
         let mode = if directory.is_writable() { OpenMode::ReadWrite } else { OpenMode::Read };
         let Some(file) = directory.open_file(id, mode)?.map(Arc::new) else {

@@ -6,6 +6,7 @@
 
 mod log_file;
 mod reclaim;
+mod repair;
 mod salvage;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -46,6 +47,10 @@ struct Writer {
 }
 
 impl Writer {
+    fn list_unsynced_keys(&self) -> BTreeSet<u64> {
+        self.unsynced_frames.iter().map(|frame| frame.header.key).collect()
+    }
+
     fn contains_frame(&self, location: &FrameLocation) -> bool {
         self.file.as_ref().is_some_and(|file| Arc::ptr_eq(file, &location.file))
     }
@@ -68,6 +73,8 @@ pub(crate) struct FrameLog {
     writer: Mutex<Writer>,
     is_dirty: AtomicBool,
     has_lost_frames: AtomicBool,
+    /// Whether damage was found that may end a scan before frames of the index.
+    needs_rescan: AtomicBool,
 }
 
 impl FrameLog {
@@ -81,14 +88,14 @@ impl FrameLog {
             unsynced_frames.extend(unsynced.cloned());
         }
         unsynced_frames.retain(|location| frames[&location.header.key] == *location);
-        if scans.iter().any(Scan::has_lost_frames) {
+        if scans.iter().any(Scan::may_hide_frames) {
             directory.faults.insert_file(&id);
         }
         let (next_generation, is_dirty) = (scans.len() as u32, !unsynced_frames.is_empty());
         let scan = scans.pop().unwrap_or_default();
         let (length, has_lost_frames) = (scan.get_end_offset(), scan.has_lost_frames());
         let writer = Writer {
-            file: scan.file.filter(|_| !has_lost_frames),
+            file: scan.file.clone().filter(|_| !scan.may_hide_frames()),
             next_generation,
             length,
             synced_length: scan.synced_length.clamp(FIRST_FRAME_OFFSET, length),
@@ -106,6 +113,7 @@ impl FrameLog {
             writer: Mutex::new(writer),
             is_dirty: AtomicBool::new(is_dirty),
             has_lost_frames: AtomicBool::new(has_lost_frames),
+            needs_rescan: AtomicBool::default(),
         })
     }
 
@@ -152,8 +160,10 @@ impl FrameLog {
             return Err(self.directory.describe_damage(&self.id, cause));
         };
         let mut payload = allocate(location.header.payload_bytes as usize);
-        catch_damage(location.read_payload_into(&mut payload))?
-            .inspect_err(|_| self.remove_frame(&location))?;
+        catch_damage(location.read_payload_into(&mut payload))?.inspect_err(|_| {
+            self.needs_rescan.store(true, Ordering::SeqCst);
+            self.remove_frame(&location);
+        })?;
         Ok(payload)
     }
 
@@ -182,6 +192,11 @@ impl FrameLog {
         }
         self.prepare_file(&mut writer)?;
         self.rewrite_unsynced_frames(&mut writer)?;
+        if self.needs_rescan.load(Ordering::SeqCst) {
+            self.schedule_unreachable_frames(&mut writer)?;
+            self.prepare_file(&mut writer)?;
+            self.rewrite_unsynced_frames(&mut writer)?;
+        }
         let file = writer.file.clone().expect("prepare_file has set the file");
         writer.needs_rewrite = true;
         file.sync_data()?;
@@ -200,7 +215,7 @@ impl FrameLog {
     /// Returns the key after the last one whose frame is durable.
     pub fn get_durable_end_key(&self) -> u64 {
         let (writer, frames) = (self.writer.lock(), self.frames.read());
-        let unsynced_keys = BTreeSet::from_iter(writer.unsynced_frames.iter().map(|frame| frame.header.key));
+        let unsynced_keys = writer.list_unsynced_keys();
         frames.keys().rfind(|key| !unsynced_keys.contains(key)).map_or(0, |key| key.saturating_add(1))
     }
 
@@ -220,35 +235,6 @@ impl FrameLog {
             }
         }
         Ok(false)
-    }
-
-    /// Repairs damaged frame headers from the index. Reads do not use them, but the next load would end the
-    /// file at the first one. The frames from an unreadable header on are copied to the next generation.
-    pub fn repair_frame_headers(&self) -> Result<()> {
-        if !self.directory.is_writable() {
-            return Ok(());
-        }
-        let mut writer = self.writer.lock();
-        let mut locations: Vec<_> = self.frames.read().values().cloned().collect();
-        locations.sort_by_key(|location| (location.file.id.generation, location.offset));
-        let mut unreadable_generation = None;
-        for location @ FrameLocation { file, offset, header } in &locations {
-            match catch_damage(FrameLocation::read_header(file, &self.preamble, *offset))? {
-                Ok(_) => {}
-                Err(damage) if damage.cause.is_permanent() => {
-                    tracing::warn!(path = %damage.path.display(), offset, "restoring a damaged frame header");
-                    file.write_bytes(*offset, &header.encode(&self.preamble))?;
-                    file.sync_data().inspect_err(|_| writer.needs_rewrite = true)?;
-                }
-                Err(_) => unreadable_generation = Some(file.id.generation),
-            }
-            if unreadable_generation == Some(file.id.generation)
-                && let Ok(payload) = catch_damage(location.read_payload())?
-            {
-                self.write_next_frame(&mut writer, *header, &payload)?;
-            }
-        }
-        Ok(())
     }
 
     fn remove_frame(&self, location: &FrameLocation) {

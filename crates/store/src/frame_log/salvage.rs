@@ -37,7 +37,7 @@ impl FrameLog {
         is_authentic: impl Fn(u64, &[u8]) -> bool,
     ) -> Result<()> {
         for scan in &scan.0 {
-            let Some(file) = scan.file.as_ref().filter(|_| scan.has_lost_frames()) else { continue };
+            let Some(file) = scan.file.as_ref().filter(|_| scan.may_hide_frames()) else { continue };
             // `bytes` end at `offset`, and keep enough of the previous page for a header that spans two.
             let (mut offset, mut bytes) = (scan.get_end_offset(), Vec::new());
             while offset < scan.file_length {

@@ -162,10 +162,16 @@ impl HeaderStore {
         // Taken first, so that the packs synced below contain every segment that the tip counts.
         let tip = self.state.read().to_tip();
         for pack in self.packs.list_dirty_indices() {
-            self.packs.sync_log(pack).map_err(|error| self.record_damage(error, pack, None))?;
+            // A damaged frame header would hide the new segments too, and packs are not salvaged.
+            let sync_pack = || self.packs.sync_log(pack);
+            let result =
+                sync_pack().and_then(|()| self.packs.scrub_structure(pack, None)).and_then(|()| sync_pack());
+            result.map_err(|error| self.record_damage(error, pack, None))?;
         }
         let next_height = tip.open_segment.get_heights().end;
-        if next_height == self.get_durable_height() {
+        if next_height == self.get_durable_height()
+            && (next_height == 0 || self.directory.has_intact_record(&FileKind::HeaderTip.into())?)
+        {
             return Ok(());
         }
         for page in *durable_page_count..tip.page_count {

@@ -161,14 +161,15 @@ impl HeaderStore {
     pub fn scrub_structure(&self, heights: Range<u64>) -> Result<()> {
         let get_pack = |height| get_segment_index(height) / PACK_SEGMENT_COUNT;
         for pack in get_pack(heights.start)..=get_pack(heights.end.saturating_sub(1)) {
-            self.packs.scrub_structure(pack).map_err(|error| self.record_damage(error, pack, None))?;
+            self.packs.scrub_structure(pack, None).map_err(|error| self.record_damage(error, pack, None))?;
         }
-        Ok(())
+        self.rewrite_partial_segments()
     }
 
     /// Checks the checksums of the segments that contain `heights`.
     pub fn scrub_segments(&self, heights: Range<u64>) -> Result<()> {
-        let results = split_heights(heights).map(|(index, _)| self.read_segment(index).map(drop));
+        let results =
+            split_heights(heights).map(|(index, part)| self.read_segment_through(index, part.end).map(drop));
         Vec::from_iter(results).into_iter().collect()
     }
 

@@ -78,6 +78,22 @@ impl HeaderStore {
         Ok(())
     }
 
+    /// Writes the partial segments again whose file is damaged or missing.
+    pub(super) fn rewrite_partial_segments(&self) -> Result<()> {
+        if !self.directory.is_writable() || self.partial_segments.lock().is_empty() {
+            return Ok(());
+        }
+        let _guard = self.append_lock.lock();
+        let segments = self.partial_segments.lock().clone();
+        for (index, segment) in segments {
+            let id = FileId::new(FileKind::PartialSegment, index);
+            if !self.directory.has_intact_record(&id)? {
+                self.directory.write_record(&id, &*segment)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Removes from the damaged heights the segments of `pack` that are readable again.
     pub fn recover_pack(&self, pack: u64) -> Result<()> {
         if !self.get_damaged_heights().is_empty() {

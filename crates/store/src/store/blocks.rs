@@ -120,19 +120,20 @@ impl Store {
         self.raw.remove_epoch(epoch)
     }
 
-    /// Checks the checksums of the stored headers among `heights`, and returns the first damage.
+    /// Checks the files of the stored headers among `heights`, and returns the first damage.
     pub fn scrub_headers(&self, heights: Range<u64>) -> Result<()> {
-        self.headers.scrub_segments(heights.start..heights.end.min(self.get_next_height()))
+        let heights = heights.start..heights.end.min(self.get_next_height());
+        self.headers.scrub_structure(heights.clone()).and(self.headers.scrub_segments(heights))
     }
 
     /// Reads back the held bodies among `heights`. Those that are damaged or deleted are no longer held afterwards.
     pub fn scrub_bodies(&self, heights: Range<u64>, pool: &BufferPool) -> Result<()> {
         let (raw_heights, mut checked_epoch) = (self.get_raw_heights(), None);
-        for height in heights.filter(|height| raw_heights.contains(height)) {
+        for height in heights.clone().filter(|height| raw_heights.contains(height)) {
             if let Some(epoch) = self.headers.find_epoch_index(height)
                 && checked_epoch.replace(epoch) != Some(epoch)
             {
-                self.raw.check_log(epoch)?;
+                self.raw.check_log(epoch, heights.clone())?;
             }
             _ = catch_damage(self.raw.read_body(height, pool))?
                 .inspect_err(|damage| tracing::warn!("{damage}"));

@@ -6,7 +6,6 @@
 
 use std::ops::Range;
 
-use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 use super::Store;
@@ -50,18 +49,6 @@ impl Store {
             cause: Vec::from_iter(faults.iter().map(|fault| &fault.cause[..])).join("; "),
             unreadable_heights: span.unwrap_or_default(),
         })
-    }
-
-    /// Returns the raw bodies that damage has removed, unless they are stored again or their epoch is saved.
-    pub fn get_lost_raw_heights(&self) -> RangeSet<u64> {
-        let mut heights = self.raw.get_lost_heights();
-        let get_first_height = |epoch| self.headers.get_epoch_heights(epoch).start;
-        let saved_heights = self
-            .get_saved_epochs()
-            .into_iter()
-            .map(|epochs| get_first_height(epochs.start)..get_first_height(epochs.end));
-        saved_heights.filter(|saved| !saved.is_empty()).for_each(|saved| heights.remove(saved));
-        heights
     }
 
     /// Records durably that this directory replaced one with `header_count` durable headers. That is a fault until

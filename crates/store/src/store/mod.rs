@@ -4,6 +4,7 @@ mod blocks;
 mod certificates;
 mod droplets;
 mod faults;
+mod losses;
 mod manifests;
 mod recovery;
 
@@ -20,6 +21,7 @@ use rangemap::RangeSet;
 
 use self::faults::LostTip;
 pub use self::faults::StoreFault;
+use self::losses::Holdings;
 use self::manifests::ManifestFiles;
 use crate::directory::Directory;
 use crate::error::{Damage, Result, StoreError, catch_damage};
@@ -57,6 +59,8 @@ pub struct Store {
     /// The result of the last check of the directory.
     directory_fault: Mutex<Option<StoreFault>>,
     lost_tip: Mutex<LostTip>,
+    /// As last saved. Its lock serializes syncs.
+    holdings: Mutex<Holdings>,
     _directory_lock: Option<Box<dyn Any + Send + Sync>>,
 }
 
@@ -124,9 +128,6 @@ impl Store {
         }
 
         let raw = RawStore::open(directory.clone(), headers.clone(), &mut startup_damage)?;
-        if is_raw_missing {
-            raw.mark_all_lost();
-        }
         for damage in &startup_damage {
             tracing::warn!("{damage}");
         }
@@ -149,9 +150,11 @@ impl Store {
             startup_damage,
             directory_fault: Mutex::default(),
             lost_tip: Mutex::default(),
+            holdings: Mutex::default(),
             _directory_lock: directory_lock,
         };
         store.load_lost_tip()?;
+        store.load_holdings(is_raw_missing)?;
         // A store must open read-only and on a full disk too. A running node repeats this call.
         _ = store.recover_files();
         Ok(store)
@@ -173,8 +176,14 @@ impl Store {
     /// confirms blocks to a client therefore checks [`get_raw_heights`](Self::get_raw_heights) afterwards.
     pub fn sync(&self) -> Result<()> {
         self.directory.check_writable()?;
+        let mut saved_holdings = self.holdings.lock();
+        // Taken first, so that everything that it lists is durable before it is.
+        let holdings = self.collect_holdings();
         self.headers.sync()?;
         self.raw.sync()?;
+        if holdings != *saved_holdings && self.save_holdings(&holdings)? {
+            *saved_holdings = holdings;
+        }
         self.headers.certificates.save_summaries()
     }
 

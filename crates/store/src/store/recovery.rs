@@ -61,7 +61,7 @@ impl Store {
             directory
                 .list_indices(FileKind::RawLog)
                 .into_iter()
-                .try_for_each(|epoch| self.raw.check_log(epoch))?;
+                .try_for_each(|epoch| self.raw.check_log(epoch, 0..0))?;
         }
         if directory.restore_subdirectory(FileKind::Slice)? {
             for epoch in directory.list_indices(FileKind::Slice) {

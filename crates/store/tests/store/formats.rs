@@ -26,6 +26,12 @@ fn encoding_is_pinned() {
         if IDENTIFYING_NAMES.contains(&name.as_str()) {
             assert_eq!(replace_version(&mut data, 1), 2, "{name}");
         }
+        if name == "blobs/holdings" {
+            // A blob of 73 bytes: raw epochs 257..260, no lost heights, and the masks of two intervals.
+            let payload = parse_record(&data, &Preamble::parse(&data).unwrap()).unwrap();
+            assert_eq!(hex::encode(&payload[..11]), "490181028402000200feff");
+            continue;
+        }
         if name.ends_with(".certificates") {
             // A shard with a random index follows the certificates, and `cistern-code` pins that.
             let payload = parse_record(&data, &Preamble::parse(&data).unwrap()).unwrap();

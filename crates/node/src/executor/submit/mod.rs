@@ -150,6 +150,7 @@ fn store_group(
     let find_epoch = |height| store.find_epoch(height).map_or(store.get_epoch_count(), |epoch| epoch.index);
     let epochs = find_epoch(heights.start)..find_epoch(heights.end - 1) + 1;
     store.unmark_epochs_saved(epochs).map_err(BlockError::from)?;
+    store.forget_lost_certificates(heights.clone());
     store.scrub_bodies(heights.clone(), &context.pool).map_err(BlockError::from)?;
     let raw_heights = store.get_raw_heights();
     for body in bodies.iter().filter(|body| !raw_heights.contains(&body.get_height())) {
@@ -171,7 +172,7 @@ fn verify_repeats(
     let Some(first) = records.first() else { return Ok(None) };
     let first_height = first.prefix.header.height;
     // The response confirms that the stored headers are durable, so they must be intact.
-    context.store.read_headers(first_height..first_height + records.len() as u64)?;
+    context.store.scrub_headers(first_height..first_height + records.len() as u64)?;
     let mut verifier = ChainVerifier::new(context.store.read_cursor(first_height)?);
     for LocatedRecord { prefix, .. } in records {
         verifier.push_header(&*context.genesis.ledger, prefix.header.clone(), prefix.certificate.clone())?;

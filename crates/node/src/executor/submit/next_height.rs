@@ -6,7 +6,7 @@ use cistern_protocol::SliceOffers;
 
 use crate::executor::context::Context;
 
-/// Returns the first height whose header or body the node needs from a ledger that has reached `ledger_height`.
+/// Returns the first height whose header, body or lost certificate the node needs from a ledger at `ledger_height`.
 ///
 /// A header shows only that a body once existed, so every body that is not stored raw is needed. The exception is an
 /// epoch behind the ledger whose slice the node holds, or that was found saved. If part of it is raw or was lost to damage,
@@ -34,5 +34,7 @@ pub(super) fn find_needed_height(context: &Context, offers: &SliceOffers, ledger
     };
     let header_count = context.get_intact_next_height();
     let pending_end = context.pending_headers.get_end_cursor(header_count).map(|cursor| cursor.next_height);
-    raw_heights.gaps(&(0..header_count)).find_map(find_in_gap).or(pending_end).unwrap_or(header_count)
+    let height = raw_heights.gaps(&(0..header_count)).find_map(find_in_gap);
+    let certificate_height = store.find_lost_certificate(0..height.unwrap_or(header_count));
+    certificate_height.or(height).or(pending_end).unwrap_or(header_count)
 }
