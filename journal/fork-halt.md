@@ -46,5 +46,7 @@ The comparison alone leaves four races, which are closed as follows.
 
 - The shorter branch exited before it was asked. It now announces its tip to the sender, and serves for 3 s.
 - A hedge could move the request to an honest peer of the same branch. This request is never hedged.
-- The other branch's bodies are provably false, and got it banned first. A new peer gets no request during its comparison.
+- The other branch's bodies are provably false, and got it banned first. Holding back requests during the comparison
+  failed: a tip above the local one cannot be compared yet, and a newcomer still exited 0 in 4 of 16 runs. Waiting for the
+  headers would idle every peer during header sync. So the ban waits instead, for one header at a height that both have.
 - `rebuild` could finish first. It waits for the answer, but at most 3 s, since a liar can claim any tip.

@@ -33,9 +33,14 @@ pub(crate) enum ForkCheck {
         retry_at: Duration,
     },
     Comparing,
-    Requested,
+    /// A header must be requested, from this time on.
+    Due(Duration),
+    /// The header at this height is under way.
+    Requested(u64),
     /// A connection is asked for one response only, so that false claims cannot occupy the verifier.
     Answered,
+    /// The peer is on a certified fork, so its data differs without being a lie.
+    Conflicting,
 }
 
 #[derive(Debug)]
@@ -44,6 +49,8 @@ pub(crate) struct Peer {
     pub(crate) announcement: Announcement,
     pub(crate) piece_offers: PieceOffers,
     pub(crate) fork_check: ForkCheck,
+    /// The deadline and the reason of a ban that waits for the fork check. The peer gets no other request.
+    pub(crate) pending_ban: Option<(Duration, String)>,
     pub(super) estimate: SpeedEstimate,
     /// `estimate`, with the median peer's values for what is not measured.
     pub(crate) speed: Speed,
@@ -150,7 +157,7 @@ impl Peer {
 
     /// Whether the peer would queue another request.
     pub(crate) fn has_credit(&self) -> bool {
-        self.outstanding_count < MAX_OUTSTANDING_REQUESTS
+        self.outstanding_count < MAX_OUTSTANDING_REQUESTS && self.pending_ban.is_none()
     }
 
     /// Counts a response against the trust window until [`Peer::end_verification`].
@@ -242,6 +249,7 @@ impl Peers {
             announcement: Announcement::default(),
             piece_offers: PieceOffers::default(),
             fork_check: ForkCheck::Idle { matched_tip: None, retry_at: now },
+            pending_ban: None,
             speed: estimate.get_speed(self.typical),
             estimate,
             address_lie_count: address_lie_count.min(MAX_BACKOFF_EXPONENT),

@@ -6,8 +6,9 @@ use super::Protocol;
 use crate::fetch::{PendingRequest, Requester};
 use crate::history::certificates::Certificates;
 use crate::peers::PeerChange;
+use crate::state::forks;
 use crate::state::repair_lists::store_repair_list;
-use crate::sync::{BodyFetcher, forks};
+use crate::sync::BodyFetcher;
 use crate::wire::event::Event;
 use crate::wire::ids::{ConnectionId, Now, RequestId};
 use crate::wire::job::{JobError, Outcome};
@@ -84,6 +85,7 @@ impl Protocol {
                     self.announcer.handle_joined(context, connection);
                 }
                 PeerChange::Left(connection) => {
+                    forks::handle_left(context, connection);
                     let unanswered = context.requests.take_all(&mut context.peers, connection);
                     context.peers.remove(connection);
                     self.announcer.handle_left(context, connection);
@@ -210,7 +212,7 @@ impl Protocol {
 
     fn handle_failure(&mut self, pending: &PendingRequest, is_unavailable: bool) {
         match pending.requester {
-            Requester::ForkCheck => forks::schedule_check(&mut self.context, pending.connection, None),
+            Requester::ForkCheck => forks::handle_refusal(&mut self.context, pending.connection),
             Requester::Reads => self.reads.handle_response(pending, None),
             Requester::Rebuild => {
                 self.rebuild.withdraw_offer(pending);

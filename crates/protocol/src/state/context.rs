@@ -6,6 +6,7 @@ use cistern_code::{DropletGraph, DropletId, EpochSummary, SliceId};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use super::config::Config;
+use super::forks;
 use super::local::LocalChain;
 use super::proofs::Proofs;
 use super::repair_lists::RepairLists;
@@ -105,7 +106,9 @@ impl Context {
 
     /// Bans the sender of a response that is provably false. Nothing else earns a ban.
     pub(crate) fn ban_sender(&mut self, connection: ConnectionId, reason: String) {
-        if let Some(info) = self.peers.find_sender(connection) {
+        if !forks::defer_ban(self, connection, &reason)
+            && let Some(info) = self.peers.find_sender(connection)
+        {
             self.peering.ban_peer(self.now, info, reason, &mut self.actions);
         }
     }

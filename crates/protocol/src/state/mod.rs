@@ -3,6 +3,7 @@
 pub(crate) mod certificates;
 pub(crate) mod config;
 pub(crate) mod context;
+pub(crate) mod forks;
 pub(crate) mod holders;
 pub(crate) mod local;
 pub(crate) mod proofs;

@@ -11,6 +11,7 @@ use rangemap::RangeSet;
 
 use crate::fetch::{ForkCheck, Lateness, Need, Peer, Priority, Requester};
 use crate::state::context::Context;
+use crate::state::forks;
 use crate::wire::ids::ConnectionId;
 use crate::wire::job::{Job, JobError};
 use crate::wire::message::{MAX_HEADERS_PER_REQUEST, Request};
@@ -48,7 +49,9 @@ pub(crate) struct HeaderSync {
 impl HeaderSync {
     /// Whether headers are under way that may show a fork.
     pub(crate) fn is_checking_tips(&self, context: &Context) -> bool {
-        let is_checked = |peer: &Peer| matches!(peer.fork_check, ForkCheck::Comparing | ForkCheck::Requested);
+        let is_checked = |peer: &Peer| {
+            matches!(peer.fork_check, ForkCheck::Comparing | ForkCheck::Due(_) | ForkCheck::Requested(_))
+        };
         self.appending.is_some()
             || (context
                 .requests
@@ -67,7 +70,7 @@ impl HeaderSync {
     ) {
         let buffered_bytes: usize = self.responses.iter().map(|response| response.payload.len()).sum();
         if (buffered_bytes as u64) < context.config.payload_limits.body_bytes
-            || heights.start == context.local.get_next_height()
+            || heights.start <= context.local.get_next_height()
         {
             self.responses.push(Response { heights, source, payload });
         }
@@ -81,10 +84,9 @@ impl HeaderSync {
         result: Result<(), JobError>,
     ) -> bool {
         let (heights, payload_bytes) = self.appending.take().expect("each AppendHeaders job has one outcome");
-        if let Some(peer) =
-            context.peers.get_mut(source).filter(|peer| peer.fork_check == ForkCheck::Requested)
-        {
-            peer.fork_check = ForkCheck::Answered;
+        if let Some(peer) = context.peers.get_mut(source) {
+            forks::handle_verdict(peer, heights.start, &result);
+            forks::check_tip(context, source);
         }
         match result {
             Ok(()) => {

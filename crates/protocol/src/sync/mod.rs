@@ -4,7 +4,6 @@ pub(crate) mod announce;
 mod assignment;
 mod bodies;
 mod body_lengths;
-pub(crate) mod forks;
 pub(crate) mod headers;
 mod load;
 pub(crate) mod needs;
