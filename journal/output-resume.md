@@ -62,3 +62,12 @@ On one core, five starts on a file of 70,000 certified blocks took 3.1 to 3.3 s 
 - One pass of the scrub over 14 TB takes at least 39 days.
 - The scan cannot know that header sync has ended. On a chain that does not grow, unrepairable damage in the last 4,096
   records can end in a warning and the timeout, and not in a refusal.
+
+## Decay that looks well-formed
+
+Two kinds of decay parse as valid, and were refused or never repaired.
+
+- A changed height in the first record looked like a file that starts later. An unchanged file now takes its first height
+  from the checkpoint.
+- A signature count of 0 looked like a record without a certificate and with a damaged body, so the repair had the wrong
+  length. If the next record does not follow, the scan first tries the length with the certificate.

@@ -45,15 +45,20 @@ impl OutputFixture {
         self.chain.encode_stream(0..height).len()
     }
 
-    /// Flips a bit at each of `offsets` as decay would: the checkpoint gets the new file times.
+    /// Flips a bit at each of `offsets` as decay would.
     fn decay_file(&self, offsets: &[usize]) {
+        self.apply_decay(|content| offsets.iter().for_each(|&offset| content[offset] ^= 1));
+    }
+
+    /// Applies `edit` to the file, and gives the checkpoint the new file times.
+    fn apply_decay(&self, edit: impl FnOnce(&mut [u8])) {
         let encode_times = || {
             let file = fs::metadata(&self.path).unwrap();
             postcard::to_vec(&(file.mtime(), file.mtime_nsec(), file.ctime(), file.ctime_nsec())).unwrap()
         };
         let (old_times, store) = (encode_times(), &self.harness.store);
         let mut content = fs::read(&self.path).unwrap();
-        offsets.iter().for_each(|&offset| content[offset] ^= 1);
+        edit(&mut content);
         fs::write(&self.path, content).unwrap();
         let mut checkpoint = store.read_blob("verified-output").unwrap().unwrap();
         let index = checkpoint.windows(old_times.len()).position(|window| window == old_times).unwrap();
@@ -329,4 +334,37 @@ fn running_node_repairs_decay_before_it_appends() {
     assert_eq!(fixture.harness.deliver_blocks(400..410, BlockOrigin::Raw), (4, Ok(())));
     assert_eq!(fixture.deliver_needs(410).unwrap(), [4..5, 400..410]);
     fixture.chain.assert_stream(&fs::read(&fixture.path).unwrap(), 0..410);
+}
+
+#[test]
+fn start_repairs_a_decayed_first_record_and_a_signature_count_of_zero() {
+    let mut fixture = OutputFixture::with_blocks();
+    fixture.complete_file(400).unwrap();
+    let [first_count, last_count] = [9, 399].map(|height| fixture.get_offset(height) + 84);
+    for (offset, length, value) in
+        [(3, 1, 1), (30, 1, 1), (0, 4096, 0), (first_count, 2, 0), (last_count, 2, 0)]
+    {
+        fixture.apply_decay(|content| content[offset..][..length].fill(value));
+        assert_ne!(fixture.complete_file(400).unwrap(), [], "offset {offset}");
+        fixture.chain.assert_stream(&fs::read(&fixture.path).unwrap(), 0..400);
+    }
+}
+
+#[test]
+fn scrub_continues_at_the_saved_cursor() {
+    /// The path, the first height, `is_own_file`, the resume position with the length, and the file times.
+    type Checkpoint = (std::ffi::OsString, u64, bool, [u64; 3], [i64; 4]);
+    let read_checkpoint = |fixture: &OutputFixture| -> (Checkpoint, Option<(usize, u64)>) {
+        postcard::from_bytes(&fixture.harness.store.read_blob("verified-output").unwrap().unwrap()).unwrap()
+    };
+    let mut fixture = OutputFixture::with_blocks();
+    fixture.complete_file(400).unwrap();
+    // A start makes one pass over a file this small, so it ends within a batch of where it began.
+    for (height, expected_heights) in [(0, 399..400), (100, 100..357)] {
+        let checkpoint = (read_checkpoint(&fixture).0, Some((fixture.get_offset(height), height)));
+        fixture.harness.store.write_blob("verified-output", &postcard::to_vec(&checkpoint).unwrap()).unwrap();
+        fixture.complete_file(400).unwrap();
+        let (offset, height) = read_checkpoint(&fixture).1.unwrap();
+        assert!(expected_heights.contains(&height) && offset == fixture.get_offset(height), "{height}");
+    }
 }

@@ -68,10 +68,18 @@ impl FileSink {
 
         let reader =
             RecordReader { file: file.clone(), file_bytes: version.length, ledger: genesis.ledger.clone() };
-        let first_height = read_first_height(&reader, from_height, is_own_file)?;
+        // The first record of an unchanged file may have decayed like any other.
+        let saved = saved.filter(|saved| saved.version == version);
+        let first_height = match saved_height.filter(|_| saved.is_some()) {
+            Some(height) => height,
+            None => read_first_height(&reader, from_height, is_own_file)?,
+        };
+        if first_height > from_height {
+            return Err(OutputFault::LateStart { from_height, first_height });
+        }
         let first_record = Position { offset: 0, height: first_height };
-        let (position, scrub_cursor) = (saved.filter(|saved| saved.version == version))
-            .map_or((first_record, None), |saved| (saved.resume_position, saved.scrub_cursor));
+        let (position, scrub_cursor) =
+            saved.map_or((first_record, None), |saved| (saved.resume_position, saved.scrub_cursor));
         let scanner = Scanner {
             content_bytes: if is_own_file { reader.find_content_end()? } else { version.length },
             reader,
@@ -300,7 +308,7 @@ impl FileSink {
     }
 }
 
-/// Returns the height of the file's first record, which must not be above `from_height`.
+/// Returns the height of the file's first record, or `from_height` if it has no whole prefix.
 fn read_first_height(reader: &RecordReader, from_height: u64, is_own_file: bool) -> Result<u64, OutputFault> {
     let header = match reader.read_prefix(0)? {
         _ if reader.file_bytes == 0 => return Ok(from_height),
@@ -311,9 +319,6 @@ fn read_first_height(reader: &RecordReader, from_height: u64, is_own_file: bool)
     };
     match header.height {
         0 if header.parent_id != ChainCursor::new(&*reader.ledger).parent_id => Err(OutputFault::Foreign),
-        first_height if first_height > from_height => {
-            Err(OutputFault::LateStart { from_height, first_height })
-        }
         first_height => Ok(first_height),
     }
 }

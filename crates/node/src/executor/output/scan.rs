@@ -127,19 +127,24 @@ impl Scanner {
         let is_whole = |prefix: &RecordPrefix| offset + prefix.byte_count as u64 <= self.reader.file_bytes;
         let plan = match true_prefix.filter(|prefix| is_whole(prefix) && self.is_valid_prefix(cursor, prefix))
         {
-            Some(prefix) => RepairPlan::Found(vec![Repair {
-                position: self.position,
-                prefix: self.reader.read_bytes(offset, prefix.byte_count as u64)?,
-                record_bytes: get_record_bytes(prefix),
-            }]),
-            None => {
+            Some(prefix) if !self.may_lack_certificate(prefix)? => self.plan_body_repair(prefix)?,
+            valid_prefix => {
                 // The length of a true record depends on its certificate, which arrives after its header.
                 let heights = self.get_repair_heights(context);
                 if std::mem::take(&mut self.certificate_heights) != heights {
                     self.certificate_heights = heights;
                     return Ok(ScanState::AwaitingCertificates);
                 }
-                self.plan_prefix_repair(context, prefix.as_ref(), header)?
+                let is_in_file = |repair: &Repair| repair.get_end().offset <= self.reader.file_bytes;
+                match valid_prefix {
+                    None => self.plan_prefix_repair(context, prefix.as_ref(), header)?,
+                    Some(prefix) => match self.fit_records(context, true)? {
+                        RepairPlan::Found(repairs) if repairs.iter().all(is_in_file) => {
+                            RepairPlan::Found(repairs)
+                        }
+                        _ => self.plan_body_repair(prefix)?,
+                    },
+                }
             }
         };
         let (reason, end_offset) = match plan {
@@ -173,6 +178,25 @@ impl Scanner {
             return Ok(ScanState::Finished);
         }
         Err(OutputFault::InvalidRecord { offset, height, reason })
+    }
+
+    /// A certificate whose length decays to 0 leaves a valid `prefix`, but the next record does not follow it.
+    fn may_lack_certificate(&self, prefix: &RecordPrefix) -> Result<bool, OutputFault> {
+        let end_offset = self.position.offset + get_record_bytes(prefix);
+        Ok(prefix.certificate.is_none()
+            && end_offset < self.content_bytes
+            && self
+                .reader
+                .read_prefix(end_offset)?
+                .is_none_or(|child| child.header.parent_id != prefix.header.id))
+    }
+
+    fn plan_body_repair(&self, prefix: &RecordPrefix) -> Result<RepairPlan, OutputFault> {
+        Ok(RepairPlan::Found(vec![Repair {
+            position: self.position,
+            prefix: self.reader.read_bytes(self.position.offset, prefix.byte_count as u64)?,
+            record_bytes: get_record_bytes(prefix),
+        }]))
     }
 
     /// The heights that a repair from the current position may cover.
