@@ -13,21 +13,23 @@ const WINDOW_GAIN: f64 = 2.0;
 /// The load grows by at most this power of the growth of the rate, so noise in the rate adds little to it.
 const GROWTH_EXPONENT: i32 = 2;
 /// The estimate expires after a round with a full window and below this fraction of its rate.
-const EXPIRY_FRACTION: f64 = 0.9;
+const EXPIRY_FRACTION: f64 = 0.85;
 /// Any other round multiplies its load by this, since less may be enough, unless the load arrives within this time.
-const LOAD_DECAY_FACTOR: f64 = 0.97;
+const LOAD_DECAY_FACTOR: f64 = 0.92;
 const MIN_DECAYED_TIME_S: f64 = 0.4;
 /// A window counts as full above this fraction of its size, and a round above this fraction of its time.
 const FULL_FRACTION: f64 = 0.8;
 /// A round lasts this many round trips, or one if its rate exceeds the estimate by `CLEAR_GROWTH_FACTOR`.
 const ROUND_TRIPS_PER_ROUND: f64 = 4.0;
 const CLEAR_GROWTH_FACTOR: f64 = 1.25;
+/// Packet loss delivers bytes in bursts, so a round also lasts as long as a request does, up to this time.
+const MAX_LONG_ROUND_S: f64 = 3.0;
 const MIN_ROUND_TRIP_S: f64 = 0.2;
 /// A round on a slow link is extended, up to `MAX_ROUND_S`, until this many bytes have arrived.
 const MIN_ROUND_BYTES: f64 = 1e6;
 const MAX_ROUND_S: f64 = 2.0;
 /// A full link delays no response more than this many times as long as another.
-const MAX_UNFAIRNESS: f64 = 8.0;
+const MAX_UNFAIRNESS: f64 = 15.0;
 
 /// What the engine knows of the link at one moment.
 #[derive(Clone, Copy, Debug)]
@@ -127,7 +129,9 @@ impl LinkWindow {
         round.max_load_bytes = round.max_load_bytes.max(sample.load_bytes);
         let has_grown =
             round.received_bytes > CLEAR_GROWTH_FACTOR * self.capacity.bytes_per_s * round.elapsed_s;
-        if round.elapsed_s >= if has_grown { round_trip_s } else { round_s }
+        let latency_s = round.max_load_bytes / self.bytes_per_s.max(1.0);
+        if round.elapsed_s
+            >= if has_grown { round_trip_s } else { round_s.max(latency_s.min(MAX_LONG_ROUND_S)) }
             && (round.received_bytes >= MIN_ROUND_BYTES || round.elapsed_s >= MAX_ROUND_S)
         {
             self.capacity.apply_round(&std::mem::take(round));
@@ -145,7 +149,9 @@ impl Capacity {
         let growth = bytes_per_s / self.bytes_per_s.max(1.0);
         // A window that is not used says nothing about the link (RFC 7661).
         if growth < EXPIRY_FRACTION && round.full_s > FULL_FRACTION * round.elapsed_s {
-            return *self = Self { bytes_per_s, load_bytes: round.max_load_bytes };
+            // If the peers have slowed down, the resulting window restores the rate.
+            return *self =
+                Self { bytes_per_s, load_bytes: round.max_load_bytes / (WINDOW_GAIN * growth).max(1.0) };
         }
         let decay = if self.load_bytes > MIN_DECAYED_TIME_S * bytes_per_s { LOAD_DECAY_FACTOR } else { 1.0 };
         let factor = decay * growth.max(1.0).powi(GROWTH_EXPONENT);

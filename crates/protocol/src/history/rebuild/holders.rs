@@ -14,7 +14,7 @@ const MAX_BACKLOG_LATENCIES: f64 = 0.3;
 /// The cost, in XORs, of a peer that has failed or whose address has lied.
 const SUSPECT_COST: usize = 12;
 /// That of each typical latency that a request takes. A slow request keeps its whole epoch in memory.
-const LATENCY_COST: f64 = 8.0;
+const LATENCY_COST: f64 = 12.0;
 
 /// A responsive peer at this moment.
 pub(super) struct Holder<'a> {
