@@ -95,6 +95,11 @@ impl Requests {
         byte_count as f64 / self.window.get_bytes_per_s().max(1.0)
     }
 
+    /// The time in which they should arrive.
+    pub(crate) fn estimate_attainable_time_s(&self, byte_count: u64) -> f64 {
+        byte_count as f64 / self.window.estimate_attainable_bytes_per_s()
+    }
+
     pub(super) fn send_request(
         &mut self,
         now: Duration,

@@ -28,6 +28,8 @@ const MIN_ROUND_TRIP_S: f64 = 0.2;
 /// A round on a slow link is extended, up to `MAX_ROUND_S`, until this many bytes have arrived.
 const MIN_ROUND_BYTES: f64 = 1e6;
 const MAX_ROUND_S: f64 = 2.0;
+/// This fraction of the capacity is assumed to be attainable at any time.
+const ATTAINABLE_FRACTION: f64 = 0.4;
 /// A full link delays no response more than this many times as long as another.
 const MAX_UNFAIRNESS: f64 = 15.0;
 
@@ -92,6 +94,11 @@ impl LinkWindow {
 
     pub(super) fn get_bytes_per_s(&self) -> f64 {
         self.bytes_per_s
+    }
+
+    /// The rate to expect from good peers. The last requests of an epoch set the current rate themselves.
+    pub(super) fn estimate_attainable_bytes_per_s(&self) -> f64 {
+        self.bytes_per_s.max(ATTAINABLE_FRACTION * self.capacity.bytes_per_s).max(1.0)
     }
 
     /// The time by which `byte_count` further bytes delay the others, which is none on a link that is half idle.

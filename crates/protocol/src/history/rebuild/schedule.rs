@@ -19,6 +19,8 @@ const DEADLINE_FRACTION: f64 = 0.5;
 /// the bytes of later epochs that fit in memory, plus the latency of a fast peer.
 const LATE_DEADLINE_FACTOR: f64 = 2.0;
 const LATE_SLACK_FRACTION: f64 = 0.6;
+/// Most estimates may date from an overload that has ended, so that latency is at most this many of the best peer's.
+const BEST_PEER_LATENCIES: f64 = 2.0;
 /// While joiners fill the servers, every duplicate delays one of them. This many typical latencies then apply instead.
 const LOADED_HEDGE_LATENCIES: f64 = 2.0;
 /// A replaced response may still arrive. On a full link that makes others late, so a request is replaced only if such
@@ -40,10 +42,8 @@ impl Rebuild {
             self.holders.crowd.update_division(context, &self.fetches[first_epoch]);
             self.holders.rank_peers(context);
         }
-        let [fast_s, typical_s] = [context.peers.fast, context.peers.typical]
-            .map(|speed| speed.get_latency_s(self.holders.droplet_bytes));
-        let hedge_s =
-            if is_tick && context.peers.are_loaded() { LOADED_HEDGE_LATENCIES * typical_s } else { fast_s };
+        let fast_s = context.peers.fast.get_latency_s(self.holders.droplet_bytes);
+        let hedge_s = if is_tick { estimate_hedge_time_s(context, self.holders.droplet_bytes) } else { 0.0 };
         let mut missing_bytes = 0;
         let mut later_bytes: u64 =
             active_epochs.iter().map(|epoch| self.fetches[epoch].count_requestable_bytes()).sum();
@@ -55,9 +55,12 @@ impl Rebuild {
                 missing_bytes += fetch.get_missing_bytes();
                 let due_s = context.requests.estimate_transfer_time_s(missing_bytes);
                 let slack_s = context.requests.estimate_transfer_time_s(later_bytes);
-                let late_s =
-                    (LATE_DEADLINE_FACTOR * due_s + LATE_SLACK_FRACTION * slack_s + hedge_s + LAG_MARGIN_S)
-                        .max(fetch.estimate_replaced_time_s(context) / MAX_REPLACED_LINK_SHARE);
+                let late_s = (LATE_DEADLINE_FACTOR
+                    * context.requests.estimate_attainable_time_s(missing_bytes)
+                    + LATE_SLACK_FRACTION * slack_s
+                    + hedge_s
+                    + LAG_MARGIN_S)
+                    .max(fetch.estimate_replaced_time_s(context) / MAX_REPLACED_LINK_SHARE);
                 fetch.request_symbols(
                     context,
                     &self.holders,
@@ -122,6 +125,16 @@ impl Rebuild {
         context.actions.run_job(Job::OpenDecoder { epoch, slice: fetch.encoded_slice });
         self.fetches.insert(epoch, fetch);
     }
+}
+
+/// The remaining time below which no request is replaced.
+fn estimate_hedge_time_s(context: &Context, droplet_bytes: u64) -> f64 {
+    if context.peers.are_loaded() {
+        return LOADED_HEDGE_LATENCIES * context.peers.typical.get_latency_s(droplet_bytes);
+    }
+    let reliable = context.peers.iter().filter(|(_, peer)| peer.is_reliable(context.get_time()));
+    let bounds_s = reliable.map(|(_, peer)| BEST_PEER_LATENCIES * peer.speed.get_latency_s(droplet_bytes));
+    bounds_s.fold(context.peers.fast.get_latency_s(droplet_bytes), f64::min)
 }
 
 impl EpochFetch {
