@@ -16,8 +16,8 @@ use crate::wire::job::{JobError, LocalError};
 use crate::wire::manifest_job::{CopyId, ManifestJob};
 use crate::wire::message::Request;
 
-/// The most epochs in progress. At the default sizes their droplets take 25 MB.
-const MAX_COPY_COUNT: usize = 8;
+/// The most epochs in progress, if the decode budget holds their droplets: 25 MB at the default sizes.
+const MAX_COPY_COUNT: u64 = 8;
 
 #[derive(Debug, Default)]
 struct SliceCopy {
@@ -140,8 +140,12 @@ impl Copier {
         for (id, _) in self.copies.extract_if(.., is_obsolete) {
             run_job(context, ManifestJob::CloseCopy(id));
         }
+        let coding = &context.config.coding;
+        let slice_bytes =
+            coding.epoch_bytes.div_ceil(coding.symbol_count.into()) * u64::from(SLICE_DROPLET_COUNT);
+        let max_count = (context.config.decode_budget_bytes / slice_bytes).clamp(1, MAX_COPY_COUNT) as usize;
         for id in offered.iter().cloned().flatten().map(|epoch| CopyId { epoch, slice }) {
-            if self.copies.len() + self.storing.len() >= MAX_COPY_COUNT {
+            if self.copies.len() + self.storing.len() >= max_count {
                 break;
             }
             if !self.storing.contains(&id) {
