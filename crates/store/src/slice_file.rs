@@ -138,7 +138,7 @@ impl SliceFile {
     }
 
     pub fn check_droplets(&self) -> Result<()> {
-        let pool = BufferPool::new();
+        let pool = BufferPool::for_single_buffer();
         (0..self.index.droplet_ids.len())
             .try_for_each(|index| self.read_range(index, 0..self.index.droplet_bytes, &pool).map(drop))
     }

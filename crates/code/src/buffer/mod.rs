@@ -50,6 +50,11 @@ impl BufferPool {
         Self { slab_bytes: slab_bytes.next_multiple_of(HUGE_PAGE_BYTES), ..Self::default() }
     }
 
+    /// Creates a pool for one buffer at a time. It maps only that much, so a small read clears no huge page.
+    pub fn for_single_buffer() -> Self {
+        Self { slab_bytes: 0, resident_limit_bytes: 0, ..Self::default() }
+    }
+
     /// Makes the pool release unused pages whenever it grows beyond `limit_bytes`. Only buffers in use exceed that.
     pub fn with_resident_limit(self, limit_bytes: u64) -> Self {
         let slab_bytes = self.slab_bytes.min(Self::with_epoch_bytes(limit_bytes).slab_bytes);

@@ -15,7 +15,9 @@ use super::chain::BlockError;
 use super::context::Context;
 
 /// Covers the bodies of a default epoch, each of which has at most 24 KiB of proofs in the reference ledger.
-const MAX_PROVEN_BODY_COUNT: usize = 1024;
+const MAX_PROVEN_BODY_COUNT: u64 = 1024;
+/// With little memory it covers only the newest bodies: these, and one more for each MiB of the decode budget.
+const MIN_PROVEN_BODY_COUNT: u64 = 256;
 
 /// The proof of each piece of a stored body.
 struct ProvenBody {
@@ -36,10 +38,11 @@ impl PieceCache {
         self.partial_bodies.lock().remove(&height);
     }
 
-    fn insert_proofs(&self, header: Header, proofs: Vec<Vec<u8>>) {
+    fn insert_proofs(&self, context: &Context, header: Header, proofs: Vec<Vec<u8>>) {
         let mut bodies = self.proven_bodies.lock();
         bodies.retain(|body| body.header.height != header.height);
-        if bodies.len() == MAX_PROVEN_BODY_COUNT {
+        let affordable_count = MIN_PROVEN_BODY_COUNT + (context.options.decode_budget_bytes >> 20);
+        if bodies.len() as u64 == affordable_count.min(MAX_PROVEN_BODY_COUNT) {
             bodies.pop_front();
         }
         bodies.push_back(Arc::new(ProvenBody { header, proofs }));
@@ -96,7 +99,7 @@ pub(super) fn store_piece(
             .inspect_err(|_| cache.discard_pieces(height))
             .map_err(BlockError::Misassembled)?;
         context.store.write_body(&body)?;
-        cache.insert_proofs(header, proofs);
+        cache.insert_proofs(context, header, proofs);
     }
     cache.discard_pieces(height);
     Ok(0)
@@ -123,7 +126,7 @@ pub(super) fn read_piece(context: &Context, height: u64, index: u8) -> Result<Op
     if let Ok(proofs) =
         context.genesis.ledger.prove_ranges(&header, &body, &Vec::from_iter(layout.iter_ranges()))
     {
-        context.pieces.insert_proofs(header, proofs);
+        context.pieces.insert_proofs(context, header, proofs);
     }
     Ok(read_proven_piece(context, height, index))
 }

@@ -152,7 +152,7 @@ impl Store {
         self.headers.scrub_structure(heights.clone())?;
         self.read_certificates(heights.clone())?;
         self.raw.scrub_structure(epoch)?;
-        let pool = BufferPool::new();
+        let pool = BufferPool::for_single_buffer();
         heights.into_iter().try_for_each(|height| self.raw.read_body(height, &pool).map(drop))
     }
 }

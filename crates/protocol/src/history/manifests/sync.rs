@@ -41,6 +41,7 @@ pub(super) fn find_offered_manifests(context: &Context) -> RangeSet<u64> {
         return missing;
     }
     let claims = (context.peers.iter().map(|(_, peer)| peer))
+        .filter(|peer| !peer.announcement.manifest_epochs.is_empty())
         .filter(|peer| !peer.is_suspect() || peer.is_responsive(context.get_time()))
         .map(|peer| &peer.announcement.manifest_epochs);
     claims.flat_map(|claimed| missing.intersection(claimed)).collect()
