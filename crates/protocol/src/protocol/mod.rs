@@ -195,7 +195,11 @@ impl Protocol {
         }
         let is_review_due = std::mem::take(&mut self.are_needs_outdated) || is_tick;
         let context = &mut self.context;
-        self.serving.set_chain(context.local.get_next_height(), context.local.get_epoch_count());
+        self.serving.set_chain(
+            context.local.get_next_height(),
+            context.local.get_epoch_count(),
+            self.load.get_load(),
+        );
         if is_review_due {
             context.requests.polls.schedule_all_polls();
         }
@@ -230,7 +234,7 @@ impl Protocol {
                 context.get_time(),
                 &context.local,
                 is_fetching_history,
-                self.serving.has_bulk_backlog(),
+                self.serving.is_contended(),
             );
             let is_catching_up = self.certificates.is_catching_up(context.get_time());
             self.announcer

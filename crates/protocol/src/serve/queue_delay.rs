@@ -24,12 +24,19 @@ struct Reflector {
     connection: ConnectionId,
     sent_at: Duration,
     is_awaited: bool,
+    round_trip: Duration,
     suspended_until: Duration,
     /// The least one-way delay, with the offset of the peer's clock, and how far the last one was from it.
     delays_s: Option<(f64, f64)>,
 }
 
 impl Reflector {
+    /// An echo that is later than the last one shows a longer queue before it returns.
+    fn get_delay_s(&self, now: Duration) -> Option<f64> {
+        let lateness = now.saturating_sub(self.sent_at + self.round_trip);
+        Some(self.delays_s?.1 + if self.is_awaited { lateness.as_secs_f64() } else { 0.0 })
+    }
+
     fn is_responsive(&self, now: Duration) -> bool {
         let timeout = if self.delays_s.is_some() { ECHO_TIMEOUT } else { FIRST_ECHO_TIMEOUT };
         now >= self.suspended_until && (!self.is_awaited || now < self.sent_at + timeout)
@@ -68,6 +75,7 @@ impl QueueDelay {
             connection,
             sent_at: now,
             is_awaited: true,
+            round_trip: Duration::ZERO,
             suspended_until: now,
             delays_s: None,
         });
@@ -103,6 +111,7 @@ impl QueueDelay {
         // A delay below the base shows by how much a queue had inflated that.
         let queue_s = (delay_s - base_s).abs().max((now - sent_at).as_secs_f64() - MAX_ROUND_TRIP_S);
         (reflector.is_awaited, reflector.delays_s) = (false, Some((base_s.min(delay_s), queue_s)));
+        reflector.round_trip = now - sent_at;
         for other in &mut self.reflectors {
             if other.is_awaited && other.sent_at + MAX_EXCESS_DELAY < sent_at {
                 other.suspended_until = now + SUSPENSION;
@@ -115,7 +124,7 @@ impl QueueDelay {
     /// The second least delay, so that neither one false clock nor three slow paths decide it.
     pub(super) fn get_delay_s(&self, now: Duration) -> f64 {
         let mut delays_s =
-            Vec::from_iter(self.iter_used(now).filter_map(|reflector| Some(reflector.delays_s?.1)));
+            Vec::from_iter(self.iter_used(now).filter_map(|reflector| reflector.get_delay_s(now)));
         delays_s.sort_by(f64::total_cmp);
         delays_s.get(delays_s.len() / 4).copied().unwrap_or(0.0)
     }

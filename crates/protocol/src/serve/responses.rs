@@ -14,6 +14,8 @@ const MAX_READ_AHEAD_COUNT: u32 = 8;
 /// Responses up to this size have this fraction of the slots to themselves, in addition.
 pub(super) const SMALL_RESPONSE_BYTES: u64 = 16 << 10;
 const SMALL_SLOT_DIVISOR: u64 = 4;
+/// A response that its socket has taken holds this fraction of its slot, so that the next one overlaps its end.
+const SENT_DIVISOR: u64 = 2;
 /// After this many typical durations, a response waits for its client and not for the uplink, and holds no slot.
 const STALL_FACTOR: u32 = 4;
 const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -53,8 +55,11 @@ impl Responses {
         classified.byte_count
     }
 
-    pub(super) fn has_history(&self) -> bool {
-        self.entries.values().any(|response| response.classified.class == Class::Bulk)
+    pub(super) fn iter_bulk_clients(&self) -> impl Iterator<Item = ConnectionId> {
+        self.entries
+            .iter()
+            .filter(|(_, response)| response.classified.class == Class::Bulk)
+            .map(|(key, _)| key.0)
     }
 
     fn iter_unsent(&self) -> impl Iterator<Item = (ConnectionId, &Response)> {
@@ -76,16 +81,23 @@ impl Responses {
         (now >= started_at + self.get_stall_timeout()).then_some(connection)
     }
 
-    /// Whether `slot_bytes` admit any response of history, and whether they admit a small one.
-    pub(super) fn find_free_slots(&self, now: Duration, slot_bytes: u64) -> (bool, bool) {
+    /// Whether `slot_bytes` admit any response of history, and whether they admit a small one. A response counts as
+    /// stalled only if it was so at `idle_at`, since a slow uplink delays it just as a slow client does.
+    pub(super) fn find_free_slots(&self, idle_at: Duration, slot_bytes: u64) -> (bool, bool) {
         let stall_timeout = self.get_stall_timeout();
         let holds_slot = |response: &&Response| {
-            response.classified.class != Class::Relay && now < response.started_at + stall_timeout
+            response.classified.class != Class::Relay && idle_at < response.started_at + stall_timeout
         };
-        let sizes = self.entries.values().filter(holds_slot).map(|response| response.classified.byte_count);
-        let small_bytes: u64 = sizes.clone().filter(|&size| size <= SMALL_RESPONSE_BYTES).sum();
+        let (mut used_bytes, mut small_bytes) = (0, 0);
+        for Response { classified: ClassifiedRequest { byte_count, .. }, is_sent, .. } in
+            self.entries.values().filter(holds_slot)
+        {
+            let held_bytes = if *is_sent { byte_count / SENT_DIVISOR } else { *byte_count };
+            used_bytes += held_bytes;
+            small_bytes += if *byte_count <= SMALL_RESPONSE_BYTES { held_bytes } else { 0 };
+        }
         let small_slot_bytes = slot_bytes / SMALL_SLOT_DIVISOR;
-        (sizes.sum::<u64>() - small_bytes.min(small_slot_bytes) < slot_bytes, small_bytes < small_slot_bytes)
+        (used_bytes - small_bytes.min(small_slot_bytes) < slot_bytes, small_bytes < small_slot_bytes)
     }
 
     /// New blocks wait only while TCP refuses their bytes.

@@ -13,8 +13,9 @@ const INITIAL_BYTES: f64 = (128 << 10) as f64;
 const MIN_BYTES: f64 = (16 << 10) as f64;
 /// A delay below this is jitter.
 const IDLE_DELAY_S: f64 = 0.01;
-/// The relative growth per second on an uplink that is always idle.
+/// The relative growth per second on an uplink that is always idle, and on one that rarely is.
 const MAX_GROWTH_PER_S: f64 = 1.6;
+const MIN_GROWTH_PER_S: f64 = 0.8;
 /// The relative decline per second grows with the square of the delay, up to this value at `MAX_DECLINE_DELAY_S`.
 const MAX_DECLINE_PER_S: f64 = 0.8;
 const MAX_DECLINE_DELAY_S: f64 = 0.25;
@@ -22,8 +23,9 @@ const MAX_DECLINE_DELAY_S: f64 = 0.25;
 const STANDING_DECLINE_PER_S: f64 = 0.06;
 const STANDING_EXPONENT: i32 = 8;
 const BUSY_TIME_CONSTANT_S: f64 = 1.0;
-/// The longest time for which one echo counts.
-const MAX_SAMPLE_S: f64 = 0.5;
+/// The longest time for which one echo counts. A long queue makes echoes rare.
+const MAX_BUSY_SAMPLE_S: f64 = 0.5;
+const MAX_IDLE_SAMPLE_S: f64 = 0.1;
 /// Below this busy fraction, the capacity is unknown.
 const MAX_SLOW_START_BUSY_FRACTION: f64 = 0.1;
 /// Above this one, echoes evidently wait in the uplink's queue.
@@ -41,7 +43,7 @@ pub(super) struct Slots {
     /// The moving average of the fraction of time in which echoes find a queue.
     busy_fraction: f64,
     /// When one last found none.
-    idle_at: Duration,
+    pub(super) idle_at: Duration,
     queue_visible_until: Duration,
     /// The least duration of a response to the current clients.
     base_duration: Option<Duration>,
@@ -81,26 +83,29 @@ impl Slots {
         if now > self.idle_at + MAX_QUEUE_LIFETIME {
             queue.reset_bases();
         }
-        let elapsed_s = (now - std::mem::replace(&mut self.sampled_at, now)).as_secs_f64().min(MAX_SAMPLE_S);
         let delay_s = queue.get_delay_s(now);
         let is_busy = delay_s >= IDLE_DELAY_S;
-        self.busy_fraction += elapsed_s / BUSY_TIME_CONSTANT_S * (f64::from(is_busy) - self.busy_fraction);
+        let max_elapsed_s = if is_busy { MAX_BUSY_SAMPLE_S } else { MAX_IDLE_SAMPLE_S };
+        let elapsed_s = (now - std::mem::replace(&mut self.sampled_at, now)).as_secs_f64();
+        self.busy_fraction += elapsed_s.min(MAX_BUSY_SAMPLE_S) / BUSY_TIME_CONSTANT_S
+            * (f64::from(is_busy) - self.busy_fraction);
         if !is_busy {
             self.idle_at = now;
         }
         self.detect_hidden_overload(now, responses);
         let change_per_s = match (is_busy, is_limiting, self.overloaded_since) {
             // New blocks or the household cause a queue that holds no history.
-            (true, ..) if !responses.has_history() => 0.0,
+            (true, ..) if responses.iter_bulk_clients().next().is_none() => 0.0,
             (true, ..) => -f64::max(
                 MAX_DECLINE_PER_S * (delay_s / MAX_DECLINE_DELAY_S).min(1.0).powi(2),
                 STANDING_DECLINE_PER_S * self.busy_fraction.powi(STANDING_EXPONENT),
             ),
             (false, false, _) => 0.0,
             (false, true, Some(_)) => -MAX_DECLINE_PER_S,
-            (false, true, None) => MAX_GROWTH_PER_S * (1.0 - self.busy_fraction),
+            (false, true, None) => (MAX_GROWTH_PER_S * (1.0 - self.busy_fraction)).max(MIN_GROWTH_PER_S),
         };
-        self.byte_count = (self.byte_count * (change_per_s * elapsed_s).exp()).max(MIN_BYTES);
+        self.byte_count =
+            (self.byte_count * (change_per_s * elapsed_s.min(max_elapsed_s)).exp()).max(MIN_BYTES);
     }
 
     /// Echoes pass the queue of an upload limit, and of a router with fair queueing. Only longer responses then show

@@ -172,6 +172,8 @@ fn one_client_fills_a_fast_uplink() {
     assert!(count_received_bytes(&clients) > 0.95 * 1e9, "{}", count_received_bytes(&clients));
 }
 
+const MAX_LATENCY: Duration = Duration::from_millis(700);
+
 fn compute_p90<'times>(times: impl Iterator<Item = &'times Duration>) -> Duration {
     let mut times = Vec::from_iter(times);
     times.sort_unstable();
@@ -180,16 +182,25 @@ fn compute_p90<'times>(times: impl Iterator<Item = &'times Duration>) -> Duratio
 
 #[test]
 fn overload_keeps_the_uplink_full_and_the_latency_bounded() {
-    const MAX_LATENCY: Duration = Duration::from_millis(700);
     let mut clients: Vec<_> = (0..100).map(|_| create_client(4, 1e12)).collect();
     run_server(12.5e6, &mut clients, Duration::from_millis(2), 5000);
     assert!(count_received_bytes(&clients) > 0.9 * 125e6, "{}", count_received_bytes(&clients));
     let p90_duration = compute_p90(clients.iter().flat_map(|client| &client.durations));
     assert!(p90_duration < MAX_LATENCY, "{p90_duration:?}");
     assert!(clients.iter().all(|client| client.latencies.len() >= 4));
+}
+
+#[test]
+fn overload_starves_no_request() {
+    let mut clients: Vec<_> = (0..100).map(|_| create_client(4, 1e12)).collect();
+    run_server(12.5e6, &mut clients, Duration::from_millis(2), 15_000);
     // By Little's law, 400 outstanding requests take this long on average at any server that refuses none.
     let mean_latency = Duration::from_secs_f64(400.0 * DROPLET_BYTES as f64 / 12.5e6);
-    let max_latency = *clients.iter().flat_map(|client| &client.latencies).max().unwrap();
+    let ages = clients
+        .iter()
+        .flat_map(|client| client.outstanding.values())
+        .map(|&time| Duration::from_secs(30) - time);
+    let max_latency = clients.iter().flat_map(|client| client.latencies.clone()).chain(ages).max().unwrap();
     assert!(max_latency < mean_latency + MAX_LATENCY, "{max_latency:?}");
 }
 
@@ -204,7 +215,8 @@ fn overload_does_not_delay_clients_below_their_share() {
     clients.extend((10..20).map(create_light_client));
     run_server(12.5e6, &mut clients, Duration::from_millis(2), 15_000);
     let p90_latency = compute_p90(clients[100..].iter().flat_map(|client| &client.latencies));
-    assert!(p90_latency < Duration::from_millis(700), "{p90_latency:?}");
+    assert!(p90_latency < MAX_LATENCY, "{p90_latency:?}");
+    assert!(clients[100..].iter().all(|client| client.latencies.len() >= 4));
 }
 
 #[test]
@@ -319,7 +331,7 @@ fn public_subnet_with_many_connections_gets_one_share() {
 fn list_served_indices(requests: &[(u64, Request)]) -> Vec<u64> {
     let (mut server, actions, mut now) =
         (ServeQueue::new(MAX_UNSENT_BYTES), &mut Actions::default(), Duration::ZERO);
-    server.set_chain(1000, 100);
+    server.set_chain(1000, 100, Load::Idle);
     let first_id = RequestId(requests.len() as u64);
     server.handle_request(now, (ConnectionId(first_id.0), &PEER), first_id, DROPLET, actions);
     // Each request has a connection of its own, as under a new key.
@@ -344,7 +356,7 @@ fn list_served_indices(requests: &[(u64, Request)]) -> Vec<u64> {
 fn new_piece_passes_history_only_once_for_each_host() {
     let piece = |index| Request::BodyPiece { height: 999, index };
     let (mut server, mut actions) = (ServeQueue::new(MAX_UNSENT_BYTES), Actions::default());
-    server.set_chain(1000, 100);
+    server.set_chain(1000, 100, Load::Idle);
     let range =
         Request::DropletRange { epoch: 0, droplet: DropletId { slice: 0, slot: 0 }, range: 0..250_000 };
     let whole = Request::Bodies { heights: 999..1000 };
@@ -391,7 +403,7 @@ fn reply_must_match_the_connection_and_a_sent_response() {
 }
 
 #[test]
-fn short_queue_gives_a_client_half_of_its_share_beside_greedy_ones_with_four_shares() {
+fn client_gets_half_of_its_share_beside_greedy_ones_with_four_shares() {
     let push_request = |queue: &mut FairQueue, index, weight| {
         let (connection, id, class) = (ConnectionId(index), RequestId(0), Class::Bulk);
         let group = ClientGroup::from_ip(create_peer(connection).address.ip());
