@@ -3,6 +3,7 @@
 //! A consumer states each need at every poll until it has the data. The engine schedules that poll when a request
 //! ends, so a consumer has no retry, timeout or hedge of its own. `journal/needs.md` has the measurements.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use rand::RngExt;
@@ -21,8 +22,9 @@ pub(crate) const HEDGE_TIME_FRACTION: f64 = 0.7;
 const HEDGE_SPEEDUP: f64 = 2.5;
 /// The same for a request at a reliable peer, whose response will probably arrive too.
 const RELIABLE_HEDGE_SPEEDUP: f64 = 16.0;
-/// No hedge counts as faster than this, given the scheduling noise on the hosts.
-const MIN_HEDGE_WAIT_S: f64 = 0.05;
+/// The least of many estimates is too low, so no hedge counts as faster than a peer at the first quartile. That latency
+/// is kept within these bounds: the hosts have scheduling noise, and the quartile outlasts an overload.
+const MIN_HEDGE_WAIT_S: Range<f64> = 0.05..0.5;
 /// A peer with this much work from this node stays busy until the next scheduling pass.
 const MAX_BACKLOG_S: f64 = 0.1;
 /// Each estimate is multiplied by a random factor up to this, which keeps nodes from all choosing the same peer.
@@ -145,7 +147,12 @@ impl Engine<'_> {
         let remaining_s = claim.due_bytes.map(|_| claim.estimate_remaining_s(self.now))?;
         let is_reliable = self.peers.get(claim.connection)?.is_reliable(self.now);
         let speedup = if is_reliable { RELIABLE_HEDGE_SPEEDUP } else { HEDGE_SPEEDUP };
-        Some(remaining_s / speedup).filter(|&wait_s| wait_s > MIN_HEDGE_WAIT_S)
+        let min_wait_s = self
+            .peers
+            .fast
+            .get_latency_s(claim.byte_count)
+            .clamp(MIN_HEDGE_WAIT_S.start, MIN_HEDGE_WAIT_S.end);
+        Some(remaining_s / speedup).filter(|&wait_s| wait_s > min_wait_s)
     }
 
     /// The time from a request to the deadline of `need`. False claims can only shorten it.
