@@ -212,3 +212,19 @@ fn ledger_that_lacks_a_lost_certificate_is_not_sent_back_again() {
     assert_eq!(assert_repairable(&workspace, &start_node(&workspace)), 3);
     assert!(start_node(&workspace).get_status()["local_error"].is_null());
 }
+
+#[test]
+fn post_into_an_emptied_directory_is_sent_back_to_the_first_height() {
+    let workspace = Workspace::new(BLOCK_COUNT);
+    let node = start_node(&workspace);
+    assert_eq!(node.post_blocks(workspace.chain.encode_records(0..530)).0, 200);
+    node.wait_for_status(|status| status["missing_slice_count"] == 0);
+    for entry in Vec::from_iter(fs::read_dir(workspace.get_path("data")).unwrap().flatten()) {
+        fs::rename(entry.path(), workspace.get_path("").join(entry.file_name())).unwrap();
+    }
+    assert_eq!(node.post_blocks(workspace.chain.encode_records(530..BLOCK_COUNT)).1["next_height"], 0);
+    drop(node);
+    let node = start_node(&workspace);
+    assert_eq!(node.post_blocks(workspace.chain.encode_records(0..530)).1["next_height"], BLOCK_COUNT);
+    workspace.chain.assert_stream(&node.get_bytes("/v1/blocks?from=0"), 0..BLOCK_COUNT);
+}

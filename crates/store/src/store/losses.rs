@@ -101,10 +101,14 @@ impl Store {
         }
     }
 
-    /// Returns false after a media error, which must not fail a sync. With every interval lost, the record can exceed
-    /// the limit of [`write_blob`](Self::write_blob).
-    pub(super) fn save_holdings(&self, holdings: &Holdings) -> Result<bool> {
-        let bytes = Bytes::from(format::encode_value(holdings));
-        Ok(ignore_media_error(self.directory.write_record(&get_blob_id(HOLDINGS_BLOB)?, &bytes))?.is_some())
+    /// Writes `holdings` unless an intact record has them. A media error must not fail the sync, and with every
+    /// interval lost, the record can exceed the limit of [`write_blob`](Self::write_blob).
+    pub(super) fn save_holdings(&self, holdings: Holdings, saved: &mut Holdings) -> Result<()> {
+        let id = get_blob_id(HOLDINGS_BLOB)?;
+        if holdings == *saved && (holdings == Holdings::default() || self.directory.has_intact_record(&id)?) {
+            return Ok(());
+        }
+        let bytes = Bytes::from(format::encode_value(&holdings));
+        ignore_media_error(self.directory.write_record(&id, &bytes).map(|()| *saved = holdings)).map(drop)
     }
 }

@@ -181,9 +181,7 @@ impl Store {
         let holdings = self.collect_holdings();
         self.headers.sync()?;
         self.raw.sync()?;
-        if holdings != *saved_holdings && self.save_holdings(&holdings)? {
-            *saved_holdings = holdings;
-        }
+        self.save_holdings(holdings, &mut saved_holdings)?;
         self.headers.certificates.save_summaries()
     }
 

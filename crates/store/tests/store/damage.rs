@@ -6,7 +6,7 @@ use std::sync::Arc;
 use cistern_code::BufferPool;
 use cistern_store::{AccessMode, Store, StoreError, StoreOptions};
 
-use crate::chain::{ROOT, SLICE_ID};
+use crate::chain::{Chain, ROOT, SLICE_ID, build_parameters};
 use crate::memory_file_system::MemoryFileSystem;
 use crate::workload::{BLOB_NAME, BLOCK_COUNT, Promises, Workload};
 
@@ -148,4 +148,51 @@ fn integrity_check_names_the_damaged_file_and_changes_nothing() {
             assert_eq!(file_system.get_write_count(), 0);
         }
     }
+}
+
+#[test]
+fn sync_makes_a_segment_behind_a_damaged_frame_header_reachable() {
+    let (chain, file_system) = (Chain::new(600, 100), MemoryFileSystem::default());
+    let store = chain.open_store(&file_system);
+    store.append_headers(&chain.verify_headers(0..300)).unwrap();
+    store.sync().unwrap();
+    Fault::FlipBit(45).apply(&file_system, "headers/0000000000.pack");
+    store.append_headers(&chain.verify_headers(300..600)).unwrap();
+    store.sync().unwrap();
+    let reopened = chain.open_store(&file_system.copy_after_power_loss(0.0, 0));
+    assert_eq!(reopened.read_headers(0..600).unwrap(), chain.get_headers(0..600));
+}
+
+#[test]
+fn deleted_records_are_written_again_from_memory() {
+    let (chain, file_system) = (Chain::new(600, 100), MemoryFileSystem::default());
+    drop(chain.open_with_headers(&file_system));
+    file_system.delete_file("headers/0000000000.pack");
+    let store = chain.open_store(&file_system);
+    store.append_headers(&chain.verify_headers(0..100)).unwrap();
+    store.sync().unwrap();
+    let expected_files = file_system.list_files();
+    for name in ["headers/0000000001.partial", "headers/tip", "blobs/holdings"] {
+        file_system.delete_file(name);
+        store.scrub_headers(0..100).and_then(|()| store.sync()).unwrap();
+        assert!(file_system.list_files() == expected_files, "{name}");
+    }
+}
+
+#[test]
+fn lost_certificates_are_known_also_from_the_saved_summaries() {
+    let chain = Chain::with_parameters(&build_parameters(1 << 20, 4), 257 * 256 + 1, 1, 128);
+    let file_system = MemoryFileSystem::default();
+    chain.open_with_headers(&file_system).sync().unwrap();
+    assert!(file_system.list_files()["blobs/holdings"].len() < 100);
+    file_system.delete_file("headers/0000000001.certificates");
+    file_system.delete_file("headers/0000000002.certificates");
+    let store = chain.open_store(&file_system);
+    assert_eq!(store.find_lost_certificate(0..u64::MAX), Some(384));
+    store.forget_lost_certificates(384..385);
+    drop(store);
+    let store = chain.open_store(&file_system);
+    assert_eq!(store.find_lost_certificate(0..u64::MAX), Some(640));
+    store.append_headers(&chain.verify_headers(513..641)).unwrap();
+    assert_eq!(store.find_lost_certificate(0..u64::MAX), None);
 }
