@@ -43,6 +43,8 @@ certificates. Reading the code showed a third: a log with a zeroed first sector 
 | A deleted certificate file | Save all summaries at each change | Not built. They take 2 MB at 7 million blocks. |
 | | Record only which files exist | Not built. Nothing would show when peers have restored all of a sparse interval. |
 | | Record the heights of the intervals that are unsaved or incomplete | Chosen: up to 9 KB without damage. |
+| The extent of damage | Wait for the scrub | Failed: after a repost of 70 bodies of a zeroed log, `next_height` skipped the other 89. |
+| | The next POST reads a log in full after new damage | Chosen. |
 
 After the changes, its 94 cases of damage and 42 of repeated POSTs pass.
 

@@ -36,6 +36,8 @@ pub(crate) struct RawStore {
     /// Never locked during I/O.
     held_heights: RwLock<RangeSet<u64>>,
     lost_heights: Mutex<RangeSet<u64>>,
+    /// The epochs that have lost a body since they were last read in full.
+    pub suspect_epochs: Mutex<BTreeSet<u64>>,
     /// Complete epochs that get their marker at the next sync.
     unmarked_epochs: Mutex<BTreeSet<u64>>,
     /// Shared by writes and syncs, exclusive for removals.
@@ -55,6 +57,7 @@ impl RawStore {
             headers,
             held_heights: RwLock::default(),
             lost_heights: Mutex::default(),
+            suspect_epochs: Mutex::default(),
             unmarked_epochs: Mutex::default(),
             removal_lock: RwLock::default(),
         };
@@ -294,6 +297,7 @@ impl RawStore {
         let Some((first, last)) = lost_heights.first().zip(lost_heights.last()) else {
             return Ok(heights.start..heights.start);
         };
+        self.suspect_epochs.lock().insert(epoch);
         self.unmarked_epochs.lock().remove(&epoch);
         if self.directory.is_writable() {
             // A stale marker only delays the detection after a restart until the next read.

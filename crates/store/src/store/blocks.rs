@@ -127,7 +127,19 @@ impl Store {
     }
 
     /// Reads back the held bodies among `heights`. Those that are damaged or deleted are no longer held afterwards.
+    ///
+    /// Damage seldom ends with one body, so it also reads each epoch in full in which new damage was found.
     pub fn scrub_bodies(&self, heights: Range<u64>, pool: &BufferPool) -> Result<()> {
+        self.read_back_bodies(heights, pool)?;
+        let epochs = self.raw.suspect_epochs.lock().clone();
+        for epoch in epochs {
+            self.read_back_bodies(self.raw.get_stored_heights(epoch), pool)?;
+            self.raw.suspect_epochs.lock().remove(&epoch);
+        }
+        Ok(())
+    }
+
+    fn read_back_bodies(&self, heights: Range<u64>, pool: &BufferPool) -> Result<()> {
         let (raw_heights, mut checked_epoch) = (self.get_raw_heights(), None);
         for height in heights.clone().filter(|height| raw_heights.contains(height)) {
             if let Some(epoch) = self.headers.find_epoch_index(height)

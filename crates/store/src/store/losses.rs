@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Store;
 use crate::error::{Result, catch_damage, ignore_media_error};
+use crate::file_id::{FileId, FileKind};
 use crate::format;
 use crate::node_state::get_blob_id;
 
@@ -75,13 +76,13 @@ impl Store {
         };
         // A saved epoch may have been pruned since the last sync.
         let (held_heights, saved_epochs) = (self.get_raw_heights(), self.get_saved_epochs());
-        let epochs = holdings.raw_epochs.iter().flat_map(|epochs| saved_epochs.gaps(epochs)).flatten();
-        let missing_heights = epochs
-            .map(|epoch| self.raw.get_stored_heights(epoch))
-            .filter(|heights| !held_heights.overlaps(heights));
-        missing_heights
-            .chain(holdings.lost_raw_heights.clone())
-            .for_each(|heights| self.raw.mark_lost(heights));
+        for epoch in holdings.raw_epochs.iter().flat_map(|epochs| saved_epochs.gaps(epochs)).flatten() {
+            let (heights, id) = (self.raw.get_stored_heights(epoch), FileId::new(FileKind::RawLog, epoch));
+            if !held_heights.overlaps(&heights) || self.directory.faults.contains_file(&id) {
+                self.raw.mark_lost(heights);
+            }
+        }
+        holdings.lost_raw_heights.iter().for_each(|heights| self.raw.mark_lost(heights.clone()));
         self.headers.certificates.load_expected_heights(&holdings.certificate_heights);
         *self.holdings.lock() = holdings;
         Ok(())

@@ -196,3 +196,20 @@ fn lost_certificates_are_known_also_from_the_saved_summaries() {
     store.append_headers(&chain.verify_headers(513..641)).unwrap();
     assert_eq!(store.find_lost_certificate(0..u64::MAX), None);
 }
+
+#[test]
+fn all_bodies_of_a_zeroed_log_are_reported_once_one_is_found() {
+    let (chain, file_system, pool) = (Chain::new(10, 100), MemoryFileSystem::default(), BufferPool::new());
+    let store = chain.open_with_headers(&file_system);
+    chain.write_bodies(&store, 0..10);
+    store.sync().unwrap();
+    file_system.edit_file("raw/0000000000.log", |data| data.fill(0));
+    assert!(store.read_body(0, &pool).is_err());
+    chain.write_bodies(&store, 0..1);
+    store.sync().unwrap();
+    let reopened = chain.open_store(&file_system.copy_after_kill());
+    store.scrub_bodies(0..1, &pool).unwrap();
+    for store in [store, reopened] {
+        assert_eq!(store.get_lost_raw_heights().first(), Some(&(1..10)));
+    }
+}
