@@ -63,6 +63,9 @@ Rules against liars gain nothing there, so they were also ablated on 9 scenarios
 | A window that never shrinks | It grew while `slow-link` was throttled: `download_ratio` 1.14 to 1.16 in the simulator. Restoring the earlier window when the earlier rate returns gave 1.03 to 1.05, but 1.07 to 1.10 on processes (6 runs), where the rate is noisy. |
 | No hedge before 2 or 4 times the time that all requested bytes take | With timeouts that allow for the local queue, 7 runs each on processes: 1.015 to 1.057, and 1.016 to 1.030. The second raised the mean of 12 scenarios from 1.19 to 1.22. |
 | Limiting replaced responses to 4% or 2% of the link's *recent* peak | 1.027 to 1.046, and 1.019 to 1.029; means of 1.20 and 1.22. Dripping peers lower that peak, and one seed took 99 s. With the highest rate ever measured, 7 of 10 seeds took over 75 s. Chosen: 2% of that rate, and no limit on a link that is half idle. |
+| `RECORD_LIFETIME_LATENCIES` = 0 | 1 of 32 seeds took over 75 s, not 2, but the mean of the reduced sweep rose from 1.224 to 1.231. |
+
+The window of this entry is superseded by [rebuild-capacity](rebuild-capacity.md).
 
 ## Open
 

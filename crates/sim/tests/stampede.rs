@@ -54,6 +54,14 @@ fn joiners_that_share_symbols_finish_sooner() {
 }
 
 #[test]
+fn fast_joiners_divide_the_droplets() {
+    let report = run_network(&[write_joiners("newcomer", 24, "'empty'", "uplink_mbit = 200")]);
+    // Sharing symbols without a division takes over 9 copies.
+    let copy_count = 24.0 * report.profiles["honest"].counters[Counter::UploadedBytes] / 12e6;
+    assert!(copy_count < 8.5, "{report}");
+}
+
+#[test]
 fn false_symbols_and_false_offers_harm_no_honest_node() {
     let report = run_network(&[
         write_joiners("newcomer", 8, "'empty'", "uplink_mbit = 10"),

@@ -29,6 +29,8 @@ const MAX_DEFICIT_EPOCHS: f64 = 0.5;
 const MAX_STALL_S: f64 = 60.0;
 /// Each later symbol repays this much of the deficit, so false partners waste at most this fraction of the time.
 const REPAYMENT_FRACTION: f64 = 0.1;
+/// A division ends after this long without a symbol in the last eighth of an epoch.
+const MAX_FINAL_WAIT: Duration = Duration::from_secs(1);
 const BUCKET_COUNT: usize = 1021;
 
 #[derive(Debug, Default)]
@@ -83,7 +85,10 @@ impl Crowd {
             self.stored_rate *= 1.0 + elapsed_s / EXPIRY_TIME_S;
             let due_count = elapsed_s * self.stored_rate.max(max_deficit_count / MAX_STALL_S);
             self.deficit_count = max_deficit_count.min(self.deficit_count + due_count);
-            if self.deficit_count == max_deficit_count || partner_rate <= self.stored_rate {
+            // Partners close a finished epoch, so its last symbols may never be offered.
+            let is_left_behind = now > first.progress_at + MAX_FINAL_WAIT
+                && 8 * first.get_unknown_bytes() < first.get_total_bytes();
+            if is_left_behind || self.deficit_count == max_deficit_count || partner_rate <= self.stored_rate {
                 return self.own_buckets.clear();
             } else if self.partners.keys().eq(&self.bucket_partners) {
                 return;

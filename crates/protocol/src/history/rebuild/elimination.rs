@@ -22,6 +22,7 @@ const MIN_SPEEDUP: f64 = 1.2;
 /// More holders are expected until none has appeared for this long plus the round trips of a dial.
 const DISCOVERY_TIME_S: f64 = 0.5;
 const DIAL_ROUND_TRIP_COUNT: f64 = 4.0;
+const COMPARISON_INTERVAL: Duration = Duration::from_millis(250);
 /// An exhausted solver runs again after this long, and refused droplets are requested again.
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -48,6 +49,7 @@ pub(super) struct Elimination {
     needed: Vec<Source>,
     /// The largest number of holders so far, and when it was reached.
     max_holder_count: (usize, Duration),
+    compare_at: Duration,
 }
 
 impl Elimination {
@@ -79,6 +81,10 @@ impl EpochFetch {
     /// Decides whether elimination would finish sooner than peeling.
     pub(super) fn compare_methods(&mut self, context: &Context) {
         let (now, state) = (context.get_time(), &mut self.elimination);
+        if now < state.compare_at && !self.is_stalled {
+            return;
+        }
+        state.compare_at = now + COMPARISON_INTERVAL;
         let holders = self.offers.iter_claims().filter(|(_, claim)| claim.slice.is_some());
         let holders = holders.filter_map(|(connection, _)| context.peers.get(connection));
         // The backlog of a peer that has sent nothing yet is the only sign of its speed.

@@ -21,8 +21,10 @@ const LATE_DEADLINE_FACTOR: f64 = 2.0;
 const LATE_SLACK_FRACTION: f64 = 0.6;
 /// Most estimates may date from an overload that has ended, so that latency is at most this many of the best peer's.
 const BEST_PEER_LATENCIES: f64 = 2.0;
-/// While joiners fill the servers, every duplicate delays one of them. This many typical latencies then apply instead.
-const LOADED_HEDGE_LATENCIES: f64 = 2.0;
+/// While joiners fill the servers, every duplicate delays one of them. A further multiple of the time then applies, up
+/// to a number of typical latencies, so that only an epoch's last few requests are replaced early.
+const LOADED_DEADLINE_FACTOR: f64 = 8.0;
+const LOADED_HEDGE_LATENCIES: f64 = 1.5;
 /// A replaced response may still arrive. On a full link that makes others late, so a request is replaced only if such
 /// responses take at most this share of its remaining time.
 const MAX_REPLACED_LINK_SHARE: f64 = 0.02;
@@ -44,6 +46,9 @@ impl Rebuild {
         }
         let fast_s = context.peers.fast.get_latency_s(self.holders.droplet_bytes);
         let hedge_s = if is_tick { estimate_hedge_time_s(context, self.holders.droplet_bytes) } else { 0.0 };
+        let typical_s = context.peers.typical.get_latency_s(self.holders.droplet_bytes);
+        let max_loaded_s =
+            if is_tick && context.peers.are_loaded() { LOADED_HEDGE_LATENCIES * typical_s } else { 0.0 };
         let mut missing_bytes = 0;
         let mut later_bytes: u64 =
             active_epochs.iter().map(|epoch| self.fetches[epoch].count_requestable_bytes()).sum();
@@ -55,12 +60,11 @@ impl Rebuild {
                 missing_bytes += fetch.get_missing_bytes();
                 let due_s = context.requests.estimate_transfer_time_s(missing_bytes);
                 let slack_s = context.requests.estimate_transfer_time_s(later_bytes);
-                let late_s = (LATE_DEADLINE_FACTOR
-                    * context.requests.estimate_attainable_time_s(missing_bytes)
-                    + LATE_SLACK_FRACTION * slack_s
-                    + hedge_s
-                    + LAG_MARGIN_S)
-                    .max(fetch.estimate_replaced_time_s(context) / MAX_REPLACED_LINK_SHARE);
+                let attainable_s = context.requests.estimate_attainable_time_s(missing_bytes);
+                let late_s = LATE_DEADLINE_FACTOR * attainable_s + LATE_SLACK_FRACTION * slack_s + hedge_s;
+                let late_s =
+                    (late_s + max_loaded_s.min(LOADED_DEADLINE_FACTOR * attainable_s) + LAG_MARGIN_S)
+                        .max(fetch.estimate_replaced_time_s(context) / MAX_REPLACED_LINK_SHARE);
                 fetch.request_symbols(
                     context,
                     &self.holders,
@@ -129,9 +133,6 @@ impl Rebuild {
 
 /// The remaining time below which no request is replaced.
 fn estimate_hedge_time_s(context: &Context, droplet_bytes: u64) -> f64 {
-    if context.peers.are_loaded() {
-        return LOADED_HEDGE_LATENCIES * context.peers.typical.get_latency_s(droplet_bytes);
-    }
     let reliable = context.peers.iter().filter(|(_, peer)| peer.is_reliable(context.get_time()));
     let bounds_s = reliable.map(|(_, peer)| BEST_PEER_LATENCIES * peer.speed.get_latency_s(droplet_bytes));
     bounds_s.fold(context.peers.fast.get_latency_s(droplet_bytes), f64::min)
