@@ -338,6 +338,7 @@ impl Driver {
     }
 
     fn release_idle_memory(&mut self) {
+        self.node.pool.set_reserved_bytes(self.node.protocol.get_unstarted_response_bytes());
         if self.now.monotonic < self.next_idle_check {
             return;
         }

@@ -65,7 +65,7 @@ pub struct MemoryBudget {
     pub read_bytes: u64,
     /// Payloads in transit.
     pub payload_limits: PayloadLimits,
-    /// The resident size above which the buffer pool keeps no unused page.
+    /// The size of the buffer pool and of unread responses above which the pool keeps no unused page.
     pub pool_bytes: u64,
     /// Inbound and outbound connections together.
     pub connection_count: usize,
@@ -97,7 +97,7 @@ impl MemoryBudget {
                 requested_bytes: decode_bytes + read_bytes + body_bytes,
                 ..payload_limits
             },
-            pool_bytes: decode_bytes + reserved_bytes + rounding_bytes,
+            pool_bytes: decode_bytes + reserved_bytes + rounding_bytes + socket_bytes / 2,
             connection_count: connection_count as usize,
         }
     }

@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use slab::{HUGE_PAGE_BYTES, Slab};
 use std::ops::{Deref, DerefMut, Range};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::{fmt, slice};
 
 const MAX_SLAB_BYTES: usize = 32 << 20;
@@ -24,6 +25,8 @@ pub struct BufferPool {
     slabs: Arc<Mutex<Vec<Arc<Slab>>>>,
     slab_bytes: usize,
     resident_limit_bytes: usize,
+    /// The part of the resident limit that is needed outside the pool.
+    reserved_bytes: Arc<AtomicUsize>,
     partition: Option<u64>,
 }
 
@@ -33,6 +36,7 @@ impl Default for BufferPool {
             slabs: Arc::default(),
             slab_bytes: MAX_SLAB_BYTES,
             resident_limit_bytes: usize::MAX,
+            reserved_bytes: Arc::default(),
             partition: None,
         }
     }
@@ -59,6 +63,20 @@ impl BufferPool {
     pub fn with_resident_limit(self, limit_bytes: u64) -> Self {
         let slab_bytes = self.slab_bytes.min(Self::with_epoch_bytes(limit_bytes).slab_bytes);
         Self { slab_bytes, resident_limit_bytes: limit_bytes.try_into().unwrap_or(usize::MAX), ..self }
+    }
+
+    /// Leaves `byte_count` of the resident limit to other memory, such as socket buffers, until the next call.
+    pub fn set_reserved_bytes(&self, byte_count: u64) {
+        // The reservation moves in steps, so that most calls do not visit the slabs.
+        let (byte_count, previous_bytes) = (byte_count as usize, self.reserved_bytes.load(Ordering::Relaxed));
+        if byte_count > previous_bytes || byte_count + 2 * HUGE_PAGE_BYTES < previous_bytes {
+            self.reserved_bytes.store(byte_count + HUGE_PAGE_BYTES, Ordering::Relaxed);
+            release_excess(&mut self.slabs.lock(), self.get_available_bytes());
+        }
+    }
+
+    fn get_available_bytes(&self) -> usize {
+        self.resident_limit_bytes.saturating_sub(self.reserved_bytes.load(Ordering::Relaxed))
     }
 
     /// Returns a view of the pool whose buffers share no slab with those of any other `partition`. Only they
@@ -89,7 +107,7 @@ impl BufferPool {
             .or_else(|| allocate(self.claim_slab(&mut slabs, capacity)))
             .expect("an empty slab holds at least `capacity` bytes");
         if slab.mark_resident(&range) || needs_slab {
-            release_excess(&mut slabs, self.resident_limit_bytes);
+            release_excess(&mut slabs, self.get_available_bytes());
         }
         Buffer { storage: Storage::Pooled(slab, range), byte_count }
     }

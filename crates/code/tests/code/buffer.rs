@@ -108,4 +108,6 @@ fn growth_beyond_the_resident_limit_releases_unused_memory() {
     drop((buffers, symbols));
     (6..10).for_each(|size_mib| drop(pool.take(size_mib * MIB)));
     assert_eq!(pool.get_mapped_bytes(), 9 * MIB);
+    pool.set_reserved_bytes(2 << 20);
+    assert_eq!(pool.get_mapped_bytes(), 0);
 }

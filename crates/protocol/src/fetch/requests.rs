@@ -53,6 +53,8 @@ pub(crate) struct Requests {
     limits: PayloadLimits,
     /// The size of the pending requests that were not cancelled at the last check.
     requested_bytes: u64,
+    /// The size of the pending requests that have no buffer yet.
+    pub(crate) unstarted_bytes: u64,
 }
 
 impl Requests {
@@ -68,6 +70,7 @@ impl Requests {
             next_id: 0,
             limits,
             requested_bytes: 0,
+            unstarted_bytes: 0,
             load_bytes: 0.0,
         }
     }
@@ -149,6 +152,7 @@ impl Requests {
         self.load_bytes += pending.update_load(self.max_counted_s);
         self.claim_keys.insert(pending.get_key());
         self.requested_bytes += byte_count;
+        self.unstarted_bytes += byte_count;
         self.pending.insert(id, pending);
         id
     }
@@ -175,6 +179,7 @@ impl Requests {
         }
         let now_s = now.as_secs_f64();
         if pending.received_bytes == 0 {
+            self.unstarted_bytes -= pending.byte_count;
             pending.first_byte_at_s = now_s;
             peer.estimate
                 .add_round_trip_sample((now_s - pending.sent_at_s).min(2.0 * peer.speed.round_trip_s));
@@ -256,6 +261,7 @@ impl Requests {
         self.claim_keys.remove(&pending.get_key());
         self.polls.schedule_poll(pending.requester);
         self.load_bytes -= pending.load_bytes;
+        self.unstarted_bytes -= if pending.has_started() { 0 } else { pending.byte_count };
         self.requested_bytes -= if pending.is_cancelled { 0 } else { pending.byte_count };
         peer.outstanding_count -= 1;
         peer.outstanding_bytes -= pending.byte_count;

@@ -169,6 +169,11 @@ impl Protocol {
         timeout.min(self.announcer.get_next_timeout().unwrap_or(Duration::MAX))
     }
 
+    /// The size of the requested responses of which nothing has been read, and which the kernel may thus hold.
+    pub fn get_unstarted_response_bytes(&self) -> u64 {
+        self.context.requests.unstarted_bytes
+    }
+
     fn get_next_tick(&self) -> Duration {
         let is_joining = !self.manifests.join.get_deferred_epochs().is_empty();
         if self.context.requests.is_empty()
