@@ -213,3 +213,16 @@ fn all_bodies_of_a_zeroed_log_are_reported_once_one_is_found() {
         assert_eq!(store.get_lost_raw_heights().first(), Some(&(1..10)));
     }
 }
+
+#[test]
+fn segments_behind_a_zeroed_sector_survive_once_the_damaged_ones_are_restored() {
+    let (chain, file_system) = (Chain::new(800, 100), MemoryFileSystem::default());
+    let store = chain.open_with_headers(&file_system);
+    store.sync().unwrap();
+    file_system.edit_file("headers/0000000000.pack", |data| data[..4096].fill(0));
+    assert!(store.read_headers(0..1).is_err() && store.read_headers(1..2).is_err());
+    store.append_headers(&chain.verify_headers(0..257)).unwrap();
+    store.sync().unwrap();
+    let reopened = chain.open_store(&file_system.copy_after_power_loss(0.0, 0));
+    assert_eq!(reopened.read_headers(0..800).unwrap(), chain.get_headers(0..800));
+}
