@@ -183,6 +183,9 @@ impl Requests {
             pending.first_byte_at_s = now_s;
             peer.estimate
                 .add_round_trip_sample((now_s - pending.sent_at_s).min(2.0 * peer.speed.round_trip_s));
+            if pending.priority == Priority::Urgent && peer.outstanding_count == 1 {
+                peer.estimate.renew_round_trip(now_s - pending.sent_at_s);
+            }
         }
         self.window.add_received_bytes(received_bytes - pending.received_bytes);
         pending.received_bytes = received_bytes;

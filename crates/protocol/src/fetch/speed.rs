@@ -6,6 +6,8 @@ const MIN_RATE_SAMPLE_BYTES: u64 = 4 << 10;
 const SAMPLE_WEIGHT: f64 = 0.3;
 /// The average is at most this multiple of the last sample. A greater difference means that an overload has ended.
 const MAX_SAMPLE_RATIO: f64 = 8.0;
+/// The least round trip is replaced by the least of this many responses that waited for no other.
+const RENEWAL_SAMPLE_COUNT: u32 = 8;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Speed {
@@ -33,6 +35,8 @@ impl Speed {
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct SpeedEstimate {
     round_trip_s: Option<f64>,
+    /// The number and the least of the samples that will replace `round_trip_s`.
+    renewal: Option<(u32, f64)>,
     seconds_per_byte: Option<f64>,
     /// The last value of `seconds_per_byte`. Only slow peers' values expire, so quantiles without them would converge
     /// to the fastest peer's.
@@ -49,6 +53,17 @@ impl SpeedEstimate {
 
     pub(super) fn add_round_trip_sample(&mut self, sample_s: f64) {
         self.round_trip_s = Some(self.round_trip_s.map_or(sample_s, |least_s| least_s.min(sample_s)));
+    }
+
+    /// Takes a round trip without queueing at the peer. A longer route would otherwise count as service time, and
+    /// the peer would get one request for each round trip.
+    pub(super) fn renew_round_trip(&mut self, sample_s: f64) {
+        let (count, least_s) =
+            self.renewal.map_or((1, sample_s), |(count, least_s)| (count + 1, least_s.min(sample_s)));
+        self.renewal = (count < RENEWAL_SAMPLE_COUNT).then_some((count, least_s));
+        if self.renewal.is_none() {
+            self.round_trip_s = Some(least_s);
+        }
     }
 
     pub(super) fn add_service_sample(&mut self, time_s: f64, byte_count: u64) {
@@ -81,5 +96,21 @@ pub(super) fn compute_quantile<'a>(
             estimate.seconds_per_byte.or(estimate.expired_seconds_per_byte)
         })
         .unwrap_or(default.seconds_per_byte),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn round_trip_follows_a_longer_route_and_ignores_single_delays() {
+        let mut estimate = SpeedEstimate::default();
+        let mut renew_round_trip = |first_s: f64| {
+            (0..RENEWAL_SAMPLE_COUNT)
+                .for_each(|index| estimate.renew_round_trip(if index == 0 { first_s } else { 0.22 }));
+            estimate.get_speed(Speed::INITIAL).round_trip_s
+        };
+        assert_eq!([renew_round_trip(0.02), renew_round_trip(0.25)], [0.02, 0.22]);
     }
 }
