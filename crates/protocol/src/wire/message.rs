@@ -88,10 +88,9 @@ pub enum Control {
     },
     /// A validator's signature of a manifest, which the sender has verified.
     Signature(Box<ManifestSignature>),
-    /// Precedes the first response on a connection and follows some others, so that the server can measure the
-    /// queue in its uplink.
+    /// Follows a response, so that the server learns of its arrival, or measures the queue in the sender's uplink.
     Echo {
-        /// The request of that response.
+        /// The request of that response, or `u64::MAX`.
         id: RequestId,
     },
     /// Answers [`Control::Echo`] at once.
