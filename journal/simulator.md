@@ -12,7 +12,7 @@ The alternatives in this table were rejected by reasoning, not built.
 
 | Question | Choice | Rejected |
 | --- | --- | --- |
-| Bandwidth sharing | Segments through two round-robin links, with a window | Max-min fair flows: each change of one flow updates rates across the network, so nodes could not run in parallel, and `DataSent` would need its own model. |
+| Bandwidth sharing | Segments through two round-robin links, with a window; since replaced by [TCP](simulated-tcp.md) | Max-min fair flows: each change of one flow updates rates across the network, so nodes could not run in parallel, and `DataSent` would need its own model. |
 | Parallelism | Windows as long as the least latency; packets ordered by time, sender and sequence | One global queue, which is serial. |
 | Payload length | A pooled buffer of the real length, of which 16 bytes are written | A length field in `Buffer` or `Message`, which would exist in the product only for the simulator. |
 | Liars | The testnet's `Session`, behind a `LiarEnvironment` trait | A second implementation, which would drift from the first. |

@@ -30,6 +30,8 @@ struct Measurement {
     queue_delay_ms: Percentiles,
     write_time_ms: f64,
     retransmitted_fraction: f64,
+    /// The bytes of each connection over the mean.
+    relative_shares: Vec<f64>,
 }
 
 /// Sends responses on `slot_count` connections at a time, and checks that each stream arrives in order.
@@ -95,11 +97,16 @@ fn measure_link(
         queue_delays_ms.push((link.get_queue_delay_ns(now_ns) / MILLISECOND_NS) as f64);
     }
     let received_bytes: u64 = connections.iter().map(|connection| connection.received_bytes).sum();
+    let mean_bytes = received_bytes as f64 / connection_count as f64;
     Measurement {
         utilization: received_bytes as f64 / convert_to_s(DURATION_NS) / get_bytes_per_s(Some(rate_mbit)),
         queue_delay_ms: Percentiles::compute(queue_delays_ms).unwrap(),
         write_time_ms: Percentiles::compute(write_times_ms).unwrap().p50,
         retransmitted_fraction: dropped_bytes as f64 / received_bytes as f64,
+        relative_shares: connections
+            .iter()
+            .map(|connection| connection.received_bytes as f64 / mean_bytes)
+            .collect(),
     }
 }
 
@@ -142,4 +149,12 @@ fn a_full_queue_drops_segments_and_blocks_the_writer() {
     let actual = measure_link(55, 11.3, 16, 16, 256 << 10);
     assert!((0.11..0.33).contains(&actual.retransmitted_fraction), "{actual:?}");
     assert!((actual.write_time_ms / 1850.0 - 1.0).abs() < 0.15, "{actual:?}");
+}
+
+#[test]
+fn busy_connections_share_a_long_buffered_link_equally() {
+    // In three runs, Linux's shares were 0.95 to 1.07.
+    let actual = measure_link(500, 11.3, 8, 8, 4 << 20);
+    assert!(actual.utilization > 0.97, "{actual:?}");
+    assert!(actual.relative_shares.iter().all(|share| (0.85..1.15).contains(share)), "{actual:?}");
 }
