@@ -239,6 +239,8 @@ impl Generator {
         let behaviors: Vec<String> = (0..self.rng.random_range(1..=3))
             .map(|_| {
                 let (kind, rate) = (self.choose(&BEHAVIOR_KINDS), self.choose(&[1.0, 1.0, 0.5, 0.1]));
+                // Dozens of greedy keys take over 15 minutes to simulate.
+                let kind = if kind == "greedy" && fixed_behavior.is_some() { "withhold" } else { kind };
                 let option = match self.rng.random_range(0..6) {
                     0 => format!(", after_s = {{ uniform = [0, {duration_s}] }}"),
                     1 => ", after_bytes = \"50 KB\"".to_owned(),
