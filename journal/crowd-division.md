@@ -27,5 +27,6 @@ verified symbols at 8 times the holders' rate. Outside one, no request is taken 
 
 ## Open
 
-The target of 50 s is missed. In the traces, a third of the holders started about 20 copies of their first droplet at once. Those cannot be
+The last of 20 joiners takes 74.7 s and the median 58.6; on seed 1, 56.2 and 52.5. The target of 50 s is missed. In traces from before
+the last change of the serving policy, a third of the holders started about 20 copies of their first droplet at once. Those cannot be
 cancelled, take 20 to 40 s, and delay the announcement of load until 12 s. The peel needs those holders' other droplets.

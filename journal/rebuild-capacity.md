@@ -37,6 +37,20 @@ changed from round-robin to TCP during this work, and then the serving policy ch
 | The best peer's latency bounds the hedge delay | TCP | `returning-liars` 70.2 s | 55.0 s |
 | Lateness by the attainable rate | TCP | 2 of 7 recovery seeds: 71.0, 75.0 s | 64.7, 69.9 s. No gain on the other 5, `thin-peers` or eighth. |
 
+## Results
+
+Seconds over TCP links, one run each. "Before" is the earlier scheduler **and** the earlier serving policy, so a difference is not the
+scheduler's alone. With that policy and an intermediate scheduler, the first three rows were 38.4, 76.6 and 52.8 s.
+
+| Scenario | Before | After |
+| --- | --- | --- |
+| `thin-peers` | 38.7 | 40.7 |
+| `thin-uplink` | 74.6 | 77.3 |
+| `returning-liars` | 53.0 | 57.8 |
+| `home-link` | 38.4 | 36.1 |
+| `many-slow-holders`; with 4 GiB | not run | 29.3; 17.9 (21.3; 16.6 on round-robin links, with a larger decode budget) |
+| Sweep seeds 910018 and 910019, not tuned on | 107.3, 79.5 | 114.3, 79.3 |
+
 ## Failures
 
 | Attempt | Result |
@@ -49,10 +63,13 @@ changed from round-robin to TCP during this work, and then the serving policy ch
 | Earlier hedges where memory is the limit | Short over TCP: 10.2 and 10.9 s against 10.4, with ratios up to 1.067. |
 | Assuming that half of the service time remains until a response starts | It prevents pipelining: `thin-peers` 46.8 s against 40.2. |
 | Counting a peer that has idled for 12 s as fast | Recovery seeds: 70.5 s against 71.3. Memory was full, so nothing could be requested. |
+| Not doubling an unproven peer's time, which leaves half of 1,776 connections untried | `many-slow-holders` 27.5 s against 29.3, but `returning-liars` 62.6 against 57.8. |
+| Elimination for a smaller gain, on `rejoin`'s holders with 2 newcomers (limit 46 s) | The fast holders' use rose from 55% to 94%, since a peel can use only part of a slice. But the solver waits for its slowest droplet: 58.8 s against 57.3, and 55.1 with earlier hedges, before its CPU time. |
 
 ## Open
 
-- With 1 GiB, memory holds 3.1 epochs, and over TCP each lives 0.9 s, a third of it for its last hedges. That is about 0.9 GB/s.
+- With 1 GiB, memory holds 3.1 epochs, and over TCP each lives 0.9 s, a third of it for its last hedges. That is about 0.9 GB/s,
+  and 0.65 GB/s while the holders also relay 2 MB blocks.
 - A peer that drips ever slower always seems to need a few more seconds. While the others' speeds date from an overload, it is
   replaced late: some recovery seeds take 78 s.
 - A joiner's CPU profile in a stampede is flat. The scheduler is about an eighth of it; system calls, page faults and allocation are more.
