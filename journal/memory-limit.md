@@ -53,16 +53,23 @@ A fixed margin of 56 MiB stood for the program and for four queues of 16 to 32 M
 | A cancelled response counted its received bytes, but held its whole buffer | It counts in full. |
 | Free pages stayed resident in slabs of another size or partition | The pool releases them when it grows past its share. |
 | Up to nine threads each read a whole body, and a client could ask for one | Threads take turns with large bodies, which are served only in pieces. |
-| Each open epoch has a graph of about 6 MiB. Newcomers in `stampede.toml` had 37 to 53 MiB of heap | The budget subtracts them. |
+| Each open epoch has a graph of 6 to 10 MiB. Newcomers in `stampede.toml` had 37 to 53 MiB of heap | The budget subtracts them. |
 
 | Scenario | Limit, MiB | Peak before | Peak after | With sockets, before | After |
 | --- | --- | --- | --- | --- | --- |
-| `small-memory.toml` | 64 | 85, 89, 84 | 39 | 93 | 39 |
+| `small-memory.toml` | 64 | 85, 89, 84 | 43, 43, 44 | 93 | 44, 45, 45 |
 | `fat-pipe.toml`, 2 GiB of history | 384 | 350, 356 | 304 | 358 | 306 |
 | `large-blocks.toml` | 128 before, the least after | 408 | 196 | | 197 |
 
+`small-memory.toml` now takes 12 to 13 s instead of 5, since only 12 MiB can be requested at once.
+
+A fixed share for sockets was not enough. A joiner at 128 MiB that was short of CPU time had 86 MiB resident and 55 MiB
+unread. Bounding requests by that share would slow long paths, so the pool now releases idle pages for every response that
+has not started. That joiner then peaked at 114 and 97 MiB with sockets. `fat-pipe.toml` at 384 MiB took 1.9, 2.2 and 1.4
+CPU s/GB with this, and 2.1, 1.8 and 1.9 without.
+
 Keeping 128 MiB with 32 MB blocks would take reads, streams and outputs that pass a body in parts. That was not built, and
-the limit is refused instead. The decode budget at 1 GiB fell from 872 to about 790 MiB.
+the limit is refused instead. The decode budget at 1 GiB fell from 872 to about 780 MiB.
 
 A wrong guess: a liveness test failed after the change, and the lower bound on cancelled responses looked guilty. Removing
 that bound changed none of 12 seeds. The cause was old speed estimates.

@@ -41,4 +41,5 @@ In `stampede.toml` on an overloaded host, 28 of 50 returning nodes broke the dis
 | --- | --- |
 | Exempt that epoch in the checker | This was the relaxation above. It hid up to 256 MiB. |
 | Keep the part, and rebuild again later | Not built: it downloads an epoch for each attempt. |
-| Check samples against the open decoder, and write only if 4 s bring no further slice | Chosen. It holds one epoch's memory for at most 30 s. |
+| Check samples against the open decoder, and write only if 4 s bring no further slice | 3 of 12 returning nodes still broke the cap in an overloaded `stampede-quarter.toml`. |
+| The same, with 4 s plus 8 typical latencies | Chosen. It holds one epoch's memory for at most 30 s, and then writes the epoch, since it may be unsaved. |

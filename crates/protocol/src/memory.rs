@@ -25,8 +25,8 @@ const RESIDENT_BODY_COUNT: u64 = 4;
 /// A read of the API holds one body and a stream two. The budgets cover each up to [`API_BODY_BYTES`].
 const API_BODY_COUNT: u64 = 3;
 const API_BODY_BYTES: u64 = 4 << 20;
-/// An edge of a `PeelGraph`, in both directions.
-const EDGE_BYTES: u64 = 6;
+/// An edge of a `PeelGraph`, in both directions and with the spare capacity of its vectors.
+const EDGE_BYTES: u64 = 10;
 /// The least decode budget, in symbols.
 const MIN_DECODE_SYMBOL_COUNT: u64 = 16;
 

@@ -29,8 +29,10 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const CHALLENGE_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long samples wait for those of slower holders. Each check reads the whole raw epoch.
 const SAMPLE_BATCH_DELAY: Duration = Duration::from_secs(2);
-/// A decoded epoch is stored raw if no further slice is claimed or verified for this long.
+/// A decoded epoch is stored raw if no further slice is claimed or verified for this long plus this many typical
+/// latencies of a droplet.
 const DECODED_STALL_TIMEOUT: Duration = Duration::from_secs(4);
+const DECODED_STALL_LATENCY_COUNT: f64 = 8.0;
 /// The most uncounted holders that one poll disconnects.
 const MAX_REPLACED_COUNT: usize = 4;
 
@@ -157,7 +159,12 @@ impl Saver {
         if tally.claimed_count + tally.verified_count > decoded.evidence_count {
             (decoded.evidence_count, decoded.progress_at) = (tally.claimed_count + tally.verified_count, now);
         }
-        let is_stalled = now > decoded.progress_at + DECODED_STALL_TIMEOUT && !self.is_job_running;
+        let coding = &context.config.coding;
+        let latency_s =
+            context.peers.typical.get_latency_s(coding.epoch_bytes / u64::from(coding.symbol_count));
+        let stall_timeout =
+            DECODED_STALL_TIMEOUT + Duration::from_secs_f64(DECODED_STALL_LATENCY_COUNT * latency_s);
+        let is_stalled = now > decoded.progress_at + stall_timeout && !self.is_job_running;
         (is_stalled || now > decoded.started_at + CHALLENGE_TIMEOUT).then_some(epoch)
     }
 
