@@ -20,8 +20,8 @@ use crate::wire::message::Request;
 pub(crate) const HEDGE_TIME_FRACTION: f64 = 0.7;
 /// A hedge must be expected to end this many times sooner than the request that it repeats.
 const HEDGE_SPEEDUP: f64 = 2.5;
-/// The same for a request at a reliable peer, whose response will probably arrive too.
-const RELIABLE_HEDGE_SPEEDUP: f64 = 16.0;
+/// The same if the response will probably arrive too, since it has started or its peer is reliable.
+const DUPLICATE_HEDGE_SPEEDUP: f64 = 16.0;
 /// The least of many estimates is too low, so no hedge counts as faster than a peer at the first quartile. That latency
 /// is kept within these bounds: the hosts have scheduling noise, and the quartile outlasts an overload.
 const MIN_HEDGE_WAIT_S: Range<f64> = 0.05..0.5;
@@ -145,8 +145,8 @@ impl Engine<'_> {
     /// The hedging rule: returns the time within which a hedge of `claim` must end, unless none is worth sending.
     fn get_max_hedge_wait_s(&self, claim: &PendingRequest) -> Option<f64> {
         let remaining_s = claim.due_bytes.map(|_| claim.estimate_remaining_s(self.now))?;
-        let is_reliable = self.peers.get(claim.connection)?.is_reliable(self.now);
-        let speedup = if is_reliable { RELIABLE_HEDGE_SPEEDUP } else { HEDGE_SPEEDUP };
+        let is_expected = claim.has_started() || self.peers.get(claim.connection)?.is_reliable(self.now);
+        let speedup = if is_expected { DUPLICATE_HEDGE_SPEEDUP } else { HEDGE_SPEEDUP };
         let min_wait_s = self
             .peers
             .fast
