@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
-use rand::seq::IteratorRandom;
 
 use super::budget::TokenBucket;
 use super::{Peering, add_jitter, send_message};
@@ -18,6 +17,8 @@ use crate::wire::peering_message::{MAX_RECORDS_PER_MESSAGE, PeeringMessage, Quer
 use crate::wire::record::PeerRecord;
 
 const MIN_INTERVAL: Duration = Duration::from_millis(100);
+/// A shorter interval grows slowly, so that about 13 peers are asked before a lack of news slows the exchange.
+const SLOW_BACKOFF_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_SHORT_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_UNSATISFIED_INTERVAL: Duration = Duration::from_secs(20);
 const MAX_IDLE_INTERVAL: Duration = Duration::from_secs(180);
@@ -68,12 +69,18 @@ impl Exchange {
 pub(super) struct QueryState {
     /// The `max_count` of this node's unanswered query.
     pub requested_count: Option<u16>,
+    /// Starts as the time of the connection, so that a peer gains no turn by reconnecting.
+    queried_at: Duration,
     serving_budget: TokenBucket,
 }
 
 impl QueryState {
     pub(super) fn new(now: Duration) -> Self {
-        Self { requested_count: None, serving_budget: TokenBucket::new(now, RECORD_BURST_COUNT) }
+        Self {
+            requested_count: None,
+            queried_at: now,
+            serving_budget: TokenBucket::new(now, RECORD_BURST_COUNT),
+        }
     }
 }
 
@@ -84,6 +91,7 @@ impl Peering {
         self.exchange.budget.consume(max_count);
         if let Some(connection) = self.connections.get_mut(id) {
             connection.queries.requested_count = Some(max_count as u16);
+            connection.queries.queried_at = now;
         }
         Query { max_count: max_count as u16, slice: None, known: self.book.build_filter(&mut self.random) }
     }
@@ -92,12 +100,14 @@ impl Peering {
         // Half of the queries go to peers that this node chose, however many others connect to it.
         let prefers_outbound =
             self.connections.get_joined_outbound_count() > 0 && self.random.random_bool(0.5);
+        // The peer that was asked least recently comes first. Independent draws can miss for a long time the only
+        // connection that leads out of a cluster.
         let chosen = self
             .connections
             .iter_joined()
             .filter(|(_, connection)| connection.queries.requested_count.is_none())
             .filter(|(_, connection)| connection.info.is_outbound || !prefers_outbound)
-            .choose(&mut self.random);
+            .min_by_key(|(_, connection)| (connection.queries.queried_at, self.random.random::<u32>()));
         if let Some((id, _)) = chosen {
             send_message(actions, id, PeeringMessage::Query(self.start_query(now, id)));
         }
@@ -108,7 +118,13 @@ impl Peering {
         } else {
             MAX_IDLE_INTERVAL
         };
-        self.exchange.interval = (self.exchange.interval * 3 / 2).min(max_interval);
+        // Once the burst is spent, frequent queries gain few records, and each lets a liar send a full message.
+        if self.exchange.budget.refill(now, RECORDS_PER_S) < MAX_RECORDS_PER_MESSAGE {
+            self.exchange.interval = self.exchange.interval.max(SLOW_BACKOFF_INTERVAL);
+        }
+        let growth_percent =
+            if self.exchange.interval < SLOW_BACKOFF_INTERVAL && self.is_collecting(now) { 120 } else { 150 };
+        self.exchange.interval = (self.exchange.interval * growth_percent / 100).min(max_interval);
         self.exchange.next_query_at = now + add_jitter(self.exchange.interval, &mut self.random);
     }
 

@@ -73,10 +73,9 @@ fn nodes_that_a_full_seed_evicts_unanswered_retry_soon() {
 
 #[test]
 fn nodes_on_one_loopback_address_find_each_other() {
-    // A network takes 2.3 s on average, and about one in 40 takes over 4 s.
     let times = Vec::from_iter((0..10).map(measure_loopback_discovery));
     assert!(times.iter().sum::<Duration>() / 10 < Duration::from_millis(2750), "{times:?}");
-    assert!(times.iter().filter(|time| **time >= Duration::from_secs(4)).count() <= 1, "{times:?}");
+    assert!(times.iter().filter(|time| **time >= Duration::from_secs(4)).count() == 0, "{times:?}");
 }
 
 fn measure_loopback_discovery(random_seed: u8) -> Duration {
