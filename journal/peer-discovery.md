@@ -63,3 +63,30 @@ The last run took 37 s in one thread, which is 15 ms a node, the test network in
 - Idle partitions merge through rotation and retries: 34 s in a test with 61 nodes after a 15-minute split.
 - Sources are subnets. Where all nodes share one, as on a single loopback address, the choice is uniform.
 - Reported records do not expire by age. They leave a full book by eviction, failed ones first.
+
+## The slow tail of discovery
+
+About one in 40 loopback networks of 300 nodes, seeded as a binary tree, took over 4 s to discover itself. In a slow one, a cluster
+of 196 nodes knew only each other. Every peer that a node learns from an exchange is in its own cluster, so only seed connections
+lead out, and their ends have about 40 peers and a query interval that grows by half each time. Seeds 0 to 39:
+
+| Change | Slowest two, s |
+| --- | --- |
+| Ask the peer that was asked least recently | 11.2, 3.2. The test's ten seeds pass, so this looked like a fix. |
+| Also give seed connections half of the queries | 5.9, 5.7 among the first ten: worse |
+| Turns; intervals below 1 s grow by a fifth; seed connections get a quarter | 3.3, 2.7 |
+| Turns; intervals below 1 s grow by a fifth | 2.7, 2.5 |
+| **The same, and a new connection waits for its turn** | **2.4, 2.4** |
+
+The chosen one costs about 7 more queries each time that the interval restarts. It shortens the tail, and does not bound it.
+Liars then sent a newcomer 1.3 MB, over the test's 1.1, so the interval now jumps to 1 s once the burst of records is spent.
+
+## Followers that fall behind
+
+`scenarios/lagging-followers.toml`, simulated with `--tick-ms 5`, seed 8, one run each. A follower kept its ten peers however slowly
+they supplied bodies, and the trimming after a seal kept the newest connections. The two changes were not measured apart.
+
+| | Nodes that lose readiness | Lag of undialable nodes: p99, maximum | Their dials |
+| --- | --- | --- | --- |
+| Before | 3 | 11, 25 | 33 |
+| 24 peers for 2 minutes when two bodies behind; useful peers keep 4/5 of the target | 0 | 4, 6 | 64 |

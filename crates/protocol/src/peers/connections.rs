@@ -17,7 +17,7 @@ use crate::wire::record::PeerRecord;
 /// An inbound connection that has sent no hello for this long is the first to be evicted.
 const SLOW_HELLO_DELAY: Duration = Duration::from_secs(2);
 
-/// A younger outbound connection is trimmed last, so that a rotation has time to take effect.
+/// A younger outbound connection is recent, and trimmed late, so that a rotation has time to take effect.
 const TRIM_GRACE_PERIOD: Duration = Duration::from_secs(30);
 
 #[derive(Debug)]
@@ -176,7 +176,8 @@ impl ConnectionTable {
             .map(|(id, _)| id)
     }
 
-    /// Returns the joined outbound connections beyond `target_count`: the least useful, then the oldest.
+    /// Returns the joined outbound connections beyond `target_count`: the least useful, then the oldest. The most
+    /// useful ones fill four fifths of the target, and recent ones have priority for the rest.
     pub(super) fn select_surplus(&self, now: Duration, target_count: usize) -> Vec<ConnectionId> {
         let mut ranked: Vec<_> = self
             .iter_joined()
@@ -186,8 +187,12 @@ impl ConnectionTable {
                 (is_recent, connection.useful_sequence, connection.opened_at, id)
             })
             .collect();
+        let surplus_count = ranked.len().saturating_sub(target_count);
+        let useful_count = ranked.iter().filter(|(_, useful_sequence, ..)| *useful_sequence > 0).count();
+        ranked.sort_by_key(|(_, useful_sequence, ..)| *useful_sequence);
+        ranked.truncate(ranked.len() - useful_count.min(target_count * 4 / 5));
         ranked.sort_unstable();
-        ranked.truncate(ranked.len().saturating_sub(target_count));
+        ranked.truncate(surplus_count);
         ranked.into_iter().map(|(.., id)| id).collect()
     }
 }

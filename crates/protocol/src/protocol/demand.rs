@@ -11,6 +11,9 @@ use crate::state::context::Context;
 const SEARCH_OUTBOUND_COUNT: usize = 24;
 /// Those of a node that has capacity to spare and cannot be dialed by the peers that need it.
 const RELAY_OUTBOUND_COUNT: usize = 32;
+/// A follower that has this many headers past its gapless bodies counts as lagging for `LAG_HOLD_TIME`.
+const MIN_LAG_BLOCK_COUNT: u64 = 2;
+const LAG_HOLD_TIME: Duration = Duration::from_secs(120);
 const REPLACEMENT_INTERVAL: Duration = Duration::from_secs(1);
 /// One connection in this many is replaced in each interval.
 const CONNECTIONS_PER_REPLACEMENT: usize = 24;
@@ -28,6 +31,8 @@ const DROPLETS_PER_CONNECTION: u64 = 32;
 pub(crate) enum PeerNeed {
     /// Only new blocks, which the current peers supply.
     Following,
+    /// More sources of new bodies, which the current peers supply too slowly.
+    Lagging,
     /// Clients for an idle uplink, while history fills those of its peers.
     Relaying,
     /// A newer tip or a raw body that the current peers lack.
@@ -38,15 +43,31 @@ pub(crate) enum PeerNeed {
     Rebuilding { epoch: u64, is_stalled: bool, is_peer_limited: bool },
 }
 
+impl PeerNeed {
+    fn is_following(self) -> bool {
+        matches!(self, Self::Following | Self::Lagging | Self::Relaying)
+    }
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct PeerDemand {
     replace_at: Duration,
+    lagging_until: Duration,
     /// The most connections that the current rebuild could use.
     rebuild_outbound_count: usize,
 }
 
 impl PeerDemand {
+    pub(crate) fn is_lagging(&self, context: &Context) -> bool {
+        context.get_time() < self.lagging_until
+    }
+
     pub(crate) fn poll(&mut self, context: &mut Context, need: PeerNeed) {
+        if context.local.get_first_missing_height() + MIN_LAG_BLOCK_COUNT <= context.local.get_next_height()
+            && need.is_following()
+        {
+            self.lagging_until = context.get_time() + LAG_HOLD_TIME;
+        }
         self.rebuild_outbound_count = match need {
             PeerNeed::Rebuilding { epoch, .. } => {
                 count_useful_connections(context, epoch).max(self.rebuild_outbound_count)
@@ -55,13 +76,14 @@ impl PeerDemand {
         };
         let (outbound_count, is_short) = match need {
             PeerNeed::Following => (0, false),
+            PeerNeed::Lagging => (SEARCH_OUTBOUND_COUNT, false),
             PeerNeed::Relaying => (RELAY_OUTBOUND_COUNT, false),
             PeerNeed::Searching => (SEARCH_OUTBOUND_COUNT, true),
             PeerNeed::Checking { .. } => (get_checked_holder_count(&context.config.coding), true),
             PeerNeed::Rebuilding { is_stalled, .. } => (self.rebuild_outbound_count, is_stalled),
         };
         context.peering.set_demand(Demand { outbound_count, is_short });
-        if matches!(need, PeerNeed::Following | PeerNeed::Relaying) || context.get_time() < self.replace_at {
+        if need.is_following() || context.get_time() < self.replace_at {
             return;
         }
         self.replace_at = context.get_time() + REPLACEMENT_INTERVAL;

@@ -368,6 +368,8 @@ impl Protocol {
             PeerNeed::Searching
         } else if self.load.needs_clients(&context.peers) {
             PeerNeed::Relaying
+        } else if self.demand.is_lagging(context) {
+            PeerNeed::Lagging
         } else {
             PeerNeed::Following
         }

@@ -132,6 +132,26 @@ fn newcomer_connects_in_a_few_round_trips_and_then_idles() {
 }
 
 #[test]
+fn trimming_keeps_old_useful_connections_instead_of_recent_ones() {
+    let mut network = create_settled_network(80);
+    let follower = add_newcomer(&mut network, &[10], 0);
+    network.run_for_s(25);
+    let node = &mut network.nodes[follower];
+    let useful =
+        Vec::from_iter(node.peers.iter().filter(|(_, peer)| peer.is_outbound).map(|(id, _)| *id).take(8));
+    useful.iter().for_each(|id| node.peering.note_useful(*id));
+    network.call_node(follower, |peering, _, _| {
+        peering.set_demand(Demand { outbound_count: 40, ..Demand::default() })
+    });
+    network.run_for_s(2);
+    assert_eq!(network.nodes[follower].peering.get_outbound_count(), 40);
+    network.nodes[follower].peering.set_demand(Demand::default());
+    network.run_for_s(20);
+    assert_eq!(network.nodes[follower].peering.get_outbound_count(), 10);
+    assert!(useful.iter().all(|id| network.nodes[follower].peers.contains_key(id)));
+}
+
+#[test]
 fn idle_nodes_keep_few_connections_and_send_little() {
     let mut network = create_settled_network(60);
     network.run_for_s(300);
