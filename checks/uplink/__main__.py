@@ -8,11 +8,10 @@ import os
 import statistics
 import subprocess
 import sys
-import tempfile
 import time
 from pathlib import Path
 
-from .link import BYTES_PER_MBIT, HOME_IP_ADDRESS, HomeLink, Namespace
+from .link import BYTES_PER_MBIT, HOME_IP_ADDRESS, HomeLink, Namespace, run_isolated
 
 MIN_UTILIZATION = 0.9
 MAX_MEDIAN_DELAY_MS = 150
@@ -76,13 +75,7 @@ def check_uplink(arguments: argparse.Namespace, directory: Path) -> bool:
 
 def main() -> None:
     arguments = parse_arguments()
-    if os.getpid() == 1:
-        sys.exit(0 if check_uplink(arguments, Path(os.environ["TMPDIR"])) else 1)
-    # The kernel ends every process and removes every device when the first process of these namespaces exits.
-    isolation = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
-    with tempfile.TemporaryDirectory() as directory:
-        command = [*isolation, sys.executable, "-m", "uplink", *sys.argv[1:]]
-        sys.exit(subprocess.call(command, env={**os.environ, "TMPDIR": directory}))
+    run_isolated("uplink", lambda directory: check_uplink(arguments, directory))
 
 
 if __name__ == "__main__":

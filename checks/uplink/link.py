@@ -11,11 +11,15 @@ import select
 import socket
 import struct
 import subprocess
+import sys
+import tempfile
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from pathlib import Path
 
+DIRECTORY_VARIABLE = "CISTERN_ISOLATED_DIRECTORY"
 HOME_IP_ADDRESS = "10.1.0.2"
 BYTES_PER_MBIT = 125_000
 QUEUE_S = 1.0
@@ -54,6 +58,18 @@ def create_namespace() -> Namespace:
     if process.stdout is None or not process.stdout.readline():
         raise RuntimeError("unshare --net created no namespace")
     return Namespace(process.pid)
+
+
+def run_isolated(module_name: str, run_check: Callable[[Path], bool]) -> None:
+    """Starts `module_name` again in new namespaces, calls `run_check` there with a temporary directory, and exits."""
+    # The process id alone does not show isolation: the first process of a container has it too.
+    if os.getpid() == 1 and DIRECTORY_VARIABLE in os.environ:
+        sys.exit(0 if run_check(Path(os.environ[DIRECTORY_VARIABLE])) else 1)
+    # The kernel ends every process and removes every device when the first process of these namespaces exits.
+    isolation = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
+    with tempfile.TemporaryDirectory() as directory:
+        command = [*isolation, sys.executable, "-m", module_name, *sys.argv[1:]]
+        sys.exit(subprocess.call(command, env={**os.environ, DIRECTORY_VARIABLE: directory}))
 
 
 def forward_packets(modem_descriptor: int, client_descriptors: dict[bytes, int]) -> None:

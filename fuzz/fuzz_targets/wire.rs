@@ -56,6 +56,7 @@ fn create_protocol(now: Now) -> Protocol {
         record: None,
         observed_ip: address.ip(),
         query: None,
+        capabilities: cistern_protocol::peers::INTRODUCTIONS_CAPABILITY,
     };
     let message = Message::Control(Control::Peering(PeeringMessage::Hello(Box::new(hello))));
     protocol.handle_event(now, Event::Received { connection: CONNECTION, message });

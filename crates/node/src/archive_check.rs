@@ -198,6 +198,7 @@ impl<'a> Challenger<'a> {
                 self.seed_lookups.spawn(async { Event::SeedsResolved(resolve_seeds(seeds).await) });
             }
             Action::Dial(address) => self.transport.dial(address),
+            Action::OpenIntroduced { address, method } => self.transport.open_introduced(address, method),
             Action::Disconnect(connection) => self.transport.disconnect(connection),
             Action::Send { connection, message } => self.transport.send_message(connection, message),
             Action::Request { connection, id, request, max_payload_bytes } => {

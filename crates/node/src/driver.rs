@@ -242,6 +242,7 @@ impl Driver {
                     self.seed_lookups.spawn(async { Event::SeedsResolved(resolve_seeds(seeds).await) });
                 }
                 Action::Dial(address) => transport.dial(address),
+                Action::OpenIntroduced { address, method } => transport.open_introduced(address, method),
                 Action::Disconnect(connection) => transport.disconnect(connection),
                 Action::Send { connection, message } => transport.send_message(connection, message),
                 Action::Request { connection, id, request, max_payload_bytes } => {

@@ -41,7 +41,7 @@ impl<Stream: AsyncRead + AsyncWrite + Send + Unpin + Any> ByteStream for Stream 
 pub struct RemoteEndpoint {
     /// The socket address; for an outbound connection, the one that was dialed.
     pub address: SocketAddr,
-    /// Whether this node dialed.
+    /// Whether this node dialed. After a simultaneous open, this is true only for the TLS client.
     pub is_outbound: bool,
 }
 

@@ -62,6 +62,23 @@ impl Subnet {
     }
 }
 
+/// The clients that have one share, since keys and connections are free.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum ClientGroup {
+    Subnet(Subnet),
+    /// A loopback or private client, since a whole local network is often one subnet.
+    Host(IpAddr),
+}
+
+impl ClientGroup {
+    pub(crate) fn from_ip(ip: IpAddr) -> Self {
+        match Scope::from_ip(ip) {
+            Some(Scope::Public) => Self::Subnet(Subnet::from_ip(ip)),
+            _ => Self::Host(ip),
+        }
+    }
+}
+
 /// Converts an IPv4-mapped IPv6 address to IPv4, so that each endpoint has one representation.
 pub(crate) fn canonicalize_address(mut address: SocketAddr) -> SocketAddr {
     address.set_ip(address.ip().to_canonical());

@@ -45,7 +45,7 @@ pub use sync::raw_budget::MAX_RETAINED_EPOCH_COUNT;
 pub use wire::certificate_job::{
     CertificateJob, CertificateOutcome, CertificateResponse, IntervalClaim, IntervalReport, ShardSet,
 };
-pub use wire::event::{Action, DialFailure, Event};
+pub use wire::event::{Action, DialFailure, Event, OpenMethod};
 pub use wire::ids::{ConnectionId, Now, PeerKey, RequestId, StreamId};
 pub use wire::job::{
     BlockOrigin, Inventory, Job, JobError, LocalError, OpenedDecoder, Outcome, OutputNeeds, Sample,

@@ -3,11 +3,12 @@
 use cistern_code::{BufferPool, Commitment, DropletId};
 use cistern_ledger::{BlockId, Certificate, HeaderBatch, ValidatorSignature};
 use cistern_protocol::peers::{
-    Hello, MAX_PEERING_MESSAGE_BYTES, PeerRecord, PeeringMessage, Query, RecordFilter,
+    Hello, Introduction, IntroductionRequest, MAX_PEERING_MESSAGE_BYTES, PeerRecord, PeeringMessage, Query,
+    RecordFilter,
 };
 use cistern_protocol::wire::{self, FrameDecoder, MAX_CONTROL_BYTES, WireError};
 use cistern_protocol::{
-    Announcement, Control, Load, MAX_ANNOUNCED_RANGES, ManifestSignature, Message, Refusal, Request,
+    Announcement, Control, Load, MAX_ANNOUNCED_RANGES, ManifestSignature, Message, PeerKey, Refusal, Request,
     RequestId, SymbolOffer, Tip,
 };
 use ed25519_dalek::SigningKey;
@@ -17,7 +18,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 const ID: RequestId = RequestId(7);
 const MAX_PAYLOAD_BYTES: u64 = 4;
 const DATA_START: &str = "01 10000000 0700000000000000 0400000000000000";
-const HELLO_BODY: &str = "00 00 0103 01 0161 0162 05 00 007f000001 00";
+const HELLO_BODY: &str = "00 00 0103 01 0161 0162 05 00 007f000001 00 01";
 /// A record's key, address, slice, sequence number and signature.
 const RECORD: &str = "8a88e3dd7409f195fd52db2d3cba5d72ca6709bf1d94121bf3748801b40f6f5c 007f000001f239 05 09 \
     66e69cdebed24cbfdd2f1ab6c91549215e38bc6c84977617e208fe0375bc8731 \
@@ -59,6 +60,7 @@ fn create_vectors() -> Vec<(Control, &'static str)> {
         record: None,
         observed_ip: [127, 0, 0, 1].into(),
         query: None,
+        capabilities: 1,
     };
     let announcement = Announcement {
         clock_unix_ms: 1,
@@ -123,6 +125,22 @@ fn create_peering_vectors() -> Vec<(Control, String)> {
         (PeeringMessage::Pong, "00 06".to_owned()),
         (PeeringMessage::DialBack(7410), "00 07 f239".to_owned()),
         (PeeringMessage::DialBackResult(true), "00 08 01".to_owned()),
+        (
+            PeeringMessage::RequestIntroduction(IntroductionRequest {
+                port: 7410,
+                is_dialable: false,
+                is_seeking: true,
+            }),
+            "00 09 f239 00 01".to_owned(),
+        ),
+        (
+            PeeringMessage::Introduction(Box::new(Introduction {
+                key: PeerKey([0xaa; 32]),
+                address: ([127, 0, 0, 1], 7410).into(),
+                is_dialable: true,
+            })),
+            format!("00 0a {} 00 7f000001 f239 01", "aa".repeat(32)),
+        ),
     ];
     vectors.map(|(message, body)| (Control::Peering(message), body)).into()
 }
@@ -184,6 +202,14 @@ fn hello_of_a_later_version_with_more_fields_is_readable() {
     let messages = decode_pieces(&create_control_frame(&format!("{HELLO_BODY} ffffff")), 100).unwrap();
     let [Message::Control(Control::Peering(PeeringMessage::Hello(hello)))] = &messages[..] else { panic!() };
     assert_eq!(hello.versions, 1..=3);
+}
+
+#[test]
+fn hello_that_ends_before_the_capabilities_has_none() {
+    let messages =
+        decode_pieces(&create_control_frame(HELLO_BODY.strip_suffix(" 01").unwrap()), 100).unwrap();
+    let [Message::Control(Control::Peering(PeeringMessage::Hello(hello)))] = &messages[..] else { panic!() };
+    assert_eq!((hello.slice, hello.capabilities), (5, 0));
 }
 
 #[test]

@@ -2,8 +2,10 @@
 
 use std::net::SocketAddr;
 
+use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
+use crate::random::derive_rng;
 use crate::shared::SharedDirectory;
 use crate::spec::Behavior;
 
@@ -26,6 +28,10 @@ pub struct NodeProfile {
     pub rtt_ms: f64,
     /// Whether the node accepts inbound connections.
     pub inbound: bool,
+    /// The probability of [`Self::can_punch_hole`].
+    pub hole_punch_fraction: f64,
+    /// Equal for all nodes, so that both ends of a connection make the same draw.
+    pub scenario_seed: u64,
     /// Whether an event may list this node in [`LinkFaults`](crate::shared::LinkFaults).
     pub has_link_faults: bool,
     /// The error of the node's wall clock; negative is slow.
@@ -50,11 +56,21 @@ impl NodeProfile {
             downlink_mbit: None,
             rtt_ms: 0.0,
             inbound: true,
+            hole_punch_fraction: 0.0,
+            scenario_seed: 0,
             has_link_faults: false,
             clock_offset_s: 0.0,
             is_minting: true,
             behaviors: Vec::new(),
             shared_directory,
+        }
+    }
+
+    /// Returns whether a simultaneous open succeeds with the undialable node that listens at `address`.
+    pub fn can_punch_hole(&self, address: SocketAddr) -> bool {
+        self.hole_punch_fraction > 0.0 && {
+            let purpose = format!("hole punch {} {}", self.address.min(address), self.address.max(address));
+            derive_rng(self.scenario_seed, &purpose, 0).random_bool(self.hole_punch_fraction)
         }
     }
 

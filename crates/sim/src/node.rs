@@ -264,6 +264,9 @@ impl Node {
                         transport.events.push_back(Event::SeedsResolved(process.seeds.clone().into()))
                     }
                     Action::Dial(address) => transport.dial(&mut context, address),
+                    Action::OpenIntroduced { address, method } => {
+                        transport.open_introduced(&mut context, address, method)
+                    }
                     Action::Disconnect(connection) => transport.disconnect(&mut context, connection),
                     Action::Send { connection, message } if !world.plans[self.index].profile.is_minting => {
                         transport.send_message(&mut context, connection, hide_slice(message))

@@ -6,6 +6,7 @@ use cistern_sim::{Counter, Options, run_simulation};
 
 const NETWORK: &str = r#"
 timeout_s = 120
+hole_punch_fraction = 0
 
 [ledger]
 history_bytes = "13 MB"

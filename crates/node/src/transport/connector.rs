@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use cistern_protocol::OpenMethod;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, timeout};
@@ -21,6 +22,10 @@ use crate::hooks::{ConnectionHook, RemoteEndpoint, WrappedConnection};
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// After a simultaneous open, the TLS server waits this long for the client's first byte. If none comes, the peer's
+/// listener has accepted the connection and is a server too, so this side becomes the client.
+const CLIENT_HELLO_TIMEOUT: Duration = Duration::from_secs(3);
+
 /// At the cap, a handshake this old gives way to a waiting socket, so half-open connections cannot hold the
 /// cap. A younger one is kept, so the handshakes of a mass join do not evict each other.
 const HANDSHAKE_EVICTION_AGE: Duration = Duration::from_secs(2);
@@ -31,6 +36,8 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// The end of one dial or one accepted socket's handshake.
 pub(super) struct Attempt {
     pub(super) remote: RemoteEndpoint,
+    /// Whether this node connected for an introduction.
+    pub(super) is_introduced: bool,
     /// Whether the TCP handshake completed.
     pub(super) is_connected: bool,
     pub(super) result: io::Result<(WrappedConnection, Session)>,
@@ -104,22 +111,39 @@ impl Connector {
     }
 
     /// Starts a dial, which fails if the attempts and `connection_count` other sockets are at the cap.
-    pub(super) fn dial(&mut self, address: SocketAddr, connection_count: usize) {
+    /// `method` is `None` unless the peer was introduced.
+    pub(super) fn dial(&mut self, address: SocketAddr, method: Option<OpenMethod>, connection_count: usize) {
         let has_free_socket = self.has_free_socket(connection_count);
-        let (handshaker, listen_ip) = (self.handshaker.clone(), self.listen_address.ip());
-        let remote = RemoteEndpoint { address, is_outbound: true };
+        let (handshaker, listen_address) = (self.handshaker.clone(), self.listen_address);
+        let is_introduced = method.is_some();
+        let mut remote = RemoteEndpoint { address, is_outbound: true };
         let connect = async move {
             if !has_free_socket {
                 return Err(io::Error::other("this node is at its limit of open sockets"));
             }
-            run_with_timeout("connect", CONNECT_TIMEOUT, socket::connect(address, listen_ip)).await
+            let is_simultaneous = matches!(method, Some(OpenMethod::SimultaneousOpen { .. }));
+            run_with_timeout(
+                "connect",
+                CONNECT_TIMEOUT,
+                socket::connect(address, listen_address, is_simultaneous),
+            )
+            .await
         };
         self.attempts.spawn(async move {
             match connect.await {
                 Ok(stream) => {
-                    Attempt { remote, is_connected: true, result: handshaker.establish(stream, remote).await }
+                    if method == Some(OpenMethod::SimultaneousOpen { is_tls_client: false }) {
+                        remote.is_outbound =
+                            timeout(CLIENT_HELLO_TIMEOUT, stream.peek(&mut [0])).await.is_err();
+                    }
+                    Attempt {
+                        remote,
+                        is_introduced,
+                        is_connected: true,
+                        result: handshaker.establish(stream, remote).await,
+                    }
                 }
-                Err(error) => Attempt { remote, is_connected: false, result: Err(error) },
+                Err(error) => Attempt { remote, is_introduced, is_connected: false, result: Err(error) },
             }
         });
     }
@@ -186,7 +210,12 @@ impl Connector {
         let remote = RemoteEndpoint { address, is_outbound: false };
         let handshaker = self.handshaker.clone();
         let handshake = async move {
-            Attempt { remote, is_connected: true, result: handshaker.establish(stream, remote).await }
+            Attempt {
+                remote,
+                is_introduced: false,
+                is_connected: true,
+                result: handshaker.establish(stream, remote).await,
+            }
         };
         self.inbound.push_back((Instant::now(), self.attempts.spawn(handshake)));
     }

@@ -27,7 +27,7 @@ use std::task::{Context, Poll};
 
 use cistern_code::BufferPool;
 use cistern_protocol::wire::WireError;
-use cistern_protocol::{ConnectionId, Control, DialFailure, Event, Message, Request, RequestId};
+use cistern_protocol::{ConnectionId, Control, DialFailure, Event, Message, OpenMethod, Request, RequestId};
 use memmap2::MmapMut;
 use rustc_hash::FxHashMap;
 use tokio::task::JoinSet;
@@ -143,7 +143,12 @@ impl Transport {
 
     /// Connects to `address`. [`Event::Connected`] or [`Event::DialFailed`] follows.
     pub fn dial(&mut self, address: SocketAddr) {
-        self.connector.dial(address, self.get_socket_count());
+        self.connector.dial(address, None, self.get_socket_count());
+    }
+
+    /// Connects to an introduced peer. [`Event::IntroducedOpened`] follows if that succeeds.
+    pub fn open_introduced(&mut self, address: SocketAddr, method: OpenMethod) {
+        self.connector.dial(address, Some(method), self.get_socket_count());
     }
 
     /// Queues `message`, unless the connection has ended. [`Event::DataSent`] follows for data.
@@ -233,21 +238,20 @@ impl Transport {
         }
     }
 
-    fn handle_attempt(&mut self, Attempt { remote, is_connected, result }: Attempt) {
+    fn handle_attempt(&mut self, Attempt { remote, is_introduced, is_connected, result }: Attempt) {
         let (address, is_outbound) = (remote.address, remote.is_outbound);
         match result {
             Ok((wrapped, session)) => {
                 let id = ConnectionId(self.next_id);
                 self.next_id += 1;
-                self.events.push(Event::Connected {
-                    connection: id,
-                    key: session.peer,
-                    address,
-                    is_outbound,
+                self.events.push(match is_introduced {
+                    true => Event::IntroducedOpened { connection: id, key: session.peer, address },
+                    false => Event::Connected { connection: id, key: session.peer, address, is_outbound },
                 });
                 let waker = self.ready.create_waker(id);
                 self.connections.insert(id, Connection::new(id, wrapped, session, self.pool.clone(), waker));
             }
+            Err(error) if is_introduced => tracing::debug!(%address, "introduced peer not reached: {error}"),
             Err(error) if is_outbound => {
                 let kind = match error.kind() {
                     io::ErrorKind::TimedOut if is_connected => DialFailure::HandshakeTimeout,

@@ -1,7 +1,7 @@
 //! TCP sockets and their options.
 
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 
@@ -28,14 +28,30 @@ pub(super) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
         SockRef::from(&socket).set_only_v6(false)?;
     }
     socket.bind(address)?;
-    socket.listen(LISTEN_BACKLOG)
+    let listener = socket.listen(LISTEN_BACKLOG)?;
+    // A simultaneous open shares the port. The option is set after `bind`, so a second node on the port still fails.
+    SockRef::from(&listener).set_reuse_port(true)?;
+    Ok(listener)
 }
 
-/// Connects to `address`, from `listen_ip` if that is a specific address of the same family.
-pub(super) async fn connect(address: SocketAddr, listen_ip: IpAddr) -> io::Result<TcpStream> {
+/// Connects to `address`, from the IP of `listen_address` if that is a specific one of the same family, and from its
+/// port if `is_simultaneous`.
+pub(super) async fn connect(
+    address: SocketAddr,
+    listen_address: SocketAddr,
+    is_simultaneous: bool,
+) -> io::Result<TcpStream> {
     let socket = create_socket(address)?;
-    if !listen_ip.is_unspecified() && listen_ip.is_ipv4() == address.is_ipv4() {
-        bind_source_ip(&socket, listen_ip)?;
+    let source_ip =
+        Some(listen_address.ip()).filter(|ip| !ip.is_unspecified() && ip.is_ipv4() == address.is_ipv4());
+    if is_simultaneous {
+        let wildcard_ip =
+            if address.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+        socket.set_reuseaddr(true)?;
+        socket.set_reuseport(true)?;
+        socket.bind((source_ip.unwrap_or(wildcard_ip), listen_address.port()).into())?;
+    } else if let Some(source_ip) = source_ip {
+        bind_source_ip(&socket, source_ip)?;
     }
     socket.connect(address).await
 }
@@ -74,6 +90,17 @@ fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn listening_port_is_shared_with_a_simultaneous_open_but_not_with_a_second_listener() {
+        let [local, remote] = [(); 2].map(|()| bind_listener(([127, 0, 0, 2], 0).into()).unwrap());
+        let listen_address = local.local_addr().unwrap();
+        let _stream = connect(remote.local_addr().unwrap(), listen_address, true).await.unwrap();
+        assert_eq!(remote.accept().await.unwrap().1, listen_address);
+        assert_eq!(bind_listener(listen_address).unwrap_err().kind(), io::ErrorKind::AddrInUse);
+        drop(local);
+        bind_listener(listen_address).unwrap();
+    }
 
     #[test]
     fn source_ip_reserves_no_port() {

@@ -108,7 +108,7 @@ impl Retention {
 /// The heights that the peers of each connected subnet offer raw. A suspect's offer is ignored.
 fn collect_offers(context: &Context) -> BTreeMap<Subnet, RangeSet<u64>> {
     let mut offers = BTreeMap::<Subnet, RangeSet<u64>>::new();
-    for (_, peer) in context.peers.iter() {
+    for (_, peer) in context.peers.iter().filter(|(_, peer)| !peer.info.is_introduced) {
         let heights = peer.announcement.raw_heights.iter().filter(|_| !peer.is_suspect());
         offers.entry(peer.info.subnet).or_default().extend(heights.cloned());
     }

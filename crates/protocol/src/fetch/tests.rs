@@ -42,6 +42,7 @@ impl Client {
             address,
             subnet,
             is_outbound: true,
+            is_introduced: false,
             slice: 0,
             handshake_rtt: TICK,
         };

@@ -9,6 +9,7 @@ use rand::Rng;
 use super::config::PeeringConfig;
 use super::entry::Source;
 use super::exchange::QueryState;
+use super::introductions::IntroductionState;
 use super::{PeerInfo, Random};
 use crate::address::Subnet;
 use crate::wire::ids::{ConnectionId, PeerKey};
@@ -40,16 +41,34 @@ pub(super) struct Connection {
     /// Orders peers by when they last supplied verified data; 0 if they never did.
     pub useful_sequence: u64,
     pub queries: QueryState,
+    pub introductions: IntroductionState,
+    /// For an introduced peer, the connection on which the introduction arrived.
+    pub introducer: Option<ConnectionId>,
 }
 
 impl Connection {
-    pub(super) fn new(now: Duration, info: PeerInfo, source: Source) -> Self {
+    pub(super) fn new(
+        now: Duration,
+        key: PeerKey,
+        address: SocketAddr,
+        is_outbound: bool,
+        introducer: Option<ConnectionId>,
+    ) -> Self {
+        let (subnet, is_introduced) = (Subnet::from_ip(address.ip()), introducer.is_some());
         Self {
-            is_dialable: info.is_outbound,
-            info,
+            is_dialable: is_outbound,
+            info: PeerInfo {
+                key,
+                address,
+                subnet,
+                is_outbound,
+                is_introduced,
+                slice: 0,
+                handshake_rtt: Duration::ZERO,
+            },
             is_joined: false,
             opened_at: now,
-            source,
+            source: Source::Inbound,
             record: None,
             record_update_count: 0,
             observed_ip: None,
@@ -58,6 +77,8 @@ impl Connection {
             next_reachability_check_at: now,
             useful_sequence: 0,
             queries: QueryState::new(now),
+            introductions: IntroductionState::new(now),
+            introducer,
         }
     }
 

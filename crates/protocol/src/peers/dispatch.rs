@@ -56,6 +56,12 @@ impl Peering {
             }
             PeeringMessage::OwnRecord(_) | PeeringMessage::Pong => {}
             PeeringMessage::Ping => send_message(actions, id, PeeringMessage::Pong),
+            PeeringMessage::RequestIntroduction(request) => {
+                self.handle_introduction_request(now, id, request, actions)
+            }
+            PeeringMessage::Introduction(introduction) => {
+                self.handle_introduction(now, id, *introduction, actions)
+            }
             PeeringMessage::DialBack(port) => self.handle_dial_back(now, id, port),
             PeeringMessage::DialBackResult(is_reached) => {
                 self.reachability.handle_dial_back_result(id, is_reached)

@@ -105,7 +105,9 @@ impl Peering {
         let chosen = self
             .connections
             .iter_joined()
-            .filter(|(_, connection)| connection.queries.requested_count.is_none())
+            .filter(|(_, connection)| {
+                connection.queries.requested_count.is_none() && !connection.info.is_introduced
+            })
             .filter(|(_, connection)| connection.info.is_outbound || !prefers_outbound)
             .min_by_key(|(_, connection)| (connection.queries.queried_at, self.random.random::<u32>()));
         if let Some((id, _)) = chosen {

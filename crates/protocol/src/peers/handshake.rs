@@ -11,7 +11,7 @@ use super::{PeerChange, PeerInfo, Peering, add_jitter, send_message};
 use crate::address::{Scope, Subnet, canonicalize_address};
 use crate::wire::event::{Action, Actions, DialFailure};
 use crate::wire::ids::{ConnectionId, Now, PeerKey};
-use crate::wire::peering_message::{Hello, PROTOCOL_VERSIONS, PeeringMessage};
+use crate::wire::peering_message::{Hello, INTRODUCTIONS_CAPABILITY, PROTOCOL_VERSIONS, PeeringMessage};
 use crate::wire::record::PeerRecord;
 
 /// The redial delay after a connection ended with no reason given.
@@ -42,18 +42,42 @@ impl Peering {
     ) {
         let (now, address) = (now.monotonic, canonicalize_address(address));
         let mut source = Source::Inbound;
+        let introducer =
+            (!is_outbound).then(|| self.introductions.finish_attempt(now, key, address)).flatten();
         if is_outbound {
             source = self.dialer.finish_dial(address).unwrap_or(source);
             self.finish_dial_back(address, Some(key));
-        } else if key != self.key {
+        } else if key != self.key && introducer.is_none() {
             self.reachability.note_inbound(now);
         }
+        let connection = Connection { source, ..Connection::new(now, key, address, is_outbound, introducer) };
+        self.start_handshake(id, connection, actions);
+    }
+
+    pub(crate) fn handle_introduced_opened(
+        &mut self,
+        now: Now,
+        id: ConnectionId,
+        key: PeerKey,
+        address: SocketAddr,
+        actions: &mut Actions,
+    ) {
+        match self.introductions.finish_attempt(now.monotonic, key, address) {
+            None => actions.push(Action::Disconnect(id)),
+            introducer => self.start_handshake(
+                id,
+                Connection::new(now.monotonic, key, address, false, introducer),
+                actions,
+            ),
+        }
+    }
+
+    fn start_handshake(&mut self, id: ConnectionId, connection: Connection, actions: &mut Actions) {
+        let Connection { info: PeerInfo { key, address, is_outbound, .. }, opened_at: now, .. } = connection;
         if !self.admit_key(now, key, address, is_outbound) {
             return actions.push(Action::Disconnect(id));
         }
-        let subnet = Subnet::from_ip(address.ip());
-        let info = PeerInfo { key, address, subnet, is_outbound, slice: 0, handshake_rtt: Duration::ZERO };
-        self.connections.insert(id, Connection::new(now, info, source));
+        self.connections.insert(id, connection);
         let is_seed = is_outbound && self.book.get_seeds().contains(&address);
         let hello = Hello {
             versions: PROTOCOL_VERSIONS,
@@ -62,6 +86,7 @@ impl Peering {
             record: self.reachability.get_record().cloned(),
             observed_ip: address.ip(),
             query: is_seed.then(|| self.start_query(now, id)),
+            capabilities: INTRODUCTIONS_CAPABILITY,
         };
         send_message(actions, id, PeeringMessage::Hello(Box::new(hello)));
         if !is_outbound
@@ -105,17 +130,19 @@ impl Peering {
             }
             return Err(mismatch);
         }
-        let Some(PeerInfo { key, address, is_outbound, .. }) =
+        let Some(PeerInfo { key, address, is_outbound, is_introduced, .. }) =
             self.connections.get(id).map(|found| found.info.clone())
         else {
             return Ok(());
         };
         if let Some((existing_id, existing)) = self.connections.find_joined(key) {
             // After a simultaneous dial, both sides keep the connection that the lower key opened. In
-            // every other case the peer dialed again because it lost the existing connection.
+            // every other case the peer dialed again because it lost the existing connection. An introduced
+            // connection gives way to any other.
             let is_simultaneous = existing.info.is_outbound != is_outbound
+                && !existing.info.is_introduced
                 && now < existing.opened_at + SIMULTANEOUS_DIAL_WINDOW;
-            if is_simultaneous && is_outbound != (self.key < key) {
+            if is_introduced || (is_simultaneous && is_outbound != (self.key < key)) {
                 self.admit_key(now, key, address, is_outbound);
                 return Err("duplicate connection".to_owned());
             }
@@ -134,12 +161,16 @@ impl Peering {
         connection.info.handshake_rtt =
             if is_outbound { elapsed } else { elapsed.max(self.typical_rtt.unwrap_or_default()) };
         connection.info.slice = hello.slice;
-        connection.observed_ip = Some(hello.observed_ip.to_canonical());
+        connection.observed_ip = (!is_introduced).then_some(hello.observed_ip.to_canonical());
+        connection.introductions.is_supported = hello.capabilities & INTRODUCTIONS_CAPABILITY != 0;
         self.changes.push_back(PeerChange::Joined(id, connection.info.clone()));
+        if let Some(introducer) = connection.introducer.and_then(|id| self.connections.get_mut(id)) {
+            introducer.introductions.record_success();
+        }
         if is_outbound && self.book.get_seeds().contains(&address) {
             self.last_seed_error = None;
         }
-        if !is_outbound {
+        if !is_outbound && !is_introduced {
             self.book.note_inbound_peer(address);
         }
         self.accept_own_record(now, id, hello.record);
@@ -150,9 +181,11 @@ impl Peering {
         Ok(())
     }
 
-    /// Stores what the peer on `id` says about itself. The transport has authenticated it.
+    /// Stores what the peer on `id` says about itself, unless it was introduced. The transport has authenticated it.
     pub(super) fn accept_own_record(&mut self, now: Duration, id: ConnectionId, record: Option<PeerRecord>) {
-        let Some(connection) = self.connections.get_mut(id) else { return };
+        let Some(connection) = self.connections.get_mut(id).filter(|found| !found.info.is_introduced) else {
+            return;
+        };
         let PeerInfo { key, subnet, is_outbound, .. } = connection.info;
         connection.record = record.filter(|record| {
             record.key == key && record.address.port() != 0 && Scope::from_ip(record.address.ip()).is_some()
@@ -244,7 +277,11 @@ impl Peering {
             self.book.get_mut(address).into_iter().for_each(|entry| entry.record_ban(now));
             return false;
         } else if key != self.key {
-            let existing = self.connections.find_joined(key).map(|(id, _)| id);
+            let existing = self
+                .connections
+                .find_joined(key)
+                .filter(|(_, found)| !found.info.is_introduced)
+                .map(|(id, _)| id);
             let Some(existing) = existing.and_then(|id| self.connections.get_mut(id)) else { return true };
             existing.is_dialable |= existing.info.subnet == Subnet::from_ip(address.ip());
             self.book.insert_confirmed(address, existing.record.as_ref(), Source::Reached);

@@ -121,8 +121,7 @@ impl Peering {
     /// The address and start time of each dial in progress and of each connection.
     fn iter_used_addresses(&self) -> impl Iterator<Item = (SocketAddr, Duration)> {
         let dials = self.dialer.pending.iter().map(|(&address, &(started_at, _))| (address, started_at));
-        dials.chain(
-            self.connections.iter().map(|(_, connection)| (connection.info.address, connection.opened_at)),
-        )
+        let connections = self.connections.iter().filter(|(_, connection)| !connection.info.is_introduced);
+        dials.chain(connections.map(|(_, connection)| (connection.info.address, connection.opened_at)))
     }
 }

@@ -12,6 +12,7 @@ mod eviction;
 mod exchange;
 mod handshake;
 mod holders;
+mod introductions;
 mod maintenance;
 mod reachability;
 mod scopes;
@@ -44,6 +45,7 @@ use self::connections::ConnectionTable;
 use self::dialer::Dialer;
 use self::exchange::Exchange;
 use self::handshake::sanitize_reason;
+use self::introductions::Introductions;
 use self::maintenance::Maintenance;
 use self::reachability::Reachability;
 use crate::wire::event::Actions;
@@ -63,8 +65,11 @@ pub(crate) struct PeerInfo {
     /// The remote address of the connection.
     pub address: SocketAddr,
     pub subnet: Subnet,
-    /// Whether this node dialed the peer, which is therefore dialable.
+    /// Whether this node drew the peer's address and dialed it. See [`Peering::is_dialable`] for other peers.
     pub is_outbound: bool,
+    /// Whether an introducer chose the peer, whichever side dialed. Such a peer is neither outbound nor dialable,
+    /// and is only a source of bytes: never a witness, a clock or a holder.
+    pub is_introduced: bool,
     pub slice: SliceId,
     /// For an inbound connection this is an estimate from the outbound ones, or zero.
     pub handshake_rtt: Duration,
@@ -82,6 +87,8 @@ pub(crate) enum PeerChange {
 pub(crate) struct Demand {
     /// Raised to the idle count and lowered to the configured limit.
     pub outbound_count: usize,
+    /// The introduced peers to seek. An undialable node always seeks a few.
+    pub introduced_count: usize,
     /// Whether the connected peers are not enough, so that exchange and retries must stay fast.
     pub is_short: bool,
 }
@@ -102,6 +109,7 @@ pub(crate) struct Peering {
     connections: ConnectionTable,
     dialer: Dialer,
     exchange: Exchange,
+    introductions: Introductions,
     reachability: Reachability,
     maintenance: Maintenance,
     /// A moving average over outbound handshakes.
@@ -135,6 +143,7 @@ impl Peering {
             connections: ConnectionTable::default(),
             dialer: Dialer::new(now.monotonic),
             exchange: Exchange::new(now.monotonic),
+            introductions: Introductions::new(now.monotonic),
             reachability: Reachability::new(&config),
             maintenance: Maintenance::new(now.monotonic),
             typical_rtt: None,
@@ -299,6 +308,10 @@ impl Peering {
         }
         if now >= self.exchange.next_query_at {
             self.poll_exchange(now, actions);
+        }
+        // A round needs no timeout of its own, since it may wait for the next poll.
+        if now >= self.introductions.next_round_at {
+            self.run_introduction_round(now, actions);
         }
     }
 

@@ -75,6 +75,11 @@ impl Reachability {
         self.record.as_ref().filter(|_| self.is_advertising_forced || self.is_dialable != Some(false))
     }
 
+    /// Like `is_dialable`, but already false once a second dial-back has been due with no inbound connection.
+    pub(super) fn estimate_dialability(&self) -> Option<bool> {
+        self.is_dialable.or((self.dial_back_interval > 2 * MIN_DIAL_BACK_INTERVAL).then_some(false))
+    }
+
     /// Any inbound connection proves that the node can be dialed, so a claim of success is not needed.
     pub(super) fn note_inbound(&mut self, now: Duration) {
         self.restart_dial_backs(now + DIALABLE_LIFETIME);

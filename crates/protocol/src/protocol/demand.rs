@@ -20,6 +20,8 @@ const CONNECTIONS_PER_REPLACEMENT: usize = 24;
 
 /// The least outbound connections of a rebuild: enough for low degrees with a third of them lying.
 const MIN_REBUILD_OUTBOUND_COUNT: usize = 400;
+/// The undialable holders that a rebuild seeks.
+const REBUILD_INTRODUCED_COUNT: usize = 128;
 /// A rebuild keeps this many connections for each peer that is sending, so that it can leave out the slow ones.
 const CONNECTIONS_PER_SENDER: u64 = 3;
 /// Each connection beyond the least needs this many droplets that remain to be fetched. It costs about as many
@@ -82,7 +84,12 @@ impl PeerDemand {
             PeerNeed::Checking { .. } => (get_checked_holder_count(&context.config.coding), true),
             PeerNeed::Rebuilding { is_stalled, .. } => (self.rebuild_outbound_count, is_stalled),
         };
-        context.peering.set_demand(Demand { outbound_count, is_short });
+        let introduced_count = match need {
+            PeerNeed::Rebuilding { .. } => REBUILD_INTRODUCED_COUNT,
+            _ if self.is_lagging(context) => SEARCH_OUTBOUND_COUNT,
+            _ => 0,
+        };
+        context.peering.set_demand(Demand { outbound_count, introduced_count, is_short });
         if need.is_following() || context.get_time() < self.replace_at {
             return;
         }

@@ -42,6 +42,9 @@ impl Protocol {
                     &mut context.actions,
                 );
             }
+            Event::IntroducedOpened { connection, key, address } => {
+                context.peering.handle_introduced_opened(now, connection, key, address, &mut context.actions)
+            }
             Event::DialFailed { address, kind, cause } => {
                 context.peering.handle_dial_failed(now, address, kind, cause)
             }
@@ -166,7 +169,9 @@ impl Protocol {
         if announcement.slice >= context.config.coding.slice_count {
             announcement.slice_epochs.clear();
         }
-        self.readiness.observe_peer_clock(context.now, &peer.info, announcement.clock_unix_ms);
+        if !peer.info.is_introduced {
+            self.readiness.observe_peer_clock(context.now, &peer.info, announcement.clock_unix_ms);
+        }
         peer.piece_offers.remove_complete(&announcement.raw_heights);
         peer.announcement = announcement;
         self.announcer.handle_announcement(context, connection);

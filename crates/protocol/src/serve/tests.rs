@@ -20,6 +20,7 @@ pub(super) const PEER: PeerInfo = PeerInfo {
     address: SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 1),
     subnet: Subnet::V4([127, 0, 0]),
     is_outbound: false,
+    is_introduced: false,
     slice: 0,
     handshake_rtt: Duration::ZERO,
 };

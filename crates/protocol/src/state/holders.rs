@@ -65,7 +65,9 @@ impl CongestedHolders {
 /// Lists those of `verified` that are not banned, and the other connected peers that announce `epoch`.
 pub(crate) fn list_holders(context: &Context, epoch: u64, verified: &VerifiedHolders) -> Vec<Holder> {
     let claims = (context.peers.iter())
-        .filter(|(_, peer)| peer.has_slice(epoch) && !verified.contains_key(&peer.info.key))
+        .filter(|(_, peer)| {
+            peer.has_slice(epoch) && !peer.info.is_introduced && !verified.contains_key(&peer.info.key)
+        })
         .map(|(_, peer)| describe_claim(context, peer));
     let unbanned = verified.iter().filter(|(key, _)| !context.peering.is_banned(**key));
     unbanned.map(|(_, holder)| Holder { response: Response::Verified, ..*holder }).chain(claims).collect()

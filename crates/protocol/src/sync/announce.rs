@@ -114,6 +114,9 @@ impl Announcer {
             self.subscriptions.push_back(connection);
         }
         self.send_announcement(context, connection);
+        if context.peers.get(connection).is_some_and(|peer| peer.info.is_introduced) {
+            self.replace_worst_subscription(context);
+        }
     }
 
     pub(crate) fn handle_left(&mut self, context: &mut Context, connection: ConnectionId) {
@@ -133,6 +136,10 @@ impl Announcer {
         if self.sent.contains_key(&source) {
             self.add_subscription(context, source);
         }
+        self.replace_worst_subscription(context);
+    }
+
+    fn replace_worst_subscription(&mut self, context: &mut Context) {
         let others = self.sent.keys().copied().filter(|other| !self.subscriptions.contains(other));
         if let Some(best) = others.min_by_key(|&other| rank_publisher(context, other))
             && let Some(worst) = self.find_worst_subscription(context)
@@ -259,9 +266,12 @@ impl Announcer {
     }
 }
 
-/// Orders peers by their use as a source of new blocks, best first.
-fn rank_publisher(context: &Context, connection: ConnectionId) -> Option<(bool, Load)> {
-    context.peers.get(connection).map(|peer| (peer.is_suspect(), peer.announcement.load))
+/// Orders peers by their use as a source of new blocks, best first. Few nodes compete for an introduced peer's uplink.
+fn rank_publisher(context: &Context, connection: ConnectionId) -> Option<(bool, Load, bool)> {
+    context
+        .peers
+        .get(connection)
+        .map(|peer| (peer.is_suspect(), peer.announcement.load, !peer.info.is_introduced))
 }
 
 /// A superset of `set` in which the ranges beyond the limit are one.

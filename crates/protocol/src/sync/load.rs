@@ -26,7 +26,9 @@ impl LoadMonitor {
 
     /// Whether this node is idle and nobody has dialed it, while its peers are loaded.
     pub(crate) fn needs_clients(&self, peers: &Peers) -> bool {
-        self.load == Load::Idle && peers.iter().all(|(_, peer)| peer.info.is_outbound) && peers.are_loaded()
+        self.load == Load::Idle
+            && peers.iter().all(|(_, peer)| peer.info.is_outbound || peer.info.is_introduced)
+            && peers.are_loaded()
     }
 
     pub(crate) fn update(

@@ -19,7 +19,7 @@ pub(crate) fn may_fetch_raw(context: &Context, epoch: u64, fetched_epochs: &[u64
     let new_epochs = fetched_epochs.iter().copied().filter(|epoch| !raw_epochs.contains(epoch));
     raw_epochs.contains(&epoch)
         || raw_epochs.iter().cloned().flatten().chain(new_epochs).count() < MAX_RETAINED_EPOCH_COUNT
-        || is_kept_raw_by_most_holders(context, epoch, |_| true)
+        || is_kept_raw_by_most_holders(context, epoch, |peer| !peer.info.is_introduced)
         || is_kept_raw_by_most_holders(context, epoch, |peer| peer.info.is_outbound)
         || !context.peering.is_discovering() && has_too_few_holders(context, epoch)
 }
@@ -38,7 +38,10 @@ fn is_kept_raw_by_most_holders(context: &Context, epoch: u64, is_witness: fn(&Pe
 
 /// Whether `epoch` is not saved even if every address that remains to be dialed is a holder.
 fn has_too_few_holders(context: &Context, epoch: u64) -> bool {
-    let claimants = context.peers.iter().filter(|(_, peer)| peer.has_slice(epoch) && !peer.is_suspect());
+    let claimants = context
+        .peers
+        .iter()
+        .filter(|(_, peer)| peer.has_slice(epoch) && !peer.is_suspect() && !peer.info.is_introduced);
     let mut holders = Vec::from_iter(claimants.map(|(_, peer)| describe_claim(context, peer)));
     let records =
         context.peering.iter_undialed_records().chain(context.peering.iter_congested_records(context.now));

@@ -20,6 +20,18 @@ pub enum DialFailure {
     HandshakeTimeout,
 }
 
+/// How to connect to an introduced peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OpenMethod {
+    /// The peer accepts connections.
+    Dial,
+    /// Both sides connect at once from their listening ports, so that each router takes the other SYN as a reply.
+    SimultaneousOpen {
+        /// True on exactly one side.
+        is_tls_client: bool,
+    },
+}
+
 /// Something that happened outside the state machine.
 #[derive(Debug)]
 pub enum Event {
@@ -35,6 +47,15 @@ pub enum Event {
         address: SocketAddr,
         /// Whether this answers an [`Action::Dial`].
         is_outbound: bool,
+    },
+    /// The TLS handshake of an [`Action::OpenIntroduced`] completed.
+    IntroducedOpened {
+        /// The new connection.
+        connection: ConnectionId,
+        /// The authenticated key of the other side.
+        key: PeerKey,
+        /// The address of the action.
+        address: SocketAddr,
     },
     /// An [`Action::Dial`] did not lead to a connection.
     DialFailed {
@@ -90,6 +111,13 @@ pub enum Action {
     ResolveSeeds,
     /// Connect, and reply with [`Event::Connected`] or [`Event::DialFailed`].
     Dial(SocketAddr),
+    /// Make one attempt to connect, and reply with [`Event::IntroducedOpened`]. A failure has no event.
+    OpenIntroduced {
+        /// The address that an introducer named.
+        address: SocketAddr,
+        /// How to connect.
+        method: OpenMethod,
+    },
     /// Flush queued control messages, close, and reply with [`Event::Disconnected`].
     Disconnect(ConnectionId),
     /// Send a message. It is dropped if the connection has ended.

@@ -1,16 +1,20 @@
 //! The messages of the handshake and of peer exchange.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use cistern_code::SliceId;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
+use super::ids::PeerKey;
 use super::record::{PeerRecord, RecordFilter};
 
 /// The protocol versions that this build speaks.
 pub const PROTOCOL_VERSIONS: RangeInclusive<u16> = 2..=2;
+
+/// The bit of [`Hello::capabilities`] for [`PeeringMessage::RequestIntroduction`] and its response.
+pub const INTRODUCTIONS_CAPABILITY: u64 = 1;
 
 /// The largest number of records in [`PeeringMessage::Records`].
 pub const MAX_RECORDS_PER_MESSAGE: usize = 512;
@@ -40,6 +44,10 @@ pub enum PeeringMessage {
     DialBack(u16),
     /// Tells whether the dial-back reached the key of the node that asked for it.
     DialBackResult(bool),
+    /// Asks for one [`Self::Introduction`], now or later. It replaces the sender's waiting request.
+    RequestIntroduction(IntroductionRequest),
+    /// Names a node that is told about the receiver at the same time.
+    Introduction(Box<Introduction>),
 }
 
 /// What a node says about itself when a connection opens.
@@ -57,6 +65,35 @@ pub struct Hello {
     pub observed_ip: IpAddr,
     /// A first query, which saves a round trip.
     pub query: Option<Query>,
+    /// A bit for each extension that the sender supports; 0 if the hello ends before this field.
+    #[serde(deserialize_with = "deserialize_capabilities")]
+    pub capabilities: u64,
+}
+
+fn deserialize_capabilities<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+    Ok(u64::deserialize(deserializer).unwrap_or(0))
+}
+
+/// The sender's consent to one connection with a node that the receiver chooses.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct IntroductionRequest {
+    /// The sender's listening port.
+    pub port: u16,
+    /// Whether the sender can be dialed.
+    pub is_dialable: bool,
+    /// Whether the sender needs a peer. If not, the request only waits for a node that does.
+    pub is_seeking: bool,
+}
+
+/// An introducer's unverified description of a node.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Introduction {
+    /// The node's key.
+    pub key: PeerKey,
+    /// The IP address that the introducer observes, with the port of the node's request.
+    pub address: SocketAddr,
+    /// Whether the node waits for a dial. If not, it connects to the receiver itself.
+    pub is_dialable: bool,
 }
 
 /// A request for the records of other nodes.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use crate::common::*;
+use cistern_protocol::peers::{INTRODUCTIONS_CAPABILITY, Introduction, PeeringMessage};
 use cistern_protocol::*;
 use rangemap::RangeSet;
 
@@ -123,6 +124,58 @@ fn readiness_returns_after_one_future_clock_of_the_only_peer() {
     follower.receive_clock(1, u64::MAX);
     follower.follow_chain(20);
     follower.assert_ready_until_tip_is_stale();
+}
+
+#[test]
+fn clock_of_an_introduced_peer_is_ignored() {
+    let mut follower = Follower::new(0);
+    let (connection, key, address) = (ConnectionId(3), PeerKey([11; 32]), ([127, 0, 3, 1], 1000).into());
+    for mut event in list_peer_handshake_events(2, true) {
+        if let Event::Received {
+            message: Message::Control(Control::Peering(PeeringMessage::Hello(hello))),
+            ..
+        } = &mut event
+        {
+            hello.capabilities = INTRODUCTIONS_CAPABILITY;
+        }
+        follower.node.handle_event(follower.now, event);
+    }
+    let mut is_introduced = false;
+    while !is_introduced {
+        assert!(follower.height < 100);
+        follower.follow_chain(1);
+        while let Some(action) = follower.node.poll_action(follower.now) {
+            is_introduced |= matches!(action, Action::OpenIntroduced { .. });
+            let Action::Send { connection, message: Message::Control(Control::Peering(message)) } = action
+            else {
+                continue;
+            };
+            let reply = match message {
+                PeeringMessage::DialBack(_) => PeeringMessage::DialBackResult(false),
+                PeeringMessage::RequestIntroduction(_) => {
+                    PeeringMessage::Introduction(Box::new(Introduction { key, address, is_dialable: false }))
+                }
+                _ => PeeringMessage::Pong,
+            };
+            follower.node.handle_event(
+                follower.now,
+                Event::Received { connection, message: Message::Control(Control::Peering(reply)) },
+            );
+        }
+    }
+    let mut events = list_peer_handshake_events(3, false);
+    events[0] = Event::IntroducedOpened { connection, key, address };
+    events.extend([1, 2].map(|index| Event::Disconnected(ConnectionId(index))));
+    events.into_iter().for_each(|event| follower.node.handle_event(follower.now, event));
+    // The clocks of the former peers expire after an hour.
+    for _ in 0..2 * HOUR_MS / INTERVAL_MS {
+        follower.advance_time(INTERVAL_MS);
+        follower.receive_clock(3, follower.true_unix_ms);
+        follower.receive_block(follower.true_unix_ms);
+    }
+    let status = follower.node.get_status(follower.now);
+    assert_eq!(status.peering.connected_peer_count, 1);
+    assert!(!status.ready);
 }
 
 #[test]

@@ -272,7 +272,8 @@ struct Load {
 
 /// Returns whether the scenario allows a connection between two nodes, whichever of them dials.
 fn can_connect(first: &NodePlan, second: &NodePlan) -> bool {
-    (first.group.inbound || second.group.inbound) && first.name != second.name
+    (first.group.inbound || second.group.inbound || first.profile.can_punch_hole(second.profile.address))
+        && first.name != second.name
 }
 
 fn get_start_s(plan: &NodePlan) -> f64 {

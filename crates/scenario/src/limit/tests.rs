@@ -20,12 +20,23 @@ fn get_address(index: usize) -> SocketAddr {
     ([10, 0, 0, index as u8], 1).into()
 }
 
-/// Each record belongs to the node with its index. Joiners start 20 blocks after history.
+/// No two undialable nodes can connect.
 fn compute_limit_s(ledger_keys: &str, groups: &[&str], records: &[(usize, LinkRecord)]) -> Option<f64> {
+    compute_punched_limit_s(0.0, ledger_keys, groups, records)
+}
+
+/// Each record belongs to the node with its index. Joiners start 20 blocks after history.
+fn compute_punched_limit_s(
+    hole_punch_fraction: f64,
+    ledger_keys: &str,
+    groups: &[&str],
+    records: &[(usize, LinkRecord)],
+) -> Option<f64> {
     let groups: String =
         (0..).zip(groups).map(|(index, keys)| format!("{{ name = 'g{index}', {keys} }},")).collect();
     let scenario = Scenario::parse(&format!(
-        "timeout_s = 1\ngroup = [{groups}]\n[ledger]\nhistory_bytes = '100 MB'\nepoch_bytes = '50 MB'\n\
+        "hole_punch_fraction = {hole_punch_fraction}\n\
+         timeout_s = 1\ngroup = [{groups}]\n[ledger]\nhistory_bytes = '100 MB'\nepoch_bytes = '50 MB'\n\
          block_bytes = '1 MB'\nblock_interval_ms = 100\nsymbol_count = 120\n{ledger_keys}"
     ))
     .unwrap();
@@ -97,6 +108,13 @@ fn an_undialable_holder_counts_in_full_if_it_can_dial_the_joiner() {
         ];
         assert_near(compute_static_limit_s(&groups, &[]), expected_s);
     }
+}
+
+#[test]
+fn an_undialable_holder_counts_in_full_if_the_draw_connects_it_to_an_undialable_joiner() {
+    let groups =
+        [&format!("{NEWCOMER}, inbound = false"), "count = 1, state = 'stored', inbound = false", HOLDERS];
+    assert_near(compute_punched_limit_s(1.0, "live_block_bytes = 0", &groups, &[]), 45.0);
 }
 
 #[test]

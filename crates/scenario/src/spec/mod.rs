@@ -41,6 +41,8 @@ pub struct Scenario {
     pub timeout_s: f64,
     /// The length of the run. Without it, the run ends when all joiners are ready.
     pub duration_s: Option<f64>,
+    /// The share of pairs of undialable nodes whose simultaneous open succeeds. Default: 0.5.
+    pub hole_punch_fraction: Option<f64>,
     /// The `[ledger]` table.
     pub ledger: LedgerSpec,
     /// The `[[group]]` tables.

@@ -17,6 +17,7 @@ macro_rules! require {
 pub(super) fn validate_scenario(scenario: &Scenario) -> Result<(), String> {
     validate_time("timeout_s", Some(scenario.timeout_s))?;
     validate_time("duration_s", scenario.duration_s)?;
+    validate_fraction("hole_punch_fraction", scenario.hole_punch_fraction)?;
     validate_ledger(&scenario.ledger).map_err(|cause| format!("[ledger]: {cause}"))?;
     require!(scenario.groups.iter().any(GroupSpec::is_honest), "the scenario has no honest group");
     for (index, group) in scenario.groups.iter().enumerate() {

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use cistern_protocol::{ConnectionId, DialFailure, Event, PeerKey};
+use cistern_protocol::{ConnectionId, DialFailure, Event, OpenMethod, PeerKey};
 
 use super::endpoint::Endpoint;
 use super::packet::{Body, Socket};
@@ -10,6 +10,7 @@ use super::tcp::Sender;
 use super::{Context, Timer, Transport};
 use crate::counters::Counter;
 use crate::time::SECOND_NS;
+use crate::world::NodeIndex;
 
 /// The real transport's limit for the TCP handshake.
 const CONNECT_TIMEOUT_NS: u64 = 5 * SECOND_NS;
@@ -18,18 +19,57 @@ const HANDSHAKE_BYTES: u64 = 600;
 const EPHEMERAL_PORT: u16 = 40_000;
 
 pub enum Handshake {
-    Dialing(SocketAddr),
-    Accepting(Socket),
+    Dialing { address: SocketAddr, is_introduced: bool },
+    Accepting { remote: Socket, is_introduced: bool },
 }
 
 impl Transport {
     pub fn dial(&mut self, context: &mut Context, address: SocketAddr) {
+        self.send_connect(context, address, Body::Connect, false);
+    }
+
+    pub fn open_introduced(&mut self, context: &mut Context, address: SocketAddr, method: OpenMethod) {
+        match method {
+            OpenMethod::Dial => self.send_connect(context, address, Body::Connect, true),
+            OpenMethod::SimultaneousOpen { is_tls_client: true } => {
+                self.send_connect(context, address, Body::SimultaneousConnect, true)
+            }
+            OpenMethod::SimultaneousOpen { is_tls_client: false } => {
+                context.counters[Counter::DialCount] += 1;
+                if let Some(node) = context.world.find_listener(address) {
+                    self.advance_simultaneous_open(context, node, None);
+                }
+            }
+        }
+    }
+
+    /// Records one side's start: that of `client`, or else this node's. Both sides retransmit their SYNs, so the
+    /// connection opens if they start within the timeout and their routers allow it.
+    pub(super) fn advance_simultaneous_open(
+        &mut self,
+        context: &mut Context,
+        node: NodeIndex,
+        client: Option<Socket>,
+    ) {
+        let profile = &context.world.plans[self.node].profile;
+        if !profile.inbound && !profile.can_punch_hole(context.world.get_address(node)) {
+            return;
+        }
+        self.half_opens.retain(|_, (start_ns, _)| context.now_ns < *start_ns + CONNECT_TIMEOUT_NS);
+        let previous = self.half_opens.insert(node, (context.now_ns, client));
+        if let Some(remote) = previous.and_then(|(_, previous_client)| previous_client.xor(client)) {
+            self.half_opens.remove(&node);
+            self.accept_connection(context, remote, true);
+        }
+    }
+
+    fn send_connect(&mut self, context: &mut Context, address: SocketAddr, body: Body, is_introduced: bool) {
         context.counters[Counter::DialCount] += 1;
-        let connection = self.start_handshake(context.now_ns, Handshake::Dialing(address));
+        let connection = self.start_handshake(context.now_ns, Handshake::Dialing { address, is_introduced });
         let target = context.world.find_listener(address);
         let (delay_ns, kind) = match target {
             Some(node) => {
-                self.send_packet(context, connection, Socket { node, connection }, Body::Connect);
+                self.send_packet(context, connection, Socket { node, connection }, body);
                 (CONNECT_TIMEOUT_NS, DialFailure::ConnectTimeout)
             }
             None => (2 * context.world.get_latency_ns(self.node, self.node), DialFailure::Rejected),
@@ -39,13 +79,16 @@ impl Transport {
 
     pub(super) fn handle_connect(&mut self, context: &mut Context, remote: Socket) {
         // A router drops the packet without a reply.
-        if !context.world.plans[self.node].profile.inbound {
-            return;
+        if context.world.plans[self.node].profile.inbound {
+            self.accept_connection(context, remote, false);
         }
+    }
+
+    fn accept_connection(&mut self, context: &mut Context, remote: Socket, is_introduced: bool) {
         let Some(key) = self.key else {
             return self.send_packet(context, ConnectionId(0), remote, Body::Reset);
         };
-        let connection = self.start_handshake(context.now_ns, Handshake::Accepting(remote));
+        let connection = self.start_handshake(context.now_ns, Handshake::Accepting { remote, is_introduced });
         self.send_packet(context, connection, remote, Body::Accept(key));
     }
 
@@ -60,11 +103,14 @@ impl Transport {
             return self.send_packet(context, connection, remote, Body::Reset);
         };
         let mut rtt_ns = context.now_ns - start_ns;
+        let (Handshake::Accepting { is_introduced, .. } | Handshake::Dialing { is_introduced, .. }) =
+            handshake;
         let (address, is_outbound) = match handshake {
-            Handshake::Accepting(_) => {
+            Handshake::Accepting { .. } if is_introduced => (context.world.get_address(remote.node), false),
+            Handshake::Accepting { .. } => {
                 ((context.world.get_address(remote.node).ip(), EPHEMERAL_PORT).into(), false)
             }
-            Handshake::Dialing(address) => {
+            Handshake::Dialing { address, .. } => {
                 self.send_packet(context, connection, remote, Body::Finish(own_key));
                 rtt_ns -= 2 * context.world.get_latency_ns(self.node, remote.node);
                 (address, true)
@@ -78,11 +124,16 @@ impl Transport {
             connection,
             Box::new(Endpoint::new(remote, session, Sender::new(context.now_ns, rtt_ns))),
         );
-        self.events.push_back(Event::Connected { connection, key, address, is_outbound });
+        self.events.push_back(match is_introduced {
+            true => Event::IntroducedOpened { connection, key, address },
+            false => Event::Connected { connection, key, address, is_outbound },
+        });
     }
 
     pub(super) fn fail_handshake(&mut self, connection: ConnectionId, kind: DialFailure) {
-        if let Some((_, Handshake::Dialing(address))) = self.handshakes.remove(&connection) {
+        if let Some((_, Handshake::Dialing { address, is_introduced: false })) =
+            self.handshakes.remove(&connection)
+        {
             let cause = if kind == DialFailure::Rejected { "connection refused" } else { "timed out" };
             self.events.push_back(Event::DialFailed { address, kind, cause: cause.to_owned() });
         }

@@ -62,6 +62,9 @@ pub struct Transport {
     packet_count: u64,
     /// Each handshake with the time of its start.
     handshakes: FxHashMap<ConnectionId, (u64, Handshake)>,
+    /// The simultaneous opens in which this node is the TLS server and only one side has started: the start time, and
+    /// the client's socket if that side is the client.
+    half_opens: FxHashMap<NodeIndex, (u64, Option<Socket>)>,
     endpoints: FxHashMap<ConnectionId, Box<Endpoint>>,
     /// Connections that the process has closed, and whose last bytes are not acknowledged.
     closing_endpoints: FxHashMap<ConnectionId, Box<Endpoint>>,
@@ -89,6 +92,7 @@ impl Transport {
             last_connection: ConnectionId(0),
             packet_count: 0,
             handshakes: FxHashMap::default(),
+            half_opens: FxHashMap::default(),
             endpoints: FxHashMap::default(),
             closing_endpoints: FxHashMap::default(),
             uplink: Link::new(get_bytes_per_s(profile.uplink_mbit), max_queue_delay_ns),
@@ -111,15 +115,15 @@ impl Transport {
             .chain(self.closing_endpoints.drain())
             .map(|(connection, endpoint)| (connection, endpoint.remote));
         let accepted = self.handshakes.drain().filter_map(|(connection, (_, handshake))| match handshake {
-            Handshake::Accepting(remote) => Some((connection, remote)),
-            Handshake::Dialing(_) => None,
+            Handshake::Accepting { remote, .. } => Some((connection, remote)),
+            Handshake::Dialing { .. } => None,
         });
         let mut connections: Vec<_> = endpoints.chain(accepted).collect();
         connections.sort_by_key(|(connection, _)| *connection);
         for (connection, remote) in connections {
             self.send_packet(context, connection, remote, Body::Reset);
         }
-        (self.key, self.timers, self.events) = Default::default();
+        (self.key, self.timers, self.events, self.half_opens) = Default::default();
         self.post_packets(context);
         while let Some((_, packet)) = self.downlink.pop_packet(u64::MAX) {
             self.receive_packet(context, packet);
@@ -161,6 +165,7 @@ impl Transport {
         let Packet { sender, connection, body } = packet;
         match body {
             Body::Connect => self.handle_connect(context, sender),
+            Body::SimultaneousConnect => self.advance_simultaneous_open(context, sender.node, Some(sender)),
             Body::Accept(key) | Body::Finish(key) => self.finish_handshake(context, connection, sender, key),
             Body::Reset => {
                 self.fail_handshake(connection, DialFailure::Rejected);
@@ -224,7 +229,8 @@ impl Transport {
         let end_ns =
             if self.key.is_some() { (context.now_ns + 1).next_multiple_of(STEP_NS) } else { u64::MAX };
         while let Some((time_ns, (receiver, packet))) = self.uplink.pop_packet(end_ns) {
-            let latency_count = if matches!(packet.body, Body::Connect) { 3 } else { 1 };
+            let latency_count =
+                if matches!(packet.body, Body::Connect | Body::SimultaneousConnect) { 3 } else { 1 };
             let arrival_ns = round_down_ns(time_ns, self.tick_ns).max(context.now_ns)
                 + latency_count * context.world.get_latency_ns(self.node, receiver);
             self.packet_count += 1;

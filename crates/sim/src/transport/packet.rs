@@ -23,6 +23,8 @@ pub struct Packet {
 pub enum Body {
     /// The TCP handshake and the TLS client hello, which take three one-way latencies.
     Connect,
+    /// The same for the TLS client of a simultaneous open.
+    SimultaneousConnect,
     /// The server's half of the TLS handshake.
     Accept(PeerKey),
     /// The client's half of the TLS handshake.

@@ -134,6 +134,7 @@ impl Omissions {
                 && !keys.contains(&info.key)
         });
         witnesses.extend(departed.map(|(_, info, _)| (info, false)));
+        witnesses.retain(|(info, _)| !info.is_introduced);
 
         let subnet_cap = context.config.max_holders_per_subnet;
         let has_time =
@@ -159,7 +160,8 @@ impl Omissions {
             dissent.extend(context.peering.iter_silent_addresses().map(|address| (address.ip(), true)));
         }
         if Votes::count_answers(subnet_cap, dissent.into_iter()).is_majority()
-            || query.needs_peer && context.peers.iter().all(|(_, peer)| peer.is_syncing())
+            || query.needs_peer
+                && context.peers.iter().all(|(_, peer)| peer.is_syncing() || peer.info.is_introduced)
         {
             return Vec::new();
         }

@@ -24,7 +24,7 @@ fn create_settled_network(node_count: usize) -> Network {
 
 fn add_newcomer(network: &mut Network, seed_indices: &[usize], outbound_count: usize) -> usize {
     let newcomer = network.add_node(seed_indices);
-    network.nodes[newcomer].peering.set_demand(Demand { outbound_count, is_short: false });
+    network.nodes[newcomer].peering.set_demand(Demand { outbound_count, ..Demand::default() });
     newcomer
 }
 
@@ -100,7 +100,7 @@ fn dials_are_limited_after_many_were_slow() {
     network.run_for_s(5);
     // The actions are dropped, so no dial completes.
     network.call_node(newcomer, |peering, now, _| {
-        peering.set_demand(Demand { outbound_count: 110, is_short: false });
+        peering.set_demand(Demand { outbound_count: 110, ..Demand::default() });
         let mut count_dials = |elapsed_s| {
             peering.run_dial_round(now.monotonic + Duration::from_secs(elapsed_s), &mut Default::default());
             peering.dialer.pending.len()

@@ -1,4 +1,5 @@
 mod book;
 mod connections;
 mod discovery;
+mod introductions;
 mod network;

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use crate::peers::{PeerChange, PeerInfo, Peering, PeeringConfig};
-use crate::wire::event::{Action, Actions, DialFailure};
+use crate::wire::event::{Action, Actions, DialFailure, OpenMethod};
 use crate::wire::ids::{ConnectionId, Now};
 use crate::wire::job::Job;
 use crate::wire::message::{Control, Message};
@@ -28,6 +28,8 @@ pub(super) struct Node {
     pub rewrite: Option<Rewrite>,
     pub saved_book: Vec<u8>,
     pub dialed: Vec<SocketAddr>,
+    /// The time and address of each `Action::OpenIntroduced`.
+    pub attempts: Vec<(Duration, SocketAddr)>,
     pub received_bytes: usize,
     is_running: bool,
     wake_at: Duration,
@@ -38,6 +40,7 @@ enum Packet {
     DialArrives(SocketAddr),
     DialFails(SocketAddr),
     Opens { id: ConnectionId, remote: usize, is_outbound: bool },
+    IntroducedOpens { id: ConnectionId, remote: usize },
     Message(ConnectionId, PeeringMessage),
     Closes(ConnectionId),
 }
@@ -100,6 +103,7 @@ impl Network {
             rewrite: None,
             saved_book: Vec::new(),
             dialed: Vec::new(),
+            attempts: Vec::new(),
             received_bytes: 0,
             is_running: true,
             wake_at: self.time,
@@ -186,6 +190,7 @@ impl Network {
                 node.dialed.push(address);
                 self.schedule(RTT, index, Packet::DialArrives(address));
             }
+            Action::OpenIntroduced { address, method } => self.open_introduced(index, address, method),
             Action::Disconnect(id) => self.send_packet(index, id, Packet::Closes(id), 0),
             Action::Send { connection, message: Message::Control(Control::Peering(mut message)) } => {
                 node.rewrite.iter_mut().for_each(|rewrite| rewrite(&mut message));
@@ -195,6 +200,23 @@ impl Network {
             }
             other => panic!("unexpected action {other:?}"),
         }
+    }
+
+    fn open_introduced(&mut self, index: usize, address: SocketAddr, method: OpenMethod) {
+        self.nodes[index].attempts.push((self.time, address));
+        let Some(&remote) = self.listeners.get(&address) else { return };
+        let id = ConnectionId(self.endpoints.len() as u64);
+        let is_mutual = self.nodes[remote].attempts.contains(&(self.time, self.nodes[index].address));
+        let remote_packet = match method {
+            OpenMethod::Dial if self.nodes[remote].accepts_inbound => {
+                Packet::Opens { id, remote: index, is_outbound: false }
+            }
+            OpenMethod::SimultaneousOpen { .. } if is_mutual => Packet::IntroducedOpens { id, remote: index },
+            _ => return,
+        };
+        self.endpoints.push([index, remote]);
+        self.schedule(RTT * 2, index, Packet::IntroducedOpens { id, remote });
+        self.schedule(RTT * 2, remote, remote_packet);
     }
 
     fn deliver_packet(&mut self, index: usize, packet: Packet) {
@@ -233,6 +255,12 @@ impl Network {
                 address.set_port(if is_outbound { address.port() } else { 50_000 });
                 self.call_node(index, |peering, now, actions| {
                     peering.handle_connected(now, id, key, address, is_outbound, actions);
+                });
+            }
+            Packet::IntroducedOpens { id, remote } => {
+                let (key, address) = (self.nodes[remote].peering.key, self.nodes[remote].address);
+                self.call_node(index, |peering, now, actions| {
+                    peering.handle_introduced_opened(now, id, key, address, actions)
                 });
             }
             Packet::Message(id, message) => {

@@ -196,7 +196,15 @@ mod tests {
 
     fn create_peer(address: SocketAddr, is_outbound: bool) -> PeerInfo {
         let (key, subnet) = (PeerKey([0; 32]), Subnet::from_ip(address.ip()));
-        PeerInfo { key, address, subnet, is_outbound, slice: 0, handshake_rtt: Duration::ZERO }
+        PeerInfo {
+            key,
+            address,
+            subnet,
+            is_outbound,
+            is_introduced: false,
+            slice: 0,
+            handshake_rtt: Duration::ZERO,
+        }
     }
 
     /// Six correct peers, and three subnets of 100 liars each.

@@ -1,0 +1,1 @@
+"""The check of simultaneous opens through NAT routers."""

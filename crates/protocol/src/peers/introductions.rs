@@ -1,0 +1,259 @@
+//! Introductions, by which nodes that cannot be dialed connect to peers that need their uplinks.
+//!
+//! Each side sends a request to an introducer that it drew, and the introducer pairs two requests. It may lie about
+//! the address, so the limits here bound what a third party receives (docs/peering.md).
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use rand::seq::{IteratorRandom, SliceRandom};
+
+use super::budget::TokenBucket;
+use super::connections::Connection;
+use super::{Peering, send_message};
+use crate::address::{ClientGroup, Scope, canonicalize_address};
+use crate::wire::event::{Action, Actions, OpenMethod};
+use crate::wire::ids::{ConnectionId, PeerKey};
+use crate::wire::peering_message::{Introduction, IntroductionRequest, PeeringMessage};
+
+/// The introduced peers that an undialable node always seeks, since dialable uplinks cannot carry all new blocks.
+const IDLE_PEER_COUNT: usize = 12;
+/// An undialable node offers its uplink while it has fewer introduced peers.
+const OFFERING_PEER_COUNT: usize = 30;
+const MAX_PEERS_PER_INTRODUCER: usize = 4;
+
+const ROUND_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_REQUESTS_PER_ROUND: usize = 8;
+/// The least useful introduced peer is replaced at this interval, so that liars cannot keep the slots.
+const REPLACEMENT_INTERVAL: Duration = Duration::from_secs(60);
+/// The delay of an introducer's next request doubles with every second one that gave no peer, up to 2^this seconds.
+const MAX_BACKOFF_EXPONENT: u32 = 9;
+
+/// A connection that opens later than this after an introduction is not its result.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(30);
+/// The least time between two attempts at one [`ClientGroup`].
+const TARGET_INTERVAL: Duration = Duration::from_secs(600);
+/// The attempts that a node makes, and the pairings that one connection starts, at full speed.
+const ATTEMPT_BURST_COUNT: usize = 128;
+const PAIRING_BURST_COUNT: usize = 8;
+/// Both budgets gain a token each second, so past the burst an operation takes this many seconds.
+const TOKENS_PER_OPERATION: usize = 10;
+
+#[derive(Debug)]
+struct Attempt {
+    started_at: Duration,
+    /// The expected key and its introducer, until that key connects.
+    expected: Option<(PeerKey, ConnectionId)>,
+}
+
+#[derive(Debug)]
+pub(super) struct Introductions {
+    attempts: BTreeMap<ClientGroup, Attempt>,
+    budget: TokenBucket,
+    pub next_round_at: Duration,
+    next_replacement_at: Duration,
+}
+
+impl Introductions {
+    pub(super) fn new(now: Duration) -> Self {
+        Self {
+            attempts: BTreeMap::new(),
+            budget: TokenBucket::new(now, ATTEMPT_BURST_COUNT * TOKENS_PER_OPERATION),
+            next_round_at: now,
+            next_replacement_at: now + REPLACEMENT_INTERVAL,
+        }
+    }
+
+    /// Ends the attempt that expects `key` at `address`, and returns its introducer.
+    pub(super) fn finish_attempt(
+        &mut self,
+        now: Duration,
+        key: PeerKey,
+        address: SocketAddr,
+    ) -> Option<ConnectionId> {
+        let attempt = self.attempts.get_mut(&ClientGroup::from_ip(address.ip()))?;
+        let is_current = now < attempt.started_at + ATTEMPT_TIMEOUT;
+        Some(attempt.expected.take_if(|expected| is_current && expected.0 == key)?.1)
+    }
+}
+
+/// The requests on one connection, in both directions.
+#[derive(Debug)]
+pub(super) struct IntroductionState {
+    /// Whether the peer's hello has the capability.
+    pub is_supported: bool,
+    /// This node's unanswered requests: at most the waiting one, and one whose answer is in transit.
+    unanswered_count: u8,
+    /// This node's requests since the last one that gave a peer.
+    failure_count: u32,
+    requested_at: Duration,
+    /// The peer's request that waits for a partner, as the introduction that the partner gets.
+    waiting: Option<Introduction>,
+    pairing_budget: TokenBucket,
+}
+
+impl IntroductionState {
+    pub(super) fn new(now: Duration) -> Self {
+        Self {
+            is_supported: false,
+            unanswered_count: 0,
+            failure_count: 0,
+            requested_at: Duration::ZERO,
+            waiting: None,
+            pairing_budget: TokenBucket::new(now, PAIRING_BURST_COUNT * TOKENS_PER_OPERATION),
+        }
+    }
+
+    pub(super) fn record_success(&mut self) {
+        self.failure_count = 0;
+    }
+
+    fn get_next_request_time(&self) -> Duration {
+        self.requested_at + Duration::from_secs(1 << (self.failure_count / 2).min(MAX_BACKOFF_EXPONENT))
+    }
+}
+
+fn count_operations(budget: &mut TokenBucket, now: Duration) -> usize {
+    budget.refill(now, 1) / TOKENS_PER_OPERATION
+}
+
+impl Peering {
+    /// Trims the introduced peers, and requests further ones or offers this node's uplink.
+    pub(super) fn run_introduction_round(&mut self, now: Duration, actions: &mut Actions) {
+        self.introductions.next_round_at = now + ROUND_INTERVAL;
+        self.introductions.attempts.retain(|_, attempt| now < attempt.started_at + TARGET_INTERVAL);
+        self.trim_introduced_peers(now, actions);
+        let Some((listen, is_dialable)) = self.config.listen.zip(self.reachability.estimate_dialability())
+        else {
+            return;
+        };
+        let introducers = Vec::from_iter(self.iter_introduced().filter_map(|(_, peer)| peer.introducer));
+        let missing_count = self.get_sought_count().saturating_sub(introducers.len());
+        let is_offering = !is_dialable && introducers.len() < OFFERING_PEER_COUNT;
+        let request_count = missing_count
+            .clamp(is_offering.into(), MAX_REQUESTS_PER_ROUND)
+            .min(count_operations(&mut self.introductions.budget, now));
+        if request_count == 0 {
+            return;
+        }
+        let request = IntroductionRequest { port: listen.port(), is_dialable, is_seeking: missing_count > 0 };
+        let mut candidates = Vec::from_iter(self.connections.iter_mut().filter(|(id, connection)| {
+            let state = &connection.introductions;
+            connection.info.is_outbound
+                && state.is_supported
+                && (request.is_seeking || state.unanswered_count == 0)
+                && now >= state.get_next_request_time()
+                && introducers.iter().filter(|introducer| *introducer == id).count()
+                    < MAX_PEERS_PER_INTRODUCER
+        }));
+        candidates.shuffle(&mut self.random);
+        for (id, Connection { introductions: state, .. }) in candidates.into_iter().take(request_count) {
+            state.unanswered_count = (state.unanswered_count + 1).min(2);
+            state.failure_count += 1;
+            state.requested_at = now;
+            send_message(actions, id, PeeringMessage::RequestIntroduction(request));
+        }
+    }
+
+    /// The peer names only the port, so it cannot direct a dial at another host.
+    pub(super) fn handle_introduction_request(
+        &mut self,
+        now: Duration,
+        id: ConnectionId,
+        request: IntroductionRequest,
+        actions: &mut Actions,
+    ) {
+        let Some(Connection { info, introductions: state, .. }) = self.connections.get_mut(id) else {
+            return;
+        };
+        if info.is_outbound || info.is_introduced {
+            return;
+        }
+        let ip = info.address.ip();
+        let requester = Introduction {
+            key: info.key,
+            address: (ip, request.port).into(),
+            is_dialable: request.is_dialable,
+        };
+        state.waiting = Some(requester);
+        if !request.is_seeking || count_operations(&mut state.pairing_budget, now) == 0 {
+            return;
+        }
+        state.pairing_budget.consume(TOKENS_PER_OPERATION);
+        let waiting =
+            self.connections.iter().filter_map(|(id, peer)| Some((id, peer.introductions.waiting?)));
+        let partners = waiting.filter(|(_, partner)| {
+            partner.address.ip() != ip
+                && Scope::from_ip(partner.address.ip()) == Scope::from_ip(ip)
+                && !(partner.is_dialable && requester.is_dialable)
+        });
+        let Some((partner_id, partner)) = partners.choose(&mut self.random) else { return };
+        for (receiver, introduction) in [(id, partner), (partner_id, requester)] {
+            self.connections.get_mut(receiver).expect("the connection is open").introductions.waiting = None;
+            send_message(actions, receiver, PeeringMessage::Introduction(Box::new(introduction)));
+        }
+    }
+
+    /// Makes at most one attempt, and only for a request of this node.
+    pub(super) fn handle_introduction(
+        &mut self,
+        now: Duration,
+        id: ConnectionId,
+        Introduction { key, address, is_dialable }: Introduction,
+        actions: &mut Actions,
+    ) {
+        let Some(Connection { introductions: state, .. }) = self.connections.get_mut(id) else { return };
+        let Some(unanswered_count) = state.unanswered_count.checked_sub(1) else { return };
+        state.unanswered_count = unanswered_count;
+        let address = canonicalize_address(address);
+        let introducer_scope =
+            self.connections.get(id).and_then(|peer| Scope::from_ip(peer.info.address.ip()));
+        let target = ClientGroup::from_ip(address.ip());
+        if !self.book.is_allowed(address)
+            || Scope::from_ip(address.ip()) < introducer_scope
+            || key == self.key
+            || self.bans.contains(key)
+            || self.connections.find_joined(key).is_some()
+            || self.iter_introduced().count() >= self.get_sought_count().max(OFFERING_PEER_COUNT)
+            || self.introductions.attempts.contains_key(&target)
+            || count_operations(&mut self.introductions.budget, now) == 0
+        {
+            return;
+        }
+        self.introductions.budget.consume(TOKENS_PER_OPERATION);
+        self.introductions.attempts.insert(target, Attempt { started_at: now, expected: Some((key, id)) });
+        // A dialable node waits for the other side's dial.
+        if self.reachability.estimate_dialability() != Some(true) {
+            let method = match is_dialable {
+                true => OpenMethod::Dial,
+                false => OpenMethod::SimultaneousOpen { is_tls_client: self.key < key },
+            };
+            actions.push(Action::OpenIntroduced { address, method });
+        }
+    }
+
+    fn trim_introduced_peers(&mut self, now: Duration, actions: &mut Actions) {
+        let introduced = self.iter_introduced().map(|(id, peer)| (peer.useful_sequence, peer.opened_at, id));
+        let (mut ranked, sought_count) = (Vec::from_iter(introduced), self.get_sought_count());
+        let mut surplus_count = ranked.len().saturating_sub(sought_count.max(OFFERING_PEER_COUNT));
+        if now >= self.introductions.next_replacement_at {
+            self.introductions.next_replacement_at = now + REPLACEMENT_INTERVAL;
+            surplus_count = surplus_count.max((ranked.len() >= sought_count).into());
+        }
+        ranked.sort_unstable();
+        for (.., id) in ranked.into_iter().take(surplus_count) {
+            self.close_connection(now, id, "over the target of introduced peers", actions);
+        }
+    }
+
+    fn get_sought_count(&self) -> usize {
+        let idle_count =
+            if self.reachability.estimate_dialability() == Some(false) { IDLE_PEER_COUNT } else { 0 };
+        self.demand.introduced_count.max(idle_count).min(self.config.max_inbound_count / 2)
+    }
+
+    fn iter_introduced(&self) -> impl Iterator<Item = (ConnectionId, &Connection)> {
+        self.connections.iter().filter(|(_, connection)| connection.info.is_introduced)
+    }
+}
