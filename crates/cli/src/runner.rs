@@ -30,6 +30,8 @@ impl NodeRunner {
     /// Runs the node until `task` completes, and returns its result once the node's data is synced. Returns
     /// `None` if SIGINT or SIGTERM came first.
     pub(crate) fn run_until<T>(self, task: impl AsyncFnOnce(NodeHandle) -> Result<T>) -> Result<Option<T>> {
+        #[cfg(target_env = "gnu")]
+        limit_allocator_arenas(self.config.memory_limit_bytes);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let result = runtime.block_on(self.supervise_node(task));
         // A DNS lookup or the opening of a FIFO may still block a pool thread.
@@ -98,4 +100,15 @@ async fn bind_api(address: Option<SocketAddr>) -> Result<TcpListener> {
         }
         result => result.with_context(|| format!("cannot serve the API on {first_address} (see --api)")),
     }
+}
+
+/// glibc gives each thread an arena of its own, and each arena keeps the memory of its largest job.
+#[cfg(target_env = "gnu")]
+#[expect(unsafe_code, reason = "`mallopt` has no safe wrapper")]
+fn limit_allocator_arenas(memory_limit_bytes: u64) {
+    const LIMIT_BYTES_PER_ARENA: u64 = 256 << 20;
+    const MAX_ARENA_COUNT: u64 = 16;
+    let arena_count = (memory_limit_bytes / LIMIT_BYTES_PER_ARENA).clamp(1, MAX_ARENA_COUNT);
+    // SAFETY: `mallopt` takes no pointer, and this parameter affects only arenas that are created later.
+    unsafe { libc::mallopt(libc::M_ARENA_MAX, arena_count as libc::c_int) };
 }
