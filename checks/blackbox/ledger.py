@@ -70,12 +70,16 @@ class Ledger:
     def get_tip_height(self) -> int:
         return (int(time.time() * 1000) - self.origin_ms) // self.genesis.block_interval_ms
 
-    def encode_stream(self, first_height: int, last_height: int, generator: random.Random) -> bytes:
-        """Encodes the inclusive range, and omits about half of the optional certificates."""
+    def encode_stream(
+        self, first_height: int, last_height: int, generator: random.Random, certified_fraction: float = 0.5
+    ) -> bytes:
+        """Encodes the inclusive range, with about `certified_fraction` of the optional certificates."""
         parts = []
         for height in range(first_height, last_height + 1):
             block = self.get_block(height)
-            is_certified = height == last_height or height % CHECKPOINT_INTERVAL == 0 or generator.random() < 0.5
+            is_certified = (
+                height == last_height or height % CHECKPOINT_INTERVAL == 0 or generator.random() < certified_fraction
+            )
             parts += [block.header, block.certificate if is_certified else encode_certificate([]), block.body]
         return b"".join(parts)
 

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from typing import Literal, get_args
 
 from ..driver import RECOVERY_TIMEOUT_S, Driver
-from ..events import ResumedOutput
+from ..events import CommandExit, ResumedOutput
 from ..faults import flip_bit, wipe_directory
 from ..formats import CHECKPOINT_INTERVAL, HEADER
 from ..network import COMMAND_TIMEOUT_S, Node
@@ -24,13 +24,15 @@ class OutputCase:
     # Whether it has bytes that no peer can supply, so that even a successful command must keep them.
     is_foreign: bool = False
     must_complete: bool = False
+    # Whether it lacks certificates that a peer has, which a command cannot insert.
+    lacks_certificates: bool = False
     until_height: int | None = None
 
 
 def generate_cases(driver: Driver, tip_height: int) -> Iterator[OutputCase]:
     ledger, generator = driver.ledger, driver.generator
-    prefix = ledger.encode_stream(0, CHECKPOINT_INTERVAL, generator)
-    suffix = ledger.encode_stream(CHECKPOINT_INTERVAL + 1, tip_height, generator)
+    prefix = ledger.encode_stream(0, CHECKPOINT_INTERVAL, generator, certified_fraction=1)
+    suffix = ledger.encode_stream(CHECKPOINT_INTERVAL + 1, tip_height, generator, certified_fraction=1)
     yield OutputCase("a true prefix", prefix, must_complete=True)
     yield OutputCase("a torn last record", (prefix + suffix)[:-1])
     yield OutputCase("a false body", flip_bit(prefix + suffix, generator.randrange(len(prefix) // 4)))
@@ -49,6 +51,8 @@ def generate_cases(driver: Driver, tip_height: int) -> Iterator[OutputCase]:
         yield OutputCase(description, content, is_foreign=is_certified)
     yield OutputCase("a text file", b"account,balance\n", is_foreign=True)
     yield OutputCase("a disk image", bytes(32768) + generator.randbytes(1 << 20), is_foreign=True)
+    content = ledger.encode_stream(0, CHECKPOINT_INTERVAL, generator)
+    yield OutputCase("a true prefix without some certificates", content, lacks_certificates=True)
 
 
 def run_output_files(driver: Driver) -> None:
@@ -84,6 +88,8 @@ def run_output_files(driver: Driver) -> None:
             output=node.read_output(node.output_path),
         )
         driver.environment.log.write_event(event)
+        if case.lacks_certificates and seed_peers:
+            driver.environment.log.write_event(CommandExit(node.name, event.description, exit_code, 1))
         node.output_path.unlink(missing_ok=True)
         wipe_directory(node)
 

@@ -56,6 +56,7 @@ struct TestClient {
     started: BTreeMap<RequestId, Duration>,
     /// The time from the start of each response to its end.
     durations: Vec<Duration>,
+    was_refused: bool,
     is_disconnected: bool,
 }
 
@@ -130,6 +131,7 @@ fn run_server(uplink_bytes_per_s: f64, clients: &mut [TestClient], step: Duratio
                 } => {
                     let client = &mut clients[connection.0 as usize];
                     client.outstanding.remove(&id).expect("each request gets one response");
+                    client.was_refused = true;
                     client.retry_at = now + Duration::from_millis(retry_after_ms.into());
                 }
                 Action::Send { connection, message: Message::Control(Control::Echo { id }) } => {
@@ -203,6 +205,7 @@ fn overload_starves_no_request() {
         .map(|&time| Duration::from_secs(30) - time);
     let max_latency = clients.iter().flat_map(|client| client.latencies.clone()).chain(ages).max().unwrap();
     assert!(max_latency < mean_latency + MAX_LATENCY, "{max_latency:?}");
+    assert!(clients.iter().all(|client| !client.was_refused));
 }
 
 #[test]
