@@ -65,6 +65,21 @@ other peers separate the uplink's queue from a client's, and every released node
 Relay is not weighted by reciprocity. On 241 machines, liars took about 300 of 1,050 Mbit/s of relay, so an equally shared quarter
 would save little. Starving them further only delays their copy until it is 20 blocks old and counts as history. This is argued, not measured.
 
+## Result on 241 machines
+
+| Build | Last newcomer, s | Last returning, s | Download of returning nodes | Offered load of 12 and 7 Mbit/s |
+| --- | --- | --- | --- | --- |
+| 43f87ef, alternating with the next row | not collected | 123, 122, 119 | 1.14 to 1.16 | 82%, 73% |
+| 064f936 | not collected | 80, 82, 79 | 1.15 | 111%, 115% |
+| fa9d5ea, before bodies had weights | two of eight by 113 | 84 | 1.15 | 111%, 116% |
+| 8f139df | 109 | 79 | 1.14 | 112%, 116% |
+| That, and raw bodies also from the slowest peers | 110 | 80 | 1.14 | 110%, 116% |
+| That, with more elimination and earlier hedges | 114 | 80 | 1.20 | 110%, 114% |
+
+Offered load includes retransmissions of 20% and 25%. At fa9d5ea, joiners got about 1,550 Mbit/s while the uplinks were full, honest
+followers 750 and liars 300. At that rate the joiners' 17 GB take 89 s. The rest is lost in the raw tail, which a joiner fetches at
+about 50 Mbit/s for a reason that is not known, and afterwards, when a peel cannot use all droplets of the fast holders.
+
 ## The window of 43f87ef
 
 It took `greedy-third` from 170 to 37 s in the simulator. What failed while it was built:

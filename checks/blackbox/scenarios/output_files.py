@@ -40,14 +40,19 @@ def generate_cases(driver: Driver, tip_height: int) -> Iterator[OutputCase]:
     yield OutputCase("a zeroed sector", prefix + bytes(4096) + suffix[4096:])
     yield OutputCase("no first records", suffix)
     yield OutputCase("only later heights", suffix, until_height=CHECKPOINT_INTERVAL // 2)
-    yield OutputCase("a missing record", prefix + ledger.encode_stream(CHECKPOINT_INTERVAL + 2, tip_height, generator))
+    yield OutputCase(
+        "a missing record",
+        prefix + ledger.encode_stream(CHECKPOINT_INTERVAL + 2, tip_height, generator, certified_fraction=1),
+    )
     for description, heights, is_certified in [
         ("an uncertified branch below the tip", range(tip_height - 9, tip_height - 4), False),
         ("an uncertified branch past the tip", range(tip_height - 9, tip_height + 9), False),
         ("uncertified records after the tip", range(tip_height + 1, tip_height + 9), False),
         ("another certified chain", range(tip_height + 9), True),
     ]:
-        content = ledger.encode_stream(0, heights.start - 1, generator) + ledger.forge_branch(heights, is_certified)
+        content = ledger.encode_stream(0, heights.start - 1, generator, certified_fraction=1) + ledger.forge_branch(
+            heights, is_certified
+        )
         yield OutputCase(description, content, is_foreign=is_certified)
     yield OutputCase("a text file", b"account,balance\n", is_foreign=True)
     yield OutputCase("a disk image", bytes(32768) + generator.randbytes(1 << 20), is_foreign=True)
