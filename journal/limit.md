@@ -32,7 +32,7 @@ responses that it completed in that interval.
 
 1. **It is necessary.** Those bytes did cross that uplink in that interval, so they carried nothing to a joiner. This holds for
    every interval and every set of joiners. The error is the responses under way at the interval's start, less those at its end.
-2. **It holds for the run that it is computed from.** By time `t`, a liar counts for at most the ledger's growth up to `t`. What it takes again under
+2. **It holds only for the run that it is computed from,** so compare designs by their times. By time `t`, a liar counts for at most the ledger's growth up to `t`. What it takes again under
    new keys is the design's loss.
 3. **Nothing counts twice.** Greedy requests have their own record, and relay to honest nodes has its own cut. Bytes from other
    liars, or from an IP address that several nodes share, are not charged.
