@@ -48,7 +48,7 @@ file from a cursor in the checkpoint. These were compared by argument.
 | Question | Option | Result |
 | --- | --- | --- |
 | Budget of a start | Bytes | Not built: the time would vary thirtyfold between disks and block sizes. |
-| | 3 s, or one pass | Chosen. |
+| | 3 s, or one pass | Chosen for `node`. `rebuild` [makes a whole pass](bugs/decayed_output_exit_zero.md). |
 | After a find | Verify the whole file | Chosen at a start, since `rebuild` must not exit 0 over a file that is known to decay. |
 | | Repair that region | Chosen for a running node, which would otherwise append nothing for hours at 14 TB. |
 | Cursor | A new checkpoint layout | Not built: the upgrade would read every file in full. |

@@ -63,6 +63,10 @@ pub struct NodeConfig {
     pub coverage: CoverageConfig,
     /// Where the node writes the block stream. The default is nowhere.
     pub output: Option<OutputConfig>,
+    /// Whether a start verifies all records of an unchanged `output` file, and not only those of its first 3 s. It is
+    /// off because the node appends nothing meanwhile. Turn it on to call the file complete, as `cistern rebuild` does
+    /// (`journal/bugs/decayed_output_exit_zero.md`).
+    pub verifies_whole_output: bool,
     /// The last height that is written to `output`. The node then fetches only the epochs from the output's
     /// `from_height` to this height. The default is to follow the tip.
     pub until_height: Option<u64>,
@@ -90,6 +94,7 @@ impl NodeConfig {
             allows_missing_certificates: false,
             coverage: CoverageConfig::default(),
             output: None,
+            verifies_whole_output: false,
             until_height: None,
         }
     }

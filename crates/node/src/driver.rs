@@ -84,6 +84,7 @@ pub(crate) struct Driver {
     traffic_bytes_at_idle_check: u64,
     /// The exit time and the cause of a halt.
     halt: Option<(Duration, NodeError)>,
+    is_output_closed: bool,
 }
 
 impl Driver {
@@ -98,6 +99,7 @@ impl Driver {
             next_idle_check: now.monotonic + IDLE_CHECK_INTERVAL,
             traffic_bytes_at_idle_check: 0,
             halt: None,
+            is_output_closed: false,
         }
     }
 
@@ -250,6 +252,8 @@ impl Driver {
                 }
                 Action::Run(job) if self.halt.is_some() && !matches!(job, Job::Serve { .. }) => {}
                 Action::Halt(_) if self.halt.is_some() => {}
+                // The protocol would repeat a delivery that wrote nothing.
+                Action::Run(Job::Deliver { stream: StreamId::OUTPUT, .. }) if self.is_output_closed => {}
                 Action::Run(job) => self.node.executor.run_job(job),
                 Action::ReportUnavailable { stream, height } => {
                     self.close_stream(stream, Err(StreamError::Unavailable { height }));
@@ -289,6 +293,10 @@ impl Driver {
             }
             Command::OpenStream(request, reply) => _ = reply.send(self.open_stream(request)),
             Command::CloseStream(stream) => self.close_stream(stream, Ok(())),
+            Command::CloseOutput(reply) => {
+                self.is_output_closed = true;
+                self.node.executor.close_output(move |result| _ = reply.send(result));
+            }
             Command::Shutdown => return ControlFlow::Break(Ok(())),
         }
         ControlFlow::Continue(())

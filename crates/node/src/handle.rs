@@ -14,8 +14,9 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::block_stream::{BlockStream, BodyInfo, StreamError, StreamRequest};
-use crate::executor::SubmitError;
+use crate::executor::{OutputError, SubmitError};
 use crate::manifests::{ManifestProgress, ManifestSubmission, SubmitManifestError};
+use crate::node::NodeError;
 
 /// The state of a node at one instant.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -77,6 +78,7 @@ pub(crate) enum Command {
     ReadProofPrefix(u64, oneshot::Sender<Result<Vec<u8>, LocalError>>),
     OpenStream(StreamRequest, oneshot::Sender<Result<BlockStream, StreamError>>),
     CloseStream(StreamId),
+    CloseOutput(oneshot::Sender<Result<(), OutputError>>),
     Shutdown,
 }
 
@@ -161,6 +163,13 @@ impl NodeHandle {
     ) -> Result<BlockStream, StreamError> {
         let request = StreamRequest { from_height, until_height, should_follow };
         self.call_driver(|reply| Command::OpenStream(request, reply)).await?
+    }
+
+    /// Ends the node's own output, and waits until its consumer has taken the last record whole.
+    /// [`shutdown`](Self::shutdown) alone waits 2 s for that, and can leave a part of a record in a pipe.
+    pub async fn close_output(&self) -> Result<(), NodeError> {
+        let result = self.call_driver(Command::CloseOutput).await;
+        Ok(result.map_err(|stopped| NodeError::Fatal(stopped.to_string()))??)
     }
 
     /// Asks the node to stop, and returns at once. [`crate::Node::wait`] returns when its data is synced.

@@ -116,6 +116,9 @@ fn create_components(config: NodeConfig, hooks: NodeHooks) -> Result<Components,
     if config.is_full_rebuild && !config.allows_missing_certificates {
         output.iter_mut().for_each(|(sink, _)| sink.require_certificates());
     }
+    if config.verifies_whole_output {
+        output.iter_mut().for_each(|(sink, _)| sink.require_whole_scan());
+    }
 
     let decode_budget_bytes = config.get_decode_budget_bytes();
     let options = ExecutorOptions {

@@ -20,6 +20,8 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(600);
 const TIP_WAIT_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a complete rebuild waits for headers that may show a fork. The claims that they answer may be lies.
 const FORK_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a rebuild that is done at its timeout still waits for the current write.
+const MIN_CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A node that is at most this many blocks behind its newest header only follows the tip.
 const MAX_FOLLOWING_LAG: u64 = 20;
 
@@ -47,7 +49,12 @@ pub(crate) fn run_rebuild(
         bail!(UsageError(format!("--until-height {until} is below --from-height {from}")));
     }
     let runner = NodeRunner {
-        config: NodeConfig { until_height, is_full_rebuild: true, ..node.create_node_config()? },
+        config: NodeConfig {
+            until_height,
+            is_full_rebuild: true,
+            verifies_whole_output: true,
+            ..node.create_node_config()?
+        },
         hooks,
         api_address: Some(node.api.unwrap_or(EPHEMERAL_API_ADDRESS)),
         api_config: node.create_api_config(),
@@ -83,10 +90,21 @@ async fn wait_until_done(
     loop {
         let status = node.get_status().await?;
         if monitor.check_done(&status.protocol, start_time.elapsed())? {
+            close_output(&node, monitor.timeout.map(|timeout| timeout.saturating_sub(start_time.elapsed())))
+                .await?;
             return Ok(status);
         }
         reporter.update(|| describe_progress(&status.protocol));
         tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Waits until the output ends with a whole record. `remaining_time` is what is left of `--timeout-s`.
+async fn close_output(node: &NodeHandle, remaining_time: Option<Duration>) -> Result<()> {
+    let timeout = remaining_time.map_or(Duration::MAX, |time| time.max(MIN_CLOSE_TIMEOUT));
+    match tokio::time::timeout(timeout, node.close_output()).await {
+        Ok(result) => Ok(result?),
+        Err(_) => bail!(Unavailable("timed out; the output waits for its consumer".to_owned())),
     }
 }
 

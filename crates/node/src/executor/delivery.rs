@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 
 use super::context::{Context, HostError};
 use super::decoding::DecodedSymbols;
-use super::output::{OutputPiece, OutputRecord, ScanState, Sink, SinkError};
+use super::output::{OutputError, OutputPiece, OutputRecord, ScanState, Sink, SinkError};
 use super::worker::Worker;
 
 /// How many headers are read at a time.
@@ -153,6 +153,17 @@ impl Stream {
     pub(super) fn close(&self) {
         self.is_closed.store(true, Ordering::Relaxed);
         (self.interrupt_sink)();
+    }
+
+    /// Closes the stream, and calls `reply` once its consumer has taken the current batch, however long that takes.
+    pub(super) fn confirm_records(
+        self: Arc<Self>,
+        context: &Arc<Context>,
+        reply: impl FnOnce(Result<(), OutputError>) + Send + 'static,
+    ) {
+        self.close();
+        let stream = Arc::clone(&self);
+        context.spawn_task(&self.worker, move |_| reply(stream.sink.lock().confirm_records()));
     }
 
     /// Waits for the current batch, so that the output ends at a record boundary, and syncs an output file.

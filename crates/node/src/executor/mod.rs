@@ -185,6 +185,14 @@ impl Executor {
         }
     }
 
+    /// Ends the deliveries to the output, and calls `reply` once it ends with a whole record or cannot.
+    pub fn close_output(&self, reply: impl FnOnce(Result<(), OutputError>) + Send + 'static) {
+        match self.streams.lock().get(&StreamId::OUTPUT) {
+            Some(stream) => stream.clone().confirm_records(&self.context, reply),
+            None => reply(Ok(())),
+        }
+    }
+
     /// Finishes the queued writes, syncs the store and the output file, and ends the threads. Later jobs are
     /// dropped. A thread that writes to a pipe which nobody reads is left behind.
     pub fn shutdown(&self) {

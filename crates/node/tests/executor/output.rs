@@ -3,7 +3,9 @@
 use std::fs::{self, File};
 use std::io::Read;
 use std::path::Path;
+use std::sync::mpsc;
 use std::thread;
+use std::time::Duration;
 
 use cistern_node::internal::{create_channel_sink, open_output};
 use cistern_node::{OutputConfig, OutputError, OutputTarget};
@@ -165,4 +167,44 @@ fn delivery_fails_if_an_expected_certificate_is_no_longer_stored() {
     assert_eq!(result.unwrap_err().0, format!("the certificate of height {height} is no longer stored"));
     harness.executor.shutdown();
     assert!(next_height == 0 && consumer.join().unwrap().is_empty());
+}
+
+#[test]
+fn closed_output_is_confirmed_only_after_its_consumer_took_a_whole_record() {
+    let chain = Chain::new();
+    let mut harness = Harness::with_blocks(&chain);
+    let consumer = add_fifo(&harness, &chain, 0, |path| {
+        let (mut file, mut output) = (File::open(path).unwrap(), vec![0; 100]);
+        file.read_exact(&mut output).unwrap();
+        (file, output)
+    });
+    harness.executor.run_job(Job::Deliver {
+        stream: StreamId::OUTPUT,
+        heights: 0..300,
+        origin: BlockOrigin::Raw,
+        certified_heights: Vec::new(),
+    });
+    let (mut read_end, mut output) = consumer.join().unwrap();
+    let (sender, reply) = mpsc::channel();
+    harness.executor.close_output(move |result| sender.send(result).unwrap());
+    // This is longer than a shutdown waits.
+    assert!(reply.recv_timeout(Duration::from_secs(3)).is_err());
+
+    let consumer = thread::spawn(move || read_end.read_to_end(&mut output).map(|_| output));
+    reply.recv().unwrap().unwrap();
+    let (next_height, result) = harness.wait_for_delivery();
+    harness.executor.shutdown();
+    assert!(result.is_ok() && (1..300).contains(&next_height), "{next_height}, {result:?}");
+    chain.assert_stream(&consumer.join().unwrap().unwrap(), 0..next_height);
+}
+
+#[test]
+fn output_whose_last_write_failed_is_not_confirmed() {
+    let chain = Chain::new();
+    let mut harness = Harness::with_blocks(&chain);
+    add_output(&harness, &chain, Path::new("/dev/full"), None).unwrap();
+    harness.deliver_blocks(0..100, BlockOrigin::Raw).1.unwrap_err();
+    let (sender, reply) = mpsc::channel();
+    harness.executor.close_output(move |result| sender.send(result).unwrap());
+    assert!(reply.recv().unwrap().unwrap_err().to_string().contains("the write of the last record failed"));
 }

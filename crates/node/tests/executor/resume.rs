@@ -6,6 +6,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::time::SystemTime;
 
+use cistern_ledger::Record;
 use cistern_node::internal::open_output;
 use cistern_node::{OutputConfig, OutputTarget};
 use cistern_protocol::{BlockOrigin, OutputNeeds, StreamId};
@@ -20,6 +21,7 @@ struct OutputFixture {
     path: PathBuf,
     from_height: Option<u64>,
     end_height: u64,
+    requires_whole_scan: bool,
     _directory: TempDir,
 }
 
@@ -27,7 +29,15 @@ impl OutputFixture {
     fn new(chain: Chain, create_harness: impl FnOnce(&Chain) -> Harness) -> Self {
         let (harness, directory) = (create_harness(&chain), TempDir::new().unwrap());
         let path = directory.path().join("output.blocks");
-        Self { chain, harness, path, from_height: None, end_height: u64::MAX, _directory: directory }
+        Self {
+            chain,
+            harness,
+            path,
+            from_height: None,
+            end_height: u64::MAX,
+            requires_whole_scan: false,
+            _directory: directory,
+        }
     }
 
     fn with_blocks() -> Self {
@@ -70,8 +80,12 @@ impl OutputFixture {
     fn open_file(&mut self) -> Result<OutputNeeds, String> {
         let config =
             OutputConfig { target: OutputTarget::Path(self.path.clone()), from_height: self.from_height };
-        let (sink, needs) = open_output(&config, self.end_height, &self.chain.genesis, &self.harness.store)
-            .map_err(|error| error.to_string())?;
+        let (mut sink, needs) =
+            open_output(&config, self.end_height, &self.chain.genesis, &self.harness.store)
+                .map_err(|error| error.to_string())?;
+        if self.requires_whole_scan {
+            sink.require_whole_scan();
+        }
         self.harness.executor.add_stream(StreamId::OUTPUT, sink);
         Ok(needs)
     }
@@ -366,5 +380,56 @@ fn scrub_continues_at_the_saved_cursor() {
         fixture.complete_file(400).unwrap();
         let (offset, height) = read_checkpoint(&fixture).1.unwrap();
         assert!(expected_heights.contains(&height) && offset == fixture.get_offset(height), "{height}");
+    }
+}
+
+#[test]
+fn whole_scan_verifies_the_records_before_the_checkpoint() {
+    let mut fixture = OutputFixture::with_blocks();
+    fixture.complete_file(400).unwrap();
+    fixture.decay_file(&[fixture.get_offset(300) + 500]);
+    fixture.requires_whole_scan = true;
+    fixture.open_file().unwrap();
+    // The scan has no time limit, unlike the scrub of a start, which reports the height of the checkpoint.
+    fixture.harness.wait_until(|harness| harness.output_needs.is_some());
+    let needs = fixture.harness.output_needs.clone().unwrap();
+    assert!(needs.heights.start < 300 && needs.unverified_bytes > 0, "{needs:?}");
+    assert_eq!(fixture.deliver_needs(400).unwrap(), Vec::from_iter(Some(300..301)));
+    fixture.chain.assert_stream(&fs::read(&fixture.path).unwrap(), 0..400);
+}
+
+#[test]
+fn zeros_after_a_header_do_not_remove_its_certificate() {
+    let mut fixture = OutputFixture::with_blocks();
+    fixture.complete_file(BLOCK_COUNT).unwrap();
+    let stream = fs::read(&fixture.path).unwrap();
+    let has_certificate = |record: &&Record| record.certificate.is_some() && record.header.height % 256 > 0;
+    let find_height = |is_empty| {
+        let mut records = fixture.chain.records.iter().filter(has_certificate);
+        records.find(|record| record.body.is_empty() == is_empty).unwrap().header.height
+    };
+    for height in [false, true].map(find_height) {
+        let header_end = fixture.get_offset(height) + 84;
+        for file_bytes in [header_end + 100, stream.len()] {
+            let mut content = stream[..header_end].to_vec();
+            content.resize(file_bytes, 0);
+            fixture.assert_completed(&content, 0..BLOCK_COUNT);
+            assert!(fs::read(&fixture.path).unwrap() == stream, "height {height}, file_bytes {file_bytes}");
+        }
+    }
+}
+
+#[test]
+fn flipped_bit_in_the_last_header_of_an_own_file_is_repaired() {
+    let mut fixture = OutputFixture::with_own_file();
+    // Height 59 has a certificate and no body, and 58 the reverse.
+    for end_height in [59, 60] {
+        let stream = fixture.chain.encode_stream(0..end_height);
+        // The height, the timestamp, the body length, the parent id and the body hash.
+        for index in [0, 8, 16, 20, 60] {
+            let mut content = stream.clone();
+            content[fixture.get_offset(end_height - 1) + index] ^= 1;
+            assert_eq!(fixture.assert_completed(&content, 0..end_height), [end_height - 1]);
+        }
     }
 }

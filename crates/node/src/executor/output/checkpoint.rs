@@ -4,12 +4,12 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use cistern_store::Store;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::OutputFault;
 use crate::executor::context::Context;
 use crate::executor::worker::Worker;
 
@@ -75,14 +75,14 @@ pub(super) struct Checkpointer {
 struct SyncState {
     file: Arc<File>,
     pending_checkpoint: Mutex<Option<Checkpoint>>,
-    /// After a failed sync, a later one can succeed although the kernel has dropped the unwritten pages.
-    has_failed: AtomicBool,
+    /// After a failed sync, a later one can succeed although the kernel has dropped the unwritten pages. It is
+    /// locked during a sync, since only one of two concurrent syncs gets the error.
+    has_failed: Mutex<bool>,
 }
 
 impl Checkpointer {
     pub(super) fn new(file: Arc<File>) -> Self {
-        let state =
-            SyncState { file, pending_checkpoint: Mutex::default(), has_failed: AtomicBool::default() };
+        let state = SyncState { file, pending_checkpoint: Mutex::default(), has_failed: Mutex::default() };
         Self { state: Arc::new(state), worker: Worker::new("output-sync", 1) }
     }
 
@@ -94,6 +94,11 @@ impl Checkpointer {
         }
     }
 
+    /// Syncs the file on the calling thread.
+    pub(super) fn sync_file(&self) -> Result<(), OutputFault> {
+        self.state.sync_file()
+    }
+
     /// Waits for the queued checkpoint.
     pub(super) fn finish(&self) {
         self.worker.join();
@@ -101,12 +106,16 @@ impl Checkpointer {
 }
 
 impl SyncState {
+    fn sync_file(&self) -> Result<(), OutputFault> {
+        let mut has_failed = self.has_failed.lock();
+        self.file.sync_all().inspect_err(|_| *has_failed = true).map_err(OutputFault::Sync)
+    }
+
     fn save_checkpoint(&self, context: &Context) {
         let checkpoint = self.pending_checkpoint.lock().take().expect("each task has a pending checkpoint");
-        if let Err(error) = self.file.sync_all() {
-            self.has_failed.store(true, Ordering::Relaxed);
-            context.report_fatal(format!("cannot sync the output file: {error}"));
-        } else if !self.has_failed.load(Ordering::Relaxed) {
+        if let Err(error) = self.sync_file() {
+            context.report_fatal(error.to_string());
+        } else if !*self.has_failed.lock() {
             let bytes = postcard::to_vec(&(&checkpoint, checkpoint.scrub_cursor))
                 .expect("a Checkpoint has no unserializable field");
             let result = context.store.write_blob(CHECKPOINT_BLOB, &bytes);

@@ -2,13 +2,14 @@
 
 use std::fs::File;
 use std::io::{self, IoSlice, Write};
+use std::os::unix::fs::FileTypeExt;
 use std::sync::Arc;
 
 use rustix::event::{PollFd, PollFlags, poll};
 
-use super::OutputRecord;
 use super::splice::SplicePipe;
 use super::writev::RecordWriter;
+use super::{OutputFault, OutputRecord};
 
 pub(super) struct DescriptorSink {
     file: Arc<File>,
@@ -24,6 +25,18 @@ impl DescriptorSink {
 
     pub(super) fn can_splice(&self) -> bool {
         self.splice_pipe.is_some()
+    }
+
+    /// Fails unless the output ends with a whole record, and is durable if it is a file or a block device.
+    pub(super) fn confirm_records(&self) -> Result<(), OutputFault> {
+        if self.writer.has_remainder() {
+            return Err(OutputFault::FailedWrite);
+        }
+        let file_type = self.file.metadata()?.file_type();
+        if file_type.is_file() || file_type.is_block_device() {
+            self.file.sync_all().map_err(OutputFault::Sync)?;
+        }
+        Ok(())
     }
 
     /// Calls `on_written` with the length of each record that was written in full.

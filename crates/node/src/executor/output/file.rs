@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use cistern_ledger::{ChainCursor, Genesis};
 use cistern_protocol::OutputNeeds;
 use cistern_store::Store;
+use rustix::fs::{Advice, fadvise};
 
 use super::certificates::CertificateCheck;
 use super::checkpoint::{Checkpoint, Checkpointer, FileVersion, Position};
@@ -44,19 +45,24 @@ pub(super) struct FileSink {
 }
 
 impl FileSink {
-    /// Locks `file`, which is open for reading and writing at `path`, and refuses it if its start is foreign.
+    /// Locks the file at `path`, and refuses it if its start is foreign. `file` is open for writing, and `read_file`
+    /// for reading.
     pub(super) fn new(
         file: File,
+        read_file: File,
         path: &Path,
         from_height: Option<u64>,
         end_height: u64,
         genesis: &Genesis,
         store: &Store,
     ) -> Result<Self, OutputFault> {
-        file.try_lock().map_err(|error| match error {
+        read_file.try_lock().map_err(|error| match error {
             fs::TryLockError::WouldBlock => OutputFault::Locked,
             fs::TryLockError::Error(error) => error.into(),
         })?;
+        // After a failed sync, also in an earlier process, the page cache holds bytes that the disk lacks.
+        file.sync_all().map_err(OutputFault::Sync)?;
+        fadvise(&read_file, 0, None, Advice::DontNeed).map_err(io::Error::from)?;
         // A standard output that is an unlinked file has no canonical path.
         let canonical_path = path.canonicalize().unwrap_or_else(|_| path.into()).into_os_string();
         let saved = Checkpoint::load(store).filter(|saved| saved.canonical_path == canonical_path);
@@ -67,7 +73,7 @@ impl FileSink {
         let from_height = from_height.or(saved_height.filter(|&height| height < end_height)).unwrap_or(0);
 
         let reader =
-            RecordReader { file: file.clone(), file_bytes: version.length, ledger: genesis.ledger.clone() };
+            RecordReader { file: read_file, file_bytes: version.length, ledger: genesis.ledger.clone() };
         // The first record of an unchanged file may have decayed like any other.
         let saved = saved.filter(|saved| saved.version == version);
         let first_height = match saved_height.filter(|_| saved.is_some()) {
@@ -120,6 +126,11 @@ impl FileSink {
             unchanged_end_height: self.scanner.position.height,
             is_running: false,
         });
+    }
+
+    pub(super) fn require_whole_scan(&mut self) {
+        self.scrubber.skip_start();
+        self.start_scan(Position { offset: 0, height: self.checkpoint.first_height });
     }
 
     pub(super) fn get_needs(&self) -> OutputNeeds {
@@ -228,12 +239,15 @@ impl FileSink {
             self.is_scanned && *next_height == self.get_needs().heights.start,
             "unrequested height {next_height}"
         );
+        let was_empty = self.scanner.position.offset == 0;
         self.modify_file(|sink| {
             if sink.scanner.repairs.is_empty() {
                 return sink.append_records(records, next_height);
             }
             sink.repair_record(&records[0]).map(|()| *next_height += 1)
-        })
+        })?;
+        // Only its first record tells this file from a foreign one after a power loss.
+        if was_empty { self.checkpointer.sync_file() } else { Ok(()) }
     }
 
     pub(super) fn queue_checkpoint(&mut self, context: &Arc<Context>) {
@@ -267,14 +281,11 @@ impl FileSink {
 
     fn append_records(&mut self, records: Vec<OutputRecord>, next_height: &mut u64) -> io::Result<()> {
         let Scanner { position, last_record, .. } = &mut self.scanner;
-        let was_empty = position.offset == 0;
         self.appender.write_records(records, |record_bytes| {
             *next_height += 1;
             *last_record = *position;
             *position = Position { offset: position.offset + record_bytes, height: *next_height };
-        })?;
-        // Only its first record tells this file from a foreign one after a power loss.
-        if was_empty { self.file.sync_data() } else { Ok(()) }
+        })
     }
 
     fn repair_record(&mut self, record: &OutputRecord) -> io::Result<()> {

@@ -21,6 +21,7 @@ use std::sync::Arc;
 use cistern_ledger::Genesis;
 use cistern_protocol::OutputNeeds;
 use cistern_store::{Store, StoreError};
+use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
 
 pub use self::channel::BlockReceiver;
 use self::channel::ChannelSink;
@@ -76,6 +77,14 @@ enum OutputFault {
     Io(#[from] io::Error),
     #[error(transparent)]
     Store(#[from] StoreError),
+    #[error("cannot sync the output file: {0}")]
+    Sync(io::Error),
+    #[error("the write of the last record failed")]
+    FailedWrite,
+    #[error("the record for height {height} awaits its repair; the same command resumes it")]
+    Unrepaired { height: u64 },
+    #[error("cannot open the file for reading, which its verification needs: {0}")]
+    Unreadable(io::Error),
     #[error("another process is writing to the file")]
     Locked,
     #[error("the reader closed the pipe at height {height}: {error}")]
@@ -172,6 +181,27 @@ impl Sink {
     pub(crate) fn require_certificates(&mut self) {
         if let SinkKind::File(_, sink) = &mut self.0 {
             sink.require_certificates();
+        }
+    }
+
+    /// Makes the scan of an output file verify all records, even if the file is unchanged.
+    pub fn require_whole_scan(&mut self) {
+        if let SinkKind::File(_, sink) = &mut self.0 {
+            sink.require_whole_scan();
+        }
+    }
+
+    /// Fails if the output ends within a record, or has a damaged one. `finish` removes a file's torn tail.
+    pub(super) fn confirm_records(&self) -> Result<(), OutputError> {
+        match &self.0 {
+            SinkKind::Channel(_) => Ok(()),
+            SinkKind::Descriptor(target, sink) => {
+                sink.confirm_records().map_err(|cause| target.describe_fault(cause))
+            }
+            SinkKind::File(target, sink) => match sink.get_needs() {
+                OutputNeeds { unverified_bytes: 0, .. } => Ok(()),
+                needs => Err(target.describe_fault(OutputFault::Unrepaired { height: needs.heights.start })),
+            },
         }
     }
 
@@ -281,8 +311,8 @@ fn open_sink(
 ) -> Result<SinkKind, OutputFault> {
     let open_file =
         |path: &Path| File::options().read(true).write(true).create(true).truncate(false).open(path);
-    let continue_file = |file, path| {
-        let sink = FileSink::new(file, path, config.from_height, end_height, genesis, store)?;
+    let continue_file = |file, read_file, path| {
+        let sink = FileSink::new(file, read_file, path, config.from_height, end_height, genesis, store)?;
         Ok(SinkKind::File(config.target.clone(), Box::new(sink)))
     };
     let file = match &config.target {
@@ -292,15 +322,33 @@ fn open_sink(
             let (metadata, path) = (file.metadata()?, Path::new(STANDARD_OUTPUT_PATH));
             match metadata.is_file().then(|| open_file(path)) {
                 None => file,
-                // Another user's shell created it, and it has nothing to verify.
-                Some(Err(_)) if metadata.len() == 0 => file,
-                Some(result) => return continue_file(result?, path),
+                Some(Ok(file)) => return continue_file(file.try_clone()?, file, path),
+                // Another user's shell opened it, so only the inherited descriptor may write.
+                Some(Err(_)) => match File::open(path) {
+                    Ok(read_file) => {
+                        // With this flag, Linux appends the writes of a repair.
+                        let flags = fcntl_getfl(&file).map_err(io::Error::from)? - OFlags::APPEND;
+                        fcntl_setfl(&file, flags).map_err(io::Error::from)?;
+                        return continue_file(file, read_file, path);
+                    }
+                    Err(error) if metadata.len() == 0 => {
+                        tracing::warn!(
+                            "no later command can continue this output: {}",
+                            OutputFault::Unreadable(error)
+                        );
+                        file
+                    }
+                    Err(error) => return Err(OutputFault::Unreadable(error)),
+                },
             }
         }
         OutputTarget::Path(path) => match fs::metadata(path) {
             Ok(metadata) if metadata.file_type().is_block_device() => return Err(OutputFault::BlockDevice),
             Ok(metadata) if !metadata.is_file() => File::options().write(true).open(path)?,
-            _ => return continue_file(open_file(path)?, path),
+            _ => {
+                let file = open_file(path)?;
+                return continue_file(file.try_clone()?, file, path);
+            }
         },
     };
     Ok(SinkKind::Descriptor(config.target.clone(), DescriptorSink::new(Arc::new(file))))

@@ -10,7 +10,7 @@ use cistern_ledger::{Ledger, Parsed, RecordPrefix};
 const ZERO_SEARCH_BYTES: u64 = 64 << 10;
 
 pub(super) struct RecordReader {
-    pub(super) file: Arc<File>,
+    pub(super) file: File,
     pub(super) file_bytes: u64,
     pub(super) ledger: Arc<dyn Ledger>,
 }
@@ -19,7 +19,12 @@ impl RecordReader {
     /// Reads `byte_count` bytes, or fewer at the end of the file.
     pub(super) fn read_bytes(&self, offset: u64, byte_count: u64) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; byte_count.min(self.file_bytes.saturating_sub(offset)) as usize];
-        self.file.read_exact_at(&mut bytes, offset)?;
+        self.file.read_exact_at(&mut bytes, offset).map_err(|error| {
+            io::Error::new(
+                error.kind(),
+                format!("cannot read {} bytes at offset {offset}: {error}", bytes.len()),
+            )
+        })?;
         Ok(bytes)
     }
 

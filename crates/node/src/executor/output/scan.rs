@@ -101,12 +101,20 @@ impl Scanner {
         }
         let invalid_index = records.par_iter().position_first(|(end_offset, cursor, prefix, body)| {
             *end_offset > self.reader.file_bytes
+                || self.is_certificate_zeroed(*end_offset, prefix)
                 || ledger.verify_body(&prefix.header, body).is_err()
                 || !self.is_valid_prefix(cursor.clone(), prefix)
         });
         let get_end = |index: usize| Position { offset: records[index].0, height: headers[index].height + 1 };
         let last_index = invalid_index.unwrap_or(records.len()).checked_sub(1);
         Ok(last_index.map(|index| (index.checked_sub(1).map_or(start, get_end), get_end(index))))
+    }
+
+    /// Whether the zero tail starts within `prefix`, and may thus hide a certificate. A body of zeros is valid then.
+    fn is_certificate_zeroed(&self, end_offset: u64, prefix: &RecordPrefix) -> bool {
+        prefix.certificate.is_none()
+            && end_offset - prefix.header.body_length > self.content_bytes
+            && end_offset < self.reader.file_bytes
     }
 
     /// Accepts any valid certificate, and none where the chain rules require none.
@@ -125,7 +133,8 @@ impl Scanner {
         let prefix = self.reader.read_prefix(offset)?;
         let true_prefix = prefix.as_ref().filter(|prefix| prefix.header == *header);
         let is_whole = |prefix: &RecordPrefix| offset + prefix.byte_count as u64 <= self.reader.file_bytes;
-        let plan = match true_prefix.filter(|prefix| is_whole(prefix) && self.is_valid_prefix(cursor, prefix))
+        let plan = match true_prefix
+            .filter(|prefix| is_whole(prefix) && self.is_valid_prefix(cursor.clone(), prefix))
         {
             Some(prefix) if !self.may_lack_certificate(prefix)? => self.plan_body_repair(prefix)?,
             valid_prefix => {
@@ -137,9 +146,9 @@ impl Scanner {
                 }
                 let is_in_file = |repair: &Repair| repair.get_end().offset <= self.reader.file_bytes;
                 match valid_prefix {
-                    None => self.plan_prefix_repair(context, prefix.as_ref(), header)?,
+                    None => self.plan_prefix_repair(context, cursor, prefix.as_ref(), header)?,
                     Some(prefix) => match self.fit_records(context, true)? {
-                        RepairPlan::Found(repairs) if repairs.iter().all(is_in_file) => {
+                        RepairPlan::Found(repairs) if self.is_own_file || repairs.iter().all(is_in_file) => {
                             RepairPlan::Found(repairs)
                         }
                         _ => self.plan_body_repair(prefix)?,
@@ -180,11 +189,12 @@ impl Scanner {
         Err(OutputFault::InvalidRecord { offset, height, reason })
     }
 
-    /// A certificate whose length decays to 0 leaves a valid `prefix`, but the next record does not follow it.
+    /// A certificate whose length decays to 0, or is lost with the power, leaves a valid `prefix`, but the next record
+    /// does not follow it.
     fn may_lack_certificate(&self, prefix: &RecordPrefix) -> Result<bool, OutputFault> {
         let end_offset = self.position.offset + get_record_bytes(prefix);
         Ok(prefix.certificate.is_none()
-            && end_offset < self.content_bytes
+            && (self.is_own_file || end_offset < self.content_bytes)
             && self
                 .reader
                 .read_prefix(end_offset)?
@@ -209,6 +219,7 @@ impl Scanner {
     fn plan_prefix_repair(
         &self,
         context: &Context,
+        cursor: ChainCursor,
         prefix: Option<&RecordPrefix>,
         header: &Header,
     ) -> Result<RepairPlan, OutputFault> {
@@ -216,13 +227,15 @@ impl Scanner {
         if let Some(prefix) = prefix.filter(|prefix| prefix.header.height == header.height) {
             let end_offset = self.position.offset + get_record_bytes(prefix);
             let child = self.reader.read_prefix(end_offset)?;
+            let has_child = child.is_some_and(|child| child.header.parent_id == prefix.header.id);
             // The record is well-formed, so it has a false certificate or is a block of another chain.
-            if end_offset == self.reader.file_bytes
-                || child.is_some_and(|child| child.header.parent_id == prefix.header.id)
-            {
+            if end_offset == self.reader.file_bytes || has_child {
+                // Nothing vouches for the header of a last record, unless its certificate does.
+                let is_vouched =
+                    has_child || prefix.certificate.is_some() && self.is_valid_prefix(cursor, prefix);
                 let has_same_length =
                     matches!(&plan, RepairPlan::Found(repairs) if repairs[0].get_end().offset == end_offset);
-                return Ok(if has_same_length && prefix.header == *header {
+                return Ok(if has_same_length && (prefix.header == *header || !is_vouched) {
                     plan
                 } else {
                     RepairPlan::Impossible
@@ -234,8 +247,17 @@ impl Scanner {
         })
     }
 
+    /// Whether the body of `header` is at `offset`. An empty one shows nothing.
+    fn has_body(&self, offset: u64, header: &Header) -> Result<bool, OutputFault> {
+        let body = self.reader.read_bytes(offset, header.body_length)?;
+        Ok(!body.is_empty()
+            && body.len() as u64 == header.body_length
+            && self.reader.ledger.verify_body(header, &body).is_ok())
+    }
+
     /// Lays true records over the damaged region, with all stored certificates or only the required ones. They fit
-    /// if they end at a true header, or cover the end of the file and contradict none of its prefixes.
+    /// if they end at a true header, or cover the end of the file and contradict none of its prefixes, other than
+    /// those that this node wrote before a true certificate or body.
     fn fit_records(&self, context: &Context, has_all_certificates: bool) -> Result<RepairPlan, OutputFault> {
         let (ledger, mut position) = (&*self.reader.ledger, self.position);
         let max_end_height = position.height + MAX_REPAIR_COUNT as u64;
@@ -243,8 +265,8 @@ impl Scanner {
         let certificates = context.read_certificates(heights.clone())?;
         let (mut repairs, mut is_consistent) = (Vec::new(), true);
         for header in context.store.read_headers(heights)? {
-            let has_header =
-                self.reader.read_prefix(position.offset)?.is_some_and(|prefix| prefix.header == header);
+            let actual_prefix = self.reader.read_prefix(position.offset)?;
+            let has_header = actual_prefix.as_ref().is_some_and(|prefix| prefix.header == header);
             if has_header && !repairs.is_empty() {
                 return Ok(RepairPlan::Found(repairs));
             }
@@ -257,7 +279,14 @@ impl Scanner {
             let actual_bytes = self.reader.read_bytes(position.offset, prefix.len() as u64)?;
             let is_intact_or_lost =
                 |(actual, expected): (&u8, &u8)| actual == expected || self.is_own_file && *actual == 0;
-            is_consistent &= has_header || actual_bytes.iter().zip(&prefix).all(is_intact_or_lost);
+            let has_certificate = certificate.is_some()
+                && actual_prefix.is_some_and(|prefix| prefix.certificate.as_ref() == certificate);
+            is_consistent = is_consistent
+                && (has_header
+                    || actual_bytes.iter().zip(&prefix).all(is_intact_or_lost)
+                    || self.is_own_file
+                        && (has_certificate
+                            || self.has_body(position.offset + prefix.len() as u64, &header)?));
             let repair = Repair { position, record_bytes: prefix.len() as u64 + header.body_length, prefix };
             position = repair.get_end();
             repairs.push(repair);

@@ -40,6 +40,11 @@ impl Scrubber {
         self.startup_bytes > 0 && !self.startup_time.is_zero()
     }
 
+    /// For a start whose scan reads all records.
+    pub(super) fn skip_start(&mut self) {
+        self.startup_bytes = 0;
+    }
+
     pub(super) fn is_due(&self) -> bool {
         Instant::now() >= self.paused_until
     }

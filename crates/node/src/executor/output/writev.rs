@@ -19,6 +19,11 @@ pub(super) struct RecordWriter {
 }
 
 impl RecordWriter {
+    /// Whether the last write failed, so that a part of its record may be written.
+    pub(super) fn has_remainder(&self) -> bool {
+        self.remainder.is_some()
+    }
+
     /// Calls `on_written` with the length of each record that was written in full. After an error,
     /// the next call must start with the first record that was not.
     ///
