@@ -403,7 +403,8 @@ fn zeros_after_a_header_do_not_remove_its_certificate() {
     let mut fixture = OutputFixture::with_blocks();
     fixture.complete_file(BLOCK_COUNT).unwrap();
     let stream = fs::read(&fixture.path).unwrap();
-    let has_certificate = |record: &&Record| record.certificate.is_some() && record.header.height % 256 > 0;
+    let has_certificate =
+        |record: &&Record| record.certificate.is_some() && !record.header.height.is_multiple_of(256);
     let find_height = |is_empty| {
         let mut records = fixture.chain.records.iter().filter(has_certificate);
         records.find(|record| record.body.is_empty() == is_empty).unwrap().header.height
