@@ -10,8 +10,11 @@
 //! blocks can also recover their certificates. A false shard has another root, and so spoils no decoding.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
-use cistern_ledger::Certificate;
+use bytes::Bytes;
+use cistern_ledger::{CHECKPOINT_INTERVAL, Certificate};
+use reed_solomon_simd::{ReedSolomonDecoder, ReedSolomonEncoder};
 use serde::{Deserialize, Serialize};
 
 use super::{HeightMask, get_interval};
@@ -21,6 +24,11 @@ pub const DATA_SHARD_COUNT: usize = 64;
 const TREE_DEPTH: usize = 10;
 const SHARD_COUNT: usize = 1 << TREE_DEPTH;
 const RECOVERY_SHARD_COUNT: usize = SHARD_COUNT - DATA_SHARD_COUNT;
+/// The bytes of each shard that are coded at a time, since all shards together take 16 times the bundle. The library
+/// codes each 64 bytes of a shard independently, so every multiple of 64 gives the same shards.
+const STRIPE_BYTES: usize = 1024;
+/// The encoded height and length of a certificate, and its share of the entry count and the padding.
+const MAX_ENTRY_OVERHEAD_BYTES: u64 = 21;
 
 /// Commits to the heights and to every shard of a bundle.
 pub type BundleRoot = [u8; 32];
@@ -32,15 +40,31 @@ pub struct CertificateShard {
     pub heights: HeightMask,
     /// Only the low [`TREE_DEPTH`] bits count.
     index: u16,
-    data: Vec<u8>,
+    data: Bytes,
     /// The sibling of each node from the leaf upwards. Its fixed length separates leaves from inner nodes.
-    merkle_path: [[u8; 32]; TREE_DEPTH],
+    merkle_path: Box<[[u8; 32]; TREE_DEPTH]>,
 }
 
 impl CertificateShard {
     /// Returns the shard's position in the code word.
     pub fn get_index(&self) -> usize {
         usize::from(self.index) % SHARD_COUNT
+    }
+
+    /// Returns the length of the data, which is a 64th of the bundle.
+    pub fn count_data_bytes(&self) -> usize {
+        self.data.len()
+    }
+
+    /// Returns whether the data is too long for a bundle whose certificates have at most `max_certificate_bytes` each.
+    pub fn is_oversized(&self, max_certificate_bytes: u64) -> bool {
+        let max_entry_bytes = max_certificate_bytes.saturating_add(MAX_ENTRY_OVERHEAD_BYTES);
+        (self.data.len() * DATA_SHARD_COUNT) as u64 > max_entry_bytes.saturating_mul(CHECKPOINT_INTERVAL)
+    }
+
+    /// Frees the data. Only the heights and the index remain valid.
+    pub fn discard_data(&mut self) {
+        self.data = Bytes::new();
     }
 
     /// Returns the root of the only bundle that the shard can belong to.
@@ -61,12 +85,13 @@ pub struct InvalidBundle {
     interval: u64,
 }
 
-/// Certificates of one interval with all of their shards, which take 16 times their size.
+/// Certificates of one interval, and the Merkle tree of their shards.
 #[derive(Debug)]
 pub struct CertificateBundle {
     /// The certificates by height. The bundle does not verify them.
     pub certificates: BTreeMap<u64, Certificate>,
-    shards: Vec<Vec<u8>>,
+    /// The concatenated data shards.
+    bytes: Bytes,
     /// Node `n` has the children `2n` and `2n + 1`. The root is node 1.
     tree: Vec<[u8; 32]>,
 }
@@ -76,36 +101,28 @@ impl CertificateBundle {
     pub fn encode(certificates: BTreeMap<u64, Certificate>) -> Self {
         let mut bytes = postcard::to_vec(&certificates).expect("these fields always serialize");
         bytes.resize(bytes.len().next_multiple_of(2 * DATA_SHARD_COUNT), 0);
-        let mut shards = Vec::from_iter(bytes.chunks(bytes.len() / DATA_SHARD_COUNT).map(<[u8]>::to_vec));
-        let recovery_shards = reed_solomon_simd::encode(DATA_SHARD_COUNT, RECOVERY_SHARD_COUNT, &shards);
-        shards.extend(recovery_shards.expect("the shards have one even, nonzero length"));
+        Self::build_tree(certificates, bytes.into())
+    }
+
+    /// `bytes` is the padded encoding of `certificates`.
+    fn build_tree(certificates: BTreeMap<u64, Certificate>, bytes: Bytes) -> Self {
+        let mut hashers = vec![blake3::Hasher::new(); SHARD_COUNT];
+        encode_stripes(&bytes, |index, stripe| _ = hashers[index].update(stripe));
         let mut tree = vec![[0; 32]; SHARD_COUNT];
-        tree.extend(shards.iter().map(|shard| <[u8; 32]>::from(blake3::hash(shard))));
+        tree.extend(hashers.iter().map(|hasher| <[u8; 32]>::from(hasher.finalize())));
         for node in (1..SHARD_COUNT).rev() {
             tree[node] = hash_pair(&tree[2 * node], &tree[2 * node + 1]);
         }
-        Self { certificates, shards, tree }
+        Self { certificates, bytes, tree }
     }
 
     /// Decodes at least [`DATA_SHARD_COUNT`] distinct `shards` of one root. The result is encoded again and
     /// compared with that root, so it does not depend on which shards were given.
     pub fn decode(interval: u64, shards: &[CertificateShard]) -> Result<Self, InvalidBundle> {
         let error = InvalidBundle { interval };
-        let mut data_shards: BTreeMap<usize, &[u8]> =
-            shards.iter().map(|shard| (shard.get_index(), &shard.data[..])).collect();
-        let recovery_shards = data_shards.split_off(&DATA_SHARD_COUNT);
-        let restored_shards = reed_solomon_simd::decode(
-            DATA_SHARD_COUNT,
-            RECOVERY_SHARD_COUNT,
-            data_shards.clone(),
-            recovery_shards.into_iter().map(|(index, data)| (index - DATA_SHARD_COUNT, data)),
-        )
-        .map_err(|_| error)?;
-        data_shards.extend(restored_shards.iter().map(|(&index, data)| (index, &data[..])));
-        let bytes = Vec::from_iter(data_shards.into_values()).concat();
-        let bundle = Self::encode(postcard::take_from_bytes(&bytes).map_err(|_| error)?.0);
-        let is_valid = bundle.certificates.keys().all(|&height| get_interval(height) == interval)
-            && shards.first().is_some_and(|shard| shard.compute_root() == bundle.get_root());
+        let bytes = decode_stripes(shards).ok_or(error)?;
+        let bundle = Self::build_tree(parse_certificates(interval, &bytes).ok_or(error)?, bytes);
+        let is_valid = shards.first().is_some_and(|shard| shard.compute_root() == bundle.get_root());
         if is_valid { Ok(bundle) } else { Err(error) }
     }
 
@@ -122,13 +139,89 @@ impl CertificateBundle {
     /// Returns the shard at `index` modulo the number of shards.
     pub fn create_shard(&self, index: u16) -> CertificateShard {
         let index = usize::from(index) % SHARD_COUNT;
+        let mut data = Vec::with_capacity(self.bytes.len() / DATA_SHARD_COUNT);
+        encode_stripes(&self.bytes, |stripe_index, stripe| {
+            if stripe_index == index {
+                data.extend_from_slice(stripe);
+            }
+        });
         CertificateShard {
             heights: self.get_heights(),
             index: index as u16,
-            data: self.shards[index].clone(),
-            merkle_path: std::array::from_fn(|level| self.tree[((SHARD_COUNT + index) >> level) ^ 1]),
+            data: data.into(),
+            merkle_path: Box::new(std::array::from_fn(|level| {
+                self.tree[((SHARD_COUNT + index) >> level) ^ 1]
+            })),
         }
     }
+}
+
+fn list_stripes(shard_bytes: usize) -> impl Iterator<Item = Range<usize>> {
+    (0..shard_bytes).step_by(STRIPE_BYTES).map(move |start| start..shard_bytes.min(start + STRIPE_BYTES))
+}
+
+/// Calls `on_stripe` with the index and the next bytes of each shard of the padded bundle `bytes`.
+fn encode_stripes(bytes: &[u8], mut on_stripe: impl FnMut(usize, &[u8])) {
+    let shard_bytes = bytes.len() / DATA_SHARD_COUNT;
+    let result = list_stripes(shard_bytes).try_for_each(|stripe| {
+        let mut encoder = ReedSolomonEncoder::new(DATA_SHARD_COUNT, RECOVERY_SHARD_COUNT, stripe.len())?;
+        for (index, shard) in bytes.chunks(shard_bytes).enumerate() {
+            on_stripe(index, &shard[stripe.clone()]);
+            encoder.add_original_shard(&shard[stripe.clone()])?;
+        }
+        let recovery = encoder.encode()?;
+        (DATA_SHARD_COUNT..).zip(recovery.recovery_iter()).for_each(|(index, data)| on_stripe(index, data));
+        Ok::<_, reed_solomon_simd::Error>(())
+    });
+    result.expect("the shards have one even, nonzero length");
+}
+
+/// Returns the concatenated data shards, or `None` if `shards` are too few or have no common even length.
+fn decode_stripes(shards: &[CertificateShard]) -> Option<Bytes> {
+    let shard_bytes = shards.first()?.data.len();
+    let shards = BTreeMap::from_iter(shards.iter().map(|shard| (shard.get_index(), &shard.data)));
+    if shards.values().any(|data| data.len() != shard_bytes) {
+        return None;
+    }
+    let mut bytes = vec![0; DATA_SHARD_COUNT * shard_bytes];
+    for stripe in list_stripes(shard_bytes) {
+        let mut decoder =
+            ReedSolomonDecoder::new(DATA_SHARD_COUNT, RECOVERY_SHARD_COUNT, stripe.len()).ok()?;
+        for (&index, data) in &shards {
+            match index.checked_sub(DATA_SHARD_COUNT) {
+                None => decoder.add_original_shard(index, &data[stripe.clone()]).ok()?,
+                Some(index) => decoder.add_recovery_shard(index, &data[stripe.clone()]).ok()?,
+            }
+        }
+        let restored = decoder.decode().ok()?;
+        for (index, target) in bytes.chunks_mut(shard_bytes).enumerate() {
+            let received = shards.get(&index).map(|data| &data[stripe.clone()]);
+            target[stripe.clone()].copy_from_slice(received.or_else(|| restored.restored_original(index))?);
+        }
+    }
+    Some(bytes.into())
+}
+
+/// Returns `None` unless `bytes` is exactly what [`CertificateBundle::encode`] gives for certificates of `interval`.
+/// The certificates share the memory of `bytes`.
+fn parse_certificates(interval: u64, bytes: &Bytes) -> Option<BTreeMap<u64, Certificate>> {
+    let (entry_count, mut rest) = take_canonical::<u64>(bytes)?;
+    let mut certificates = BTreeMap::new();
+    for _ in 0..entry_count {
+        let (height, certificate);
+        ((height, certificate), rest) = take_canonical::<(u64, &[u8])>(rest)?;
+        if get_interval(height) != interval || certificates.keys().next_back() >= Some(&height) {
+            return None;
+        }
+        certificates.insert(height, Certificate(bytes.slice_ref(certificate)));
+    }
+    (rest.len() < 2 * DATA_SHARD_COUNT && rest.iter().all(|&byte| byte == 0)).then_some(certificates)
+}
+
+/// Like [`postcard::take_from_bytes`], but refuses an integer with an overlong encoding.
+fn take_canonical<'a, Value: Serialize + Deserialize<'a>>(bytes: &'a [u8]) -> Option<(Value, &'a [u8])> {
+    let (value, rest) = postcard::take_from_bytes(bytes).ok()?;
+    (postcard::serialized_size(&value).ok()? == bytes.len() - rest.len()).then_some((value, rest))
 }
 
 fn hash_pair(left: &[u8; 32], right: &[u8; 32]) -> [u8; 32] {

@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 
 pub use self::bundle::{BundleRoot, CertificateBundle, CertificateShard, DATA_SHARD_COUNT, InvalidBundle};
 
-/// A node adopts, and accepts from one peer, the shards of at most this many bundles of an interval.
+/// Nodes merge the bundles of an interval instead of pruning for more than this many. Older releases use only so many
+/// shards of a response, but may have stored more.
 pub const MAX_BUNDLES_PER_INTERVAL: usize = 4;
 
 /// Returns the interval that contains `height`.

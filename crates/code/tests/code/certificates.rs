@@ -73,3 +73,32 @@ fn encoding_matches_its_vector() {
         "16a2b120e1176b0572b502aecb38b0cc68df3d507d76b356ec5cb609c866841c"
     );
 }
+
+/// Coding works on stripes of the shards, and must give what the library gives for whole shards.
+#[test]
+fn shards_of_several_stripes_match_the_whole_code() {
+    let bundle = create_bundle(2500);
+    let mut bytes = postcard::to_vec(&bundle.certificates).unwrap();
+    bytes.resize(bytes.len().next_multiple_of(2 * DATA_SHARD_COUNT), 0);
+    let shard_bytes = bytes.len() / DATA_SHARD_COUNT;
+    assert!(shard_bytes > 3000 && !shard_bytes.is_multiple_of(64));
+    let recovery_shards = reed_solomon_simd::encode(64, 960, bytes.chunks(shard_bytes)).unwrap();
+    let shards = list_shards(&bundle, (30..1024).step_by(15));
+    for shard in shards.iter().filter(|shard| shard.get_index() >= DATA_SHARD_COUNT) {
+        let encoding = postcard::to_vec(shard).unwrap();
+        let ((_, _, data), _) = postcard::take_from_bytes::<([u8; 32], u16, &[u8])>(&encoding).unwrap();
+        assert_eq!(data, recovery_shards[shard.get_index() - DATA_SHARD_COUNT]);
+    }
+    assert_eq!(CertificateBundle::decode(INTERVAL, &shards).unwrap().certificates, bundle.certificates);
+}
+
+#[test]
+fn shards_of_the_largest_certificates_are_not_oversized() {
+    for certificate_bytes in [1, 70, 20_000] {
+        let create_entry = |height| (height, Certificate(vec![1; certificate_bytes as usize].into()));
+        let shard = CertificateBundle::encode((u64::MAX - 255..=u64::MAX).map(create_entry).collect())
+            .create_shard(0);
+        assert!(!shard.is_oversized(certificate_bytes));
+        assert_eq!(shard.is_oversized(certificate_bytes / 2), certificate_bytes > 1);
+    }
+}

@@ -5,15 +5,15 @@ use std::ops::Range;
 
 use cistern_code::Buffer;
 use cistern_code::certificates::{
-    CertificateBundle, CertificateShard, HeightMask, MAX_BUNDLES_PER_INTERVAL, get_interval,
-    get_interval_heights,
+    CertificateBundle, CertificateShard, HeightMask, get_interval, get_interval_heights,
 };
 use cistern_ledger::{Certificate, encode_proof_prefix};
 use cistern_protocol::{
     CertificateJob, CertificateOutcome, CertificateResponse, IntervalClaim, IntervalReport, JobError,
-    LocalError, MAX_CERTIFICATE_PAYLOAD_BYTES, Outcome, Request, ShardSet,
+    LocalError, MAX_CERTIFICATE_PAYLOAD_BYTES, MAX_SHARD_PAYLOAD_BYTES, Outcome, Request, ShardSet,
 };
 use cistern_store::{Store, StoreError};
+use rand::seq::SliceRandom;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -100,7 +100,7 @@ pub(crate) fn run_store_job(store: &Store, job: CertificateJob) -> Option<Certif
             let (mut liars, mut certificates) = (Vec::new(), BTreeMap::new());
             let result = shard_sets.into_iter().try_for_each(|shard_set| {
                 match recover_bundle(store, interval, &shard_set) {
-                    Ok(bundle) => certificates.extend(bundle.certificates),
+                    Ok(recovered) => certificates.extend(recovered),
                     Err(JobError::Local(error)) => return Err(error),
                     Err(_) => liars.extend(shard_set.sources),
                 }
@@ -176,12 +176,39 @@ pub(super) fn encode_shards(
         let raw_heights = record.compute_summary().raw_heights;
         let sample_height = find_sample_height(interval, sample_offset, raw_heights);
         let sample = sample_height.and_then(|height| record.certificates.remove(&height));
-        payload.extend(encode_item(&ShardResponse { raw_heights, sample, shards: record.shards }));
+        // Older releases use only the first four shards, so those that stand in for raw certificates precede the others.
+        record.shards.sort_by_key(|shard| (shard.heights - raw_heights).is_empty());
+        let item = encode_shard_response(ShardResponse { raw_heights, sample, shards: record.shards });
+        if (payload.len() + item.len()) as u64 > MAX_SHARD_PAYLOAD_BYTES {
+            break;
+        }
+        payload.extend(item);
         if payload.len() >= SHARD_BATCH_BYTES {
             break;
         }
     }
     Ok(payload.into())
+}
+
+/// If the shards exceed the payload limit, a random selection is sent, so that each bundle has its share of the holders.
+fn encode_shard_response(mut response: ShardResponse) -> Vec<u8> {
+    /// Covers the growth of the encoded shard count.
+    const COUNT_BYTES: usize = 2;
+    let item = encode_item(&response);
+    if item.len() as u64 <= MAX_SHARD_PAYLOAD_BYTES {
+        return item;
+    }
+    let mut shards = std::mem::take(&mut response.shards);
+    shards.shuffle(&mut rand::rng());
+    let mut byte_count = encode_item(&response).len() + COUNT_BYTES;
+    for shard in shards {
+        let new_byte_count = byte_count + encode_item(&shard).len();
+        if new_byte_count as u64 <= MAX_SHARD_PAYLOAD_BYTES {
+            byte_count = new_byte_count;
+            response.shards.push(shard);
+        }
+    }
+    encode_item(&response)
 }
 
 fn encode_item(item: &impl Serialize) -> Vec<u8> {
@@ -226,21 +253,40 @@ fn check_shards(
     let sample = sample.filter(|sample| sample.0 < store.get_next_height());
     store.verify_certificates(sample.as_slice()).map_err(classify_error)?;
     let passes_sample_check = sample_offset.is_none() || sample.is_some();
-    let shards = shards.into_iter().take(MAX_BUNDLES_PER_INTERVAL).map(|shard| (shard.compute_root(), shard));
+    let max_certificate_bytes = store.get_max_certificate_bytes();
+    if shards.iter().any(|shard| shard.is_oversized(max_certificate_bytes)) {
+        return Err(JobError::Lie(format!(
+            "sent a shard that is too long for the certificates of interval {interval}"
+        )));
+    }
+    let shards = shards.into_iter().map(|shard| (shard.compute_root(), shard));
     Ok(IntervalReport {
         raw_heights: if passes_sample_check { raw_heights } else { HeightMask::default() },
         shards: shards.collect(),
     })
 }
 
-fn recover_bundle(store: &Store, interval: u64, shard_set: &ShardSet) -> Result<CertificateBundle, JobError> {
+/// Returns the verified certificates of the bundle, or none if it has a height whose header is not stored.
+fn recover_bundle(
+    store: &Store,
+    interval: u64,
+    shard_set: &ShardSet,
+) -> Result<BTreeMap<u64, Certificate>, JobError> {
     let bundle = CertificateBundle::decode(interval, &shard_set.shards)
         .map_err(|error| JobError::Lie(error.to_string()))?;
-    let keep_shard = if shard_set.should_prune { Store::prune_certificates } else { Store::adopt_bundle };
-    match keep_shard(store, interval, &bundle) {
-        Ok(()) => Ok(bundle),
-        Err(error) => Err(classify_error(error)),
+    // The senders may be ahead of this node, so that is neither a lie nor a local fault.
+    if bundle.certificates.keys().any(|&height| height >= store.get_next_height()) {
+        return Ok(BTreeMap::new());
     }
+    let result = if shard_set.should_merge {
+        let verified = store.verify_certificates(&Vec::from_iter(bundle.certificates.clone()));
+        verified.and_then(|verified| store.write_certificates(&verified)).map(drop)
+    } else if shard_set.should_prune {
+        store.prune_certificates(interval, &bundle)
+    } else {
+        store.adopt_bundle(interval, &bundle)
+    };
+    result.map(|()| bundle.certificates).map_err(classify_error)
 }
 
 fn classify_error(error: StoreError) -> JobError {

@@ -1,6 +1,7 @@
 //! Tests of the executor, the output and the import, on real threads and files.
 
 mod blocks;
+mod certificates;
 mod chain;
 mod decoding;
 mod fork;

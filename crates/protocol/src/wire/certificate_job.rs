@@ -47,6 +47,8 @@ pub struct ShardSet {
     pub shards: Vec<CertificateShard>,
     /// Whether the network has saved the bundle, so that it replaces the raw certificates of its heights.
     pub should_prune: bool,
+    /// Whether its certificates are stored raw again, so that they become part of a merged bundle.
+    pub should_merge: bool,
 }
 
 /// Work on certificates. `Cache` and `Evict` take effect before any later job; the others run in any order.

@@ -1,6 +1,6 @@
 //! False claims and shards of certificates.
 
-use std::sync::LazyLock;
+use std::sync::{LazyLock, OnceLock};
 
 use cistern_code::certificates::{CertificateBundle, CertificateShard, HeightMask, get_interval_heights};
 use cistern_ledger::Certificate;
@@ -12,6 +12,9 @@ static FORGED_BUNDLE: LazyLock<CertificateBundle> = LazyLock::new(|| {
         get_interval_heights(0).skip(1).map(|height| (height, Certificate(vec![1; 200].into())));
     CertificateBundle::encode(certificates.collect())
 });
+
+/// Each shard takes an encoding of the whole bundle, so all responses share them.
+static FORGED_SHARDS: [OnceLock<CertificateShard>; 1024] = [const { OnceLock::new() }; 1024];
 
 /// What one liar pretends to hold of every interval.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,7 +35,9 @@ impl CertificateForgery {
 
     /// Returns the liar's shard, if it claims one.
     pub fn create_shard(self) -> Option<CertificateShard> {
-        self.shard_index.map(|index| FORGED_BUNDLE.create_shard(index))
+        let index = self.shard_index?;
+        let shard = &FORGED_SHARDS[usize::from(index) % FORGED_SHARDS.len()];
+        Some(shard.get_or_init(|| FORGED_BUNDLE.create_shard(index)).clone())
     }
 
     /// Returns the payload that answers a request for an index or for shards.

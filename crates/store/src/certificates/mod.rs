@@ -13,19 +13,24 @@ mod record;
 mod salvage;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use cistern_code::certificates::{HeightMask, IntervalSummary};
+use cistern_ledger::Certificate;
 use parking_lot::Mutex;
 
 pub use self::record::IntervalRecord;
 use crate::directory::Directory;
-use crate::error::{Damage, Result, StoreError};
+use crate::error::{Damage, Result, StoreError, catch_damage};
 use crate::file_id::{FileId, FileKind};
 use crate::format::FormatError;
 
 /// The summaries are written once this many files have changed, which bounds the reads at the next open.
 const MAX_UNSAVED_SUMMARY_COUNT: usize = 256;
+
+/// Each stream and each single read takes its certificates from a whole file, so they take turns with larger files.
+const MAX_CONCURRENT_READ_BYTES: u64 = 64 << 10;
 
 #[derive(Default)]
 struct Summaries {
@@ -36,6 +41,8 @@ struct Summaries {
     changed_intervals: BTreeSet<u64>,
     /// The intervals with a preserved file that is not salvaged yet.
     damaged_intervals: BTreeSet<u64>,
+    /// The intervals whose file was replaced, but whose directory sync failed.
+    unsynced_intervals: BTreeSet<u64>,
     unsaved_count: usize,
 }
 
@@ -44,6 +51,8 @@ pub(crate) struct CertificateFiles {
     /// Never locked during I/O.
     summaries: Mutex<Summaries>,
     write_lock: Mutex<()>,
+    /// Held while a record that exceeds [`MAX_CONCURRENT_READ_BYTES`] is in memory for a few of its certificates.
+    large_read_lock: Mutex<()>,
     /// The records of the two newest intervals. Each is valid while its interval has the same summary.
     recent_records: Mutex<BTreeMap<u64, (IntervalSummary, Arc<IntervalRecord>)>>,
 }
@@ -59,29 +68,34 @@ impl CertificateFiles {
             })
             .map(|(interval, (_, summary))| (interval, summary.raw_heights | summary.coded_heights))
             .collect();
-        let mut unknown_intervals = directory.list_indices(FileKind::Certificates);
-        unknown_intervals.retain(|interval| !entries.contains_key(interval));
         let changed_intervals = entries.keys().copied().collect();
         let summaries =
             Mutex::new(Summaries { entries, expected_heights, changed_intervals, ..Summaries::default() });
-        let files =
-            Self { directory, summaries, write_lock: Mutex::default(), recent_records: Mutex::default() };
+        let (write_lock, large_read_lock, recent_records) = Default::default();
+        let files = Self { directory, summaries, write_lock, large_read_lock, recent_records };
+        files.read_unknown_files(damage);
+        files
+    }
+
+    /// Reads the files that the directory has and the summaries lack, and adds their damage to `damage`.
+    pub fn read_unknown_files(&self, damage: &mut Vec<Damage>) {
+        let mut unknown_intervals = self.directory.list_indices(FileKind::Certificates);
+        unknown_intervals.retain(|interval| !self.summaries.lock().entries.contains_key(interval));
         for interval in unknown_intervals {
-            match files.read_record(interval) {
+            match self.read_record(interval) {
                 Ok(_) => {}
                 Err(StoreError::Damaged(file_damage)) => damage.push(file_damage),
                 Err(error) => tracing::warn!("{error}"),
             }
         }
-        for interval in files.directory.list_indices(FileKind::Certificates) {
-            if files.directory.count_generations(&get_file_id(interval)) > 1 {
-                files.summaries.lock().damaged_intervals.insert(interval);
+        for interval in self.directory.list_indices(FileKind::Certificates) {
+            if self.directory.count_generations(&get_file_id(interval)) > 1 {
+                self.summaries.lock().damaged_intervals.insert(interval);
             }
-            if let Err(error) = files.merge_preserved_records(interval) {
+            if let Err(error) = self.merge_preserved_records(interval) {
                 tracing::warn!("{error}");
             }
         }
-        files
     }
 
     /// Adds the contents of the files that were replaced while they were unreadable.
@@ -144,6 +158,15 @@ impl CertificateFiles {
         }
     }
 
+    /// Like [`read_record`](Self::read_record), for the raw certificates of `heights`.
+    pub fn read_certificates(&self, interval: u64, heights: &Range<u64>) -> Result<Vec<(u64, Certificate)>> {
+        let is_large =
+            self.directory.get_file_length(&get_file_id(interval)) > Some(MAX_CONCURRENT_READ_BYTES);
+        let _guard = is_large.then(|| self.large_read_lock.lock());
+        let record = self.read_record(interval)?;
+        Ok(record.certificates.into_iter().filter(|entry| heights.contains(&entry.0)).collect())
+    }
+
     /// Like [`read_record`](Self::read_record), for the intervals that every follower requests. It reads a file once.
     pub fn read_recent_record(&self, interval: u64) -> Result<Arc<IntervalRecord>> {
         let entry = self.recent_records.lock().get(&interval).cloned().unwrap_or_default();
@@ -169,16 +192,35 @@ impl CertificateFiles {
         };
         let mut record = previous.clone();
         update(&mut record);
-        if record == previous || record.certificates.is_empty() && record.shards.is_empty() {
+        if record.certificates.is_empty() && record.shards.is_empty() {
             return Ok(false);
         }
-        record.encode_excess();
-        self.directory.write_record(&get_file_id(interval), &record)?;
+        let has_changed = record != previous;
+        if !has_changed && !self.summaries.lock().unsynced_intervals.contains(&interval) {
+            return Ok(false);
+        }
+        record.encode_excess(previous.compute_summary().raw_heights);
+        if let Err(error) = self.directory.write_record(&get_file_id(interval), &record) {
+            // A later read may find the new contents, so the next update or sync replaces the file again.
+            if !self.read_file(interval).is_ok_and(|stored| stored == previous) {
+                self.summaries.lock().unsynced_intervals.insert(interval);
+            }
+            return Err(error);
+        }
+        self.summaries.lock().unsynced_intervals.remove(&interval);
         self.set_summary(interval, record.compute_summary());
-        Ok(true)
+        Ok(has_changed)
     }
 
+    /// Makes every file durable, and writes the summaries if enough of them have changed.
     pub fn save_summaries(&self) -> Result<()> {
+        let unsynced_intervals = self.summaries.lock().unsynced_intervals.clone();
+        for interval in unsynced_intervals {
+            // Damage is reported as a loss of the file's heights, and must not fail every later sync.
+            if catch_damage(self.read_record(interval))?.is_ok() {
+                self.update_record(interval, |_| {})?;
+            }
+        }
         if self.summaries.lock().unsaved_count < MAX_UNSAVED_SUMMARY_COUNT {
             return Ok(());
         }

@@ -6,9 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use cistern_code::certificates::{
-    CertificateBundle, CertificateShard, HeightMask, IntervalSummary, MAX_BUNDLES_PER_INTERVAL,
-};
+use cistern_code::certificates::{CertificateBundle, CertificateShard, HeightMask, IntervalSummary};
 use cistern_ledger::Certificate;
 use serde::{Deserialize, Serialize};
 
@@ -56,28 +54,36 @@ impl IntervalRecord {
     pub(crate) fn adopt_bundle(&mut self, bundle: &CertificateBundle) {
         let summary = self.compute_summary();
         let new_heights = bundle.get_heights() - summary.raw_heights - summary.coded_heights;
-        if !new_heights.is_empty() && self.shards.len() < MAX_BUNDLES_PER_INTERVAL {
+        if !new_heights.is_empty() {
             self.shards.insert(0, bundle.create_shard(rand::random()));
         }
     }
 
     /// Replaces all that the saved `bundle` covers by one of its shards.
     pub(crate) fn prune_certificates(&mut self, bundle: &CertificateBundle) {
-        self.replace_covered_shards(bundle);
+        self.replace_shards(bundle, |heights| (heights - bundle.get_heights()).is_empty());
         self.certificates.retain(|height, _| !bundle.certificates.contains_key(height));
     }
 
     /// Encodes raw certificates that exceed the budget, so that peers can count this node as their holder.
-    pub(crate) fn encode_excess(&mut self) {
+    ///
+    /// The new shard replaces that of the `previous_raw_heights`. Those of other bundles stay until it is saved.
+    pub(crate) fn encode_excess(&mut self, previous_raw_heights: HeightMask) {
         if self.count_excess_bytes() > 0 {
-            self.replace_covered_shards(&CertificateBundle::encode(self.certificates.clone()));
+            let bundle = CertificateBundle::encode(self.certificates.clone());
+            let raw_heights = bundle.get_heights();
+            self.replace_shards(&bundle, |heights| {
+                heights == raw_heights
+                    || heights == previous_raw_heights && (heights - raw_heights).is_empty()
+            });
         }
     }
 
-    fn replace_covered_shards(&mut self, bundle: &CertificateBundle) {
-        let (root, heights) = (bundle.get_root(), bundle.get_heights());
+    /// `is_replaced` takes the heights of a shard, and must accept those of `bundle`.
+    fn replace_shards(&mut self, bundle: &CertificateBundle, is_replaced: impl Fn(HeightMask) -> bool) {
+        let root = bundle.get_root();
         let held = self.shards.iter().find(|shard| shard.compute_root() == root).cloned();
-        self.shards.retain(|shard| !(shard.heights - heights).is_empty());
+        self.shards.retain(|shard| !is_replaced(shard.heights));
         self.shards.insert(0, held.unwrap_or_else(|| bundle.create_shard(rand::random())));
     }
 }

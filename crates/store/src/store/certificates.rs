@@ -16,8 +16,7 @@ impl Store {
         let mut certificates = BTreeMap::from_iter(self.headers.read_certificates(heights.clone())?);
         for interval in get_interval(heights.start)..heights.end.div_ceil(CHECKPOINT_INTERVAL) {
             self.salvage_certificates(interval)?;
-            let record = self.headers.certificates.read_record(interval)?;
-            certificates.extend(record.certificates.into_iter().filter(|entry| heights.contains(&entry.0)));
+            certificates.extend(self.headers.certificates.read_certificates(interval, &heights)?);
         }
         Ok(certificates.into_iter().collect())
     }
@@ -42,6 +41,11 @@ impl Store {
             }
             self.write_certificates(&verified).map(drop)
         })
+    }
+
+    /// Returns an upper bound on the length of a certificate of this chain.
+    pub fn get_max_certificate_bytes(&self) -> u64 {
+        self.genesis.ledger.get_max_prefix_bytes()
     }
 
     /// Returns which optional certificates of `interval` are held.

@@ -13,6 +13,9 @@ use cistern_ledger::{
 use cistern_store::{Store, StoreError};
 use tempfile::TempDir;
 
+use crate::chain::{Chain, build_parameters};
+use crate::memory_file_system::{Faults, MemoryFileSystem};
+
 const BLOCK_COUNT: u64 = 601;
 
 /// A chain with a handover after every 100 blocks. Its bodies are so small that certificates exceed the cap.
@@ -119,6 +122,55 @@ fn certificates_over_the_cap_get_a_shard_and_stay_until_their_own_bundle_is_save
     assert_eq!(Vec::from_iter(record.certificates), later_certificates);
     assert_eq!(record.shards[0].compute_root(), bundle.get_root());
     assert!(store.get_stored_bytes() + 20_000 < unpruned_bytes);
+}
+
+#[test]
+fn shards_of_any_number_of_bundles_stay_until_a_merged_one_is_saved() {
+    let (fixture, store) = Fixture::new(50);
+    let batches = Vec::from_iter((0..6).map(|index| fixture.certify_heights(101 + index..102 + index)));
+    for batch in &batches {
+        store.adopt_bundle(0, &CertificateBundle::encode(batch.iter().cloned().collect())).unwrap();
+    }
+    let old_shards = store.read_interval(0).unwrap().shards;
+    assert_eq!(old_shards.len(), batches.len());
+
+    add_certificates(&store, &fixture.certify_heights(1..50));
+    batches.iter().for_each(|batch| assert!(add_certificates(&store, batch)));
+    let record = store.read_interval(0).unwrap();
+    let merged = CertificateBundle::encode(record.certificates);
+    assert_eq!(record.shards[0].compute_root(), merged.get_root());
+    assert_eq!(record.shards[1..], old_shards);
+    store.prune_certificates(0, &merged).unwrap();
+    assert_eq!(store.read_interval(0).unwrap().shards, record.shards[..1]);
+}
+
+#[test]
+fn certificate_that_is_added_again_after_a_failed_write_is_durable() {
+    let chain = Chain::with_parameters(&build_parameters(5000, 4), 20, 100, 19);
+    let certified_chain = Chain::with_parameters(&build_parameters(5000, 4), 20, 100, 1);
+    let certificates = [(5, certified_chain.records[5].certificate.clone().unwrap())];
+    for is_verified_again in [false, true] {
+        for failing_offset in 0.. {
+            let file_system = MemoryFileSystem::default();
+            let store = chain.open_with_headers(&file_system);
+            let verified = store.verify_certificates(&certificates).unwrap();
+            store.sync().unwrap();
+            let index = file_system.get_write_count() + failing_offset;
+            file_system.set_faults(Faults { failing_writes: index..index + 1, ..Faults::default() });
+            if store.write_certificates(&verified).is_ok() {
+                assert!(failing_offset >= 4, "only {failing_offset} operations were made to fail");
+                break;
+            }
+            if is_verified_again {
+                add_certificates(&store, &certificates);
+                store.sync().unwrap();
+            } else {
+                store.write_certificates(&verified).unwrap();
+            }
+            let store = chain.open_store(&file_system.copy_after_power_loss(0.0, 0));
+            assert_eq!(store.read_certificates(5..6).unwrap(), certificates, "operation {failing_offset}");
+        }
+    }
 }
 
 #[test]

@@ -3,12 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use cistern_code::certificates::{DATA_SHARD_COUNT, HeightMask, get_interval_heights};
+use cistern_code::certificates::{
+    DATA_SHARD_COUNT, HeightMask, MAX_BUNDLES_PER_INTERVAL, get_interval_heights,
+};
 use cistern_ledger::Certificate;
 use rand::RngExt;
 use rangemap::RangeSet;
 
-use super::survey::{Survey, are_holders_sufficient, poll_witnesses};
+use super::adoption::MinorityOffers;
+use super::survey::{ShardGroup, Survey, are_holders_sufficient, poll_witnesses};
 use super::sync::claims_more;
 use super::{check_dialability, create_need, draw_peers, run_job};
 use crate::fetch::Requester;
@@ -16,7 +19,7 @@ use crate::state::context::Context;
 use crate::wire::certificate_job::{CertificateJob, IntervalReport, ShardSet};
 use crate::wire::ids::ConnectionId;
 use crate::wire::job::LocalError;
-use crate::wire::message::{MAX_INTERVALS_PER_SURVEY, Request};
+use crate::wire::message::{MAX_CERTIFICATE_PAYLOAD_BYTES, MAX_INTERVALS_PER_SURVEY, Request};
 
 /// Raw certificates may exceed their share of the cap by this part of the fixed 1 MiB that a directory may add.
 const MAX_EXCESS_BYTES: u64 = 256 << 10;
@@ -48,6 +51,7 @@ pub(super) struct CodedCertificates {
     pub(super) read_intervals: RangeSet<u64>,
     /// The intervals in which a peer claims coded heights that this node lacks.
     pub(super) offered_intervals: RangeSet<u64>,
+    minority_offers: MinorityOffers,
     /// Those of such claims for which a delivery waits.
     pub(super) claimed_intervals: BTreeSet<u64>,
     /// The heights of an archive's certificates that are not yet known to be saved, by interval.
@@ -70,6 +74,19 @@ impl CodedCertificates {
         reports: &[IntervalReport],
     ) {
         self.surveys.values_mut().for_each(|survey| survey.add_response(context, source, request, reports));
+    }
+
+    /// `source` claims coded heights of `intervals` that this node lacks.
+    pub(super) fn add_offer(
+        &mut self,
+        context: &mut Context,
+        source: ConnectionId,
+        intervals: RangeSet<u64>,
+    ) {
+        if let Some(subnet) = context.peers.find_sender(source).map(|info| info.subnet) {
+            self.minority_offers.add_offer(context, subnet, &intervals);
+        }
+        self.offered_intervals.extend(intervals);
     }
 
     pub(super) fn get_cached_heights(&self, interval: u64) -> HeightMask {
@@ -115,20 +132,32 @@ impl CodedCertificates {
             self.cached_intervals.retain(|entry| entry.0 != interval);
             run_job(context, CertificateJob::Evict(interval));
         }
-        // A survey takes hundreds of connections, which liars alone must not cause without end.
-        if let Some(offered) = self.offered_intervals.first()
-            && !poll_witnesses(context, offered.start, |_, peer| claims_more(context, peer))
-                .1
-                .exceeds_liar_fraction()
-        {
-            self.offered_intervals.clear();
-        }
+        self.review_offers(context);
         for goal in GOALS {
             if let Some(failed) = self.review_survey(context, goal).filter(|_| goal != Goal::Archive) {
                 self.merge_raw_certificates(context, goal, &failed);
+                if goal != Goal::Prune && self.offered_intervals.contains(&failed.intervals.start) {
+                    self.minority_offers.end_attempt(context);
+                    self.review_offers(context);
+                }
             }
             self.request_shards(context, goal);
         }
+    }
+
+    /// Keeps `offered_intervals` while an honest witness must be among the claimants, or for one attempt.
+    fn review_offers(&mut self, context: &mut Context) {
+        match self.offered_intervals.first() {
+            None => self.minority_offers.end_attempt(context),
+            Some(_) if self.minority_offers.has_attempt() => return,
+            Some(offered) => {
+                let (_, votes) = poll_witnesses(context, offered.start, |_, peer| claims_more(context, peer));
+                if votes.exceeds_liar_fraction() {
+                    return;
+                }
+            }
+        }
+        self.offered_intervals = self.minority_offers.start_attempt(context).into_iter().collect();
     }
 
     /// Fetches raw certificates that may let the `failed` survey succeed later.
@@ -138,7 +167,6 @@ impl CodedCertificates {
             if self.is_needed(context, goal, interval)
                 && (goal != Goal::Prune || failed.has_several_roots(interval))
             {
-                let need = create_need(Request::Certificates { interval, heights: !HeightMask::default() });
                 let holders =
                     failed.iter_reports(interval).filter(|(_, report)| !report.raw_heights.is_empty());
                 let holders = BTreeSet::from_iter(holders.map(|entry| entry.0));
@@ -146,7 +174,10 @@ impl CodedCertificates {
                     .into_iter()
                     .take(MERGED_PEER_COUNT)
                 {
-                    context.get_engine().fetch_from(need.clone(), source);
+                    let heights = draw_requested_heights(context, goal, interval);
+                    context
+                        .get_engine()
+                        .fetch_from(create_need(Request::Certificates { interval, heights }), source);
                 }
             }
         }
@@ -268,19 +299,70 @@ impl CodedCertificates {
         survey: &Survey,
         interval: u64,
     ) -> Option<Vec<ShardSet>> {
-        let (raw_heights, should_prune) =
-            (context.local.certificates.get_summary(interval).raw_heights, goal == Goal::Prune);
-        let groups = survey.list_groups(interval).into_iter().filter(|group| match goal {
-            Goal::Prune => {
-                raw_heights - group.get_heights() != raw_heights && group.is_saved(context, interval)
-            }
-            Goal::Read => !(group.get_heights() - raw_heights - self.get_cached_heights(interval)).is_empty(),
-            _ => true,
-        });
-        let shard_sets = groups.filter_map(|group| group.to_shard_set(should_prune));
-        Some(Vec::from_iter(shard_sets.take(if should_prune { 1 } else { usize::MAX })))
-            .filter(|sets| !sets.is_empty())
+        let summary = context.local.certificates.get_summary(interval);
+        let unknown_heights =
+            get_interval_heights(interval).filter(|&height| height >= context.local.get_next_height());
+        let unknown_heights = HeightMask::from_iter(unknown_heights);
+        let mut groups = survey.list_groups(interval);
+        // Without its headers, a bundle can be neither verified nor refuted.
+        groups.retain(|group| group.get_heights() - unknown_heights == group.get_heights());
+        let shard_sets = if goal == Goal::Prune {
+            groups.retain(|group| group.is_saved(context, interval));
+            select_saved_shard_sets(context, survey, interval, &groups)
+        } else {
+            let other_heights =
+                if goal == Goal::Read { self.get_cached_heights(interval) } else { summary.coded_heights };
+            groups.retain(|group| !(group.get_heights() - summary.raw_heights - other_heights).is_empty());
+            groups.iter().filter_map(|group| group.to_shard_set(false)).collect()
+        };
+        Some(shard_sets).filter(|sets| !sets.is_empty())
     }
+}
+
+/// Returns the first of the `saved_groups` that replaces a raw certificate. If the network would then depend on too
+/// many bundles, it returns the pruned ones instead, which are merged with the raw certificates into one.
+fn select_saved_shard_sets(
+    context: &Context,
+    survey: &Survey,
+    interval: u64,
+    saved_groups: &[ShardGroup],
+) -> Vec<ShardSet> {
+    let raw_heights = context.local.certificates.get_summary(interval).raw_heights;
+    let (mut saved_heights, mut needed_groups) = (HeightMask::default(), Vec::new());
+    for group in saved_groups {
+        if !(group.get_heights() - saved_heights).is_empty() {
+            saved_heights = saved_heights | group.get_heights();
+            needed_groups.push(group);
+        }
+    }
+    // Only nodes that still hold some of these certificates raw take part, and a merged bundle needs most nodes.
+    let reports = survey.iter_reports(interval);
+    let raw_holders = reports.filter(|(_, report)| report.raw_heights - saved_heights != report.raw_heights);
+    let raw_holders = BTreeSet::from_iter(raw_holders.map(|entry| entry.0));
+    if needed_groups.len() > MAX_BUNDLES_PER_INTERVAL
+        && poll_witnesses(context, interval, |source, _| raw_holders.contains(&source)).1.is_majority()
+    {
+        needed_groups.retain(|group| !(group.get_heights() - raw_heights).is_empty());
+        let shard_sets = needed_groups.iter().filter_map(|group| group.to_shard_set(false));
+        return shard_sets.map(|shard_set| ShardSet { should_merge: true, ..shard_set }).collect();
+    }
+    let groups = saved_groups.iter().filter(|group| raw_heights - group.get_heights() != raw_heights);
+    Vec::from_iter(groups.filter_map(|group| group.to_shard_set(true)).take(1))
+}
+
+/// Returns the heights for a request of raw certificates. A response ends at the payload limit, so a node whose
+/// variants of more certificates than that must agree with its peers' starts at a random page.
+fn draw_requested_heights(context: &mut Context, goal: Goal, interval: u64) -> HeightMask {
+    let summary = context.local.certificates.get_summary(interval);
+    if goal != Goal::Prune {
+        return !summary.raw_heights;
+    }
+    // `excess_bytes` omits the budget, and a peer's certificates may be longer, so a page is half a payload.
+    let page_count = summary.excess_bytes.div_ceil(MAX_CERTIFICATE_PAYLOAD_BYTES / 2).max(1);
+    let skipped_count =
+        context.rng.random_range(0..page_count) * u64::from(summary.raw_heights.count_heights()) / page_count;
+    let raw_heights = get_interval_heights(interval).filter(|&height| summary.raw_heights.contains(height));
+    !HeightMask::from_iter(raw_heights.take(skipped_count as usize))
 }
 
 /// Returns whether the peers could prove a bundle saved.

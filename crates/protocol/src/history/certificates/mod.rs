@@ -3,6 +3,7 @@
 //! A certificate proves itself, so any claim is a reason to ask for it. Nothing proves that a block has none, so that
 //! takes the denials of [witnesses](crate::witnesses).
 
+mod adoption;
 mod coded;
 mod omission;
 mod survey;
@@ -148,9 +149,8 @@ impl Certificates {
                 let coded_claims = claims.iter().filter(|(interval, claim)| {
                     claim.has_pruned && claim.weight > local.get_weight(*interval)
                 });
-                self.coded
-                    .offered_intervals
-                    .extend(coded_claims.map(|&(interval, _)| interval..interval + 1));
+                let offered_intervals = coded_claims.map(|&(interval, _)| interval..interval + 1).collect();
+                self.coded.add_offer(context, source, offered_intervals);
                 self.sync.add_index(context, source, intervals, claims);
             }
             (Request::Certificates { interval, .. }, CertificateResponse::Stored { has_changed }) => {

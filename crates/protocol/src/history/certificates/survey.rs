@@ -8,6 +8,7 @@ use std::time::Duration;
 use cistern_code::certificates::{BundleRoot, CertificateShard, DATA_SHARD_COUNT, HeightMask};
 
 use super::{create_need, draw_peers, is_witness};
+use crate::address::Subnet;
 use crate::fetch::{Lateness, Peer, Requester};
 use crate::saved_rule::{Holder, Response, Verdict};
 use crate::state::context::Context;
@@ -16,6 +17,11 @@ use crate::wire::certificate_job::{IntervalReport, ShardSet};
 use crate::wire::ids::ConnectionId;
 use crate::wire::message::Request;
 use crate::witnesses::{Quota, Votes};
+
+/// The shards that a survey holds, beside a share of the memory limit. It exceeds 64 responses of the largest size.
+const BASE_SURVEY_BYTES: u64 = 18 << 20;
+/// The Merkle path of a shard, and its entry in a report.
+const SHARD_OVERHEAD_BYTES: usize = 512;
 
 /// The shards with one root.
 #[derive(Default)]
@@ -39,11 +45,12 @@ impl ShardGroup<'_> {
 
     /// Returns `None` if too few of the shards are distinct.
     pub(super) fn to_shard_set(&self, should_prune: bool) -> Option<ShardSet> {
-        let distinct = BTreeMap::from_iter(self.shards.iter().map(|entry| (entry.1.get_index(), entry)));
+        let shards = self.shards.iter().filter(|entry| entry.1.count_data_bytes() > 0);
+        let distinct = BTreeMap::from_iter(shards.map(|entry| (entry.1.get_index(), entry)));
         (distinct.len() >= DATA_SHARD_COUNT).then(|| {
             let entries = distinct.into_values().take(DATA_SHARD_COUNT);
             let (sources, shards) = entries.map(|(&source, &shard)| (source, shard.clone())).unzip();
-            ShardSet { sources, shards, should_prune }
+            ShardSet { sources, shards, should_prune, should_merge: false }
         })
     }
 }
@@ -81,6 +88,24 @@ pub(super) fn are_holders_sufficient(
 }
 
 #[derive(Debug)]
+pub(super) struct SurveyResponse {
+    reports: Vec<IntervalReport>,
+    /// Whether the survey's quota admitted the sender.
+    is_counted: bool,
+    subnet: Subnet,
+    /// The memory that the shards take.
+    byte_count: u64,
+}
+
+impl SurveyResponse {
+    fn update_byte_count(&mut self) {
+        let shards = self.reports.iter().flat_map(|report| report.shards.values());
+        let shard_bytes: usize = shards.map(|shard| shard.count_data_bytes() + SHARD_OVERHEAD_BYTES).sum();
+        self.byte_count = (size_of::<Self>() + size_of_val(&self.reports[..]) + shard_bytes) as u64;
+    }
+}
+
+#[derive(Debug)]
 pub(super) struct Survey {
     pub(super) intervals: Range<u64>,
     request: Request,
@@ -88,8 +113,7 @@ pub(super) struct Survey {
     drawn_peers: BTreeSet<ConnectionId>,
     /// Those that have been neither late nor busy.
     awaited_peers: BTreeSet<ConnectionId>,
-    /// Each peer's reports, and whether `quota` admitted it.
-    pub(super) responses: BTreeMap<ConnectionId, (Vec<IntervalReport>, bool)>,
+    pub(super) responses: BTreeMap<ConnectionId, SurveyResponse>,
     quota: Quota,
     pub(super) has_new_responses: bool,
     /// When the survey started, or `quota` last admitted a peer.
@@ -125,9 +149,64 @@ impl Survey {
             && let Some(info) = context.peers.find_sender(source)
         {
             let is_counted = self.quota.admit_peer(info.address.ip());
-            self.responses.insert(source, (reports.to_vec(), is_counted));
+            let mut response =
+                SurveyResponse { reports: reports.to_vec(), is_counted, subnet: info.subnet, byte_count: 0 };
+            response.update_byte_count();
+            self.responses.insert(source, response);
+            self.limit_memory(context);
             self.has_new_responses = true;
             self.progress_at = if is_counted { context.get_time() } else { self.progress_at };
+        }
+    }
+
+    /// Frees the data of surplus shards, and then the largest responses of the subnets that have sent the most bytes.
+    fn limit_memory(&mut self, context: &Context) {
+        let max_bytes = BASE_SURVEY_BYTES + context.config.read_budget_bytes;
+        let mut subnet_bytes = self.count_subnet_bytes();
+        if subnet_bytes.values().sum::<u64>() > max_bytes {
+            self.discard_surplus_data(&subnet_bytes);
+            subnet_bytes = self.count_subnet_bytes();
+        }
+        while subnet_bytes.values().sum::<u64>() > max_bytes
+            && let Some((&source, response)) = (self.responses.iter_mut())
+                .filter(|entry| !entry.1.reports.is_empty() || context.peers.get(*entry.0).is_none())
+                .max_by_key(|entry| (subnet_bytes[&entry.1.subnet], entry.1.byte_count))
+        {
+            // The entry of a connected peer stays, so that it is not asked again.
+            response.reports = Vec::new();
+            response.update_byte_count();
+            if context.peers.get(source).is_none() {
+                self.responses.remove(&source);
+            }
+            subnet_bytes = self.count_subnet_bytes();
+        }
+    }
+
+    fn count_subnet_bytes(&self) -> BTreeMap<Subnet, u64> {
+        let mut subnet_bytes = BTreeMap::new();
+        for response in self.responses.values() {
+            *subnet_bytes.entry(response.subnet).or_default() += response.byte_count;
+        }
+        subnet_bytes
+    }
+
+    /// Keeps the data of 64 distinct shards of each root, from the senders that are evicted last. The others still
+    /// count as holders.
+    fn discard_surplus_data(&mut self, subnet_bytes: &BTreeMap<Subnet, u64>) {
+        let mut responses = Vec::from_iter(self.responses.values_mut());
+        responses.sort_by_key(|response| (subnet_bytes[&response.subnet], response.byte_count));
+        let mut kept_indices = BTreeMap::<(usize, BundleRoot), BTreeSet<usize>>::new();
+        for response in responses {
+            for (report_index, report) in response.reports.iter_mut().enumerate() {
+                for (&root, shard) in report.shards.iter_mut().filter(|entry| entry.1.count_data_bytes() > 0)
+                {
+                    let indices = kept_indices.entry((report_index, root)).or_default();
+                    if indices.len() == DATA_SHARD_COUNT || !indices.insert(shard.get_index()) {
+                        shard.discard_data();
+                    }
+                }
+            }
+            response.update_byte_count();
         }
     }
 
@@ -165,7 +244,9 @@ impl Survey {
         interval: u64,
     ) -> impl Iterator<Item = (ConnectionId, &IntervalReport)> {
         let index = (interval - self.intervals.start) as usize;
-        self.responses.iter().filter_map(move |(&source, (reports, _))| Some((source, reports.get(index)?)))
+        self.responses
+            .iter()
+            .filter_map(move |(&source, response)| Some((source, response.reports.get(index)?)))
     }
 
     pub(super) fn has_several_roots(&self, interval: u64) -> bool {
@@ -180,7 +261,7 @@ impl Survey {
             for (root, shard) in &report.shards {
                 let group = groups.entry(root).or_default();
                 group.shards.insert(source, shard);
-                group.counted_indices.extend(self.responses[&source].1.then_some(shard.get_index()));
+                group.counted_indices.extend(self.responses[&source].is_counted.then_some(shard.get_index()));
             }
         }
         let mut groups =

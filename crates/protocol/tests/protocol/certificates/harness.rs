@@ -75,6 +75,9 @@ pub struct Harness {
     now: Duration,
     /// The root of each decoded bundle, and whether it pruned.
     pub decoded_bundles: Vec<([u8; 32], bool)>,
+    /// The requests for shards, and the heights of each request for raw certificates.
+    pub shard_request_count: usize,
+    pub requested_heights: Vec<HeightMask>,
     summary: IntervalSummary,
     pub dial_failure: DialFailure,
     pub announced_load: Load,
@@ -118,6 +121,8 @@ impl Harness {
             events,
             now: Duration::ZERO,
             decoded_bundles: Vec::new(),
+            shard_request_count: 0,
+            requested_heights: Vec::new(),
             summary,
             dial_failure: DialFailure::Rejected,
             announced_load: Load::Idle,
@@ -151,6 +156,9 @@ impl Harness {
 
     fn verify_response(&mut self, peer: ScriptedPeer, request: &Request) -> CertificateResponse {
         let claimed = peer.get_summary();
+        if let Request::Certificates { heights, .. } = request {
+            self.requested_heights.push(*heights);
+        }
         match *request {
             Request::CertificateIndex { .. } => CertificateResponse::Index(vec![IntervalClaim {
                 weight: claimed.compute_weight(0),
@@ -162,6 +170,7 @@ impl Harness {
                     sample_offset <= Some(22),
                     "the sample at {sample_offset:?} is past every tested archive"
                 );
+                self.shard_request_count += 1;
                 CertificateResponse::Shards(vec![peer.report])
             }
             _ if peer.behavior == Behavior::Gradual => CertificateResponse::Stored { has_changed: true },

@@ -1,6 +1,7 @@
 //! What the shards of peers allow.
 
-use cistern_code::certificates::{HeightMask, IntervalSummary};
+use cistern_code::certificates::{CertificateBundle, CertificateShard, HeightMask, IntervalSummary};
+use cistern_ledger::Certificate;
 
 use super::harness::*;
 
@@ -102,4 +103,124 @@ fn archived_certificate_is_saved_only_if_enough_peers_hold_it_raw_or_coded() {
         harness.protocol.challenge_archived_certificates([(0, (1..=last_height).collect())].into());
         assert_eq!(harness.run_for(RUN_TIME).protocol.find_unsaved_archived_certificate(), expected_height);
     }
+}
+
+/// The harness reads the variant from height 1, so every bundle has it.
+fn create_batch_bundle(batch_index: u64) -> CertificateBundle {
+    let heights = [1, 2 + batch_index];
+    CertificateBundle::encode(heights.map(|height| (height, Certificate(vec![0; 8].into()))).into())
+}
+
+fn list_holders_of_all(bundles: &[CertificateBundle], raw_heights: HeightMask) -> Vec<ScriptedPeer> {
+    let mut peers = vec![ScriptedPeer::default(); MIN_SAVED_SLICES.into()];
+    for (peer, index) in peers.iter_mut().zip(0..) {
+        peer.report.raw_heights = raw_heights;
+        peer.report.shards =
+            bundles.iter().map(|bundle| (bundle.get_root(), bundle.create_shard(index))).collect();
+    }
+    peers
+}
+
+#[test]
+fn fifth_bundle_of_an_interval_is_merged_with_the_others_before_it_is_pruned() {
+    let mut bundles = Vec::from_iter((0..5).map(create_batch_bundle));
+    let list_decodings = |bundles: &[CertificateBundle], raw_heights, peer_raw_heights| {
+        let coded_heights = bundles.iter().fold(raw_heights, |mask, bundle| mask | bundle.get_heights());
+        let summary = IntervalSummary { raw_heights, coded_heights, excess_bytes: 1 << 20 };
+        let mut harness = Harness::new(summary, false, &[list_holders_of_all(bundles, peer_raw_heights)]);
+        let mut decodings = harness.run_for(RUN_TIME / 4).decoded_bundles.clone();
+        decodings.sort_unstable();
+        decodings.dedup();
+        decodings
+    };
+    let (fourth_heights, fifth_heights) = (HeightMask::from_iter([5]), HeightMask::from_iter([6]));
+    assert_eq!(
+        list_decodings(&bundles[..4], fourth_heights, fourth_heights),
+        [(bundles[3].get_root(), true)]
+    );
+
+    let decodings = list_decodings(&bundles, fifth_heights, fifth_heights);
+    assert!(decodings.iter().all(|(_, has_pruned)| !has_pruned));
+    assert!(bundles[..4].iter().all(|bundle| decodings.contains(&(bundle.get_root(), false))));
+    assert_eq!(
+        list_decodings(&bundles, fifth_heights, HeightMask::default()),
+        [(bundles[4].get_root(), true)],
+        "the peers have pruned the fifth bundle, and so take part in no merge"
+    );
+
+    let all_heights = HeightMask::from_iter(1..7);
+    assert_eq!(list_decodings(&bundles, all_heights, all_heights), [], "the merged bundle is not saved yet");
+    bundles.push(create_bundle(6, 0));
+    assert_eq!(list_decodings(&bundles, all_heights, all_heights), [(bundles[5].get_root(), true)]);
+}
+
+/// Gives each of `peers` a further shard of 250 KiB, whose root is `get_root` of the peer's index.
+fn add_large_shards(peers: &mut [ScriptedPeer], get_root: impl Fn(u8) -> u8) {
+    for (peer, index) in peers.iter_mut().zip(0u8..) {
+        let fields = (HeightMask::from_iter([200]), u16::from(index), vec![0u8; 250 << 10], [[0u8; 32]; 10]);
+        let shard: CertificateShard = postcard::from_bytes(&postcard::to_vec(&fields).unwrap()).unwrap();
+        peer.report.shards.insert([get_root(index); 32], shard);
+    }
+}
+
+#[test]
+fn survey_drops_the_responses_of_a_subnet_that_exceed_its_memory() {
+    let (bundle, subset) = (create_bundle(20, 0), create_bundle(5, 0));
+    let list_host_peers = |has_large_shards: bool| {
+        let mut peers = [list_distinct_holders(&subset, 64), vec![ScriptedPeer::default(); 46]].concat();
+        add_large_shards(&mut peers[..if has_large_shards { 110 } else { 0 }], |index| index);
+        peers.iter_mut().for_each(|peer| peer.shared_subnet = Some(0));
+        peers
+    };
+    // The subset can be decoded only while the survey holds the 64 largest responses of the host.
+    let summary = IntervalSummary { coded_heights: bundle.get_heights(), ..Default::default() };
+    for has_large_shards in [false, true] {
+        let mut harness = Harness::new(summary, true, &[list_host_peers(has_large_shards)]).open_stream();
+        assert_eq!(harness.run_for(RUN_TIME / 4).decoded_bundles.is_empty(), has_large_shards);
+    }
+
+    let summary = IntervalSummary { raw_heights: bundle.get_heights(), excess_bytes: 1 << 20, ..summary };
+    let mut holders = list_distinct_holders(&bundle, MIN_SAVED_SLICES);
+    for has_large_shards in [false, true] {
+        add_large_shards(&mut holders[..if has_large_shards { 110 } else { 0 }], |_| 255);
+        let mut harness = Harness::new(summary, false, &[holders.clone(), list_host_peers(true)]);
+        assert_eq!(harness.run_for(RUN_TIME / 4).decoded_bundles, [(bundle.get_root(), true)]);
+    }
+}
+
+#[test]
+fn bundle_that_a_minority_holds_is_adopted() {
+    let bundle = create_bundle(20, 0);
+    let summary = IntervalSummary { raw_heights: HeightMask::from_iter([30]), ..Default::default() };
+    let liars =
+        share_four_subnets(list_holders((0..20).map(|_| create_bundle(200, FORGED_VARIANT).create_shard(0))));
+    let peers = [list_distinct_holders(&bundle, 75), liars, vec![ScriptedPeer::default(); 145]];
+    let mut harness = Harness::new(summary, false, &peers);
+    assert_eq!(harness.run_for(RUN_TIME).decoded_bundles.first(), Some(&(bundle.get_root(), false)));
+}
+
+#[test]
+fn false_claims_of_a_minority_cause_ever_fewer_surveys() {
+    let summary = IntervalSummary { raw_heights: HeightMask::from_iter([30]), ..Default::default() };
+    let peers =
+        [list_distinct_holders(&create_bundle(200, FORGED_VARIANT), 10), vec![ScriptedPeer::default(); 20]];
+    let mut harness = Harness::new(summary, false, &peers);
+    // Surveys of 10 s follow delays of 15, 30, 60, 120 and 240 s.
+    assert_eq!(harness.run_for(30 * RUN_TIME).shard_request_count.div_ceil(30), 6);
+}
+
+/// A response has only the first 4 MiB of the requested certificates.
+#[test]
+fn differing_certificates_beyond_the_payload_limit_are_requested() {
+    let bundles = [create_bundle(255, 0), create_bundle(255, 1)];
+    let raw_heights = bundles[0].get_heights();
+    let summary = IntervalSummary { raw_heights, coded_heights: raw_heights, excess_bytes: 255 * 20_000 };
+    let mut peers = bundles.map(|bundle| list_distinct_holders(&bundle, 60));
+    peers.iter_mut().flatten().for_each(|peer| peer.report.raw_heights = raw_heights);
+    let mut harness = Harness::new(summary, false, &peers);
+    let list_response_heights = |mask: &HeightMask| {
+        Vec::from_iter((1..256).filter(|&height| mask.contains(height)).take((4 << 20) / 20_000))
+    };
+    let requested_heights = &harness.run_for(3 * RUN_TIME).requested_heights;
+    assert_eq!(HeightMask::from_iter(requested_heights.iter().flat_map(list_response_heights)), raw_heights);
 }

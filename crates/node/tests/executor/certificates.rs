@@ -1,0 +1,151 @@
+//! The shards that the executor serves, checks and decodes.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use cistern_code::certificates::{CertificateBundle, CertificateShard, HeightMask};
+use cistern_ledger::{Certificate, ChainParameters, Genesis, HeaderBatch, Record, reference};
+use cistern_protocol::{
+    CertificateJob, CertificateOutcome, CertificateResponse, IntervalReport, Job, JobError, Outcome, Request,
+    ShardSet,
+};
+
+use crate::harness::{Harness, SOURCE};
+
+const SHARD_REQUEST: Request = Request::CertificateShards { intervals: 0..1, sample_offset: None };
+
+/// The fields of one interval of a response: the raw heights, the sample and the shards.
+type ShardResponse = (HeightMask, Option<Certificate>, Vec<CertificateShard>);
+
+/// Certified blocks that are so small that their certificates exceed the cap.
+struct CertifiedChain {
+    genesis: Genesis,
+    records: Vec<Record>,
+}
+
+impl CertifiedChain {
+    fn new() -> Self {
+        let mut builder = reference::ChainBuilder::new(&ChainParameters::default()).unwrap();
+        let records =
+            (0..600).map(|height| builder.append_block(height * 5000, vec![1].into(), true)).collect();
+        Self { genesis: builder.get_genesis().clone(), records }
+    }
+
+    /// Stores the headers below `next_height`, with no optional certificate but that of the last.
+    fn start_harness(&self, next_height: u64) -> Harness {
+        let mut records = self.records[..next_height as usize].to_vec();
+        for record in records.iter_mut().rev().skip(1).filter(|record| record.header.height % 256 != 0) {
+            record.certificate = None;
+        }
+        let mut harness = Harness::new(&self.genesis);
+        harness
+            .append_headers(0, postcard::to_vec(&HeaderBatch::from_records(&records).unwrap()).unwrap())
+            .unwrap();
+        harness
+    }
+
+    fn list_certificates(&self, heights: Range<u64>) -> Vec<(u64, Certificate)> {
+        heights.map(|height| (height, self.records[height as usize].certificate.clone().unwrap())).collect()
+    }
+
+    fn encode_bundle(&self, heights: Range<u64>) -> CertificateBundle {
+        CertificateBundle::encode(self.list_certificates(heights).into_iter().collect())
+    }
+
+    fn add_certificates(&self, harness: &Harness, heights: Range<u64>) {
+        let verified = harness.store.verify_certificates(&self.list_certificates(heights)).unwrap();
+        harness.store.write_certificates(&verified).unwrap();
+    }
+}
+
+fn verify_shards(harness: &mut Harness, payload: Vec<u8>) -> Result<IntervalReport, JobError> {
+    let job = CertificateJob::Verify { source: SOURCE, request: SHARD_REQUEST, payload: payload.into() };
+    match harness.run_job(Job::Certificate(job)) {
+        Outcome::Certificate(CertificateOutcome::Verified { result, .. }) => match result? {
+            CertificateResponse::Shards(mut reports) => Ok(reports.remove(0)),
+            response => panic!("unexpected {response:?}"),
+        },
+        outcome => panic!("unexpected {outcome:?}"),
+    }
+}
+
+fn recover_bundle(
+    harness: &mut Harness,
+    bundle: &CertificateBundle,
+    should_merge: bool,
+) -> BTreeMap<u64, Certificate> {
+    let shards = (100..164).map(|index| bundle.create_shard(index)).collect();
+    let shard_sets = vec![ShardSet { sources: vec![SOURCE], shards, should_prune: false, should_merge }];
+    match harness.run_job(Job::Certificate(CertificateJob::Recover { interval: 0, shard_sets })) {
+        Outcome::Certificate(CertificateOutcome::Recovered { liars, result, .. }) if liars.is_empty() => {
+            result.unwrap()
+        }
+        outcome => panic!("unexpected {outcome:?}"),
+    }
+}
+
+/// Earlier releases pruned in this way, and their directories have the same files.
+#[test]
+fn every_bundle_of_an_interval_is_served_and_reported() {
+    let chain = CertifiedChain::new();
+    let (mut holder, mut reader) = (chain.start_harness(600), chain.start_harness(600));
+    let mut roots = Vec::new();
+    for heights in (1..241).step_by(30).map(|start| start..start + 30) {
+        let bundle = chain.encode_bundle(heights.clone());
+        chain.add_certificates(&holder, heights);
+        holder.store.prune_certificates(0, &bundle).unwrap();
+        roots.push(bundle.get_root());
+    }
+    roots.sort_unstable();
+    let report = verify_shards(&mut reader, holder.serve_request(SHARD_REQUEST).unwrap()).unwrap();
+    assert_eq!(Vec::from_iter(report.shards.into_keys()), roots);
+}
+
+/// Earlier releases use the first four shards of a response.
+#[test]
+fn first_four_shards_cover_every_pruned_height_before_during_and_after_a_merge() {
+    let chain = CertifiedChain::new();
+    let mut holder = chain.start_harness(600);
+    let assert_readable = |holder: &mut Harness, expected_shard_count| {
+        let (raw_heights, _, shards): ShardResponse =
+            postcard::from_bytes(&holder.serve_request(SHARD_REQUEST).unwrap()).unwrap();
+        assert_eq!(shards.len(), expected_shard_count);
+        assert_eq!(
+            shards.iter().take(4).fold(raw_heights, |mask, shard| mask | shard.heights),
+            (1..151).collect()
+        );
+    };
+    let bundles = Vec::from_iter((1..121).step_by(30).map(|start| chain.encode_bundle(start..start + 30)));
+    bundles.iter().for_each(|bundle| holder.store.prune_certificates(0, bundle).unwrap());
+    chain.add_certificates(&holder, 121..151);
+    assert_readable(&mut holder, 5);
+    bundles
+        .iter()
+        .for_each(|bundle| assert_eq!(recover_bundle(&mut holder, bundle, true), bundle.certificates));
+    assert_eq!(holder.store.read_certificates(1..151).unwrap(), chain.list_certificates(1..151));
+    assert_readable(&mut holder, 5);
+    holder.store.prune_certificates(0, &chain.encode_bundle(1..151)).unwrap();
+    assert_readable(&mut holder, 1);
+}
+
+#[test]
+fn bundle_with_a_height_above_the_tip_is_neither_a_lie_nor_a_local_error() {
+    let chain = CertifiedChain::new();
+    let mut harness = chain.start_harness(100);
+    assert!(recover_bundle(&mut harness, &chain.encode_bundle(90..101), false).is_empty());
+    assert!(harness.store.read_interval(0).unwrap().shards.is_empty());
+    assert_eq!(recover_bundle(&mut harness, &chain.encode_bundle(90..100), false).len(), 10);
+}
+
+#[test]
+fn shard_that_is_longer_than_the_ledger_allows_is_a_lie() {
+    let chain = CertifiedChain::new();
+    let mut harness = chain.start_harness(600);
+    let forged = CertificateBundle::encode([(1, Certificate(vec![1; 1 << 20].into()))].into());
+    let mut verify_bundle = |bundle: &CertificateBundle| {
+        let response: ShardResponse = (HeightMask::default(), None, vec![bundle.create_shard(0)]);
+        verify_shards(&mut harness, postcard::to_vec(&response).unwrap())
+    };
+    assert!(matches!(verify_bundle(&forged), Err(JobError::Lie(_))));
+    assert!(verify_bundle(&chain.encode_bundle(1..256)).is_ok());
+}
