@@ -1,5 +1,6 @@
 //! Readiness returns after a clock fault has ended, and no clock fault makes a stale tip ready.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use crate::common::*;
@@ -208,5 +209,49 @@ fn clock_is_announced_periodically_while_the_holdings_do_not_change() {
             }
         }
         assert!(follower.now.unix_ms - announced_unix_ms <= 15 * INTERVAL_MS);
+    }
+}
+
+/// Returns whether a node is ready after one of its seeds has confirmed its clock. The dials to the others end as
+/// in `failures`, or not at all.
+fn is_ready_beside_unheard_seeds(failures: &[Option<DialFailure>]) -> bool {
+    let now = Now { monotonic: Duration::ZERO, unix_ms: HOUR_MS };
+    let config = Config { block_interval_ms: INTERVAL_MS, ..create_config() };
+    let node = Protocol::new(now, config, StoredState::default());
+    let mut follower = Follower { node, now, true_unix_ms: now.unix_ms, height: 0 };
+    let unheard_seeds = (1..).map(|index| SocketAddr::from(([127, 0, index, 1], 1000)));
+    let unheard_seeds = Vec::from_iter(unheard_seeds.zip(failures));
+    let addresses: Vec<_> = unheard_seeds.iter().map(|seed| seed.0).chain([get_address(1)]).collect();
+    let mut events = vec![Event::SeedsResolved(addresses.into())];
+    for _ in 0..3 {
+        events.drain(..).for_each(|event| follower.node.handle_event(follower.now, event));
+        while let Some(action) = follower.node.poll_action(follower.now) {
+            let Action::Dial(address) = action else { continue };
+            match unheard_seeds.iter().find(|seed| seed.0 == address) {
+                None => events.extend(list_handshake_events(true)),
+                Some((_, failure)) => events.extend(failure.map(|kind| Event::DialFailed {
+                    address,
+                    kind,
+                    cause: String::new(),
+                })),
+            }
+        }
+        follower.follow_chain(1);
+    }
+    while follower.node.poll_action(follower.now).is_some() {}
+    follower.advance_time(INTERVAL_MS);
+    while follower.node.poll_action(follower.now).is_some() {}
+    follower.is_ready()
+}
+
+#[test]
+fn one_clock_does_not_outvote_two_silent_seeds() {
+    use DialFailure::*;
+    for failure in [None, Some(HandshakeTimeout)] {
+        assert!(!is_ready_beside_unheard_seeds(&[failure; 2]), "{failure:?}");
+        assert!(is_ready_beside_unheard_seeds(&[failure]), "{failure:?}");
+    }
+    for failure in [Rejected, ConnectTimeout] {
+        assert!(is_ready_beside_unheard_seeds(&[Some(failure); 5]), "{failure:?}");
     }
 }

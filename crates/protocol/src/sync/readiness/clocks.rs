@@ -5,7 +5,7 @@
 //! so that a wrong reading or an error of the monotonic clock leaves it soon (`journal/readiness.md`).
 
 use std::collections::{BTreeMap, VecDeque};
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use super::CLOCK_ALLOWANCE_BLOCKS;
@@ -75,6 +75,15 @@ pub(super) enum Voter {
     Host(IpAddr),
 }
 
+impl Voter {
+    fn from_ip(ip: IpAddr) -> Self {
+        match Scope::from_ip(ip) {
+            Some(Scope::Public) => Self::Subnet(Subnet::from_ip(ip)),
+            _ => Self::Host(ip),
+        }
+    }
+}
+
 /// The clock of the voter's node that reported last.
 #[derive(Debug)]
 pub(super) struct Vote {
@@ -109,12 +118,11 @@ impl PeerClocks {
         }
     }
 
-    pub(super) fn observe_clock(&mut self, now: Now, peer: &PeerInfo, unix_ms: u64) {
-        let voter = match Scope::from_ip(peer.address.ip()) {
-            Some(Scope::Public) => Voter::Subnet(peer.subnet),
-            _ => Voter::Host(peer.address.ip()),
-        };
+    /// Returns whether the clock is that of a new voter.
+    pub(super) fn observe_clock(&mut self, now: Now, peer: &PeerInfo, unix_ms: u64) -> bool {
+        let voter = Voter::from_ip(peer.address.ip());
         let previous = self.votes.remove(&voter);
+        let is_new = previous.is_none();
         let is_outbound = peer.is_outbound || previous.as_ref().is_some_and(|vote| vote.is_outbound);
         let mut samples =
             previous.filter(|vote| vote.key == peer.key).map(|vote| vote.samples).unwrap_or_default();
@@ -137,31 +145,58 @@ impl PeerClocks {
             let evicted = *evicted.expect("the map is not empty").0;
             self.votes.remove(&evicted);
         }
+        is_new
     }
 
     /// Of two middle origins this takes the later one, which is the safe direction. Inbound peers do not count against
     /// the local clock once the drawn ones confirm it.
     pub(super) fn compute_median_origin(&self, now: Now) -> Option<i128> {
         let max_origin = compute_origin_unix_ms(now, now.unix_ms) + self.max_drift_ms;
-        let list_reports = |is_counted: fn(&Vote) -> bool| {
-            Vec::from_iter(
-                self.iter_origins(now)
-                    .filter_map(|(origin, vote)| is_counted(vote).then_some((origin, vote.ip))),
-            )
-        };
-        let median = compute_median(self.subnet_cap, &list_reports(|_| true));
-        if median > Some(max_origin) {
-            let drawn = list_reports(|vote| vote.is_outbound);
-            if Votes::count_answers(
-                self.subnet_cap,
-                drawn.iter().map(|&(origin, ip)| (ip, origin <= max_origin)),
-            )
-            .is_conclusive()
-            {
-                return compute_median(self.subnet_cap, &drawn);
-            }
+        let median = compute_median(self.subnet_cap, &self.list_reports(now, |_| true));
+        if median > Some(max_origin) && self.is_confirmed_by_draw(now, max_origin) {
+            return compute_median(self.subnet_cap, &self.list_reports(now, |vote| vote.is_outbound));
         }
         median
+    }
+
+    /// Whether more clocks than liars can have are later than the local one and the drawn median, and the draw is too
+    /// small to overrule them. Inbound peers select themselves, so they may soon be the majority.
+    pub(super) fn needs_drawn_clocks(&self, now: Now) -> bool {
+        let local_origin = compute_origin_unix_ms(now, now.unix_ms);
+        let drawn_median = compute_median(self.subnet_cap, &self.list_reports(now, |vote| vote.is_outbound));
+        let max_origin =
+            drawn_median.map_or(local_origin, |median| median.max(local_origin)) + self.max_drift_ms;
+        let reports = self.list_reports(now, |_| true);
+        Votes::count_answers(self.subnet_cap, reports.iter().map(|&(origin, ip)| (ip, origin > max_origin)))
+            .exceeds_liar_fraction()
+            && !self.is_confirmed_by_draw(now, max_origin)
+    }
+
+    /// Whether the median would be later than `max_origin` if the clocks of the unheard ones among `seeds` were.
+    pub(super) fn can_seeds_outvote(&self, now: Now, seeds: &[SocketAddr], max_origin: i128) -> bool {
+        let is_unheard = |ip: &IpAddr| {
+            !self.iter_origins(now).any(|(_, vote)| Voter::from_ip(vote.ip) == Voter::from_ip(*ip))
+        };
+        let mut answers =
+            Vec::from_iter(seeds.iter().map(SocketAddr::ip).filter(is_unheard).map(|ip| (ip, true)));
+        if answers.is_empty() {
+            return false;
+        }
+        answers.extend(self.iter_origins(now).map(|(origin, vote)| (vote.ip, origin > max_origin)));
+        Votes::count_answers(self.subnet_cap, answers.into_iter()).is_majority()
+            && !self.is_confirmed_by_draw(now, max_origin)
+    }
+
+    fn is_confirmed_by_draw(&self, now: Now, max_origin: i128) -> bool {
+        let drawn = self.list_reports(now, |vote| vote.is_outbound);
+        Votes::count_answers(self.subnet_cap, drawn.iter().map(|&(origin, ip)| (ip, origin <= max_origin)))
+            .is_conclusive()
+    }
+
+    fn list_reports(&self, now: Now, is_counted: fn(&Vote) -> bool) -> Vec<(i128, IpAddr)> {
+        self.iter_origins(now)
+            .filter_map(|(origin, vote)| is_counted(vote).then_some((origin, vote.ip)))
+            .collect()
     }
 
     /// One origin for each voter that has a usable sample.

@@ -8,6 +8,7 @@
 mod clocks;
 
 use std::cell::Cell;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 pub(crate) use self::clocks::get_clock_report_interval;
@@ -26,6 +27,9 @@ const CLOCK_ALLOWANCE_BLOCKS: u64 = 5;
 /// The longest wait, from the first clock sample, for the other peers of a node that has just started or reconnected.
 const FIRST_PEERS_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// A review reads every connection and vote, so it is not repeated within this time.
+const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
+
 /// The clock evidence that a node has collected.
 #[derive(Debug)]
 pub(crate) struct Readiness {
@@ -39,6 +43,12 @@ pub(crate) struct Readiness {
     first_peers_deadline: Option<Duration>,
     /// Until this time, [`Self::is_stale`] repeats its last `false`.
     fresh_until: Cell<Duration>,
+    /// Those of these seeds that have reported no clock may know a later time.
+    live_seeds: Vec<SocketAddr>,
+    needs_drawn_clocks: bool,
+    /// Whether a voter that is later than the local clock was added since the last review.
+    has_new_later_voter: bool,
+    next_review_at: Duration,
 }
 
 impl Readiness {
@@ -50,20 +60,32 @@ impl Readiness {
             is_tip_in_future: false,
             first_peers_deadline: None,
             fresh_until: Cell::default(),
+            live_seeds: Vec::new(),
+            needs_drawn_clocks: false,
+            has_new_later_voter: false,
+            next_review_at: Duration::ZERO,
         }
     }
 
     pub(crate) fn observe_peer_clock(&mut self, now: Now, peer: &PeerInfo, clock_unix_ms: u64) {
         if self.peer_clocks.iter_origins(now).next().is_none() {
             self.first_peers_deadline = Some(now.monotonic + FIRST_PEERS_TIMEOUT);
+            self.next_review_at = now.monotonic;
         }
-        self.peer_clocks.observe_clock(now, peer, clock_unix_ms);
+        let is_new_voter = self.peer_clocks.observe_clock(now, peer, clock_unix_ms);
+        self.has_new_later_voter |=
+            is_new_voter && i128::from(clock_unix_ms) > i128::from(now.unix_ms) + self.get_allowance_ms();
     }
 
     /// Keeps a node that has just started from being ready until its first peers have announced their tips, and
     /// it has fetched those. One honest peer among them then corrects a slow clock by a certified timestamp.
     pub(crate) fn poll(&mut self, context: &Context) {
         let now = context.get_time();
+        if now >= self.next_review_at {
+            self.live_seeds = context.peering.list_live_seeds();
+            self.review_votes(context.now);
+            self.next_review_at = now + REVIEW_INTERVAL;
+        }
         let Some(deadline) = &mut self.first_peers_deadline else { return };
         let max_next_height = context.local.get_next_height() + MAX_LAG_BLOCKS - CLOCK_ALLOWANCE_BLOCKS;
         let is_pending =
@@ -73,6 +95,12 @@ impl Readiness {
             && !context.peers.iter().any(|(_, peer)| is_pending(peer))
         {
             *deadline = now;
+        }
+    }
+
+    fn review_votes(&mut self, now: Now) {
+        if std::mem::take(&mut self.has_new_later_voter) || self.needs_drawn_clocks {
+            self.needs_drawn_clocks = self.peer_clocks.needs_drawn_clocks(now);
         }
     }
 
@@ -122,11 +150,16 @@ impl Readiness {
         let max_age_ms = i128::from(MAX_LAG_BLOCKS - CLOCK_ALLOWANCE_BLOCKS) * interval_ms;
         if age_ms <= max_age_ms {
             // With no peer's clock, a slow local clock would make a stale stored tip look recent.
+            let max_origin = compute_origin_unix_ms(now, timestamp_ms) + max_age_ms;
             return match peer_age_ms {
                 None if expects_peers => Err("no peer has confirmed the local clock".to_owned()),
                 _ if expects_peers && self.first_peers_deadline.is_some_and(|time| now.monotonic < time) => {
                     Err("waiting for the tips and clocks of the first peers".to_owned())
                 }
+                _ if self.peer_clocks.can_seeds_outvote(now, &self.live_seeds, max_origin) => Err(
+                    "too few peers have confirmed the local clock to outvote the seeds that do not answer"
+                        .to_owned(),
+                ),
                 _ => Ok(()),
             };
         }
@@ -153,12 +186,13 @@ impl Readiness {
     }
 
     /// Returns whether `check_tip` fails. A check reads every vote, so one that passes stands for a block interval.
+    /// It also returns `true` while inbound clocks may soon make the check fail.
     /// This only starts a search for peers, and never decides readiness.
     pub(crate) fn is_stale(&self, now: Duration, check_tip: impl FnOnce() -> Result<(), String>) -> bool {
         if now >= self.fresh_until.get() && check_tip().is_ok() {
             self.fresh_until.set(now + Duration::from_millis(self.block_interval_ms));
         }
-        now >= self.fresh_until.get()
+        now >= self.fresh_until.get() || self.needs_drawn_clocks
     }
 
     fn get_allowance_ms(&self) -> i128 {
@@ -253,6 +287,24 @@ mod tests {
         assert!(check_age(&readiness, START, 0).is_err());
         (9..16).for_each(|subnet| observe_clock(&mut readiness, subnet, 1, true, TRUE_TIME_MS));
         assert_eq!(check_age(&readiness, START, 0), Ok(()));
+    }
+
+    #[test]
+    fn later_inbound_clocks_start_a_search_before_they_are_the_majority() {
+        let mut readiness = create_readiness(TRUE_TIME_MS);
+        let is_searching = |readiness: &mut Readiness| {
+            readiness.review_votes(START);
+            readiness.is_stale(START.monotonic, || check_age(readiness, START, 0))
+        };
+        (100..106).for_each(|subnet| observe_clock(&mut readiness, subnet, 1, false, u64::MAX));
+        assert!(!is_searching(&mut readiness));
+        observe_clock(&mut readiness, 106, 1, false, u64::MAX);
+        assert!(is_searching(&mut readiness) && check_age(&readiness, START, 0).is_ok());
+        observe_clock(&mut readiness, 9, 1, true, TRUE_TIME_MS);
+        observe_clock(&mut readiness, 10, 1, true, TRUE_TIME_MS);
+        assert!(!is_searching(&mut readiness));
+        // A slow local clock is no reason to search.
+        assert!(!create_readiness(TRUE_TIME_MS).peer_clocks.needs_drawn_clocks(SLOW_START));
     }
 
     #[test]

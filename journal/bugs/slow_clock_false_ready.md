@@ -1,0 +1,16 @@
+# A slow clock was ready while most seeds were paused
+
+- **Found by:** the authors, who listed it as a limit in `readiness.md`.
+- **How it showed:** a node whose clock was 10 minutes slow had one seed with the same clock and an old tip, and two paused
+  ones. After 3 s it was ready, 120 blocks behind.
+- **Cause:** the median counted only the clocks that had arrived, and the wait for the others ended after 3 s.
+- **Fix:** a seed that has reported no clock counts as a later one while it is connected, is dialed for the first time, or
+  times out in its handshake. The node is not ready while those and the later clocks are a strict majority, unless a
+  conclusive draw confirms its clock.
+- **Rejected:** a longer wait, which only moves the limit. Counting every unheard seed, since a small network whose seeds
+  have left would never be ready. Blocking on a tie, which would let one seed of two veto.
+- **Cost:** a node with more silent seeds than other peers is not ready, also with a correct clock. If most seeds drop
+  packets, a small network waits for one connect timeout at each start.
+- **Left:** a seed behind a partition that drops packets looks like one that has left. Once its dial has timed out, a slow
+  clock and only slow peers can still be falsely ready.
+- **Tests:** `one_clock_does_not_outvote_two_silent_seeds`, `checks/regressions/slow_clock_false_ready.py`.
