@@ -60,8 +60,6 @@ On one core, five starts on a file of 70,000 certified blocks took 3.1 to 3.3 s 
 ## Limits
 
 - One pass of the scrub over 14 TB takes at least 39 days.
-- The scan cannot know that header sync has ended. On a chain that does not grow, unrepairable damage in the last 4,096
-  records can end in a warning and the timeout, and not in a refusal.
 
 ## Decay that looks well-formed
 

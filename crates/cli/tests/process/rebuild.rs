@@ -152,3 +152,15 @@ fn standard_output_that_appends_to_a_file_continues_it() {
     run_expecting(workspace.create_node_command(&arguments).stdout(file), 0, "");
     workspace.chain.assert_stream(&workspace.read_file("out"), 0..BLOCK_COUNT);
 }
+
+#[test]
+fn unrepairable_damage_near_the_end_is_refused_before_the_timeout() {
+    let workspace = Workspace::new(BLOCK_COUNT);
+    let seed = start_seed(&workspace);
+    let mut content = workspace.chain.encode_records(0..BLOCK_COUNT);
+    let offset = workspace.chain.encode_records(0..BLOCK_COUNT - 5).len() + 1000;
+    content.splice(offset..offset, [1; 100]);
+    workspace.write_file("out", &content);
+    run_rebuild(&workspace, &seed, "--output out --timeout-s 60", 1, "no repair fits");
+    assert!(workspace.read_file("out") == content);
+}

@@ -43,6 +43,7 @@ struct Stream {
     /// The start time and the origin of the delivery under way.
     delivery: Option<(Duration, BlockOrigin)>,
     unverified_bytes: u64,
+    refusal: Option<(u64, String)>,
     /// The blocks whose certificates the scan of an output file needs, and those of them that it still awaits.
     scan_heights: Range<u64>,
     awaited_scan_heights: Range<u64>,
@@ -136,9 +137,16 @@ impl Streams {
     pub(crate) fn set_output_needs(&mut self, needs: OutputNeeds) {
         if let Some(stream) = self.0.get_mut(&StreamId::OUTPUT) {
             (stream.heights, stream.unverified_bytes) = (needs.heights, needs.unverified_bytes);
+            stream.refusal = needs.refusal;
             stream.scan_heights = needs.certificate_heights.clone();
             stream.awaited_scan_heights = needs.certificate_heights;
         }
+    }
+
+    /// Why the output file cannot be repaired, if the scan has tried that with all `header_count` headers.
+    pub(crate) fn get_output_refusal(&self, header_count: u64) -> Option<&str> {
+        let (tried_count, cause) = self.0.get(&StreamId::OUTPUT)?.refusal.as_ref()?;
+        (*tried_count == header_count).then_some(cause)
     }
 
     pub(crate) fn get_unverified_output_bytes(&self) -> u64 {

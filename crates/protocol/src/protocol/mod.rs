@@ -271,6 +271,7 @@ impl Protocol {
         self.announcer.poll(context);
         if is_review_due {
             self.watch_unavailable_blocks();
+            self.refuse_unrepairable_output();
             let need = self.get_peer_need();
             let is_discovery_limited =
                 need == PeerNeed::Following && self.manifests.join.is_discovery_limited(&self.context);
@@ -280,6 +281,16 @@ impl Protocol {
         self.context.peering.poll(self.context.now, &mut self.context.actions);
         self.apply_peer_changes();
         self.readiness.poll(&self.context);
+    }
+
+    /// The scan of an output file cannot tell whether more headers will follow.
+    fn refuse_unrepairable_output(&mut self) {
+        if let Some(cause) = self.streams.get_output_refusal(self.context.local.get_next_height())
+            && !self.headers.is_checking_tips(&self.context)
+            && !self.is_tip_stale()
+        {
+            self.context.actions.push(Action::Halt(cause.to_owned()));
+        }
     }
 
     fn watch_unavailable_blocks(&mut self) {
@@ -361,6 +372,8 @@ impl Protocol {
         } else if !self.manifests.join.get_deferred_epochs().is_empty() {
             // The join finds its own holders, and a search for a newer tip would replace them.
             PeerNeed::Following
+        } else if self.readiness.needs_drawn_clocks {
+            PeerNeed::DrawingClocks
         } else if self.missing_watch.is_stalled()
             || self.is_tip_stale()
             || self.certificates.needs_witnesses()

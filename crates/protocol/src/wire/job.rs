@@ -293,4 +293,6 @@ pub struct OutputNeeds {
     pub unverified_bytes: u64,
     /// The blocks whose certificates the scan needs to plan a repair. It waits for [`Job::ResumeScan`].
     pub certificate_heights: Range<u64>,
+    /// A number of headers with which no repair fits a damaged record, and the error if those reach the true tip.
+    pub refusal: Option<(u64, String)>,
 }

@@ -95,6 +95,7 @@ impl FileSink {
             last_record: position,
             repairs: Default::default(),
             certificate_heights: 0..0,
+            refusal: None,
         };
         Ok(Self {
             appender: DescriptorSink::new(file.clone()),
@@ -151,6 +152,7 @@ impl FileSink {
             heights: height..end_height,
             unverified_bytes: repair_bytes + unscanned_bytes,
             certificate_heights: self.scanner.certificate_heights.clone(),
+            refusal: self.scanner.refusal.clone(),
         }
     }
 

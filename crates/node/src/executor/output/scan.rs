@@ -44,7 +44,11 @@ pub(in crate::executor) enum ScanState {
 
 enum RepairPlan {
     Found(Vec<Repair>),
-    NeedsHeaders,
+    /// `is_consistent` is false if the damage contradicts the true records, so that only a later header can end it.
+    NeedsHeaders {
+        header_count: u64,
+        is_consistent: bool,
+    },
     Impossible,
 }
 
@@ -61,12 +65,15 @@ pub(super) struct Scanner {
     pub(super) last_record: Position,
     pub(super) repairs: VecDeque<Repair>,
     pub(super) certificate_heights: Range<u64>,
+    /// See [`cistern_protocol::OutputNeeds::refusal`].
+    pub(super) refusal: Option<(u64, String)>,
 }
 
 impl Scanner {
     /// Advances past one batch of valid records, or one damaged region.
     pub(super) fn scan_records(&mut self, context: &Context) -> Result<ScanState, OutputFault> {
         let Position { offset, height } = self.position;
+        self.refusal = None;
         if offset >= self.content_bytes {
             return Ok(ScanState::Finished);
         }
@@ -157,9 +164,11 @@ impl Scanner {
             }
         };
         let (reason, end_offset) = match plan {
-            RepairPlan::NeedsHeaders => {
+            RepairPlan::NeedsHeaders { header_count, is_consistent } => {
                 let reason = "is damaged, and no repair fits the headers received so far";
-                tracing::warn!("output: {}", OutputFault::InvalidRecord { offset, height, reason });
+                let cause = format!("output: {}", OutputFault::InvalidRecord { offset, height, reason });
+                tracing::warn!("{cause}");
+                self.refusal = (!is_consistent).then_some((header_count, cause));
                 return Ok(ScanState::AwaitingHeaders);
             }
             RepairPlan::Impossible => match true_prefix {
@@ -243,7 +252,13 @@ impl Scanner {
             }
         }
         Ok(match (plan, self.fit_records(context, false)?) {
-            (plan @ RepairPlan::Found(_), _) | (plan, RepairPlan::Impossible) | (_, plan) => plan,
+            (plan @ RepairPlan::Found(_), _)
+            | (
+                plan @ RepairPlan::NeedsHeaders { is_consistent: true, .. },
+                RepairPlan::NeedsHeaders { .. },
+            )
+            | (plan, RepairPlan::Impossible)
+            | (_, plan) => plan,
         })
     }
 
@@ -294,6 +309,10 @@ impl Scanner {
                 return Ok(if is_consistent { RepairPlan::Found(repairs) } else { RepairPlan::Impossible });
             }
         }
-        Ok(if position.height < max_end_height { RepairPlan::NeedsHeaders } else { RepairPlan::Impossible })
+        Ok(if position.height < max_end_height {
+            RepairPlan::NeedsHeaders { header_count: position.height, is_consistent }
+        } else {
+            RepairPlan::Impossible
+        })
     }
 }

@@ -45,7 +45,8 @@ pub(crate) struct Readiness {
     fresh_until: Cell<Duration>,
     /// Those of these seeds that have reported no clock may know a later time.
     live_seeds: Vec<SocketAddr>,
-    needs_drawn_clocks: bool,
+    /// Whether inbound clocks may soon outvote the local one, unless the node dials more peers.
+    pub(crate) needs_drawn_clocks: bool,
     /// Whether a voter that is later than the local clock was added since the last review.
     has_new_later_voter: bool,
     next_review_at: Duration,
@@ -186,13 +187,12 @@ impl Readiness {
     }
 
     /// Returns whether `check_tip` fails. A check reads every vote, so one that passes stands for a block interval.
-    /// It also returns `true` while inbound clocks may soon make the check fail.
     /// This only starts a search for peers, and never decides readiness.
     pub(crate) fn is_stale(&self, now: Duration, check_tip: impl FnOnce() -> Result<(), String>) -> bool {
         if now >= self.fresh_until.get() && check_tip().is_ok() {
             self.fresh_until.set(now + Duration::from_millis(self.block_interval_ms));
         }
-        now >= self.fresh_until.get() || self.needs_drawn_clocks
+        now >= self.fresh_until.get()
     }
 
     fn get_allowance_ms(&self) -> i128 {
@@ -294,7 +294,7 @@ mod tests {
         let mut readiness = create_readiness(TRUE_TIME_MS);
         let is_searching = |readiness: &mut Readiness| {
             readiness.review_votes(START);
-            readiness.is_stale(START.monotonic, || check_age(readiness, START, 0))
+            readiness.needs_drawn_clocks
         };
         (100..106).for_each(|subnet| observe_clock(&mut readiness, subnet, 1, false, u64::MAX));
         assert!(!is_searching(&mut readiness));
