@@ -1,6 +1,7 @@
 //! File access within a data directory: atomic replacement, size accounting and errors that name the path.
 
 use std::collections::BTreeMap;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -176,10 +177,26 @@ impl Directory {
         Ok(handle.map(|handle| self.wrap_handle(handle, id, path)))
     }
 
-    pub fn create_file(&self, id: &FileId) -> Result<File> {
-        let file = self.create_path(id, self.get_path(id))?;
-        self.record_length(id, Some(0));
-        Ok(file)
+    /// Returns `None` if the file exists.
+    pub fn create_file(&self, id: &FileId) -> Result<Option<File>> {
+        match self.create_path(id, self.get_path(id), OpenMode::CreateNew) {
+            Err(StoreError::Io { error, .. }) if error.kind() == ErrorKind::AlreadyExists => Ok(None),
+            result => result.inspect(|_| self.record_length(id, Some(0))).map(Some),
+        }
+    }
+
+    /// Schedules the recovery of each file of `kind` that has appeared since the subdirectory was listed.
+    pub fn find_new_files(&self, kind: FileKind) -> Result<()> {
+        let path = self.root.join(kind.get_subdirectory());
+        let result = self.file_system.list_directory(&path, &mut |name, _| {
+            if let Some(id) = FileId::parse(kind.get_subdirectory(), name)
+                && id.kind == kind
+                && self.get_file_length(&id).is_none()
+            {
+                self.faults.insert_file(&id);
+            }
+        });
+        ignore_media_error(ignore_not_found(result).map_err(map_io_error("list", &path))).map(drop)
     }
 
     /// Removes every generation. Succeeds also if the file does not exist. The removal is not synced.
@@ -226,7 +243,7 @@ impl Directory {
         let mut path = self.get_path(id).into_os_string();
         path.push(TEMPORARY_SUFFIX);
         let mut staged = StagedFile { directory: self, id, path: Some(path.clone().into()), length: 0 };
-        let file = self.create_path(id, path.into())?;
+        let file = self.create_path(id, path.into(), OpenMode::Create)?;
         for part in parts {
             file.write_bytes(staged.length, part)?;
             staged.length += part.len() as u64;
@@ -306,9 +323,9 @@ impl Directory {
         Ok(Some(bytes))
     }
 
-    fn create_path(&self, id: &FileId, path: PathBuf) -> Result<File> {
+    fn create_path(&self, id: &FileId, path: PathBuf, mode: OpenMode) -> Result<File> {
         self.check_writable()?;
-        let handle = self.file_system.open_file(&path, OpenMode::Create);
+        let handle = self.file_system.open_file(&path, mode);
         Ok(self.wrap_handle(handle.map_err(map_io_error("create", &path))?, id, path))
     }
 

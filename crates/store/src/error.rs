@@ -33,6 +33,9 @@ pub enum LostData {
     /// Raw bodies within this range; the set of raw heights tells which remain.
     #[error("raw bodies within heights {0:?}")]
     Bodies(Range<u64>),
+    /// Optional certificates of one interval, of which this is the first height.
+    #[error("certificates from height {0} on")]
+    Certificates(u64),
     /// The slice of this epoch.
     #[error("slice of epoch {0}")]
     Slice(u64),

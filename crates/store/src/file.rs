@@ -51,6 +51,12 @@ impl File {
         self.record_result(self.faults.run_read("stat", (&self.id, &self.path), || self.handle.get_length()))
     }
 
+    /// Returns whether both handles refer to one inode.
+    pub fn is_same_file(&self, other: &Self) -> Result<bool> {
+        let read = || Ok(self.handle.get_device_and_inode()? == other.handle.get_device_and_inode()?);
+        self.faults.run_read("stat", (&self.id, &self.path), read)
+    }
+
     pub fn set_length(&self, length: u64) -> Result<()> {
         self.record_result(self.handle.set_length(length).map_err(map_io_error("truncate", &self.path)))
     }

@@ -4,6 +4,7 @@
 //! format                     the genesis to which the directory belongs      record
 //! identity.key               the node's secret key                           record
 //! state                      slice id, verified epochs, saved epochs         record
+//! holdings                   a copy of `blobs/holdings`                      record
 //! blobs/<name>               the node's own state, such as the address book  record
 //! headers/<pack>.pack        closed header segments                          frame log
 //! headers/epochs             epoch summaries                                 frame log
@@ -45,10 +46,11 @@ pub(crate) enum FileKind {
     Certificates = 13,
     CertificateSummaries = 14,
     PartialSegment = 15,
+    HoldingsCopy = 16,
 }
 
 impl FileKind {
-    pub const ALL: [Self; 16] = [
+    pub const ALL: [Self; 17] = [
         Self::Format,
         Self::Identity,
         Self::State,
@@ -65,6 +67,7 @@ impl FileKind {
         Self::Certificates,
         Self::CertificateSummaries,
         Self::PartialSegment,
+        Self::HoldingsCopy,
     ];
 
     /// The records that identify a directory. Every release accepts any of them in place of a lost `format`, so
@@ -90,6 +93,7 @@ impl FileKind {
             Self::Certificates => ("headers", ".certificates"),
             Self::CertificateSummaries => ("headers", "certificate-summaries"),
             Self::PartialSegment => ("headers", ".partial"),
+            Self::HoldingsCopy => ("", "holdings"),
         }
     }
 

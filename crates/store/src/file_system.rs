@@ -24,6 +24,8 @@ pub enum OpenMode {
     ReadWrite,
     /// Reads and writes a new or truncated file that only its owner can access.
     Create,
+    /// Like `Create`, but fails with [`io::ErrorKind::AlreadyExists`] instead of truncating.
+    CreateNew,
 }
 
 /// A file system with POSIX durability: file contents are durable after [`FileHandle::sync_data`], and
@@ -70,6 +72,8 @@ pub trait FileHandle: Send + Sync {
     fn write_bytes(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     /// Returns the file length in bytes.
     fn get_length(&self) -> io::Result<u64>;
+    /// Returns the device and inode numbers, which no other file has while this one is open.
+    fn get_device_and_inode(&self) -> io::Result<(u64, u64)>;
     /// Truncates the file to `length` bytes.
     fn set_length(&self, length: u64) -> io::Result<()>;
     /// Makes the contents and the length durable. After a failure, as on Linux, earlier writes may
@@ -113,6 +117,7 @@ impl FileSystem for OsFileSystem {
             OpenMode::Read => OFlags::RDONLY,
             OpenMode::ReadWrite => OFlags::RDWR,
             OpenMode::Create => OFlags::RDWR | OFlags::CREATE | OFlags::TRUNC,
+            OpenMode::CreateNew => OFlags::RDWR | OFlags::CREATE | OFlags::EXCL,
         };
         Ok(Box::new(self.open_path(path, flags)?))
     }
@@ -229,6 +234,10 @@ impl FileHandle for File {
 
     fn get_length(&self) -> io::Result<u64> {
         Ok(self.metadata()?.len())
+    }
+
+    fn get_device_and_inode(&self) -> io::Result<(u64, u64)> {
+        self.metadata().map(|metadata| (metadata.dev(), metadata.ino()))
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {

@@ -45,6 +45,7 @@ impl IntegrityReport {
 impl Store {
     /// Reads everything: verifies the header chain with its certificates, each raw body against its header,
     /// and droplets and optional certificates against their checksums. A writable store drops what fails a checksum.
+    /// The report also has the losses that the store has recorded.
     pub fn check_integrity(&self) -> Result<IntegrityReport> {
         let mut report = IntegrityReport { damage: self.get_startup_damage().to_vec(), ..Default::default() };
         let pool = BufferPool::new();
@@ -55,8 +56,8 @@ impl Store {
             };
             report.header_count += headers.len() as u64;
             for header in &headers {
-                report.body_count +=
-                    u64::from(report.collect_damage(self.verify_body(header, &pool))? == Some(true));
+                let body = report.collect_damage(self.read_body(header.height, &pool))?;
+                report.body_count += u64::from(body.flatten().is_some());
             }
         }
         for interval in 0..self.get_next_height().div_ceil(CHECKPOINT_INTERVAL) {
@@ -74,6 +75,12 @@ impl Store {
         for name in self.node_state.list_blob_names()? {
             report.collect_damage(self.read_blob(&name))?;
         }
+        report.collect_damage(self.read_holdings_copy())?;
+        for loss in self.list_losses() {
+            if report.damage.iter().all(|damage| damage.path != loss.path) {
+                report.damage.push(loss);
+            }
+        }
         report.missing_slice_epochs = self.get_slice_epochs().gaps(&(0..self.get_epoch_count())).collect();
         Ok(report)
     }
@@ -87,14 +94,5 @@ impl Store {
             .map_err(|_| self.headers.describe_damage(index, FormatError::Unverifiable))?;
         *cursor = Some(headers.get_end_cursor().clone());
         Ok(headers.into_headers())
-    }
-
-    /// Returns whether the body is held.
-    fn verify_body(&self, header: &Header, pool: &BufferPool) -> Result<bool> {
-        let Some(body) = self.read_body(header.height, pool)? else { return Ok(false) };
-        match self.genesis.ledger.verify_body(header, &body) {
-            Ok(()) => Ok(true),
-            Err(_) => Err(self.raw.describe_damage(header.height, FormatError::Unverifiable)),
-        }
     }
 }

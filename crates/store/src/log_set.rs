@@ -32,7 +32,7 @@ impl LogSet {
             .get_or_load(index, || FrameLog::load(self.directory.clone(), FileId::new(self.kind, index)))
     }
 
-    /// Appends a frame unless `key` is present; either way the next sync makes it durable.
+    /// Appends a frame unless the log has it intact; either way the next sync makes it durable.
     pub fn append_frame(&self, index: u64, key: u64, payload: &[u8]) -> Result<()> {
         let log = self.get_log(index)?;
         log.append_frame(key, payload)?;
@@ -79,7 +79,7 @@ impl LogSet {
         result
     }
 
-    /// Reports a log whose file was deleted or truncated while open as damage, and indexes it again.
+    /// Reports a log whose file was deleted, truncated or replaced while open as damage, and indexes it again.
     pub fn check_attached(&self, index: u64) -> Result<()> {
         let log = self.get_log(index)?;
         if !log.is_detached()? {

@@ -7,15 +7,18 @@
 //!
 //! Opening scans only the logs without a marker, so its cost does not grow with the number of raw epochs.
 //!
+//! A frame from an earlier process may belong to another branch of a fork, if it has outlived its header. So the first
+//! read verifies it against the stored header, and one beyond the headers is not held until it has been verified.
+//!
 //! Crash behavior: a crash loses only bodies written since the last sync. Markers and removals are not
 //! synced: a lost marker costs a scan, and a pruned log that reappears is pruned again.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
 use cistern_code::{Buffer, BufferPool};
-use cistern_ledger::{Ledger, VerifiedBody};
+use cistern_ledger::VerifiedBody;
 use parking_lot::{Mutex, RwLock};
 use rangemap::RangeSet;
 
@@ -23,7 +26,7 @@ use crate::directory::Directory;
 use crate::error::{Damage, LostData, Result, StoreError, catch_damage};
 use crate::file_id::{FileId, FileKind};
 use crate::format::FormatError;
-use crate::frame_log::LogScan;
+use crate::frame_log::{FrameLog, LogScan};
 use crate::headers::HeaderStore;
 use crate::log_set::LogSet;
 
@@ -40,6 +43,8 @@ pub(crate) struct RawStore {
     pub suspect_epochs: Mutex<BTreeSet<u64>>,
     /// Complete epochs that get their marker at the next sync.
     unmarked_epochs: Mutex<BTreeSet<u64>>,
+    /// The epochs whose log may have bodies beyond the stored headers, and the height at which those end.
+    unverified_epochs: Mutex<BTreeMap<u64, u64>>,
     /// Shared by writes and syncs, exclusive for removals.
     removal_lock: RwLock<()>,
 }
@@ -59,12 +64,16 @@ impl RawStore {
             lost_heights: Mutex::default(),
             suspect_epochs: Mutex::default(),
             unmarked_epochs: Mutex::default(),
+            unverified_epochs: Mutex::default(),
             removal_lock: RwLock::default(),
         };
         let mut markers = BTreeSet::from_iter(store.directory.list_indices(FileKind::RawMarker));
         for epoch in store.directory.list_indices(FileKind::RawLog) {
-            match (markers.remove(&epoch), store.headers.get_epoch(epoch)) {
-                (true, Ok(summary)) => store.held_heights.write().insert(summary.get_heights()),
+            // The marker of an epoch whose headers are lost is removed below: it may be sealed with other blocks.
+            match store.headers.get_epoch(epoch) {
+                Ok(summary) if markers.remove(&epoch) => {
+                    store.held_heights.write().insert(summary.get_heights())
+                }
                 _ => store.scan_log(epoch, damage)?,
             }
         }
@@ -125,8 +134,9 @@ impl RawStore {
         let Some(epoch) = self.headers.find_epoch_index(height).filter(|_| is_held()) else {
             return Ok(None);
         };
-        match self.logs.get_log(epoch)?.read_frame(height, |byte_count| pool.take(byte_count)) {
+        match self.read_verified_body(&*self.logs.get_log(epoch)?, height, pool) {
             Ok(body) => Ok(Some(body)),
+            Err(error @ StoreError::Damaged(Damage { lost: LostData::Headers(_), .. })) => Err(error),
             // The epoch was pruned during the read.
             Err(StoreError::Damaged(_)) if !is_held() => Ok(None),
             Err(error) => Err(self.record_damage(error, epoch)),
@@ -185,7 +195,7 @@ impl RawStore {
     }
 
     /// Holds the bodies of `epoch` again that are no longer unreadable, or that follow a damaged frame header.
-    pub fn recover_log(&self, epoch: u64, ledger: &dyn Ledger) -> Result<()> {
+    pub fn recover_log(&self, epoch: u64) -> Result<()> {
         let _guard = self.removal_lock.read();
         let heights = self.get_stored_heights(epoch);
         if self.held_heights.read().gaps(&heights).next().is_none() {
@@ -193,27 +203,83 @@ impl RawStore {
         }
         let log = self.logs.get_log(epoch)?;
         let scan = log.recover_frames()?;
+        // First, because a damaged frame in the index would keep its intact copy from being salvaged.
+        self.hold_verified_bodies(epoch, &log)?;
         let result = log.salvage_frames(&scan, &heights, |height, body| {
-            let headers = self.headers.read_headers(height..height + 1);
-            headers.is_ok_and(|headers| ledger.verify_body(&headers[0], body).is_ok())
+            self.headers.is_body_valid(height, body).unwrap_or(false)
         });
-        self.held_heights.write().extend(log.get_keys());
-        self.logs.track_log(epoch, log);
+        self.logs.track_log(epoch, log.clone());
+        self.hold_verified_bodies(epoch, &log)?;
         result?;
         self.reclaim_dead_bytes(epoch, scan)
     }
 
-    /// Returns the height after the last durable body beyond the sealed epochs, or 0.
-    pub fn read_durable_end_height(&self) -> Result<u64> {
+    /// Holds the bodies that have outlived their headers, and that match the headers appended since.
+    pub fn verify_surviving_bodies(&self) -> Result<()> {
+        let _guard = self.removal_lock.read();
+        let epoch_count = self.headers.inspect_epochs(<[_]>::len) as u64;
+        let epochs = Vec::from_iter(
+            self.unverified_epochs.lock().range(..=epoch_count).map(|(&epoch, &end)| (epoch, end)),
+        );
+        for (epoch, end_height) in epochs {
+            self.hold_verified_bodies(epoch, &*self.logs.get_log(epoch)?)?;
+            // The recovery salvages the bodies that are not indexed.
+            self.directory.faults.insert_file(&FileId::new(FileKind::RawLog, epoch));
+            if epoch < epoch_count || end_height <= self.headers.get_next_height() {
+                self.unverified_epochs.lock().remove(&epoch);
+            }
+        }
+        Ok(())
+    }
+
+    /// Counts the bodies of `heights` as lost, unless they read back. An open indexes a damaged payload too.
+    pub fn restore_losses(&self, heights: Range<u64>) -> Result<()> {
+        self.mark_lost(heights.clone());
+        let indexed_heights = &self.get_held_heights() & &RangeSet::from_iter([heights.clone()]);
+        self.held_heights.write().remove(heights);
+        let epochs =
+            indexed_heights.into_iter().flatten().filter_map(|height| self.headers.find_epoch_index(height));
+        for epoch in BTreeSet::from_iter(epochs) {
+            self.unmarked_epochs.lock().remove(&epoch);
+            self.hold_verified_bodies(epoch, &*self.logs.get_log(epoch)?)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the height after the last durable body beyond the sealed epochs, or 0. A body after a damaged frame
+    /// header counts only within `lost_heights`, because another body can imitate its frame.
+    pub fn read_durable_end_height(&self, lost_heights: &Range<u64>) -> Result<u64> {
         let epochs = self.directory.list_indices(FileKind::RawLog).into_iter();
         (epochs.filter(|&epoch| self.headers.get_epoch(epoch).is_err())).try_fold(0, |end_height, epoch| {
-            Ok(self.logs.get_log(epoch)?.get_durable_end_key().max(end_height))
+            let log = self.logs.get_log(epoch)?;
+            Ok(log
+                .get_durable_end_key()
+                .max(log.find_unreachable_end_key(lost_heights, self.headers.has_tip_file())?)
+                .max(end_height))
         })
     }
 
-    pub fn describe_damage(&self, height: u64, cause: FormatError) -> StoreError {
-        let id = FileId::new(FileKind::RawLog, self.headers.find_epoch_index(height).unwrap_or_default());
-        self.directory.describe_damage(&id, cause).attribute_loss(LostData::Bodies(height..height + 1))
+    fn read_verified_body(&self, log: &FrameLog, height: u64, pool: &BufferPool) -> Result<Buffer> {
+        let is_valid = |body: &[u8]| self.headers.is_body_valid(height, body);
+        log.read_authentic_frame(height, |byte_count| pool.take(byte_count), is_valid)
+    }
+
+    /// Adds to the held set each body of `log` that reads back and matches its header.
+    fn hold_verified_bodies(&self, epoch: u64, log: &FrameLog) -> Result<()> {
+        let heights = RangeSet::from_iter(self.held_heights.read().gaps(&self.get_stored_heights(epoch)));
+        let pool = BufferPool::for_single_buffer();
+        for height in heights.intersection(&log.get_keys()).flatten() {
+            match catch_damage(self.read_verified_body(log, height, &pool))? {
+                Ok(_) => self.held_heights.write().insert(height..height + 1),
+                // The recovery tries again, since the header may be restored.
+                Err(Damage { lost: LostData::Headers(_), .. }) => {
+                    self.directory.faults.insert_file(&FileId::new(FileKind::RawLog, epoch))
+                }
+                Err(damage) => tracing::debug!(height, "{damage}"),
+            }
+        }
+        self.schedule_marker(epoch);
+        Ok(())
     }
 
     fn scan_log(&self, epoch: u64, damage: &mut Vec<Damage>) -> Result<()> {
@@ -224,16 +290,24 @@ impl RawStore {
             tracing::warn!(%error, "cannot sync recovered raw bodies");
         }
         let log = self.logs.get_log(epoch)?;
+        let (keys, heights) = (log.get_keys(), self.get_stored_heights(epoch));
+        let held_heights =
+            &keys & &RangeSet::from_iter(Some(heights.clone()).filter(|heights| !heights.is_empty()));
+        let may_hide_frames = self.directory.faults.contains_file(&FileId::new(FileKind::RawLog, epoch));
+        if may_hide_frames && self.headers.lost_tip_height.is_some() {
+            self.unverified_epochs.lock().insert(epoch, u64::MAX);
+        } else if let Some(last) = keys.last().filter(|_| held_heights != keys) {
+            self.unverified_epochs.lock().insert(epoch, last.end);
+        }
         if log.has_lost_frames() {
-            let heights = self.get_stored_heights(epoch);
-            self.lost_heights.lock().extend(log.get_keys().gaps(&heights));
+            self.lost_heights.lock().extend(keys.gaps(&heights));
             damage.push(Damage {
                 path: self.directory.get_path(&FileId::new(FileKind::RawLog, epoch)),
                 cause: FormatError::MissingFrame,
                 lost: LostData::Bodies(heights),
             });
         }
-        self.held_heights.write().extend(log.get_keys());
+        self.held_heights.write().extend(held_heights);
         self.logs.track_log(epoch, log);
         self.schedule_marker(epoch);
         Ok(())
@@ -298,6 +372,8 @@ impl RawStore {
             return Ok(heights.start..heights.start);
         };
         self.suspect_epochs.lock().insert(epoch);
+        // Another frame may have the same body.
+        self.directory.faults.insert_file(&FileId::new(FileKind::RawLog, epoch));
         self.unmarked_epochs.lock().remove(&epoch);
         if self.directory.is_writable() {
             // A stale marker only delays the detection after a restart until the next read.
@@ -309,6 +385,8 @@ impl RawStore {
     /// Returns the heights of `epoch` that have headers.
     pub fn get_stored_heights(&self, epoch: u64) -> Range<u64> {
         let (next_height, heights) = (self.headers.get_next_height(), self.headers.get_epoch_heights(epoch));
-        heights.start..heights.end.min(next_height).max(heights.start)
+        // Each epoch after the unsealed one is given the heights of that one.
+        let has_headers = self.headers.find_epoch_index(heights.start) == Some(epoch);
+        heights.start..if has_headers { heights.end.min(next_height) } else { heights.start }
     }
 }

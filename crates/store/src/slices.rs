@@ -110,6 +110,14 @@ impl SliceStore {
         Ok(())
     }
 
+    /// The removal is not synced.
+    pub fn remove_file(&self, epoch: u64) -> Result<()> {
+        let _guard = self.lock_epoch(epoch);
+        self.held_epochs.write().remove(epoch..epoch + 1);
+        self.cache.invalidate(epoch);
+        self.directory.remove_file(&FileId::new(self.kind, epoch))
+    }
+
     /// Excludes writes of `epoch`. While it is locked, a held epoch's file is the durable one, or an
     /// equally complete replacement of it.
     pub fn lock_epoch(&self, epoch: u64) -> MutexGuard<'_, ()> {

@@ -200,6 +200,7 @@ impl Stream {
         while *next_height < end_height {
             let heights = *next_height..end_height.min(*next_height + HEADERS_PER_READ);
             let headers = context.store.read_headers(heights.clone()).map_err(HostError::from)?;
+            context.store.sync_header(heights.end - 1).map_err(HostError::from)?;
             // The read may find a loss, and another thread may end one during it.
             let earlier_lost_height = context.find_lost_certificate(heights.clone());
             let certificates = context.read_certificates(heights.clone()).map_err(HostError::from)?;

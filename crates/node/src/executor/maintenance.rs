@@ -74,7 +74,7 @@ pub(super) fn run_maintenance(context: &Arc<Context>, stop_signal: &Receiver<()>
             context.finish_background_task("recovery of unreadable files", context.store.recover_files());
             recover_at = Instant::now() + RECOVERY_INTERVAL;
         }
-        if Instant::now() >= sync_at {
+        if Instant::now() >= sync_at || context.store.has_unsaved_losses() {
             context.finish_background_task("periodic sync", context.store.sync());
             sync_at = Instant::now() + SYNC_INTERVAL;
         }

@@ -5,7 +5,9 @@ use std::ops::Range;
 
 use cistern_ledger::{ChainParameters, rotating};
 use cistern_node::SubmitError;
-use cistern_protocol::{JobError, Request};
+use cistern_node::internal::create_channel_sink;
+use cistern_protocol::{BlockOrigin, JobError, Request, StreamId};
+use cistern_store::Store;
 
 use crate::chain::{BLOCK_COUNT, Chain};
 use crate::harness::Harness;
@@ -90,4 +92,17 @@ fn small_submissions_restore_a_segment_of_retired_validators() {
     }
     assert_eq!(harness.submit_blocks(chain.encode_stream(500..600)), Ok(BLOCK_COUNT));
     assert_eq!(harness.store.check_integrity().unwrap().body_count, BLOCK_COUNT);
+}
+
+#[test]
+fn header_of_a_delivered_block_survives_a_kill() {
+    let (chain, (sink, _receiver)) = (Chain::new(), create_channel_sink());
+    let mut harness = Harness::new(&chain.genesis);
+    harness.append_headers(0, chain.encode_headers(0..10)).unwrap();
+    harness.store.sync().unwrap();
+    harness.append_headers(10, chain.encode_headers(10..20)).unwrap();
+    harness.store_bodies(10..11, chain.concatenate_bodies(10..11)).unwrap();
+    harness.executor.add_stream(StreamId::OUTPUT, sink);
+    assert_eq!(harness.deliver_blocks(10..11, BlockOrigin::Raw), (11, Ok(())));
+    assert_eq!(Store::open_read_only(&harness.directory, &chain.genesis).unwrap().get_next_height(), 20);
 }

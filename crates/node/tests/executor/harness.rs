@@ -37,7 +37,7 @@ pub struct FaultyFileSystem {
 
 impl FileSystem for FaultyFileSystem {
     fn open_file(&self, path: &Path, mode: OpenMode) -> io::Result<Box<dyn FileHandle>> {
-        if mode == OpenMode::Create && self.is_full.load(Ordering::SeqCst) {
+        if matches!(mode, OpenMode::Create | OpenMode::CreateNew) && self.is_full.load(Ordering::SeqCst) {
             return Err(io::ErrorKind::StorageFull.into());
         }
         OsFileSystem::default().open_file(path, mode)

@@ -84,3 +84,17 @@ fn submission_of_several_groups_is_stored_whole_and_may_not_skip_between_them() 
     let records = [chain.encode_stream(0..20_000), chain.encode_stream(25_000..30_000)].concat();
     assert!(matches!(harness.submit_blocks(records), Err(SubmitError::Invalid(_))));
 }
+
+#[test]
+fn ledger_is_sent_back_to_a_damaged_body_although_liars_offer_its_epoch() {
+    let chain = Chain::new();
+    let mut harness = Harness::with_blocks(&chain);
+    let epoch_count = harness.store.get_epoch_count();
+    (0..epoch_count).for_each(|epoch| harness.store_slice(epoch, 0, BlockOrigin::Raw).unwrap());
+    harness.damage_file("raw");
+    harness.store.check_integrity().unwrap();
+    let lost_height = harness.store.get_lost_raw_heights().first().unwrap().start;
+    assert!(harness.store.find_epoch(lost_height).is_some());
+    harness.offers = create_offers(chain.genesis.coding.slice_count, 0..epoch_count);
+    assert_eq!(harness.submit_blocks(chain.encode_stream(BLOCK_COUNT - 1..BLOCK_COUNT)), Ok(lost_height));
+}

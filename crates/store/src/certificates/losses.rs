@@ -5,7 +5,8 @@ use std::ops::Range;
 
 use cistern_code::certificates::{HeightMask, get_interval, get_interval_heights};
 
-use super::{CertificateFiles, Summaries};
+use super::{CertificateFiles, Summaries, get_file_id};
+use crate::error::Result;
 
 impl Summaries {
     pub fn get_held_heights(&self, interval: u64) -> HeightMask {
@@ -42,6 +43,20 @@ impl CertificateFiles {
         (summaries.expected_heights.range(first_interval..))
             .map(|(&interval, &heights)| (interval, heights - summaries.get_held_heights(interval)))
             .find(|entry| !entry.1.is_empty())
+    }
+
+    /// Durably removes the certificates from `first_height` to the end of its interval, and each shard that has one of
+    /// them. They belong to another branch, and so do not count as lost.
+    pub fn remove_later_heights(&self, first_height: u64) -> Result<()> {
+        let (interval, _guard) = (get_interval(first_height), self.write_lock.lock());
+        let heights = first_height..get_interval_heights(interval).end;
+        let mut record = self.read_file(interval)?;
+        record.certificates.retain(|height, _| !heights.contains(height));
+        record.shards.retain(|shard| !heights.clone().any(|height| shard.heights.contains(height)));
+        self.directory.write_record(&get_file_id(interval), &record)?;
+        self.set_summary(interval, record.compute_summary());
+        self.forget_missing_heights(heights);
+        Ok(())
     }
 
     pub fn forget_missing_heights(&self, heights: Range<u64>) {

@@ -9,24 +9,30 @@
 //! Payloads below it are checked when they are read, and a damaged one costs only its own frame. A scan never
 //! searches for the next valid frame header, because a block body can imitate one.
 
+use std::io::ErrorKind;
 use std::sync::Arc;
 
 use crc_fast::crc32_iscsi as compute_checksum;
 
 use crate::directory::Directory;
-use crate::error::{Result, catch_damage};
+use crate::error::{Result, StoreError, catch_damage};
 use crate::file::File;
 use crate::file_id::FileId;
 use crate::file_system::OpenMode;
 use crate::format::{FRAME_HEADER_BYTES, FormatError, FrameHeader, PREAMBLE_BYTES, Preamble};
 
 pub(super) const FIRST_FRAME_OFFSET: u64 = PREAMBLE_BYTES as u64 + 12;
+/// Bounds the buffer of a comparison with a payload in memory.
+const COMPARISON_BYTES: usize = 64 << 10;
 
 #[derive(Clone)]
 pub(super) struct FrameLocation {
     pub file: Arc<File>,
     pub offset: u64,
     pub header: FrameHeader,
+    /// Whether this process has written or authenticated the payload. A checksum does not show which branch of a
+    /// fork it belongs to.
+    pub is_authenticated: bool,
 }
 
 impl PartialEq for FrameLocation {
@@ -40,7 +46,7 @@ impl FrameLocation {
         let mut bytes = [0; FRAME_HEADER_BYTES];
         file.read_bytes(offset, &mut bytes)?;
         let header = FrameHeader::parse(&bytes, preamble).map_err(|cause| file.describe_damage(cause))?;
-        Ok(Self { file: file.clone(), offset, header })
+        Ok(Self { file: file.clone(), offset, header, is_authenticated: false })
     }
 
     pub fn get_end_offset(&self) -> u64 {
@@ -63,6 +69,22 @@ impl FrameLocation {
         self.read_payload_into(&mut payload).map(|()| payload)
     }
 
+    /// Returns whether the frame is intact and has `payload`, which `header` describes.
+    pub fn has_payload(&self, header: FrameHeader, payload: &[u8]) -> Result<bool> {
+        if self.header != header {
+            return Ok(false);
+        }
+        let mut buffer = vec![0; payload.len().min(COMPARISON_BYTES)];
+        let offsets = (self.offset + FRAME_HEADER_BYTES as u64..).step_by(COMPARISON_BYTES);
+        for (offset, expected) in offsets.zip(payload.chunks(COMPARISON_BYTES)) {
+            let bytes = &mut buffer[..expected.len()];
+            if catch_damage(self.file.read_bytes(offset, bytes))?.is_err() || bytes != expected {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     pub fn write_frame(&self, preamble: &Preamble, payload: &[u8]) -> Result<()> {
         self.file.write_bytes(self.offset, &self.header.encode(preamble))?;
         self.file.write_bytes(self.offset + FRAME_HEADER_BYTES as u64, payload)
@@ -79,6 +101,8 @@ pub(super) struct Scan {
     pub frames: Vec<FrameLocation>,
     /// Whether the scan ended at a media error, or a listed file is missing.
     pub is_interrupted: bool,
+    /// Whether `file` is open only for reading.
+    pub is_read_only: bool,
 }
 
 impl Scan {
@@ -109,9 +133,21 @@ impl Scan {
         self.has_lost_frames() || self.synced_length == 0 && self.file_length > self.get_end_offset()
     }
 
+    /// A file system that an error has made read-only still supplies its frames.
+    fn open_file(&mut self, directory: &Directory, id: &FileId) -> Result<Option<File>> {
+        self.is_read_only = false;
+        match directory.is_writable().then(|| directory.open_file(id, OpenMode::ReadWrite)) {
+            Some(Err(StoreError::Io { error, .. }))
+                if matches!(error.kind(), ErrorKind::ReadOnlyFilesystem | ErrorKind::PermissionDenied) => {}
+            Some(result) => return result,
+            None => {}
+        }
+        self.is_read_only = true;
+        directory.open_file(id, OpenMode::Read)
+    }
+
     fn read_frames(&mut self, directory: &Directory, id: &FileId) -> Result<()> {
-        let mode = if directory.is_writable() { OpenMode::ReadWrite } else { OpenMode::Read };
-        let Some(file) = directory.open_file(id, mode)?.map(Arc::new) else {
+        let Some(file) = self.open_file(directory, id)?.map(Arc::new) else {
             let Some(_) = directory.get_file_length(id) else { return Ok(()) };
             directory.record_length(id, Some(0));
             return Err(directory.describe_damage(id, FormatError::MissingFile));

@@ -4,6 +4,7 @@
 //! media error, or whose confirmed frames are not all reachable, gets no further frames, because it may hold
 //! the only copy of them. The log continues in a file of the next generation, and reads from all of them.
 
+mod detachment;
 mod log_file;
 mod reclaim;
 mod repair;
@@ -95,7 +96,7 @@ impl FrameLog {
         let scan = scans.pop().unwrap_or_default();
         let (length, has_lost_frames) = (scan.get_end_offset(), scan.has_lost_frames());
         let writer = Writer {
-            file: scan.file.clone().filter(|_| !scan.may_hide_frames()),
+            file: scan.file.clone().filter(|_| !scan.may_hide_frames() && !scan.is_read_only),
             next_generation,
             length,
             synced_length: scan.synced_length.clamp(FIRST_FRAME_OFFSET, length),
@@ -115,17 +116,6 @@ impl FrameLog {
             has_lost_frames: AtomicBool::new(has_lost_frames),
             needs_rescan: AtomicBool::default(),
         })
-    }
-
-    /// Indexes the files again under the writer lock, so that a concurrent append never uses stale offsets.
-    pub fn reload_index(&self) -> Result<()> {
-        let mut writer = self.writer.lock();
-        let log = Self::load(self.directory.clone(), self.id.clone())?;
-        self.is_dirty.store(log.is_dirty(), Ordering::SeqCst);
-        self.has_lost_frames.store(log.has_lost_frames(), Ordering::SeqCst);
-        *writer = log.writer.into_inner();
-        *self.frames.write() = log.frames.into_inner();
-        Ok(())
     }
 
     /// Returns whether loading could not reach all confirmed frames of the last file.
@@ -151,6 +141,19 @@ impl FrameLog {
     where
         B: DerefMut<Target = [u8]>,
     {
+        self.read_authentic_frame(key, allocate, |_| Ok(true))
+    }
+
+    /// Like [`read_frame`](Self::read_frame). A frame that was found on the disk must also pass `is_authentic` once.
+    pub fn read_authentic_frame<B>(
+        &self,
+        key: u64,
+        allocate: impl FnOnce(usize) -> B,
+        is_authentic: impl FnOnce(&[u8]) -> Result<bool>,
+    ) -> Result<B>
+    where
+        B: DerefMut<Target = [u8]>,
+    {
         let Some(location) = self.frames.read().get(&key).cloned() else {
             if self.has_lost_frames() {
                 self.directory.faults.insert_file(&self.id);
@@ -164,6 +167,15 @@ impl FrameLog {
             self.needs_rescan.store(true, Ordering::SeqCst);
             self.remove_frame(&location);
         })?;
+        if !location.is_authenticated {
+            if !is_authentic(&payload)? {
+                self.remove_frame(&location);
+                return Err(location.file.describe_damage(FormatError::Unverifiable));
+            }
+            if let Some(indexed) = self.frames.write().get_mut(&key).filter(|indexed| **indexed == location) {
+                indexed.is_authenticated = true;
+            }
+        }
         Ok(payload)
     }
 
@@ -173,7 +185,7 @@ impl FrameLog {
         location.read_unchecked_range(offset, bytes)
     }
 
-    /// Appends a frame without syncing it, unless `key` is present.
+    /// Appends a frame without syncing it, unless the frame of `key` reads back as `payload`.
     pub fn append_frame(&self, key: u64, payload: &[u8]) -> Result<()> {
         let (byte_count, max_bytes) = (payload.len() as u64, u64::from(u32::MAX));
         if byte_count > max_bytes {
@@ -181,7 +193,15 @@ impl FrameLog {
         }
         let header = FrameHeader::new(key, payload);
         let mut writer = self.writer.lock();
-        if self.contains_key(key) { Ok(()) } else { self.write_next_frame(&mut writer, header, payload) }
+        let indexed = self.frames.read().get(&key).cloned();
+        if let Some(location) = indexed {
+            if location.has_payload(header, payload)? {
+                return Ok(());
+            }
+            self.needs_rescan.store(true, Ordering::SeqCst);
+            self.remove_frame(&location);
+        }
+        self.write_next_frame(&mut writer, header, payload, true)
     }
 
     /// Makes all frames durable. Frames that a failed `fsync` lost are reported as damage.
@@ -219,24 +239,6 @@ impl FrameLog {
         frames.keys().rfind(|key| !unsynced_keys.contains(key)).map_or(0, |key| key.saturating_add(1))
     }
 
-    /// Returns whether a file was deleted or truncated while it was open. Appends to such a file would
-    /// succeed and still be lost.
-    pub fn is_detached(&self) -> Result<bool> {
-        let mut end_offsets = BTreeMap::new();
-        for location in self.frames.read().values() {
-            let end_offset = end_offsets.entry(location.file.id.generation).or_insert(0);
-            *end_offset = location.get_end_offset().max(*end_offset);
-        }
-        for (generation, end_offset) in end_offsets {
-            let file = self.directory.open_file(&self.id.with_generation(generation), OpenMode::Read);
-            let length = file.and_then(|file| file.map_or(Ok(0), |file| file.get_length()));
-            if catch_damage(length)?.unwrap_or(0) < end_offset {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
     fn remove_frame(&self, location: &FrameLocation) {
         let mut frames = self.frames.write();
         if frames.get(&location.header.key) == Some(location) {
@@ -244,8 +246,19 @@ impl FrameLog {
         }
     }
 
-    fn write_next_frame(&self, writer: &mut Writer, header: FrameHeader, payload: &[u8]) -> Result<()> {
-        let location = FrameLocation { file: self.prepare_file(writer)?, offset: writer.length, header };
+    fn write_next_frame(
+        &self,
+        writer: &mut Writer,
+        header: FrameHeader,
+        payload: &[u8],
+        is_authenticated: bool,
+    ) -> Result<()> {
+        let location = FrameLocation {
+            file: self.prepare_file(writer)?,
+            offset: writer.length,
+            header,
+            is_authenticated,
+        };
         location.write_frame(&self.preamble, payload).inspect_err(|_| writer.needs_truncation = true)?;
         writer.length = location.get_end_offset();
         self.directory.record_length(&location.file.id, Some(writer.length));
@@ -261,8 +274,7 @@ impl FrameLog {
             writer.file = None;
         }
         let Some(file) = writer.file.clone().filter(|file| writer.is_new || !file.has_media_error()) else {
-            let file =
-                Arc::new(self.directory.create_file(&self.id.with_generation(writer.next_generation))?);
+            let file = Arc::new(self.create_next_file(writer)?);
             write_file_header(&file, &self.preamble, FIRST_FRAME_OFFSET)?;
             *writer = Writer {
                 file: Some(file.clone()),
@@ -287,6 +299,24 @@ impl FrameLog {
         Ok(file)
     }
 
+    /// Creates the file of `writer.next_generation`, which it advances past each file that has appeared since the load.
+    fn create_next_file(&self, writer: &mut Writer) -> Result<File> {
+        loop {
+            let id = self.id.with_generation(writer.next_generation);
+            if let Some(file) = self.directory.create_file(&id)? {
+                return Ok(file);
+            }
+            // An earlier attempt may have created the file, and failed to write its header.
+            if let Ok(Some(file)) = catch_damage(self.directory.open_file(&id, OpenMode::ReadWrite))?
+                && catch_damage(file.get_length())?.is_ok_and(|length| length <= FIRST_FRAME_OFFSET)
+            {
+                return Ok(file);
+            }
+            self.directory.faults.insert_file(&id);
+            writer.next_generation += 1;
+        }
+    }
+
     /// Copies the unsynced frames of earlier generations, and writes the others again if that is needed.
     fn rewrite_unsynced_frames(&self, writer: &mut Writer) -> Result<()> {
         let mut index = 0;
@@ -296,13 +326,20 @@ impl FrameLog {
                 index += 1;
                 continue;
             }
+            // A copy would supersede the frame that has superseded this one.
+            if !is_in_place
+                && self.frames.read().get(&location.header.key).is_some_and(|last| *last != location)
+            {
+                writer.unsynced_frames.remove(index);
+                continue;
+            }
             match catch_damage(location.read_payload())? {
                 Ok(payload) if is_in_place => {
                     location.write_frame(&self.preamble, &payload)?;
                     index += 1;
                 }
                 Ok(payload) => {
-                    self.write_next_frame(writer, location.header, &payload)?;
+                    self.write_next_frame(writer, location.header, &payload, location.is_authenticated)?;
                     writer.unsynced_frames.remove(index);
                 }
                 // The frame may be readable later, so the next sync copies the others to a new generation.

@@ -19,7 +19,7 @@ impl FrameLog {
         let mut writer = self.writer.lock();
         self.needs_rescan.fetch_or(should_rescan, Ordering::SeqCst);
         let locations = Vec::from_iter(self.frames.read().range(keys).map(|entry| entry.1.clone()));
-        for FrameLocation { file, offset, header } in locations {
+        for FrameLocation { file, offset, header, .. } in locations {
             let Err(damage) = catch_damage(FrameLocation::read_header(&file, &self.preamble, offset))? else {
                 continue;
             };

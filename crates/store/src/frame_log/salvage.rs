@@ -1,8 +1,9 @@
 //! Recovers the frames that were unreadable, or that follow a damaged frame header.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
-use super::log_file::FrameLocation;
+use super::log_file::{FrameLocation, Scan};
 use super::{FrameLog, LogScan};
 use crate::error::{Result, catch_damage};
 use crate::format::{FRAME_HEADER_BYTES, FrameHeader};
@@ -15,9 +16,12 @@ impl FrameLog {
     pub fn recover_frames(&self) -> Result<LogScan> {
         let _writer = self.writer.lock();
         let log_scan = LogScan::default().continue_scan(&self.directory, &self.id)?;
-        for scan in &log_scan.0 {
-            for location in &scan.frames {
-                if location.get_end_offset() <= scan.synced_length
+        let mut last_headers = BTreeMap::new();
+        for scan in log_scan.0.iter().rev() {
+            for location in scan.frames.iter().rev() {
+                // A superseded frame with another payload may belong to another branch.
+                if *last_headers.entry(location.header.key).or_insert(location.header) == location.header
+                    && location.get_end_offset() <= scan.synced_length
                     && !self.contains_key(location.header.key)
                     && catch_damage(location.read_payload())?.is_ok()
                 {
@@ -36,6 +40,37 @@ impl FrameLog {
         keys: &Range<u64>,
         is_authentic: impl Fn(u64, &[u8]) -> bool,
     ) -> Result<()> {
+        self.search_unreachable_frames(scan, keys, |location, _| {
+            let key = location.header.key;
+            if !self.contains_key(key)
+                && let Ok(payload) = catch_damage(location.read_payload())?
+                && is_authentic(key, &payload)
+            {
+                self.append_frame(key, &payload)?;
+            }
+            Ok(())
+        })
+    }
+
+    /// Returns the key after the last confirmed frame among `keys` that no scan reaches, or 0. A payload may have
+    /// imitated that frame. `was_synced` decides for a file whose synced length is invalid.
+    pub fn find_unreachable_end_key(&self, keys: &Range<u64>, was_synced: bool) -> Result<u64> {
+        let (scan, mut end_key) = (LogScan::default().continue_scan(&self.directory, &self.id)?, 0);
+        self.search_unreachable_frames(&scan, keys, |location, scan| {
+            if location.get_end_offset() <= scan.synced_length || scan.synced_length == 0 && was_synced {
+                end_key = end_key.max(location.header.key + 1);
+            }
+            Ok(())
+        })?;
+        Ok(end_key)
+    }
+
+    fn search_unreachable_frames(
+        &self,
+        scan: &LogScan,
+        keys: &Range<u64>,
+        mut on_frame: impl FnMut(FrameLocation, &Scan) -> Result<()>,
+    ) -> Result<()> {
         for scan in &scan.0 {
             let Some(file) = scan.file.as_ref().filter(|_| scan.may_hide_frames()) else { continue };
             // `bytes` end at `offset`, and keep enough of the previous page for a header that spans two.
@@ -53,13 +88,11 @@ impl FrameLog {
                 {
                     if window.first_chunk().is_some_and(|&key| keys.contains(&u64::from_le_bytes(key)))
                         && let Ok(header) = FrameHeader::parse(window, &self.preamble)
-                        && let location = (FrameLocation { file: file.clone(), offset, header })
+                        && let location =
+                            (FrameLocation { file: file.clone(), offset, header, is_authenticated: false })
                         && location.get_end_offset() <= scan.file_length
-                        && !self.contains_key(header.key)
-                        && let Ok(payload) = catch_damage(location.read_payload())?
-                        && is_authentic(header.key, &payload)
                     {
-                        self.append_frame(header.key, &payload)?;
+                        on_frame(location, scan)?;
                     }
                 }
             }

@@ -3,7 +3,7 @@
 
 use cistern_code::certificates::{IntervalSummary, get_interval};
 use cistern_code::get_certificate_budget;
-use cistern_ledger::VerifiedCertificate;
+use cistern_ledger::{ChainCursor, Header, VerifiedCertificate};
 
 use super::HeaderStore;
 use super::segment::HeaderSegment;
@@ -65,6 +65,38 @@ impl HeaderStore {
             update(record);
         })?;
         result.map(|()| has_changed)
+    }
+
+    /// Removes the certificates that have outlived their headers, if they fail `headers`, which follow `cursor`.
+    pub(super) fn remove_stale_certificates(
+        &self,
+        mut cursor: ChainCursor,
+        headers: &[Header],
+    ) -> Result<()> {
+        let (ledger, first_height) = (&*self.genesis.ledger, cursor.next_height);
+        for run in headers.chunk_by(|left, right| get_interval(left.height) == get_interval(right.height)) {
+            let interval = get_interval(run[0].height);
+            let held_heights = self.certificates.get_summary(interval).raw_heights;
+            if !run.iter().any(|header| held_heights.contains(header.height)) {
+                continue;
+            }
+            // Those of a damaged file are verified when they are salvaged.
+            let Ok(mut record) = catch_damage(self.certificates.read_record(interval))? else { continue };
+            for header in &headers[(cursor.next_height - first_height) as usize..] {
+                if let Some(certificate) = record.certificates.remove(&header.height)
+                    && VerifiedCertificate::verify(ledger, &cursor.validators, header, certificate).is_err()
+                {
+                    // The later ones certify descendants of the same block.
+                    self.certificates.remove_later_heights(header.height)?;
+                    break;
+                }
+                if get_interval(header.height) > interval {
+                    break;
+                }
+                cursor.advance(ledger, header);
+            }
+        }
+        Ok(())
     }
 
     /// Moves the optional certificates of the complete `segment` to their file.

@@ -20,9 +20,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use bytes::Bytes;
 use cistern_code::EpochSummary;
 use cistern_code::certificates::get_interval;
-use cistern_ledger::{BlockId, Genesis, VerifiedHeaders};
+use cistern_ledger::{BlockId, Genesis, Header, VerifiedHeaders};
 use parking_lot::{Mutex, RwLock};
 use rangemap::RangeSet;
 
@@ -30,7 +31,7 @@ use self::segment::{HeaderSegment, get_segment_heights, split_heights};
 use self::tip::{ChainState, HeaderTip, PAGE_EPOCH_COUNT};
 use crate::certificates::CertificateFiles;
 use crate::directory::Directory;
-use crate::error::{Damage, LostData, Result, StoreError, catch_damage};
+use crate::error::{Damage, LostData, Result, StoreError, catch_damage, ignore_media_error};
 use crate::file_id::{FileId, FileKind};
 use crate::format::{self, FormatError};
 use crate::log_set::LogSet;
@@ -53,10 +54,14 @@ pub(crate) struct HeaderStore {
     partial_segments: Mutex<BTreeMap<u64, Arc<HeaderSegment>>>,
     /// Set if the open could not use the tip file: the header count that the file still showed, or else 0.
     pub lost_tip_height: Option<u64>,
-    /// The ids of one segment, by height.
-    cached_ids: Mutex<BTreeMap<u64, BlockId>>,
+    /// The open segment of the durable tip. It is the only durable copy of its headers until its pack is synced.
+    durable_segment: Mutex<Option<Arc<HeaderSegment>>>,
+    /// A record that must be durable before the tip is replaced.
+    pending_record: Mutex<Option<(FileId, Bytes)>>,
+    /// The headers of one segment, by height.
+    cached_headers: Mutex<BTreeMap<u64, Header>>,
     append_lock: Mutex<()>,
-    /// The number of durable epoch pages. Its lock serializes syncs.
+    /// The number of durable epoch pages. Its lock serializes syncs and the writes of partial segments.
     durable_page_count: Mutex<u64>,
     /// The next height of the last tip that this process made durable.
     durable_height: AtomicU64,
@@ -75,13 +80,16 @@ impl HeaderStore {
             damaged_heights: Mutex::default(),
             partial_segments: Mutex::default(),
             lost_tip_height: Some(0),
-            cached_ids: Mutex::default(),
+            durable_segment: Mutex::default(),
+            pending_record: Mutex::default(),
+            cached_headers: Mutex::default(),
             append_lock: Mutex::default(),
             durable_page_count: Mutex::default(),
             durable_height: AtomicU64::default(),
         };
         let tip = catch_damage(store.directory.read_record::<HeaderTip>(&FileKind::HeaderTip.into()))?;
         let mut detached_segment = None;
+        let durable_segment = tip.iter().flatten().next().map(|tip| Arc::new(tip.open_segment.clone()));
         match tip {
             Ok(None) => {}
             Ok(Some(tip)) => match catch_damage(store.read_epoch_pages(tip.page_count))? {
@@ -109,6 +117,9 @@ impl HeaderStore {
                 let _ = store.state.get_mut().replay_segment(&*genesis.ledger, segment);
             }
         }
+        let next_height = store.get_next_height();
+        *store.durable_segment.get_mut() =
+            durable_segment.filter(|segment| segment.get_heights().end <= next_height);
         for pack in 0..store.get_complete_segment_count().div_ceil(PACK_SEGMENT_COUNT) {
             if store.directory.get_file_length(&FileId::new(FileKind::HeaderPack, pack)).is_none() {
                 damage.extend(catch_damage(store.read_segment(pack * PACK_SEGMENT_COUNT))?.err());
@@ -119,7 +130,12 @@ impl HeaderStore {
         Ok(store)
     }
 
-    pub fn append_headers(&self, headers: &VerifiedHeaders) -> Result<Vec<EpochSummary>> {
+    /// Calls `before_seal` with the epochs that `headers` seal, before it stores any new header.
+    pub fn append_headers(
+        &self,
+        headers: &VerifiedHeaders,
+        before_seal: impl FnOnce(&[EpochSummary]) -> Result<()>,
+    ) -> Result<Vec<EpochSummary>> {
         if self.packs.needs_sync() {
             self.sync()?;
         }
@@ -140,6 +156,10 @@ impl HeaderStore {
             &certificates[..certificates.partition_point(|entry| entry.height < overlap.end)],
         )?;
 
+        let new_headers = &headers.get_headers()[(overlap.end - overlap.start) as usize..];
+        let epochs: Vec<_> = new_headers.iter().filter_map(|header| sealer.push_header(header)).collect();
+        before_seal(&epochs)?;
+        self.remove_stale_certificates(cursor.clone(), new_headers)?;
         for (_, part) in split_heights(next_height..heights.end) {
             cursor = segment.extend(headers, part);
             if segment.is_complete() {
@@ -148,8 +168,6 @@ impl HeaderStore {
             }
         }
         // Nothing fails from here on, so a failed append leaves the state unchanged.
-        let new_headers = &headers.get_headers()[(overlap.end - overlap.start) as usize..];
-        let epochs: Vec<_> = new_headers.iter().filter_map(|header| sealer.push_header(header)).collect();
         let mut state = self.state.write();
         (state.open_segment, state.cursor, state.sealer) = (Arc::new(segment), cursor, sealer);
         state.epochs.extend(&epochs);
@@ -174,6 +192,8 @@ impl HeaderStore {
         {
             return Ok(());
         }
+        self.save_pending_record()?;
+        self.save_durable_segment(tip.open_segment.get_index())?;
         for page in *durable_page_count..tip.page_count {
             let epochs =
                 self.state.read().epochs[page as usize * PAGE_EPOCH_COUNT..][..PAGE_EPOCH_COUNT].to_vec();
@@ -182,7 +202,25 @@ impl HeaderStore {
         self.epoch_log.sync_log(0)?;
         self.directory.write_record(&FileKind::HeaderTip.into(), &tip)?;
         *durable_page_count = tip.page_count;
+        *self.durable_segment.lock() = Some(Arc::new(tip.open_segment));
         self.durable_height.store(next_height, Ordering::SeqCst);
+        Ok(())
+    }
+
+    /// Writes the record `id` now or, if that fails, before the tip is replaced.
+    pub fn write_record_before_tip(&self, id: FileId, bytes: Bytes) -> Result<()> {
+        *self.pending_record.lock() = Some((id, bytes));
+        self.save_pending_record()
+    }
+
+    /// A media error must not fail every later sync.
+    fn save_pending_record(&self) -> Result<()> {
+        let mut record = self.pending_record.lock();
+        if let Some((id, bytes)) = &*record
+            && ignore_media_error(self.directory.write_record(id, bytes))?.is_some()
+        {
+            *record = None;
+        }
         Ok(())
     }
 
@@ -267,6 +305,7 @@ impl HeaderStore {
         let mut damaged_heights = self.damaged_heights.lock();
         let holes: Vec<_> = log.get_keys().gaps(&((pack * PACK_SEGMENT_COUNT).min(end)..end)).collect();
         damaged_heights.extend(holes.iter().cloned().map(get_segment_heights));
+        self.keep_durable_segment(&damaged_heights);
         match holes.into_iter().find(|hole| index.is_none_or(|index| hole.contains(&index))) {
             Some(hole) => error.attribute_loss(LostData::Headers(get_segment_heights(hole))),
             None => error,

@@ -11,6 +11,7 @@ use rangemap::RangeSet;
 use super::segment::{HeaderSegment, get_segment_heights, get_segment_index, split_heights};
 use super::{HeaderStore, PACK_SEGMENT_COUNT};
 use crate::error::{Result, StoreError, catch_damage};
+use crate::file_id::FileKind;
 
 impl HeaderStore {
     pub fn get_cursor(&self) -> ChainCursor {
@@ -114,20 +115,31 @@ impl HeaderStore {
         Ok(cursor)
     }
 
-    /// Returns the id of the stored header at `height`. Bodies are mostly written in order, and computing one id
-    /// hashes its whole segment, so the ids of the last segment are kept. The id at a height never changes.
+    /// Returns the id of the stored header at `height`.
     pub fn read_cached_id(&self, height: u64) -> Result<BlockId> {
         let tip_cursor = self.get_cursor();
         if height + 1 == tip_cursor.next_height {
             return Ok(tip_cursor.parent_id);
         }
-        let mut cached_ids = self.cached_ids.lock();
-        if !cached_ids.contains_key(&height) {
+        Ok(self.read_cached_header(height)?.id)
+    }
+
+    /// Returns whether `body` matches the stored header at `height`.
+    pub fn is_body_valid(&self, height: u64, body: &[u8]) -> Result<bool> {
+        Ok(self.genesis.ledger.verify_body(&self.read_cached_header(height)?, body).is_ok())
+    }
+
+    /// Bodies are mostly accessed in order, and computing one header hashes its whole segment, so the headers of the
+    /// last segment are kept. The header at a height never changes.
+    fn read_cached_header(&self, height: u64) -> Result<Header> {
+        self.check_heights(&(height..height + 1))?;
+        let mut cached_headers = self.cached_headers.lock();
+        if !cached_headers.contains_key(&height) {
             let headers =
                 self.expand_segment(&*self.read_segment_through(get_segment_index(height), height + 1)?)?;
-            *cached_ids = headers.iter().map(|header| (header.height, header.id)).collect();
+            *cached_headers = headers.into_iter().map(|header| (header.height, header)).collect();
         }
-        Ok(cached_ids[&height])
+        Ok(cached_headers[&height].clone())
     }
 
     pub fn read_batch(&self, heights: Range<u64>) -> Result<Option<HeaderBatch>> {
@@ -155,6 +167,21 @@ impl HeaderStore {
                 .into(),
             certificates: parts.into_iter().flat_map(|part| part.certificates).collect(),
         }))
+    }
+
+    /// Returns whether the tip file exists, intact or not. It does once the store has been synced.
+    pub fn has_tip_file(&self) -> bool {
+        self.directory.get_file_length(&FileKind::HeaderTip.into()).is_some()
+    }
+
+    /// Returns the height after the last segment that is durable in a pack, which may lie beyond a lost tip.
+    pub fn read_packed_end_height(&self) -> Result<u64> {
+        let Some(&pack) = self.directory.list_indices(FileKind::HeaderPack).last() else { return Ok(0) };
+        let log = self.packs.get_log(pack)?;
+        let indices = pack.saturating_mul(PACK_SEGMENT_COUNT)..(pack + 1).saturating_mul(PACK_SEGMENT_COUNT);
+        let end_index =
+            log.get_durable_end_key().max(log.find_unreachable_end_key(&indices, self.has_tip_file())?);
+        Ok(get_segment_heights(0..end_index).end)
     }
 
     /// Checks the packs that contain `heights`, apart from their payloads.

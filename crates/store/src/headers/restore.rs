@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use cistern_ledger::VerifiedHeaders;
+use rangemap::RangeSet;
 
 use super::segment::{HeaderSegment, get_segment_heights, split_heights};
 use super::{HeaderStore, PACK_SEGMENT_COUNT};
@@ -47,6 +48,7 @@ impl HeaderStore {
             segment.extend(headers, segment.get_heights().end..part.end);
             let id = FileId::new(FileKind::PartialSegment, index);
             if !segment.is_complete() {
+                let _guard = self.durable_page_count.lock();
                 self.directory.write_record(&id, &segment)?;
                 self.partial_segments.lock().insert(index, Arc::new(segment));
                 continue;
@@ -55,6 +57,9 @@ impl HeaderStore {
             self.damaged_heights.lock().remove(get_segment_heights(index..index + 1));
             if partial_segment.is_some() {
                 self.sync()?;
+                // A sync in another thread may have found the segment lost.
+                self.read_segment(index)?;
+                let _guard = self.durable_page_count.lock();
                 self.directory.remove_file(&id)?;
                 self.partial_segments.lock().remove(&index);
             }
@@ -65,6 +70,13 @@ impl HeaderStore {
     pub(super) fn load_partial_segments(&self) -> Result<()> {
         for index in self.directory.list_indices(FileKind::PartialSegment) {
             let id = FileId::new(FileKind::PartialSegment, index);
+            // After the loss of the tip, the chain ends at the first damaged segment, and so continues with its start.
+            if index == self.get_complete_segment_count()
+                && let Ok(Some(segment)) = catch_damage(self.directory.read_record(&id))?
+                && self.state.write().replay_segment(&*self.genesis.ledger, segment).is_ok()
+            {
+                continue;
+            }
             if index < self.get_complete_segment_count()
                 && catch_damage(self.read_segment(index))?.is_err()
                 && let Ok(Some(segment)) = catch_damage(self.directory.read_record(&id))?
@@ -83,7 +95,7 @@ impl HeaderStore {
         if !self.directory.is_writable() || self.partial_segments.lock().is_empty() {
             return Ok(());
         }
-        let _guard = self.append_lock.lock();
+        let _guard = self.durable_page_count.lock();
         let segments = self.partial_segments.lock().clone();
         for (index, segment) in segments {
             let id = FileId::new(FileKind::PartialSegment, index);
@@ -92,6 +104,27 @@ impl HeaderStore {
             }
         }
         Ok(())
+    }
+
+    /// Makes the open segment of the durable tip a partial segment, if its completion is among `damaged_heights`.
+    pub(super) fn keep_durable_segment(&self, damaged_heights: &RangeSet<u64>) {
+        let segment = self.durable_segment.lock().clone();
+        if let Some(segment) = segment.filter(|segment| !segment.get_heights().is_empty())
+            && damaged_heights.overlaps(&segment.get_heights())
+        {
+            self.partial_segments.lock().entry(segment.get_index()).or_insert(segment);
+        }
+    }
+
+    /// Ensures that a pack or a partial segment has the headers of the durable tip, before a tip whose open segment has
+    /// `open_index` replaces it. The caller holds `durable_page_count`.
+    pub(super) fn save_durable_segment(&self, open_index: u64) -> Result<()> {
+        let index = self.durable_segment.lock().as_ref().map(|segment| segment.get_index());
+        let Some(index) = index.filter(|&index| index < open_index) else { return Ok(()) };
+        _ = catch_damage(self.read_segment(index))?;
+        let segment = self.partial_segments.lock().get(&index).cloned();
+        let id = FileId::new(FileKind::PartialSegment, index);
+        segment.map_or(Ok(()), |segment| self.directory.write_record(&id, &*segment))
     }
 
     /// Removes from the damaged heights the segments of `pack` that are readable again.

@@ -78,7 +78,13 @@ impl ChainState {
         if segment.get_start_cursor() != self.open_segment.get_start_cursor() {
             return Err(FormatError::Unverifiable);
         }
-        for header in &segment.expand_headers(ledger)? {
+        let headers = segment.expand_headers(ledger)?;
+        // A segment that outlived a tip may be on a branch that forks within the open segment.
+        let next_header = headers.iter().find(|header| header.height == self.cursor.next_height);
+        if next_header.is_none_or(|header| header.parent_id != self.cursor.parent_id) {
+            return Err(FormatError::Unverifiable);
+        }
+        for header in &headers {
             if header.height == self.cursor.next_height {
                 self.cursor.advance(ledger, header);
                 self.epochs.extend(self.sealer.push_header(header));

@@ -8,6 +8,7 @@ use rangemap::RangeSet;
 
 use super::{Store, truncate_set};
 use crate::error::{Result, StoreError, catch_damage};
+use crate::file_id::FileKind;
 
 impl Store {
     /// Appends `headers` without syncing, and returns the epochs that they seal.
@@ -16,7 +17,12 @@ impl Store {
     /// from their start.
     pub fn append_headers(&self, headers: &VerifiedHeaders) -> Result<Vec<EpochSummary>> {
         self.directory.check_writable()?;
-        self.headers.append_headers(headers)
+        let epochs = self.headers.append_headers(headers, |epochs| self.remove_stale_epochs(epochs))?;
+        // The headers are stored, so this must not fail the call. The next one tries again.
+        if let Err(error) = self.raw.verify_surviving_bodies() {
+            tracing::warn!("{error}");
+        }
+        Ok(epochs)
     }
 
     /// Returns the cursor after the tip, which has the tip's id and timestamp.
@@ -91,7 +97,7 @@ impl Store {
         self.raw.write_body(epoch, body)
     }
 
-    /// Returns the checksummed body at `height`, or `None` if it is not held.
+    /// Returns the body that matches the header at `height`, or `None` if it is not held.
     pub fn read_body(&self, height: u64, pool: &BufferPool) -> Result<Option<Buffer>> {
         self.raw.read_body(height, pool)
     }
@@ -116,6 +122,10 @@ impl Store {
         let _guard = self.slices.lock_epoch(epoch);
         if !self.slices.scrub_file(epoch)? {
             return Err(StoreError::MissingSlice { epoch });
+        }
+        // An earlier process may have renamed these files, and then failed to sync their directories.
+        for kind in [FileKind::Slice, FileKind::HeaderTip, FileKind::State] {
+            self.directory.sync_subdirectory(kind)?;
         }
         self.raw.remove_epoch(epoch)
     }
@@ -156,7 +166,13 @@ impl Store {
     /// Checks the checksums of all that is held of `epoch`, which may be the unsealed one: the slice, the
     /// manifest, the headers and the raw bodies. It stops at the first damage.
     pub fn scrub_epoch(&self, epoch: u64) -> Result<()> {
-        self.slices.scrub_file(epoch)?;
+        // An earlier release recorded no id, and the record may be damaged. A full disk must not stop the scrub.
+        if self.slices.scrub_file(epoch)?
+            && self.directory.is_writable()
+            && let Err(error) = self.sync_epoch(epoch)
+        {
+            tracing::debug!(%error, epoch, "cannot record the id of the epoch");
+        }
         self.repairs.scrub_file(epoch)?;
         self.read_manifest(epoch)?;
         let heights = self.headers.get_epoch_heights(epoch);

@@ -35,7 +35,7 @@ impl Store {
         attachment: &[u8],
     ) -> Result<()> {
         self.directory.check_writable()?;
-        self.headers.sync_through(self.headers.get_epoch(epoch)?.last_height)?;
+        self.sync_epoch(epoch)?;
         let _guard = self.slice_id_lock.read();
         let slice_id = self.get_slice_id();
         let is_missing = |id: &DropletId| droplets.iter().all(|droplet| droplet.get_id() != *id);

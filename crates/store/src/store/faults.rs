@@ -6,11 +6,13 @@
 
 use std::ops::Range;
 
+use cistern_ledger::CHECKPOINT_INTERVAL;
 use serde::{Deserialize, Serialize};
 
 use super::Store;
 use crate::error::{Result, catch_damage};
 use crate::format;
+use crate::node_state::get_blob_id;
 
 const LOST_TIP_BLOB: &str = "lost-tip";
 
@@ -40,8 +42,12 @@ impl Store {
         let truncation = self
             .describe_lost_tip(next_height)
             .map(|cause| StoreFault { cause, unreadable_heights: next_height..u64::MAX });
-        let faults =
-            Vec::from_iter([self.directory_fault.lock().clone(), damage, truncation].into_iter().flatten());
+        let durable_height = self.headers.get_durable_height();
+        let sync_failure = self
+            .find_sync_failure()
+            .map(|cause| StoreFault { cause, unreadable_heights: durable_height..next_height });
+        let faults = [self.directory_fault.lock().clone(), damage, truncation, sync_failure];
+        let faults = Vec::from_iter(faults.into_iter().flatten());
         let ranges =
             faults.iter().map(|fault| fault.unreadable_heights.clone()).filter(|range| !range.is_empty());
         let span = ranges.reduce(|left, right| left.start.min(right.start)..left.end.max(right.end));
@@ -51,20 +57,40 @@ impl Store {
         })
     }
 
+    /// Makes the header at `height` durable, unless it is already. Call it before its block is delivered: a node that
+    /// has forgotten the header could continue the consumer's chain on another branch of a fork.
+    ///
+    /// A failure is a fault until that header is durable.
+    pub fn sync_header(&self, height: u64) -> Result<()> {
+        let result = self.headers.sync_through(height);
+        result.inspect_err(|error| *self.failed_sync.lock() = Some((height, error.to_string())))
+    }
+
+    /// Returns why a header that was to be delivered is still not durable.
+    pub(super) fn find_sync_failure(&self) -> Option<String> {
+        let mut failed_sync = self.failed_sync.lock();
+        failed_sync.take_if(|(height, _)| *height < self.headers.get_durable_height());
+        failed_sync.as_ref().map(|(_, cause)| cause.clone())
+    }
+
     /// Records durably that this directory replaced one with `header_count` durable headers. That is a fault until
     /// this one has as many.
     pub fn record_hidden_directory(&self, header_count: u64) -> Result<()> {
         self.record_lost_tip(header_count, "were stored in a directory that a mount or a rename has replaced")
     }
 
-    /// Only the tip file has the newest headers. If it is lost, durable bodies still show how far the chain went.
+    /// Only the tip file has the newest headers. If it is lost, durable segments and bodies still show how far the chain went.
     pub(super) fn load_lost_tip(&self) -> Result<()> {
         if let Ok(Some(bytes)) = catch_damage(self.read_blob(LOST_TIP_BLOB))? {
             *self.lost_tip.lock() = format::parse_value(&bytes).unwrap_or_default();
         }
         if let Some(header_count) = self.headers.lost_tip_height {
-            let header_count = header_count.max(self.raw.read_durable_end_height()?);
-            // A read-only store or a full disk keeps the record in memory.
+            let next_height = self.get_next_height();
+            let packed_count = self.headers.read_packed_end_height()?.max(next_height);
+            let body_count =
+                self.raw.read_durable_end_height(&(next_height..packed_count + CHECKPOINT_INTERVAL))?;
+            let header_count = header_count.max(packed_count).max(body_count);
+            // A read-only store keeps the record in memory, and a full disk does so until the next sync.
             _ = self.record_lost_tip(header_count, "have damaged or missing headers");
         }
         Ok(())
@@ -77,7 +103,15 @@ impl Store {
         let lost_tip = LostTip { header_count, cause: cause.to_owned() };
         let bytes = format::encode_value(&lost_tip);
         *self.lost_tip.lock() = lost_tip;
-        self.write_blob(LOST_TIP_BLOB, &bytes)
+        self.directory.check_writable()?;
+        self.headers.write_record_before_tip(get_blob_id(LOST_TIP_BLOB)?, bytes.into())
+    }
+
+    /// Returns the heights after the tip whose headers are known to have been durable, or at least the first of them.
+    pub(super) fn find_lost_tip_heights(&self) -> Option<Range<u64>> {
+        let next_height = self.get_next_height();
+        self.describe_lost_tip(next_height)?;
+        Some(next_height..self.lost_tip.lock().header_count.max(next_height + 1))
     }
 
     fn describe_lost_tip(&self, next_height: u64) -> Option<String> {

@@ -3,6 +3,7 @@
 //!
 //! ```text
 //! blobs/holdings   | epochs with raw bodies | lost raw heights | (interval, heights with a certificate)* |
+//! holdings         a copy in another directory, for a fault that removes the record together with a file
 //! ```
 //!
 //! Crash behavior: a sync replaces the record last, and only if it has changed, which is once an epoch or interval.
@@ -16,9 +17,9 @@ use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 use super::Store;
-use crate::error::{Result, catch_damage, ignore_media_error};
+use crate::error::{Damage, LostData, Result, catch_damage, ignore_media_error};
 use crate::file_id::{FileId, FileKind};
-use crate::format;
+use crate::format::{self, FormatError};
 use crate::node_state::get_blob_id;
 
 const HOLDINGS_BLOB: &str = "holdings";
@@ -62,6 +63,50 @@ impl Store {
         }
     }
 
+    /// Returns whether damage has removed a raw body since the last sync, so that a restart would forget it.
+    pub fn has_unsaved_losses(&self) -> bool {
+        if self.raw.get_lost_heights().is_empty() {
+            return false;
+        }
+        let lost_heights = self.collect_holdings().lost_raw_heights;
+        let saved = self.holdings.lock();
+        lost_heights.iter().any(|heights| saved.lost_raw_heights.gaps(heights).next().is_some())
+    }
+
+    /// Describes the lost tip, the lost raw bodies and the lost certificates that a node reports in its status.
+    pub(crate) fn list_losses(&self) -> Vec<Damage> {
+        let describe_loss = |kind, index, lost| {
+            let id = FileId::new(kind, index);
+            let is_present = self.directory.get_file_length(&id).is_some();
+            let cause = if is_present { FormatError::MissingFrame } else { FormatError::MissingFile };
+            Damage { path: self.directory.get_path(&id), cause, lost }
+        };
+        let tip_heights = self.find_lost_tip_heights();
+        let mut losses = Vec::from_iter(
+            tip_heights.map(|heights| describe_loss(FileKind::HeaderTip, 0, LostData::Headers(heights))),
+        );
+        for mut heights in self.get_lost_raw_heights() {
+            while let Some(epoch) =
+                self.headers.find_epoch_index(heights.start).filter(|_| !heights.is_empty())
+            {
+                let end_height = self.headers.get_epoch_heights(epoch).end.min(heights.end);
+                losses.push(describe_loss(
+                    FileKind::RawLog,
+                    epoch,
+                    LostData::Bodies(heights.start..end_height),
+                ));
+                heights.start = end_height;
+            }
+        }
+        let mut first_height = 0;
+        while let Some(height) = self.find_lost_certificate(first_height..u64::MAX) {
+            let interval = get_interval(height);
+            losses.push(describe_loss(FileKind::Certificates, interval, LostData::Certificates(height)));
+            first_height = get_interval_heights(interval).end;
+        }
+        losses
+    }
+
     /// Stops counting the certificates of `heights` as lost, because the ledger has supplied all that it has.
     pub fn forget_lost_certificates(&self, heights: Range<u64>) {
         self.headers.certificates.forget_missing_heights(heights);
@@ -69,7 +114,10 @@ impl Store {
 
     /// Without a record, nothing shows which bodies a missing subdirectory held, so `is_raw_missing` loses all.
     pub(super) fn load_holdings(&self, is_raw_missing: bool) -> Result<()> {
-        let bytes = catch_damage(self.read_blob(HOLDINGS_BLOB))?.unwrap_or(None);
+        let bytes = match catch_damage(self.read_blob(HOLDINGS_BLOB))?.unwrap_or(None) {
+            None => catch_damage(self.read_holdings_copy())?.unwrap_or(None),
+            bytes => bytes,
+        };
         let Some(holdings) = bytes.and_then(|bytes| format::parse_value::<Holdings>(&bytes).ok()) else {
             self.raw.mark_lost(0..if is_raw_missing { self.get_next_height() } else { 0 });
             return Ok(());
@@ -82,10 +130,14 @@ impl Store {
                 self.raw.mark_lost(heights);
             }
         }
-        holdings.lost_raw_heights.iter().for_each(|heights| self.raw.mark_lost(heights.clone()));
+        holdings.lost_raw_heights.iter().try_for_each(|heights| self.raw.restore_losses(heights.clone()))?;
         self.headers.certificates.load_expected_heights(&holdings.certificate_heights);
         *self.holdings.lock() = holdings;
         Ok(())
+    }
+
+    pub(crate) fn read_holdings_copy(&self) -> Result<Option<Vec<u8>>> {
+        Ok(self.directory.read_record::<Bytes>(&FileKind::HoldingsCopy.into())?.map(Vec::from))
     }
 
     pub(super) fn collect_holdings(&self) -> Holdings {
@@ -95,21 +147,37 @@ impl Store {
                     ..self.headers.find_epoch_index(heights.end - 1)? + 1,
             )
         };
+        let raw_epochs = RangeSet::from_iter(self.get_raw_heights().into_iter().filter_map(find_epochs));
+        // The next open would hold a damaged body of a saved epoch again too.
+        let logged_heights = RangeSet::from_iter(raw_epochs.iter().map(|epochs| {
+            self.headers.get_epoch_heights(epochs.start).start
+                ..self.headers.get_epoch_heights(epochs.end - 1).end
+        }));
         Holdings {
-            raw_epochs: self.get_raw_heights().into_iter().filter_map(find_epochs).collect(),
-            lost_raw_heights: self.get_lost_raw_heights(),
+            raw_epochs,
+            lost_raw_heights: &self.get_lost_raw_heights()
+                | &(&self.raw.get_lost_heights() & &logged_heights),
             certificate_heights: self.headers.certificates.get_expected_heights(),
         }
     }
 
-    /// Writes `holdings` unless an intact record has them. A media error must not fail the sync, and with every
+    /// Writes `holdings` to each copy that lacks them. A media error must not fail the sync, and with every
     /// interval lost, the record can exceed the limit of [`write_blob`](Self::write_blob).
     pub(super) fn save_holdings(&self, holdings: Holdings, saved: &mut Holdings) -> Result<()> {
-        let id = get_blob_id(HOLDINGS_BLOB)?;
-        if holdings == *saved && (holdings == Holdings::default() || self.directory.has_intact_record(&id)?) {
-            return Ok(());
+        let (bytes, mut is_saved) = (Bytes::from(format::encode_value(&holdings)), true);
+        for id in [get_blob_id(HOLDINGS_BLOB)?, FileKind::HoldingsCopy.into()] {
+            let is_current = match catch_damage(self.directory.read_record::<Bytes>(&id))? {
+                Ok(stored) => stored.map_or(holdings == Holdings::default(), |stored| stored == bytes),
+                Err(_) => false,
+            };
+            // Contents that differ from `saved` may be those of a write whose directory sync failed.
+            if !is_current || holdings != *saved {
+                is_saved &= ignore_media_error(self.directory.write_record(&id, &bytes))?.is_some();
+            }
         }
-        let bytes = Bytes::from(format::encode_value(&holdings));
-        ignore_media_error(self.directory.write_record(&id, &bytes).map(|()| *saved = holdings)).map(drop)
+        if is_saved {
+            *saved = holdings;
+        }
+        Ok(())
     }
 }

@@ -62,7 +62,7 @@ impl ManifestFiles {
         Ok(())
     }
 
-    fn remove_file(&self, directory: &Directory, epoch: u64) -> Result<()> {
+    pub(super) fn remove_file(&self, directory: &Directory, epoch: u64) -> Result<()> {
         let _guard = self.write_lock.lock();
         self.held_epochs.write().remove(epoch..epoch + 1);
         directory.remove_file(&FileId::new(self.kind, epoch))
@@ -72,6 +72,7 @@ impl ManifestFiles {
 impl Store {
     /// Stores the manifest of an epoch durably, and removes its draft.
     pub fn write_manifest(&self, manifest: &VerifiedManifest) -> Result<()> {
+        self.sync_epochs(manifest.get_epoch()..manifest.get_epoch() + 1)?;
         self.manifests.write_file(&self.directory, manifest.get_epoch(), manifest.get_manifest())?;
         self.drafts.remove_file(&self.directory, manifest.get_epoch())
     }
@@ -88,6 +89,7 @@ impl Store {
 
     /// Stores or replaces a manifest that still collects signatures. It is never served.
     pub fn write_manifest_draft(&self, epoch: u64, draft: &Manifest) -> Result<()> {
+        self.sync_epochs(epoch..epoch + 1)?;
         self.drafts.write_file(&self.directory, epoch, draft)
     }
 

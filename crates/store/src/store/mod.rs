@@ -3,6 +3,7 @@
 mod blocks;
 mod certificates;
 mod droplets;
+mod epoch_ids;
 mod faults;
 mod losses;
 mod manifests;
@@ -55,10 +56,14 @@ pub struct Store {
     pub(crate) node_state: Arc<NodeStateStore>,
     /// Shared by slice writes, exclusive for a change of the slice id.
     slice_id_lock: RwLock<()>,
+    /// Serializes the updates of the epoch ids.
+    epoch_id_lock: Mutex<()>,
     startup_damage: Vec<Damage>,
     /// The result of the last check of the directory.
     directory_fault: Mutex<Option<StoreFault>>,
     lost_tip: Mutex<LostTip>,
+    /// The height and the error of the last [`sync_header`](Self::sync_header) that failed.
+    failed_sync: Mutex<Option<(u64, String)>>,
     /// As last saved. Its lock serializes syncs.
     holdings: Mutex<Holdings>,
     _directory_lock: Option<Box<dyn Any + Send + Sync>>,
@@ -147,9 +152,11 @@ impl Store {
             slices,
             node_state,
             slice_id_lock: RwLock::default(),
+            epoch_id_lock: Mutex::default(),
             startup_damage,
             directory_fault: Mutex::default(),
             lost_tip: Mutex::default(),
+            failed_sync: Mutex::default(),
             holdings: Mutex::default(),
             _directory_lock: directory_lock,
         };
@@ -216,6 +223,7 @@ impl Store {
     /// no crash leaves the slice without the mark.
     pub fn mark_epochs_verified(&self, epochs: Range<u64>) -> Result<()> {
         self.directory.check_writable()?;
+        self.sync_epochs(epochs.clone())?;
         self.node_state.update_state(|state| insert_range(&mut state.verified_epochs, epochs))
     }
 
@@ -227,6 +235,7 @@ impl Store {
     /// Adds to the saved epochs, durably.
     pub fn mark_epochs_saved(&self, epochs: Range<u64>) -> Result<()> {
         self.directory.check_writable()?;
+        self.sync_epochs(epochs.clone())?;
         self.node_state.update_state(|state| insert_range(&mut state.saved_epochs, epochs))
     }
 

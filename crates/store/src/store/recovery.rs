@@ -75,13 +75,16 @@ impl Store {
     pub fn recover_files(&self) -> Result<()> {
         self.directory.check_writable()?;
         let faults = &self.directory.faults;
+        if !self.raw.get_lost_heights().is_empty() {
+            self.directory.find_new_files(FileKind::RawLog)?;
+        }
         for id in faults.list_files() {
             let recover: fn(&Self, u64) -> Result<()> = match id.kind {
                 FileKind::Slice => |store, epoch| store.slices.recover_file(epoch),
                 FileKind::Repair => |store, epoch| store.repairs.recover_file(epoch),
                 FileKind::Manifest => |store, epoch| store.manifests.recover_file(&store.directory, epoch),
                 FileKind::ManifestDraft => |store, epoch| store.drafts.recover_file(&store.directory, epoch),
-                FileKind::RawLog => |store, epoch| store.raw.recover_log(epoch, &*store.genesis.ledger),
+                FileKind::RawLog => |store, epoch| store.raw.recover_log(epoch),
                 FileKind::HeaderPack => |store, pack| store.headers.recover_pack(pack),
                 FileKind::Certificates => {
                     _ = catch_damage(self.headers.certificates.recover_file(id.index))?;
@@ -94,6 +97,7 @@ impl Store {
             _ = catch_damage(recover(self, id.index)).inspect_err(|_| faults.insert_file(&id))?;
         }
         let intervals = self.headers.certificates.list_damaged_intervals();
-        intervals.into_iter().try_for_each(|interval| self.salvage_certificates(interval))
+        intervals.into_iter().try_for_each(|interval| self.salvage_certificates(interval))?;
+        self.find_sync_failure().map_or(Ok(()), |_| self.headers.sync())
     }
 }

@@ -58,6 +58,18 @@ impl Chain {
         Self::from_records(builder.get_genesis(), records)
     }
 
+    /// Returns a chain like [`new`](Self::new) whose blocks differ from `fork_height` on.
+    pub fn with_fork(block_count: u64, epoch_block_count: u64, fork_height: u64) -> Self {
+        let mut builder =
+            reference::ChainBuilder::new(&build_parameters(100 * epoch_block_count, 4)).unwrap();
+        let records = (0..block_count).map(|height| {
+            let seed = if height < fork_height { height } else { !height };
+            builder.append_block(height * 5000, generate_body(seed, 100), true)
+        });
+        let records = records.collect();
+        Self::from_records(builder.get_genesis(), records)
+    }
+
     pub fn from_records(genesis: &Genesis, records: Vec<Record>) -> Self {
         let mut sealer = EpochSealer::new(&genesis.coding, None);
         let epochs = records.iter().filter_map(|record| sealer.push_header(&record.header)).collect();

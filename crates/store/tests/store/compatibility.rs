@@ -35,6 +35,8 @@ fn open_fixture(name: &str, chain: &Chain) -> (TempDir, Store) {
         let target = directory.path().join(path.strip_prefix(&source).unwrap());
         contents.map_or_else(|| fs::create_dir_all(&target), |bytes| fs::write(&target, bytes)).unwrap();
     }
+    // Git keeps no empty directory, and a missing `raw/` counts as a loss.
+    fs::create_dir_all(directory.path().join("raw")).unwrap();
     let store = Store::open(&directory, &chain.genesis).unwrap();
     assert_eq!(store.check_integrity().unwrap().damage, []);
     (directory, store)

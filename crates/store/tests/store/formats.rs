@@ -21,12 +21,23 @@ fn populate_directory(workload: &Workload) -> MemoryFileSystem {
 #[test]
 fn encoding_is_pinned() {
     let (mut hasher, mut certificate_hasher) = (blake3::Hasher::new(), blake3::Hasher::new());
-    for (name, mut data) in populate_directory(&Workload::new()).list_files() {
+    let workload = Workload::new();
+    for (name, mut data) in populate_directory(&workload).list_files() {
         // Version 2 differs from version 1 only in the version field of these records.
         if IDENTIFYING_NAMES.contains(&name.as_str()) {
             assert_eq!(replace_version(&mut data, 1), 2, "{name}");
         }
-        if name == "blobs/holdings" {
+        if let Some(page) = name.strip_prefix("blobs/epoch-ids-") {
+            // A blob with the number of ids, and the ids.
+            let epochs = workload.chain.epochs.chunks(256).nth(page.parse().unwrap()).unwrap();
+            let ids = Vec::from_iter(epochs.iter().map(|epoch| epoch.last_block_id.0));
+            let payload = parse_record(&data, &Preamble::parse(&data).unwrap()).unwrap();
+            let blob: Vec<u8> = postcard::from_bytes(payload).unwrap();
+            let stored_ids: Vec<[u8; 32]> = postcard::from_bytes(&blob).unwrap();
+            assert!(!stored_ids.is_empty() && ids.starts_with(&stored_ids), "{name}");
+            continue;
+        }
+        if name == "blobs/holdings" || name == "holdings" {
             // A blob of 73 bytes: raw epochs 257..260, no lost heights, and the masks of two intervals.
             let payload = parse_record(&data, &Preamble::parse(&data).unwrap()).unwrap();
             assert_eq!(hex::encode(&payload[..11]), "490181028402000200feff");

@@ -1,7 +1,7 @@
 //! A path that stops naming the open directory. A rename has the same effect on it as a mount or an unmount.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use cistern_code::DropletId;
 use cistern_store::format::FormatError;
@@ -92,4 +92,53 @@ fn slices_of_another_id_are_reported_and_kept_until_they_are_replaced() {
         write_slices(&store, &chain, [foreign_epoch]);
         assert_eq!(store.check_integrity().unwrap().slice_count, 20);
     }
+}
+
+/// Returns a store that has started with an empty `raw/`, and the path of the one with the first 5 bodies.
+fn start_without_raw_directory(chain: &Chain, parent: &Path) -> (Store, PathBuf) {
+    let [path, volume] = ["data", "volume"].map(|name| parent.join(name));
+    chain.write_bodies(&open_store(&path, chain, None), 0..5);
+    fs::rename(path.join("raw"), &volume).unwrap();
+    fs::create_dir(path.join("raw")).unwrap();
+    (open_store(&path, chain, None), volume)
+}
+
+fn mount_raw_directory(volume: &Path, store: &Store) {
+    let mount_point = store.get_directory_path().join("raw");
+    fs::rename(&mount_point, volume.with_file_name("hidden")).unwrap();
+    fs::rename(volume, mount_point).unwrap();
+}
+
+fn assert_body_count(chain: &Chain, store: Store, body_count: u64) {
+    store.recover_files().unwrap();
+    assert!(store.get_raw_heights().into_iter().flatten().eq(0..body_count));
+    let path = store.get_directory_path().to_owned();
+    drop(store);
+    let report = open_store(&path, chain, None).check_integrity().unwrap();
+    assert_eq!((report.body_count, report.damage), (body_count, vec![]));
+}
+
+#[test]
+fn raw_log_that_appears_after_the_start_is_used_and_not_truncated() {
+    for body_count in [5, 6] {
+        let (chain, parent) = (Chain::new(body_count, 10), tempfile::tempdir().unwrap());
+        let (store, volume) = start_without_raw_directory(&chain, parent.path());
+        store.scrub_epoch(0).unwrap();
+        mount_raw_directory(&volume, &store);
+        chain.write_bodies(&store, 5..body_count);
+        assert_body_count(&chain, store, body_count);
+    }
+}
+
+#[test]
+fn bodies_of_a_log_that_a_mount_hides_are_copied_to_the_mounted_one() {
+    let (chain, parent) = (Chain::new(7, 10), tempfile::tempdir().unwrap());
+    let (store, volume) = start_without_raw_directory(&chain, parent.path());
+    chain.write_bodies(&store, [5]);
+    store.sync().unwrap();
+    mount_raw_directory(&volume, &store);
+    chain.write_bodies(&store, [6]);
+    assert!(matches!(store.sync(), Err(StoreError::Damaged(_))));
+    store.sync().unwrap();
+    assert_body_count(&chain, store, 7);
 }

@@ -92,6 +92,11 @@ pub(super) fn submit_blocks(
     // Only this thread writes bodies, so after the sync every raw body that the ledger may skip is durable.
     let confirm_heights = |heights: Range<u64>| {
         context.finish_job(sync_bodies(&context.store, &heights))?;
+        // A failed sync in another thread drops unsynced headers too.
+        let damaged_heights = context.store.get_damaged_header_heights();
+        if let Some(damaged) = damaged_heights.overlapping(&heights).next().filter(|_| !heights.is_empty()) {
+            return Err(LocalError(format!("the headers of heights {damaged:?} are damaged")).into());
+        }
         Ok(find_needed_height(context, offers, heights.end))
     };
     match result {

@@ -9,8 +9,9 @@ use crate::executor::context::Context;
 /// Returns the first height whose header, body or lost certificate the node needs from a ledger at `ledger_height`.
 ///
 /// A header shows only that a body once existed, so every body that is not stored raw is needed. The exception is an
-/// epoch behind the ledger whose slice the node holds, or that was found saved. If part of it is raw or was lost to damage,
-/// peers must also still offer it, since this node may have had the only copy.
+/// epoch behind the ledger whose slice the node holds, or that was found saved. If part of it is raw, peers must also
+/// still offer it. Offers never excuse a body that damage has removed from an unsaved epoch: this node may have had the
+/// only copy.
 ///
 /// No epoch ahead of the ledger is skipped: it may have been lost since it was found saved, and offers may be lies.
 pub(super) fn find_needed_height(context: &Context, offers: &SliceOffers, ledger_height: u64) -> u64 {
@@ -22,9 +23,9 @@ pub(super) fn find_needed_height(context: &Context, offers: &SliceOffers, ledger
         while height < gap.end {
             let Some(epoch) = store.find_epoch(height) else { return Some(height) };
             let heights = epoch.get_heights();
-            let was_raw = raw_heights.overlaps(&heights) || lost_heights.overlaps(&heights);
             let is_coded = (saved_epochs.contains(&epoch.index) || slice_epochs.contains(&epoch.index))
-                && (!was_raw || offers.has_slices(epoch.index, min_slice_count));
+                && !lost_heights.overlaps(&heights)
+                && (!raw_heights.overlaps(&heights) || offers.has_slices(epoch.index, min_slice_count));
             if height >= ledger_height || !is_coded {
                 return Some(height);
             }

@@ -34,6 +34,8 @@ pub struct Faults {
     pub inaccessible_name: Option<String>,
     /// Whether every open and read fails with `EIO`.
     pub is_device_absent: bool,
+    /// Whether opening a file for writing fails with `EROFS`.
+    pub is_read_only: bool,
 }
 
 #[derive(Default)]
@@ -158,7 +160,13 @@ impl FileSystem for MemoryFileSystem {
         if state.faults.lacks_descriptors {
             return Err(io::Error::other("too many open files"));
         }
-        if mode == OpenMode::Create {
+        if state.faults.is_read_only && mode != OpenMode::Read {
+            return Err(io::ErrorKind::ReadOnlyFilesystem.into());
+        }
+        if mode == OpenMode::CreateNew && state.find_inode(path).is_ok() {
+            return Err(io::ErrorKind::AlreadyExists.into());
+        }
+        if matches!(mode, OpenMode::Create | OpenMode::CreateNew) {
             state.begin_write()?;
             match state.find_inode(path) {
                 Ok(inode) => state.disk.inodes[inode].apply_change(Change::SetLength(0)),
@@ -265,6 +273,10 @@ impl FileHandle for MemoryFile {
 
     fn get_length(&self) -> io::Result<u64> {
         Ok(self.file_system.state.lock().disk.inodes[self.inode].visible.len() as u64)
+    }
+
+    fn get_device_and_inode(&self) -> io::Result<(u64, u64)> {
+        Ok((0, self.inode as u64))
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {

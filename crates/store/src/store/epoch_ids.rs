@@ -1,0 +1,89 @@
+//! Ties the slice, the manifest and the marks of an epoch to its blocks. They can outlive damaged headers, and the
+//! headers that replace those may be on another branch of a fork.
+//!
+//! ```text
+//! blobs/epoch-ids-<page>   | the id of the last block of each of up to 256 epochs |
+//! ```
+//!
+//! Crash behavior: an id is durable before the data of its epoch. Stale data is removed durably before the headers
+//! that seal its epoch again are appended. Data without a recorded id is kept.
+
+use std::ops::Range;
+
+use cistern_code::EpochSummary;
+use cistern_ledger::BlockId;
+
+use super::Store;
+use crate::error::{Result, catch_damage, ignore_media_error};
+use crate::file_id::FileKind;
+use crate::format;
+
+const PAGE_EPOCH_COUNT: u64 = 256;
+
+impl Store {
+    /// Makes the headers and the id of the sealed `epoch` durable.
+    pub(super) fn sync_epoch(&self, epoch: u64) -> Result<()> {
+        self.headers.sync_through(self.headers.get_epoch(epoch)?.last_height)?;
+        let (page, _guard) = (epoch / PAGE_EPOCH_COUNT, self.epoch_id_lock.lock());
+        let stored_ids = self.read_epoch_ids(page)?;
+        let mut ids = Vec::from_iter(
+            (page * PAGE_EPOCH_COUNT..(page + 1) * PAGE_EPOCH_COUNT)
+                .map_while(|epoch| Some(self.get_epoch(epoch)?.last_block_id)),
+        );
+        let index = (epoch % PAGE_EPOCH_COUNT) as usize;
+        if stored_ids.get(index) == ids.get(index) {
+            return Ok(());
+        }
+        ids.extend(stored_ids.iter().skip(ids.len()));
+        // A bad sector in `blobs/` must not keep the node from storing slices.
+        ignore_media_error(self.write_blob(&get_blob_name(page), &format::encode_value(&ids))).map(drop)
+    }
+
+    /// Like [`sync_epoch`](Self::sync_epoch) for the sealed ones among `epochs`, apart from those with a slice.
+    pub(super) fn sync_epochs(&self, epochs: Range<u64>) -> Result<()> {
+        let epochs = epochs.start..epochs.end.min(self.get_epoch_count());
+        let epochs = Vec::from_iter(epochs.filter(|&epoch| !self.slices.is_held(epoch)));
+        let mut pages = epochs.chunk_by(|left, right| left / PAGE_EPOCH_COUNT == right / PAGE_EPOCH_COUNT);
+        pages.try_for_each(|epochs| self.sync_epoch(epochs[epochs.len() - 1]))
+    }
+
+    /// Removes what is stored of each of `epochs` that was once sealed by another block.
+    pub(super) fn remove_stale_epochs(&self, epochs: &[EpochSummary]) -> Result<()> {
+        for epochs in
+            epochs.chunk_by(|left, right| left.index / PAGE_EPOCH_COUNT == right.index / PAGE_EPOCH_COUNT)
+        {
+            let ids = self.read_epoch_ids(epochs[0].index / PAGE_EPOCH_COUNT)?;
+            for epoch in epochs {
+                if ids
+                    .get((epoch.index % PAGE_EPOCH_COUNT) as usize)
+                    .is_some_and(|&id| id != epoch.last_block_id)
+                {
+                    self.remove_epoch_data(epoch.index)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn remove_epoch_data(&self, epoch: u64) -> Result<()> {
+        tracing::warn!(epoch, "removing the slice, manifest and marks that were stored for another branch");
+        self.node_state.update_state(|state| {
+            state.saved_epochs.remove(epoch..epoch + 1);
+            state.verified_epochs.remove(epoch..epoch + 1);
+        })?;
+        self.repairs.remove_file(epoch)?;
+        self.slices.remove_file(epoch)?;
+        self.drafts.remove_file(&self.directory, epoch)?;
+        self.manifests.remove_file(&self.directory, epoch)?;
+        self.directory.sync_subdirectory(FileKind::Slice)
+    }
+
+    fn read_epoch_ids(&self, page: u64) -> Result<Vec<BlockId>> {
+        let bytes = catch_damage(self.read_blob(&get_blob_name(page)))?.unwrap_or(None);
+        Ok(bytes.and_then(|bytes| format::parse_value(&bytes).ok()).unwrap_or_default())
+    }
+}
+
+fn get_blob_name(page: u64) -> String {
+    format!("epoch-ids-{page}")
+}

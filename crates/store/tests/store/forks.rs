@@ -1,0 +1,121 @@
+//! Data that outlives its headers, which are then replaced by those of another branch.
+
+use cistern_code::{BufferPool, Manifest};
+use cistern_store::{Store, StoreError};
+
+use crate::chain::{Chain, assert_droplets_match};
+use crate::memory_file_system::MemoryFileSystem;
+
+/// Returns the disk of a process that was killed with the blocks of `chain`, and with 5 durable headers.
+fn kill_with_unsynced_headers(chain: &Chain, write_data: impl Fn(&Store)) -> MemoryFileSystem {
+    let file_system = MemoryFileSystem::default();
+    let store = chain.open_store(&file_system);
+    store.append_headers(&chain.verify_headers(0..5)).unwrap();
+    store.sync().unwrap();
+    store.append_headers(&chain.verify_headers(5..chain.records.len() as u64)).unwrap();
+    write_data(&store);
+    file_system.copy_after_kill()
+}
+
+#[test]
+fn surviving_bodies_are_held_only_if_they_match_the_new_headers() {
+    let (chain, fork) = (Chain::new(12, 10), Chain::with_fork(12, 10, 7));
+    let file_system = kill_with_unsynced_headers(&chain, |store| chain.write_bodies(store, 0..12));
+    let store = fork.open_with_headers(&file_system);
+    store.recover_files().unwrap();
+    assert!(store.get_raw_heights().into_iter().flatten().eq(0..7));
+    store.sync().unwrap();
+
+    // The next process finds the stale bodies below its durable headers.
+    let restarted = fork.open_store(&file_system.copy_after_kill());
+    assert!(matches!(restarted.read_body(7, &BufferPool::new()), Err(StoreError::Damaged(_))));
+    for store in [&store, &restarted] {
+        fork.write_bodies(store, 7..12);
+        store.sync().unwrap();
+        fork.assert_bodies_match(store);
+    }
+    let report = fork.open_store(&file_system.copy_after_power_loss(0.0, 0)).check_integrity().unwrap();
+    assert_eq!((report.body_count, report.damage), (12, vec![]));
+}
+
+#[test]
+fn marker_of_a_complete_log_does_not_outlive_the_tip() {
+    let (chain, fork) = (Chain::new(12, 10), Chain::with_fork(12, 10, 7));
+    let file_system = MemoryFileSystem::default();
+    chain.write_bodies(&chain.open_with_headers(&file_system), 0..10);
+    file_system.delete_file("headers/tip");
+    drop(fork.open_with_headers(&file_system));
+    assert!(!file_system.list_files().contains_key("raw/0000000000.complete"));
+}
+
+#[test]
+fn surviving_certificates_are_kept_only_if_they_match_the_new_headers() {
+    let (chain, mut fork) = (Chain::new(300, 1000), Chain::with_fork(300, 1000, 100));
+    let file_system = MemoryFileSystem::default();
+    drop(chain.open_with_headers(&file_system));
+    file_system.delete_file("headers/tip");
+    file_system.delete_file("headers/0000000000.pack");
+    let expected = Vec::from_iter(
+        (0..100)
+            .chain([256, 299])
+            .map(|height| (height, fork.records[height as usize].certificate.clone().unwrap())),
+    );
+    (1..256).chain(257..299).for_each(|height| fork.records[height].certificate = None);
+    drop(fork.open_with_headers(&file_system));
+    let store = fork.open_store(&file_system);
+    assert!(store.read_certificates(0..300).unwrap() == expected);
+    assert_eq!(store.find_lost_certificate(0..u64::MAX), None);
+}
+
+#[test]
+fn surviving_slices_and_marks_are_kept_only_for_the_same_epochs() {
+    let (chain, fork) = (Chain::new(20, 10), Chain::with_fork(20, 10, 15));
+    let file_system = MemoryFileSystem::default();
+    let store = chain.open_with_headers(&file_system);
+    let draft = Manifest { validator_height: 3, slice_hashes: vec![7; 32], signatures: Vec::new() };
+    for epoch in 0..2 {
+        store.write_slice(epoch, &chain.encode_slice(epoch)).unwrap();
+        store.write_manifest_draft(epoch, &draft).unwrap();
+    }
+    store.mark_epochs_verified(0..2).and_then(|()| store.mark_epochs_saved(0..2)).unwrap();
+    drop(store);
+    file_system.delete_file("headers/tip");
+    let store = fork.open_with_headers(&file_system);
+    let restarted = fork.open_with_headers(&file_system.copy_after_power_loss(0.0, 0));
+    for store in [store, restarted] {
+        let sets = [
+            store.get_slice_epochs(),
+            store.get_draft_epochs(),
+            store.get_saved_epochs(),
+            store.get_verified_epochs(),
+        ];
+        assert_eq!(sets.map(|epochs| Vec::from_iter(epochs.into_iter().flatten())), [[0]; 4]);
+        assert_droplets_match(&store, 0, &chain.encode_slice(0));
+    }
+}
+
+#[test]
+fn segments_beyond_a_lost_tip_are_replaced_by_those_of_the_new_headers() {
+    let (chain, fork) = (Chain::new(800, 1000), Chain::with_fork(800, 1000, 100));
+    let file_system = MemoryFileSystem::default();
+    drop(chain.open_with_headers(&file_system));
+    file_system.delete_file("headers/tip");
+    file_system.edit_file("headers/0000000000.pack", |data| data[2000] ^= 1);
+    drop(fork.open_with_headers(&file_system));
+    fork.assert_headers_match(&fork.open_store(&file_system));
+}
+
+#[test]
+fn replay_stops_at_a_segment_that_forks_within_the_open_one() {
+    let (chain, fork) = (Chain::new(300, 1000), Chain::with_fork(200, 1000, 100));
+    let file_system = MemoryFileSystem::default();
+    drop(chain.open_with_headers(&file_system));
+    file_system.delete_file("headers/tip");
+    let flip_bit = || file_system.edit_file("headers/0000000000.pack", |data| data[2000] ^= 1);
+    flip_bit();
+    drop(fork.open_with_headers(&file_system));
+    flip_bit();
+    let store = fork.open_store(&file_system);
+    assert_eq!(store.get_next_height(), 200);
+    fork.assert_headers_match(&store);
+}

@@ -1,0 +1,223 @@
+//! Confirmed data is kept or, once it is lost, reported until it is stored again.
+
+use std::ops::Range;
+
+use cistern_code::BufferPool;
+use cistern_store::format::FRAME_HEADER_BYTES;
+use cistern_store::{AccessMode, Store, StoreError, StoreOptions};
+
+use crate::chain::{Chain, ROOT, build_options};
+use crate::memory_file_system::{Faults, MemoryFileSystem};
+
+const PACK: &str = "headers/0000000000.pack";
+const RAW_LOG: &str = "raw/0000000000.log";
+const FIRST_FRAME_OFFSET: usize = 40;
+
+/// Returns the disk of a stopped store with all headers and bodies of `chain`.
+fn write_chain(chain: &Chain) -> MemoryFileSystem {
+    let file_system = MemoryFileSystem::default();
+    chain.write_bodies(&chain.open_with_headers(&file_system), 0..chain.records.len() as u64);
+    file_system
+}
+
+fn damage_body(file_system: &MemoryFileSystem, height: usize) {
+    let offset = FIRST_FRAME_OFFSET + height * (FRAME_HEADER_BYTES + 100) + FRAME_HEADER_BYTES;
+    file_system.edit_file(RAW_LOG, |data| data[offset] ^= 1);
+}
+
+fn list_lost_heights(store: &Store) -> Vec<u64> {
+    store.get_lost_raw_heights().into_iter().flatten().collect()
+}
+
+fn get_unreadable_heights(store: &Store) -> Option<Range<u64>> {
+    store.find_fault().map(|fault| fault.unreadable_heights)
+}
+
+#[test]
+fn failed_sync_of_a_pack_keeps_the_headers_of_the_previous_tip() {
+    let (chain, file_system) = (Chain::new(260, 1000), MemoryFileSystem::default());
+    let store = chain.open_store(&file_system);
+    store.append_headers(&chain.verify_headers(0..250)).unwrap();
+    store.sync().unwrap();
+    store.append_headers(&chain.verify_headers(250..260)).unwrap();
+    let unsyncable_inode = Some(file_system.find_inode(PACK));
+    file_system.set_faults(Faults { unsyncable_inode, evicts_failed_pages: true, ..Default::default() });
+    store.sync().unwrap_err();
+    file_system.set_faults(Faults::default());
+    assert!(matches!(store.sync(), Err(StoreError::Damaged(_))));
+    store.sync().unwrap();
+    for store in [store, chain.open_store(&file_system.copy_after_power_loss(0.0, 0))] {
+        assert_eq!(store.read_headers(0..250).unwrap(), chain.get_headers(0..250));
+        store.append_headers(&chain.verify_headers(250..260)).unwrap();
+        chain.assert_headers_match(&store);
+    }
+}
+
+#[test]
+fn restored_start_of_a_segment_survives_the_loss_of_the_tip() {
+    let chain = Chain::new(300, 1000);
+    let file_system = write_chain(&chain);
+    file_system.edit_file(PACK, |data| data[2000] ^= 1);
+    let store = chain.open_store(&file_system);
+    store.read_headers(1..2).unwrap_err();
+    store.append_headers(&chain.verify_headers(1..100)).unwrap();
+    drop(store);
+    file_system.delete_file("headers/tip");
+    assert_eq!(chain.open_store(&file_system).get_next_height(), 100);
+}
+
+#[test]
+fn append_replaces_a_damaged_segment_beyond_a_lost_tip() {
+    let chain = Chain::new(800, 1000);
+    let file_system = write_chain(&chain);
+    file_system.delete_file("headers/tip");
+    file_system.edit_file(PACK, |data| {
+        data[2000] ^= 1;
+        *data.last_mut().unwrap() ^= 1;
+    });
+    drop(chain.open_with_headers(&file_system));
+    chain.assert_headers_match(&chain.open_store(&file_system));
+}
+
+#[test]
+fn damaged_body_stays_lost_after_a_restart_until_it_is_written_again() {
+    // Only the sealed epoch has a marker, and only a saved one reports no loss.
+    for (epoch_block_count, is_saved) in [(100, false), (10, false), (10, true)] {
+        let chain = Chain::new(10, epoch_block_count);
+        let file_system = write_chain(&chain);
+        damage_body(&file_system, 3);
+        let store = chain.open_store(&file_system);
+        store.mark_epochs_saved(0..is_saved.into()).unwrap();
+        assert_eq!(store.check_integrity().unwrap().damage.len(), 1);
+        assert!(store.has_unsaved_losses());
+        store.sync().unwrap();
+        assert!(!store.has_unsaved_losses());
+        drop(store);
+        let store = chain.open_store(&file_system);
+        assert_eq!(Vec::from_iter(store.get_raw_heights()), [0..3, 4..10]);
+        assert_eq!(list_lost_heights(&store), Vec::from_iter((!is_saved).then_some(3)));
+        chain.write_bodies(&store, [3]);
+        drop(store);
+        let report = chain.open_store(&file_system).check_integrity().unwrap();
+        assert_eq!((report.body_count, report.damage), (10, vec![]));
+    }
+}
+
+#[test]
+fn write_replaces_a_damaged_body_whose_log_was_indexed_again() {
+    let chain = Chain::new(80, 2);
+    let file_system = write_chain(&chain);
+    damage_body(&file_system, 1);
+    let (store, pool) = (chain.open_store(&file_system), BufferPool::new());
+    store.read_body(1, &pool).unwrap_err();
+    // These reads evict the log of epoch 0 from the cache.
+    (2..80).for_each(|height| _ = store.read_body(height, &pool).unwrap());
+    chain.write_bodies(&store, [1]);
+    chain.assert_bodies_match(&store);
+}
+
+#[test]
+fn integrity_check_reports_each_file_that_is_lost() {
+    let chain = Chain::new(300, 120);
+    let original = write_chain(&chain);
+    for name in ["raw/0000000001.log", "raw/0000000002.log", "headers/tip", "headers/0000000000.certificates"]
+    {
+        for has_holdings in [true, false] {
+            let file_system = original.copy_after_kill();
+            file_system.delete_file(name);
+            if !has_holdings {
+                file_system.delete_file("blobs/holdings");
+            }
+            let options = StoreOptions { mode: AccessMode::ReadOnly, ..build_options(&file_system) };
+            let store = Store::open_with(ROOT, &chain.genesis, options).unwrap();
+            let damage = store.check_integrity().unwrap().damage;
+            assert!(
+                damage.len() == 1 && damage[0].path.ends_with(name),
+                "{name}, {has_holdings}: {damage:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn lost_log_is_reported_although_the_holdings_are_lost_with_it() {
+    let chain = Chain::new(5, 10);
+    let file_system = write_chain(&chain);
+    file_system.delete_file(RAW_LOG);
+    file_system.delete_file("blobs/holdings");
+    assert_eq!(list_lost_heights(&chain.open_store(&file_system)), [0, 1, 2, 3, 4]);
+}
+
+#[test]
+fn lost_tip_is_reported_although_no_scan_reaches_the_later_bodies() {
+    let chain = Chain::new(300, 1000);
+    let file_system = write_chain(&chain);
+    file_system.edit_file("headers/tip", |data| data[100] ^= 1);
+    file_system.edit_file(RAW_LOG, |data| data[..=FIRST_FRAME_OFFSET].fill(0xFF));
+    let store = chain.open_store(&file_system);
+    assert_eq!(get_unreadable_heights(&store), Some(257..u64::MAX));
+    store.append_headers(&chain.verify_headers(257..299)).unwrap();
+    assert_eq!(get_unreadable_heights(&store), Some(299..u64::MAX));
+    store.append_headers(&chain.verify_headers(299..300)).unwrap();
+    store.recover_files().unwrap();
+    assert_eq!(get_unreadable_heights(&store), None);
+    assert!(store.get_raw_heights().into_iter().flatten().eq(1..300));
+}
+
+#[test]
+fn lost_tip_is_reported_from_the_segments_beyond_a_damaged_one() {
+    let (chain, file_system) = (Chain::new(600, 1000), MemoryFileSystem::default());
+    drop(chain.open_with_headers(&file_system));
+    file_system.delete_file("headers/tip");
+    file_system.edit_file(PACK, |data| data[2000] ^= 1);
+    assert_eq!(get_unreadable_heights(&chain.open_store(&file_system)), Some(1..u64::MAX));
+}
+
+#[test]
+fn lost_tip_that_was_found_on_a_full_disk_is_recorded_before_the_tip_is_replaced() {
+    let chain = Chain::new(300, 1000);
+    let file_system = write_chain(&chain);
+    file_system.edit_file("headers/tip", |data| data[100] ^= 1);
+    // The first five operations sync the directories.
+    let failing_writes = file_system.get_write_count() + 5..u64::MAX;
+    file_system.set_faults(Faults { failing_writes, ..Default::default() });
+    let store = chain.open_store(&file_system);
+    file_system.set_faults(Faults::default());
+    drop(store);
+    assert_eq!(get_unreadable_heights(&chain.open_store(&file_system)), Some(257..u64::MAX));
+}
+
+#[test]
+fn prune_needs_a_sync_of_the_directories_that_an_earlier_process_wrote() {
+    let chain = Chain::new(4, 4);
+    let file_system = write_chain(&chain);
+    chain.open_store(&file_system).write_slice(0, &chain.encode_slice(0)).unwrap();
+    for name in ["slices", "headers", ""] {
+        file_system.set_faults(Faults { inaccessible_name: Some(name.into()), ..Default::default() });
+        let store = chain.open_store(&file_system);
+        assert!(matches!(store.prune_epoch(0), Err(StoreError::Io { .. })), "{name}");
+        assert!(store.get_raw_heights().into_iter().flatten().eq(0..4));
+    }
+}
+
+#[test]
+fn bodies_stay_readable_on_a_file_system_that_has_turned_read_only() {
+    let chain = Chain::new(5, 2);
+    let file_system = write_chain(&chain);
+    let store = chain.open_store(&file_system);
+    file_system.set_faults(Faults { is_read_only: true, ..Default::default() });
+    assert_eq!(store.check_integrity().unwrap().body_count, 5);
+}
+
+#[test]
+fn header_that_cannot_be_synced_for_a_delivery_is_a_fault_until_it_is() {
+    let (chain, file_system) = (Chain::new(5, 10), MemoryFileSystem::default());
+    let store = chain.open_with_headers(&file_system);
+    file_system.set_faults(Faults { failing_writes: 0..u64::MAX, ..Default::default() });
+    store.sync_header(4).unwrap_err();
+    assert_eq!(get_unreadable_heights(&store), Some(0..5));
+    file_system.set_faults(Faults::default());
+    store.recover_files().unwrap();
+    assert_eq!(get_unreadable_heights(&store), None);
+    assert_eq!(chain.open_store(&file_system.copy_after_power_loss(0.0, 0)).get_next_height(), 5);
+}
