@@ -229,6 +229,11 @@ impl Context {
     }
 }
 
+/// The disk space, in epochs, that a node keeps free of the unsaved epochs that it fetches from peers.
+const RESERVED_EPOCH_COUNT: u64 = 4;
+/// This many slices are at most as large as one epoch, by the storage cap of 1.5%.
+const SLICES_PER_EPOCH_SIZE: u64 = 64;
+
 /// Reads what the protocol starts from. It blocks on the disk.
 pub fn load_stored_state(store: &Store) -> Result<StoredState, StoreError> {
     let address_book = match store.read_blob(ADDRESS_BOOK_BLOB) {
@@ -261,5 +266,19 @@ fn get_inventory(store: &Store) -> Inventory {
         manifest_epochs: store.get_manifest_epochs(),
         draft_epochs: store.get_draft_epochs(),
         repair_epochs: store.get_repair_epochs(),
+        is_disk_low: is_disk_low(store),
     }
+}
+
+/// Returns false if the file system reports no size, as some FUSE file systems do.
+fn is_disk_low(store: &Store) -> bool {
+    let epoch_count = store.get_epoch_count();
+    let Some(last_epoch) = store.get_epoch(epoch_count.saturating_sub(1)) else { return false };
+    let missing_slice_count =
+        store.get_slice_epochs().gaps(&(0..epoch_count)).map(|gap| gap.end - gap.start).sum::<u64>();
+    let reserved_bytes =
+        last_epoch.body_bytes * (RESERVED_EPOCH_COUNT + missing_slice_count / SLICES_PER_EPOCH_SIZE);
+    rustix::fs::statvfs(store.get_directory_path()).is_ok_and(|statistics| {
+        statistics.f_blocks > 0 && statistics.f_bavail.saturating_mul(statistics.f_frsize) < reserved_bytes
+    })
 }

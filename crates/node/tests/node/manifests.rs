@@ -194,14 +194,30 @@ async fn only_an_epoch_with_no_manifest_is_fetched_whole_until_a_full_rebuild() 
 
 #[tokio::test]
 async fn a_slice_with_no_holder_is_minted_and_can_then_be_copied() {
-    let signed = SignedNetwork::new();
+    // A joiner stores an unsaved epoch raw, and it then counts as verified, not as copied. So one holder saves an
+    // epoch for all but the origin, which never prunes.
+    let mut signed = SignedNetwork::new();
+    signed.network.genesis.coding.min_saved_slices = 1;
     let origin = signed.start_origin(1, &[]).await;
     signed.certify_epochs(&origin, 2).await;
     let minter = signed.start_joiner(2, &[&origin], false).await;
     assert!(wait_until_joined(&minter, 2).await.protocol.history_verified);
+    wait_until(&minter.get_handle(), |status| status.protocol.unsaved_epoch_count == 0).await;
 
     // This joiner learns of the minter only from the origin.
     wait_until(&origin.get_handle(), |status| status.protocol.peering.known_address_count == 1).await;
     let joiner = signed.start_joiner(3, &[&origin], false).await;
     assert_eq!(wait_until_joined(&joiner, 2).await.protocol.copied_epoch_count, 2);
+}
+
+#[tokio::test]
+async fn a_slice_joiner_stores_unsaved_epochs_raw_before_it_is_ready() {
+    let signed = SignedNetwork::new();
+    let origin = signed.start_origin(1, &[]).await;
+    signed.certify_epochs(&origin, 2).await;
+    let minter = signed.start_joiner(2, &[&origin], false).await;
+    wait_until_joined(&minter, 2).await;
+    let joiner = signed.start_joiner(3, &[&origin, &minter], false).await;
+    let status = wait_until_joined(&joiner, 2).await.protocol;
+    assert_eq!((status.unsaved_epoch_count, status.history_verified), (2, true));
 }

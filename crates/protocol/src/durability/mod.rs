@@ -5,10 +5,12 @@
 mod challenge;
 pub mod coverage;
 mod overlaps;
+mod postponement;
 mod pruning;
 mod retention;
 
 pub(crate) use challenge::Saver;
 pub use challenge::{ChallengeProgress, SUBNET_CAP_CAUSE};
+pub(crate) use postponement::Postponement;
 pub(crate) use pruning::Pruner;
 pub(crate) use retention::Retention;

@@ -6,65 +6,167 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use cistern_ledger::CHECKPOINT_INTERVAL;
+use rand::RngExt;
 use rand::seq::SliceRandom;
 use rangemap::RangeSet;
 
 use super::overlaps::{select_epochs, sum_overlaps};
 use crate::address::Subnet;
+use crate::fetch::Peer;
 use crate::history::availability::has_unknown_peer;
 use crate::state::context::Context;
 use crate::state::holders::has_too_few_claims;
-use crate::sync::raw_budget::MAX_RETAINED_EPOCH_COUNT;
+use crate::sync::raw_budget::{MAX_RETAINED_EPOCH_COUNT, has_too_few_holders};
 
 /// This many are drawn uniformly, which false offers cannot bias. The others are those with the fewest offers.
 const UNIFORM_EPOCH_COUNT: usize = MAX_RETAINED_EPOCH_COUNT / 2;
 const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
 /// The node has seen the whole network once it has known of no further peer for this long.
 const DISCOVERY_DELAY: Duration = Duration::from_secs(1);
+/// The most runs of epochs whose holders one review counts. The others follow as these are stored or found saved.
+const MAX_COUNTED_RUN_COUNT: usize = 16;
+
+type Offers = BTreeMap<Subnet, RangeSet<u64>>;
 
 #[derive(Debug, Default)]
 pub(crate) struct Retention {
-    /// The selected epochs that are not wholly raw yet.
+    /// The epochs that are selected within the budget, and are not wholly raw yet.
     epochs: BTreeSet<u64>,
+    /// The same for epochs that the network has evidently not saved. No budget applies to them.
+    unsaved_epochs: RangeSet<u64>,
+    /// Those of `unsaved_epochs` that most holders keep raw.
+    majority_epochs: RangeSet<u64>,
+    /// `majority_epochs`, and those whose majority is one subnet while other peers are being dialed.
+    awaited_epochs: RangeSet<u64>,
+    /// `unsaved_epochs` are fetched from this one on, so that nodes with small disks keep different ones.
+    first_epoch: Option<u64>,
+    /// Whether low disk space keeps the node from fetching an epoch.
+    pub(crate) is_limited_by_disk: bool,
+    /// Whether the node has been ready. Peers' offers cannot make it unready afterwards.
+    pub(crate) has_joined: bool,
+    /// The number of sealed epochs at the last review.
+    epoch_count: u64,
     review_at: Duration,
     discovery_ended_at: Option<Duration>,
 }
 
 impl Retention {
-    pub(crate) fn get_epochs(&self) -> &BTreeSet<u64> {
-        &self.epochs
+    pub(crate) fn is_retained(&self, epoch: u64) -> bool {
+        self.epochs.contains(&epoch) || self.unsaved_epochs.contains(&epoch)
     }
 
-    /// Selects among the epochs that are not known to be saved, and that most subnets offer raw, which a
-    /// third of liars cannot feign. One offer suffices below `audited_epoch_count`, where a proof was already sought,
-    /// and if the whole network claims too few slices.
+    /// The epoch to fetch next. One that only a minority offers cannot delay the others.
+    pub(crate) fn find_next_epoch(&self, context: &Context) -> Option<u64> {
+        let first_epoch = self.first_epoch.unwrap_or_default();
+        let iter_rotated = |epochs| {
+            [first_epoch..u64::MAX, 0..first_epoch].into_iter().flat_map(move |part| {
+                let overlapping = RangeSet::overlapping(epochs, part.clone());
+                overlapping.flat_map(move |run| run.start.max(part.start)..run.end.min(part.end))
+            })
+        };
+        (iter_rotated(&self.majority_epochs).chain(self.epochs.iter().copied()))
+            .chain(iter_rotated(&self.unsaved_epochs))
+            .find(|&epoch| !context.local.has_all_bodies(epoch))
+    }
+
+    /// The raw epochs that a joiner must store before it is ready. An operator who replaces each node once the
+    /// previous one is ready would else remove every raw copy.
+    pub(crate) fn count_awaited_epochs(&self, context: &Context) -> u64 {
+        let runs = self.awaited_epochs.iter().filter(|_| !self.has_joined);
+        runs.flat_map(|epochs| context.local.get_complete_raw_epochs().gaps(epochs))
+            .map(|gap| gap.end - gap.start)
+            .sum()
+    }
+
+    /// Selects among the epochs that are not known to be saved. `audited_epoch_count` were covered by an audit.
     pub(crate) fn review_epochs(&mut self, context: &mut Context, audited_epoch_count: u64) {
-        if context.get_time() < self.review_at {
+        // A joiner can become ready within one interval of its first headers.
+        let epoch_count = context.local.get_epoch_count();
+        if context.get_time() < self.review_at && (self.has_joined || epoch_count == self.epoch_count) {
             return;
         }
-        self.review_at = context.get_time() + REVIEW_INTERVAL;
+        (self.review_at, self.epoch_count) = (context.get_time() + REVIEW_INTERVAL, epoch_count);
         let (local, inventory) = (&context.local, context.local.get_inventory());
         let mut unproven_epochs = inventory.slice_epochs.clone();
         unproven_epochs.extend(local.get_missing_slices());
         let excluded_epochs = inventory.saved_epochs.union(local.get_complete_raw_epochs());
         excluded_epochs.for_each(|epochs| unproven_epochs.remove(epochs));
+        self.is_limited_by_disk = false;
         if unproven_epochs.is_empty() {
-            return self.epochs.clear();
+            return self.clear_selection();
         }
+        let offers = collect_offers(context, |peer| !peer.info.is_introduced, |peer| !peer.is_suspect());
+        self.select_unsaved_epochs(context, &offers, &unproven_epochs);
+        self.select_within_budget(context, &offers, unproven_epochs, audited_epoch_count);
+        if context.local.get_inventory().is_disk_low {
+            self.is_limited_by_disk = self.find_next_epoch(context).is_some();
+            self.clear_selection();
+        }
+    }
 
-        let now = context.get_time();
+    fn clear_selection(&mut self) {
+        self.epochs.clear();
+        (self.unsaved_epochs, self.majority_epochs, self.awaited_epochs) = Default::default();
+    }
+
+    /// Selects every offered epoch that most holders keep raw, or for which the whole network has too few holders.
+    fn select_unsaved_epochs(
+        &mut self,
+        context: &mut Context,
+        offers: &Offers,
+        unproven_epochs: &RangeSet<u64>,
+    ) {
+        let local = &context.local;
+        let offered_epochs = context
+            .peers
+            .iter()
+            .flat_map(|(_, peer)| local.iter_contained_epochs(&peer.announcement.raw_heights));
+        let offered_epochs = &RangeSet::from_iter(offered_epochs) & unproven_epochs;
+        if offered_epochs.is_empty() {
+            return self.clear_selection();
+        }
+        let (majority_epochs, is_final) = find_majority_epochs(context);
+        self.awaited_epochs = &majority_epochs & &offered_epochs;
+        self.majority_epochs = if is_final { self.awaited_epochs.clone() } else { RangeSet::new() };
+        self.unsaved_epochs = self.majority_epochs.clone();
+        if context.peering.has_finished_discovery() {
+            let trusted_epochs = offers.values().flat_map(|heights| local.iter_contained_epochs(heights));
+            let offered_epochs = &RangeSet::from_iter(trusted_epochs) & unproven_epochs;
+            let claims = context.peers.iter().map(|(_, peer)| (&peer.announcement.slice_epochs, 1));
+            let claim_counts = sum_overlaps(claims, local.get_epoch_count());
+            let runs = offered_epochs.iter().flat_map(|offered| {
+                let overlapping = claim_counts.overlapping(offered);
+                overlapping.map(|(run, _)| run.start.max(offered.start)..run.end.min(offered.end))
+            });
+            let runs = runs.take(MAX_COUNTED_RUN_COUNT);
+            self.unsaved_epochs.extend(runs.filter(|run| has_too_few_holders(context, run.start)));
+        }
+        if let Some((first, last)) = self.unsaved_epochs.first().zip(self.unsaved_epochs.last())
+            && last.end - first.start > MAX_RETAINED_EPOCH_COUNT as u64
+        {
+            self.first_epoch.get_or_insert_with(|| context.rng.random_range(first.start..last.end));
+        }
+    }
+
+    /// Selects among the epochs that most subnets offer raw, which a third of liars cannot feign. One offer suffices
+    /// below `audited_epoch_count`, where a proof was already sought, and if the connected peers are all that the node
+    /// knows and claim too few slices.
+    fn select_within_budget(
+        &mut self,
+        context: &mut Context,
+        offers: &Offers,
+        unproven_epochs: RangeSet<u64>,
+        audited_epoch_count: u64,
+    ) {
+        let (now, local) = (context.get_time(), &context.local);
         self.discovery_ended_at =
             (!has_unknown_peer(context)).then(|| self.discovery_ended_at.unwrap_or(now));
         let has_seen_network =
             self.discovery_ended_at.is_some_and(|ended_at| now >= ended_at + DISCOVERY_DELAY);
-        let offers = collect_offers(context);
         let offer_counts = sum_overlaps(offers.values().map(|heights| (heights, 1)), u64::MAX);
         // One subnet is no majority, since it may just have answered first.
         let common_heights = select_epochs(&offer_counts, |&count| count > 1 && 2 * count > offers.len());
-        let find_epochs = |heights: &RangeSet<u64>| -> RangeSet<u64> {
-            let epochs = heights.iter().map(|heights| local.find_contained_epochs(heights));
-            epochs.filter(|epochs| !epochs.is_empty()).collect()
-        };
+        let find_epochs = |heights: &RangeSet<u64>| RangeSet::from_iter(local.iter_contained_epochs(heights));
         let offered_epochs =
             &find_epochs(&select_epochs(&offer_counts, |&count| count > 0)) & &unproven_epochs;
         let mut candidates = offered_epochs.clone();
@@ -80,6 +182,7 @@ impl Retention {
         // A draw before the headers have arrived would give every joiner the oldest epochs.
         let header_horizon = local.get_next_height() + CHECKPOINT_INTERVAL;
         if audited_epoch_count == 0 && common_heights.contains(&header_horizon) {
+            (self.unsaved_epochs, self.majority_epochs) = Default::default();
             return;
         }
         let raw_count = local.get_complete_raw_epochs().iter().cloned().flatten().count();
@@ -105,11 +208,47 @@ impl Retention {
     }
 }
 
-/// The heights that the peers of each connected subnet offer raw. A suspect's offer is ignored.
-fn collect_offers(context: &Context) -> BTreeMap<Subnet, RangeSet<u64>> {
-    let mut offers = BTreeMap::<Subnet, RangeSet<u64>>::new();
-    for (_, peer) in context.peers.iter().filter(|(_, peer)| !peer.info.is_introduced) {
-        let heights = peer.announcement.raw_heights.iter().filter(|_| !peer.is_suspect());
+/// The epochs that most of the subnets that hold them keep raw, and whether that vote is final.
+///
+/// Liars choose to connect, so inbound peers count only on a node that has dialed none. The vote of one subnet is not final
+/// while another peer is being dialed, since it may just have answered first.
+fn find_majority_epochs(context: &Context) -> (RangeSet<u64>, bool) {
+    let has_outbound_peer = context.peering.get_outbound_count() > 0;
+    let is_witness = |peer: &Peer| !peer.info.is_introduced && (peer.info.is_outbound || !has_outbound_peer);
+    // A suspect counts, since a slow local link makes every holder one.
+    let (local, offers) = (&context.local, collect_offers(context, is_witness, |_| true));
+    let raw_offer_count = offers.values().filter(|heights| !heights.is_empty()).count();
+    let is_dialing = || {
+        context.peering.is_discovering()
+            || context.peering.has_untried_address()
+            || context
+                .peers
+                .iter()
+                .any(|(_, peer)| peer.info.is_outbound && peer.announcement.clock_unix_ms == 0)
+    };
+    let is_final = raw_offer_count > 1 || !is_dialing();
+    // For each subnet: the epochs that it keeps raw, and those that it holds in either form.
+    let mut holdings = BTreeMap::from_iter(offers.iter().map(|(&subnet, heights)| {
+        let raw_epochs = RangeSet::from_iter(local.iter_contained_epochs(heights));
+        (subnet, (raw_epochs.clone(), raw_epochs))
+    }));
+    for (_, peer) in context.peers.iter().filter(|(_, peer)| is_witness(peer)) {
+        let (_, held_epochs) = holdings.entry(peer.info.subnet).or_default();
+        held_epochs.extend(peer.announcement.slice_epochs.iter().cloned());
+    }
+    let votes = holdings.values().flat_map(|(raw_epochs, held_epochs)| [(raw_epochs, 2), (held_epochs, -1)]);
+    (select_epochs(&sum_overlaps(votes, local.get_epoch_count()), |&margin: &i64| margin > 0), is_final)
+}
+
+/// The heights that the witnesses of each connected subnet offer raw, of those that `is_trusted` accepts.
+fn collect_offers(
+    context: &Context,
+    is_witness: impl Fn(&Peer) -> bool,
+    is_trusted: fn(&Peer) -> bool,
+) -> Offers {
+    let mut offers = Offers::new();
+    for (_, peer) in context.peers.iter().filter(|(_, peer)| is_witness(peer)) {
+        let heights = peer.announcement.raw_heights.iter().filter(|_| is_trusted(peer));
         offers.entry(peer.info.subnet).or_default().extend(heights.cloned());
     }
     offers

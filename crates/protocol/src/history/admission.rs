@@ -5,6 +5,8 @@
 
 use std::ops::Range;
 
+use rangemap::RangeSet;
+
 use super::rebuild::Rebuild;
 use super::slices::SliceKeeper;
 use super::streams::{StreamWindow, Streams};
@@ -37,6 +39,17 @@ pub(crate) struct Admission {
     pub(crate) whole_epochs: Vec<u64>,
     /// The blocks to fetch by partial reads, in order of priority.
     pub(crate) read_ranges: Vec<Range<u64>>,
+    /// Those of `whole_epochs` that only slow consumers claim. They yield to an audit or a repair.
+    pub(crate) idle_epochs: Vec<u64>,
+}
+
+/// The work that takes memory from the epochs that nothing waits for.
+#[derive(Debug, Default)]
+pub(crate) struct Preemption {
+    /// The unavailable epochs, which neither the store nor the output may claim now.
+    pub(crate) postponed_epochs: RangeSet<u64>,
+    /// Whether an audit or a repair runs, which needs the memory of up to one epoch.
+    pub(crate) is_coverage_running: bool,
 }
 
 /// `store_epochs` are the epochs that the store needs, in order.
@@ -46,9 +59,13 @@ pub(crate) fn admit_epochs(
     rebuild: &Rebuild,
     slices: &SliceKeeper,
     store_epochs: impl Iterator<Item = u64>,
+    preemption: &Preemption,
 ) -> Admission {
     let local = &context.local;
-    let windows: Vec<StreamWindow> = streams.iter_windows(local).collect();
+    let is_postponed =
+        |window: &StreamWindow| window.is_output && preemption.postponed_epochs.contains(&window.next_epoch);
+    let windows: Vec<StreamWindow> =
+        streams.iter_windows(local).filter(|window| !is_postponed(window)).collect();
     // The store waits for a consumer that is about to need the same epoch, or the epoch would be fetched twice.
     let is_streamed_soon = |epoch| {
         windows
@@ -72,7 +89,15 @@ pub(crate) fn admit_epochs(
 
     let consumer_count = streams.count_buffering_consumers(local);
     let mut free_bytes = context.config.decode_budget_bytes.saturating_sub(consumer_count * CONSUMER_BYTES);
-    let mut whole_epochs = Vec::new();
+    let (mut whole_epochs, mut idle_epochs) = (Vec::new(), Vec::new());
+    let coverage_bytes = u64::from(preemption.is_coverage_running) * context.config.coding.epoch_bytes;
+    // A paused output keeps its next epoch, so an audit needs room for a second one.
+    let is_output_idle = free_bytes / 2 >= context.config.coding.epoch_bytes
+        && windows.iter().all(|window| window.is_slow)
+        && windows.iter().any(|window| {
+            window.is_output
+                && (rebuild.is_complete(window.next_epoch) || local.has_all_bodies(window.next_epoch))
+        });
     for (claim, epoch) in claims {
         if local.has_all_bodies(epoch) || whole_epochs.contains(&epoch) {
             continue;
@@ -88,7 +113,20 @@ pub(crate) fn admit_epochs(
             _ if consumer_count > 1 => epoch_bytes,
             _ => 1,
         };
+        let is_idle = match claim {
+            Claim::OfSlowConsumer(_) => true,
+            Claim::NextOfOutput | Claim::StreamLookahead(_) => is_output_idle,
+            _ => false,
+        };
+        if is_idle
+            && coverage_bytes > 0
+            && claim != Claim::NextOfOutput
+            && free_bytes < coverage_bytes + epoch_bytes
+        {
+            continue;
+        }
         if whole_epochs.is_empty() || free_bytes >= required_bytes {
+            idle_epochs.extend(is_idle.then_some(epoch));
             free_bytes = free_bytes.saturating_sub(epoch_bytes);
             whole_epochs.push(epoch);
         }
@@ -102,7 +140,7 @@ pub(crate) fn admit_epochs(
     let read_ranges = (windows.iter().filter(|window| !window.needs_rebuild && !is_served(window)))
         .filter_map(|window| window.chunk.clone().filter(|chunk| !raw_heights.contains(&chunk.start)))
         .collect();
-    Admission { whole_epochs, read_ranges }
+    Admission { whole_epochs, read_ranges, idle_epochs }
 }
 
 fn list_claims(window: &StreamWindow, rebuild: &Rebuild) -> impl Iterator<Item = (Claim, u64)> {

@@ -183,6 +183,11 @@ impl Peering {
         }
     }
 
+    /// Whether the node asks for all addresses, and its last queries have added few or none.
+    pub(crate) fn has_finished_discovery(&self) -> bool {
+        !self.is_discovery_limited && self.exchange.interval >= SLOW_BACKOFF_INTERVAL
+    }
+
     /// The budget bounds the traffic that liars can cause with made-up records.
     fn is_collecting(&mut self, now: Duration) -> bool {
         !self.is_discovery_limited

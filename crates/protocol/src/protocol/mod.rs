@@ -15,8 +15,9 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use self::demand::{PeerDemand, PeerNeed};
 pub use self::offers::SliceOffers;
 use crate::durability::coverage::Coverage;
-use crate::durability::{Pruner, Retention, Saver};
+use crate::durability::{Postponement, Pruner, Retention, Saver};
 use crate::fetch::{Peers, Requests};
+use crate::history::admission::Preemption;
 use crate::history::availability::{FetchState, UnavailableWatch, has_potential_source, is_claimed};
 use crate::history::certificates::Certificates;
 use crate::history::manifests::Manifests;
@@ -65,6 +66,7 @@ pub struct Protocol {
     readiness: Readiness,
     reads: Reads,
     rebuild: Rebuild,
+    postponement: Postponement,
     pruner: Pruner,
     retention: Retention,
     saver: Saver,
@@ -128,6 +130,7 @@ impl Protocol {
             readiness,
             reads: Reads::default(),
             rebuild: Rebuild::default(),
+            postponement: Postponement::default(),
             pruner: Pruner::default(),
             retention: Retention::default(),
             saver: Saver::default(),
@@ -216,19 +219,29 @@ impl Protocol {
             self.streams.mark_slow_consumers(context);
             let deferred_epochs = self.manifests.join.get_deferred_epochs();
             self.retention.review_epochs(context, self.coverage.get_audited_epoch_count());
-            let retained_epochs = self.retention.get_epochs();
+            self.postponement.review_epochs(context, &self.streams, deferred_epochs);
+            let is_coverage_running = self.coverage.is_running();
+            let postponed_epochs = self.postponement.get_postponed_epochs(is_coverage_running);
+            self.needs.preemption = Preemption { postponed_epochs, is_coverage_running };
             self.needs.update(
                 context,
                 &self.streams,
                 &self.rebuild,
                 &self.slices,
                 deferred_epochs,
-                retained_epochs,
+                |epoch| self.retention.is_retained(epoch),
             );
+            self.needs.idle_epochs.extend(self.postponement.get_unavailable_epochs().iter().cloned());
             self.needs.watch_raw_progress(context, &self.bodies);
             self.coverage.review_needs(context, &mut self.needs);
-            if self.needs.coded_epochs.is_empty() && self.needs.raw_epochs.is_empty() {
-                self.needs.raw_epochs.extend(retained_epochs.first());
+            // Readiness does not wait for the epochs of a stream.
+            let is_awaited = context.local.get_missing_slices().is_empty()
+                && self.retention.count_awaited_epochs(context) > 0;
+            if (is_awaited || !self.needs.is_any_urgent(&self.needs.coded_epochs))
+                && !self.needs.is_any_urgent(&self.needs.raw_epochs)
+            {
+                let epoch = self.retention.find_next_epoch(context);
+                self.needs.raw_epochs.extend(epoch.filter(|epoch| !self.needs.raw_epochs.contains(epoch)));
             }
             let epochs =
                 self.needs.coded_epochs.iter().copied().filter(|&epoch| self.rebuild.has_fetch(epoch));
@@ -272,6 +285,7 @@ impl Protocol {
         if is_review_due {
             self.watch_unavailable_blocks();
             self.refuse_unrepairable_output();
+            self.retention.has_joined = self.retention.has_joined || self.has_finished_join();
             let need = self.get_peer_need();
             let is_discovery_limited =
                 need == PeerNeed::Following && self.manifests.join.is_discovery_limited(&self.context);
@@ -296,6 +310,7 @@ impl Protocol {
     fn watch_unavailable_blocks(&mut self) {
         let (rebuild, needs) = (&self.rebuild, &self.needs);
         let deferred_epochs = self.manifests.join.get_deferred_epochs();
+        let unavailable_epochs = self.postponement.get_unavailable_epochs().clone();
         let get_fetch_state = |context: &Context, height: u64| {
             let (local, now) = (&context.local, context.get_time());
             let epoch = local.find_epoch(height);
@@ -312,6 +327,12 @@ impl Protocol {
                 || needs.reads.ranges.iter().any(|heights| heights.start == height)
             {
                 return FetchState::Active;
+            }
+            if coded_index.is_none() && needs.preemption.postponed_epochs.contains(&epoch)
+                || unavailable_epochs.contains(&epoch) && !is_claimed(context, height)
+            {
+                let has_potential_source = has_potential_source(context, height);
+                return FetchState::Stalled { stall_time: Duration::MAX, has_potential_source };
             }
             // A rebuild that shares its memory with earlier epochs may be unable to finish before them.
             let has_memory = coded_index.is_some_and(|index| {
@@ -342,6 +363,7 @@ impl Protocol {
         };
         let height = self.context.local.get_first_missing_height();
         self.missing_watch.update(self.context.get_time(), height, get_fetch_state(&self.context, height));
+        self.postponement.watch_next_epoch(&self.context, get_fetch_state);
         self.streams.report_unavailable(&mut self.context, get_fetch_state);
     }
 

@@ -27,7 +27,10 @@ impl Protocol {
             (self.streams.get_unavailable_output_height()).or(self.missing_watch.get_unavailable_height());
         let unverified_output_bytes = self.streams.get_unverified_output_bytes();
         let not_ready_reason = match unverified_output_bytes {
-            0 => self.check_readiness(now, next_delivered_height.checked_sub(1)).err(),
+            0 => self
+                .check_readiness(now, next_delivered_height.checked_sub(1))
+                .err()
+                .or_else(|| self.describe_awaited_epochs()),
             byte_count => Some(format!(
                 "{byte_count} bytes of the output file, from height {next_delivered_height} on, are not verified \
                  against the {} certified headers",
@@ -92,7 +95,30 @@ impl Protocol {
         }
     }
 
+    fn describe_awaited_epochs(&self) -> Option<String> {
+        let epoch_count = self.retention.count_awaited_epochs(&self.context);
+        (epoch_count > 0).then(|| {
+            format!(
+                "{epoch_count} unsaved epochs, which most of their holders keep raw, are not stored raw yet"
+            )
+        })
+    }
+
+    /// Whether the node holds all history in the form that it must, and is at the tip.
+    pub(super) fn has_finished_join(&self) -> bool {
+        let local = &self.context.local;
+        local.get_missing_slices().is_empty()
+            && self.retention.count_awaited_epochs(&self.context) == 0
+            && self.check_readiness(self.context.now, local.get_first_missing_height().checked_sub(1)).is_ok()
+    }
+
     fn describe_tail_alarm(&self, unsaved_epoch_count: u64) -> Option<String> {
+        if self.retention.is_limited_by_disk {
+            return Some(format!(
+                "{unsaved_epoch_count} sealed epochs are kept raw, and the disk has no room for the other unsaved epochs \
+                 that peers offer; those are lost if their holders leave"
+            ));
+        }
         if unsaved_epoch_count > 0 && self.saver.is_limited_by_subnet_cap {
             return Some(format!("{unsaved_epoch_count} sealed epochs are kept raw: {SUBNET_CAP_CAUSE}"));
         }

@@ -91,6 +91,11 @@ impl LocalChain {
         self.count_epochs_starting_below(heights.start)..self.find_epoch(heights.end)
     }
 
+    /// The non-empty runs of sealed epochs that lie wholly within `heights`.
+    pub(crate) fn iter_contained_epochs(&self, heights: &RangeSet<u64>) -> impl Iterator<Item = Range<u64>> {
+        heights.iter().map(|heights| self.find_contained_epochs(heights)).filter(|epochs| !epochs.is_empty())
+    }
+
     pub(crate) fn get_tip(&self) -> Option<Tip> {
         self.tip
     }

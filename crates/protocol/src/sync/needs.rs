@@ -1,6 +1,5 @@
 //! Which sealed epochs the node needs next, and whether to fetch each raw or as droplets.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use cistern_code::SLICE_DROPLET_COUNT;
@@ -9,7 +8,7 @@ use rustc_hash::FxHashSet;
 
 use super::raw_budget::may_fetch_raw;
 use super::{BodyFetcher, find_offer};
-use crate::history::admission::{Admission, admit_epochs};
+use crate::history::admission::{Admission, Preemption, admit_epochs};
 use crate::history::availability::UNAVAILABLE_DELAY;
 use crate::history::reads::ReadNeeds;
 use crate::history::rebuild::{MAX_OPEN_EPOCHS, Rebuild};
@@ -36,12 +35,21 @@ pub(crate) struct Needs {
     pub(crate) coded_epochs: Vec<u64>,
     pub(crate) raw_epochs: Vec<u64>,
     pub(crate) reads: ReadNeeds,
+    /// Set by the caller before [`Self::update`].
+    pub(crate) preemption: Preemption,
+    /// Those of both lists that are unavailable, or that only slow consumers claim. Background work ignores them.
+    pub(crate) idle_epochs: RangeSet<u64>,
     /// The first epoch that is fetched only raw with its numbers of missing bodies and of pieces, and since when those hold.
     raw_progress: Option<((u64, u64, u32), Duration)>,
     raw_distrusted_until: Duration,
 }
 
 impl Needs {
+    /// Whether the node or a consumer waits for one of `epochs`, and may get it.
+    pub(crate) fn is_any_urgent(&self, epochs: &[u64]) -> bool {
+        epochs.iter().any(|epoch| !self.idle_epochs.contains(epoch))
+    }
+
     pub(crate) fn update(
         &mut self,
         context: &Context,
@@ -49,13 +57,15 @@ impl Needs {
         rebuild: &Rebuild,
         slices: &SliceKeeper,
         deferred_epochs: &RangeSet<u64>,
-        retained_epochs: &BTreeSet<u64>,
+        is_retained: impl Fn(u64) -> bool,
     ) {
         // An epoch that the output turns out to need would be fetched twice.
-        let store_epochs = iter_store_epochs(context, rebuild, deferred_epochs)
-            .filter(|&epoch| !streams.is_epoch_unscanned(&context.local, epoch));
-        let Admission { whole_epochs, read_ranges } =
-            admit_epochs(context, streams, rebuild, slices, store_epochs);
+        let store_epochs =
+            iter_store_epochs(context, rebuild, deferred_epochs, &self.preemption.postponed_epochs)
+                .filter(|&epoch| !streams.is_epoch_unscanned(&context.local, epoch));
+        let Admission { whole_epochs, read_ranges, idle_epochs } =
+            admit_epochs(context, streams, rebuild, slices, store_epochs, &self.preemption);
+        self.idle_epochs = idle_epochs.into_iter().map(|epoch| epoch..epoch + 1).collect();
         (self.coded_epochs, self.raw_epochs, self.reads.ranges) = (Vec::new(), Vec::new(), read_ranges);
         let is_raw_trusted = context.get_time() >= self.raw_distrusted_until;
         for epoch in whole_epochs {
@@ -66,8 +76,7 @@ impl Needs {
             let is_raw_preferred = is_raw_trusted
                 && !rebuild.has_fetch(epoch)
                 && !is_prunable
-                && (is_raw_preferred(context, epoch)
-                    || retained_epochs.contains(&epoch) && is_offered_raw(context, epoch))
+                && (is_raw_preferred(context, epoch) || is_retained(epoch) && is_offered_raw(context, epoch))
                 && may_fetch_raw(context, epoch, &self.raw_epochs);
             if !is_raw_preferred {
                 self.coded_epochs.push(epoch);
@@ -123,11 +132,14 @@ fn iter_store_epochs(
     context: &Context,
     rebuild: &Rebuild,
     deferred_epochs: &RangeSet<u64>,
+    postponed_epochs: &RangeSet<u64>,
 ) -> impl Iterator<Item = u64> {
     let local = &context.local;
     let inventory = local.get_inventory();
     let undeferred_ranges: Vec<_> =
         local.get_missing_slices().iter().flat_map(|epochs| deferred_epochs.gaps(epochs)).collect();
+    let undeferred_ranges =
+        Vec::from_iter(undeferred_ranges.iter().flat_map(|epochs| postponed_epochs.gaps(epochs)));
     let started_epochs = rebuild.iter_open_epochs().filter(|epoch| deferred_epochs.contains(epoch));
     // A full rebuild also verifies the epochs whose slice an earlier run copied.
     let copied_epochs = (inventory.slice_epochs.iter().filter(|_| context.config.is_full_rebuild))

@@ -7,7 +7,7 @@ use crate::saved_rule::Verdict;
 use crate::state::context::Context;
 use crate::state::holders::{describe_claim, describe_record};
 
-/// A node that holds this many sealed epochs raw fetches no further one that droplets can rebuild.
+/// A node that holds this many sealed epochs raw fetches no further one that the network may have saved.
 pub const MAX_RETAINED_EPOCH_COUNT: usize = 8;
 
 /// Whether the node may store bodies of `epoch` from peers, besides those of `fetched_epochs`.
@@ -37,7 +37,7 @@ fn is_kept_raw_by_most_holders(context: &Context, epoch: u64, is_witness: fn(&Pe
 }
 
 /// Whether `epoch` is not saved even if every address that remains to be dialed is a holder.
-fn has_too_few_holders(context: &Context, epoch: u64) -> bool {
+pub(crate) fn has_too_few_holders(context: &Context, epoch: u64) -> bool {
     let claimants = context
         .peers
         .iter()

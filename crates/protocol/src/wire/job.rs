@@ -266,6 +266,8 @@ pub struct Inventory {
     pub draft_epochs: RangeSet<u64>,
     /// The epochs whose stored slice has repair droplets.
     pub repair_epochs: RangeSet<u64>,
+    /// Whether the free disk space is needed for the tail and the missing slices.
+    pub is_disk_low: bool,
 }
 
 /// A fault of this host, such as a full disk. It blames no peer, and the job is tried again.

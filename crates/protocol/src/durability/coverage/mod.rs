@@ -79,6 +79,11 @@ impl Coverage {
         audit.map(|audit| audit.epoch).or_else(|| self.repairer.get_epoch())
     }
 
+    /// Whether an audit or a repair is in progress.
+    pub(crate) fn is_running(&self) -> bool {
+        self.audit.is_some() || self.repairer.is_repairing()
+    }
+
     /// The number of epochs for which an audit has sought holders.
     pub(crate) fn get_audited_epoch_count(&self) -> u64 {
         self.audited_epoch_count
@@ -121,14 +126,15 @@ impl Coverage {
 
     /// Starts or interrupts background work according to the node's other `needs`, and adds its own.
     pub(crate) fn review_needs(&mut self, context: &mut Context, needs: &mut Needs) {
-        if !needs.coded_epochs.is_empty() {
+        let local = &context.local;
+        // A node that has stored no slice has nothing to repair, and keeps searching for its first epoch.
+        let lacks_only_idle_slices = local.get_missing_slices().iter().all(|epochs| {
+            needs.idle_epochs.gaps(epochs).next().is_none() && !local.get_inventory().slice_epochs.is_empty()
+        });
+        if needs.is_any_urgent(&needs.coded_epochs) {
             self.end_audit(context);
             self.repairer.end_repair();
-        } else if needs.raw_epochs.is_empty()
-            && self.audit.is_none()
-            && !self.repairer.is_repairing()
-            && context.local.get_missing_slices().is_empty()
-        {
+        } else if !needs.is_any_urgent(&needs.raw_epochs) && !self.is_running() && lacks_only_idle_slices {
             let due_kind = self.schedule.poll_due(context);
             match self.requested_audit.map(|_| AuditKind::Sampling).or(due_kind) {
                 Some(kind) => self.start_audit(context, kind),

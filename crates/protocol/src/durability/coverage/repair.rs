@@ -56,7 +56,11 @@ impl Repairer {
             Some(Repair { epoch, symbols: Some(symbols), .. }) => {
                 needs.reads.repair = Some((*epoch, symbols.clone()))
             }
-            Some(repair) => needs.coded_epochs.push(repair.epoch),
+            Some(repair) => {
+                needs.coded_epochs.retain(|&epoch| epoch != repair.epoch);
+                needs.coded_epochs.insert(0, repair.epoch);
+                needs.idle_epochs.remove(repair.epoch..repair.epoch + 1)
+            }
             None => {}
         }
     }

@@ -2,6 +2,7 @@
 
 mod alarms;
 mod network;
+mod postponement;
 mod pruning;
 mod retention;
 mod rule;

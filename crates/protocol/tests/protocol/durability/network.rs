@@ -43,6 +43,8 @@ pub struct Network {
     pub prune_failure_count: u32,
     pub is_slice_write_failing: bool,
     pub disconnect_count: u32,
+    /// Otherwise the node drops a peer that has sent nothing for 40 s.
+    pub answers_pings: bool,
     /// How long a check of samples takes.
     pub check_delay: Duration,
     pub events: Vec<Event>,
@@ -95,6 +97,7 @@ impl Network {
             prune_failure_count: 0,
             is_slice_write_failing: false,
             disconnect_count: 0,
+            answers_pings: false,
             check_delay: Duration::ZERO,
             events: Vec::new(),
             dial_failure: None,
@@ -216,6 +219,13 @@ impl Network {
                             connection,
                             message: Message::Control(Control::Peering(records)),
                         });
+                    }
+                    Action::Send {
+                        connection,
+                        message: Message::Control(Control::Peering(PeeringMessage::Ping)),
+                    } if self.answers_pings => {
+                        let message = Message::Control(Control::Peering(PeeringMessage::Pong));
+                        self.events.push(Event::Received { connection, message });
                     }
                     Action::Disconnect(_) => self.disconnect_count += 1,
                     _ => {}

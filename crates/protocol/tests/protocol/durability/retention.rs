@@ -6,6 +6,7 @@ use cistern_protocol::*;
 
 use super::network::Behavior::*;
 use super::network::*;
+use crate::common::create_stored_state;
 
 #[test]
 fn a_joiner_keeps_an_epoch_raw_although_one_host_offers_enough_droplets() {
@@ -48,19 +49,70 @@ fn liars_that_offer_raw_copies_make_a_joiner_store_no_saved_epoch() {
 }
 
 #[test]
-fn past_the_budget_a_joiner_keeps_a_random_part_and_raises_the_alarm() {
-    let [first, second] = [1, 2].map(|seed| {
+fn a_joiner_keeps_every_epoch_that_most_holders_keep_raw() {
+    // The second node has copied its slices. The reported addresses hide that the network is small.
+    for slice_epochs in [0..0, 0..20] {
         let mut network =
-            Network::with_config(20, Inventory::default(), |config| config.random_seed = [seed; 32]);
-        let status = network.add_raw_holders(0..5, Honest).run_for(40).get_status();
-        assert_eq!(
-            (status.slice_epoch_count, status.unsaved_epoch_count),
-            (20, MAX_RETAINED_EPOCH_COUNT as u64)
-        );
-        assert!(status.coverage.coverage_alarm.is_some());
+            Network::new(20, Inventory { slice_epochs: create_set(slice_epochs), ..Inventory::default() });
+        let status = network.add_raw_holders(0..5, Honest).add_records(10..20).run_for(19).get_status();
+        assert_eq!((status.slice_epoch_count, status.unsaved_epoch_count), (20, 20));
+        assert!(status.tail_alarm.is_some());
+    }
+}
+
+#[test]
+fn a_node_keeps_every_epoch_that_one_peer_offers_in_a_network_that_is_too_small() {
+    let mut network = Network::new(20, Inventory { slice_epochs: create_set(0..20), ..Inventory::default() });
+    network.add_holders(0..4, Honest).add_raw_holders(4..5, Honest).run_for(40);
+    assert_eq!(count_raw_epochs(&network), 20);
+}
+
+#[test]
+fn within_the_budget_a_node_keeps_a_random_part_of_the_epochs_that_may_be_saved() {
+    let [first, second] = [1, 2].map(|seed| {
+        let inventory = Inventory { slice_epochs: create_set(0..20), ..Inventory::default() };
+        let mut network = Network::with_config(20, inventory, |config| config.random_seed = [seed; 32]);
+        network.add_holders(0..4, Honest).add_raw_holders(4..5, Honest).add_holders(5..7, Busy).run_for(40);
+        assert_eq!(count_raw_epochs(&network), MAX_RETAINED_EPOCH_COUNT);
         network.inventory.raw_heights
     });
     assert_ne!(first, second);
+}
+
+#[test]
+fn inbound_liars_cannot_make_a_node_exceed_the_budget() {
+    let mut network = Network::new(20, Inventory { slice_epochs: create_set(0..20), ..Inventory::default() });
+    (10..30).for_each(|slice| _ = network.add_peer(slice, Honest, None, false, true));
+    network.add_holders(0..7, Busy).run_for(15);
+    assert!(count_raw_epochs(&network) <= MAX_RETAINED_EPOCH_COUNT);
+}
+
+#[test]
+fn low_disk_space_stops_retention_with_an_alarm_until_space_is_freed() {
+    let inventory = Inventory { slice_epochs: create_set(0..20), is_disk_low: true, ..Inventory::default() };
+    let mut network = Network::new(20, inventory);
+    let status = network.add_raw_holders(0..5, Honest).run_for(10).get_status();
+    assert_eq!(status.unsaved_epoch_count, 0);
+    assert!(status.tail_alarm.is_some_and(|alarm| alarm.contains("the disk has no room")));
+    network.inventory.is_disk_low = false;
+    network.publish_inventory();
+    assert_eq!(network.run_for(9).get_status().unsaved_epoch_count, 20);
+}
+
+#[test]
+fn a_joiner_is_ready_only_once_it_stores_the_epochs_that_most_holders_keep_raw() {
+    for (raw_holder_count, is_ready_early) in [(3, false), (2, true)] {
+        let mut network = Network::new(1, create_inventory(0..0));
+        network.add_raw_holders(0..raw_holder_count, Late(Duration::from_secs(2)));
+        network.add_holders(raw_holder_count..5, Honest).edit_announcements(|announcement| {
+            (announcement.tip, announcement.clock_unix_ms) =
+                (create_stored_state(2, Inventory::default()).tip, 1);
+        });
+        let status = network.run_for(2).get_status();
+        assert_eq!((status.ready, status.unsaved_epoch_count), (is_ready_early, 0), "{status:?}");
+        let status = network.run_for(10).get_status();
+        assert_eq!((status.ready, status.unsaved_epoch_count), (true, 1), "{status:?}");
+    }
 }
 
 #[test]
