@@ -33,11 +33,12 @@ pub mod wire;
 mod witnesses;
 
 pub use durability::{ChallengeProgress, SUBNET_CAP_CAUSE, coverage};
-pub use history::manifests::MAX_SLICE_REDRAW_COUNT;
 pub use history::slices::draw_slice_id;
 pub use protocol::status::{HistoryVerification, Status};
 pub use protocol::{Protocol, SliceOffers};
-pub use saved_rule::{Holder, Response, SavedProof, SavedRule, Tally, Verdict, count_required_slices};
+pub use saved_rule::{
+    Holder, Response, SavedProof, SavedRule, Tally, Verdict, count_required_slices, is_loss_tolerated,
+};
 pub use state::certificates::CertificateStatus;
 pub use state::config::{Config, StoredState};
 pub use state::repair_lists::encode_repair_list;

@@ -1,6 +1,6 @@
 //! The one rule for "saved", as pure functions of an epoch's observed holders. See `docs/durability.md`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::ops::{Add, Sub};
 
@@ -18,6 +18,9 @@ pub enum Response {
     Claimed,
     /// It has announced the epoch, and is busy, late or not known to be dialable. The cause may be local.
     Unresponsive,
+    /// This node has dialed it before, and is not connected to it now. It counts only toward
+    /// [`Tally::excess_count`], which dropping a connection must not lower.
+    Reached,
 }
 
 /// A peer that announces a slice of an epoch.
@@ -40,6 +43,9 @@ pub struct Tally {
     pub claimed_count: u32,
     /// The responsive holders whose slice another holder has too.
     pub duplicate_count: u32,
+    /// The duplicates beyond those that [`count_required_slices`] covers, if a few ids have so many that the worst 40%
+    /// loss would leave too few slices. Otherwise 0.
+    pub excess_count: u32,
 }
 
 /// Whether an epoch survives the loss of any 40% of its holders.
@@ -69,7 +75,7 @@ impl SavedProof {
 /// The distinct slices that save an epoch with `duplicate_count` duplicate holders.
 ///
 /// An adversary spares duplicates, so each requires one more slice. The surcharge ends at half of
-/// `min_saved_slices`: a network that large tolerates its collisions, and liars could otherwise prevent all pruning.
+/// `min_saved_slices`: a network that large tolerates random collisions. [`Tally::excess_count`] covers the others.
 pub fn count_required_slices(coding: &CodingParameters, duplicate_count: u32) -> u32 {
     // `validate_coding` accepts so few ids only without the 60% guarantee, and a surcharge could exceed them.
     if coding.slice_count < coding.symbol_count.into() {
@@ -79,17 +85,52 @@ pub fn count_required_slices(coding: &CodingParameters, duplicate_count: u32) ->
     coding.min_saved_slices + duplicate_count.min(coding.min_saved_slices / 2).min(spare_id_count)
 }
 
+/// Whether the slices that remain after any 40% of the holders have left are within the loss bound.
+/// `holder_counts` has the number of holders of each distinct id. `experiments/durability` checks the thresholds.
+pub fn is_loss_tolerated(coding: &CodingParameters, holder_counts: &[u32]) -> bool {
+    let (holder_count, min_count) = (
+        holder_counts.iter().map(|&count| u64::from(count)).sum::<u64>(),
+        u64::from(coding.min_saved_slices),
+    );
+    let lost_count = holder_count * 2 / 5;
+    let has_most_ids = 4 * holder_counts.len() as u64 >= 3 * u64::from(coding.slice_count);
+    // Assume that the holders of an id beyond `cap` all stay and are useless. The others are then at least as safe as
+    // `capped_count / cap` ids with `cap` holders each, of which `survivor_count / cap` remain.
+    (1..=holder_count / min_count.max(1)).any(|cap| {
+        let capped_count: u64 = holder_counts.iter().map(|&count| cap.min(count.into())).sum();
+        let (survivor_count, scaled_min_count) = (capped_count.saturating_sub(lost_count), min_count * cap);
+        let required_fifteenths =
+            (6 * scaled_min_count + 3 * capped_count).max(3 * scaled_min_count + 5 * capped_count);
+        // A third of liars could else stop the pruning of any network by taking one id. 3/8 allows for sampling error.
+        let is_excess_within_liars = has_most_ids
+            && capped_count >= 2 * scaled_min_count
+            && 8 * (holder_count - capped_count) <= 3 * holder_count;
+        // The bound for a `cap` above 1 is looser, which takes up to one more id.
+        15 * survivor_count >= required_fifteenths + 15 * (cap - 1) || is_excess_within_liars
+    })
+}
+
 impl Tally {
+    /// The distinct slices that save the epoch. Two duplicates in excess let the adversary remove three more.
+    pub fn get_required_count(&self, coding: &CodingParameters) -> u32 {
+        match self.excess_count {
+            0 => count_required_slices(coding, self.duplicate_count),
+            excess_count => {
+                coding.min_saved_slices + coding.min_saved_slices / 2 + (3 * excess_count).div_ceil(2)
+            }
+        }
+    }
+
     /// The verified slices beyond those required.
     pub fn get_margin(&self, coding: &CodingParameters) -> i64 {
-        i64::from(self.verified_count) - i64::from(count_required_slices(coding, self.duplicate_count))
+        i64::from(self.verified_count) - i64::from(self.get_required_count(coding))
     }
 
     /// Applies the rule.
     pub fn get_verdict(&self, coding: &CodingParameters) -> Verdict {
         if self.get_margin(coding) >= 0 {
             Verdict::Saved
-        } else if self.claimed_count < count_required_slices(coding, self.duplicate_count) {
+        } else if self.claimed_count < self.get_required_count(coding) {
             Verdict::NotSaved
         } else {
             Verdict::Unknown
@@ -101,6 +142,7 @@ impl Tally {
             verified_count: combine(self.verified_count, other.verified_count),
             claimed_count: combine(self.claimed_count, other.claimed_count),
             duplicate_count: combine(self.duplicate_count, other.duplicate_count),
+            excess_count: combine(self.excess_count, other.excess_count),
         }
     }
 }
@@ -139,7 +181,28 @@ impl SavedRule {
 
     /// Counts `holders` within the caps.
     pub fn count_holders(&self, holders: &[Holder]) -> Tally {
-        self.list_contributions(holders).into_iter().fold(Tally::default(), Tally::add)
+        self.list_contributions(holders).into_iter().fold(self.count_excess(holders), Tally::add)
+    }
+
+    /// The part of the tally of `holders` that no single one contributes.
+    pub(crate) fn count_excess(&self, holders: &[Holder]) -> Tally {
+        let (coding, mut quota) = (&self.coding, Quota::new(self.max_holders_per_subnet));
+        let covered_count = coding.min_saved_slices / 2;
+        if coding.slice_count < coding.symbol_count.into() || holders.len() <= covered_count as usize {
+            return Tally::default();
+        }
+        let mut responsive =
+            Vec::from_iter(holders.iter().filter(|holder| holder.response != Response::Unresponsive));
+        responsive.sort_by_key(|holder| holder.response);
+        let mut holder_counts = BTreeMap::<SliceId, u32>::new();
+        for holder in responsive.into_iter().filter(|holder| quota.admit_peer(holder.ip)) {
+            *holder_counts.entry(holder.slice).or_default() += 1;
+        }
+        let holder_counts = Vec::from_iter(holder_counts.into_values());
+        let excess_count =
+            holder_counts.iter().map(|count| count - 1).sum::<u32>().saturating_sub(covered_count);
+        let is_tolerated = excess_count == 0 || is_loss_tolerated(coding, &holder_counts);
+        Tally { excess_count: if is_tolerated { 0 } else { excess_count }, ..Tally::default() }
     }
 
     /// What each of `holders` adds to their tally. A stronger response takes precedence within a cap and a slice.
@@ -156,7 +219,10 @@ impl SavedRule {
         let mut remaining = Vec::from_iter(holders.iter().zip(&mut contributions));
         remaining.sort_by_key(|(holder, _)| holder.response);
         for (holder, contribution) in remaining {
-            if contribution.verified_count == 0 && quota.admit_peer(holder.ip) {
+            if contribution.verified_count == 0
+                && holder.response != Response::Reached
+                && quota.admit_peer(holder.ip)
+            {
                 if slices.insert(holder.slice) {
                     contribution.claimed_count = 1;
                 } else if holder.response != Response::Unresponsive {

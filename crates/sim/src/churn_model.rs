@@ -15,7 +15,7 @@ use cistern_protocol::coverage::{
     CoverageConfig, compute_repair_probability, get_alarm_slice_count, get_audit_target_count,
     get_checked_holder_count,
 };
-use cistern_protocol::{MAX_SLICE_REDRAW_COUNT, draw_slice_id};
+use cistern_protocol::draw_slice_id;
 use cistern_scenario::random::{SeededRng, derive_rng};
 use cistern_scenario::spec::{ChurnSpec, ChurnStep, JoinMode, Scenario, Selection};
 use rand::RngExt;
@@ -155,12 +155,7 @@ impl Model<'_> {
         let has_holder = |slice: SliceId| holder_counts[slice as usize] > 0;
         for (group, &join_count) in self.groups.iter_mut().zip(&step.join_counts) {
             for _ in 0..join_count {
-                let mut slice = draw_slice_id(&self.coding, &mut self.rng);
-                for _ in 0..MAX_SLICE_REDRAW_COUNT {
-                    if self.can_copy && !has_holder(slice) {
-                        slice = draw_slice_id(&self.coding, &mut self.rng);
-                    }
-                }
+                let slice = draw_slice_id(&self.coding, &mut self.rng);
                 let is_copied = self.can_copy && has_holder(slice);
                 self.report.slice_join_count += u64::from(is_copied);
                 self.report.rebuild_count += u64::from(!is_copied);

@@ -79,6 +79,22 @@ impl RankBound {
         sum_logarithms(counts.map(|count| self.count_missed_sets(slice_count, count)).collect::<Vec<_>>())
     }
 
+    /// The same for ids with up to `cap` holders each, of which there are `slice_count * cap` in all and
+    /// `survivor_count * cap` remain. It is the Chernoff bound, which is largest if every id has `cap` holders.
+    pub fn bound_capped_holders(&self, slice_count: f64, survivor_count: f64) -> f64 {
+        let fraction = survivor_count / slice_count;
+        // The survivors have at least this many distinct plain copies, and a missed set contains none of them.
+        let free_count = self.symbol_count - survivor_count as usize;
+        let count_sets = |weight: usize| {
+            let probability = self.miss_probabilities[weight];
+            let divergence = fraction * (fraction / probability).ln()
+                + (1.0 - fraction) * ((1.0 - fraction) / (1.0 - probability)).ln();
+            let divergence = if probability < fraction { divergence } else { 0.0 };
+            self.binomials.get_log_coefficient(self.symbol_count, weight) - slice_count * divergence
+        };
+        EPOCH_COUNT.ln() + sum_logarithms((1..=free_count).map(count_sets))
+    }
+
     /// The same for 60% of slices of which up to `copy_multiplicity` have the same plain copy.
     pub fn bound_shared_copies(&self, slice_count: usize, copy_multiplicity: usize) -> f64 {
         let survivor_count = count_survivors(slice_count);

@@ -8,7 +8,7 @@ mod logarithm;
 use bound::{PRODUCT_MIX, RankBound, SliceMix, count_survivors};
 use cistern_code::{DropletGraph, DropletId, LossSearch, PeelGraph, SliceId};
 use cistern_ledger::{BlockId, ChainId, CodingParameters};
-use cistern_protocol::{MAX_SLICE_REDRAW_COUNT, count_required_slices};
+use cistern_protocol::{count_required_slices, is_loss_tolerated};
 use clap::Parser;
 use codeword::Codewords;
 use draws::Draws;
@@ -94,8 +94,8 @@ fn get_required_count(duplicate_count: usize) -> usize {
 
 fn print_nodes() {
     let bound = RankBound::new(SYMBOL_COUNT, PRODUCT_MIX);
-    // Each draw of a slice join hits a given held id with probability at most 1 / ID_COUNT.
-    for id_count in [ID_COUNT, ID_COUNT / (1 + MAX_SLICE_REDRAW_COUNT as usize)] {
+    // The second count stands for a draw that false claims steer to half of the ids.
+    for id_count in [ID_COUNT, ID_COUNT / 2] {
         let draws = Draws::new(1000, id_count);
         println!("| Nodes among {id_count} ids | Saved at 200 slices | at 220 | By the product's rule |");
         for node_count in [220, 235, 250, 260, 290, 320, 360, 400, 440, 480, 520, 600, 1000] {
@@ -126,6 +126,32 @@ fn print_duplicates() {
             format_bound(bound_duplicates(&bound, count))
         );
     }
+    println!("\n| Ids | Holders of each | Most further holders of one id that are saved | Bound |");
+    for (id_count, holder_count) in list_uniform_networks() {
+        let (extra_count, log_probability) = bound_concentration(&bound, id_count, holder_count);
+        println!("| {id_count} | {holder_count} | {extra_count} | {} |", format_bound(log_probability));
+    }
+}
+
+fn list_uniform_networks() -> impl Iterator<Item = (usize, u32)> {
+    [300, 350, 400, 500, 600, 767, 768, 1024].into_iter().flat_map(|id_count| [(id_count, 1), (id_count, 4)])
+}
+
+/// Returns the most holders that one id can gain while the epoch is saved, and the bound with those.
+fn bound_concentration(bound: &RankBound, id_count: usize, holder_count: u32) -> (u32, f64) {
+    let is_saved = |extra_count: &u32| {
+        let mut holder_counts = vec![holder_count; id_count];
+        holder_counts[0] += extra_count;
+        is_loss_tolerated(&CodingParameters::default(), &holder_counts)
+    };
+    let extra_count = (0..).take_while(is_saved).last().expect("a uniform network of 300 ids is saved");
+    let total_count = id_count * holder_count as usize + extra_count as usize;
+    let survivor_count = count_survivors(total_count) - extra_count as usize;
+    let log_probability = match holder_count {
+        1 => bound.bound_distinct_slices(id_count, survivor_count),
+        _ => bound.bound_capped_holders(id_count as f64, survivor_count as f64 / f64::from(holder_count)),
+    };
+    (extra_count, log_probability)
 }
 
 fn print_mixes() {
@@ -266,6 +292,15 @@ fn main() {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn default_rule_holds_the_bound_with_any_number_of_holders_on_one_id_below_768_slices() {
+        let bound = RankBound::new(SYMBOL_COUNT, PRODUCT_MIX);
+        for (id_count, holder_count) in list_uniform_networks().filter(|&(id_count, _)| id_count < 768) {
+            let (_, log_probability) = bound_concentration(&bound, id_count, holder_count);
+            assert!(log_probability < MAX_FAILURE_PROBABILITY.ln(), "{id_count}, {holder_count}");
+        }
+    }
 
     #[test]
     fn default_rule_holds_the_bound_with_any_duplicates_below_300_slices() {

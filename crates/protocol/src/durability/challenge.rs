@@ -9,11 +9,12 @@ use std::time::Duration;
 
 use cistern_code::{Buffer, DropletId, SLICE_DROPLET_COUNT, SliceId};
 use rand::RngExt;
+use rand::seq::IteratorRandom;
 
 use super::coverage::get_checked_holder_count;
 use crate::fetch::{Need, PendingRequest, Priority, Requester};
 use crate::history::rebuild::Rebuild;
-use crate::saved_rule::{Holder, Tally, Verdict, count_required_slices};
+use crate::saved_rule::{Holder, Tally, Verdict};
 use crate::state::context::Context;
 use crate::state::holders::{
     VerifiedHolders, describe_claim, is_dialable, is_limited_by_subnet_cap, list_holders, record_holders,
@@ -104,11 +105,11 @@ impl Saver {
 
     pub(crate) fn get_progress(&self, context: &Context) -> ChallengeProgress {
         let tally = self.find_unsaved_epoch(context).map(|epoch| self.count_holders(context, epoch));
-        let Tally { verified_count, claimed_count, duplicate_count } = tally.unwrap_or_default();
+        let tally = tally.unwrap_or_default();
         ChallengeProgress {
-            claimed_slice_count: claimed_count,
-            confirmed_slice_count: verified_count,
-            required_slice_count: count_required_slices(&context.config.coding, duplicate_count),
+            claimed_slice_count: tally.claimed_count,
+            confirmed_slice_count: tally.verified_count,
+            required_slice_count: tally.get_required_count(&context.config.coding),
             is_limited_by_subnet_cap: self.is_limited_by_subnet_cap,
         }
     }
@@ -258,10 +259,14 @@ impl Saver {
         self.is_limited_by_subnet_cap = false;
         let Some(epoch) = self.find_unsaved_epoch(context) else { return };
         self.next_epoch = epoch + 1;
-        if self.count_holders(context, epoch).get_verdict(&context.config.coding) == Verdict::NotSaved {
+        let tally = self.count_holders(context, epoch);
+        if tally.get_verdict(&context.config.coding) == Verdict::NotSaved {
             self.is_limited_by_subnet_cap = (has_all_connections(context)
                 || context.peering.iter_undialed_records().next().is_none())
                 && is_limited_by_subnet_cap(context, epoch);
+            if tally.excess_count > 0 && context.peering.has_untried_address() {
+                return replace_random_holders(context);
+            }
             return replace_uncounted_holders(context, epoch);
         }
         self.is_job_running = true;
@@ -302,6 +307,20 @@ fn replace_uncounted_holders(context: &mut Context, epoch: u64) {
             let reason = "duplicates the slice or the subnet of another holder";
             context.peering.drop_peer(context.now, connection, reason, &mut context.actions);
         }
+    }
+}
+
+/// Makes room for peers that the node has never reached. Only a larger sample can show that the network tolerates
+/// the duplicates that the node has met.
+fn replace_random_holders(context: &mut Context) {
+    if !has_all_connections(context) {
+        return;
+    }
+    let outbound = context.peers.iter().filter(|(_, peer)| peer.info.is_outbound && peer.is_idle());
+    for connection in outbound.map(|(connection, _)| connection).sample(&mut context.rng, MAX_REPLACED_COUNT)
+    {
+        let reason = "makes room for a holder that was never dialed";
+        context.peering.drop_peer(context.now, connection, reason, &mut context.actions);
     }
 }
 

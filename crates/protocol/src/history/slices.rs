@@ -23,6 +23,11 @@ pub fn draw_slice_id(coding: &CodingParameters, rng: &mut impl Rng) -> SliceId {
     rng.random_range(0..coding.slice_count)
 }
 
+/// Whether a network with `distinct_count` ids is small enough for the final draw to avoid them.
+pub(crate) fn are_ids_scarce(coding: &CodingParameters, distinct_count: usize) -> bool {
+    distinct_count * CANDIDATE_COUNT <= coding.slice_count as usize * MAX_CLAIMED_CANDIDATES
+}
+
 #[derive(Debug)]
 pub(crate) struct SliceKeeper {
     /// Whether the operator or a stored slice has fixed the id.
@@ -43,12 +48,15 @@ impl SliceKeeper {
         }
     }
 
-    /// Takes the node's second id. It comes from a random stream of its own, so no peer can affect it.
-    pub(crate) fn redraw_uniformly(&self, context: &mut Context) {
+    /// Takes a final id outside `known_slices`. The candidates come from a random stream of their own, which no peer
+    /// can see or affect.
+    pub(crate) fn draw_unheld_id(&mut self, context: &mut Context, known_slices: &BTreeSet<SliceId>) {
         let mut rng = Xoshiro256PlusPlus::from_seed(context.config.random_seed);
         rng.long_jump();
-        context.slice = draw_slice_id(&context.config.coding, &mut rng);
+        let is_claimed = |slice| known_slices.contains(&slice) || context.peering.is_slice_claimed(slice);
+        context.slice = draw_final_id(&context.config.coding, &mut rng, is_claimed);
         context.peering.set_slice(context.slice);
+        self.fix_slice();
     }
 
     pub(crate) fn is_slice_fixed(&self) -> bool {

@@ -61,6 +61,12 @@ impl Peering {
             .filter(|record| self.connections.find_joined(record.key).is_none())
     }
 
+    /// The peers that are not connected, and that the last dial reached.
+    pub(crate) fn iter_reached_records(&self) -> impl Iterator<Item = &PeerRecord> {
+        self.iter_records(|entry| entry.source == Source::Reached && entry.failure_count == 0)
+            .filter(|record| self.connections.find_joined(record.key).is_none())
+    }
+
     /// The known peers that are not dialable, where a saturated link at either end may be the cause.
     pub(crate) fn iter_congested_records(&self, now: Now) -> impl Iterator<Item = &PeerRecord> {
         let is_saturated = self.is_link_saturated(now.monotonic);

@@ -62,7 +62,17 @@ impl CongestedHolders {
     }
 }
 
-/// Lists those of `verified` that are not banned, and the other connected peers that announce `epoch`.
+/// The former peers that `is_listed` does not accept.
+pub(crate) fn iter_reached_holders(
+    context: &Context,
+    is_listed: impl Fn(&PeerKey) -> bool,
+) -> impl Iterator<Item = Holder> {
+    let records = context.peering.iter_reached_records().filter(move |record| !is_listed(&record.key));
+    records.map(|record| Holder { response: Response::Reached, ..describe_record(record) })
+}
+
+/// Lists those of `verified` that are not banned, the other connected peers that announce `epoch`, and, if those may
+/// suffice, the former peers.
 pub(crate) fn list_holders(context: &Context, epoch: u64, verified: &VerifiedHolders) -> Vec<Holder> {
     let claims = (context.peers.iter())
         .filter(|(_, peer)| {
@@ -70,7 +80,13 @@ pub(crate) fn list_holders(context: &Context, epoch: u64, verified: &VerifiedHol
         })
         .map(|(_, peer)| describe_claim(context, peer));
     let unbanned = verified.iter().filter(|(key, _)| !context.peering.is_banned(**key));
-    unbanned.map(|(_, holder)| Holder { response: Response::Verified, ..*holder }).chain(claims).collect()
+    let mut holders = Vec::from_iter(
+        unbanned.map(|(_, holder)| Holder { response: Response::Verified, ..*holder }).chain(claims),
+    );
+    if holders.len() >= context.config.coding.min_saved_slices as usize {
+        holders.extend(iter_reached_holders(context, |key| verified.contains_key(key)));
+    }
+    holders
 }
 
 /// Whether the connected peers would not save `epoch` even if all of their claims were true.

@@ -16,6 +16,8 @@ struct Lies {
     claims_slice: bool,
     /// It answers each query for holders with a new record.
     makes_up_holders: bool,
+    /// It reports holders of the ids below this one, whose dials stay in progress. They are no lie.
+    reported_id_count: u32,
 }
 
 /// What the joiner did until it started to rebuild its one epoch.
@@ -23,21 +25,43 @@ struct Lies {
 struct Trace {
     elapsed: Duration,
     slices: BTreeSet<SliceId>,
+    final_slice: SliceId,
     requests: Vec<Request>,
 }
 
-fn create_joiner(has_manifest: bool) -> Protocol {
+/// More distinct ids than a joiner avoids.
+const LARGE_NETWORK: Lies =
+    Lies { claims_manifest: false, claims_slice: false, makes_up_holders: false, reported_id_count: 400 };
+
+fn create_joiner(has_manifest: bool, seed: u8) -> Protocol {
     let manifest_epochs = has_manifest.then_some(0..1).into_iter().collect();
-    create_protocol(create_config(), 1, Inventory { manifest_epochs, ..Inventory::default() })
+    create_protocol(
+        Config { random_seed: [seed; 32], ..create_config() },
+        1,
+        Inventory { manifest_epochs, ..Inventory::default() },
+    )
 }
 
 fn run_joiner(has_manifest: bool, lies: Lies) -> Trace {
-    let (mut joiner, mut trace, mut made_up_count) = (create_joiner(has_manifest), Trace::default(), 0);
+    run_seeded_joiner(has_manifest, lies, 2)
+}
+
+fn create_record(slice: SliceId) -> PeerRecord {
+    let [_, _, high, low] = slice.to_be_bytes();
+    let mut secret = [high; 32];
+    secret[0] = low;
+    PeerRecord::sign(&SigningKey::from_bytes(&secret), ([127, 10 + high, low, 1], 1000).into(), slice, 0)
+}
+
+fn run_seeded_joiner(has_manifest: bool, lies: Lies, seed: u8) -> Trace {
+    let (mut joiner, mut trace, mut made_up_count) = (create_joiner(has_manifest, seed), Trace::default(), 0);
+    let mut unreported_slices = 0..lies.reported_id_count;
     let mut events = list_handshake_events(false);
     loop {
         let now = get_clocks(trace.elapsed);
         let slice = joiner.get_status(now).slice_id;
         trace.slices.insert(slice);
+        trace.final_slice = slice;
         events.push(receive_control(Control::Announce(Box::new(Announcement {
             slice: if lies.claims_slice { slice } else { slice ^ 1 },
             slice_epochs: std::iter::once(0..1).collect(),
@@ -55,6 +79,7 @@ fn run_joiner(has_manifest: bool, lies: Lies) -> Trace {
                     );
                     return trace;
                 }
+                Action::Dial(address) if address.ip() != get_address(0).ip() => {}
                 Action::Dial(address) => events.push(Event::DialFailed {
                     address,
                     kind: DialFailure::Rejected,
@@ -80,8 +105,10 @@ fn run_joiner(has_manifest: bool, lies: Lies) -> Trace {
                             0,
                         )
                     });
+                    let reported_count = if query.slice.is_none() { query.max_count.into() } else { 0 };
+                    let reported = unreported_slices.by_ref().take(reported_count).map(create_record);
                     events.push(receive_control(Control::Peering(PeeringMessage::Records(
-                        records.into_iter().map(Into::into).collect(),
+                        records.into_iter().chain(reported).map(Into::into).collect(),
                     ))));
                 }
                 _ => {}
@@ -106,8 +133,19 @@ fn a_false_claim_of_a_manifest_delays_the_rebuild_for_a_bounded_time() {
 }
 
 #[test]
-fn an_id_with_no_holder_is_redrawn_once_and_then_minted() {
-    assert_eq!(run_joiner(true, Lies::default()).slices.len(), 2);
+fn an_id_with_no_holder_is_minted_in_a_large_network() {
+    for seed in 0..4 {
+        assert_eq!(run_seeded_joiner(true, LARGE_NETWORK, seed).slices.len(), 1);
+    }
+}
+
+#[test]
+fn a_joiner_mints_an_unheld_id_in_a_small_network() {
+    let lies = Lies { reported_id_count: 180, ..Lies::default() };
+    for seed in 0..40 {
+        let trace = run_seeded_joiner(true, lies, seed);
+        assert!(trace.final_slice >= lies.reported_id_count, "seed {seed}: {trace:?}");
+    }
 }
 
 #[test]
@@ -119,5 +157,7 @@ fn a_peer_that_claims_every_id_gets_the_same_draws_as_no_claim() {
 
 #[test]
 fn made_up_holders_do_not_drive_a_joiner_from_its_id() {
-    assert_eq!(run_joiner(true, Lies { makes_up_holders: true, ..Lies::default() }).slices.len(), 1);
+    assert_eq!(run_joiner(true, Lies { makes_up_holders: true, ..LARGE_NETWORK }).slices.len(), 1);
+    let trace = run_joiner(true, Lies { makes_up_holders: true, ..Lies::default() });
+    assert_eq!(trace.slices, run_joiner(true, Lies::default()).slices);
 }

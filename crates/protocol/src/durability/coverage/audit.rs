@@ -22,7 +22,7 @@ use crate::fetch::{Lateness, Need, PendingRequest, Priority, Requester};
 use crate::history::reads::PeelSession;
 use crate::saved_rule::{Holder, Response, Verdict};
 use crate::state::context::Context;
-use crate::state::holders::{CongestedHolders, describe_claim, is_dialable};
+use crate::state::holders::{CongestedHolders, describe_claim, is_dialable, iter_reached_holders};
 use crate::wire::ids::{ConnectionId, PeerKey, RequestId};
 use crate::wire::message::Request;
 use crate::wire::read_job::ReadStep;
@@ -359,7 +359,10 @@ impl Audit {
         let mut holders: Vec<Holder> = candidates.clone().map(describe_candidate).collect();
         let (candidate_count, all_epochs) = (holders.len(), RangeSet::from_iter(Some(0..self.epoch_count)));
         holders.extend(self.congested_holders.list_holders(context));
-        let mut tallies = context.config.get_saved_rule().list_contributions(&holders);
+        let rule = context.config.get_saved_rule();
+        let mut tallies = rule.list_contributions(&holders);
+        holders.extend(iter_reached_holders(context, |key| self.keys.contains(key)));
+        tallies.push(rule.count_excess(&holders));
         let congested_terms =
             tallies.split_off(candidate_count).into_iter().map(|tally| (&all_epochs, tally));
         let terms = candidates.zip(tallies);

@@ -32,7 +32,7 @@ use super::overlaps::select_epochs;
 use crate::fetch::{PendingRequest, Requester};
 use crate::history::reads::Reads;
 use crate::history::rebuild::Rebuild;
-use crate::saved_rule::{Tally, Verdict, count_required_slices};
+use crate::saved_rule::{Tally, Verdict};
 use crate::state::context::Context;
 use crate::state::holders::is_limited_by_subnet_cap;
 use crate::sync::needs::Needs;
@@ -259,8 +259,8 @@ impl Coverage {
     fn describe_alarm(&self, context: &Context) -> Option<String> {
         let (coding, (tallies, kind)) = (&context.config.coding, self.alarm.as_ref()?);
         let (epoch, tally) = find_lowest_coded(context, tallies)?;
-        let Tally { verified_count, claimed_count, duplicate_count } = tally;
-        let required_count = count_required_slices(coding, duplicate_count);
+        let Tally { verified_count, claimed_count, .. } = tally;
+        let required_count = tally.get_required_count(coding);
         let count = match kind {
             AuditKind::Sampling => {
                 format!("{verified_count} verified distinct slices of {claimed_count} claimed")

@@ -12,7 +12,7 @@ use crate::address::Subnet;
 use crate::fetch::{Lateness, Peer, Requester};
 use crate::saved_rule::{Holder, Response, Verdict};
 use crate::state::context::Context;
-use crate::state::holders::{describe_claim, is_dialable};
+use crate::state::holders::{describe_claim, is_dialable, iter_reached_holders};
 use crate::wire::certificate_job::{IntervalReport, ShardSet};
 use crate::wire::ids::ConnectionId;
 use crate::wire::message::Request;
@@ -83,7 +83,8 @@ pub(super) fn are_holders_sufficient(
     let (holders, votes) = poll_witnesses(context, interval, |connection, _| is_holder(connection));
     let holders =
         holders.iter().map(|peer| Holder { response: Response::Verified, ..describe_claim(context, peer) });
-    let tally = context.config.get_saved_rule().count_holders(&Vec::from_iter(holders));
+    let holders = Vec::from_iter(holders.chain(iter_reached_holders(context, |_| false)));
+    let tally = context.config.get_saved_rule().count_holders(&holders);
     votes.is_majority() && tally.get_verdict(&context.config.coding) == Verdict::Saved
 }
 

@@ -1,8 +1,9 @@
-//! Decides which missing slices are copied and which are left to a rebuild, and when to draw another id.
+//! Decides which missing slices are copied and which are left to a rebuild, and whether to mint an unheld id.
 //!
 //! A copy costs 1.2% of a rebuild, so an epoch is *deferred*, which keeps it from the rebuild, while a copy
 //! can be expected. Claims defer an epoch only for a bounded time without verified progress.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rangemap::RangeSet;
@@ -10,14 +11,12 @@ use rangemap::RangeSet;
 use super::copy::{Copier, is_holder};
 use super::sync::{find_offered_manifests, request_manifests};
 use crate::fetch::Requester;
-use crate::history::slices::SliceKeeper;
+use crate::history::slices::{SliceKeeper, are_ids_scarce};
 use crate::peers::{HolderSearch, SearchState};
 use crate::state::context::Context;
 
-/// How often a slice join draws another id before it rebuilds. One redraw makes a rebuild rare where most ids have
-/// holders. More would keep a small network from gaining distinct slices (`journal/slice-join.md`).
-pub const MAX_SLICE_REDRAW_COUNT: u32 = 1;
-
+/// How long a joiner that knows few distinct ids waits for discovery to find more.
+const ID_COUNT_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long after the first announcement a node waits for a peer that claims manifests.
 const DISCOVERY_TIME: Duration = Duration::from_secs(1);
 /// How long claimed manifests are awaited while none arrives.
@@ -38,8 +37,8 @@ const LIMITED_DISCOVERY_TIME: Duration = Duration::from_secs(10);
 struct Attempt {
     started_at: Duration,
     search: Option<HolderSearch>,
-    /// When and how the last search ended.
-    last_search: Option<(Duration, SearchState)>,
+    /// When the last search ended.
+    last_search: Option<Duration>,
 }
 
 #[derive(Debug, Default)]
@@ -49,7 +48,9 @@ pub(crate) struct SliceJoin {
     /// Since when a needed manifest has been on offer and none has arrived.
     manifest_wait_since: Option<Duration>,
     attempt: Option<Attempt>,
-    redraw_count: u32,
+    /// Since when the node has been counting the network's distinct ids. It copies nothing meanwhile.
+    counting_since: Option<Duration>,
+    has_counted_ids: bool,
     discovery_limited_until: Duration,
     deferred_epochs: RangeSet<u64>,
     /// The epochs that have a manifest and lack their slice.
@@ -68,13 +69,17 @@ impl SliceJoin {
         let is_new = !context.config.is_full_rebuild
             && context.local.get_tip().is_none()
             && self.is_discovering(context);
-        is_new || !self.deferred_epochs.is_empty() || context.get_time() < self.discovery_limited_until
+        self.counting_since.is_none()
+            && (is_new
+                || !self.deferred_epochs.is_empty()
+                || context.get_time() < self.discovery_limited_until)
     }
 
     /// Whether peers' claims must not change the node's slice id. A liar could else keep joiners from an id.
     pub(crate) fn owns_slice_id(&self, context: &Context) -> bool {
         let has_manifests = !context.local.get_inventory().manifest_epochs.is_empty();
         !context.config.is_full_rebuild
+            && self.counting_since.is_none()
             && (has_manifests || self.is_discovering(context) || !self.deferred_epochs.is_empty())
     }
 
@@ -102,11 +107,38 @@ impl SliceJoin {
         let missing = find_copyable_epochs(context);
         self.certified_epochs =
             missing.intersection(&context.local.get_inventory().manifest_epochs).collect();
-        let offered = find_offered_slices(context, &self.certified_epochs);
-        self.copier.select_epochs(context, &self.certified_epochs, &offered);
-        self.deferred_epochs = self.review_attempt(context, slices, offered);
+        self.review_slice_id(context, slices);
+        self.deferred_epochs = if self.counting_since.is_some() {
+            self.certified_epochs.clone()
+        } else {
+            let offered = find_offered_slices(context, &self.certified_epochs);
+            self.copier.select_epochs(context, &self.certified_epochs, &offered);
+            self.review_attempt(context, offered)
+        };
         let awaited_manifests = self.find_awaited_manifests(context, &missing);
         self.deferred_epochs.extend(awaited_manifests);
+    }
+
+    /// Replaces the node's uniform id by an unheld one if the network has few. Copies would add no distinct slice, so
+    /// that each departure would take one away. False claims can only make the node keep the uniform id, or avoid a
+    /// minority of the ids.
+    fn review_slice_id(&mut self, context: &mut Context, slices: &mut SliceKeeper) {
+        if self.has_counted_ids || self.certified_epochs.is_empty() || slices.is_slice_fixed() {
+            return self.counting_since = None;
+        }
+        let holders =
+            context.peering.iter_known_holders(context.now).filter(|holder| holder.failure_count == 0);
+        let known_slices = BTreeSet::from_iter(holders.map(|holder| holder.slice));
+        if are_ids_scarce(&context.config.coding, known_slices.len()) {
+            let counting_since = *self.counting_since.get_or_insert(context.get_time());
+            if !context.peering.has_finished_discovery()
+                && !has_timed_out(context, counting_since, ID_COUNT_TIMEOUT)
+            {
+                return;
+            }
+            slices.draw_unheld_id(context, &known_slices);
+        }
+        (self.has_counted_ids, self.counting_since) = (true, None);
     }
 
     fn is_discovering(&self, context: &Context) -> bool {
@@ -128,12 +160,7 @@ impl SliceJoin {
     }
 
     /// Searches for holders, and returns the certified epochs whose copy can be expected.
-    fn review_attempt(
-        &mut self,
-        context: &mut Context,
-        slices: &SliceKeeper,
-        offered: RangeSet<u64>,
-    ) -> RangeSet<u64> {
+    fn review_attempt(&mut self, context: &mut Context, offered: RangeSet<u64>) -> RangeSet<u64> {
         if self.certified_epochs.is_empty() {
             self.attempt = None;
             return RangeSet::new();
@@ -148,17 +175,6 @@ impl SliceJoin {
         attempt.poll_search(context, expected != self.certified_epochs);
         match attempt.last_search {
             None => self.certified_epochs.clone(),
-            // An id whose claimants were too many to try is kept, or liars could keep joiners from it by
-            // claiming it.
-            Some((_, SearchState::Exhausted))
-                if expected.is_empty()
-                    && self.redraw_count < MAX_SLICE_REDRAW_COUNT
-                    && !slices.is_slice_fixed() =>
-            {
-                (self.redraw_count, self.attempt) = (self.redraw_count + 1, None);
-                slices.redraw_uniformly(context);
-                self.certified_epochs.clone()
-            }
             Some(_) => expected,
         }
     }
@@ -174,12 +190,12 @@ impl Attempt {
             // If these holders leave or stall, a whole search precedes any rebuild.
             (self.search, self.last_search) = (None, None);
         } else if self.search.is_some()
-            || self.last_search.is_none_or(|(ended_at, _)| now >= ended_at + SEARCH_INTERVAL)
+            || self.last_search.is_none_or(|ended_at| now >= ended_at + SEARCH_INTERVAL)
         {
             let search = self.search.get_or_insert_with(|| HolderSearch::new(now, context.slice));
             let state = context.peering.poll_search(now, search, &mut context.actions);
             if state != SearchState::Running {
-                (self.search, self.last_search) = (None, Some((now, state)));
+                (self.search, self.last_search) = (None, Some(now));
             }
         }
     }

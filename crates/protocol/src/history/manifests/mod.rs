@@ -10,7 +10,6 @@ mod sync;
 use cistern_code::Buffer;
 
 use self::gossip::SignatureGossip;
-pub use self::join::MAX_SLICE_REDRAW_COUNT;
 pub(crate) use self::join::SliceJoin;
 use super::slices::SliceKeeper;
 use crate::fetch::{PendingRequest, Requester};

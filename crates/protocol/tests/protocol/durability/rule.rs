@@ -5,6 +5,8 @@ use std::net::IpAddr;
 use cistern_ledger::CodingParameters;
 use cistern_protocol::Response::*;
 use cistern_protocol::*;
+use rand::SeedableRng;
+use rand_xoshiro::Xoshiro256PlusPlus;
 
 fn create_rule() -> SavedRule {
     SavedRule { coding: CodingParameters::default(), max_holders_per_subnet: 1 }
@@ -56,6 +58,39 @@ fn each_responsive_duplicate_requires_another_slice_up_to_300() {
     assert_eq!(judge_groups(&[(0..25, Unresponsive), (0..200, Verified)]), Verdict::Saved);
     assert_eq!(judge_groups(&[(0..299, Verified), (0..299, Verified)]), Verdict::NotSaved);
     assert_eq!(judge_groups(&[(0..300, Verified), (0..300, Verified)]), Verdict::Saved);
+}
+
+#[test]
+fn many_holders_of_one_id_require_enough_slices_for_the_worst_loss() {
+    for response in [Verified, Claimed, Reached] {
+        let judge_network = |slice_count, duplicate_count| {
+            let mut groups = vec![(0..1, response); duplicate_count];
+            groups.push((0..slice_count, Verified));
+            judge_groups(&groups)
+        };
+        assert_eq!(judge_network(305, 250), Verdict::NotSaved);
+        assert_eq!(judge_network(520, 250), Verdict::NotSaved);
+        assert_eq!(judge_network(525, 250), Verdict::Saved);
+        assert_eq!(judge_network(1024, 700), Verdict::NotSaved);
+    }
+    assert_eq!(judge_groups(&[(0..199, Verified), (199..400, Reached)]), Verdict::NotSaved);
+}
+
+#[test]
+fn every_sample_of_a_large_network_with_random_ids_is_saved() {
+    let (coding, mut rng) = (CodingParameters::default(), Xoshiro256PlusPlus::seed_from_u64(0));
+    // The last networks also have a third of liars on one id.
+    let samples = [400, 450, 500, 600, 800, 1200, 2000, 4096, 40_000].map(|count| (count, 0));
+    for (random_count, liar_count) in
+        samples.into_iter().chain([(2000, 1000), (2730, 1365), (26_667, 13_333)])
+    {
+        for _ in 0..10 {
+            let slices = (0..random_count).map(|_| draw_slice_id(&coding, &mut rng));
+            let slices = slices.chain(std::iter::repeat_n(0, liar_count));
+            let groups = Vec::from_iter(slices.map(|slice| (slice..slice + 1, Verified)));
+            assert_eq!(judge_groups(&groups), Verdict::Saved, "{random_count}, {liar_count}");
+        }
+    }
 }
 
 #[test]
