@@ -1,5 +1,6 @@
 //! Symbolic responses about optional certificates. Simulated chains have none, so every claim and shard is forged.
 
+use cistern_code::certificates::get_interval;
 use cistern_protocol::{
     CertificateJob, CertificateOutcome, CertificateResponse, IntervalReport, JobError, Request,
 };
@@ -27,6 +28,10 @@ pub fn execute_certificate_job(job: CertificateJob) -> CertificateOutcome {
             let liars = shard_sets.into_iter().flat_map(|shard_set| shard_set.sources).collect();
             CertificateOutcome::Recovered { interval, liars, result: Ok(Default::default()) }
         }
+        CertificateJob::FindHandovers(heights) => CertificateOutcome::Handovers {
+            interval: get_interval(heights.start),
+            heights: Default::default(),
+        },
         CertificateJob::Cache { .. } | CertificateJob::Evict(_) => unreachable!("no bundle is valid"),
     }
 }

@@ -40,6 +40,9 @@ impl Executor {
                 cache.lock().entry(interval).or_default().extend(certificates)
             }
             CertificateJob::Evict(interval) => _ = cache.lock().remove(&interval),
+            CertificateJob::FindHandovers(heights) => self
+                .context
+                .spawn_task(&self.certificate_worker, move |context| context.report_handovers(heights)),
             job => self.context.spawn_task(&self.certificate_worker, move |context| {
                 let outcome = run_store_job(&context.store, job);
                 context.publish_changes();
@@ -67,6 +70,23 @@ impl Executor {
 }
 
 impl Context {
+    fn report_handovers(&self, heights: Range<u64>) {
+        let interval = get_interval(heights.start);
+        // The delivery of a block whose header is unreadable reports that fault.
+        let headers = self.store.read_headers(heights.start..heights.end.min(self.get_intact_next_height()));
+        let handovers =
+            headers.iter().flatten().filter(|header| self.genesis.ledger.get_handover(header).is_some());
+        let heights = handovers.map(|header| header.height).collect();
+        self.report_outcome(Outcome::Certificate(CertificateOutcome::Handovers { interval, heights }));
+    }
+
+    /// Reports the ascending `heights` of records in the node's own output that have no certificate.
+    pub(super) fn report_uncertified_records(&self, heights: Vec<u64>) {
+        if !heights.is_empty() {
+            self.report_outcome(Outcome::Certificate(CertificateOutcome::Omitted(heights)));
+        }
+    }
+
     /// Returns the first of `heights` that is not delivered until its lost certificate is restored.
     pub(super) fn find_lost_certificate(&self, heights: Range<u64>) -> Option<u64> {
         self.store.find_lost_certificate(heights).filter(|_| !self.options.allows_missing_certificates)
@@ -108,7 +128,9 @@ pub(crate) fn run_store_job(store: &Store, job: CertificateJob) -> Option<Certif
             });
             CertificateOutcome::Recovered { interval, liars, result: result.map(|()| certificates) }
         }
-        CertificateJob::Cache { .. } | CertificateJob::Evict(_) => return None,
+        CertificateJob::Cache { .. } | CertificateJob::Evict(_) | CertificateJob::FindHandovers(_) => {
+            return None;
+        }
     })
 }
 

@@ -167,11 +167,12 @@ impl Context {
     /// that the fetch continues, but with a timestamp that cannot make the node ready.
     pub(super) fn publish_changes(&self) {
         let mut published = self.published.lock();
+        // Read first, so that no tip is published before its certificates.
+        let mut next_height = self.get_intact_next_height();
         let summaries = self.store.take_changed_intervals();
         if !summaries.is_empty() {
             self.report_outcome(Outcome::Certificate(CertificateOutcome::Changed(summaries)));
         }
-        let mut next_height = self.get_intact_next_height();
         if let Some(cursor) = self.pending_headers.get_end_cursor(next_height) {
             next_height = cursor.next_height;
             if next_height != published.next_height {

@@ -207,7 +207,7 @@ impl Stream {
             let mut certificates = certificates.into_iter().peekable();
             let lost_height =
                 context.find_lost_certificate(heights.clone()).into_iter().chain(earlier_lost_height).min();
-            let (mut batch, mut batch_bytes) = (Vec::new(), 0);
+            let (mut batch, mut batch_bytes, mut uncertified_heights) = (Vec::new(), 0, Vec::new());
             for header in &headers {
                 let certificate = certificates.next_if(|entry| entry.0 == header.height).map(|entry| entry.1);
                 // Only the first reader of a lost certificate file gets an error.
@@ -215,6 +215,9 @@ impl Stream {
                     || certificate.is_none() && certified_heights.binary_search(&header.height).is_ok()
                 {
                     return Err(HostError::MissingCertificate { height: header.height }.into());
+                }
+                if certificate.is_none() && self.id == StreamId::OUTPUT {
+                    uncertified_heights.push(header.height);
                 }
                 let mut prefix = Vec::new();
                 context.genesis.ledger.write_record_prefix(header, certificate.as_ref(), &mut prefix);
@@ -228,7 +231,10 @@ impl Stream {
                 if self.is_closed.load(Ordering::Relaxed) {
                     return Err(SinkError::Closed);
                 }
-                sink.write_records(std::mem::take(&mut batch), next_height)?;
+                let result = sink.write_records(std::mem::take(&mut batch), next_height);
+                uncertified_heights.retain(|height| height < next_height);
+                context.report_uncertified_records(std::mem::take(&mut uncertified_heights));
+                result?;
                 batch_bytes = 0;
             }
         }

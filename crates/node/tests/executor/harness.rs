@@ -85,6 +85,8 @@ pub struct Harness {
     /// What peers offer at the next submission.
     pub offers: SliceOffers,
     pub output_needs: Option<OutputNeeds>,
+    /// The reported records of the output that have no certificate.
+    pub uncertified_heights: Vec<u64>,
     pub fatal_errors: Vec<String>,
     pub directory: TempDir,
     pub scratch_directory: TempDir,
@@ -115,6 +117,7 @@ impl Harness {
             inventory,
             offers,
             output_needs: None,
+            uncertified_heights: Vec::new(),
             fatal_errors,
             directory,
             scratch_directory,
@@ -165,6 +168,9 @@ impl Harness {
                 self.epochs.extend(sealed);
             }
             Report::Outcome(Outcome::Certificate(CertificateOutcome::Changed(_))) => {}
+            Report::Outcome(Outcome::Certificate(CertificateOutcome::Omitted(heights))) => {
+                self.uncertified_heights.extend(heights)
+            }
             Report::Outcome(outcome) => return Some(outcome),
         }
         None

@@ -7,6 +7,7 @@ mod decoding;
 mod fork;
 mod harness;
 mod import;
+mod omissions;
 mod output;
 mod pieces;
 mod resume;

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::availability::{FetchState, UnavailableWatch};
-use super::certificates::{CertificateWait, Certificates};
+use super::certificates::{CertificateWait, Certificates, Consumer};
 use super::reads::Reads;
 use super::rebuild::{MAX_OPEN_EPOCHS, Rebuild};
 use crate::state::context::Context;
@@ -68,7 +68,7 @@ impl Stream {
         id: StreamId,
         heights: Range<u64>,
     ) -> Option<Range<u64>> {
-        let result = certificates.limit_delivery(context, heights, self.heights.end, id == StreamId::OUTPUT);
+        let result = certificates.limit_delivery(context, heights, self.heights.end, get_consumer(id));
         result.map_err(|wait| self.certificate_wait = Some(wait)).ok()
     }
 
@@ -117,6 +117,10 @@ impl Stream {
     }
 }
 
+fn get_consumer(id: StreamId) -> Consumer {
+    if id == StreamId::OUTPUT { Consumer::Output } else { Consumer::Read }
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Streams(BTreeMap<StreamId, Stream>);
 
@@ -162,11 +166,11 @@ impl Streams {
     }
 
     /// The heights whose certificates each stream still needs.
-    pub(crate) fn iter_heights(&self) -> impl Iterator<Item = Range<u64>> {
-        self.0
-            .values()
-            .flat_map(|stream| [&stream.heights, &stream.scan_heights, &stream.awaited_scan_heights])
-            .cloned()
+    pub(crate) fn iter_heights(&self) -> impl Iterator<Item = (Consumer, Range<u64>)> {
+        self.0.iter().flat_map(|(&id, stream)| {
+            [&stream.heights, &stream.scan_heights, &stream.awaited_scan_heights]
+                .map(|heights| (get_consumer(id), heights.clone()))
+        })
     }
 
     pub(crate) fn get_output_certificate_wait(&self) -> Option<&CertificateWait> {

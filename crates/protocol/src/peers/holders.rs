@@ -91,6 +91,25 @@ impl Peering {
         silent.map(|(address, _)| address)
     }
 
+    /// The seeds that are not connected, and whose last dial failed or whose first one has not ended.
+    pub(crate) fn list_unreached_seeds(&self) -> Vec<SocketAddr> {
+        let is_unreached = |&address: &SocketAddr| {
+            self.book.get(address).is_some_and(|entry| {
+                let is_first_dial = entry.source == Source::Seed
+                    && (!entry.is_attempted || self.iter_used_addresses().any(|(used, _)| used == address));
+                entry.ban_count == 0 && (entry.failure_count > 0 || is_first_dial)
+            }) && !self
+                .connections
+                .iter_joined()
+                .any(|(_, connection)| connection.get_listen_address() == Some(address))
+        };
+        self.book.get_seeds().iter().copied().filter(is_unreached).collect()
+    }
+
+    pub(crate) fn count_unresolved_seeds(&self) -> usize {
+        self.unresolved_seeds.len()
+    }
+
     /// One prompt peer refutes it, so liars that delay their hellos cannot feign it.
     fn is_link_saturated(&self, now: Duration) -> bool {
         let recent = (self.connections.iter_joined()).filter(|(_, connection)| {

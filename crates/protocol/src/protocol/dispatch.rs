@@ -12,7 +12,7 @@ use crate::sync::BodyFetcher;
 use crate::wire::event::Event;
 use crate::wire::ids::{ConnectionId, Now, RequestId};
 use crate::wire::job::{JobError, Outcome};
-use crate::wire::message::{Announcement, Control, Message, Refusal, Request};
+use crate::wire::message::{Announcement, Control, Load, Message, Refusal, Request};
 
 impl Protocol {
     /// Takes one event. Its actions come from [`poll_action`](Self::poll_action).
@@ -253,7 +253,16 @@ impl Protocol {
                 if let Some(tip) = tip {
                     self.readiness.observe_certified_timestamp(context.now, tip.timestamp_ms);
                 }
+                let first_height = context.local.get_next_height();
                 context.local.set_tip(tip, sealed);
+                if self.headers.is_checking_tips(context) {
+                    self.certificates
+                        .handle_fetched_headers(context, first_height..context.local.get_next_height());
+                }
+                // No announcement may have the new tip without this load.
+                if self.certificates.is_catching_up(context.get_time()) {
+                    self.announcer.set_load(context, Load::Syncing);
+                }
                 forks::check_all_tips(context);
                 self.announcer.refresh(context);
                 self.are_needs_outdated = true;

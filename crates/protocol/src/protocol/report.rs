@@ -45,7 +45,10 @@ impl Protocol {
         // Raw bodies are verified too, and their epoch is marked before they are pruned.
         local.get_complete_raw_epochs().iter().for_each(|raw| unverified_epochs.remove(raw.clone()));
         let copied_epochs: RangeSet<u64> = unverified_epochs.intersection(&inventory.slice_epochs).collect();
-        let history_verification = if local.get_tip().is_none() || copied_epochs != unverified_epochs {
+        let history_verification = if local.get_tip().is_none()
+            || copied_epochs != unverified_epochs
+            || !self.certificates.is_complete(&self.context)
+        {
             HistoryVerification::Incomplete
         } else if copied_epochs.is_empty() {
             HistoryVerification::Bodies
@@ -88,6 +91,8 @@ impl Protocol {
             unverified_output_bytes,
             is_output_blocked: self.streams.is_output_blocked(now.monotonic),
             is_checking_tips: self.headers.is_checking_tips(&self.context),
+            is_checking_certificates: self.certificates.is_output_disputed(&self.context),
+            omitted_certificate_height: self.certificates.get_omitted_height(),
             local_error: self.context.get_local_error(now.monotonic).map(ToString::to_string),
             certificates: local.certificates.status,
             coverage: self.coverage.get_status(&self.context),

@@ -11,7 +11,7 @@ use crate::state::certificates::CertificateStatus;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum HistoryVerification {
-    /// Some epoch is not verified in either way.
+    /// Some epoch is not verified in either way, or the node still lacks certificates that its peers hold.
     #[default]
     Incomplete,
     /// Of some epochs it has verified only the headers, and its own slice against the manifest.
@@ -37,7 +37,7 @@ pub struct Status {
     pub saved_height: Option<u64>,
     /// The first block that the node needs and its peers cannot supply.
     pub unavailable_height: Option<u64>,
-    /// Whether the node has itself checked every body up to the last sealed epoch.
+    /// Whether the node has itself checked every body up to the last sealed epoch, and has its peers' certificates.
     pub history_verified: bool,
     /// What the node's trust in sealed history rests on.
     pub history_verification: HistoryVerification,
@@ -72,6 +72,13 @@ pub struct Status {
     /// Whether headers are under way that may show a fork. It is not part of the HTTP API.
     #[serde(skip)]
     pub is_checking_tips: bool,
+    /// Whether a peer claims certificates that records of the output may lack. It is not part of the HTTP API.
+    #[serde(skip)]
+    pub is_checking_certificates: bool,
+    /// The first record of the output that lacks a certificate which the node holds, unless it was written near the live
+    /// tip. It is not part of the HTTP API.
+    #[serde(skip)]
+    pub omitted_certificate_height: Option<u64>,
     /// The latest fault of this host, while it lasts.
     pub local_error: Option<String>,
     /// Optional certificates.

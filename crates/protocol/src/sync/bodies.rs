@@ -91,8 +91,9 @@ impl BodyFetcher {
         if !context.take_poll(Requester::Bodies) {
             return;
         }
-        let is_awaited =
-            streams.iter_heights().any(|heights| (start..self.new_heights.start).contains(&heights.start));
+        let is_awaited = streams
+            .iter_heights()
+            .any(|(_, heights)| (start..self.new_heights.start).contains(&heights.start));
         let middle = if load == Load::Syncing && !is_awaited {
             self.new_heights.start.clamp(start, end)
         } else {

@@ -1,6 +1,7 @@
 //! The jobs and outcomes of certificates.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use cistern_code::Buffer;
 use cistern_code::certificates::{BundleRoot, CertificateShard, HeightMask, IntervalSummary};
@@ -63,6 +64,8 @@ pub enum CertificateJob {
     Cache { interval: u64, certificates: BTreeMap<u64, Certificate> },
     /// Free the cached certificates of an interval. It has no outcome.
     Evict(u64),
+    /// List the handovers among these heights of one interval. Gives [`CertificateOutcome::Handovers`].
+    FindHandovers(Range<u64>),
 }
 
 /// A response with no proven lie.
@@ -85,6 +88,11 @@ pub enum CertificateResponse {
 pub enum CertificateOutcome {
     /// The store holds this of these intervals now. It arrives unasked, and at the start for all intervals.
     Changed(Vec<(u64, IntervalSummary)>),
+    /// The handovers whose headers are readable.
+    Handovers { interval: u64, heights: HeightMask },
+    /// The records of these ascending heights in the node's own output have no certificate. It arrives unasked, before
+    /// the outcome of their delivery or scan.
+    Omitted(Vec<u64>),
     /// The variant of the response is that of the request.
     Verified { source: ConnectionId, request: Request, result: Result<CertificateResponse, JobError> },
     /// The result has the certificates of the valid bundles. `liars` sent the shards of the others.

@@ -4,21 +4,29 @@
 //! takes the denials of [witnesses](crate::witnesses).
 
 mod adoption;
+mod backlog;
+mod catch_up;
 mod coded;
 mod omission;
+mod omitted;
+mod requests;
 mod survey;
 mod sync;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
 use cistern_code::Buffer;
 use cistern_code::certificates::{HeightMask, IntervalSummary, get_interval, get_interval_heights};
+use rangemap::RangeSet;
 
+use self::catch_up::CatchUp;
 use self::coded::CodedCertificates;
+pub(crate) use self::omission::Consumer;
 use self::omission::Omissions;
-use self::sync::CertificateSync;
+use self::omitted::OmittedCertificates;
+use self::sync::{CertificateSync, claims_more};
 use crate::fetch::{Need, Peer, PendingRequest, Priority, Requester};
 use crate::state::context::Context;
 use crate::wire::certificate_job::{
@@ -31,8 +39,10 @@ use crate::witnesses::draw_by_subnet;
 
 /// The intervals from a stream's next block on that are recovered for it and not pruned.
 const READ_AHEAD_INTERVAL_COUNT: u64 = 8;
-/// Blocks are reported unavailable once no certificate has arrived for this long. They are still awaited.
+/// Blocks are reported unavailable once no awaited certificate has arrived for this long. They are still awaited.
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(30);
+/// A node that lacks at most this many blocks or certificates only follows the tip.
+const MAX_FOLLOWING_LAG: u64 = 20;
 /// A query that takes longer makes the node dial hundreds of witnesses.
 const WITNESS_SEARCH_DELAY: Duration = Duration::from_secs(2);
 
@@ -60,8 +70,14 @@ pub(crate) struct Certificates {
     sync: CertificateSync,
     coded: CodedCertificates,
     omissions: Omissions,
-    /// Since when the blocks of each interval have waited with no certificate arriving.
-    wait_start_times: BTreeMap<u64, Duration>,
+    omitted: OmittedCertificates,
+    catch_up: CatchUp,
+    /// The heights that the streams of each consumer are about to need.
+    needed_heights: [RangeSet<u64>; 2],
+    /// The handovers of each queried interval, and the height below which they were looked up.
+    handovers: BTreeMap<u64, (HeightMask, u64)>,
+    /// Since when the next block of each stream has waited with no awaited certificate arriving.
+    wait_start_times: BTreeMap<(Consumer, u64), Duration>,
 }
 
 impl Certificates {
@@ -76,7 +92,32 @@ impl Certificates {
 
     /// Whether the node must not count as a witness, since it is still receiving certificates.
     pub(crate) fn is_catching_up(&self, now: Duration) -> bool {
-        self.sync.is_catching_up(now)
+        self.sync.backlog.is_open(now) || self.catch_up.is_receiving(now, &self.sync)
+    }
+
+    /// Takes the `heights` of headers that a peer has supplied. A few new ones carry their certificates.
+    pub(crate) fn handle_fetched_headers(&mut self, context: &Context, heights: Range<u64>) {
+        if heights.end > heights.start + MAX_FOLLOWING_LAG {
+            self.sync.backlog.add_headers(context, heights);
+            self.sync.clear_index_delays();
+        }
+    }
+
+    /// Whether the node has the certificates of its peers, as far as it can tell.
+    pub(crate) fn is_complete(&self, context: &Context) -> bool {
+        !self.sync.backlog.is_open(context.get_time()) && self.catch_up.is_complete(context)
+    }
+
+    /// The first record of the output that lacks a held certificate, unless it was written near the live tip.
+    pub(crate) fn get_omitted_height(&self) -> Option<u64> {
+        self.omitted.get_first_height()
+    }
+
+    /// Whether a peer with waiting time left claims certificates that the output may lack.
+    pub(crate) fn is_output_disputed(&self, context: &Context) -> bool {
+        let is_claimant =
+            |peer: &Peer| claims_more(context, peer) && self.omissions.has_waiting_time(peer.info.subnet);
+        self.omitted.has_uncertified_record() && context.peers.iter().any(|(_, peer)| is_claimant(peer))
     }
 
     pub(crate) fn needs_witnesses(&self) -> bool {
@@ -106,21 +147,30 @@ impl Certificates {
                 for (interval, summary) in summaries {
                     if context.local.certificates.set_summary(interval, summary) {
                         // Each denial was relative to the certificates that the node held then.
-                        (self.sync, self.omissions) = Default::default();
+                        (self.sync, self.catch_up) = Default::default();
+                        self.omissions.clear_denials();
                     }
+                    self.omitted.check_interval(context, interval);
                     self.sync.remove_met_claims(interval, context.local.certificates.get_weight(interval));
                     self.coded.offered_intervals.remove(interval..interval + 1);
                 }
             }
+            CertificateOutcome::Handovers { interval, heights } => {
+                self.handovers.entry(interval).and_modify(|entry| entry.0 = entry.0 | heights);
+            }
+            CertificateOutcome::Omitted(heights) if !context.config.allows_missing_certificates => {
+                self.omitted.add_records(context, &heights)
+            }
+            CertificateOutcome::Omitted(_) => {}
             CertificateOutcome::Verified { source, request, result } => {
                 // A response that is only well-formed earns no trust.
-                context.requests.end_verification(
+                let byte_count = context.requests.end_verification(
                     &mut context.peers,
                     (Requester::Certificates, source),
                     &request,
                 );
                 match result.map_err(|error| context.handle_job_error(source, error)) {
-                    Ok(response) => self.handle_verified(context, source, request, response),
+                    Ok(response) => self.handle_verified(context, source, request, response, byte_count),
                     Err(retry_at) => context.requests.polls.pause_polls(Requester::Certificates, retry_at),
                 }
             }
@@ -140,6 +190,7 @@ impl Certificates {
         source: ConnectionId,
         request: Request,
         response: CertificateResponse,
+        byte_count: u64,
     ) {
         match (request, response) {
             (Request::CertificateIndex { intervals }, CertificateResponse::Index(claims)) => {
@@ -153,11 +204,19 @@ impl Certificates {
                 self.coded.add_offer(context, source, offered_intervals);
                 self.sync.add_index(context, source, intervals, claims);
             }
-            (Request::Certificates { interval, .. }, CertificateResponse::Stored { has_changed }) => {
-                self.sync.handle_stored(context, source, interval, has_changed);
-                if has_changed && let Some(info) = context.peers.find_sender(source) {
-                    self.omissions.restore_budget(info.subnet);
-                    self.wait_start_times.clear();
+            (Request::Certificates { interval, heights }, CertificateResponse::Stored { has_changed }) => {
+                let supply =
+                    self.sync.handle_stored(context, source, (interval, heights), byte_count, has_changed);
+                if let Some((requested_at, added_heights)) = supply
+                    && get_interval_heights(interval).any(|height| {
+                        added_heights.contains(height) && is_needed(&self.needed_heights, height)
+                    })
+                    && let Some(info) = context.peers.find_sender(source)
+                {
+                    self.omissions.restore_budget(info.subnet, interval, requested_at);
+                    self.wait_start_times.retain(|&(_, height), _| get_interval(height) < interval);
+                }
+                if has_changed {
                     context.credit_peer(source, 0);
                 }
             }
@@ -172,20 +231,24 @@ impl Certificates {
     pub(crate) fn poll(
         &mut self,
         context: &mut Context,
-        stream_heights: impl Iterator<Item = Range<u64>>,
+        stream_heights: impl Iterator<Item = (Consumer, Range<u64>)>,
         is_review_due: bool,
     ) {
         if is_review_due {
             context.requests.polls.schedule_poll(Requester::Certificates);
+            self.catch_up.update(context, &self.sync);
         }
         if !context.take_poll(Requester::Certificates) {
             return;
         }
-        let Self { coded, omissions, sync, .. } = self;
-        coded.read_intervals =
-            stream_heights.filter(|heights| !heights.is_empty()).map(get_read_intervals).collect();
-        self.wait_start_times.retain(|interval, _| coded.read_intervals.contains(interval));
-        omissions.queries.retain(|interval, _| coded.read_intervals.contains(interval));
+        self.sync.backlog.close_if_settled(context);
+        self.set_stream_heights(stream_heights);
+        let output_heights = self.needed_heights[Consumer::Output as usize].first();
+        self.omissions.has_reached_tip |=
+            output_heights.is_some_and(|heights| is_live(context, heights.start));
+        self.remove_unneeded_queries(context);
+        self.request_handovers(context);
+        let Self { coded, omissions, sync, needed_heights, .. } = self;
         omissions.poll(context, sync);
         let queries = omissions.iter_open_queries();
         coded.claimed_intervals =
@@ -194,8 +257,60 @@ impl Certificates {
         if !last_heights.is_empty() {
             check_dialability(context);
         }
-        sync.poll(context, &last_heights);
+        sync.poll(context, &last_heights, |height| is_needed(needed_heights, height));
         coded.poll(context);
+    }
+
+    fn set_stream_heights(&mut self, stream_heights: impl Iterator<Item = (Consumer, Range<u64>)>) {
+        let mut next_heights = BTreeSet::new();
+        (self.needed_heights, self.coded.read_intervals) = Default::default();
+        for (consumer, heights) in stream_heights.filter(|entry| !entry.1.is_empty()) {
+            let intervals = get_read_intervals(heights.clone());
+            let end_height = heights.end.min(get_interval_heights(intervals.end).start);
+            self.needed_heights[consumer as usize].insert(heights.start..end_height);
+            self.coded.read_intervals.insert(intervals);
+            next_heights.insert((consumer, heights.start));
+        }
+        self.wait_start_times.retain(|key, _| next_heights.contains(key));
+        self.handovers.retain(|interval, _| self.coded.read_intervals.contains(interval));
+    }
+
+    /// An open query dials witnesses and spends budgets, so it ends once no block waits for it.
+    fn remove_unneeded_queries(&mut self, context: &Context) {
+        let mut queries = std::mem::take(&mut self.omissions.queries);
+        queries.retain(|&(interval, consumer), query| {
+            let heights = get_interval_heights(interval).start + 1..query.end_height;
+            let needed_heights = &self.needed_heights[consumer as usize];
+            if query.is_denied {
+                return needed_heights.overlaps(&heights);
+            }
+            let known_heights = self.get_settled_heights(context, interval)
+                | context.local.certificates.get_summary(interval).coded_heights;
+            heights
+                .into_iter()
+                .any(|height| !known_heights.contains(height) && needed_heights.contains(&height))
+        });
+        self.omissions.queries = queries;
+    }
+
+    /// The certificate of a handover is part of the header chain, so no summary lists it.
+    fn request_handovers(&mut self, context: &mut Context) {
+        for (interval, query) in self.omissions.iter_open_queries() {
+            let first_height = get_interval_heights(interval).start;
+            let (_, end_height) =
+                self.handovers.entry(interval).or_insert((HeightMask::default(), first_height));
+            let heights = *end_height..query.end_height.min(context.local.get_next_height());
+            if !heights.is_empty() {
+                *end_height = heights.end;
+                run_job(context, CertificateJob::FindHandovers(heights));
+            }
+        }
+    }
+
+    /// The heights of `interval` for which a delivery finds a certificate, other than its checkpoint.
+    fn get_settled_heights(&self, context: &Context, interval: u64) -> HeightMask {
+        let handover_heights = self.handovers.get(&interval).map(|entry| entry.0).unwrap_or_default();
+        self.get_deliverable_heights(context, interval) | handover_heights
     }
 
     /// The heights of `interval` whose optional certificate a delivery finds.
@@ -221,7 +336,7 @@ impl Certificates {
         context: &mut Context,
         heights: Range<u64>,
         end_height: u64,
-        is_output: bool,
+        consumer: Consumer,
     ) -> Result<Range<u64>, CertificateWait> {
         if context.config.allows_missing_certificates {
             return Ok(heights);
@@ -229,18 +344,12 @@ impl Certificates {
         let heights = heights.start
             ..heights.end.min(get_interval_heights(get_read_intervals(heights.clone()).end).start);
         let known_heights = heights.start..end_height.min(context.local.get_next_height()).max(heights.end);
-        let awaited_heights = get_read_intervals(known_heights.clone()).filter_map(|interval| {
-            self.find_awaited_heights(
-                context,
-                interval,
-                &known_heights,
-                is_output && context.config.has_seeds,
-            )
-        });
+        let awaited_heights = get_read_intervals(known_heights.clone())
+            .filter_map(|interval| self.find_awaited_heights(context, interval, &known_heights, consumer));
         match awaited_heights.reduce(|first, last| first.start..last.end) {
             Some(awaited) if awaited.start == heights.start => {
                 let now = context.get_time();
-                let started_at = *self.wait_start_times.entry(get_interval(heights.start)).or_insert(now);
+                let started_at = *self.wait_start_times.entry((consumer, heights.start)).or_insert(now);
                 Err(CertificateWait { heights: awaited, is_stalled: now >= started_at + DELIVERY_TIMEOUT })
             }
             awaited => {
@@ -255,10 +364,10 @@ impl Certificates {
         context: &mut Context,
         interval: u64,
         heights: &Range<u64>,
-        needs_peer: bool,
+        consumer: Consumer,
     ) -> Option<Range<u64>> {
         let Range { start: checkpoint, end } = get_interval_heights(interval);
-        let deliverable_heights = self.get_deliverable_heights(context, interval);
+        let deliverable_heights = self.get_settled_heights(context, interval);
         let coded_heights = context.local.certificates.get_summary(interval).coded_heights;
         let heights = heights.start.max(checkpoint + 1)..heights.end.min(end);
         if self.coded.busy_intervals.contains(&interval) {
@@ -267,12 +376,25 @@ impl Certificates {
         let missing_heights = heights.filter(|&height| !deliverable_heights.contains(height));
         let denied_end = (missing_heights.clone().find(|&height| !coded_heights.contains(height)))
             .map_or(0, |height| {
-                self.omissions.find_denied_end(context, &self.sync, (interval, height), needs_peer)
+                self.omissions.find_denied_end(context, &self.sync, (interval, height), consumer)
             });
         let mut awaited =
             missing_heights.filter(|&height| height >= denied_end || coded_heights.contains(height));
         awaited.next().map(|first| first..awaited.next_back().unwrap_or(first) + 1)
     }
+}
+
+/// Whether `height` is near a tip that is itself recent.
+fn is_live(context: &Context, height: u64) -> bool {
+    let max_age_ms = MAX_FOLLOWING_LAG.saturating_mul(context.config.block_interval_ms);
+    context.local.get_tip().is_some_and(|tip| {
+        height.saturating_add(MAX_FOLLOWING_LAG) >= tip.height
+            && context.now.unix_ms <= tip.timestamp_ms.saturating_add(max_age_ms)
+    })
+}
+
+fn is_needed(needed_heights: &[RangeSet<u64>], height: u64) -> bool {
+    needed_heights.iter().any(|heights| heights.contains(&height))
 }
 
 fn get_read_intervals(heights: Range<u64>) -> Range<u64> {

@@ -19,8 +19,8 @@ use crate::wire::ids::ConnectionId;
 use crate::wire::message::Announcement;
 use crate::witnesses::Votes;
 
-/// The waiting time of each subnet, and that for further witnesses. A verified certificate restores its sender's.
-const WAIT_BUDGET: Duration = Duration::from_secs(25);
+/// The waiting time of each subnet, and that for further witnesses. An awaited certificate restores its sender's.
+pub(super) const WAIT_BUDGET: Duration = Duration::from_secs(25);
 /// That of all claimants together after a conclusive denial. A large network has new lying subnets without end.
 const MINORITY_WAIT_BUDGET: Duration = Duration::from_secs(10);
 const BUDGET_RENEWAL_INTERVAL: Duration = Duration::from_secs(600);
@@ -39,6 +39,20 @@ enum Budget {
     FurtherWitnesses,
 }
 
+impl Budget {
+    fn has_time(&self, spent_times: &BTreeMap<Self, Duration>) -> bool {
+        let limit = if *self == Self::Minority { MINORITY_WAIT_BUDGET } else { WAIT_BUDGET };
+        spent_times.get(self).is_none_or(|&spent| spent < limit)
+    }
+}
+
+/// Who waits for a certificate. The denial that suffices for a read does not suffice for the node's own output.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Consumer {
+    Read,
+    Output,
+}
+
 /// Whether the network has further certificates of one interval, below `end_height`.
 #[derive(Debug, Default)]
 pub(super) struct Query {
@@ -47,13 +61,21 @@ pub(super) struct Query {
     pub(super) is_denied: bool,
     /// Whether the node waits for a peer that is not catching up, and counts those that it cannot connect to.
     needs_peer: bool,
+    /// Whether it also waits for the seeds that it has not reached, for whatever reason.
+    awaits_seeds: bool,
+    /// Since when the denials have passed the sequential test.
+    conclusive_since: Option<Duration>,
+    /// The part of each budget that was spent on this query. A certificate of a later interval does not restore it.
+    spent_times: BTreeMap<Budget, Duration>,
     /// A claimant of each subnet, and its announced weight. A claimant that disconnects refutes nothing.
     claimants: BTreeMap<Subnet, (ConnectionId, PeerInfo, u64)>,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Omissions {
-    pub(super) queries: BTreeMap<u64, Query>,
+    pub(super) queries: BTreeMap<(u64, Consumer), Query>,
+    /// Seeds may leave once the output has reached the tip, so only the queries before that await them.
+    pub(super) has_reached_tip: bool,
     spent_times: BTreeMap<Budget, Duration>,
     renewed_at: Duration,
     polled_at: Duration,
@@ -62,7 +84,7 @@ pub(super) struct Omissions {
 
 impl Omissions {
     pub(super) fn iter_open_queries(&self) -> impl Iterator<Item = (u64, &Query)> + Clone {
-        self.queries.iter().filter(|entry| !entry.1.is_denied).map(|(&interval, query)| (interval, query))
+        self.queries.iter().filter(|entry| !entry.1.is_denied).map(|(key, query)| (key.0, query))
     }
 
     /// Returns the height below which the network has no further certificate of `interval`. It starts a query unless one
@@ -72,51 +94,89 @@ impl Omissions {
         context: &mut Context,
         sync: &CertificateSync,
         (interval, height): (u64, u64),
-        needs_peer: bool,
+        consumer: Consumer,
     ) -> u64 {
-        if self.queries.get(&interval).is_none_or(|query| query.is_denied && query.end_height <= height) {
+        let key = (interval, consumer);
+        if self.queries.get(&key).is_none_or(|query| query.is_denied && query.end_height <= height) {
             let end_height =
                 get_interval_heights(interval).end.min(context.local.get_next_height().max(height + 1));
-            let query = Query { end_height, started_at: context.get_time(), needs_peer, ..Query::default() };
-            self.queries.insert(interval, query);
-            self.review_query(context, sync, interval);
+            let needs_peer = consumer == Consumer::Output && context.config.has_seeds;
+            let (started_at, awaits_seeds) = (context.get_time(), needs_peer && !self.has_reached_tip);
+            self.queries
+                .insert(key, Query { end_height, started_at, needs_peer, awaits_seeds, ..Query::default() });
+            self.review_query(context, sync, key);
             context.requests.polls.schedule_poll(Requester::Certificates);
         }
-        self.queries.get(&interval).filter(|query| query.is_denied).map_or(0, |query| query.end_height)
+        self.queries.get(&key).filter(|query| query.is_denied).map_or(0, |query| query.end_height)
     }
 
-    /// Restores the waiting time of a subnet that has supplied a certificate.
-    pub(super) fn restore_budget(&mut self, subnet: Subnet) {
-        self.spent_times.remove(&Budget::Subnet(subnet));
+    /// Takes an awaited certificate of `interval`, which `subnet` was asked for at `requested_at`. It overrules the
+    /// denials from that interval on, since a peer supplies intervals in order, and restores the sender's waiting time.
+    pub(super) fn restore_budget(&mut self, subnet: Subnet, interval: u64, requested_at: Duration) {
+        // The supplies of the majority must not pay for the claims of liars.
+        let is_minority = self.queries.iter().any(|(key, query)| {
+            key.0 == interval && query.conclusive_since.is_some_and(|time| time <= requested_at)
+        });
+        let is_kept = |budget: &Budget| {
+            *budget != Budget::Subnet(subnet) && (*budget != Budget::Minority || !is_minority)
+        };
+        self.spent_times.retain(|budget, _| is_kept(budget));
+        for (_, query) in self.queries.range_mut((interval, Consumer::Read)..) {
+            query.spent_times.retain(|budget, _| is_kept(budget));
+            query.is_denied = false;
+        }
+    }
+
+    pub(super) fn clear_denials(&mut self) {
+        *self = Self { has_reached_tip: self.has_reached_tip, ..Self::default() };
+    }
+
+    /// Whether a claim from `subnet` would still delay a block.
+    pub(super) fn has_waiting_time(&self, subnet: Subnet) -> bool {
+        [Budget::Subnet(subnet), Budget::Minority].iter().all(|budget| budget.has_time(&self.spent_times))
     }
 
     pub(super) fn poll(&mut self, context: &Context, sync: &CertificateSync) {
         let now = context.get_time();
         self.first_connected_at = context.peers.iter().next().map(|_| self.first_connected_at.unwrap_or(now));
         let elapsed = (now - std::mem::replace(&mut self.polled_at, now)).min(MAX_POLL_INTERVAL);
-        let intervals = Vec::from_iter(self.iter_open_queries().map(|entry| entry.0));
-        if intervals.is_empty() && now >= self.renewed_at + BUDGET_RENEWAL_INTERVAL {
+        let open_queries = self.queries.iter().filter(|entry| !entry.1.is_denied);
+        let keys = Vec::from_iter(open_queries.map(|entry| *entry.0));
+        if keys.is_empty() && now >= self.renewed_at + BUDGET_RENEWAL_INTERVAL {
             (self.spent_times, self.renewed_at) = (BTreeMap::new(), now);
         }
-        let budgets = intervals.into_iter().flat_map(|interval| self.review_query(context, sync, interval));
         // A certificate that cannot be stored is no fault of its sender.
-        for budget in
-            BTreeSet::from_iter(budgets).into_iter().filter(|_| context.get_local_error(now).is_none())
-        {
+        let elapsed = if context.get_local_error(now).is_none() { elapsed } else { Duration::ZERO };
+        let mut charged_budgets = BTreeSet::new();
+        for key in keys {
+            let budgets = BTreeSet::from_iter(self.review_query(context, sync, key));
+            let query = self.queries.get_mut(&key).expect("`key` has a query");
+            budgets.iter().for_each(|&budget| *query.spent_times.entry(budget).or_default() += elapsed);
+            charged_budgets.extend(budgets);
+        }
+        for budget in charged_budgets {
             *self.spent_times.entry(budget).or_default() += elapsed;
         }
     }
 
-    /// Decides the query of `interval` if it can, and returns the budgets that pay for the wait.
-    fn review_query(&mut self, context: &Context, sync: &CertificateSync, interval: u64) -> Vec<Budget> {
-        let query = self.queries.get_mut(&interval).expect("`interval` has a query");
+    /// Decides the query of `key` if it can, and returns the budgets that pay for the wait.
+    fn review_query(
+        &mut self,
+        context: &Context,
+        sync: &CertificateSync,
+        key: (u64, Consumer),
+    ) -> Vec<Budget> {
+        let (interval, query) = (key.0, self.queries.get_mut(&key).expect("`key` has a query"));
         let (mut witnesses, mut dissenters) = (Vec::new(), Vec::new());
+        let mut needs_settled_denier =
+            sync.backlog.needs_settled_denier(context.get_time(), query.end_height);
         for (connection, peer) in context.peers.iter() {
             let answer = sync.get_answer(context, (connection, peer), query.end_height - 1);
             if answer != Answer::Denial {
                 dissenters.push((Budget::Subnet(peer.info.subnet), answer));
             }
             let denies = answer == Answer::Denial && peer.announcement != Announcement::default();
+            needs_settled_denier &= !denies || !sync.backlog.is_settled(peer);
             if !denies || is_witness(context, peer, interval) {
                 witnesses.push((&peer.info, denies));
             }
@@ -126,6 +186,9 @@ impl Omissions {
                     (connection, peer.info.clone(), peer.announcement.certificate_weight),
                 );
             }
+        }
+        if needs_settled_denier {
+            return Vec::new();
         }
         let keys = LazyCell::new(|| BTreeSet::from_iter(context.peers.iter().map(|(_, peer)| peer.info.key)));
         let departed = query.claimants.values().filter(|(connection, info, weight)| {
@@ -138,16 +201,17 @@ impl Omissions {
 
         let subnet_cap = context.config.max_holders_per_subnet;
         let has_time =
-            |budget: &Budget, limit| self.spent_times.get(budget).is_none_or(|&spent| spent < limit);
+            |budget: &Budget| budget.has_time(&self.spent_times) && budget.has_time(&query.spent_times);
         let drawn = witnesses.iter().filter(|(info, _)| info.is_outbound);
         if Votes::count_answers(subnet_cap, drawn.map(|&(info, denies)| (info.address.ip(), denies)))
             .is_conclusive()
         {
-            let has_claim =
-                dissenters.iter().any(|(budget, answer)| answer.is_claim() && has_time(budget, WAIT_BUDGET));
-            query.is_denied = !has_claim || !has_time(&Budget::Minority, MINORITY_WAIT_BUDGET);
+            let has_claim = dissenters.iter().any(|(budget, answer)| answer.is_claim() && has_time(budget));
+            query.is_denied = !has_claim || !has_time(&Budget::Minority);
+            query.conclusive_since.get_or_insert(context.get_time());
             return Vec::from_iter((!query.is_denied).then_some(Budget::Minority));
         }
+        query.conclusive_since = None;
 
         // Too few witnesses for the test: all that can be dialed decide, or if there is none, those that dialed in.
         let is_dialable = |info: &PeerInfo| info.is_outbound || context.peering.is_dialable(info.key);
@@ -156,10 +220,22 @@ impl Omissions {
         }
         let mut dissent =
             Vec::from_iter(witnesses.iter().map(|&(info, denies)| (info.address.ip(), !denies)));
+        let (mut silent_addresses, mut unresolved_count) = (BTreeSet::new(), 0);
         if query.needs_peer {
-            dissent.extend(context.peering.iter_silent_addresses().map(|address| (address.ip(), true)));
+            silent_addresses.extend(context.peering.iter_silent_addresses());
         }
-        if Votes::count_answers(subnet_cap, dissent.into_iter()).is_majority()
+        if query.awaits_seeds {
+            let seeds = context.peering.list_unreached_seeds();
+            let budgets = seeds.iter().map(|seed| Budget::Subnet(Subnet::from_ip(seed.ip())));
+            dissenters.extend(budgets.map(|budget| (budget, Answer::Unknown)));
+            // A follower must outlive its seeds, whereas a rebuild can be repeated with other ones.
+            if context.config.is_full_rebuild {
+                silent_addresses.extend(seeds);
+                unresolved_count = context.peering.count_unresolved_seeds();
+            }
+        }
+        dissent.extend(silent_addresses.into_iter().map(|address| (address.ip(), true)));
+        if Votes::count_answers(subnet_cap, dissent.into_iter()).add_agreeing(unresolved_count).is_majority()
             || query.needs_peer
                 && context.peers.iter().all(|(_, peer)| peer.is_syncing() || peer.info.is_introduced)
         {
@@ -171,7 +247,7 @@ impl Omissions {
         if (is_starting || !dissenters.is_empty()) && (is_resolving || has_unknown_peer(context)) {
             dissenters.push((Budget::FurtherWitnesses, Answer::Unknown));
         }
-        dissenters.retain(|(budget, _)| has_time(budget, WAIT_BUDGET));
+        dissenters.retain(|(budget, _)| has_time(budget));
         query.is_denied = dissenters.is_empty();
         dissenters.into_iter().filter(|entry| entry.1 != Answer::QueuedClaim).map(|entry| entry.0).collect()
     }

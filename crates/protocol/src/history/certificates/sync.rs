@@ -3,23 +3,30 @@
 //! Each node announces the summed weight of its intervals. A peer with a higher sum is asked for its index, and
 //! then for the intervals in which its weight differs.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use cistern_code::certificates::{IntervalSummary, get_interval, get_interval_heights};
+use cistern_code::certificates::{HeightMask, IntervalSummary, get_interval, get_interval_heights};
+use cistern_ledger::CHECKPOINT_INTERVAL;
 use rand::RngExt;
 use rangemap::RangeSet;
 
-use super::{DELIVERY_TIMEOUT, create_need, draw_peers};
-use crate::fetch::{Lateness, Peer, Requester};
+use super::backlog::Backlog;
+use super::requests::{PROBE_HEIGHT_COUNT, SourceRequests, draw_heights};
+use super::{create_need, draw_peers};
+use crate::address::Subnet;
+use crate::fetch::{Lateness, Peer, PendingRequest, Requester};
 use crate::state::context::Context;
 use crate::wire::certificate_job::IntervalClaim;
 use crate::wire::ids::ConnectionId;
 use crate::wire::message::{MAX_INTERVALS_PER_INDEX, Request};
 
-/// The most intervals that are requested and on time, or being stored.
+/// The most requests for certificates that are on time, or being stored.
 const MAX_ACTIVE_COUNT: usize = 8;
+/// A request keeps its interval from other peers for at most this long, or for this many typical latencies.
+const MIN_EXCLUSIVE_TIME_S: f64 = 2.0;
+const EXCLUSIVE_LATENCY_COUNT: f64 = 4.0;
 /// A peer that is further ahead is not asked for its whole index until this node has its headers.
 const MAX_SOURCE_LEAD_BLOCKS: u64 = 20;
 /// For a delivery, every peer is asked for a page of this many intervals.
@@ -28,6 +35,8 @@ const PAGE_INTERVAL_COUNT: u64 = 64;
 const MAX_CLAIM_COUNT: usize = 512;
 /// Whole indexes are requested once a second, and more rarely if they have over this many intervals.
 const INDEXED_INTERVALS_PER_S: u64 = 4096;
+/// A peer with a lower sum fetches from this node until its sum is higher, unless it cannot. One is asked this often.
+const LOWER_INDEX_INTERVAL: Duration = Duration::from_secs(60);
 const MAX_INDEX_DELAY: Duration = Duration::from_secs(1024);
 
 /// Whether a peer has a certificate of one interval that this node lacks.
@@ -53,7 +62,14 @@ struct Source {
     claims: BTreeMap<u64, IntervalClaim>,
     /// The heights for which `claims` is complete.
     indexed_heights: RangeSet<u64>,
+    /// The heights for which it has sent no certificate on request, by claimed interval.
+    denied_heights: BTreeMap<u64, HeightMask>,
+    requests: SourceRequests,
     was_syncing: bool,
+    /// The next height and the weight in its announcement, when `indexed_heights` was last known to be current.
+    announced_state: (u64, u64),
+    /// The claims of its next whole index are taken from this interval on, so that none is left out for ever.
+    next_interval: u64,
     has_had_request: bool,
     supplied_at: Option<Duration>,
     /// When the whole index was last requested, and the delay until the next time, which doubles while that is in vain.
@@ -64,14 +80,58 @@ struct Source {
 impl Source {
     /// The index of a peer that was catching up is void once it has caught up.
     fn has_indexed(&self, peer: &Peer, height: u64) -> bool {
-        self.indexed_heights.contains(&height) && (!self.was_syncing || peer.is_syncing())
+        self.indexed_heights.contains(&height)
+            && (!self.was_syncing || peer.is_syncing())
+            && !self.has_gained_certificates(peer)
     }
+
+    /// Whether a witness has announced further certificates since its index, apart from those of a few new headers.
+    fn has_gained_certificates(&self, peer: &Peer) -> bool {
+        !peer.is_syncing() && exceeds_weight(peer, self.announced_state)
+    }
+
+    fn expire_index(&mut self, peer: &Peer) {
+        if self.has_gained_certificates(peer) {
+            self.indexed_heights.clear();
+        }
+        self.announced_state = (peer.get_next_height(), peer.announcement.certificate_weight);
+    }
+
+    fn add_claims(&mut self, claims: impl Iterator<Item = (u64, IntervalClaim)>) {
+        for (interval, claim) in claims {
+            if self.claims.insert(interval, claim) != Some(claim) {
+                self.denied_heights.remove(&interval);
+            }
+        }
+    }
+
+    /// The heights of `interval` whose header the node holds, and whose certificate this peer may still supply.
+    fn list_open_heights(&self, context: &Context, interval: u64) -> Vec<u64> {
+        let (held, heights) =
+            (context.local.certificates.get_summary(interval), get_interval_heights(interval));
+        let denied_heights = self.denied_heights.get(&interval).copied().unwrap_or_default();
+        let closed_heights = held.raw_heights | held.coded_heights | denied_heights;
+        let heights = heights.start + 1..heights.end.min(context.local.get_next_height());
+        heights.filter(|&height| !closed_heights.contains(height)).collect()
+    }
+}
+
+/// A request for certificates that has no verdict yet.
+struct OpenRequest {
+    connection: ConnectionId,
+    subnet: Option<Subnet>,
+    interval: u64,
+    is_on_time: bool,
+    /// A probe is too small to keep its interval from other peers.
+    is_probe: bool,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct CertificateSync {
     sources: BTreeMap<ConnectionId, Source>,
     index_at: Duration,
+    lower_indexed_at: Duration,
+    pub(super) backlog: Backlog,
 }
 
 impl CertificateSync {
@@ -101,12 +161,16 @@ impl CertificateSync {
         }
     }
 
-    /// Whether a peer that has just supplied certificates claims further raw ones.
-    pub(super) fn is_catching_up(&self, now: Duration) -> bool {
-        self.sources.values().any(|source| {
-            source.supplied_at.is_some_and(|time| now < time + DELIVERY_TIMEOUT)
-                && source.claims.values().any(|claim| claim.has_raw)
-        })
+    /// When a peer that claims further raw certificates last supplied one.
+    pub(super) fn find_last_supply_time(&self) -> Option<Duration> {
+        let sources =
+            self.sources.values().filter(|source| source.claims.values().any(|claim| claim.has_raw));
+        sources.filter_map(|source| source.supplied_at).max()
+    }
+
+    /// An index that was in vain before a batch of headers says nothing about that batch.
+    pub(super) fn clear_index_delays(&mut self) {
+        self.sources.values_mut().for_each(|source| source.index_delay = Duration::ZERO);
     }
 
     pub(super) fn has_coded_claim(&self, interval: u64) -> bool {
@@ -119,21 +183,30 @@ impl CertificateSync {
         context: &Context,
         connection: ConnectionId,
         intervals: Range<u64>,
-        claims: Vec<(u64, IntervalClaim)>,
+        mut claims: Vec<(u64, IntervalClaim)>,
     ) {
         let source = self.sources.entry(connection).or_default();
         let is_syncing = context.peers.get(connection).is_some_and(Peer::is_syncing);
         if std::mem::replace(&mut source.was_syncing, is_syncing) != is_syncing
             || source.claims.len() > 2 * MAX_CLAIM_COUNT
         {
-            (source.claims, source.indexed_heights) = Default::default();
+            (source.claims, source.indexed_heights, source.denied_heights) = Default::default();
         }
         if intervals.end - intervals.start > PAGE_INTERVAL_COUNT {
-            return source
-                .claims
-                .extend(claims.into_iter().filter(|entry| entry.1.has_raw).take(MAX_CLAIM_COUNT));
+            // A higher weight proves that an honest peer has a further certificate. A lower one may be of a subset.
+            claims.retain(|entry| entry.1.has_raw);
+            claims.sort_by_key(|&(interval, claim)| {
+                (
+                    claim.weight < context.local.certificates.get_weight(interval),
+                    interval < source.next_interval,
+                )
+            });
+            claims.truncate(MAX_CLAIM_COUNT);
+            source.next_interval = claims.last().map_or(0, |entry| entry.0 + 1);
+            return source.add_claims(claims.into_iter());
         }
-        source.claims.extend(claims);
+        context.peers.get(connection).into_iter().for_each(|peer| source.expire_index(peer));
+        source.add_claims(claims.into_iter());
         let [start, end] =
             [intervals.start, intervals.end].map(|interval| get_interval_heights(interval).start);
         source.indexed_heights.insert(start..context.local.get_next_height().clamp(start + 1, end));
@@ -141,34 +214,52 @@ impl CertificateSync {
 
     /// Removes the claims of `interval` that add nothing to certificates of `held_weight`.
     pub(super) fn remove_met_claims(&mut self, interval: u64, held_weight: u32) {
-        for Source { claims, .. } in self.sources.values_mut() {
+        for Source { claims, denied_heights, .. } in self.sources.values_mut() {
             if claims.get(&interval).is_some_and(|claim| !claim.may_add_to(held_weight)) {
                 claims.remove(&interval);
+                denied_heights.remove(&interval);
             }
         }
     }
 
-    /// A response ends at the payload limit, so a claim stays as long as it adds certificates.
+    /// Takes the verified response to a request for `heights`. If the peer has supplied any of them, it returns the time
+    /// of the request and those that the node holds now.
     pub(super) fn handle_stored(
         &mut self,
         context: &Context,
         connection: ConnectionId,
-        interval: u64,
+        (interval, heights): (u64, HeightMask),
+        byte_count: u64,
         has_changed: bool,
-    ) {
-        let Some(source) = self.sources.get_mut(&connection) else { return };
+    ) -> Option<(Duration, HeightMask)> {
+        let (source, now) = (self.sources.get_mut(&connection)?, context.get_time());
         if has_changed {
-            (source.index_delay, source.supplied_at) = (Duration::ZERO, Some(context.get_time()));
-        } else if let Some(claim) = source.claims.get_mut(&interval) {
-            claim.has_raw = false;
-            self.remove_met_claims(interval, context.local.certificates.get_weight(interval));
+            (source.index_delay, source.supplied_at) = (Duration::ZERO, Some(now));
+            self.backlog.record_certificate(now);
         }
+        let sent_at = source.requests.find_request_time(interval, heights)?;
+        source.requests.record_response(heights, byte_count, now - sent_at);
+        let added_heights = heights - !context.local.certificates.get_summary(interval).raw_heights;
+        // A response ends at the payload limit, so only one without any of `heights` denies them.
+        if !has_changed && added_heights.is_empty() && source.claims.contains_key(&interval) {
+            let denied_heights = source.denied_heights.entry(interval).or_default();
+            *denied_heights = *denied_heights | heights;
+        }
+        has_changed.then_some((sent_at, added_heights))
     }
 
-    /// Deliveries wait for the answers for `last_heights`.
-    pub(super) fn poll(&mut self, context: &mut Context, last_heights: &[u64]) {
-        self.sources.retain(|&connection, _| context.peers.get(connection).is_some());
-        self.request_certificates(context, last_heights);
+    /// Deliveries wait for the answers for `last_heights`, and for the certificates that `is_awaited` accepts.
+    pub(super) fn poll(
+        &mut self,
+        context: &mut Context,
+        last_heights: &[u64],
+        is_awaited: impl Fn(u64) -> bool,
+    ) {
+        self.sources.retain(|&connection, source| {
+            context.peers.get(connection).inspect(|peer| source.expire_index(peer)).is_some()
+        });
+        self.cancel_obsolete_requests(context);
+        self.request_certificates(context, last_heights, &is_awaited);
         for height in last_heights {
             let start = get_interval(*height) / PAGE_INTERVAL_COUNT * PAGE_INTERVAL_COUNT;
             let need =
@@ -195,38 +286,126 @@ impl CertificateSync {
         })
     }
 
-    /// Sources are drawn and not ranked, since liars answer first.
-    fn request_certificates(&mut self, context: &mut Context, last_heights: &[u64]) {
-        let requests = context.requests.iter_claims(Requester::Certificates);
-        let mut active_intervals =
-            BTreeSet::from_iter(requests.filter_map(|pending| match pending.request {
-                Request::Certificates { interval, .. } if pending.lateness == Lateness::OnTime => {
-                    Some(interval)
-                }
-                _ => None,
-            }));
+    fn cancel_obsolete_requests(&self, context: &mut Context) {
+        let is_obsolete = |pending: &PendingRequest| {
+            let Request::Certificates { interval, heights } = pending.request else { return false };
+            self.sources.get(&pending.connection).is_some_and(|source| {
+                source.requests.find_request_time(interval, heights).is_some()
+                    && !source.claims.contains_key(&interval)
+            })
+        };
+        context.requests.cancel_claims(Requester::Certificates, is_obsolete, &mut context.actions);
+    }
+
+    /// A request is late after a time that received bytes do not extend. That time grows with each request for the
+    /// interval, since the local link may be the cause.
+    fn list_open_requests(&self, context: &Context) -> Vec<OpenRequest> {
+        let requests = context.requests.iter_claims(Requester::Certificates).filter_map(|pending| {
+            let Request::Certificates { interval, heights } = pending.request else { return None };
+            let source = self.sources.get(&pending.connection)?;
+            Some((pending, source, interval, heights, source.requests.find_request_time(interval, heights)?))
+        });
+        let requests = Vec::from_iter(requests);
+        let describe_request = |&(pending, source, interval, heights, sent_at): &(
+            &PendingRequest,
+            &Source,
+            u64,
+            HeightMask,
+            Duration,
+        )| {
+            let copy_count =
+                requests.iter().filter(|other| other.2 == interval && other.4 <= sent_at).count();
+            let latency_s = context.peers.typical.get_latency_s(pending.byte_count);
+            let timeout_s =
+                (EXCLUSIVE_LATENCY_COUNT * latency_s).max(MIN_EXCLUSIVE_TIME_S) * copy_count as f64;
+            let max_lateness =
+                if source.supplied_at.is_some() { Lateness::Lagging } else { Lateness::OnTime };
+            OpenRequest {
+                connection: pending.connection,
+                subnet: context.peers.get(pending.connection).map(|peer| peer.info.subnet),
+                interval,
+                is_on_time: pending.lateness <= max_lateness
+                    && (context.get_time() - sent_at).as_secs_f64() < timeout_s,
+                is_probe: source.requests.height_count.is_none()
+                    && heights.count_heights() as usize <= PROBE_HEIGHT_COUNT,
+            }
+        };
+        requests.iter().map(describe_request).collect()
+    }
+
+    /// The size of a request for `interval`, or `None` for a probe. No delivery depends on a peer of unknown speed while
+    /// a fast one has the same interval.
+    fn get_height_count(&self, connection: ConnectionId, interval: u64) -> Option<usize> {
+        let is_fast_source = |source: &Source| {
+            source.supplied_at.is_some() && source.requests.is_fast() && source.claims.contains_key(&interval)
+        };
+        (self.sources[&connection].requests.height_count)
+            .or_else(|| self.sources.values().any(is_fast_source).then_some(CHECKPOINT_INTERVAL as usize))
+    }
+
+    /// Sources are drawn and not ranked, since liars answer first. The connections of a subnet take turns.
+    fn request_certificates(
+        &mut self,
+        context: &mut Context,
+        last_heights: &[u64],
+        is_awaited: &impl Fn(u64) -> bool,
+    ) {
+        let (now, mut open_requests) = (context.get_time(), self.list_open_requests(context));
         for connection in
             self.draw_sources(context, |_, source| source.is_some_and(|source| !source.claims.is_empty()))
         {
-            let Source { claims, has_had_request, .. } = self.sources.entry(connection).or_default();
+            let claims = &self.sources[&connection].claims;
             let awaited_claims =
                 last_heights.iter().filter_map(|&height| claims.get_key_value(&get_interval(height)));
-            for (&interval, _) in
-                awaited_claims.chain(&*claims).filter(|entry| entry.1.has_raw).take(2 * MAX_ACTIVE_COUNT)
-            {
-                if active_intervals.len() >= MAX_ACTIVE_COUNT {
+            let raw_claims = awaited_claims.chain(claims).filter(|entry| entry.1.has_raw);
+            for interval in Vec::from_iter(raw_claims.take(2 * MAX_ACTIVE_COUNT).map(|entry| *entry.0)) {
+                let active_requests = open_requests.iter().filter(|request| request.is_on_time);
+                if active_requests.clone().count() >= MAX_ACTIVE_COUNT {
                     return;
                 }
-                let held = context.local.certificates.get_summary(interval);
-                let need = create_need(Request::Certificates {
-                    interval,
-                    heights: !(held.raw_heights | held.coded_heights),
-                });
-                if !active_intervals.contains(&interval)
-                    && context.get_engine().fetch_among(need, &[connection]).is_some()
+                let peer = context.peers.get(connection).expect("drawn peers are connected");
+                let subnet = Some(peer.info.subnet);
+                if !context.requests.is_source_free(now, Requester::Certificates, (connection, peer))
+                    || active_requests
+                        .clone()
+                        .any(|other| other.subnet == subnet && other.connection != connection)
                 {
-                    active_intervals.insert(interval);
-                    *has_had_request = true;
+                    break;
+                }
+                let height_count = self.get_height_count(connection, interval);
+                let is_conflict = |other: &OpenRequest| {
+                    other.connection == connection
+                        || other.is_on_time && !other.is_probe && height_count.is_some()
+                };
+                if open_requests.iter().any(|other| other.interval == interval && is_conflict(other)) {
+                    continue;
+                }
+                let source = self.sources.entry(connection).or_default();
+                let open_heights = source.list_open_heights(context, interval);
+                if open_heights.is_empty() {
+                    source.claims.entry(interval).and_modify(|claim| claim.has_raw = false);
+                    self.remove_met_claims(interval, context.local.certificates.get_weight(interval));
+                    context.requests.polls.schedule_poll(Requester::Certificates);
+                    continue;
+                }
+                let heights = draw_heights(
+                    open_heights,
+                    height_count.unwrap_or(PROBE_HEIGHT_COUNT),
+                    is_awaited,
+                    &mut context.rng,
+                );
+                let need = create_need(Request::Certificates { interval, heights });
+                if context.get_engine().fetch_from(need, connection).is_some() {
+                    source.requests.record_request(now, interval, heights);
+                    source.has_had_request = true;
+                    let is_probe = height_count.is_none();
+                    open_requests.push(OpenRequest {
+                        connection,
+                        subnet,
+                        interval,
+                        is_on_time: true,
+                        is_probe,
+                    });
                 }
             }
         }
@@ -235,8 +414,14 @@ impl CertificateSync {
     fn request_whole_index(&mut self, context: &mut Context) -> Option<()> {
         let now = Some(context.get_time()).filter(|&now| now >= self.index_at)?;
         let interval_count = get_interval(context.local.get_tip()?.height) + 1;
+        let includes_lower = now >= self.lower_indexed_at + LOWER_INDEX_INTERVAL;
+        let claims_other = |context: &Context, peer: &Peer| {
+            !peer.is_syncing()
+                && peer.get_next_height() == context.local.get_next_height()
+                && !context.local.certificates.has_had_weight(peer.announcement.certificate_weight)
+        };
         let connections = draw_peers(context, |context, connection, peer| {
-            claims_more(context, peer)
+            (claims_more(context, peer) || includes_lower && claims_other(context, peer))
                 && peer.get_next_height() <= context.local.get_next_height() + MAX_SOURCE_LEAD_BLOCKS
                 && self
                     .sources
@@ -255,18 +440,26 @@ impl CertificateSync {
         (source.indexed_at, source.index_delay) =
             (now, (2 * source.index_delay).max(delay).min(MAX_INDEX_DELAY));
         self.index_at = now + delay;
+        if context.peers.get(connection).is_some_and(|peer| !claims_more(context, peer)) {
+            self.lower_indexed_at = now;
+        }
         Some(())
     }
 }
 
 /// Whether `peer` claims certificates that this node lacks, apart from those that come with the next few headers.
 pub(super) fn claims_more(context: &Context, peer: &Peer) -> bool {
-    let lead_weight = match peer.get_next_height().saturating_sub(context.local.get_next_height()) {
+    exceeds_weight(peer, (context.local.get_next_height(), context.local.certificates.total_weight))
+}
+
+/// Whether `peer` claims more than `weight`, apart from the certificates of a few headers from `next_height` on.
+fn exceeds_weight(peer: &Peer, (next_height, weight): (u64, u64)) -> bool {
+    let lead_weight = match peer.get_next_height().saturating_sub(next_height) {
         // The hashes of two intervals may change too.
         block_count @ 1..=MAX_SOURCE_LEAD_BLOCKS => {
             (block_count + 2) * u64::from(IntervalSummary::HEIGHT_WEIGHT)
         }
         _ => 0,
     };
-    peer.announcement.certificate_weight > context.local.certificates.total_weight + lead_weight
+    peer.announcement.certificate_weight > weight.saturating_add(lead_weight)
 }

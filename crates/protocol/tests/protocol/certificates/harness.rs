@@ -1,6 +1,7 @@
 //! One state machine with scripted holders of one interval.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use cistern_code::certificates::{CertificateBundle, CertificateShard, HeightMask, IntervalSummary};
@@ -19,6 +20,12 @@ pub const RUN_TIME: Duration = Duration::from_secs(20);
 pub const FORGED_VARIANT: u8 = 100;
 /// The block of the stream.
 pub const READ_HEIGHT: u64 = 9;
+/// The size of a certificate of 100 validators.
+const CERTIFICATE_BYTES: u64 = 4400;
+/// 32 kbit/s.
+const SLOW_BYTES_PER_S: u64 = 4000;
+const TRICKLE_INTERVAL: Duration = Duration::from_secs(12);
+const DRIP_TIME: Duration = Duration::from_secs(1000);
 
 /// `variant` stands for the quorum that signed.
 pub fn create_bundle(certificate_count: u64, variant: u8) -> CertificateBundle {
@@ -36,8 +43,12 @@ pub enum Behavior {
     Busy,
     /// It sends its index, and then no certificate.
     Empty,
-    /// Each response adds a certificate, and none of the stream.
-    Gradual,
+    /// It sends certificates at `SLOW_BYTES_PER_S`.
+    Slow,
+    /// Whatever is requested, each response takes `TRICKLE_INTERVAL` and adds one certificate above `READ_HEIGHT`.
+    Trickling,
+    /// It sends most of a response with certificates at once, and the rest in `DRIP_TIME`.
+    Dripping,
 }
 
 #[derive(Clone, Default)]
@@ -68,11 +79,26 @@ pub fn list_distinct_holders(bundle: &CertificateBundle, count: u8) -> Vec<Scrip
     list_holders((0..count).map(|index| bundle.create_shard(index.into())))
 }
 
+/// A response whose bytes arrive at a constant rate.
+struct Transfer {
+    connection: ConnectionId,
+    id: RequestId,
+    byte_count: u64,
+    prompt_bytes: u64,
+    times: Range<Duration>,
+}
+
 pub struct Harness {
     pub protocol: Protocol,
     pub peers: Vec<ScriptedPeer>,
     pub events: VecDeque<Event>,
     now: Duration,
+    transfers: Vec<Transfer>,
+    /// Responses of `Behavior::Honest` peers take this long.
+    pub honest_latency: Duration,
+    pub handover_heights: HeightMask,
+    /// The stream of each delivery, and the heights that it must write with a certificate.
+    pub deliveries: Vec<(StreamId, Vec<u64>)>,
     /// The root of each decoded bundle, and whether it pruned.
     pub decoded_bundles: Vec<([u8; 32], bool)>,
     /// The requests for shards, and the heights of each request for raw certificates.
@@ -81,6 +107,10 @@ pub struct Harness {
     summary: IntervalSummary,
     pub dial_failure: DialFailure,
     pub announced_load: Load,
+    pub announcements: Vec<Announcement>,
+    /// The index of every peer, in place of its `report`. No peer supplies a certificate after the first interval.
+    pub index_claims: Option<Vec<IntervalClaim>>,
+    pub requested_intervals: Vec<u64>,
     pub has_delivered: bool,
     pub has_delivered_certificate: bool,
     pub is_unavailable: bool,
@@ -88,7 +118,16 @@ pub struct Harness {
 
 impl Harness {
     pub fn new(summary: IntervalSummary, has_raw_bodies: bool, peers: &[Vec<ScriptedPeer>]) -> Self {
-        let (mut config, peers) = (create_config(), peers.concat());
+        Self::with_config(create_config(), summary, has_raw_bodies, peers)
+    }
+
+    pub fn with_config(
+        mut config: Config,
+        summary: IntervalSummary,
+        has_raw_bodies: bool,
+        peers: &[Vec<ScriptedPeer>],
+    ) -> Self {
+        let peers = peers.concat();
         config.coding.min_saved_slices = MIN_SAVED_SLICES.into();
         config.peering.idle_outbound_count = 255;
         let slice_epochs = [0..EPOCH_COUNT; 1].into();
@@ -120,12 +159,19 @@ impl Harness {
             peers,
             events,
             now: Duration::ZERO,
+            transfers: Vec::new(),
+            honest_latency: Duration::ZERO,
+            handover_heights: HeightMask::default(),
+            deliveries: Vec::new(),
             decoded_bundles: Vec::new(),
             shard_request_count: 0,
             requested_heights: Vec::new(),
             summary,
             dial_failure: DialFailure::Rejected,
             announced_load: Load::Idle,
+            announcements: Vec::new(),
+            index_claims: None,
+            requested_intervals: Vec::new(),
             has_delivered: false,
             has_delivered_certificate: false,
             is_unavailable: false,
@@ -140,11 +186,60 @@ impl Harness {
         self
     }
 
+    pub fn open_read(&mut self, stream: StreamId, height: u64) -> &mut Self {
+        self.events.push_back(Event::StreamOpened { stream, heights: height..height + 1 });
+        self
+    }
+
+    pub fn get_status(&self) -> Status {
+        self.protocol.get_status(get_clocks(self.now))
+    }
+
+    /// Queues the response to a request for the certificates of `heights`, unless it takes no time.
+    fn start_transfer(&mut self, connection: ConnectionId, id: RequestId, heights: HeightMask) -> Option<()> {
+        let peer = &self.peers[connection.0 as usize - 1];
+        let byte_count =
+            u64::from((heights - !peer.report.raw_heights).count_heights()) * CERTIFICATE_BYTES + 1;
+        let (duration, byte_count, prompt_bytes) = match peer.behavior {
+            Behavior::Honest if !self.honest_latency.is_zero() => (self.honest_latency, byte_count, 0),
+            Behavior::Slow => (Duration::from_millis(byte_count * 1000 / SLOW_BYTES_PER_S), byte_count, 0),
+            Behavior::Trickling => (TRICKLE_INTERVAL, CERTIFICATE_BYTES, 0),
+            Behavior::Dripping => (DRIP_TIME, 1 << 16, 60_000),
+            _ => return None,
+        };
+        let earlier_transfers = self.transfers.iter().filter(|transfer| transfer.connection == connection);
+        let start = earlier_transfers.map(|transfer| transfer.times.end).max().unwrap_or(self.now);
+        self.transfers.push(Transfer {
+            connection,
+            id,
+            byte_count,
+            prompt_bytes,
+            times: start..start + duration,
+        });
+        Some(())
+    }
+
+    fn advance_transfers(&mut self) {
+        let started_transfers = self.transfers.iter().filter(|transfer| transfer.times.start < self.now);
+        for &Transfer { connection, id, byte_count, prompt_bytes, ref times } in started_transfers {
+            self.events.push_back(if times.end <= self.now {
+                let payload = vec![0; byte_count as usize].into();
+                Event::Received { connection, message: Message::Data { id, payload } }
+            } else {
+                let fraction = (self.now - times.start).div_duration_f64(times.end - times.start);
+                let received_bytes = prompt_bytes + ((byte_count - prompt_bytes) as f64 * fraction) as u64;
+                Event::DataProgress { connection, id, received_bytes }
+            });
+        }
+        self.transfers.retain(|transfer| transfer.times.end > self.now || transfer.times.start >= self.now);
+    }
+
     pub fn run_for(&mut self, duration: Duration) -> &Self {
         let end = self.now + duration;
         while self.now < end {
             self.now += STEP;
             let clocks = get_clocks(self.now);
+            self.advance_transfers();
             self.events.drain(..).for_each(|event| self.protocol.handle_event(clocks, event));
             while let Some(action) = self.protocol.poll_action(clocks) {
                 let event = self.run_action(action);
@@ -160,6 +255,13 @@ impl Harness {
             self.requested_heights.push(*heights);
         }
         match *request {
+            Request::CertificateIndex { .. } if self.index_claims.is_some() => {
+                CertificateResponse::Index(self.index_claims.clone().unwrap())
+            }
+            Request::Certificates { interval: interval @ 1.., .. } => {
+                self.requested_intervals.push(interval);
+                CertificateResponse::Stored { has_changed: false }
+            }
             Request::CertificateIndex { .. } => CertificateResponse::Index(vec![IntervalClaim {
                 weight: claimed.compute_weight(0),
                 has_raw: !claimed.raw_heights.is_empty(),
@@ -173,18 +275,30 @@ impl Harness {
                 self.shard_request_count += 1;
                 CertificateResponse::Shards(vec![peer.report])
             }
-            _ if peer.behavior == Behavior::Gradual => CertificateResponse::Stored { has_changed: true },
             _ if peer.behavior == Behavior::Empty => CertificateResponse::Stored { has_changed: false },
-            _ => {
-                let has_changed = !(claimed.raw_heights - self.summary.raw_heights).is_empty();
-                self.summary.raw_heights = self.summary.raw_heights | claimed.raw_heights;
+            Request::Certificates { heights, .. } => {
+                let new_heights = claimed.raw_heights - self.summary.raw_heights;
+                let sent_heights = match peer.behavior {
+                    Behavior::Trickling => {
+                        new_heights.find_next_height(READ_HEIGHT + 1).into_iter().collect()
+                    }
+                    _ => new_heights - !heights,
+                };
+                let has_changed = !sent_heights.is_empty();
+                self.summary.raw_heights = self.summary.raw_heights | sent_heights;
                 self.events.push_back(create_outcome(CertificateOutcome::Changed(vec![(0, self.summary)])));
                 CertificateResponse::Stored { has_changed }
             }
+            _ => unreachable!("{request:?} is not about certificates"),
         }
     }
 
     fn run_action(&mut self, action: Action) -> Option<Event> {
+        if let Action::Request { connection, id, request: Request::Certificates { heights, .. }, .. } = action
+            && self.start_transfer(connection, id, heights).is_some()
+        {
+            return None;
+        }
         let get_peer = |connection: ConnectionId| &self.peers[connection.0 as usize - 1];
         let (connection, message) = match action {
             Action::Request { connection, id, .. } => {
@@ -207,6 +321,7 @@ impl Harness {
             Action::Send { message: Message::Control(Control::Announce(announcement)), .. } => {
                 assert_ne!(announcement.certificate_weight, 0, "every tested node holds certificates");
                 self.announced_load = announcement.load;
+                self.announcements.push(*announcement);
                 return None;
             }
             Action::Run(Job::Certificate(CertificateJob::Verify { source, request, .. })) => {
@@ -227,9 +342,14 @@ impl Harness {
                 let outcome = CertificateOutcome::Recovered { interval, liars, result: Ok(certificates) };
                 return (!shard_sets[0].should_prune).then(|| create_outcome(outcome));
             }
-            Action::Run(Job::Deliver { certified_heights, .. }) => {
+            Action::Run(Job::Certificate(CertificateJob::FindHandovers(heights))) => {
+                let heights = heights.filter(|&height| self.handover_heights.contains(height)).collect();
+                return Some(create_outcome(CertificateOutcome::Handovers { interval: 0, heights }));
+            }
+            Action::Run(Job::Deliver { stream, certified_heights, .. }) => {
                 (self.has_delivered, self.has_delivered_certificate) =
                     (true, certified_heights == [READ_HEIGHT]);
+                self.deliveries.push((stream, certified_heights));
                 return None;
             }
             action => {

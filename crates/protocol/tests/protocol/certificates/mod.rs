@@ -1,5 +1,7 @@
 //! When certificates are pruned, recovered and waited for.
 
+mod catch_up;
 mod harness;
 mod omission;
 mod shards;
+mod spreading;

@@ -3,43 +3,57 @@
 use std::time::Duration;
 
 use cistern_code::certificates::{HeightMask, IntervalSummary};
+use cistern_protocol::peers::{SeedResolution, UnresolvedSeed};
 use cistern_protocol::{
-    Announcement, CertificateOutcome, ConnectionId, DialFailure, Event, IntervalReport, Load,
+    Announcement, CertificateOutcome, Config, ConnectionId, DialFailure, Event, IntervalReport, Load,
+    Outcome, StreamId,
 };
 
 use super::harness::Behavior::*;
 use super::harness::*;
-use crate::common::receive_announcement;
+use crate::common::{create_config, receive_announcement};
 
-const SECOND: Duration = Duration::from_secs(1);
+pub const SECOND: Duration = Duration::from_secs(1);
 const HELD_HEIGHTS: [u64; 2] = [1, 2];
 
-fn list_raw_holders(count: usize, heights: &[u64], behavior: Behavior) -> Vec<ScriptedPeer> {
+pub fn list_raw_holders(count: usize, heights: &[u64], behavior: Behavior) -> Vec<ScriptedPeer> {
     let report = IntervalReport { raw_heights: heights.iter().copied().collect(), ..Default::default() };
     vec![ScriptedPeer { report, behavior, ..Default::default() }; count]
 }
 
-fn list_deniers(count: usize) -> Vec<ScriptedPeer> {
+pub fn list_deniers(count: usize) -> Vec<ScriptedPeer> {
     list_raw_holders(count, &HELD_HEIGHTS, Honest)
 }
 
-fn list_claimants(count: usize, behavior: Behavior) -> Vec<ScriptedPeer> {
+pub fn list_claimants(count: usize, behavior: Behavior) -> Vec<ScriptedPeer> {
     list_raw_holders(count, &[1, 2, READ_HEIGHT], behavior)
 }
 
-fn make_inbound(peers: Vec<ScriptedPeer>) -> Vec<ScriptedPeer> {
+pub fn make_inbound(peers: Vec<ScriptedPeer>) -> Vec<ScriptedPeer> {
     peers.into_iter().map(|peer| ScriptedPeer { is_inbound: true, ..peer }).collect()
 }
 
-fn start_read(peers: &[Vec<ScriptedPeer>]) -> Harness {
+/// Peers that claim every height of the interval.
+pub fn list_full_holders(count: usize, behavior: Behavior) -> Vec<ScriptedPeer> {
+    list_raw_holders(count, &Vec::from_iter(1..256), behavior)
+}
+
+pub fn start_node(config: Config, peers: &[Vec<ScriptedPeer>]) -> Harness {
     let summary = IntervalSummary { raw_heights: HeightMask::from_iter(HELD_HEIGHTS), ..Default::default() };
-    Harness::new(summary, true, peers).open_stream()
+    Harness::with_config(config, summary, true, peers)
+}
+
+pub fn start_read(peers: &[Vec<ScriptedPeer>]) -> Harness {
+    start_node(create_config(), peers).open_stream()
 }
 
 #[test]
 fn unanimous_denial_spends_no_waiting_budget() {
     for count in [1, 10, 100] {
-        assert!(start_read(&[list_deniers(count)]).run_for(SECOND).has_delivered);
+        let mut harness = start_read(&[list_deniers(count)]);
+        // The first denier replaces the harness's seed, which is unreachable.
+        harness.events.push_back(Event::SeedsResolved(vec![([127, 1, 1, 1], 1001).into()].into()));
+        assert!(harness.run_for(SECOND).has_delivered);
     }
 }
 
@@ -137,7 +151,7 @@ fn seeds_whose_handshakes_time_out_count_against_a_denial() {
 
 #[test]
 fn node_that_is_receiving_certificates_waits_for_them_and_is_no_witness() {
-    let mut harness = start_read(&[list_deniers(3), list_claimants(1, Gradual)]);
+    let mut harness = start_read(&[list_deniers(2), list_full_holders(3, Trickling)]);
     assert!(!harness.run_for(60 * SECOND).has_delivered);
     assert_eq!(harness.announced_load, Load::Syncing);
     assert_eq!(start_read(&[list_claimants(1, Refusing)]).run_for(SECOND).announced_load, Load::Idle);
@@ -155,4 +169,117 @@ fn peer_that_has_caught_up_is_asked_again() {
     let announcement = Announcement { certificate_weight: u64::MAX, clock_unix_ms: 1, ..Default::default() };
     harness.events.push_back(receive_announcement(1, announcement));
     assert!(harness.run_for(5 * SECOND).has_delivered_certificate);
+}
+
+fn add_unreachable_seeds(harness: &mut Harness, seed_count: u8, dial_failure: DialFailure) {
+    harness.dial_failure = dial_failure;
+    let seeds = Vec::from_iter((0..seed_count).map(|subnet| ([127, 3, subnet, 1], 1000).into()));
+    harness.events.push_back(Event::SeedsResolved(seeds.into()));
+}
+
+fn start_rebuild(peers: &[Vec<ScriptedPeer>]) -> Harness {
+    start_node(Config { is_full_rebuild: true, ..create_config() }, peers).open_stream()
+}
+
+#[test]
+fn unreached_seeds_are_silent_witnesses_of_a_rebuild() {
+    for dial_failure in [DialFailure::Rejected, DialFailure::ConnectTimeout] {
+        for (denier_count, seed_count, expects_delivery) in [(2, 3, false), (3, 3, true), (16, 20, true)] {
+            let mut harness = start_rebuild(&[list_deniers(denier_count)]);
+            add_unreachable_seeds(&mut harness, seed_count, dial_failure);
+            assert_eq!(harness.run_for(90 * SECOND).has_delivered, expects_delivery, "{denier_count}");
+        }
+    }
+    let mut harness = start_rebuild(&[list_deniers(2)]);
+    let unresolved_seeds =
+        vec![UnresolvedSeed { seed: "seed.invalid:7410".into(), reason: String::new() }; 3];
+    harness
+        .events
+        .push_back(Event::SeedsResolved(SeedResolution { addresses: Vec::new(), unresolved_seeds }));
+    assert!(!harness.run_for(90 * SECOND).has_delivered);
+}
+
+#[test]
+fn unreached_minority_seed_delays_the_output_for_one_budget() {
+    for dial_failure in [DialFailure::Rejected, DialFailure::HandshakeTimeout] {
+        for mut harness in [start_rebuild(&[list_deniers(2)]), start_read(&[list_deniers(2)])] {
+            add_unreachable_seeds(&mut harness, 1, dial_failure);
+            assert!(!harness.run_for(24 * SECOND).has_delivered);
+            assert!(harness.run_for(3 * SECOND).has_delivered);
+        }
+    }
+}
+
+#[test]
+fn output_that_has_reached_the_tip_does_not_await_its_seeds() {
+    let mut harness = start_node(Config { is_full_rebuild: true, ..create_config() }, &[list_deniers(2)]);
+    add_unreachable_seeds(&mut harness, 3, DialFailure::Rejected);
+    harness.events.push_back(Event::StreamOpened { stream: StreamId::OUTPUT, heights: 300..400 });
+    harness.run_for(SECOND);
+    assert!(harness.open_read(StreamId::OUTPUT, READ_HEIGHT).run_for(SECOND).has_delivered);
+}
+
+#[test]
+fn slow_minority_holder_is_awaited_while_it_supplies_certificates() {
+    for denier_count in [2, 20] {
+        let mut harness =
+            start_node(create_config(), &[list_deniers(denier_count), list_full_holders(1, Slow)]);
+        harness.events.push_back(Event::StreamOpened { stream: StreamId::OUTPUT, heights: 3..256 });
+        for height in 3..256 {
+            let is_delivered = (0..1200).any(|_| !harness.run_for(SECOND / 2).deliveries.is_empty());
+            assert!(is_delivered && !harness.is_unavailable, "{denier_count} deniers, height {height}");
+            assert_eq!(harness.deliveries.pop(), Some((StreamId::OUTPUT, vec![height])));
+            let outcome =
+                Outcome::Delivered { stream: StreamId::OUTPUT, next_height: height + 1, result: Ok(()) };
+            harness.events.push_back(Event::Outcome(outcome));
+        }
+    }
+}
+
+#[test]
+fn certificates_that_no_stream_awaits_do_not_renew_a_wait() {
+    let mut harness = start_read(&[list_deniers(3), list_full_holders(1, Trickling)]);
+    assert!(harness.run_for(27 * SECOND).has_delivered);
+}
+
+#[test]
+fn dripping_host_does_not_keep_a_certificate_from_honest_holders() {
+    let mut liars = make_inbound(list_full_holders(32, Dripping));
+    liars.iter_mut().for_each(|peer| peer.shared_subnet = Some(0));
+    let mut harness = start_read(&[liars, list_full_holders(8, Busy)]);
+    harness.honest_latency = SECOND / 2;
+    // The host gets the first request.
+    harness.run_for(SECOND);
+    harness.peers[32..].iter_mut().for_each(|peer| peer.behavior = Honest);
+    assert!(harness.run_for(6 * SECOND).has_delivered_certificate);
+}
+
+#[test]
+fn output_and_read_of_one_interval_do_not_share_a_denial() {
+    for streams in [[StreamId(1), StreamId::OUTPUT], [StreamId::OUTPUT, StreamId(1)]] {
+        let mut harness = start_node(create_config(), &[]);
+        for stream in streams {
+            harness.open_read(stream, READ_HEIGHT).run_for(30 * SECOND);
+        }
+        assert_eq!(harness.deliveries, [(StreamId(1), Vec::new())]);
+    }
+}
+
+#[test]
+fn handover_needs_no_denial() {
+    let mut harness = start_read(&[]);
+    harness.handover_heights = HeightMask::from_iter([READ_HEIGHT]);
+    assert!(harness.run_for(SECOND).has_delivered);
+}
+
+#[test]
+fn earlier_wait_in_the_same_interval_does_not_shorten_the_timeout() {
+    let mut harness = start_node(create_config(), &[list_claimants(1, Busy)]);
+    // A stream whose first delivery never ends keeps the interval in use.
+    harness.events.push_back(Event::StreamOpened { stream: StreamId(1), heights: 1..256 });
+    harness.open_read(StreamId(2), READ_HEIGHT).run_for(SECOND);
+    harness.events.push_back(Event::StreamClosed(StreamId(2)));
+    harness.run_for(40 * SECOND);
+    assert!(!harness.open_read(StreamId(3), READ_HEIGHT).run_for(34 * SECOND).is_unavailable);
+    assert!(harness.run_for(3 * SECOND).is_unavailable);
 }

@@ -1,0 +1,68 @@
+//! Tracks a batch of headers whose optional certificates may still be on their way.
+//!
+//! Headers and bodies spread faster than certificates, so after a large POST all peers of a node may hold its blocks and
+//! none of its certificates. A node therefore announces `Syncing` with such a batch, until it has the certificates of a
+//! *settled* peer: one that has the batch and does not announce `Syncing`. At first only the node of the POST is settled.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use super::omission::WAIT_BUDGET;
+use crate::fetch::Peer;
+use crate::state::context::Context;
+
+/// A host that supplies old certificates one by one extends a backlog at most to this age.
+const MAX_BACKLOG_TIME: Duration = Duration::from_secs(600);
+
+#[derive(Debug, Default)]
+pub(super) struct Backlog {
+    heights: Range<u64>,
+    /// When the last batch arrived.
+    extended_at: Duration,
+    /// The backlog ends then, since no settled peer may be left. Each new certificate defers it.
+    deadline: Duration,
+}
+
+impl Backlog {
+    /// Takes the `heights` of headers that a peer has supplied.
+    pub(super) fn add_headers(&mut self, context: &Context, heights: Range<u64>) {
+        let now = context.get_time();
+        let start = if self.is_open(now) { self.heights.start } else { heights.start };
+        *self = Self { heights: start..heights.end, extended_at: now, deadline: now + WAIT_BUDGET };
+        self.close_if_settled(context);
+    }
+
+    pub(super) fn record_certificate(&mut self, now: Duration) {
+        if self.is_open(now) {
+            self.deadline = (now + WAIT_BUDGET).min(self.extended_at + MAX_BACKLOG_TIME);
+        }
+    }
+
+    pub(super) fn close_if_settled(&mut self, context: &Context) {
+        let local = &context.local;
+        let is_matched = |peer: &Peer| {
+            let weight = peer.announcement.certificate_weight;
+            local.certificates.has_had_weight(weight)
+                || weight <= local.certificates.total_weight
+                    && peer.get_next_height() >= local.get_next_height()
+        };
+        if self.is_open(context.get_time())
+            && context.peers.iter().any(|(_, peer)| self.is_settled(peer) && is_matched(peer))
+        {
+            *self = Self::default();
+        }
+    }
+
+    pub(super) fn is_open(&self, now: Duration) -> bool {
+        now < self.deadline
+    }
+
+    /// Whether a denial for heights below `end_height` needs a settled peer among the deniers.
+    pub(super) fn needs_settled_denier(&self, now: Duration, end_height: u64) -> bool {
+        self.is_open(now) && end_height > self.heights.start
+    }
+
+    pub(super) fn is_settled(&self, peer: &Peer) -> bool {
+        !peer.is_syncing() && peer.get_next_height() >= self.heights.end
+    }
+}

@@ -1,0 +1,83 @@
+//! Decides whether the node still lacks certificates that its peers hold.
+//!
+//! The majority of the witnesses decides. A minority only extends a bounded wait, by supplying certificates.
+
+use std::time::Duration;
+
+use cistern_code::certificates::IntervalSummary;
+
+use super::omission::WAIT_BUDGET;
+use super::sync::{CertificateSync, claims_more};
+use super::{MAX_FOLLOWING_LAG, is_witness};
+use crate::fetch::Peer;
+use crate::state::context::Context;
+use crate::state::holders::is_dialable;
+use crate::witnesses::Votes;
+
+#[derive(Debug, Default)]
+pub(super) struct CatchUp {
+    /// Whether most witnesses claim certificates that the node lacks.
+    is_behind: bool,
+    /// Any peer's claim counts until this time. It is `None` until the node has had a witness.
+    claim_deadline: Option<Duration>,
+    /// A majority that claims only a few certificates sets `is_behind` until this time.
+    start_deadline: Duration,
+    next_height: u64,
+}
+
+impl CatchUp {
+    pub(super) fn update(&mut self, context: &Context, sync: &CertificateSync) {
+        let (now, next_height) = (context.get_time(), context.local.get_next_height());
+        // The certificates of a batch of headers are fetched after it.
+        if next_height > std::mem::replace(&mut self.next_height, next_height) + MAX_FOLLOWING_LAG {
+            self.claim_deadline = None;
+        }
+        let witnesses = list_witnesses(context);
+        if witnesses.is_empty() {
+            return;
+        }
+        if self.claim_deadline.is_none() {
+            self.start_deadline = now + WAIT_BUDGET;
+        }
+        let is_majority = |agrees: &dyn Fn(&Peer) -> bool| {
+            let answers = witnesses.iter().map(|peer| (peer.info.address.ip(), agrees(peer)));
+            Votes::count_answers(context.config.max_holders_per_subnet, answers).is_majority()
+        };
+        let max_weight = context.local.certificates.total_weight
+            + MAX_FOLLOWING_LAG * u64::from(IntervalSummary::HEIGHT_WEIGHT);
+        let supply_deadline = sync.find_last_supply_time().map_or(Duration::ZERO, |time| time + WAIT_BUDGET);
+        self.is_behind = is_majority(&|peer| claims_more(context, peer))
+            && (self.is_behind
+                || now < self.start_deadline
+                || now < supply_deadline
+                    && is_majority(&|peer| peer.announcement.certificate_weight > max_weight));
+        self.claim_deadline = Some(match self.claim_deadline.filter(|_| !self.is_behind) {
+            None => now + WAIT_BUDGET,
+            Some(deadline) if now < deadline => deadline.max(supply_deadline),
+            Some(deadline) => deadline,
+        });
+    }
+
+    /// Whether the node must not count as a witness. Bare claims and a minority's certificates never cause that.
+    pub(super) fn is_receiving(&self, now: Duration, sync: &CertificateSync) -> bool {
+        self.is_behind && sync.find_last_supply_time().is_some_and(|time| now < time + WAIT_BUDGET)
+    }
+
+    /// Whether the node has the certificates of its peers, as far as it can tell.
+    pub(super) fn is_complete(&self, context: &Context) -> bool {
+        !self.is_behind
+            && (self.claim_deadline.is_some_and(|deadline| context.get_time() >= deadline)
+                || !context.peers.iter().any(|(_, peer)| claims_more(context, peer)))
+    }
+}
+
+/// The dialable peers that claim more certificates or have caught up, or if there is none, those that dialed in.
+fn list_witnesses(context: &Context) -> Vec<&Peer> {
+    let mut witnesses = Vec::from_iter(context.peers.iter().map(|entry| entry.1).filter(|peer| {
+        !peer.info.is_introduced && (claims_more(context, peer) || is_witness(context, peer, 0))
+    }));
+    if witnesses.iter().any(|peer| is_dialable(context, peer)) {
+        witnesses.retain(|peer| is_dialable(context, peer));
+    }
+    witnesses
+}

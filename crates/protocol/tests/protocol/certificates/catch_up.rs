@@ -1,0 +1,81 @@
+//! What a node reports of the certificates that it, or its output, still lacks.
+
+use cistern_code::certificates::IntervalSummary;
+use cistern_protocol::{CertificateOutcome, Config, HistoryVerification, Load};
+
+use super::harness::Behavior::*;
+use super::harness::*;
+use super::omission::*;
+use crate::common::create_config;
+
+#[test]
+fn history_is_not_verified_while_most_witnesses_hold_further_certificates() {
+    let mut harness = start_node(create_config(), &[list_deniers(2), list_full_holders(3, Busy)]);
+    let status = harness.run_for(90 * SECOND).get_status();
+    assert!(!status.history_verified && status.history_verification == HistoryVerification::Incomplete);
+    harness.peers[2].behavior = Honest;
+    assert!(harness.run_for(120 * SECOND).get_status().history_verified);
+}
+
+#[test]
+fn history_is_not_verified_while_a_minority_supplies_certificates() {
+    let mut harness = start_node(create_config(), &[list_deniers(3), list_full_holders(1, Slow)]);
+    for _ in 0..400 {
+        let status = harness.run_for(SECOND).get_status();
+        assert_eq!(status.history_verified, status.certificates.raw_certificate_count == 255);
+    }
+    assert!(harness.get_status().history_verified);
+}
+
+#[test]
+fn false_claims_of_a_minority_only_delay_the_verification_of_history() {
+    let liars = [list_full_holders(2, Refusing), make_inbound(list_full_holders(100, Refusing))].concat();
+    assert!(
+        start_node(create_config(), &[list_deniers(3), liars])
+            .run_for(26 * SECOND)
+            .get_status()
+            .history_verified
+    );
+}
+
+#[test]
+fn certificates_of_a_minority_do_not_remove_a_node_from_the_witnesses() {
+    let mut harness = start_node(create_config(), &[list_deniers(3), list_full_holders(1, Trickling)]);
+    for _ in 0..60 {
+        assert_eq!(harness.run_for(SECOND).announced_load, Load::Idle);
+    }
+    assert!(harness.get_status().certificates.raw_certificate_count > 2);
+}
+
+#[test]
+fn certificate_that_arrives_after_its_record_is_reported() {
+    for allows_missing_certificates in [false, true] {
+        let config = Config { allows_missing_certificates, ..create_config() };
+        let mut harness = start_node(config, &[list_deniers(2), list_claimants(1, Busy)]);
+        harness.events.push_back(create_outcome(CertificateOutcome::Omitted(vec![3, READ_HEIGHT])));
+        let status = harness.run_for(SECOND).get_status();
+        assert_eq!(
+            (status.is_checking_certificates, status.omitted_certificate_height),
+            (!allows_missing_certificates, None)
+        );
+        harness.peers[2].behavior = Honest;
+        let status = harness.run_for(10 * SECOND).get_status();
+        let expected_height = Some(READ_HEIGHT).filter(|_| !allows_missing_certificates);
+        assert_eq!(
+            (status.is_checking_certificates, status.omitted_certificate_height),
+            (false, expected_height)
+        );
+    }
+}
+
+#[test]
+fn late_certificate_near_the_live_tip_is_no_omission() {
+    let mut harness = start_node(create_config(), &[]);
+    harness.events.push_back(create_outcome(CertificateOutcome::Omitted(vec![270, 290])));
+    for (height, expected_height) in [(290, None), (270, Some(270))] {
+        let raw_heights = [height, 290].into_iter().collect();
+        let summary = IntervalSummary { raw_heights, ..Default::default() };
+        harness.events.push_back(create_outcome(CertificateOutcome::Changed(vec![(1, summary)])));
+        assert_eq!(harness.run_for(SECOND).get_status().omitted_certificate_height, expected_height);
+    }
+}

@@ -1,0 +1,121 @@
+//! How new and imported certificates reach a node.
+
+use cistern_code::certificates::IntervalSummary;
+use cistern_protocol::*;
+
+use super::harness::Behavior::*;
+use super::harness::*;
+use super::omission::*;
+use crate::common::{BLOCK_ID, create_config, receive_announcement};
+
+const BACKLOG_TIP: Tip = Tip { height: 599, id: BLOCK_ID, timestamp_ms: 1000 };
+
+fn create_summary(heights: &[u64]) -> IntervalSummary {
+    IntervalSummary { raw_heights: heights.iter().copied().collect(), ..Default::default() }
+}
+
+/// The announcement of a peer that holds every block up to `tip`, and the certificates of `heights`.
+fn create_announcement(tip: Tip, heights: &[u64], load: Load) -> Announcement {
+    let certificate_weight = create_summary(heights).compute_weight(0).into();
+    let raw_heights = [0..tip.height + 1; 1].into();
+    Announcement {
+        tip: Some(tip),
+        raw_heights,
+        certificate_weight,
+        clock_unix_ms: 1,
+        load,
+        ..Default::default()
+    }
+}
+
+/// A node that has fetched 300 blocks from peers which announce `load`, and that reads one of them.
+fn start_backlog_read(load: Load) -> Harness {
+    let mut harness = start_node(Config { block_interval_ms: 10, ..create_config() }, &[list_deniers(20)]);
+    harness.run_for(30 * SECOND);
+    let announcement = create_announcement(BACKLOG_TIP, &[1, 2], load);
+    harness.events.extend((1..=20).map(|index| receive_announcement(index, announcement.clone())));
+    harness.run_for(SECOND / 2);
+    let inventory = Inventory { raw_heights: [0..600; 1].into(), ..Default::default() };
+    harness.events.extend(
+        [
+            Outcome::ChainChanged { tip: Some(BACKLOG_TIP), sealed: Vec::new() },
+            Outcome::HeadersAppended { source: ConnectionId(20), result: Ok(()) },
+            Outcome::InventoryChanged(inventory),
+        ]
+        .map(Event::Outcome),
+    );
+    harness.open_read(StreamId(1), 400);
+    harness
+}
+
+#[test]
+fn backlog_is_neither_delivered_nor_denied_before_a_settled_peer_has_answered() {
+    let mut harness = start_backlog_read(Load::Syncing);
+    assert!(!harness.run_for(10 * SECOND).has_delivered);
+    let announcements = harness.announcements.iter().filter(|sent| sent.tip == Some(BACKLOG_TIP));
+    let loads = Vec::from_iter(announcements.map(|sent| sent.load));
+    assert!(!loads.is_empty() && loads.iter().all(|&load| load == Load::Syncing), "{loads:?}");
+
+    harness.events.push_back(receive_announcement(1, create_announcement(BACKLOG_TIP, &[1, 2], Load::Idle)));
+    assert!(harness.run_for(SECOND).has_delivered);
+    assert_eq!(harness.announced_load, Load::Idle);
+}
+
+#[test]
+fn backlog_from_settled_peers_costs_no_wait_and_one_without_any_a_bounded_one() {
+    let mut harness = start_backlog_read(Load::Idle);
+    assert!(harness.run_for(SECOND / 2).has_delivered);
+    assert!(harness.announcements.iter().all(|sent| sent.load == Load::Idle));
+    assert!(start_backlog_read(Load::Syncing).run_for(26 * SECOND).has_delivered);
+}
+
+#[test]
+fn index_is_void_once_its_sender_announces_further_certificates() {
+    let tip = Tip { height: 299, id: BLOCK_ID, timestamp_ms: 0 };
+    let mut harness = start_node(create_config(), &[list_raw_holders(1, &[1], Honest)]);
+    harness.events.push_back(receive_announcement(1, create_announcement(tip, &[1], Load::Idle)));
+    assert!(harness.open_read(StreamId(1), READ_HEIGHT).run_for(20 * SECOND).has_delivered);
+    harness.events.push_back(Event::StreamClosed(StreamId(1)));
+    harness.run_for(SECOND);
+
+    let heights = [1, 2, READ_HEIGHT];
+    harness.peers = list_raw_holders(1, &heights, Honest);
+    harness.events.push_back(receive_announcement(1, create_announcement(tip, &heights, Load::Idle)));
+    harness.open_read(StreamId(2), READ_HEIGHT).run_for(5 * SECOND);
+    assert_eq!(harness.deliveries.last(), Some(&(StreamId(2), vec![READ_HEIGHT])));
+}
+
+#[test]
+fn every_claim_of_a_long_index_gets_a_request() {
+    const INTERVAL_COUNT: u64 = 700;
+    const SURPLUS_INTERVAL: u64 = 690;
+    let tip = Tip { height: INTERVAL_COUNT * 256 - 1, id: BLOCK_ID, timestamp_ms: 0 };
+    let mut harness = start_node(create_config(), &[list_deniers(1)]);
+    let summaries = (0..INTERVAL_COUNT).map(|interval| (interval, create_summary(&[1, 2]))).collect();
+    harness.events.push_back(create_outcome(CertificateOutcome::Changed(summaries)));
+    harness.events.push_back(Event::Outcome(Outcome::ChainChanged { tip: Some(tip), sealed: Vec::new() }));
+    let announcement =
+        Announcement { certificate_weight: 1 << 40, ..create_announcement(tip, &[], Load::Idle) };
+    harness
+        .events
+        .push_back(receive_announcement(1, Announcement { raw_heights: Default::default(), ..announcement }));
+    let create_claim = |interval| {
+        let heights: &[u64] = if interval == SURPLUS_INTERVAL { &[1, 2, 3] } else { &[1] };
+        IntervalClaim {
+            weight: create_summary(heights).compute_weight(interval),
+            has_raw: true,
+            has_pruned: false,
+        }
+    };
+    harness.index_claims = Some((0..INTERVAL_COUNT).map(create_claim).collect());
+    harness.run_for(600 * SECOND);
+    assert!((1..INTERVAL_COUNT).all(|interval| harness.requested_intervals.contains(&interval)));
+}
+
+#[test]
+fn idle_node_fetches_from_a_peer_with_fewer_but_other_certificates() {
+    let tip = Tip { height: 299, id: BLOCK_ID, timestamp_ms: 0 };
+    let mut harness = start_node(create_config(), &[list_raw_holders(1, &[READ_HEIGHT], Honest)]);
+    harness.events.push_back(receive_announcement(1, create_announcement(tip, &[READ_HEIGHT], Load::Idle)));
+    assert_eq!(harness.run_for(70 * SECOND).get_status().certificates.raw_certificate_count, 3);
+}

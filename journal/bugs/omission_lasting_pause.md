@@ -1,0 +1,16 @@
+# A rebuild omits the certificates of a seed that stays paused
+
+**Status.** Open; no safe fix exists. `checks/regressions/omission_lasting_pause.py` is an expected failure.
+
+**Found by.** Admitted in the journal of an earlier round; a model wrote the script.
+
+**Symptom.** The only holder, one of three seeds, is paused for the whole rebuild. It exits 0 without those certificates.
+
+**Why no fix exists.** Compare two networks of three seeds. In the first, two deny and the paused third has certificates. In the
+second, no block has one, two seeds deny truthfully, and the third is a liar that accepts connections and stays silent. The
+rebuilding node receives the same bytes at the same times in both: no header commits to a certificate, so nothing that it can
+verify differs. With a third of its peers lying it must finish in the second, so it finishes in the first. A longer wait only
+moves the limit, and an unbounded one lets one silent seed veto every rebuild.
+
+**What was done.** The seed is [awaited for 25 s](omission_paused_minority.md), which costs a liar's victim the same. If it answers
+later but before the exit, the rebuild [exits 1](omission_denying_seeds.md). A repeated rebuild refuses the file.
