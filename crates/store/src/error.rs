@@ -1,12 +1,14 @@
 //! Errors of the store.
 
-use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fmt, io};
 
 use cistern_code::{DropletId, SliceId};
 use cistern_ledger::{BlockId, ChainError};
 
+use crate::file_system::FileSystem;
 use crate::format::FormatError;
 use crate::read_faults::is_media_error;
 
@@ -47,6 +49,17 @@ pub enum LostData {
     Contents,
 }
 
+/// Keeps access to a data directory that another one has replaced, for
+/// [`Store::copy_hidden_blocks`](crate::Store::copy_hidden_blocks).
+#[derive(Clone)]
+pub struct HiddenDirectory(pub(crate) Arc<dyn FileSystem>);
+
+impl fmt::Debug for HiddenDirectory {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("HiddenDirectory").finish_non_exhaustive()
+    }
+}
+
 /// Why a store call failed. The store stays usable after every error.
 #[derive(Debug, thiserror::Error)]
 #[expect(missing_docs, reason = "each message describes its variant and fields")]
@@ -72,7 +85,7 @@ pub enum StoreError {
         "{} is no longer the data directory that was opened: a file system was mounted or unmounted there, or the directory was replaced",
         directory.display()
     )]
-    DirectoryDetached { directory: PathBuf, durable_header_count: u64 },
+    DirectoryDetached { directory: PathBuf, durable_header_count: u64, hidden: Option<HiddenDirectory> },
     #[error("the store is open read-only")]
     ReadOnly,
 

@@ -61,6 +61,11 @@ impl File {
         self.record_result(self.handle.set_length(length).map_err(map_io_error("truncate", &self.path)))
     }
 
+    pub fn deallocate_range(&self, offset: u64, byte_count: u64) -> Result<()> {
+        let result = self.handle.deallocate_range(offset, byte_count);
+        self.record_result(result.map_err(map_io_error("deallocate a range of", &self.path)))
+    }
+
     pub fn sync_data(&self) -> Result<()> {
         if !self.is_sync_enabled {
             return Ok(());

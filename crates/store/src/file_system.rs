@@ -9,7 +9,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use rustix::fs::{
-    Advice, AtFlags, CWD, Dir, Mode, OFlags, fadvise, mkdirat, openat, renameat, statat, unlinkat,
+    Advice, AtFlags, CWD, Dir, FallocateFlags, Mode, OFlags, fadvise, fallocate, mkdirat, openat, renameat,
+    statat, unlinkat,
 };
 use rustix::io::{Errno, ReadWriteFlags, preadv2};
 
@@ -76,6 +77,8 @@ pub trait FileHandle: Send + Sync {
     fn get_device_and_inode(&self) -> io::Result<(u64, u64)>;
     /// Truncates the file to `length` bytes.
     fn set_length(&self, length: u64) -> io::Result<()>;
+    /// Frees the space of `byte_count` bytes from `offset`, which then read as zeros, if the file system can.
+    fn deallocate_range(&self, offset: u64, byte_count: u64) -> io::Result<()>;
     /// Makes the contents and the length durable. After a failure, as on Linux, earlier writes may
     /// never reach the disk, even if a later call succeeds.
     fn sync_data(&self) -> io::Result<()>;
@@ -242,6 +245,13 @@ impl FileHandle for File {
 
     fn set_length(&self, length: u64) -> io::Result<()> {
         self.set_len(length)
+    }
+
+    fn deallocate_range(&self, offset: u64, byte_count: u64) -> io::Result<()> {
+        match fallocate(self, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, offset, byte_count) {
+            Err(Errno::OPNOTSUPP | Errno::NOSYS) => Ok(()),
+            result => Ok(result?),
+        }
     }
 
     fn sync_data(&self) -> io::Result<()> {

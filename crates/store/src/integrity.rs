@@ -72,6 +72,9 @@ impl Store {
         for epoch in self.get_manifest_epochs().into_iter().flatten() {
             report.collect_damage(self.read_manifest(epoch))?;
         }
+        for epoch in self.get_draft_epochs().into_iter().flatten() {
+            report.collect_damage(self.read_manifest_draft(epoch))?;
+        }
         for name in self.node_state.list_blob_names()? {
             report.collect_damage(self.read_blob(&name))?;
         }

@@ -25,7 +25,7 @@ mod slices;
 mod store;
 
 pub use certificates::IntervalRecord;
-pub use error::{Damage, LostData, StoreError};
+pub use error::{Damage, HiddenDirectory, LostData, StoreError};
 pub use integrity::IntegrityReport;
 pub use options::{AccessMode, StoreOptions};
 pub use store::{StorageUsage, Store, StoreFault};

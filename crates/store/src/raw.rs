@@ -191,6 +191,7 @@ impl RawStore {
     pub fn scrub_structure(&self, epoch: u64) -> Result<()> {
         let _guard = self.removal_lock.read();
         self.logs.scrub_structure(epoch, None).map_err(|error| self.record_damage(error, epoch))?;
+        self.logs.get_log(epoch)?.deallocate_damaged_payloads()?;
         self.reclaim_dead_bytes(epoch, LogScan::default())
     }
 

@@ -22,8 +22,9 @@ pub(crate) fn run_node(mut options: NodeOptions, hooks: NodeHooks) -> Result<()>
     let runner =
         NodeRunner { config, hooks, api_address: options.api, api_config: options.create_api_config() };
     while let Err(error) = runner.clone().run_until(log_health) {
-        let Some(&NodeError::Store(StoreError::DirectoryDetached { durable_header_count, .. })) =
-            error.downcast_ref()
+        let Some(&NodeError::Store(StoreError::DirectoryDetached {
+            durable_header_count, ref hidden, ..
+        })) = error.downcast_ref()
         else {
             return Err(error);
         };
@@ -35,7 +36,11 @@ pub(crate) fn run_node(mut options: NodeOptions, hooks: NodeHooks) -> Result<()>
             }
         }
         if Store::is_data_directory(data_directory) {
-            Store::open(data_directory, genesis)?.record_hidden_directory(durable_header_count)?;
+            let store = Store::open(data_directory, genesis)?;
+            store.record_hidden_directory(durable_header_count)?;
+            if let Some(Err(error)) = hidden.as_ref().map(|hidden| store.copy_hidden_blocks(hidden)) {
+                tracing::warn!("cannot copy the blocks of the replaced directory: {error}");
+            }
         }
         // A reopened node would repeat blocks within one output stream.
         if output.is_some() {

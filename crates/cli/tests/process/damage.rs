@@ -101,21 +101,37 @@ fn repeated_post_confirms_no_undetected_damage() {
     assert_eq!(node.get_status()["ready"], false);
 }
 
-#[test]
-fn blocks_under_a_late_mount_are_reported_across_a_restart_until_they_are_posted_again() {
-    let workspace = Workspace::new(BLOCK_COUNT);
-    assert_eq!(start_node(&workspace).post_blocks(workspace.chain.encode_records(0..530)).0, 200);
+/// Mounts a directory with 200 blocks over that of a full node, and restarts the node once it has reopened its path.
+fn restart_after_late_mount(workspace: &Workspace, is_pack_deleted: bool) -> RunningNode {
+    assert_eq!(start_node(workspace).post_blocks(workspace.chain.encode_records(0..200)).0, 200);
     fs::rename(workspace.get_path("data"), workspace.get_path("volume")).unwrap();
-    let node = start_full_node(&workspace);
+    let node = start_full_node(workspace);
     fs::rename(workspace.get_path("data"), workspace.get_path("hidden")).unwrap();
+    if is_pack_deleted {
+        delete_file(&workspace.get_path("hidden/headers/0000000000.pack"));
+    }
     fs::rename(workspace.get_path("volume"), workspace.get_path("data")).unwrap();
     wait_until(|| (node.read_log().matches("node started").count() == 2).then_some(()));
     drop(node);
-    let node = start_node(&workspace);
+    start_node(workspace)
+}
+
+#[test]
+fn blocks_under_a_late_mount_are_copied_to_the_mounted_directory() {
+    let workspace = Workspace::new(BLOCK_COUNT);
+    let node = restart_after_late_mount(&workspace, false);
+    workspace.chain.assert_stream(&node.get_bytes("/v1/blocks?from=0"), 0..BLOCK_COUNT);
+    assert!(node.get_status()["local_error"].is_null());
+}
+
+#[test]
+fn damaged_blocks_under_a_late_mount_are_reported_across_a_restart_until_they_are_posted_again() {
+    let workspace = Workspace::new(BLOCK_COUNT);
+    let node = restart_after_late_mount(&workspace, true);
     let status = node.get_status();
-    assert!(status["ready"] == false && status["local_error"].as_str().unwrap().contains("530..540"));
+    assert!(status["ready"] == false && status["local_error"].as_str().unwrap().contains("200..540"));
     assert_eq!(node.get_json("/v1/blocks/535").0, 503);
-    assert_eq!(assert_repairable(&workspace, &node), 530);
+    assert_eq!(assert_repairable(&workspace, &node), 200);
     assert_eq!(node.get_json("/v1/blocks/540").0, 404);
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
 
 use cistern_code::{Buffer, BufferPool, DropletId, EpochLayout, LayoutError, MissingSymbolsError};
@@ -60,6 +61,8 @@ pub(super) struct Context {
     pub(super) store: Arc<Store>,
     pub(super) pending_headers: PendingHeaders,
     pub(super) pieces: PieceCache,
+    /// Whether a ledger has submitted blocks, of which this node may have the only copy.
+    pub(super) has_submissions: AtomicBool,
     /// The stream whose file the maintenance scrubs.
     pub(super) output_file: Mutex<Weak<Stream>>,
     pub(super) pool: BufferPool,
@@ -103,6 +106,7 @@ impl Context {
             store,
             pending_headers: PendingHeaders::default(),
             pieces: PieceCache::default(),
+            has_submissions: AtomicBool::default(),
             output_file: Mutex::default(),
             pool,
             options,

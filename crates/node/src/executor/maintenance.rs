@@ -1,7 +1,10 @@
 //! Periodic work: a slow scrub that finds damage before a peer needs the data, a sync of the store, and the
 //! detection of a disk that fails or returns.
 
+mod unsaved;
+
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
@@ -9,6 +12,7 @@ use cistern_code::SLICE_DROPLET_COUNT;
 use cistern_protocol::{LocalError, Outcome};
 use cistern_store::StoreError;
 
+use self::unsaved::UnsavedScrub;
 use super::Report;
 use super::context::Context;
 
@@ -17,6 +21,9 @@ const SCRUB_INTERVAL: Duration = Duration::from_secs(5);
 
 /// At this rate one pass over the 164 GB slice of a 14 TB chain takes 3.6 days.
 const SCRUB_BYTES_PER_SECOND: u64 = 512 << 10;
+
+/// For the unsaved bodies of a node that a ledger feeds. One pass over 2 GB takes 4 minutes.
+const SUBMITTED_SCRUB_BYTES_PER_SECOND: u64 = 8 << 20;
 
 /// Headers are checked once after each start, since damage hides all later blocks. 7 million take 7 minutes.
 const HEADERS_PER_TICK: u64 = 16_384;
@@ -38,6 +45,7 @@ pub(super) fn run_maintenance(context: &Arc<Context>, stop_signal: &Receiver<()>
     // A random start lets a node that restarts often cover every epoch too.
     let mut epoch = rand::random_range(0..=context.store.get_epoch_count());
     let mut scrub_at = Instant::now() + SCRUB_INTERVAL;
+    let mut unsaved_scrub = UnsavedScrub::new(scrub_at);
     let mut sync_at = Instant::now() + SYNC_INTERVAL;
     let (mut recover_at, mut healthy_at) = (Instant::now(), Instant::now());
     let mut unchecked_heights = (0..context.store.get_next_height()).step_by(HEADERS_PER_TICK as usize);
@@ -74,6 +82,12 @@ pub(super) fn run_maintenance(context: &Arc<Context>, stop_signal: &Receiver<()>
             context.finish_background_task("recovery of unreadable files", context.store.recover_files());
             recover_at = Instant::now() + RECOVERY_INTERVAL;
         }
+        let has_submissions = context.has_submissions.load(Ordering::Relaxed);
+        let bytes_per_second =
+            if has_submissions { SUBMITTED_SCRUB_BYTES_PER_SECOND } else { SCRUB_BYTES_PER_SECOND };
+        let result =
+            unsaved_scrub.scrub_bodies(&context.store, &context.pool, Instant::now(), bytes_per_second);
+        context.finish_background_task("scrub", result);
         if Instant::now() >= sync_at || context.store.has_unsaved_losses() {
             context.finish_background_task("periodic sync", context.store.sync());
             sync_at = Instant::now() + SYNC_INTERVAL;

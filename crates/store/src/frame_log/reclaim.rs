@@ -1,14 +1,42 @@
 //! Frees the bytes that damage has made unreachable, or has caused to be copied.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use super::log_file::{FIRST_FRAME_OFFSET, write_file_header};
 use super::{FrameLog, LogScan};
 use crate::error::{Result, catch_damage};
+use crate::format::FRAME_HEADER_BYTES;
 
 impl FrameLog {
     pub fn has_earlier_generation(&self) -> bool {
         self.writer.lock().next_generation > 1
+    }
+
+    /// Frees each payload that fails its checksum, provided that a later copy of it is durable, reachable and intact.
+    /// Its frame header stays, because a scan needs it.
+    pub fn deallocate_damaged_payloads(&self) -> Result<()> {
+        let _writer = self.writer.lock();
+        if self.is_dirty() || !self.directory.is_writable() {
+            return Ok(());
+        }
+        let LogScan(scans) = LogScan::default().continue_scan(&self.directory, &self.id)?;
+        let mut last_frames = BTreeMap::new();
+        for scan in scans.iter().rev().filter(|scan| !scan.is_read_only) {
+            for frame in scan.frames.iter().rev().filter(|frame| frame.get_end_offset() <= scan.synced_length)
+            {
+                let last_frame = *last_frames.entry(frame.header.key).or_insert(frame);
+                if last_frame != frame
+                    && last_frame.header == frame.header
+                    && catch_damage(frame.read_payload())?.is_err_and(|damage| damage.cause.is_permanent())
+                    && catch_damage(last_frame.read_payload())?.is_ok()
+                {
+                    let offset = frame.offset + FRAME_HEADER_BYTES as u64;
+                    frame.file.deallocate_range(offset, frame.header.payload_bytes.into())?;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Truncates each earlier generation after its last indexed frame, provided that every key of `keys`

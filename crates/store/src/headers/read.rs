@@ -131,7 +131,7 @@ impl HeaderStore {
 
     /// Bodies are mostly accessed in order, and computing one header hashes its whole segment, so the headers of the
     /// last segment are kept. The header at a height never changes.
-    fn read_cached_header(&self, height: u64) -> Result<Header> {
+    pub fn read_cached_header(&self, height: u64) -> Result<Header> {
         self.check_heights(&(height..height + 1))?;
         let mut cached_headers = self.cached_headers.lock();
         if !cached_headers.contains_key(&height) {

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use cistern_code::certificates::{HeightMask, get_interval, get_interval_heights};
+use cistern_code::certificates::{HeightMask, IntervalSummary, get_interval, get_interval_heights};
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
@@ -112,8 +112,58 @@ impl Store {
         self.headers.certificates.forget_missing_heights(heights);
     }
 
-    /// Without a record, nothing shows which bodies a missing subdirectory held, so `is_raw_missing` loses all.
     pub(super) fn load_holdings(&self, is_raw_missing: bool) -> Result<()> {
+        self.load_recorded_holdings(is_raw_missing)?;
+        self.infer_lost_certificates()
+    }
+
+    /// Nothing lists the heights of a damaged file that an earlier release wrote. If every block of an adjacent interval
+    /// is certified, all of its heights count as lost. On any other chain, no peer could ever end such a loss.
+    fn infer_lost_certificates(&self) -> Result<()> {
+        let files = &self.headers.certificates;
+        let (expected_heights, damaged_intervals) =
+            (files.get_expected_heights(), files.list_damaged_intervals());
+        let mut lost_heights = BTreeMap::new();
+        for interval in self.directory.list_indices(FileKind::Certificates) {
+            let is_unreadable =
+                self.directory.faults.contains_file(&FileId::new(FileKind::Certificates, interval));
+            if !(is_unreadable || damaged_intervals.contains(&interval))
+                || expected_heights.contains_key(&interval)
+                || files.get_summary(interval) != IntervalSummary::default()
+            {
+                continue;
+            }
+            for neighbor in interval.checked_sub(1).into_iter().chain([interval + 1]) {
+                if self.find_uncertified_heights(neighbor)?.is_some_and(|heights| heights.is_empty()) {
+                    lost_heights
+                        .extend(self.find_uncertified_heights(interval)?.map(|heights| (interval, heights)));
+                }
+            }
+        }
+        if !lost_heights.is_empty() {
+            files.load_expected_heights(&lost_heights);
+            // The salvage removes the evidence. A read-only store or a full disk keeps the result in memory.
+            _ = self.sync();
+        }
+        Ok(())
+    }
+
+    /// Returns `None` if `interval` has no intact headers, apart from a checkpoint.
+    fn find_uncertified_heights(&self, interval: u64) -> Result<Option<HeightMask>> {
+        let heights = get_interval_heights(interval);
+        let heights = heights.start..heights.end.min(self.get_next_height());
+        let Ok(certificates) = catch_damage(self.headers.read_certificates(heights.clone()))? else {
+            return Ok(None);
+        };
+        let summary = self.headers.certificates.get_summary(interval);
+        let certified = HeightMask::from_iter(certificates.into_iter().map(|entry| entry.0));
+        let uncertified =
+            HeightMask::from_iter(heights.clone()) - certified - summary.raw_heights - summary.coded_heights;
+        Ok((heights.count() > 1).then_some(uncertified))
+    }
+
+    /// Without a record, nothing shows which bodies a missing subdirectory held, so `is_raw_missing` loses all.
+    fn load_recorded_holdings(&self, is_raw_missing: bool) -> Result<()> {
         let bytes = match catch_damage(self.read_blob(HOLDINGS_BLOB))?.unwrap_or(None) {
             None => catch_damage(self.read_holdings_copy())?.unwrap_or(None),
             bytes => bytes,

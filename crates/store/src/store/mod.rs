@@ -5,6 +5,7 @@ mod certificates;
 mod droplets;
 mod epoch_ids;
 mod faults;
+mod hidden;
 mod losses;
 mod manifests;
 mod recovery;

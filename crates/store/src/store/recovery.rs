@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::path::Path;
 
 use super::{Store, StoreFault};
-use crate::error::{Result, StoreError, catch_damage, map_io_error};
+use crate::error::{HiddenDirectory, Result, StoreError, catch_damage, map_io_error};
 use crate::file_id::{FileId, FileKind};
 
 impl Store {
@@ -43,10 +43,12 @@ impl Store {
         file_system.check_path().map_err(|error| {
             let is_replaced = error.kind() == ErrorKind::NotFound && Self::is_data_directory(root);
             let durable_header_count = self.headers.get_durable_height();
-            match is_replaced || file_system.check_device().is_err() {
-                true => StoreError::DirectoryDetached { directory: root.clone(), durable_header_count },
-                false => map_io_error("access", root)(error),
+            let is_device_working = file_system.check_device().is_ok();
+            if is_device_working && !is_replaced {
+                return map_io_error("access", root)(error);
             }
+            let hidden = is_device_working.then(|| HiddenDirectory(file_system.clone()));
+            StoreError::DirectoryDetached { directory: root.clone(), durable_header_count, hidden }
         })
     }
 

@@ -92,3 +92,19 @@ fn salvaged_frames_are_reclaimed_only_after_their_copies_are_durable() {
         }
     }
 }
+
+#[test]
+fn damaged_payload_is_deallocated_only_once_its_replacement_is_durable() {
+    let (chain, file_system, store) = write_sealed_epoch();
+    let payload_range = get_frame_offset(3) + FRAME_HEADER_BYTES..get_frame_offset(4);
+    let is_deallocated = || file_system.list_files()[RAW_LOG][payload_range.clone()] == [0; 100];
+    file_system.edit_file(RAW_LOG, |data| data[payload_range.start] ^= 1);
+    store.scrub_epoch(0).unwrap_err();
+    chain.write_bodies(&store, [3]);
+    store.scrub_epoch(0).unwrap();
+    assert!(!is_deallocated());
+    store.sync().and_then(|()| store.scrub_epoch(0)).unwrap();
+    assert!(is_deallocated());
+    let report = chain.open_store(&file_system.copy_after_kill()).check_integrity().unwrap();
+    assert_eq!((report.body_count, report.damage), (BODY_COUNT, vec![]));
+}

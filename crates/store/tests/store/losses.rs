@@ -2,11 +2,11 @@
 
 use std::ops::Range;
 
-use cistern_code::BufferPool;
+use cistern_code::{BufferPool, Manifest};
 use cistern_store::format::FRAME_HEADER_BYTES;
 use cistern_store::{AccessMode, Store, StoreError, StoreOptions};
 
-use crate::chain::{Chain, ROOT, build_options};
+use crate::chain::{Chain, ROOT, build_options, build_parameters};
 use crate::memory_file_system::{Faults, MemoryFileSystem};
 
 const PACK: &str = "headers/0000000000.pack";
@@ -220,4 +220,31 @@ fn header_that_cannot_be_synced_for_a_delivery_is_a_fault_until_it_is() {
     store.recover_files().unwrap();
     assert_eq!(get_unreadable_heights(&store), None);
     assert_eq!(chain.open_store(&file_system.copy_after_power_loss(0.0, 0)).get_next_height(), 5);
+}
+
+#[test]
+fn damaged_certificate_file_without_holdings_is_reported_if_every_block_is_certified() {
+    for (certificate_interval, is_reported) in [(1, true), (2, false)] {
+        let chain = Chain::with_parameters(&build_parameters(1 << 20, 4), 600, 1, certificate_interval);
+        let file_system = MemoryFileSystem::default();
+        drop(chain.open_with_headers(&file_system));
+        file_system.edit_file("headers/0000000001.certificates", |data| data.truncate(2000));
+        file_system.delete_file("blobs/holdings");
+        file_system.delete_file("holdings");
+        let _killed = chain.open_store(&file_system);
+        let store = chain.open_store(&file_system.copy_after_kill());
+        assert_eq!(store.find_lost_certificate(500..501).is_some(), is_reported);
+        store.append_headers(&chain.verify_headers(257..513)).unwrap();
+        assert_eq!(store.find_lost_certificate(0..u64::MAX), None);
+    }
+}
+
+#[test]
+fn integrity_check_reports_a_damaged_draft() {
+    let (chain, file_system) = (Chain::new(4, 4), MemoryFileSystem::default());
+    let store = chain.open_with_headers(&file_system);
+    let draft = Manifest { validator_height: 3, slice_hashes: vec![7; 32], signatures: Vec::new() };
+    store.write_manifest_draft(0, &draft).unwrap();
+    file_system.edit_file("slices/0000000000.draft", |data| data[60] ^= 1);
+    assert_eq!(store.check_integrity().unwrap().damage.len(), 1);
 }

@@ -142,3 +142,30 @@ fn bodies_of_a_log_that_a_mount_hides_are_copied_to_the_mounted_one() {
     store.sync().unwrap();
     assert_body_count(&chain, store, 7);
 }
+
+#[test]
+fn blocks_of_a_hidden_directory_are_copied_unless_they_are_on_another_branch() {
+    for fork_height in [300, 5] {
+        let (chain, parent) = (Chain::new(300, 100), tempfile::tempdir().unwrap());
+        let [path, volume, hidden] = ["data", "volume", "hidden"].map(|name| parent.path().join(name));
+        let volume_chain = Chain::with_fork(10, 100, fork_height);
+        volume_chain.write_bodies(&open_store(&volume, &volume_chain, None), 0..10);
+        let store = open_store(&path, &chain, None);
+        chain.write_bodies(&store, 0..300);
+        store.sync().unwrap();
+        fs::rename(&path, hidden).unwrap();
+        fs::rename(volume, &path).unwrap();
+        let Err(StoreError::DirectoryDetached { hidden: Some(hidden), .. }) = store.check_directory() else {
+            panic!("the mount is undetected");
+        };
+        let mounted = Store::open(&path, &chain.genesis).unwrap();
+        let result = mounted.copy_hidden_blocks(&hidden);
+        if fork_height == 5 {
+            assert!(matches!(result, Err(StoreError::HeaderConflict { height: 9, .. })));
+            continue;
+        }
+        result.unwrap();
+        assert_eq!(mounted.read_certificates(0..300).unwrap().len(), 300);
+        assert_body_count(&chain, mounted, 300);
+    }
+}

@@ -5,6 +5,7 @@ mod next_height;
 
 use std::io::{self, Read, Seek};
 use std::ops::Range;
+use std::sync::atomic::Ordering;
 
 use cistern_ledger::{ChainError, ChainVerifier, HeaderBatch, VerifiedHeaders};
 use cistern_protocol::{JobError, LocalError, SliceOffers};
@@ -80,6 +81,7 @@ pub(super) fn submit_blocks(
     mut source: impl Read + Seek,
     offers: &SliceOffers,
 ) -> Result<u64, SubmitError> {
+    context.has_submissions.store(true, Ordering::Relaxed);
     context.finish_job(context.store.check_directory())?;
     let intact_next_height = context.get_intact_next_height();
     let mut result = store_records(context, &mut source);

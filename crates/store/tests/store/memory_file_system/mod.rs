@@ -286,6 +286,10 @@ impl FileHandle for MemoryFile {
         Ok(())
     }
 
+    fn deallocate_range(&self, offset: u64, byte_count: u64) -> io::Result<()> {
+        self.write_bytes(offset, &vec![0; byte_count as usize])
+    }
+
     fn sync_data(&self) -> io::Result<()> {
         let mut state = self.file_system.begin_sync();
         let (result, is_evicted) = (state.begin_write(), state.faults.evicts_failed_pages);

@@ -1,0 +1,76 @@
+//! Copies the blocks of a data directory that a late mount has hidden.
+
+use bytes::Bytes;
+use cistern_code::BufferPool;
+use cistern_ledger::{CHECKPOINT_INTERVAL, VerifiedBody, verify_batch};
+
+use super::Store;
+use crate::error::{HiddenDirectory, Result, StoreError, catch_damage};
+use crate::format::FormatError;
+use crate::headers::segment::split_heights;
+use crate::options::{AccessMode, StoreOptions};
+
+impl Store {
+    /// Durably adds the headers, raw certificates and raw bodies of `hidden` that this store lacks. It leaves `hidden`
+    /// unchanged, and skips its damaged data.
+    pub fn copy_hidden_blocks(&self, hidden: &HiddenDirectory) -> Result<()> {
+        let options =
+            StoreOptions { mode: AccessMode::ReadOnly, slice_id: None, file_system: hidden.0.clone() };
+        let source = Self::open_with(&self.directory.root, &self.genesis, options)?;
+        if let Err(damage) = catch_damage(self.copy_headers(&source))? {
+            tracing::warn!("{damage}");
+        }
+        let end_height = self.get_next_height().min(source.get_next_height());
+        for interval in 0..end_height.div_ceil(CHECKPOINT_INTERVAL) {
+            _ = catch_damage(self.copy_certificates(&source, interval, end_height))?;
+        }
+        let (held_heights, pool) = (self.get_raw_heights(), BufferPool::for_single_buffer());
+        for heights in source.get_raw_heights() {
+            for height in held_heights.gaps(&heights).flatten().take_while(|&height| height < end_height) {
+                _ = catch_damage(self.copy_body(&source, height, &pool))?;
+            }
+        }
+        self.sync()
+    }
+
+    fn copy_headers(&self, source: &Self) -> Result<()> {
+        if let Some(height) = self.get_next_height().min(source.get_next_height()).checked_sub(1)
+            && let Some((stored, offered)) = self.read_block_id(height)?.zip(source.read_block_id(height)?)
+            && stored != offered
+        {
+            return Err(StoreError::HeaderConflict { height, stored, offered });
+        }
+        for (index, _) in split_heights(self.get_next_height()..source.get_next_height()) {
+            let batch = source.headers.read_segment(index)?.to_batch();
+            let headers = verify_batch(&*self.genesis.ledger, &self.get_cursor(), &batch, |_| None)
+                .map_err(|_| source.headers.describe_damage(index, FormatError::Unverifiable))?;
+            self.append_headers(&headers)?;
+        }
+        Ok(())
+    }
+
+    fn copy_certificates(&self, source: &Self, interval: u64, end_height: u64) -> Result<()> {
+        let summary = self.get_interval_summary(interval);
+        let heights =
+            source.get_interval_summary(interval).raw_heights - summary.raw_heights - summary.coded_heights;
+        if heights.is_empty() {
+            return Ok(());
+        }
+        let mut certificates = source.read_interval(interval)?.certificates;
+        certificates.retain(|&height, _| height < end_height && heights.contains(height));
+        self.write_certificates(&self.verify_certificates(&Vec::from_iter(certificates))?).map(drop)
+    }
+
+    fn copy_body(&self, source: &Self, height: u64, pool: &BufferPool) -> Result<()> {
+        let Some(body) = source.read_body(height, pool)? else { return Ok(()) };
+        let header = self.headers.read_cached_header(height)?;
+        let Ok(body) = VerifiedBody::verify(&*self.genesis.ledger, &header, Bytes::from_owner(body)) else {
+            return Ok(());
+        };
+        // As after a submission, only a new proof prunes the body.
+        if let Some(epoch) = self.find_epoch(height) {
+            self.unmark_epochs_saved(epoch.index..epoch.index + 1)?;
+        }
+        self.write_body(&body)
+    }
+}

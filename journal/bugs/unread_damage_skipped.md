@@ -1,0 +1,11 @@
+# The only copy of a body decayed unnoticed
+
+- **Found by:** the authors, who listed it as a known limit.
+- **How it showed:** a minute after a bit flipped, `next_height` still skipped the body.
+- **Cause:** one scrub at 512 KiB/s covered all epochs in turn: 3.6 days for 14 TB.
+- **Fix:** a second scrub reads only unsaved raw bodies, with 10 s between passes: at 8 MiB/s once a ledger has posted,
+  and else at 512 KiB/s.
+- **Cost:** those reads. The window is 4 minutes for 2 GB of unsaved bodies, and cannot be zero. The reads may come from
+  the page cache.
+- **Tests:** `body_that_decays_after_a_pass_is_found_by_the_next_one_at_the_given_rate`,
+  `checks/regressions/unread_damage_skipped.py`.
