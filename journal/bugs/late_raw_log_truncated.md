@@ -8,3 +8,5 @@
 - **Cost:** one listing of `raw/` every 10 s while bodies are lost.
 - **Tests:** `raw_log_that_appears_after_the_start_is_used_and_not_truncated`,
   `checks/regressions/late_raw_log_truncated.py`.
+- **The same mistake:** after a late mount of `headers/`, a shorter tip replaced the mounted one. That is now kept as
+  `tip.1`, and replayed by the next start (`longer_tip_that_appears_after_the_start_is_not_destroyed`).

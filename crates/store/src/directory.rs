@@ -1,6 +1,6 @@
 //! File access within a data directory: atomic replacement, size accounting and errors that name the path.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -36,6 +36,8 @@ pub(crate) struct Directory {
     mode: AccessMode,
     network_tag: u32,
     lengths: Mutex<[FileLengths; FileKind::ALL.len()]>,
+    /// The subdirectories that the open could not sync, and that have not been synced since.
+    unsynced_subdirectories: Mutex<BTreeSet<&'static str>>,
 }
 
 impl Directory {
@@ -53,7 +55,15 @@ impl Directory {
             .map_err(map_io_error("open", root))?
             .ok_or_else(|| StoreError::MissingDirectory { directory: root.to_owned() })?;
         let faults = Arc::new(ReadFaults::new(file_system.clone()));
-        Ok(Self { file_system, root: root.to_owned(), faults, mode, network_tag, lengths: Mutex::default() })
+        Ok(Self {
+            file_system,
+            root: root.to_owned(),
+            faults,
+            mode,
+            network_tag,
+            lengths: Mutex::default(),
+            unsynced_subdirectories: Mutex::default(),
+        })
     }
 
     pub fn is_writable(&self) -> bool {
@@ -95,7 +105,9 @@ impl Directory {
                         self.file_system.remove_file(&path).map_err(map_io_error("remove", &path)),
                     )?;
                 }
-                ignore_media_error(self.sync_path(&path))?;
+                if ignore_media_error(self.sync_path(&path))?.is_none() {
+                    self.unsynced_subdirectories.lock().insert(subdirectory);
+                }
             }
         }
         Ok(unlisted_subdirectories)
@@ -228,7 +240,14 @@ impl Directory {
     }
 
     pub fn sync_subdirectory(&self, kind: FileKind) -> Result<()> {
-        self.sync_path(&self.root.join(kind.get_subdirectory()))
+        self.sync_path(&self.root.join(kind.get_subdirectory()))?;
+        self.unsynced_subdirectories.lock().remove(kind.get_subdirectory());
+        Ok(())
+    }
+
+    /// Returns whether the files of `kind` that an earlier process has renamed are known to be durable.
+    pub fn is_subdirectory_synced(&self, kind: FileKind) -> bool {
+        !self.unsynced_subdirectories.lock().contains(kind.get_subdirectory())
     }
 
     pub fn sync_path(&self, path: &Path) -> Result<()> {

@@ -204,6 +204,7 @@ impl RawStore {
         }
         let log = self.logs.get_log(epoch)?;
         let scan = log.recover_frames()?;
+        self.logs.track_log(epoch, log.clone());
         // First, because a damaged frame in the index would keep its intact copy from being salvaged.
         self.hold_verified_bodies(epoch, &log)?;
         let result = log.salvage_frames(&scan, &heights, |height, body| {

@@ -188,7 +188,9 @@ impl HeaderStore {
         }
         let next_height = tip.open_segment.get_heights().end;
         if next_height == self.get_durable_height()
-            && (next_height == 0 || self.directory.has_intact_record(&FileKind::HeaderTip.into())?)
+            && (next_height == 0
+                || self.directory.is_subdirectory_synced(FileKind::HeaderTip)
+                    && self.directory.has_intact_record(&FileKind::HeaderTip.into())?)
         {
             return Ok(());
         }
@@ -200,10 +202,24 @@ impl HeaderStore {
             self.epoch_log.append_frame(0, page, &format::encode_value(&epochs))?;
         }
         self.epoch_log.sync_log(0)?;
+        self.preserve_longer_tip(next_height)?;
         self.directory.write_record(&FileKind::HeaderTip.into(), &tip)?;
         *durable_page_count = tip.page_count;
         *self.durable_segment.lock() = Some(Arc::new(tip.open_segment));
         self.durable_height.store(next_height, Ordering::SeqCst);
+        Ok(())
+    }
+
+    /// Keeps a tip file that was missing at the open and has returned, if it ends after `next_height`. The next open
+    /// replays it.
+    fn preserve_longer_tip(&self, next_height: u64) -> Result<()> {
+        let id = FileKind::HeaderTip.into();
+        if self.lost_tip_height == Some(0)
+            && let Ok(Some(tip)) = catch_damage(self.directory.read_record::<HeaderTip>(&id))?
+            && tip.open_segment.get_heights().end > next_height
+        {
+            self.directory.preserve_record(&id)?;
+        }
         Ok(())
     }
 

@@ -248,3 +248,16 @@ fn integrity_check_reports_a_damaged_draft() {
     file_system.edit_file("slices/0000000000.draft", |data| data[60] ^= 1);
     assert_eq!(store.check_integrity().unwrap().damage.len(), 1);
 }
+
+#[test]
+fn sync_confirms_a_tip_whose_directory_an_earlier_process_failed_to_sync() {
+    let (chain, file_system) = (Chain::new(5, 10), MemoryFileSystem::default());
+    chain.open_store(&file_system).append_headers(&chain.verify_headers(0..1)).unwrap();
+    file_system.set_faults(Faults { inaccessible_name: Some("headers".into()), ..Default::default() });
+    chain.open_with_headers(&file_system).sync().unwrap_err();
+    let store = chain.open_with_headers(&file_system);
+    store.sync().unwrap_err();
+    file_system.set_faults(Faults::default());
+    store.sync().unwrap();
+    assert_eq!(chain.open_store(&file_system.copy_after_power_loss(0.0, 0)).get_next_height(), 5);
+}

@@ -169,3 +169,18 @@ fn blocks_of_a_hidden_directory_are_copied_unless_they_are_on_another_branch() {
         assert_body_count(&chain, mounted, 300);
     }
 }
+
+#[test]
+fn longer_tip_that_appears_after_the_start_is_not_destroyed() {
+    let (chain, parent) = (Chain::new(300, 1000), tempfile::tempdir().unwrap());
+    let [path, volume] = ["data", "volume"].map(|name| parent.path().join(name));
+    drop(open_store(&path, &chain, None));
+    fs::rename(path.join("headers"), &volume).unwrap();
+    let store = Store::open(&path, &chain.genesis).unwrap();
+    fs::rename(volume, path.join("headers")).unwrap();
+    store.append_headers(&chain.verify_headers(0..100)).unwrap();
+    drop(store);
+    let store = Store::open(&path, &chain.genesis).unwrap();
+    assert_eq!(store.get_next_height(), 300);
+    chain.assert_headers_match(&store);
+}
