@@ -11,15 +11,14 @@ use super::omission::WAIT_BUDGET;
 use crate::fetch::Peer;
 use crate::state::context::Context;
 
-/// A host that supplies old certificates one by one extends a backlog at most to this age.
+/// Further batches, and a host that supplies old certificates one by one, extend a backlog at most to this age.
 const MAX_BACKLOG_TIME: Duration = Duration::from_secs(600);
 
 #[derive(Debug, Default)]
 pub(super) struct Backlog {
     heights: Range<u64>,
-    /// When the last batch arrived.
-    extended_at: Duration,
-    /// The backlog ends then, since no settled peer may be left. Each new certificate defers it.
+    opened_at: Duration,
+    /// The backlog ends then, since no settled peer may be left. Each new batch or certificate defers it.
     deadline: Duration,
 }
 
@@ -27,14 +26,17 @@ impl Backlog {
     /// Takes the `heights` of headers that a peer has supplied.
     pub(super) fn add_headers(&mut self, context: &Context, heights: Range<u64>) {
         let now = context.get_time();
-        let start = if self.is_open(now) { self.heights.start } else { heights.start };
-        *self = Self { heights: start..heights.end, extended_at: now, deadline: now + WAIT_BUDGET };
+        if !self.is_open(now) {
+            *self = Self { heights: heights.clone(), opened_at: now, deadline: Duration::MAX };
+        }
+        self.heights.end = heights.end;
+        self.extend_deadline(now);
         self.close_if_settled(context);
     }
 
-    pub(super) fn record_certificate(&mut self, now: Duration) {
+    pub(super) fn extend_deadline(&mut self, now: Duration) {
         if self.is_open(now) {
-            self.deadline = (now + WAIT_BUDGET).min(self.extended_at + MAX_BACKLOG_TIME);
+            self.deadline = (now + WAIT_BUDGET).min(self.opened_at + MAX_BACKLOG_TIME);
         }
     }
 

@@ -9,9 +9,9 @@ use std::time::Duration;
 use cistern_code::certificates::get_interval_heights;
 
 use super::is_witness;
-use super::sync::{Answer, CertificateSync};
+use super::sync::{Answer, CertificateSync, claims_more};
 use crate::address::Subnet;
-use crate::fetch::Requester;
+use crate::fetch::{Peer, Requester};
 use crate::history::availability::has_unknown_peer;
 use crate::peers::PeerInfo;
 use crate::state::context::Context;
@@ -67,8 +67,33 @@ pub(super) struct Query {
     conclusive_since: Option<Duration>,
     /// The part of each budget that was spent on this query. A certificate of a later interval does not restore it.
     spent_times: BTreeMap<Budget, Duration>,
-    /// A claimant of each subnet, and its announced weight. A claimant that disconnects refutes nothing.
-    claimants: BTreeMap<Subnet, (ConnectionId, PeerInfo, u64)>,
+    claimants: Claimants,
+}
+
+/// A claimant of each subnet, and its announced weight. A claimant that disconnects refutes nothing.
+#[derive(Debug, Default)]
+struct Claimants(BTreeMap<Subnet, (ConnectionId, PeerInfo, u64)>);
+
+impl Claimants {
+    fn add_peer(&mut self, connection: ConnectionId, peer: &Peer) {
+        if self.0.len() < MAX_REMEMBERED_CLAIMANT_COUNT {
+            self.0.insert(
+                peer.info.subnet,
+                (connection, peer.info.clone(), peer.announcement.certificate_weight),
+            );
+        }
+    }
+
+    /// Those that have left with certificates which the node still lacks.
+    fn list_departed(&self, context: &Context) -> Vec<&PeerInfo> {
+        let keys = LazyCell::new(|| BTreeSet::from_iter(context.peers.iter().map(|(_, peer)| peer.info.key)));
+        let departed = self.0.values().filter(|(connection, info, weight)| {
+            *weight > context.local.certificates.total_weight
+                && context.peers.get(*connection).is_none()
+                && !keys.contains(&info.key)
+        });
+        departed.map(|claimant| &claimant.1).collect()
+    }
 }
 
 #[derive(Debug, Default)]
@@ -76,6 +101,8 @@ pub(super) struct Omissions {
     pub(super) queries: BTreeMap<(u64, Consumer), Query>,
     /// Seeds may leave once the output has reached the tip, so only the queries before that await them.
     pub(super) has_reached_tip: bool,
+    /// The drawn claimants of a full rebuild. They may leave before its output reaches their certificates.
+    rebuild_claimants: Claimants,
     spent_times: BTreeMap<Budget, Duration>,
     renewed_at: Duration,
     polled_at: Duration,
@@ -140,6 +167,11 @@ impl Omissions {
         let now = context.get_time();
         self.first_connected_at = context.peers.iter().next().map(|_| self.first_connected_at.unwrap_or(now));
         let elapsed = (now - std::mem::replace(&mut self.polled_at, now)).min(MAX_POLL_INTERVAL);
+        if context.config.is_full_rebuild && !self.has_reached_tip {
+            let claimants =
+                context.peers.iter().filter(|(_, peer)| peer.info.is_outbound && claims_more(context, peer));
+            claimants.for_each(|(connection, peer)| self.rebuild_claimants.add_peer(connection, peer));
+        }
         let open_queries = self.queries.iter().filter(|entry| !entry.1.is_denied);
         let keys = Vec::from_iter(open_queries.map(|entry| *entry.0));
         if keys.is_empty() && now >= self.renewed_at + BUDGET_RENEWAL_INTERVAL {
@@ -180,23 +212,14 @@ impl Omissions {
             if !denies || is_witness(context, peer, interval) {
                 witnesses.push((&peer.info, denies));
             }
-            if answer.is_claim() && query.claimants.len() < MAX_REMEMBERED_CLAIMANT_COUNT {
-                query.claimants.insert(
-                    peer.info.subnet,
-                    (connection, peer.info.clone(), peer.announcement.certificate_weight),
-                );
+            if answer.is_claim() {
+                query.claimants.add_peer(connection, peer);
             }
         }
         if needs_settled_denier {
             return Vec::new();
         }
-        let keys = LazyCell::new(|| BTreeSet::from_iter(context.peers.iter().map(|(_, peer)| peer.info.key)));
-        let departed = query.claimants.values().filter(|(connection, info, weight)| {
-            *weight > context.local.certificates.total_weight
-                && context.peers.get(*connection).is_none()
-                && !keys.contains(&info.key)
-        });
-        witnesses.extend(departed.map(|(_, info, _)| (info, false)));
+        witnesses.extend(query.claimants.list_departed(context).into_iter().map(|info| (info, false)));
         witnesses.retain(|(info, _)| !info.is_introduced);
 
         let subnet_cap = context.config.max_holders_per_subnet;
@@ -230,7 +253,9 @@ impl Omissions {
             dissenters.extend(budgets.map(|budget| (budget, Answer::Unknown)));
             // A follower must outlive its seeds, whereas a rebuild can be repeated with other ones.
             if context.config.is_full_rebuild {
-                silent_addresses.extend(seeds);
+                let claimants = self.rebuild_claimants.list_departed(context).into_iter();
+                let claimants = claimants.filter(|info| !context.peering.is_banned(info.key));
+                silent_addresses.extend(claimants.map(|info| info.address).chain(seeds));
                 unresolved_count = context.peering.count_unresolved_seeds();
             }
         }

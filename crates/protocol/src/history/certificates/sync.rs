@@ -235,7 +235,7 @@ impl CertificateSync {
         let (source, now) = (self.sources.get_mut(&connection)?, context.get_time());
         if has_changed {
             (source.index_delay, source.supplied_at) = (Duration::ZERO, Some(now));
-            self.backlog.record_certificate(now);
+            self.backlog.extend_deadline(now);
         }
         let sent_at = source.requests.find_request_time(interval, heights)?;
         source.requests.record_response(heights, byte_count, now - sent_at);

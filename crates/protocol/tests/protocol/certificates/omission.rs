@@ -283,3 +283,17 @@ fn earlier_wait_in_the_same_interval_does_not_shorten_the_timeout() {
     assert!(!harness.open_read(StreamId(3), READ_HEIGHT).run_for(34 * SECOND).is_unavailable);
     assert!(harness.run_for(3 * SECOND).is_unavailable);
 }
+
+#[test]
+fn holders_that_left_before_a_query_are_silent_witnesses_of_a_rebuild() {
+    for (holder_count, expects_delivery) in [(4, false), (2, true)] {
+        let config = Config { is_full_rebuild: true, ..create_config() };
+        let mut harness = start_node(config, &[list_claimants(holder_count, Busy), list_deniers(3)]);
+        harness.run_for(SECOND);
+        harness
+            .events
+            .extend((1..=holder_count as u64).map(|index| Event::Disconnected(ConnectionId(index))));
+        harness.run_for(SECOND);
+        assert_eq!(harness.open_stream().run_for(60 * SECOND).has_delivered, expects_delivery);
+    }
+}

@@ -119,3 +119,17 @@ fn idle_node_fetches_from_a_peer_with_fewer_but_other_certificates() {
     harness.events.push_back(receive_announcement(1, create_announcement(tip, &[READ_HEIGHT], Load::Idle)));
     assert_eq!(harness.run_for(70 * SECOND).get_status().certificates.raw_certificate_count, 3);
 }
+
+#[test]
+fn further_batches_extend_a_backlog_for_a_bounded_time() {
+    let mut harness = start_backlog_read(Load::Syncing);
+    for batch_count in 1..=32 {
+        let tip = Tip { height: BACKLOG_TIP.height + 30 * batch_count, ..BACKLOG_TIP };
+        let announcement = create_announcement(tip, &[1, 2], Load::Syncing);
+        harness.events.extend((1..=20).map(|index| receive_announcement(index, announcement.clone())));
+        assert_eq!(harness.run_for(19 * SECOND).has_delivered, batch_count == 32);
+        harness
+            .events
+            .push_back(Event::Outcome(Outcome::ChainChanged { tip: Some(tip), sealed: Vec::new() }));
+    }
+}
