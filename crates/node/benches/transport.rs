@@ -136,7 +136,7 @@ async fn run_client(
                     retained.truncate(RETAINED_BYTES / payload_bytes);
                     connection
                 }
-                Event::DataProgress { .. } => continue,
+                Event::DataStarted { .. } | Event::DataProgress { .. } => continue,
                 event => panic!("unexpected {event:?}"),
             };
             request_count += 1;

@@ -103,6 +103,12 @@ impl MemoryBudget {
     }
 }
 
+/// Returns the most unverified droplets that a solver may use, beyond which its decoder starts again. A plan has up
+/// to one droplet for each symbol, and a failing search adds a few hundred.
+pub fn get_max_unverified_count(symbol_count: u16) -> usize {
+    usize::from(symbol_count) * 3 / 2
+}
+
 /// Returns the least memory limit that a node of this network can keep, a multiple of 1 MiB. `genesis` must have
 /// passed [`cistern_code::validate_coding`].
 pub fn compute_min_memory_limit(genesis: &Genesis) -> u64 {

@@ -5,8 +5,10 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use cistern_code::Buffer;
-use cistern_ledger::{BodyError, ChainError, HeaderBatch, VerifiedBody, VerifiedHeaders, verify_batch};
-use cistern_protocol::{JobError, LocalError};
+use cistern_ledger::{
+    BlockId, BodyError, ChainError, HeaderBatch, VerifiedBody, VerifiedHeaders, verify_batch,
+};
+use cistern_protocol::{JobError, LocalError, MAX_HEADERS_PER_REQUEST};
 use cistern_store::StoreError;
 
 use super::Report;
@@ -90,9 +92,23 @@ pub(super) fn verify_headers(context: &Context, batch: &HeaderBatch) -> Result<V
     }
 }
 
+/// Checks the counts first, since a header or a certificate takes many times more memory than payload bytes.
+fn decode_header_batch(payload: &[u8]) -> Result<(HeaderBatch, &[u8]), BlockError> {
+    let describe_error = |error| BlockError::Malformed(format!("malformed header batch: {error}"));
+    // The fields of `HeaderBatch`, up to the length of `certificates`.
+    let (_, _, header_count, _, certificate_count): (u64, BlockId, u32, &[u8], u64) =
+        postcard::from_bytes(payload).map_err(describe_error)?;
+    if u64::from(header_count) > MAX_HEADERS_PER_REQUEST || certificate_count > header_count.into() {
+        return Err(BlockError::Malformed(format!(
+            "a header batch has {header_count} headers and {certificate_count} certificates; the limits are \
+             {MAX_HEADERS_PER_REQUEST} headers and one certificate for each"
+        )));
+    }
+    postcard::take_from_bytes(payload).map_err(describe_error)
+}
+
 pub(super) fn append_headers(context: &Context, first_height: u64, payload: &[u8]) -> Result<(), BlockError> {
-    let (batch, trailing_bytes) = postcard::take_from_bytes::<HeaderBatch>(payload)
-        .map_err(|error| BlockError::Malformed(format!("malformed header batch: {error}")))?;
+    let (batch, trailing_bytes) = decode_header_batch(payload)?;
     if !trailing_bytes.is_empty() {
         return Err(ChainError::TrailingBytes { byte_count: trailing_bytes.len() }.into());
     }

@@ -33,8 +33,6 @@ pub(super) enum HostError {
     Encode(#[from] MissingSymbolsError),
     #[error("{0}")]
     Scratch(io::Error),
-    #[error("a stalled epoch needs {droplet_count} unverified droplets, and its scratch file holds {limit}")]
-    ScratchFull { droplet_count: usize, limit: usize },
     #[error("the raw body at height {height} is not stored")]
     MissingBody { height: u64 },
     #[error("the certificate of height {height} is no longer stored")]

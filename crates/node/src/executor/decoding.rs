@@ -12,6 +12,7 @@ use cistern_code::{
     SliceId, SolveResult, SourceId, SymbolBuilder, SymbolIndex, VerifiedDroplet, VerifiedSymbol,
 };
 use cistern_ledger::VerifiedBody;
+use cistern_protocol::memory::get_max_unverified_count;
 use cistern_protocol::{ConnectionId, OpenedDecoder, Sample};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -141,11 +142,10 @@ impl EpochDecoder {
         let result = self.decoder.solve(offers);
         self.check_scratch()?;
         let symbol_count = usize::from(self.layout.get_symbol_count());
-        // A plan has up to one droplet for each symbol, and a failing search adds a few hundred.
-        let (droplet_count, limit) =
-            (self.decoder.get_retained_count() + result.needed.len(), symbol_count * 3 / 2);
-        if droplet_count > limit {
-            return Err(HostError::ScratchFull { droplet_count, limit });
+        let droplet_count = self.decoder.get_retained_count() + result.needed.len();
+        // The protocol requests none of these, and closes the decoder.
+        if droplet_count > get_max_unverified_count(self.layout.get_symbol_count()) {
+            return Ok(result);
         }
         let payload_count = droplet_count + symbol_count - self.decoder.get_unknown_count();
         self.scratch

@@ -31,6 +31,8 @@ pub(super) struct Connection {
     /// Gives the connection a turn.
     waker: Waker,
     next_progress_time: Instant,
+    /// The request of the last `Event::DataStarted`.
+    started_id: Option<RequestId>,
 }
 
 impl Connection {
@@ -50,6 +52,7 @@ impl Connection {
             interceptor: wrapped.message_hook.map(|hook| Interceptor::new(hook, session.peer)),
             waker,
             next_progress_time: Instant::now(),
+            started_id: None,
         }
     }
 
@@ -135,12 +138,17 @@ impl Connection {
         };
         self.waker.wake_by_ref();
         if let Some((id, received_bytes)) = self.reader.decoder.get_progress()
-            && let now = Instant::now()
-            && now >= self.next_progress_time
             && self.interceptor.as_ref().is_none_or(|interceptor| !interceptor.is_own_request(id))
         {
-            self.next_progress_time = now + PROGRESS_INTERVAL;
-            events.push(Event::DataProgress { connection: self.id, id, received_bytes });
+            if self.started_id.replace(id) != Some(id) {
+                let payload_bytes = received_bytes + self.reader.decoder.get_missing_payload_bytes() as u64;
+                events.push(Event::DataStarted { connection: self.id, id, payload_bytes });
+            }
+            let now = Instant::now();
+            if now >= self.next_progress_time {
+                self.next_progress_time = now + PROGRESS_INTERVAL;
+                events.push(Event::DataProgress { connection: self.id, id, received_bytes });
+            }
         }
         Ok(read_bytes)
     }

@@ -179,3 +179,15 @@ fn shutdown_stores_the_last_address_book() {
     harness.executor.shutdown();
     assert_eq!(load_stored_state(&harness.store).unwrap().address_book, [4]);
 }
+
+#[test]
+fn header_batch_with_excess_counts_is_a_lie_before_its_items_are_decoded() {
+    let mut harness = Harness::with_headers(&Chain::new());
+    for (header_count, certificate_count) in [(1u32, 2_000_000u64), (4097, 1)] {
+        // The payload ends before the certificates, so decoding them would give another error.
+        let fields = (0u64, cistern_ledger::BlockId([0; 32]), header_count, &[0u8; 0][..], certificate_count);
+        let result = harness.append_headers(0, postcard::to_vec(&fields).unwrap());
+        let expected = format!("{header_count} headers and {certificate_count} certificates");
+        assert!(matches!(&result, Err(JobError::Lie(reason)) if reason.contains(&expected)), "{result:?}");
+    }
+}

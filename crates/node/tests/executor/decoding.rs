@@ -165,7 +165,9 @@ fn solver_needs_a_scratch_file_only_for_droplets_beyond_its_memory() {
     std::fs::create_dir(harness.scratch_directory.path()).unwrap();
     solve(&mut harness).unwrap();
     add_droplets(&mut harness, 1100..2600);
-    assert!(solve(&mut harness).unwrap_err().0.contains("unverified droplets, and its scratch file holds"));
+    // The protocol restarts such a decoder, so the solver takes no space for it and blames no disk.
+    std::fs::remove_dir(harness.scratch_directory.path()).unwrap();
+    assert!(!solve(&mut harness).unwrap().needed.is_empty());
 }
 
 #[test]

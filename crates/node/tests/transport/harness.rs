@@ -70,12 +70,12 @@ impl Endpoint {
         self.transport.get_listen_address()
     }
 
-    /// Returns the next event other than `DataProgress`.
+    /// Returns the next event other than `DataStarted` and `DataProgress`.
     pub async fn receive_event(&mut self) -> Event {
         run_with_timeout(async {
             loop {
                 match self.events.pop_front() {
-                    Some(Event::DataProgress { .. }) => {}
+                    Some(Event::DataStarted { .. } | Event::DataProgress { .. }) => {}
                     Some(event) => return event,
                     None => self.run_batch().await,
                 }

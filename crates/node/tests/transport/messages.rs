@@ -128,7 +128,11 @@ async fn records_interoperate_with_rustls_in_both_directions() {
     while node.events.is_empty() {
         node.run_batch().await;
     }
-    assert!(matches!(node.events[0], Event::DataProgress { id: RequestId(1), received_bytes: 1.., .. }));
+    let Event::DataStarted { id: RequestId(1), payload_bytes, .. } = node.events[0] else {
+        panic!("no start")
+    };
+    assert_eq!(payload_bytes, byte_count as u64);
+    assert!(matches!(node.events[1], Event::DataProgress { id: RequestId(1), received_bytes: 1.., .. }));
     node.run_during(async { peer.write_all(second_half).await.and(peer.flush().await) }).await.unwrap();
     assert_data(&node.receive_message().await, 1, byte_count);
     assert!(matches!(node.receive_message().await, Message::Control(Control::Cancel { .. })));

@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use super::deadlines::NeedKey;
 use super::peer::{Peer, Peers};
 use super::pending::{Lateness, PendingRequest, Requester};
 use super::requests::Requests;
@@ -67,6 +68,42 @@ impl Requests {
         Vec::from_iter(ids).into_iter().for_each(|id| self.cancel(id, actions));
     }
 
+    /// The claims of `requester` for the same need as `request`.
+    pub(super) fn iter_need_claims(
+        &self,
+        requester: Requester,
+        request: &Request,
+    ) -> impl Iterator<Item = &PendingRequest> {
+        let key = NeedKey::from_request(request);
+        self.iter_claims(requester).filter(move |claim| NeedKey::from_request(&claim.request) == key)
+    }
+
+    pub(super) fn is_need_expired(&mut self, requester: Requester, request: &Request) -> bool {
+        self.needs.get_mut(requester, request).is_some_and(|record| record.is_expired)
+    }
+
+    /// Makes the next request for the need of `request` go to a drawn source, preferably outside the group of `peer`.
+    pub(crate) fn expire_need(
+        &mut self,
+        now: Duration,
+        requester: Requester,
+        request: &Request,
+        peer: Option<&Peer>,
+    ) {
+        if let Some(record) = self.needs.renew(now.as_secs_f64(), requester, request) {
+            record.is_expired = true;
+            peer.inspect(|peer| record.record_request(peer.group));
+        }
+    }
+
+    /// Ends the deadline of a need whose response is verified, and cancels its other requests.
+    pub(crate) fn finish_need(&mut self, requester: Requester, request: &Request, actions: &mut Actions) {
+        if self.needs.remove(requester, request).is_some_and(|record| record.is_expired) {
+            let ids = Vec::from_iter(self.iter_need_claims(requester, request).map(|claim| claim.id));
+            ids.into_iter().for_each(|id| self.cancel(id, actions));
+        }
+    }
+
     /// Keeps the answered request `pending` as a claim, and counts it against its sender's trust window, until
     /// [`Self::end_verification`]. Returns false if it was hedged and the other response is being verified.
     pub(crate) fn start_verification(&mut self, peers: &mut Peers, pending: &PendingRequest) -> bool {
@@ -79,6 +116,7 @@ impl Requests {
         peers.get_mut(pending.connection).into_iter().for_each(Peer::start_verification);
         let claim = PendingRequest {
             lateness: Lateness::OnTime,
+            is_expired: false,
             load_bytes: 0.0,
             is_cancelled: false,
             ..pending.clone()

@@ -1,6 +1,7 @@
 //! The fetch engine: who can be asked, how much at once, and when a request is late.
 
 mod claims;
+mod deadlines;
 mod needs;
 #[cfg(test)]
 mod needs_tests;

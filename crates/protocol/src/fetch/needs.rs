@@ -9,6 +9,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rand_xoshiro::Xoshiro256PlusPlus;
 
+use super::deadlines::compute_timeout_s;
 use super::peer::{Peer, Peers};
 use super::pending::{PendingRequest, Priority, Requester};
 use super::requests::Requests;
@@ -29,6 +30,8 @@ const MIN_HEDGE_WAIT_S: Range<f64> = 0.05..0.5;
 const MAX_BACKLOG_S: f64 = 0.1;
 /// Each estimate is multiplied by a random factor up to this, which keeps nodes from all choosing the same peer.
 const MAX_NOISE_FACTOR: f64 = 2.0;
+/// The most time that a need's `due_bytes` add to its timeout.
+const MAX_DUE_S: f64 = 60.0;
 /// The urgent requests that each consumer may have although the link's window is full.
 const RESERVED_REQUEST_COUNT: f64 = 32.0;
 
@@ -103,13 +106,17 @@ impl Engine<'_> {
 
     /// Asks the best of `sources`. If the request is under way, this only hedges it when it is late.
     pub(crate) fn fetch_among(&mut self, need: Need, sources: &[ConnectionId]) -> Option<RequestId> {
+        if let Some(source) = self.draw_source(&need, sources) {
+            return Some(self.requests.send_request(self.now, self.peers, source, need, true, self.actions));
+        }
+        let is_expired = self.requests.is_need_expired(need.requester, &need.request);
         let (mut max_wait_s, mut unstarted_ids) = (f64::INFINITY, Vec::new());
         for copy in self.requests.iter_claims(need.requester).filter(|claim| claim.request == need.request) {
             max_wait_s = max_wait_s.min(self.get_max_hedge_wait_s(copy)?);
             if copy.finish_at_s - copy.sent_at_s <= self.estimate_due_s(&need, sources) {
                 return None;
             }
-            unstarted_ids.extend((!copy.has_started()).then_some(copy.id));
+            unstarted_ids.extend((!copy.has_started() && !is_expired).then_some(copy.id));
         }
         let id = self.send_to_best_source(need, sources, max_wait_s, |_, _| {})?;
         unstarted_ids.into_iter().for_each(|id| self.requests.cancel(id, self.actions));
@@ -125,21 +132,83 @@ impl Engine<'_> {
     /// Asks the best of `sources` for data that no claim covers. `narrow_need` cuts it to the part that this peer holds.
     pub(crate) fn fetch_part(
         &mut self,
-        need: Need,
+        mut need: Need,
         sources: &[ConnectionId],
         narrow_need: impl FnOnce(&mut Need, &Peer),
     ) -> Option<RequestId> {
-        self.send_to_best_source(need, sources, f64::INFINITY, narrow_need)
+        let Some(source) = self.draw_source(&need, sources) else {
+            return self.send_to_best_source(need, sources, f64::INFINITY, narrow_need);
+        };
+        narrow_need(&mut need, self.peers.get(source)?);
+        Some(self.requests.send_request(self.now, self.peers, source, need, true, self.actions))
     }
 
     /// Repeats each late request at a faster peer that announces the same data.
     pub(crate) fn hedge_late_requests(&mut self) {
         let claims = self.requests.pending.values().filter(|claim| !claim.is_cancelled);
-        let needs = claims.filter(|claim| self.get_max_hedge_wait_s(claim).is_some()).map(|claim| Need {
+        let is_late = |claim: &&PendingRequest| {
+            claim.is_expired && claim.due_bytes.is_some() || self.get_max_hedge_wait_s(claim).is_some()
+        };
+        let needs = claims.filter(is_late).map(|claim| Need {
             due_bytes: claim.due_bytes.unwrap_or(0),
             ..Need::new(claim.requester, claim.priority, claim.request.clone(), claim.byte_count)
         });
-        Vec::from_iter(needs).into_iter().for_each(|need| _ = self.fetch_announced(need));
+        for need in Vec::from_iter(needs) {
+            if self.fetch_announced(need.clone()).is_none() {
+                self.release_unshared_batch(&need);
+            }
+        }
+    }
+
+    /// Cancels an expired batch of bodies of which other peers offer only a prefix, so that its consumer divides it.
+    fn release_unshared_batch(&mut self, need: &Need) {
+        let Request::Bodies { heights } = &need.request else { return };
+        if !self.requests.is_need_expired(need.requester, &need.request) {
+            return;
+        }
+        let claims = Vec::from_iter(self.requests.iter_need_claims(need.requester, &need.request));
+        let offers_only_prefix = |(connection, peer): (ConnectionId, &Peer)| {
+            peer.announcement.raw_heights.contains(&heights.start)
+                && !peer.offers_response(&need.request)
+                && claims.iter().all(|claim| claim.connection != connection)
+        };
+        if self.peers.iter().any(offers_only_prefix) {
+            let is_obsolete = |claim: &PendingRequest| claim.is_expired && claim.request == need.request;
+            self.requests.cancel_claims(need.requester, is_obsolete, self.actions);
+        }
+    }
+
+    /// Returns a source that no estimate has chosen, if `need` has missed its deadline or its drawn source has failed.
+    fn draw_source(&mut self, need: &Need, sources: &[ConnectionId]) -> Option<ConnectionId> {
+        let (now, now_s, typical) = (self.now, self.now.as_secs_f64(), self.peers.typical);
+        let record = self.requests.needs.get_mut(need.requester, &need.request)?;
+        let (age_s, is_expired) = (now_s - record.started_at_s, record.is_expired);
+        if !is_expired && age_s <= compute_timeout_s(typical, need.byte_count, 0.0) {
+            return None;
+        }
+        let (mut timeout_s, mut claimed_sources) = (0.0, Vec::new());
+        for claim in self.requests.iter_need_claims(need.requester, &need.request) {
+            // A response that is being verified needs no other.
+            timeout_s = self.requests.get(claim.id)?.get_timeout_s(typical).max(timeout_s);
+            claimed_sources.push(claim.connection);
+        }
+        // A source that is alone could otherwise set the deadline by answering slowly.
+        let due_s = self.estimate_due_s(need, sources).min(typical.get_latency_s(need.due_bytes));
+        if !claimed_sources.is_empty() && age_s <= timeout_s + due_s.min(MAX_DUE_S) {
+            return None;
+        }
+        let is_admitted = self.requests.is_admitted(need.requester, need.priority);
+        let record = self.requests.needs.renew(now_s, need.requester, &need.request)?;
+        record.is_expired = true;
+        // The consumer may have left out peers because of the claims of others.
+        let candidates = self.peers.iter().filter(|(connection, peer)| {
+            is_admitted
+                && peer.can_take_request(now)
+                && !peer.has_expired_request
+                && (peer.offers_response(&need.request) || sources.contains(connection))
+                && !claimed_sources.contains(connection)
+        });
+        record.draw_source(now_s, candidates, self.rng)
     }
 
     /// The hedging rule: returns the time within which a hedge of `claim` must end, unless none is worth sending.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use super::speed::{Speed, SpeedEstimate, compute_quantile};
+use crate::address::ClientGroup;
 use crate::peers::PeerInfo;
 use crate::wire::ids::ConnectionId;
 use crate::wire::message::{Announcement, Load, MAX_OUTSTANDING_REQUESTS, Request, Tip};
@@ -24,6 +25,8 @@ const RECORD_LIFETIME_S: f64 = 5.0;
 const RECORD_LIFETIME_LATENCIES: f64 = 8.0;
 /// How many former peers stay known, so that a lie found after its sender left is still attributed.
 const MAX_DEPARTED_COUNT: usize = 1024;
+/// The weight that the connections of one address group share in statistics over peers.
+const GROUP_WEIGHT: u64 = 1 << 20;
 
 /// The comparison of a peer's claimed tip with the local chain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,6 +49,9 @@ pub(crate) enum ForkCheck {
 #[derive(Debug)]
 pub(crate) struct Peer {
     pub(crate) info: PeerInfo,
+    pub(crate) group: ClientGroup,
+    /// Its share of [`GROUP_WEIGHT`].
+    weight: u64,
     pub(crate) announcement: Announcement,
     pub(crate) piece_offers: PieceOffers,
     pub(crate) fork_check: ForkCheck,
@@ -67,6 +73,8 @@ pub(crate) struct Peer {
     pub(super) silence_start_s: f64,
     pub(crate) last_latency_s: f64,
     pub(super) has_overdue_request: bool,
+    /// Whether one of its requests [is expired](super::PendingRequest::is_expired). New ones would wait behind it.
+    pub(crate) has_expired_request: bool,
     /// Responses that wait for verification.
     unverified_count: u32,
     verified_count: u32,
@@ -207,7 +215,7 @@ fn compute_backoff(exponent: u32) -> Duration {
 pub(crate) struct Peers {
     connected: FxHashMap<ConnectionId, Peer>,
     departed: VecDeque<(ConnectionId, PeerInfo)>,
-    /// The median speed of the connected peers.
+    /// The median speed of the connected peers, in which each address group has the same weight.
     pub(crate) typical: Speed,
     /// The speed that a quarter of them exceed.
     pub(crate) fast: Speed,
@@ -225,10 +233,17 @@ impl Default for Peers {
 }
 
 impl Peers {
-    /// Whether history fills the uplinks of more peers than can be liars.
+    /// Whether history fills the uplinks of more address groups than can be liars.
     pub(crate) fn are_loaded(&self) -> bool {
-        3 * self.iter().filter(|(_, peer)| peer.announcement.load == Load::Serving).count()
-            > self.iter().count()
+        let loaded = self.connected.values().filter(|peer| peer.announcement.load == Load::Serving);
+        3 * loaded.map(|peer| peer.weight).sum::<u64>()
+            > self.connected.values().map(|peer| peer.weight).sum()
+    }
+
+    fn update_weights(&mut self, group: ClientGroup) {
+        let peer_count = self.connected.values().filter(|peer| peer.group == group).count() as u64;
+        let members = self.connected.values_mut().filter(|peer| peer.group == group);
+        members.for_each(|peer| peer.weight = GROUP_WEIGHT / peer_count);
     }
 
     pub(crate) fn insert(
@@ -244,8 +259,11 @@ impl Peers {
         if info.is_outbound {
             estimate.add_round_trip_sample(info.handshake_rtt.as_secs_f64());
         }
+        let group = ClientGroup::from_ip(info.address.ip());
         let peer = Peer {
             info,
+            group,
+            weight: 0,
             announcement: Announcement::default(),
             piece_offers: PieceOffers::default(),
             fork_check: ForkCheck::Idle { matched_tip: None, retry_at: now },
@@ -260,6 +278,7 @@ impl Peers {
             silence_start_s: now.as_secs_f64(),
             last_latency_s: 0.0,
             has_overdue_request: false,
+            has_expired_request: false,
             unverified_count: 0,
             verified_count: 0,
             failure_count: 0,
@@ -267,12 +286,15 @@ impl Peers {
             retry_at: if is_delayed { now + compute_backoff(address_lie_count) } else { now },
         };
         self.connected.insert(connection, peer);
+        self.update_weights(group);
     }
 
     pub(crate) fn remove(&mut self, connection: ConnectionId) {
-        let Some(peer) = self.connected.remove(&connection).filter(|peer| peer.service_start_s > 0.0) else {
+        let Some(peer) = self.connected.remove(&connection) else { return };
+        self.update_weights(peer.group);
+        if peer.service_start_s == 0.0 {
             return;
-        };
+        }
         if self.departed.len() == MAX_DEPARTED_COUNT {
             self.departed.pop_front();
         }
@@ -281,15 +303,15 @@ impl Peers {
 
     /// Expires old records, and computes the median speed and each peer's own again.
     pub(super) fn update_speeds(&mut self, now_s: f64) {
-        self.typical =
-            compute_quantile(self.connected.values().map(|peer| &peer.estimate), 0.5, self.typical);
-        self.fast = compute_quantile(self.connected.values().map(|peer| &peer.estimate), 0.25, self.fast);
+        let estimates = self.connected.values().map(|peer| (&peer.estimate, peer.weight));
+        self.typical = compute_quantile(estimates.clone(), 0.5, self.typical);
+        self.fast = compute_quantile(estimates, 0.25, self.fast);
         for peer in self.connected.values_mut() {
             if peer.failure_count > 0 || peer.speed.seconds_per_byte > self.typical.seconds_per_byte {
                 peer.expire_record(now_s);
             }
             peer.speed = peer.estimate.get_speed(self.typical);
-            (peer.free_at_s, peer.has_overdue_request) = (0.0, false);
+            (peer.free_at_s, peer.has_overdue_request, peer.has_expired_request) = (0.0, false, false);
         }
     }
 

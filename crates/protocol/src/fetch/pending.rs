@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use super::deadlines::compute_timeout_s;
 use super::peer::Peer;
+use super::speed::Speed;
 use crate::wire::event::Actions;
 use crate::wire::ids::{ConnectionId, RequestId};
 use crate::wire::message::{Control, Load, Request};
@@ -15,9 +17,11 @@ pub(super) const SILENCE_FACTOR: f64 = 1.5;
 const QUEUED_FRACTION: f64 = 0.8;
 /// A response of this size costs no more than its cancellation.
 const MAX_UNCANCELLED_BYTES: u64 = 64;
+/// A response that exceeds its estimated size extends its timeout up to this multiple of that size.
+const MAX_SIZE_FACTOR: u64 = 24;
 
 /// The component that gets a request's response.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Requester {
     Headers,
     ForkCheck,
@@ -66,9 +70,13 @@ pub(crate) struct PendingRequest {
     /// The deadline of its need; `None` if no other peer can replace the response.
     pub(super) due_bytes: Option<u64>,
     pub(crate) lateness: Lateness,
+    /// Whether it is older than its timeout, whatever has arrived. This is final, and is no fault of the peer.
+    pub(crate) is_expired: bool,
     /// The response's size; an estimate for headers and manifests.
     pub(crate) byte_count: u64,
     pub(super) received_bytes: u64,
+    /// The part of the response's buffer beyond `byte_count`.
+    pub(super) excess_bytes: u64,
     /// The longest that the local link may have delayed the response.
     pub(super) max_queueing_s: f64,
     /// What the request counts as in the link's window.
@@ -91,6 +99,12 @@ impl PendingRequest {
     /// Whether it is too late to cancel the response.
     pub(crate) fn has_started(&self) -> bool {
         self.received_bytes > 0
+    }
+
+    /// The time in which typical peers deliver the response over the local link, with a wide margin.
+    pub(super) fn get_timeout_s(&self, typical: Speed) -> f64 {
+        let byte_count = self.received_bytes.clamp(self.byte_count, MAX_SIZE_FACTOR * self.byte_count);
+        compute_timeout_s(typical, byte_count, self.max_queueing_s)
     }
 
     /// Extrapolates the rate so far. The requests of `peer` are visited in the order in which it serves them.

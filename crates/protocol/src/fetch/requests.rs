@@ -6,6 +6,7 @@ use std::time::Duration;
 use cistern_code::MAX_MANIFEST_BYTES;
 
 use super::claims::PollSchedule;
+use super::deadlines::{NeedRecords, compute_timeout_s};
 use super::needs::Need;
 use super::peer::{Peer, Peers};
 use super::pending::{Lateness, OVERDUE_FACTOR, PendingRequest, Priority, Requester, SILENCE_FACTOR};
@@ -31,6 +32,8 @@ const OVERDUE_MARGIN_S: f64 = 1.0;
 const MAX_SILENCE_S: f64 = 25.0;
 /// After this much further silence, the connection is closed.
 const DISCONNECT_DELAY_S: f64 = 20.0;
+/// A response may exceed its estimated size by this much, which the memory of its connection covers.
+const MAX_UNCOUNTED_EXCESS_BYTES: u64 = 4 << 10;
 
 fn get_lag_time_s(typical: Speed, byte_count: u64) -> f64 {
     LAG_FACTOR * typical.get_latency_s(byte_count) + LAG_MARGIN_S
@@ -45,6 +48,9 @@ pub(crate) struct Requests {
     /// An index of `pending` and `verifying`.
     pub(super) claim_keys: BTreeSet<(Requester, ConnectionId, RequestId)>,
     pub(crate) polls: PollSchedule,
+    pub(super) needs: NeedRecords,
+    /// The time for which the local link delayed a response at the last check.
+    queueing_s: f64,
     next_id: u64,
     droplet_bytes: u64,
     /// The longest latency at which a request counts in full.
@@ -67,6 +73,8 @@ impl Requests {
             verifying: BTreeMap::new(),
             claim_keys: BTreeSet::new(),
             polls: PollSchedule::default(),
+            needs: NeedRecords::default(),
+            queueing_s: 0.0,
             next_id: 0,
             limits,
             requested_bytes: 0,
@@ -103,6 +111,12 @@ impl Requests {
         byte_count as f64 / self.window.estimate_attainable_bytes_per_s()
     }
 
+    /// The time after which a consumer must stop relying on the requests for `byte_count` bytes, if nothing was
+    /// verified. It grows with the typical latency and the delay on the local link, within bounds.
+    pub(crate) fn get_progress_timeout(&self, peers: &Peers, byte_count: u64) -> Duration {
+        Duration::from_secs_f64(compute_timeout_s(peers.typical, byte_count, self.queueing_s))
+    }
+
     pub(super) fn send_request(
         &mut self,
         now: Duration,
@@ -123,6 +137,9 @@ impl Requests {
         peer.free_at_s = now_s + peer.estimate_finish_s(now, byte_count);
         peer.outstanding_count += 1;
         peer.outstanding_bytes += byte_count;
+        if is_hedged && let Some(record) = self.needs.renew(now_s, requester, &request) {
+            record.record_request(peer.group);
+        }
         let max_payload_bytes = match request {
             Request::Headers { .. } => MAX_HEADER_PAYLOAD_BYTES,
             Request::Manifest { .. } => MAX_MANIFEST_BYTES,
@@ -140,8 +157,10 @@ impl Requests {
             request,
             due_bytes: is_hedged.then_some(due_bytes),
             lateness: Lateness::OnTime,
+            is_expired: false,
             byte_count,
             received_bytes: 0,
+            excess_bytes: 0,
             max_queueing_s: 0.0,
             load_bytes: 0.0,
             sent_at_s: now_s,
@@ -162,6 +181,35 @@ impl Requests {
         if let Some(pending) = self.pending.get_mut(&id) {
             pending.send_cancel(actions);
         }
+    }
+
+    /// Takes the declared size of a response. The window has reserved only its estimate, so the rest of all such
+    /// buffers has its own limit. Returns the connections to close for that: those furthest above their estimate.
+    pub(crate) fn record_start(
+        &mut self,
+        connection: ConnectionId,
+        id: RequestId,
+        payload_bytes: u64,
+    ) -> Vec<ConnectionId> {
+        let pending = self.pending.get_mut(&id).filter(|pending| {
+            pending.connection == connection
+                && payload_bytes > pending.byte_count + MAX_UNCOUNTED_EXCESS_BYTES
+                // A survey has hundreds of these under way, and its own limit.
+                && !matches!(pending.request, Request::CertificateShards { .. })
+        });
+        let Some(pending) = pending else { return Vec::new() };
+        pending.excess_bytes = payload_bytes - pending.byte_count;
+        let mut oversized = Vec::from_iter(self.pending.values().filter(|pending| pending.excess_bytes > 0));
+        // The oldest can finish, but keeps the memory from others only until its timeout.
+        oversized.sort_by_key(|pending| {
+            (pending.is_expired, pending.excess_bytes / pending.byte_count.max(1), pending.id)
+        });
+        let mut total_bytes = 0;
+        let excess = oversized.into_iter().filter(|pending| {
+            total_bytes += pending.excess_bytes;
+            total_bytes > self.limits.abandoned_bytes
+        });
+        excess.map(|pending| pending.connection).collect()
     }
 
     pub(crate) fn record_progress(
@@ -215,7 +263,13 @@ impl Requests {
                 self.window.last_delivered_request_s.max(pending.sent_at_s);
         }
         if pending.due_bytes.is_some() {
-            self.cancel_claims(pending.requester, |claim| claim.request == pending.request, actions);
+            // The response may be false or short, so past the deadline it cancels no request that is on time.
+            let is_need_expired = self.is_need_expired(pending.requester, &pending.request);
+            let is_obsolete = |claim: &PendingRequest| {
+                claim.request == pending.request
+                    && (!is_need_expired || claim.is_expired || claim.lateness != Lateness::OnTime)
+            };
+            self.cancel_claims(pending.requester, is_obsolete, actions);
         }
         Some(pending)
     }
@@ -270,7 +324,7 @@ impl Requests {
         peer.outstanding_bytes -= pending.byte_count;
         peer.service_start_s = peer.service_start_s.max(pending.sent_at_s + peer.speed.round_trip_s);
         if peer.outstanding_count == 0 {
-            (peer.free_at_s, peer.has_overdue_request) = (0.0, false);
+            (peer.free_at_s, peer.has_overdue_request, peer.has_expired_request) = (0.0, false, false);
         }
         Some((pending, peer))
     }
@@ -290,7 +344,7 @@ impl Requests {
         let arriving_bytes: u64 = arriving.map(|pending| pending.byte_count).sum();
         let drain_s = self.window.estimate_queueing_s(arriving_bytes as f64);
         self.max_counted_s = LOAD_TIME_FACTOR * drain_s.max(typical.get_latency_s(self.droplet_bytes));
-        self.load_bytes = 0.0;
+        (self.load_bytes, self.queueing_s) = (0.0, drain_s);
         for pending in self.pending.values_mut() {
             let peer = peers.get_mut(pending.connection).expect("a peer's requests end when it leaves");
             pending.update_finish_time(now_s, peer);
@@ -299,6 +353,11 @@ impl Requests {
             let latency_s =
                 typical.get_latency_s(pending.byte_count).max(peer.speed.get_latency_s(pending.byte_count));
             pending.max_queueing_s = pending.max_queueing_s.max(drain_s);
+            pending.is_expired |= now_s > pending.sent_at_s + pending.get_timeout_s(typical);
+            peer.has_expired_request |= pending.is_expired;
+            if pending.due_bytes.is_some() && !pending.is_cancelled {
+                self.needs.renew(now_s, pending.requester, &pending.request);
+            }
             let overdue_s = now_s
                 - peer.silence_start_s
                 - (OVERDUE_FACTOR * latency_s).max(pending.max_queueing_s).min(MAX_SILENCE_S)
@@ -323,6 +382,7 @@ impl Requests {
                 timed_out_connections.push(pending.connection);
             }
         }
+        self.needs.remove_unused(now_s);
         let live_requests = self.pending.values().filter(|pending| !pending.is_cancelled);
         self.requested_bytes = live_requests.map(|pending| pending.byte_count).sum();
         self.window.update(LinkSample {

@@ -79,16 +79,22 @@ impl SpeedEstimate {
     }
 }
 
-/// Returns the quantile `fraction` of each part of `estimates`, or that of `default` if none has measured it.
+/// Returns the quantile `fraction` of each part of the weighted `estimates`, or that of `default` if none has
+/// measured it.
 pub(super) fn compute_quantile<'a>(
-    estimates: impl Iterator<Item = &'a SpeedEstimate> + Clone,
+    estimates: impl Iterator<Item = (&'a SpeedEstimate, u64)> + Clone,
     fraction: f64,
     default: Speed,
 ) -> Speed {
     let select_quantile = |get_part: fn(&SpeedEstimate) -> Option<f64>| {
-        let mut values: Vec<f64> = estimates.clone().filter_map(get_part).collect();
-        let index = (values.len().checked_sub(1)? as f64 * fraction) as usize;
-        Some(*values.select_nth_unstable_by(index, f64::total_cmp).1)
+        let parts = estimates.clone().filter_map(|(estimate, weight)| Some((get_part(estimate)?, weight)));
+        let mut values = Vec::from_iter(parts);
+        values.sort_unstable_by(|left, right| left.0.total_cmp(&right.0));
+        let (total_weight, mut prefix_weight) = (values.iter().map(|(_, weight)| weight).sum::<u64>(), 0);
+        values.into_iter().find_map(|(value, weight)| {
+            prefix_weight += weight;
+            (prefix_weight as f64 > fraction * (total_weight - weight) as f64).then_some(value)
+        })
     };
     Speed {
         round_trip_s: select_quantile(|estimate| estimate.round_trip_s).unwrap_or(default.round_trip_s),

@@ -14,7 +14,7 @@ use crate::memory::{DEFAULT_MEMORY_LIMIT_BYTES, PayloadLimits};
 use crate::peers::PeerInfo;
 use crate::wire::event::Actions;
 use crate::wire::ids::{ConnectionId, PeerKey, RequestId};
-use crate::wire::message::Request;
+use crate::wire::message::{Load, Request};
 
 pub(super) const REQUEST_BYTES: u64 = 256 << 10;
 pub(super) const DROPLET: Request = Request::Droplet { epoch: 0, droplet: DropletId { slice: 0, slot: 0 } };
@@ -241,4 +241,23 @@ fn the_typical_speed_stays_the_median_while_the_node_is_idle() {
     let median_seconds_per_byte = client.peers.typical.seconds_per_byte;
     client.advance_time(Duration::from_secs(60));
     assert_eq!(client.peers.typical.seconds_per_byte, median_seconds_per_byte);
+}
+
+#[test]
+fn many_connections_of_one_host_count_once_in_the_typical_speed_and_the_load() {
+    let mut client = Client::new(f64::INFINITY, [vec![2e5; 20], vec![2e6; 3]].concat());
+    for index in 20..23 {
+        let connection = ConnectionId(index.into());
+        let address = SocketAddr::from(([127, 0, index, 1], 1));
+        let info = PeerInfo { address, ..client.peers.get(connection).unwrap().info.clone() };
+        client.peers.remove(connection);
+        client.peers.insert(client.now, connection, info, 0);
+    }
+    (0..20).for_each(|index| {
+        client.peers.get_mut(ConnectionId(index)).unwrap().announcement.load = Load::Serving
+    });
+    (0..23).for_each(|index| _ = client.send_request(index, Requester::Reads, DROPLET));
+    client.advance_time(Duration::from_secs(2));
+    assert!(client.peers.typical.seconds_per_byte < 1e-6, "{:?}", client.peers.typical);
+    assert!(!client.peers.are_loaded());
 }

@@ -31,6 +31,16 @@ impl Protocol {
                     received_bytes,
                 );
             }
+            Event::DataStarted { connection, id, payload_bytes } => {
+                let excess_connections = context.requests.record_start(connection, id, payload_bytes);
+                if excess_connections.is_empty() {
+                    return;
+                }
+                for connection in excess_connections {
+                    let reason = "unfinished responses exceed the memory limit";
+                    context.peering.drop_peer(now, connection, reason, &mut context.actions);
+                }
+            }
             Event::SeedsResolved(resolution) => context.peering.handle_seeds(resolution),
             Event::Connected { connection, key, address, is_outbound } => {
                 context.peering.handle_connected(

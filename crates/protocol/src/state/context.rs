@@ -86,6 +86,7 @@ impl Context {
         let byte_count = self.requests.end_verification(&mut self.peers, (requester, source), request);
         let result = result.map_err(|error| self.handle_job_error(source, error));
         let value = result.map_err(|retry_at| self.requests.polls.pause_polls(requester, retry_at)).ok()?;
+        self.requests.finish_need(requester, request, &mut self.actions);
         self.credit_peer(source, byte_count);
         Some((value, byte_count))
     }

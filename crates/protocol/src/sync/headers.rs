@@ -9,7 +9,7 @@ use cistern_code::Buffer;
 use cistern_ledger::CHECKPOINT_INTERVAL;
 use rangemap::RangeSet;
 
-use crate::fetch::{ForkCheck, Lateness, Need, Peer, Priority, Requester};
+use crate::fetch::{ForkCheck, Lateness, Need, Peer, PendingRequest, Priority, Requester};
 use crate::state::context::Context;
 use crate::state::forks;
 use crate::wire::ids::ConnectionId;
@@ -28,6 +28,8 @@ const MAX_SPECULATIVE_COUNT: usize = 2;
 const PLAUSIBLE_EXCESS_BLOCKS: u64 = 5;
 /// The assumed size of a compact header, used only for timing.
 const ESTIMATED_HEADER_BYTES: u64 = 44;
+/// The size of about one interval of headers with its certificate.
+const MAX_SMALL_RESPONSE_BYTES: usize = 32 << 10;
 
 #[derive(Debug)]
 struct Response {
@@ -63,16 +65,23 @@ impl HeaderSync {
 
     pub(crate) fn handle_response(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         source: ConnectionId,
         heights: Range<u64>,
         payload: Buffer,
     ) {
         let buffered_bytes: usize = self.responses.iter().map(|response| response.payload.len()).sum();
-        if (buffered_bytes as u64) < context.config.payload_limits.body_bytes
-            || heights.start <= context.local.get_next_height()
-        {
+        // Past the limit, a response that can be verified at once is kept if it is small or no other one waits.
+        let next_height = context.local.get_next_height();
+        let is_exempt = heights.start <= next_height
+            && (payload.len() <= MAX_SMALL_RESPONSE_BYTES
+                || self.responses.iter().all(|response| response.heights.start > next_height));
+        if (buffered_bytes as u64) < context.config.payload_limits.body_bytes || is_exempt {
             self.responses.push(Response { heights, source, payload });
+        } else if (context.peers.get(source))
+            .is_some_and(|peer| peer.fork_check == ForkCheck::Requested(heights.start))
+        {
+            forks::handle_refusal(context, source);
         }
     }
 
@@ -96,10 +105,19 @@ impl HeaderSync {
                 } else {
                     (self.extra_lookahead + LOOKAHEAD_GAIN * verified_count).min(MAX_LOOKAHEAD_HEIGHTS)
                 };
+                let next_height = context.local.get_next_height();
+                let is_obsolete = |claim: &PendingRequest| matches!(&claim.request, Request::Headers { heights } if heights.end <= next_height);
+                context.requests.cancel_claims(Requester::Headers, is_obsolete, &mut context.actions);
+                // A short response is correct, and a fast peer would otherwise get the rest again and again.
+                if next_height < heights.end {
+                    let request = Request::Headers { heights: next_height..heights.end };
+                    let (now, peer) = (context.get_time(), context.peers.get(source));
+                    context.requests.expire_need(now, Requester::Headers, &request, peer);
+                }
                 // Headers are cheap to send, so they add nothing to a peer's trust window.
                 context.peering.note_useful(source);
                 context.verified_bytes += payload_bytes;
-                context.local.get_next_height() > self.next_height_before_append
+                next_height > self.next_height_before_append
             }
             Err(error) => {
                 self.responses.retain(|response| response.source != source);

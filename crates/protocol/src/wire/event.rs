@@ -75,6 +75,15 @@ pub enum Event {
         /// The message.
         message: Message,
     },
+    /// The driver has allocated the buffer of a [`Message::Data`] that is not complete yet.
+    DataStarted {
+        /// The connection on which it arrives.
+        connection: ConnectionId,
+        /// The request that it answers.
+        id: RequestId,
+        /// The size that the sender has declared.
+        payload_bytes: u64,
+    },
     /// Part of a [`Message::Data`] arrived. Drivers report this about every 50 ms while bytes arrive.
     DataProgress {
         /// The connection on which it arrives.

@@ -12,3 +12,4 @@ mod memory;
 mod readiness;
 mod relay;
 mod slice_writes;
+mod stalls;

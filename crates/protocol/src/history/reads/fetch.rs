@@ -25,6 +25,8 @@ const MAX_FALLBACK_DIAL_COUNT: usize = 32;
 const NO_PLAN_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a fetch may gain no symbol while it receives nothing. Liars can supply addresses without limit.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
+/// The same while droplets arrive, plus the timeout of one droplet. Liars can drip without limit.
+const RECEIVING_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Debug)]
 struct Attempt {
@@ -90,9 +92,11 @@ impl SymbolFetch {
     }
 
     /// Whether peeling from the known holders does not work, so that the epoch must be rebuilt whole.
-    pub(super) fn has_failed(&self, context: &Context) -> bool {
+    pub(super) fn has_failed(&self, context: &Context, symbol_bytes: u64) -> bool {
         let now = context.get_time();
+        let droplet_timeout = context.requests.get_progress_timeout(&context.peers, symbol_bytes);
         self.unplanned_since.is_some_and(|since| now >= since + NO_PLAN_TIMEOUT)
+            || now >= self.progress_at + RECEIVING_TIMEOUT + droplet_timeout
             || now >= self.progress_at + PROGRESS_TIMEOUT
                 && self.iter_requests(context).all(|pending| pending.lateness == Lateness::Overdue)
     }

@@ -129,7 +129,7 @@ impl Reads {
                 self.repair_bytes += requested_bytes;
             }
             fetch.resolve_droplets(context, session);
-            session.fetch.insert(fetch).has_failed(context)
+            session.fetch.insert(fetch).has_failed(context, session.map.symbol_bytes)
         });
         self.evict_symbols(context, needs.audit_epoch, budget_bytes);
         epochs

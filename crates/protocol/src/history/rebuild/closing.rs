@@ -20,14 +20,25 @@ impl Rebuild {
         if let Some(error) = &self.failure {
             context.record_local_error(error.clone());
         }
+        let overfull = self.fetches.values().filter(|fetch| fetch.has_excess_retained(context));
+        for epoch in Vec::from_iter(overfull.map(|fetch| fetch.epoch)) {
+            self.restart_fetch(context, epoch);
+        }
+        self.restarted.retain(|epoch, _| epochs.contains(epoch));
         let displaced_epoch = self.find_displaced_epoch(context, epochs);
-        let is_unneeded = |fetch: &&EpochFetch| {
-            !epochs.contains(&fetch.epoch)
-                || displaced_epoch == Some(fetch.epoch)
-                || fetch.has_excess_retained(context)
-        };
+        let is_unneeded =
+            |fetch: &&EpochFetch| !epochs.contains(&fetch.epoch) || displaced_epoch == Some(fetch.epoch);
         let unneeded = self.fetches.values().filter(|fetch| fetch.is_open).filter(is_unneeded);
         for epoch in unneeded.map(|fetch| fetch.epoch).collect::<Vec<_>>() {
+            self.close_fetch(context, epoch);
+        }
+    }
+
+    /// Frees the unverified droplets of `epoch`. Peers sent them, so this is no local fault and delays no other epoch.
+    pub(super) fn restart_fetch(&mut self, context: &mut Context, epoch: u64) {
+        if let Some(fetch) = self.fetches.get_mut(&epoch) {
+            fetch.progress.restart_decoder();
+            self.restarted.insert(epoch, std::mem::take(&mut fetch.progress));
             self.close_fetch(context, epoch);
         }
     }

@@ -134,6 +134,9 @@ impl EpochFetch {
             Phase::Collecting if self.plan.is_complete() && self.selection.is_plan_current => {
                 under_way.all(|attempt| attempt.role != Role::Member)
             }
+            Phase::Collecting if self.progress.is_expired => {
+                under_way.all(|attempt| attempt.role == Role::Tentative)
+            }
             Phase::Collecting => self.is_stalled && under_way.next().is_none(),
             Phase::Fetching => {
                 self.elimination.needed.is_empty() && under_way.all(|attempt| attempt.symbol.is_some())
@@ -175,7 +178,9 @@ impl EpochFetch {
         let mut offers = Vec::new();
         for (connection, claim) in self.offers.iter_claims() {
             let Some(peer) = context.peers.get(connection) else { continue };
-            let suspicion = 2 * peer.get_suspicion() + u32::from(peer.is_on_probation());
+            let suspicion = 2 * (peer.get_suspicion() + u32::from(peer.has_expired_request))
+                + u32::from(peer.is_on_probation())
+                + self.progress.count_unproductive_requests(peer);
             let is_obtainable = |&droplet: &DropletId| {
                 let attempt = self.attempts.get(&(connection, droplet));
                 attempt.is_some_and(|attempt| attempt.role != Role::Replaceable)

@@ -10,6 +10,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::elimination::Elimination;
 use super::offers::{Claim, Offers};
 use super::plan::PeelPlan;
+use super::progress::ProgressWatch;
 use super::select::{Selection, SymbolClaim};
 use crate::fetch::{Need, Priority, Requester};
 use crate::state::context::Context;
@@ -72,7 +73,7 @@ pub(super) struct EpochFetch {
     /// The number of each peer's attempts that are retained.
     pub(super) retained_counts: FxHashMap<ConnectionId, u32>,
     /// The sum of those.
-    retained_count: usize,
+    pub(super) retained_count: usize,
     /// Droplets that their holder refused as unavailable.
     pub(super) refused: FxHashSet<Source>,
     /// The droplets that were verified.
@@ -80,7 +81,10 @@ pub(super) struct EpochFetch {
     pub(super) selection: Selection,
     pub(super) elimination: Elimination,
     /// Whether the epoch is incomplete, and nothing is under way although the link and memory have room.
+    pub(super) is_idle: bool,
+    /// Whether it is idle, or has missed the deadline of `progress`.
     pub(super) is_stalled: bool,
+    pub(super) progress: ProgressWatch,
     /// When a symbol was last verified.
     pub(super) progress_at: Duration,
 }
@@ -105,7 +109,9 @@ impl EpochFetch {
             verified_sources: Vec::new(),
             selection: Selection::default(),
             elimination: Elimination::default(),
+            is_idle: false,
             is_stalled: false,
+            progress: ProgressWatch::default(),
             progress_at: context.get_time(),
         };
         context.peers.iter().for_each(|(connection, _)| fetch.update_holder(context, connection));
@@ -149,6 +155,25 @@ impl EpochFetch {
             && departed.map(|(_, &count)| count as usize).sum::<usize>() > max_count
     }
 
+    /// Counts the time since the last tick against the deadline, if `may_wait` and the epoch waits only for peers.
+    pub(super) fn update_stall(&mut self, context: &Context, may_wait: bool) {
+        let is_waiting = may_wait && self.has_capacity(context) && !self.elimination.is_solving();
+        let timeout = context.requests.get_progress_timeout(&context.peers, self.symbol_bytes);
+        self.progress.update(context.get_time(), is_waiting, timeout);
+        self.is_stalled = self.is_idle || self.progress.is_expired;
+    }
+
+    /// Replaces the plan by one without the repair droplets that are no longer offered or attempted.
+    fn compact_plan(&mut self) {
+        let mut plan = self.plan.clone_verified();
+        for attempt in self.attempts.values_mut() {
+            attempt.index = plan.add_droplet(self.plan.get_id(attempt.index));
+        }
+        self.offers.index_claims(&mut plan);
+        plan.reset_repair_count();
+        (self.plan, self.selection) = (plan, Selection::default());
+    }
+
     /// Applies a peer's announcement or departure.
     pub(super) fn update_holder(&mut self, context: &Context, connection: ConnectionId) {
         let claim = context.peers.get(connection).map(|peer| Claim {
@@ -162,6 +187,9 @@ impl EpochFetch {
         {
             self.refused.retain(|source| source.0 != connection);
             self.note_free_holder(connection);
+            if self.plan.needs_compaction() {
+                self.compact_plan();
+            }
         }
     }
 
@@ -190,6 +218,7 @@ impl EpochFetch {
             self.selection.is_plan_current = false;
             return false;
         };
+        context.peers.get(connection).inspect(|peer| self.progress.record_request(peer));
         if let Some(claim) = symbol.and_then(|symbol| self.selection.claims.get_mut(usize::from(symbol))) {
             *claim = SymbolClaim { is_shared: droplet.get_symbol().is_some(), ..SymbolClaim::default() };
         }
@@ -234,6 +263,9 @@ impl EpochFetch {
             DecodeEvent::Resolved { symbol, origin } => {
                 self.plan.mark_verified(symbol);
                 self.progress_at = context.get_time();
+                let sender = origin.and_then(|(_, source)| context.peers.get(ConnectionId(source)));
+                let known_count = usize::from(self.symbol_count) - self.plan.get_graph().get_unknown_count();
+                self.progress.record_symbol(sender, known_count);
                 if let Some((droplet, source)) = origin {
                     self.credit_source(context, (ConnectionId(source), droplet), self.symbol_bytes);
                 }
@@ -255,6 +287,9 @@ impl EpochFetch {
                 }
                 *self.retained_counts.entry(ConnectionId(source)).or_default() += 1;
                 self.retained_count += 1;
+                if let Some(sender) = context.peers.get(ConnectionId(source)) {
+                    self.progress.record_retained(sender);
+                }
             }
         }
     }

@@ -7,6 +7,7 @@ mod fetch;
 mod holders;
 mod offers;
 mod plan;
+mod progress;
 mod schedule;
 mod select;
 mod sharing;
@@ -18,8 +19,10 @@ use cistern_code::{Buffer, DecodeEvent, DropletId, SliceId, SolveResult};
 
 use self::fetch::{EpochFetch, Source};
 use self::holders::Holders;
+use self::progress::ProgressWatch;
 use crate::fetch::PendingRequest;
 pub(crate) use crate::memory::MAX_OPEN_EPOCHS;
+use crate::memory::get_max_unverified_count;
 use crate::state::context::Context;
 use crate::state::holders::record_rebuild;
 use crate::wire::ids::ConnectionId;
@@ -33,6 +36,8 @@ pub(crate) struct Rebuild {
     fetches: BTreeMap<u64, EpochFetch>,
     /// The epochs whose decoders the executor has yet to close, with the memory of each.
     closing: Vec<(u64, u64)>,
+    /// The progress of the epochs whose decoders start again because of unverified droplets.
+    restarted: BTreeMap<u64, ProgressWatch>,
     /// The bytes of false droplets from addresses that had lied before.
     repeated_lie_bytes: u64,
     retry_at: Duration,
@@ -81,9 +86,11 @@ impl Rebuild {
 
     /// For how long a stalled epoch has gained no symbol.
     pub(crate) fn get_stall_time(&self, now: Duration, epoch: u64) -> Option<Duration> {
-        let fetch =
-            self.fetches.get(&epoch).filter(|fetch| fetch.is_stalled && !fetch.elimination.is_busy())?;
-        Some(now.saturating_sub(fetch.progress_at))
+        let Some(fetch) = self.fetches.get(&epoch).filter(|fetch| fetch.is_open) else {
+            return self.restarted.get(&epoch)?.get_stall_time(now);
+        };
+        let idle_time = fetch.is_idle.then(|| now.saturating_sub(fetch.progress_at));
+        idle_time.filter(|_| !fetch.elimination.is_busy()).max(fetch.progress.get_stall_time(now))
     }
 
     pub(crate) fn has_stalled_epoch(&self) -> bool {
@@ -139,7 +146,7 @@ impl Rebuild {
         match (result, self.fetches.get_mut(&epoch)) {
             (Ok(decoder), Some(fetch)) => {
                 (fetch.symbol_bytes, fetch.is_open) = (decoder.symbol_bytes, true);
-
+                fetch.progress = self.restarted.remove(&epoch).unwrap_or_default();
                 decoder.known_symbols.into_iter().for_each(|symbol| fetch.plan.mark_verified(symbol));
             }
             (Ok(_), None) => {}
@@ -182,9 +189,14 @@ impl Rebuild {
             Err(error) => return self.handle_decoder_failure(context, epoch, error),
         };
         self.apply_events(context, epoch, &result.events);
-        if let Some(fetch) = self.get_open_fetch(epoch) {
-            fetch.elimination.handle_solved(context.get_time(), !result.events.is_empty(), result.needed);
+        let Some(fetch) = self.get_open_fetch(epoch) else { return };
+        if !fetch.is_complete()
+            && (!result.needed.is_empty() || fetch.progress.is_expired)
+            && fetch.retained_count + result.needed.len() > get_max_unverified_count(fetch.symbol_count)
+        {
+            return self.restart_fetch(context, epoch);
         }
+        fetch.elimination.handle_solved(context.get_time(), !result.events.is_empty(), result.needed);
     }
 
     /// The fetch that decoder outcomes belong to. Those that precede `DecoderOpened` are from an earlier
@@ -209,7 +221,7 @@ impl Rebuild {
         let Some(fetch) = self.get_open_fetch(epoch).filter(|fetch| !fetch.is_complete()) else { return };
         events.iter().for_each(|event| fetch.apply_event(context, event));
         if fetch.is_complete() {
-            fetch.is_stalled = false;
+            (fetch.is_stalled, fetch.is_idle) = (false, false);
             fetch.cancel_requests(context, |_| true);
             record_rebuild(context, epoch, &fetch.verified_sources);
             self.failure_delay = Duration::ZERO;

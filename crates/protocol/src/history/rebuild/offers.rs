@@ -43,7 +43,7 @@ impl Offers {
     }
 
     pub(super) fn get_holders(&self, index: DropletIndex) -> &[ConnectionId] {
-        &self.holders[index as usize]
+        self.holders.get(index as usize).map_or(&[], |holders| holders)
     }
 
     /// Returns whether `claim` differs from the peer's previous one.
@@ -58,10 +58,16 @@ impl Offers {
 
     pub(super) fn add_dense_droplets(&mut self, plan: &mut PeelPlan) {
         if !std::mem::replace(&mut self.has_dense_droplets, true) {
-            self.claims
-                .clone()
-                .into_iter()
-                .for_each(|(connection, (claim, _))| self.replace_claim(plan, connection, claim));
+            self.index_claims(plan);
+        }
+    }
+
+    /// Adds the droplets of all claims to `plan`, and replaces their indices.
+    pub(super) fn index_claims(&mut self, plan: &mut PeelPlan) {
+        self.holders.clear();
+        self.holders.resize(plan.get_graph().get_droplet_count(), SmallVec::new());
+        for (connection, (claim, _)) in std::mem::take(&mut self.claims) {
+            self.replace_claim(plan, connection, claim);
         }
     }
 
@@ -70,7 +76,7 @@ impl Offers {
             self.holders[index as usize].retain(|holder| *holder != connection);
         }
         let slot_count = if self.has_dense_droplets { SLICE_DROPLET_COUNT } else { SPARSE_SLOT_COUNT };
-        let indices: Vec<_> = claim.iter_droplets(slot_count).filter_map(|id| plan.add_droplet(id)).collect();
+        let indices: Vec<_> = claim.iter_droplets(slot_count).map(|id| plan.add_droplet(id)).collect();
         self.holders.resize(plan.get_graph().get_droplet_count(), SmallVec::new());
         indices.iter().for_each(|&index| self.holders[index as usize].push(connection));
         if claim != Claim::default() {

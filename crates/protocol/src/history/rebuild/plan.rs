@@ -9,7 +9,8 @@ use fixedbitset::FixedBitSet;
 use rustc_hash::FxHashMap;
 
 /// Repair ids are unbounded and the graph removes no droplet, so new connections could grow it without limit.
-const MAX_REPAIR_COUNT: usize = 4096;
+/// It is rebuilt from the current offers when this many were added. A fixed bound would let false ids hide true ones.
+const MAX_NEW_REPAIR_COUNT: usize = 2048;
 
 #[derive(Clone, Copy, Debug)]
 struct PlannedDroplet {
@@ -26,6 +27,7 @@ pub(super) struct PeelPlan {
     peel: PeelGraph,
     droplets: Vec<PlannedDroplet>,
     indices: FxHashMap<DropletId, DropletIndex>,
+    /// The repair droplets that were added since the last compaction.
     repair_count: usize,
     /// The droplets that are in the plan.
     members: FixedBitSet,
@@ -57,6 +59,21 @@ impl PeelPlan {
         }
     }
 
+    /// Returns a plan with the same verified symbols and no droplet.
+    pub(super) fn clone_verified(&self) -> Self {
+        let mut plan = Self::new(self.graph.clone());
+        self.verified.ones().for_each(|symbol| plan.mark_verified(symbol as SymbolIndex));
+        plan
+    }
+
+    pub(super) fn needs_compaction(&self) -> bool {
+        self.repair_count > MAX_NEW_REPAIR_COUNT
+    }
+
+    pub(super) fn reset_repair_count(&mut self) {
+        self.repair_count = 0;
+    }
+
     pub(super) fn get_graph(&self) -> &PeelGraph {
         &self.peel
     }
@@ -69,11 +86,10 @@ impl PeelPlan {
         self.droplets[index as usize].id
     }
 
-    /// Returns the index of a droplet, which is added to the graph if it is new and the graph has room.
-    pub(super) fn add_droplet(&mut self, id: DropletId) -> Option<DropletIndex> {
-        let is_repair = id.slot >= SLICE_DROPLET_COUNT;
-        if self.indices.contains_key(&id) || is_repair && self.repair_count == MAX_REPAIR_COUNT {
-            return self.find_index(id);
+    /// Returns the index of a droplet, which is added to the graph if it is new.
+    pub(super) fn add_droplet(&mut self, id: DropletId) -> DropletIndex {
+        if let Some(index) = self.find_index(id) {
+            return index;
         }
         let neighbors = self.graph.get_neighbors(id);
         let index = self.peel.add_droplet(&neighbors);
@@ -81,8 +97,8 @@ impl PeelPlan {
         self.droplets.push(PlannedDroplet { id, open_count, is_covered: false });
         self.members.grow(self.droplets.len());
         self.indices.insert(id, index);
-        self.repair_count += usize::from(is_repair);
-        Some(index)
+        self.repair_count += usize::from(id.slot >= SLICE_DROPLET_COUNT);
+        index
     }
 
     pub(super) fn mark_verified(&mut self, symbol: SymbolIndex) {
@@ -201,14 +217,17 @@ mod tests {
     }
 
     #[test]
-    fn repair_offers_are_bounded_and_displace_no_slice() {
+    fn repair_offers_are_bounded_by_a_compaction_that_keeps_the_verified_symbols() {
         let mut plan = create_plan();
-        let slots = (SLICE_DROPLET_COUNT..).take(2 * MAX_REPAIR_COUNT);
-        assert_eq!(
-            slots.filter_map(|slot| plan.add_droplet(DropletId { slice: 0, slot })).count(),
-            MAX_REPAIR_COUNT
-        );
-        assert!(plan.add_droplet(DropletId { slice: 0, slot: 0 }).is_some());
+        plan.mark_verified(7);
+        for slot in (SLICE_DROPLET_COUNT..).take(MAX_NEW_REPAIR_COUNT + 1) {
+            assert!(!plan.needs_compaction());
+            plan.add_droplet(DropletId { slice: 0, slot });
+        }
+        assert!(plan.needs_compaction());
+        let plan = plan.clone_verified();
+        assert_eq!(plan.get_graph().get_droplet_count(), 0);
+        assert!(plan.get_verified().ones().eq([7]) && plan.get_graph().is_known(7));
     }
 
     #[test]
@@ -216,7 +235,7 @@ mod tests {
         for tracks_rank in [false, true] {
             let mut plan = create_plan();
             let indices =
-                Vec::from_iter((0..30).flat_map(DropletId::list_slice).filter_map(|id| plan.add_droplet(id)));
+                Vec::from_iter((0..30).flat_map(DropletId::list_slice).map(|id| plan.add_droplet(id)));
             (0..4).for_each(|symbol| plan.mark_verified(symbol));
             for _ in 0..2 {
                 plan.clear_members(tracks_rank);

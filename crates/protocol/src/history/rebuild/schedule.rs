@@ -49,7 +49,7 @@ impl Rebuild {
         let typical_s = context.peers.typical.get_latency_s(self.holders.droplet_bytes);
         let max_loaded_s =
             if is_tick && context.peers.are_loaded() { LOADED_HEDGE_LATENCIES * typical_s } else { 0.0 };
-        let mut missing_bytes = 0;
+        let (mut missing_bytes, mut are_earlier_stalled) = (0, true);
         let mut later_bytes: u64 =
             active_epochs.iter().map(|epoch| self.fetches[epoch].count_requestable_bytes()).sum();
         let free_joiners = std::mem::take(&mut self.free_joiners);
@@ -72,10 +72,13 @@ impl Rebuild {
                 );
                 fetch.compare_methods(context);
                 fetch.review_plan(context, &self.holders, DEADLINE_FRACTION * due_s + fast_s, late_s);
-                fetch.is_stalled = fetch.has_capacity(context)
+                fetch.is_idle = fetch.has_capacity(context)
                     && !self.holders.crowd.is_divided()
                     && !fetch.selection.has_candidate
                     && !fetch.has_live_attempt(context);
+                // Until the earlier epochs stall, a later one may wait for holders that work on those.
+                fetch.update_stall(context, are_earlier_stalled && !self.holders.crowd.is_divided());
+                are_earlier_stalled &= fetch.is_stalled;
             } else {
                 fetch.request_symbols(context, &self.holders, &free_joiners);
                 fetch.request_droplets(context, &self.holders);

@@ -45,7 +45,8 @@ pub(super) struct SymbolClaim {
 pub(super) struct Selection {
     /// Whether the plan's members are the attempts that have that role.
     pub(super) is_plan_current: bool,
-    /// Whether a proven peer had a useful droplet at the last review, even if that peer was busy.
+    /// Whether a proven peer had a useful droplet at the last review, even if that peer was busy. A request
+    /// behind an expired one may never be answered, so such a peer does not count.
     pub(super) has_candidate: bool,
     /// Empty before the first review.
     pub(super) claims: Vec<SymbolClaim>,
@@ -130,6 +131,7 @@ impl EpochFetch {
             let pending =
                 if let Stage::Requested(id) = attempt.stage { context.requests.get(id) } else { None };
             let remaining_s = match pending {
+                Some(pending) if pending.is_expired && self.progress.is_expired => f64::INFINITY,
                 Some(pending) if pending.lateness != Lateness::Overdue => {
                     pending.estimate_remaining_s(context.get_time())
                 }
@@ -160,7 +162,7 @@ impl EpochFetch {
             for candidate in droplets.filter_map(|&index| self.rate_droplet(&holder, index)) {
                 earliest_s = earliest_s.min(holder.finish_s);
                 open_s = if candidate.is_blocked { open_s } else { open_s.min(holder.finish_s) };
-                has_candidate |= holder.role == Role::Member;
+                has_candidate |= holder.role == Role::Member && !holder.peer.has_expired_request;
             }
             if has_candidate && open_s.is_finite() {
                 break;

@@ -96,8 +96,8 @@ impl EpochFetch {
                 && (holder.is_free && !holder.is_last_resort && (role == Role::Member || !is_idle))
                 && finish_s <= self.selection.deadline_s
                 && let Some(symbol) = self.choose_offered_symbol(&holder, random_mask)
-                && let Some(index) = self.plan.add_droplet(DropletId::new_symbol(symbol))
             {
+                let index = self.plan.add_droplet(DropletId::new_symbol(symbol));
                 let role = if holders.crowd.is_divided() { Role::Tentative } else { role };
                 if !self.start_attempt(context, (connection, index), Some(symbol), role) {
                     break;

@@ -1,0 +1,91 @@
+//! The deadline of one epoch on verified progress.
+//!
+//! Claims, requests and solver runs are activity that liars can supply without limit. An epoch that has only those
+//! counts as stalled, whatever is pending.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use crate::address::ClientGroup;
+use crate::fetch::Peer;
+
+/// An epoch expires after this time without progress, plus the timeout of one droplet.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// It outlasts a restart of the epoch's decoder.
+#[derive(Debug, Default)]
+pub(super) struct ProgressWatch {
+    /// The most symbols that a decoder of the epoch has known.
+    max_known_count: usize,
+    /// The droplets of drawn or proven peers that the decoder has retained, and the most that any decoder has.
+    retained_count: usize,
+    max_retained_count: usize,
+    /// `None` if there was progress after the last update.
+    progress_at: Option<Duration>,
+    /// The time without progress in which the epoch waited only for peers.
+    wait_time: Duration,
+    updated_at: Option<Duration>,
+    pub(super) is_expired: bool,
+    /// Each group's requests since its last progress. `None` before the first expiry.
+    request_counts: Option<FxHashMap<ClientGroup, u32>>,
+}
+
+impl ProgressWatch {
+    pub(super) fn update(&mut self, now: Duration, is_waiting: bool, droplet_timeout: Duration) {
+        let updated_at = self.updated_at.replace(now).unwrap_or(now);
+        self.progress_at.get_or_insert(now);
+        if is_waiting {
+            self.wait_time += now - updated_at;
+        }
+        self.is_expired |= self.wait_time >= PROGRESS_TIMEOUT + droplet_timeout;
+        if self.is_expired {
+            self.request_counts.get_or_insert_default();
+        }
+    }
+
+    /// The time without progress, if it has passed the deadline.
+    pub(super) fn get_stall_time(&self, now: Duration) -> Option<Duration> {
+        self.progress_at.filter(|_| self.is_expired).map(|progress_at| now - progress_at)
+    }
+
+    /// What the new decoder fetches again is no progress.
+    pub(super) fn restart_decoder(&mut self) {
+        self.retained_count = 0;
+    }
+
+    pub(super) fn record_request(&mut self, peer: &Peer) {
+        if let Some(request_counts) = &mut self.request_counts {
+            *request_counts.entry(peer.group).or_default() += 1;
+        }
+    }
+
+    /// The requests to the group of `peer` that have yielded no progress. New keys do not reset it.
+    pub(super) fn count_unproductive_requests(&self, peer: &Peer) -> u32 {
+        self.request_counts.as_ref().and_then(|counts| counts.get(&peer.group).copied()).unwrap_or(0)
+    }
+
+    /// Takes a verified symbol, after which the decoder knows `known_count`.
+    pub(super) fn record_symbol(&mut self, sender: Option<&Peer>, known_count: usize) {
+        if known_count > self.max_known_count {
+            self.max_known_count = known_count;
+            self.record_progress(sender);
+        }
+    }
+
+    /// Elimination verifies little until all of its droplets have arrived, so those of drawn or proven peers count.
+    pub(super) fn record_retained(&mut self, sender: &Peer) {
+        self.retained_count += usize::from(sender.info.is_outbound || !sender.is_on_probation());
+        if self.retained_count > self.max_retained_count {
+            self.max_retained_count = self.retained_count;
+            self.record_progress(Some(sender));
+        }
+    }
+
+    fn record_progress(&mut self, sender: Option<&Peer>) {
+        (self.wait_time, self.progress_at, self.is_expired) = (Duration::ZERO, None, false);
+        if let Some((request_counts, sender)) = self.request_counts.as_mut().zip(sender) {
+            request_counts.remove(&sender.group);
+        }
+    }
+}

@@ -1,0 +1,5 @@
+//! Peers that are active and deliver nothing delay a node only for a bounded time.
+
+mod harness;
+mod needs;
+mod rebuild;

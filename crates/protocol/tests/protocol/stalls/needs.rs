@@ -1,0 +1,193 @@
+//! Data that is the same from every holder: headers, bodies and manifests.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::Duration;
+
+use cistern_protocol::*;
+
+use super::harness::*;
+use crate::common::*;
+
+const HONEST_PEER_COUNT: usize = 6;
+const BODY_BYTES: u64 = 200_000;
+
+fn create_tip(height: u64) -> Option<Tip> {
+    Some(Tip { height, id: BLOCK_ID, timestamp_ms: 0 })
+}
+
+fn announce_chain(tip_height: u64, raw_heights: Range<u64>) -> Announcement {
+    let raw_heights = Some(raw_heights).filter(|heights| !heights.is_empty()).into_iter().collect();
+    Announcement { tip: create_tip(tip_height), raw_heights, ..Announcement::default() }
+}
+
+/// The store of a node that has no sealed epoch. A response to a request for headers is its end height.
+#[derive(Default)]
+struct Store {
+    next_height: u64,
+    inventory: Inventory,
+}
+
+impl Store {
+    fn execute_job(&mut self, network: &mut Network, job: Job) {
+        match job {
+            Job::AppendHeaders { source, payload, .. } => {
+                self.next_height = u64::from_le_bytes(payload[..].try_into().unwrap()).max(self.next_height);
+                network.send_outcome(Outcome::ChainChanged {
+                    tip: create_tip(self.next_height - 1),
+                    sealed: Vec::new(),
+                });
+                network.send_outcome(Outcome::HeadersAppended { source, result: Ok(()) });
+            }
+            Job::LoadBodyLengths(heights) => network.send_outcome(Outcome::BodyLengthsLoaded {
+                first_height: heights.start,
+                result: Ok(heights.map(|_| BODY_BYTES).collect()),
+            }),
+            Job::StoreBodies { source, heights, .. } => {
+                self.inventory.raw_heights.insert(heights.clone());
+                network.send_outcome(Outcome::InventoryChanged(self.inventory.clone()));
+                network.send_outcome(Outcome::BodiesStored { source, heights, result: Ok(()) });
+            }
+            _ => {}
+        }
+    }
+
+    /// Executes jobs, and answers requests correctly.
+    fn handle_action(&mut self, network: &mut Network, action: Action) {
+        match action {
+            Action::Run(job) => self.execute_job(network, job),
+            Action::Request { connection, id, request: Request::Headers { heights }, .. } => {
+                network.send_data(connection, id, heights.end.to_le_bytes().into())
+            }
+            Action::Request { connection, id, request: Request::Bodies { .. }, .. } => {
+                network.send_data(connection, id, vec![0; BODY_BYTES as usize])
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Returns a node with the headers and bodies of `liar_count` blocks. Each liar has supplied one of the bodies.
+fn create_proven_liars(liar_count: u64) -> (Network, Store, Vec<ConnectionId>) {
+    let stored = StoredState { tip: create_tip(liar_count - 1), ..StoredState::default() };
+    let mut network = Network::new(Config { block_interval_ms: 1, ..create_config() }, stored);
+    let mut store = Store { next_height: liar_count, ..Store::default() };
+    let liars = Vec::from_iter(
+        (0..liar_count)
+            .map(|height| network.connect_peer(true, announce_chain(liar_count - 1, height..height + 1))),
+    );
+    (0..HONEST_PEER_COUNT)
+        .for_each(|_| _ = network.connect_peer(false, announce_chain(liar_count - 1, 0..0)));
+    network.run_for(10.0, |network, action| store.handle_action(network, action));
+    assert_eq!(store.inventory.raw_heights.get(&0), Some(&(0..liar_count)));
+    (network, store, liars)
+}
+
+/// The liars announce `announcement` first, and the honest peers one round trip later.
+fn announce_everywhere(network: &mut Network, announcement: &Announcement) {
+    for connection in network.connections.clone() {
+        let delay = if is_liar(connection) { Duration::ZERO } else { HONEST_ROUND_TRIP };
+        network.send_control(delay, connection, Control::Announce(Box::new(announcement.clone())));
+    }
+}
+
+#[test]
+fn header_arrives_although_nearby_liars_pass_the_hedge_between_them() {
+    let (mut network, mut store, _) = create_proven_liars(2);
+    announce_everywhere(&mut network, &announce_chain(2, 0..0));
+    let mut withheld_count = 0;
+    network.run_for(6.0, |network, action| match action {
+        Action::Request { connection, .. } if is_liar(connection) => withheld_count += 1,
+        Action::Send { connection, message: Message::Control(Control::Cancel { id }) }
+            if is_liar(connection) =>
+        {
+            network.send_control(
+                Duration::ZERO,
+                connection,
+                Control::Refuse { id, refusal: Refusal::Cancelled },
+            )
+        }
+        action => store.handle_action(network, action),
+    });
+    assert!(withheld_count >= 2);
+    assert_eq!(store.next_height, 3);
+}
+
+#[test]
+fn short_header_responses_do_not_keep_the_range_from_other_peers() {
+    let (mut network, mut store, _) = create_proven_liars(1);
+    announce_everywhere(&mut network, &announce_chain(5000, 0..0));
+    let mut short_count = 0;
+    network.run_for(5.0, |network, action| match action {
+        Action::Request { connection, id, request: Request::Headers { heights }, .. }
+            if is_liar(connection) =>
+        {
+            short_count += 1;
+            network.send_data(connection, id, (heights.start + 1).to_le_bytes().into())
+        }
+        action => store.handle_action(network, action),
+    });
+    assert!(short_count > 0);
+    assert_eq!(store.next_height, 5001);
+}
+
+#[test]
+fn body_arrives_although_one_host_drips_it_on_one_connection_after_another() {
+    let (mut network, mut store, liars) = create_proven_liars(12);
+    store.next_height = 13;
+    network.send_outcome(Outcome::ChainChanged { tip: create_tip(12), sealed: Vec::new() });
+    announce_everywhere(&mut network, &announce_chain(12, 12..13));
+    let mut dripping_connection = None;
+    for _ in 0..10 {
+        network.run_for(1.0, |network, action| match action {
+            Action::Request { connection, id, .. } if is_liar(connection) => {
+                dripping_connection = Some(connection);
+                network.drip_response(connection, id, BODY_BYTES - 1000)
+            }
+            action => store.handle_action(network, action),
+        });
+        dripping_connection.inspect(|&connection| network.close_connection(connection));
+    }
+    assert!(liars.iter().any(|liar| !network.connections.contains(liar)));
+    assert!(store.inventory.raw_heights.contains(&12));
+}
+
+#[test]
+fn false_claims_of_early_manifests_hide_no_later_one() {
+    let mut network = Network::new(create_config(), create_stored_state(20, Inventory::default()));
+    let announce_manifests =
+        |epochs| Announcement { manifest_epochs: [epochs].into(), ..Announcement::default() };
+    network.connect_peer(true, announce_manifests(0..16));
+    (0..4).for_each(|_| _ = network.connect_peer(false, announce_manifests(16..20)));
+    let mut honest_epochs = BTreeSet::new();
+    network.run_for(1.0, |network, action| match action {
+        Action::Request { connection, id, .. } if is_liar(connection) => {
+            network.drip_response(connection, id, 1)
+        }
+        Action::Request { request: Request::Manifest { epoch }, .. } => _ = honest_epochs.insert(epoch),
+        _ => {}
+    });
+    assert_eq!(honest_epochs, (16..20).collect());
+}
+
+#[test]
+fn unfinished_header_responses_stay_within_the_memory_limit() {
+    let payload_limits = memory::PayloadLimits::new(64 << 20);
+    let stored = StoredState { tip: create_tip(9), ..StoredState::default() };
+    let mut network = Network::new(Config { payload_limits, ..create_config() }, stored);
+    let tip = create_tip(9).map(|tip| Tip { id: cistern_ledger::BlockId([9; 32]), ..tip });
+    (0..20).for_each(|_| _ = network.connect_peer(true, Announcement { tip, ..Announcement::default() }));
+    let mut request_count = 0;
+    network.run_for(0.2, |network, action| match action {
+        Action::Run(Job::CompareTip { source, tip }) => {
+            network.send_outcome(Outcome::TipCompared { source, tip, is_different: true })
+        }
+        Action::Request { connection, id, max_payload_bytes: payload_bytes, .. } => {
+            request_count += 1;
+            network.schedule_event(Duration::ZERO, Event::DataStarted { connection, id, payload_bytes });
+        }
+        _ => {}
+    });
+    assert_eq!(request_count, 20);
+    assert_eq!(network.connections.len() as u64, payload_limits.abandoned_bytes / MAX_HEADER_PAYLOAD_BYTES);
+}

@@ -1,0 +1,202 @@
+//! Epochs that are rebuilt or read from droplets.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use cistern_code::{DecodeEvent, DegreeClass, DropletId, SolveResult};
+use cistern_protocol::*;
+use rangemap::RangeSet;
+
+use super::harness::*;
+use crate::common::*;
+
+const SYMBOL_BYTES: u64 = 256 << 10;
+
+fn create_first_epoch_set() -> RangeSet<u64> {
+    std::iter::once(0..1).collect()
+}
+
+fn announce_slice(slice: u32) -> Announcement {
+    Announcement { slice, slice_epochs: create_first_epoch_set(), ..Announcement::default() }
+}
+
+fn announce_repair(slice: u32) -> Announcement {
+    Announcement { slice, repair_epochs: create_first_epoch_set(), ..Announcement::default() }
+}
+
+/// A node that rebuilds one epoch.
+fn create_joiner() -> Network {
+    let stored = StoredState { slice: Some(500), ..create_stored_state(1, Inventory::default()) };
+    Network::new(Config { is_full_rebuild: true, ..create_config() }, stored)
+}
+
+/// Runs the jobs of a decoder that verifies nothing.
+fn execute_job(network: &mut Network, job: Job) {
+    network.send_outcome(match job {
+        Job::OpenDecoder { epoch, .. } => {
+            let decoder = OpenedDecoder { symbol_bytes: SYMBOL_BYTES, known_symbols: Vec::new() };
+            Outcome::DecoderOpened { epoch, result: Ok(decoder) }
+        }
+        Job::CloseDecoder(epoch) => Outcome::DecoderClosed(epoch),
+        Job::Solve { epoch, .. } => Outcome::Solved { epoch, result: Ok(SolveResult::default()) },
+        Job::Decode { epoch, droplet, source, .. } => {
+            let events = vec![DecodeEvent::Retained { droplet, source: source.0 }];
+            Outcome::Decoded { epoch, droplet, source, events }
+        }
+        _ => return,
+    });
+}
+
+#[test]
+fn solver_starts_although_proven_holders_drip_the_droplets_that_peeling_needs() {
+    let mut network = create_joiner();
+    (0..20).for_each(|slice| _ = network.connect_peer(true, announce_slice(slice)));
+    let (mut proven, mut dripping, mut solve_count) = (BTreeSet::new(), BTreeSet::new(), 0);
+    // With no other sender, the drips could stem from a slow local link, which extends the timeout by 50 s.
+    network.run_for(65.0, |network, action| match action {
+        Action::Request { connection, id, .. } if proven.insert(connection) => {
+            network.send_data(connection, id, vec![0; SYMBOL_BYTES as usize])
+        }
+        Action::Request { connection, id, .. } if dripping.insert(connection) => {
+            network.drip_response(connection, id, 1)
+        }
+        // The droplet proves its sender and leaves the others useful.
+        Action::Run(Job::Decode { epoch, droplet, source, .. }) => {
+            let events = vec![DecodeEvent::Redundant { droplet, source: source.0 }];
+            network.send_outcome(Outcome::Decoded { epoch, droplet, source, events });
+        }
+        Action::Run(job) => {
+            solve_count += u32::from(matches!(job, Job::Solve { .. }));
+            execute_job(network, job)
+        }
+        _ => {}
+    });
+    assert!(!dripping.is_empty());
+    assert!(solve_count > 0);
+}
+
+#[test]
+fn holders_under_new_keys_delay_neither_the_solver_nor_the_report_without_limit() {
+    let (mut network, mut last_offers) = (create_joiner(), Vec::new());
+    let honest_connection = network.connect_peer(false, announce_slice(100));
+    for round in 0..400 {
+        let liar = network.connect_peer(true, announce_slice(round % 100));
+        network.run_for(0.2, |network, action| match action {
+            Action::Request { connection, id, .. } if is_liar(connection) => {
+                network.drip_response(connection, id, SYMBOL_BYTES - 1000)
+            }
+            Action::Request { connection, id, .. } => network.send_data(connection, id, vec![0]),
+            // The solver always asks the liar for a further droplet.
+            Action::Run(Job::Solve { epoch, offers }) => {
+                let of_liars = offers.iter().filter(|offer| offer.source == liar.0);
+                let needed = Vec::from_iter(of_liars.map(|offer| (offer.droplet, offer.source)).take(1));
+                network.send_outcome(Outcome::Solved {
+                    epoch,
+                    result: Ok(SolveResult { events: vec![], needed }),
+                });
+                if offers.iter().any(|offer| offer.source == liar.0) {
+                    last_offers = offers;
+                }
+            }
+            Action::Run(job) => execute_job(network, job),
+            _ => {}
+        });
+        network.close_connection(liar);
+    }
+    assert_eq!(network.get_unavailable_height(), Some(0));
+    let get_suspicion = |is_honest| {
+        let mut offers = last_offers.iter();
+        offers.find(|offer| (offer.source == honest_connection.0) == is_honest).unwrap().suspicion
+    };
+    assert!(get_suspicion(false) > get_suspicion(true) + 10);
+}
+
+#[test]
+fn false_repair_ids_hide_no_later_droplet() {
+    let mut network = create_joiner();
+    let (true_droplet, mut is_requested) = (DropletId::new_repair(0, 7, DegreeClass::One, 0), false);
+    let mut handle_action = |network: &mut Network, action| match action {
+        Action::Request { connection, id, request: Request::RepairList { .. }, .. } => {
+            let slots = (0..3).map(|index| 1_000_000 + 3 * connection.0 as u32 + index);
+            let false_list = encode_repair_list(slots.map(|slot| DropletId { slice: 1, slot }));
+            let list = if is_liar(connection) { false_list } else { encode_repair_list([true_droplet]) };
+            network.send_data(connection, id, list)
+        }
+        Action::Request { request: Request::Droplet { droplet, .. }, .. } => {
+            is_requested |= droplet == true_droplet
+        }
+        Action::Run(job) => execute_job(network, job),
+        _ => {}
+    };
+    for _ in 0..50 {
+        let liars = Vec::from_iter((0..30).map(|_| network.connect_peer(true, announce_repair(1))));
+        network.run_for(0.3, &mut handle_action);
+        liars.into_iter().for_each(|liar| network.close_connection(liar));
+    }
+    network.connect_peer(false, announce_repair(0));
+    network.run_for(2.0, &mut handle_action);
+    assert!(is_requested);
+}
+
+#[test]
+fn excess_of_unverified_droplets_restarts_the_decoder_and_is_no_local_fault() {
+    let (mut network, mut open_count) = (create_joiner(), 0);
+    let liar = network.connect_peer(true, announce_slice(0));
+    network.run_for(80.0, |network, action| match action {
+        Action::Run(Job::Solve { epoch, .. }) => {
+            let needed = vec![(DropletId { slice: 0, slot: 11 }, liar.0); 1537];
+            network
+                .send_outcome(Outcome::Solved { epoch, result: Ok(SolveResult { events: vec![], needed }) });
+        }
+        Action::Request { connection, id, .. } => network.send_control(
+            Duration::ZERO,
+            connection,
+            Control::Refuse { id, refusal: Refusal::Unavailable },
+        ),
+        Action::Run(job) => {
+            open_count += u32::from(matches!(job, Job::OpenDecoder { .. }));
+            execute_job(network, job)
+        }
+        _ => {}
+    });
+    assert!(open_count > 2);
+    assert_eq!(network.get_unavailable_height(), Some(0));
+    assert!(network.node.get_status(get_clocks(network.elapsed)).local_error.is_none());
+}
+
+#[test]
+fn read_falls_back_to_a_rebuild_while_its_droplets_drip() {
+    // The stream has one of the epoch's many blocks, and the node has its slice.
+    let inventory = Inventory {
+        slice_epochs: create_first_epoch_set(),
+        verified_epochs: create_first_epoch_set(),
+        ..Inventory::default()
+    };
+    let mut stored = StoredState { slice: Some(500), ..create_stored_state(1, inventory) };
+    (stored.epochs[0].last_height, stored.tip.as_mut().unwrap().height) = (1023, 1023);
+    let mut network = Network::new(Config { read_budget_bytes: 1 << 30, ..create_config() }, stored);
+    let singleton = DropletId { slice: 0, slot: 0 };
+    let graph = cistern_code::DropletGraph::new(create_config().chain_id, BLOCK_ID, 1024);
+    let height = u64::from(graph.get_neighbors(singleton)[0]);
+    network.connect_peer(true, announce_slice(singleton.slice));
+    network.schedule_event(
+        Duration::ZERO,
+        Event::StreamOpened { stream: StreamId(1), heights: height..height + 1 },
+    );
+    let (mut dripped_at, mut opened_at) = (None, None);
+    network.run_for(45.0, |network, action| match action {
+        Action::Run(Job::Read(ReadJob::Open(epoch))) => {
+            let block_symbols = (0..1024).map(|symbol| symbol..symbol + 1).collect();
+            let map = SymbolMap { symbol_bytes: SYMBOL_BYTES, first_height: 0, block_symbols };
+            network.send_outcome(Outcome::Read(ReadOutcome::Opened { epoch, result: Ok(map) }));
+        }
+        Action::Request { connection, id, .. } => {
+            dripped_at.get_or_insert(network.elapsed);
+            network.drip_response(connection, id, 1)
+        }
+        Action::Run(Job::OpenDecoder { .. }) => _ = opened_at.get_or_insert(network.elapsed),
+        _ => {}
+    });
+    // A slow honest holder has had time too.
+    assert!(opened_at.unwrap() > dripped_at.unwrap() + Duration::from_secs(30));
+}
