@@ -60,6 +60,8 @@ pub(crate) struct Peer {
     pub(super) estimate: SpeedEstimate,
     /// `estimate`, with the median peer's values for what is not measured.
     pub(crate) speed: Speed,
+    /// Whether `speed` counts as at least [`Speed::INITIAL`] until the next response, so that it is measured again.
+    pub(super) is_probed: bool,
     /// Proven lies from the peer's address before it connected. Honest nodes may share that address.
     address_lie_count: u32,
     /// The requests that have no response yet.
@@ -270,6 +272,7 @@ impl Peers {
             pending_ban: None,
             speed: estimate.get_speed(self.typical),
             estimate,
+            is_probed: false,
             address_lie_count: address_lie_count.min(MAX_BACKOFF_EXPONENT),
             outstanding_count: 0,
             outstanding_bytes: 0,
@@ -301,6 +304,18 @@ impl Peers {
         self.departed.push_back((connection, peer.info));
     }
 
+    /// Marks the slow, reliable peer that has been idle longest for a new measurement. If an overload has made all
+    /// honest peers slower than one that drips, no estimate would ever select them again.
+    pub(super) fn probe_idle_peer(&mut self, now: Duration) {
+        let slow = self.connected.iter_mut().filter(|(_, peer)| {
+            peer.speed.seconds_per_byte > Speed::INITIAL.seconds_per_byte
+                && peer.is_idle()
+                && peer.is_reliable(now)
+        });
+        let oldest = slow.min_by_key(|(connection, peer)| (peer.service_start_s.to_bits(), **connection));
+        oldest.into_iter().for_each(|(_, peer)| peer.is_probed = true);
+    }
+
     /// Expires old records, and computes the median speed and each peer's own again.
     pub(super) fn update_speeds(&mut self, now_s: f64) {
         let estimates = self.connected.values().map(|peer| (&peer.estimate, peer.weight));
@@ -311,6 +326,10 @@ impl Peers {
                 peer.expire_record(now_s);
             }
             peer.speed = peer.estimate.get_speed(self.typical);
+            if peer.is_probed {
+                peer.speed.seconds_per_byte =
+                    peer.speed.seconds_per_byte.min(Speed::INITIAL.seconds_per_byte);
+            }
             (peer.free_at_s, peer.has_overdue_request, peer.has_expired_request) = (0.0, false, false);
         }
     }

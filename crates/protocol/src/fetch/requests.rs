@@ -34,6 +34,9 @@ const MAX_SILENCE_S: f64 = 25.0;
 const DISCONNECT_DELAY_S: f64 = 20.0;
 /// A response may exceed its estimated size by this much, which the memory of its connection covers.
 const MAX_UNCOUNTED_EXCESS_BYTES: u64 = 4 << 10;
+/// While a rebuild waits this long for a droplet on a link that is half idle, one peer is probed in each interval.
+const MIN_PROBED_WAIT_S: f64 = 3.0;
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 fn get_lag_time_s(typical: Speed, byte_count: u64) -> f64 {
     LAG_FACTOR * typical.get_latency_s(byte_count) + LAG_MARGIN_S
@@ -51,6 +54,7 @@ pub(crate) struct Requests {
     pub(super) needs: NeedRecords,
     /// The time for which the local link delayed a response at the last check.
     queueing_s: f64,
+    next_probe_at: Duration,
     next_id: u64,
     droplet_bytes: u64,
     /// The longest latency at which a request counts in full.
@@ -75,6 +79,7 @@ impl Requests {
             polls: PollSchedule::default(),
             needs: NeedRecords::default(),
             queueing_s: 0.0,
+            next_probe_at: now,
             next_id: 0,
             limits,
             requested_bytes: 0,
@@ -254,7 +259,7 @@ impl Requests {
         let (now_s, typical) = (now.as_secs_f64(), peers.typical);
         let (pending, peer) = self.take(peers, connection, id)?;
         peer.estimate.add_service_sample(now_s - peer.service_start_s, payload_bytes);
-        peer.speed = peer.estimate.get_speed(typical);
+        (peer.speed, peer.is_probed) = (peer.estimate.get_speed(typical), false);
         (peer.service_start_s, peer.silence_start_s) = (now_s, now_s);
         peer.free_at_s = now_s + peer.speed.get_service_time_s(peer.outstanding_bytes);
         (peer.last_latency_s, peer.busy_count) = (now_s - pending.sent_at_s, 0);
@@ -383,6 +388,15 @@ impl Requests {
             }
         }
         self.needs.remove_unused(now_s);
+        let is_slow = |pending: &PendingRequest| {
+            pending.requester == Requester::Rebuild
+                && !pending.is_cancelled
+                && pending.estimate_remaining_s(now) > MIN_PROBED_WAIT_S
+        };
+        if now >= self.next_probe_at && self.window.is_half_idle() && self.pending.values().any(is_slow) {
+            self.next_probe_at = now + PROBE_INTERVAL;
+            peers.probe_idle_peer(now);
+        }
         let live_requests = self.pending.values().filter(|pending| !pending.is_cancelled);
         self.requested_bytes = live_requests.map(|pending| pending.byte_count).sum();
         self.window.update(LinkSample {

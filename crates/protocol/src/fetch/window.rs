@@ -103,8 +103,11 @@ impl LinkWindow {
 
     /// The time by which `byte_count` further bytes delay the others, which is none on a link that is half idle.
     pub(super) fn estimate_delay_s(&self, byte_count: f64) -> f64 {
-        let max_bytes_per_s = self.capacity.bytes_per_s.max(1.0);
-        if 2.0 * self.bytes_per_s > max_bytes_per_s { byte_count / max_bytes_per_s } else { 0.0 }
+        if self.is_half_idle() { 0.0 } else { byte_count / self.capacity.bytes_per_s.max(1.0) }
+    }
+
+    pub(super) fn is_half_idle(&self) -> bool {
+        2.0 * self.bytes_per_s <= self.capacity.bytes_per_s.max(1.0)
     }
 
     /// The time that the link needs for responses of `arriving_bytes`. A few slow ones say nothing of the link, and

@@ -8,8 +8,11 @@ use std::time::Duration;
 use cistern_code::SLICE_DROPLET_COUNT;
 use rustc_hash::FxHashSet;
 
-use crate::fetch::Peer;
+use crate::fetch::{Peer, Requester};
 use crate::state::context::Context;
+use crate::sync::BodyFetcher;
+use crate::wire::message::MAX_NEW_BLOCK_COUNT;
+use crate::wire::piece::PieceMask;
 
 /// The time without progress after which a block with no potential source is unavailable.
 pub(crate) const UNAVAILABLE_DELAY: Duration = Duration::from_secs(5);
@@ -23,8 +26,32 @@ pub(crate) enum FetchState {
     Idle,
     /// A request or a computation is in progress.
     Active,
+    /// Its body is offered or requested. That is only a claim, so `verified_level` must rise within `timeout`.
+    Offered { stall_time: Duration, timeout: Duration, verified_level: i64 },
     /// It has nothing to request, and has made no progress for at most `stall_time`.
     Stalled { stall_time: Duration, has_potential_source: bool },
+}
+
+impl FetchState {
+    /// The state of an offered body, whose epoch has gained no symbol for `stall_time`.
+    pub(crate) fn new_offered(
+        context: &Context,
+        bodies: &BodyFetcher,
+        height: u64,
+        stall_time: Duration,
+    ) -> Self {
+        // The body may wait behind any other, but new blocks would count as progress for ever.
+        let heights = 0..context.local.get_next_height().saturating_sub(MAX_NEW_BLOCK_COUNT).max(height + 1);
+        let gaps = context.local.get_inventory().raw_heights.gaps(&heights);
+        let missing_count: u64 = gaps.map(|gap| gap.end - gap.start).sum();
+        let verified_level =
+            i64::from(bodies.count_pieces(heights)) - missing_count as i64 * i64::from(PieceMask::BITS);
+        let request_bytes =
+            context.requests.iter_claims(Requester::Bodies).map(|claim| claim.byte_count).max();
+        let request_timeout =
+            context.requests.get_progress_timeout(&context.peers, request_bytes.unwrap_or(0));
+        Self::Offered { stall_time, timeout: SEARCH_TIMEOUT + request_timeout, verified_level }
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -32,6 +59,9 @@ struct Wait {
     height: u64,
     started_at: Duration,
     last_potential_source_at: Duration,
+    /// When the state was last `Active`, or `verified_level` last rose.
+    progress_at: Duration,
+    verified_level: Option<i64>,
     is_stalled: bool,
     is_unavailable: bool,
 }
@@ -42,12 +72,24 @@ pub(crate) struct UnavailableWatch(Option<Wait>);
 
 impl UnavailableWatch {
     pub(crate) fn update(&mut self, now: Duration, height: u64, state: FetchState) {
+        let previous = self.0.filter(|wait| wait.height == height);
+        let (mut progress_at, mut last_level) =
+            previous.map_or((now, None), |wait| (wait.progress_at, wait.verified_level));
         let (stall_time, has_potential_source) = match state {
             FetchState::Idle => return self.0 = None,
-            FetchState::Active => (Duration::ZERO, false),
+            FetchState::Active => {
+                progress_at = now;
+                (Duration::ZERO, false)
+            }
+            FetchState::Offered { stall_time, timeout, verified_level } => {
+                if last_level.replace(verified_level).is_some_and(|level| verified_level > level) {
+                    progress_at = now;
+                }
+                let stall_time = stall_time.min(now - progress_at);
+                (if stall_time >= timeout { stall_time } else { Duration::ZERO }, false)
+            }
             FetchState::Stalled { stall_time, has_potential_source } => (stall_time, has_potential_source),
         };
-        let previous = self.0.filter(|wait| wait.height == height);
         let started_at = previous.map_or(now, |wait| wait.started_at);
         let last_potential_source_at =
             previous.filter(|_| !has_potential_source).map_or(now, |wait| wait.last_potential_source_at);
@@ -57,7 +99,15 @@ impl UnavailableWatch {
             || now >= last_potential_source_at + UNAVAILABLE_DELAY
             || stall_time >= SEARCH_TIMEOUT;
         let is_unavailable = is_stalled && has_search_ended;
-        self.0 = Some(Wait { height, started_at, last_potential_source_at, is_stalled, is_unavailable });
+        self.0 = Some(Wait {
+            height,
+            started_at,
+            last_potential_source_at,
+            progress_at,
+            verified_level: last_level,
+            is_stalled,
+            is_unavailable,
+        });
     }
 
     /// Whether the connected peers have not supplied the block, so that the node must search for others.

@@ -308,7 +308,7 @@ impl Protocol {
     }
 
     fn watch_unavailable_blocks(&mut self) {
-        let (rebuild, needs) = (&self.rebuild, &self.needs);
+        let (rebuild, needs, bodies) = (&self.rebuild, &self.needs, &self.bodies);
         let deferred_epochs = self.manifests.join.get_deferred_epochs();
         let unavailable_epochs = self.postponement.get_unavailable_epochs().clone();
         let get_fetch_state = |context: &Context, height: u64| {
@@ -323,9 +323,7 @@ impl Protocol {
             {
                 return FetchState::Idle;
             }
-            if Claims::new(context).contains(height)
-                || needs.reads.ranges.iter().any(|heights| heights.start == height)
-            {
+            if needs.reads.ranges.iter().any(|heights| heights.start == height) {
                 return FetchState::Active;
             }
             if coded_index.is_none() && needs.preemption.postponed_epochs.contains(&epoch)
@@ -352,13 +350,21 @@ impl Protocol {
             });
             let stall_time =
                 if has_memory { rebuild.get_stall_time(now, epoch) } else { Some(Duration::MAX) };
+            let is_body_requested = Claims::new(context).contains(height);
+            let piece_age = bodies.get_piece_age(now, height);
             match stall_time {
-                _ if !is_searched => FetchState::Idle,
-                Some(stall_time) if !has_unused_offer => FetchState::Stalled {
-                    stall_time,
-                    has_potential_source: has_potential_source(context, height),
+                _ if !is_searched && !is_body_requested => FetchState::Idle,
+                None => FetchState::Active,
+                Some(_) if has_unused_offer && !is_body_requested && !context.requests.has_capacity() => {
+                    FetchState::Active
+                }
+                Some(stall_time) if has_unused_offer || is_body_requested => {
+                    FetchState::new_offered(context, bodies, height, stall_time)
+                }
+                Some(stall_time) => FetchState::Stalled {
+                    stall_time: stall_time.min(piece_age.unwrap_or(Duration::MAX)),
+                    has_potential_source: piece_age.is_some() || has_potential_source(context, height),
                 },
-                _ => FetchState::Active,
             }
         };
         let height = self.context.local.get_first_missing_height();

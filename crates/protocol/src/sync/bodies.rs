@@ -1,6 +1,7 @@
 //! Fetching raw bodies: new blocks, the tail, and sealed epochs that too few peers have encoded.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use cistern_code::Buffer;
 
@@ -29,6 +30,11 @@ impl BodyFetcher {
     /// The verified pieces of the incomplete bodies at `heights`.
     pub(crate) fn count_pieces(&self, heights: Range<u64>) -> u32 {
         self.partial_bodies.count_pieces(heights)
+    }
+
+    /// The time since the incomplete body at `height` last gained a piece.
+    pub(crate) fn get_piece_age(&self, now: Duration, height: u64) -> Option<Duration> {
+        Some(now - self.partial_bodies.get_updated_at(height)?)
     }
 
     pub(crate) fn handle_response(context: &mut Context, pending: &PendingRequest, payload: Buffer) {

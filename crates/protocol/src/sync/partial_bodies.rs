@@ -33,6 +33,10 @@ impl PartialBodies {
         self.bodies.get(&height).map_or(0, |body| body.held_pieces)
     }
 
+    pub(super) fn get_updated_at(&self, height: u64) -> Option<Duration> {
+        self.bodies.get(&height).map(|body| body.updated_at)
+    }
+
     pub(super) fn get_first_height(&self) -> Option<u64> {
         self.bodies.keys().next().copied()
     }

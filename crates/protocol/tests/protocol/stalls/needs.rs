@@ -191,3 +191,41 @@ fn unfinished_header_responses_stay_within_the_memory_limit() {
     assert_eq!(request_count, 20);
     assert_eq!(network.connections.len() as u64, payload_limits.abandoned_bytes / MAX_HEADER_PAYLOAD_BYTES);
 }
+
+#[test]
+fn raw_offers_under_new_keys_delay_the_report_for_a_bounded_time() {
+    let stored = StoredState { tip: create_tip(0), ..StoredState::default() };
+    let (mut network, mut store) = (Network::new(create_config(), stored), Store::default());
+    let mut liar = network.connect_peer(true, announce_chain(0, 0..1));
+    while network.get_unavailable_height().is_none() && network.elapsed < Duration::from_secs(120) {
+        let next_liar = network.connect_peer(true, announce_chain(0, 0..1));
+        network.close_connection(std::mem::replace(&mut liar, next_liar));
+        network.run_for(0.5, |network, action| match action {
+            Action::Request { connection, id, .. } => network.drip_response(connection, id, 1),
+            action => store.handle_action(network, action),
+        });
+    }
+    assert!((60..70).contains(&network.elapsed.as_secs()), "{:?}", network.elapsed);
+}
+
+#[test]
+fn body_that_gains_a_piece_every_20_s_is_not_unavailable() {
+    let stored = StoredState { tip: create_tip(0), ..StoredState::default() };
+    let (mut network, mut held_pieces) = (Network::new(create_config(), stored), 0);
+    let source = network.connect_peer(false, announce_chain(0, 0..0));
+    for piece_count in 1..=8 {
+        let pieces = (1 << piece_count) - 1;
+        network.send_control(HONEST_ROUND_TRIP, source, Control::Pieces { height: 0, pieces });
+        network.run_for(20.0, |network, action| match action {
+            Action::Run(Job::LoadBodyLengths(_)) => network
+                .send_outcome(Outcome::BodyLengthsLoaded { first_height: 0, result: Ok(vec![2 << 20]) }),
+            Action::Request { connection, id, .. } => network.send_data(connection, id, vec![0; 64 << 10]),
+            Action::Run(Job::StorePiece { source, height, index, .. }) => {
+                held_pieces |= 1 << index;
+                network.send_outcome(Outcome::PieceStored { source, height, index, result: Ok(held_pieces) })
+            }
+            _ => {}
+        });
+        assert_eq!((held_pieces, network.get_unavailable_height()), (pieces, None));
+    }
+}
