@@ -157,9 +157,9 @@ impl EpochFetch {
 
     /// Counts the time since the last tick against the deadline, if `may_wait` and the epoch waits only for peers.
     pub(super) fn update_stall(&mut self, context: &Context, may_wait: bool) {
-        let is_waiting = may_wait && self.has_capacity(context) && !self.elimination.is_solving();
+        let is_waiting = may_wait && self.has_capacity(context);
         let timeout = context.requests.get_progress_timeout(&context.peers, self.symbol_bytes);
-        self.progress.update(context.get_time(), is_waiting, timeout);
+        self.progress.update(context.get_time(), is_waiting, self.elimination.is_solving(), timeout);
         self.is_stalled = self.is_idle || self.progress.is_expired;
     }
 

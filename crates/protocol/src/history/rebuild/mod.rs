@@ -188,6 +188,7 @@ impl Rebuild {
             Ok(result) => result,
             Err(error) => return self.handle_decoder_failure(context, epoch, error),
         };
+        self.get_open_fetch(epoch).into_iter().for_each(|fetch| fetch.progress.record_solver_run());
         self.apply_events(context, epoch, &result.events);
         let Some(fetch) = self.get_open_fetch(epoch) else { return };
         if !fetch.is_complete()

@@ -18,24 +18,31 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
 pub(super) struct ProgressWatch {
     /// The most symbols that a decoder of the epoch has known.
     max_known_count: usize,
-    /// The droplets of drawn or proven peers that the decoder has retained, and the most that any decoder has.
-    retained_count: usize,
-    max_retained_count: usize,
+    is_restarted: bool,
+    /// Whether the solver has run since the last progress.
+    has_solved: bool,
     /// `None` if there was progress after the last update.
     progress_at: Option<Duration>,
     /// The time without progress in which the epoch waited only for peers.
     wait_time: Duration,
     updated_at: Option<Duration>,
     pub(super) is_expired: bool,
-    /// Each group's requests since its last progress. `None` before the first expiry.
+    /// Each group's requests since its last progress. `None` before the first expiry or restart.
     request_counts: Option<FxHashMap<ClientGroup, u32>>,
 }
 
 impl ProgressWatch {
-    pub(super) fn update(&mut self, now: Duration, is_waiting: bool, droplet_timeout: Duration) {
+    pub(super) fn update(
+        &mut self,
+        now: Duration,
+        is_waiting: bool,
+        is_solving: bool,
+        droplet_timeout: Duration,
+    ) {
         let updated_at = self.updated_at.replace(now).unwrap_or(now);
         self.progress_at.get_or_insert(now);
-        if is_waiting {
+        // One long run may be due to a slow host, but false droplets can cause one after another.
+        if is_waiting && (!is_solving || self.has_solved) {
             self.wait_time += now - updated_at;
         }
         self.is_expired |= self.wait_time >= PROGRESS_TIMEOUT + droplet_timeout;
@@ -51,7 +58,12 @@ impl ProgressWatch {
 
     /// What the new decoder fetches again is no progress.
     pub(super) fn restart_decoder(&mut self) {
-        self.retained_count = 0;
+        self.is_restarted = true;
+        self.request_counts.get_or_insert_default();
+    }
+
+    pub(super) fn record_solver_run(&mut self) {
+        self.has_solved = true;
     }
 
     pub(super) fn record_request(&mut self, peer: &Peer) {
@@ -69,22 +81,31 @@ impl ProgressWatch {
     pub(super) fn record_symbol(&mut self, sender: Option<&Peer>, known_count: usize) {
         if known_count > self.max_known_count {
             self.max_known_count = known_count;
-            self.record_progress(sender);
+            self.record_progress();
+        }
+        if let Some(sender) = sender {
+            self.clear_requests(sender);
         }
     }
 
     /// Elimination verifies little until all of its droplets have arrived, so those of drawn or proven peers count.
+    /// Their number is bounded by the restart of the decoder.
     pub(super) fn record_retained(&mut self, sender: &Peer) {
-        self.retained_count += usize::from(sender.info.is_outbound || !sender.is_on_probation());
-        if self.retained_count > self.max_retained_count {
-            self.max_retained_count = self.retained_count;
-            self.record_progress(Some(sender));
+        if sender.info.is_outbound || !sender.is_on_probation() {
+            self.clear_requests(sender);
+            if !self.is_restarted {
+                self.record_progress();
+            }
         }
     }
 
-    fn record_progress(&mut self, sender: Option<&Peer>) {
+    fn record_progress(&mut self) {
         (self.wait_time, self.progress_at, self.is_expired) = (Duration::ZERO, None, false);
-        if let Some((request_counts, sender)) = self.request_counts.as_mut().zip(sender) {
+        self.has_solved = false;
+    }
+
+    fn clear_requests(&mut self, sender: &Peer) {
+        if let Some(request_counts) = &mut self.request_counts {
             request_counts.remove(&sender.group);
         }
     }

@@ -165,6 +165,28 @@ fn excess_of_unverified_droplets_restarts_the_decoder_and_is_no_local_fault() {
 }
 
 #[test]
+fn fruitless_solver_runs_delay_the_report_for_a_bounded_time() {
+    let mut network = create_joiner();
+    let liar = network.connect_peer(true, announce_slice(0));
+    network.run_for(80.0, |network, action| match action {
+        Action::Run(Job::Solve { epoch, .. }) => {
+            // Its source has left, so the next run follows at once.
+            let needed = vec![(DropletId { slice: 0, slot: 11 }, liar.0 + 1)];
+            let result = Ok(SolveResult { events: vec![], needed });
+            network.schedule_event(Duration::from_secs(1), Event::Outcome(Outcome::Solved { epoch, result }));
+        }
+        Action::Request { connection, id, .. } => network.send_control(
+            Duration::ZERO,
+            connection,
+            Control::Refuse { id, refusal: Refusal::Unavailable },
+        ),
+        Action::Run(job) => execute_job(network, job),
+        _ => {}
+    });
+    assert_eq!(network.get_unavailable_height(), Some(0));
+}
+
+#[test]
 fn read_falls_back_to_a_rebuild_while_its_droplets_drip() {
     // The stream has one of the epoch's many blocks, and the node has its slice.
     let inventory = Inventory {
