@@ -229,3 +229,23 @@ fn body_that_gains_a_piece_every_20_s_is_not_unavailable() {
         assert_eq!((held_pieces, network.get_unavailable_height()), (pieces, None));
     }
 }
+
+#[test]
+fn batch_that_drips_is_divided_among_peers_that_hold_a_part() {
+    let stored = StoredState { tip: create_tip(9), ..StoredState::default() };
+    let (mut network, mut store) = (Network::new(create_config(), stored), Store::default());
+    network.connect_peer(true, announce_chain(9, 0..10));
+    network.connect_peer(false, announce_chain(9, 0..5));
+    network.run_for(5.0, |network, action| match action {
+        Action::Run(Job::LoadBodyLengths(heights)) => network.send_outcome(Outcome::BodyLengthsLoaded {
+            first_height: heights.start,
+            result: Ok(heights.map(|_| 1000).collect()),
+        }),
+        Action::Request { connection, id, request, .. } if is_liar(connection) => {
+            assert!(matches!(request, Request::Bodies { heights } if heights.end == 10));
+            network.drip_response(connection, id, 1)
+        }
+        action => store.handle_action(network, action),
+    });
+    assert_eq!(store.inventory.raw_heights.get(&0), Some(&(0..5)));
+}
