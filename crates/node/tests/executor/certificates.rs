@@ -2,6 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use cistern_code::certificates::{CertificateBundle, CertificateShard, HeightMask};
 use cistern_ledger::{Certificate, ChainParameters, Genesis, HeaderBatch, Record, reference};
@@ -25,7 +28,9 @@ struct CertifiedChain {
 
 impl CertifiedChain {
     fn new() -> Self {
-        let mut builder = reference::ChainBuilder::new(&ChainParameters::default()).unwrap();
+        let mut builder =
+            reference::ChainBuilder::new(&ChainParameters { validator_count: 10, ..Default::default() })
+                .unwrap();
         let records =
             (0..600).map(|height| builder.append_block(height * 5000, vec![1].into(), true)).collect();
         Self { genesis: builder.get_genesis().clone(), records }
@@ -148,4 +153,28 @@ fn shard_that_is_longer_than_the_ledger_allows_is_a_lie() {
     };
     assert!(matches!(verify_bundle(&forged), Err(JobError::Lie(_))));
     assert!(verify_bundle(&chain.encode_bundle(1..256)).is_ok());
+}
+
+/// Each read has the whole file in memory.
+#[test]
+fn reads_of_a_large_certificate_file_take_turns() {
+    let chain = CertifiedChain::new();
+    let harness = chain.start_harness(600);
+    chain.add_certificates(&harness, 1..256);
+    let [reader_count, max_reader_count] = [(); 2].map(|()| Arc::new(AtomicUsize::new(0)));
+    let hook_max_count = max_reader_count.clone();
+    let count_reader = move || {
+        hook_max_count.fetch_max(reader_count.fetch_add(1, Ordering::SeqCst) + 1, Ordering::SeqCst);
+        // The delay only lets readers overlap if they can.
+        std::thread::sleep(Duration::from_millis(20));
+        reader_count.fetch_sub(1, Ordering::SeqCst);
+    };
+    harness.file_system.open_hook.get_or_init(|| Box::new(count_reader));
+    std::thread::scope(|scope| {
+        for height in 1..9 {
+            let (store, expected) = (&harness.store, chain.list_certificates(height..height + 1));
+            scope.spawn(move || assert_eq!(store.read_certificates(height..height + 1).unwrap(), expected));
+        }
+    });
+    assert_eq!(max_reader_count.load(Ordering::SeqCst), 1);
 }

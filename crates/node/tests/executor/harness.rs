@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, OnceLock, mpsc};
 use std::time::Duration;
 use std::{fs, io};
 
@@ -33,10 +33,16 @@ pub struct FaultyFileSystem {
     pub is_full: AtomicBool,
     /// Directory syncs wait while it is locked for writing.
     pub sync_lock: RwLock<()>,
+    /// Runs before a certificate file is opened.
+    pub open_hook: OnceLock<Box<dyn Fn() + Send + Sync>>,
 }
 
 impl FileSystem for FaultyFileSystem {
     fn open_file(&self, path: &Path, mode: OpenMode) -> io::Result<Box<dyn FileHandle>> {
+        if let Some(hook) = self.open_hook.get().filter(|_| path.extension() == Some("certificates".as_ref()))
+        {
+            hook();
+        }
         if matches!(mode, OpenMode::Create | OpenMode::CreateNew) && self.is_full.load(Ordering::SeqCst) {
             return Err(io::ErrorKind::StorageFull.into());
         }
