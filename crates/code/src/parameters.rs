@@ -9,6 +9,10 @@ const STORAGE_CAP_PER_MILLE: u64 = 15;
 /// A symbol is held in memory and sent in one frame.
 const MAX_SYMBOL_BYTES: u64 = 256 << 20;
 const DISK_BLOCK_BYTES: u64 = 4096;
+/// The certificate budget of an interval whose headers exhaust the cap. Earlier releases gave no interval less.
+pub const DEFAULT_CERTIFICATE_BUDGET: u64 = DISK_BLOCK_BYTES;
+/// About the size of the smallest certificate shard. Coding fewer bytes would take more space.
+const MIN_SHARD_BYTES: u64 = 384;
 /// The storage cap is promised from this mean block size on. Below it, the headers are too large a share.
 pub const MIN_MEAN_BLOCK_BYTES: u64 = 16_000;
 /// A stored header of a built-in ledger, with its share of a checkpoint's certificate and of a certificate shard.
@@ -157,12 +161,15 @@ pub fn check_manifest_size(genesis: &Genesis) -> Result<u64, ManifestSizeError> 
 }
 
 /// Returns the bytes that the storage cap leaves for the optional certificates of one interval, whose blocks have
-/// `body_bytes` and whose stored headers take `header_bytes`. Coding less than a disk block would free no space.
+/// `body_bytes` and whose stored headers take `header_bytes`. Where the headers leave nothing, no budget keeps the
+/// cap, and coding less than a disk block would free no space.
 pub fn get_certificate_budget(genesis: &Genesis, body_bytes: u64, header_bytes: u64) -> u64 {
     let spare_bytes = count_spare_bytes(genesis) - check_manifest_size(genesis).unwrap_or(0);
     let share_bytes =
         u128::from(spare_bytes) * u128::from(body_bytes) / u128::from(genesis.coding.epoch_bytes);
-    (share_bytes as u64).saturating_sub(header_bytes).max(DISK_BLOCK_BYTES)
+    (share_bytes as u64)
+        .checked_sub(header_bytes)
+        .map_or(DEFAULT_CERTIFICATE_BUDGET, |budget_bytes| budget_bytes.max(MIN_SHARD_BYTES))
 }
 
 /// Returns what the storage cap of the smallest epoch leaves beside its slice.

@@ -2,7 +2,7 @@
 //! they move to their interval's file before the segment is written as complete.
 
 use cistern_code::certificates::{IntervalSummary, get_interval};
-use cistern_code::get_certificate_budget;
+use cistern_code::{DEFAULT_CERTIFICATE_BUDGET, get_certificate_budget};
 use cistern_ledger::{ChainCursor, Header, VerifiedCertificate};
 
 use super::HeaderStore;
@@ -56,11 +56,14 @@ impl HeaderStore {
     pub fn update_interval(&self, interval: u64, update: impl FnOnce(&mut IntervalRecord)) -> Result<bool> {
         let mut result = Ok(());
         let has_changed = self.certificates.update_record(interval, |record| {
-            if record.budget_bytes.is_none() && interval + 1 < self.get_complete_segment_count() {
+            if record.budget_bytes.is_none_or(|budget_bytes| budget_bytes == DEFAULT_CERTIFICATE_BUDGET)
+                && interval + 1 < self.get_complete_segment_count()
+            {
                 let budget =
                     self.read_segment(interval + 1).and_then(|segment| self.compute_budget(&segment));
                 // A damaged segment sets the budget when it is restored.
-                result = catch_damage(budget).map(|budget_bytes| record.budget_bytes = budget_bytes.ok());
+                result = catch_damage(budget)
+                    .map(|budget_bytes| record.budget_bytes = budget_bytes.ok().or(record.budget_bytes));
             }
             update(record);
         })?;

@@ -133,7 +133,9 @@ impl Store {
     /// Checks the files of the stored headers among `heights`, and returns the first damage.
     pub fn scrub_headers(&self, heights: Range<u64>) -> Result<()> {
         let heights = heights.start..heights.end.min(self.get_next_height());
-        self.headers.scrub_structure(heights.clone()).and(self.headers.scrub_segments(heights))
+        self.headers.scrub_structure(heights.clone()).and(self.headers.scrub_segments(heights.clone()))?;
+        self.update_certificate_budgets(heights);
+        Ok(())
     }
 
     /// Reads back the held bodies among `heights`. Those that are damaged or deleted are no longer held afterwards.

@@ -3,12 +3,14 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use cistern_code::DEFAULT_CERTIFICATE_BUDGET;
 use cistern_code::certificates::{CertificateBundle, IntervalSummary, get_interval, get_interval_heights};
 use cistern_ledger::{CHECKPOINT_INTERVAL, Certificate, Header, VerifiedCertificate};
 
 use super::Store;
 use crate::certificates::IntervalRecord;
 use crate::error::{Result, StoreError};
+use crate::file_id::{FileId, FileKind};
 
 impl Store {
     /// Returns the certificates of `heights` that are held raw, ascending.
@@ -41,6 +43,25 @@ impl Store {
             }
             self.write_certificates(&verified).map(drop)
         })
+    }
+
+    /// Lowers the budgets of `heights` that an earlier release rounded up. A bundle is saved only if most nodes encode
+    /// it, so all must apply the same budget.
+    pub(super) fn update_certificate_budgets(&self, heights: Range<u64>) {
+        for interval in get_interval(heights.start)..get_interval(heights.end) {
+            let summary = self.headers.certificates.get_summary(interval);
+            let file_bytes = self.directory.get_file_length(&FileId::new(FileKind::Certificates, interval));
+            // A file within such a budget may have a shard too.
+            let is_affected = !summary.raw_heights.is_empty()
+                && summary.excess_bytes == 0
+                && (file_bytes < Some(2 * DEFAULT_CERTIFICATE_BUDGET) || !summary.coded_heights.is_empty());
+            if is_affected
+                && self.directory.is_writable()
+                && let Err(error) = self.headers.update_interval(interval, |_| {})
+            {
+                tracing::warn!("cannot update the certificate budget of interval {interval}: {error}");
+            }
+        }
     }
 
     /// Returns an upper bound on the length of a certificate of this chain.
@@ -145,5 +166,39 @@ impl Store {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cistern_ledger::{ChainCursor, ChainParameters, CodingParameters, reference, verify_records};
+
+    use super::*;
+
+    #[test]
+    fn scrub_lowers_a_budget_that_an_earlier_release_rounded_up() {
+        let coding = CodingParameters { epoch_bytes: 128 << 20, ..Default::default() };
+        let parameters =
+            ChainParameters { coding, max_block_bytes: 16_000, validator_count: 4, ..Default::default() };
+        let mut builder = reference::ChainBuilder::new(&parameters).unwrap();
+        let append_block = |height: u64| {
+            builder.append_block(height * 5000, vec![0; 16_000].into(), height.is_multiple_of(32))
+        };
+        let records = Vec::from_iter((0..513).map(append_block));
+        let (directory, ledger) = (tempfile::tempdir().unwrap(), &*builder.get_genesis().ledger);
+        let store = Store::open(&directory, builder.get_genesis()).unwrap();
+        store
+            .append_headers(&verify_records(ledger, &ChainCursor::new(ledger), &records, |_| None).unwrap())
+            .unwrap();
+        let expected = store.get_interval_summary(0);
+        assert!(expected.excess_bytes > 0);
+
+        let downgrade_record = |record: &mut IntervalRecord| {
+            (record.budget_bytes, record.shards) = (Some(DEFAULT_CERTIFICATE_BUDGET), Vec::new());
+        };
+        store.headers.update_interval(0, downgrade_record).unwrap();
+        assert_eq!(store.get_interval_summary(0).excess_bytes, 0);
+        store.scrub_headers(0..513).unwrap();
+        assert_eq!(store.get_interval_summary(0), expected);
     }
 }

@@ -255,3 +255,18 @@ fn proof_without_one_of_its_headers_is_refused() {
         assert_eq!(fixture.verify_proof(proof), None, "index {index}");
     }
 }
+
+/// The smallest blocks and epochs for which the cap is promised, with a certificate for one block in 6.
+fn create_sparse_chain() -> Chain {
+    Chain::with_parameters(&build_parameters(128 << 20, 1024), 513, 16_000, 6)
+}
+
+#[test]
+fn certificates_that_fit_in_a_disk_block_but_not_under_the_cap_are_coded() {
+    let chain = create_sparse_chain();
+    let store = chain.open_with_headers(&MemoryFileSystem::default());
+    let record = store.read_interval(0).unwrap();
+    assert!(record.certificates.values().map(|certificate| certificate.0.len() + 8).sum::<usize>() < 4096);
+    assert!(store.get_interval_summary(0).excess_bytes > 2048);
+    assert_eq!(record.shards.len(), 1);
+}

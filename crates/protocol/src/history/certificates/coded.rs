@@ -25,6 +25,8 @@ use crate::wire::message::{MAX_CERTIFICATE_PAYLOAD_BYTES, MAX_INTERVALS_PER_SURV
 const MAX_EXCESS_BYTES: u64 = 256 << 10;
 /// The recovered intervals that stay in memory although no stream is about to need them.
 const MAX_IDLE_CACHED_COUNT: usize = 8;
+/// The bytes of those intervals, unless the newest alone has more.
+const MAX_IDLE_CACHED_BYTES: usize = 2 << 20;
 /// A survey fails once no further address group has responded for this long.
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(10);
 /// The peers whose raw certificates are merged after a survey has failed.
@@ -58,8 +60,8 @@ pub(super) struct CodedCertificates {
     pub(super) archived_heights: BTreeMap<u64, HeightMask>,
     /// The intervals that have a `Recover` job.
     pub(super) busy_intervals: BTreeSet<u64>,
-    /// The recovered heights of each interval, oldest first.
-    cached_intervals: VecDeque<(u64, HeightMask)>,
+    /// The recovered heights of each interval and the bytes of their certificates, oldest first.
+    cached_intervals: VecDeque<(u64, HeightMask, usize)>,
     surveys: BTreeMap<Goal, Survey>,
     /// Intervals take turns, so that one that fails does not hold back the others.
     next_intervals: [u64; GOALS.len()],
@@ -119,16 +121,25 @@ impl CodedCertificates {
             return;
         };
         let heights = self.get_cached_heights(interval) | certificates.keys().copied().collect();
+        let cached_entry = self.cached_intervals.iter().find(|entry| entry.0 == interval);
+        let byte_count = cached_entry.map_or(0, |entry| entry.2)
+            + certificates.values().map(|certificate| certificate.0.len()).sum::<usize>();
         self.offered_intervals.remove(interval..interval + 1);
         self.cached_intervals.retain(|entry| entry.0 != interval);
-        self.cached_intervals.push_back((interval, heights));
+        self.cached_intervals.push_back((interval, heights, byte_count));
         run_job(context, CertificateJob::Cache { interval, certificates });
     }
 
     pub(super) fn poll(&mut self, context: &mut Context) {
-        let cached_intervals = self.cached_intervals.iter().map(|entry| entry.0);
-        let idle_intervals = cached_intervals.filter(|interval| !self.read_intervals.contains(interval));
-        for interval in Vec::from_iter(idle_intervals.rev().skip(MAX_IDLE_CACHED_COUNT)) {
+        let idle_entries =
+            self.cached_intervals.iter().rev().filter(|entry| !self.read_intervals.contains(&entry.0));
+        let mut idle_bytes = 0;
+        let evicted_intervals = idle_entries.enumerate().filter_map(|(index, &(interval, _, byte_count))| {
+            idle_bytes += byte_count;
+            (index >= MAX_IDLE_CACHED_COUNT || index > 0 && idle_bytes > MAX_IDLE_CACHED_BYTES)
+                .then_some(interval)
+        });
+        for interval in Vec::from_iter(evicted_intervals) {
             self.cached_intervals.retain(|entry| entry.0 != interval);
             run_job(context, CertificateJob::Evict(interval));
         }

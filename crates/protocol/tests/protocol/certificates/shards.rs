@@ -2,8 +2,10 @@
 
 use cistern_code::certificates::{CertificateBundle, CertificateShard, HeightMask, IntervalSummary};
 use cistern_ledger::Certificate;
+use cistern_protocol::{Action, CertificateJob, CertificateOutcome, Job};
 
 use super::harness::*;
+use crate::common::{STEP, get_clocks};
 
 #[test]
 fn raw_certificates_are_pruned_only_for_a_bundle_that_survives_any_40_percent_loss() {
@@ -223,4 +225,26 @@ fn differing_certificates_beyond_the_payload_limit_are_requested() {
     };
     let requested_heights = &harness.run_for(3 * RUN_TIME).requested_heights;
     assert_eq!(HeightMask::from_iter(requested_heights.iter().flat_map(list_response_heights)), raw_heights);
+}
+
+#[test]
+fn recovered_certificates_that_no_stream_needs_are_evicted_by_their_size() {
+    for (certificate_bytes, expected_intervals) in
+        [(100, vec![]), (900 << 10, vec![1, 0]), (3 << 20, vec![2, 1, 0])]
+    {
+        let summary = IntervalSummary { raw_heights: HeightMask::from_iter([30]), ..Default::default() };
+        let mut harness = Harness::new(summary, false, &[]);
+        harness.run_for(STEP);
+        for interval in 0..4 {
+            let result = Ok([(256 * interval + 1, Certificate(vec![0; certificate_bytes].into()))].into());
+            let outcome = CertificateOutcome::Recovered { interval, liars: Vec::new(), result };
+            harness.protocol.handle_event(get_clocks(STEP), create_outcome(outcome));
+        }
+        let actions = std::iter::from_fn(|| harness.protocol.poll_action(get_clocks(2 * STEP)));
+        let evicted_intervals = actions.filter_map(|action| match action {
+            Action::Run(Job::Certificate(CertificateJob::Evict(interval))) => Some(interval),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(evicted_intervals), expected_intervals);
+    }
 }
