@@ -107,7 +107,12 @@ impl Store {
         let is_raw_missing = directory.is_subdirectory_missing(FileKind::RawLog);
         let unlisted_subdirectories = directory.scan_files()?;
         let headers = Arc::new(HeaderStore::open(directory.clone(), genesis, &mut startup_damage)?);
-        directory.find_files_by_name(&unlisted_subdirectories, headers.inspect_epochs(<[_]>::len) as u64)?;
+        let last_interval = cistern_code::certificates::get_interval(headers.get_next_height());
+        let max_index = last_interval.max(headers.inspect_epochs(<[_]>::len) as u64);
+        directory.find_files_by_name(&unlisted_subdirectories, max_index)?;
+        if unlisted_subdirectories.contains(&FileKind::Certificates.get_subdirectory()) {
+            headers.certificates.read_unknown_files(&mut startup_damage);
+        }
 
         let epochs_by_slice_id = read_slice_ids(&directory)?;
         let majority_id = epochs_by_slice_id.iter().max_by_key(|entry| entry.1.len()).map(|entry| *entry.0);

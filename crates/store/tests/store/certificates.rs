@@ -270,3 +270,17 @@ fn certificates_that_fit_in_a_disk_block_but_not_under_the_cap_are_coded() {
     assert!(store.get_interval_summary(0).excess_bytes > 2048);
     assert_eq!(record.shards.len(), 1);
 }
+
+#[test]
+fn certificates_of_a_directory_that_cannot_be_listed_are_held() {
+    // There are more intervals than epochs.
+    let (chain, file_system) = (Chain::new(1100, 1000), MemoryFileSystem::default());
+    let store = chain.open_with_headers(&file_system);
+    store.sync().unwrap();
+    let expected = store.take_changed_intervals();
+    drop(store);
+    file_system.set_faults(Faults { inaccessible_name: Some("headers".into()), ..Faults::default() });
+    let store = chain.open_store(&file_system);
+    assert_eq!(store.find_lost_certificate(0..1100), None);
+    assert_eq!(store.take_changed_intervals(), expected);
+}
