@@ -1,6 +1,6 @@
 # A POST to two nodes made followers omit certificates
 
-**Found by.** A model that tested the clients.
+**Found by.** A model that tested the newest code on real processes.
 
 **Symptom.** A ledger posted 600 blocks at a time to two of 100 nodes, and outputs lacked their certificates.
 

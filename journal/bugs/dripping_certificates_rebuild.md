@@ -7,9 +7,9 @@
 **Cause.** A response that was almost complete could be hedged only to a much faster peer, which was always the host's next
 key.
 
-**Fix.** A request keeps its interval from other peers for 2 s or four typical latencies, whatever bytes arrive. The next
-peer is drawn by subnet, and the connections of a subnet take turns. The time grows with each open request for the interval,
-since the local link may be the cause.
+**Fix.** A request keeps its interval from other peers only until the progress timeout of the fetch engine, whatever bytes
+arrive. The next peer is drawn by subnet, and the connections of a subnet take turns. The time grows with each open request
+for the interval, since the local link may be the cause.
 
 **Cost.** Certificates from a slow peer may be downloaded twice.
 

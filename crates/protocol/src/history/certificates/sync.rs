@@ -24,9 +24,6 @@ use crate::wire::message::{MAX_INTERVALS_PER_INDEX, Request};
 
 /// The most requests for certificates that are on time, or being stored.
 const MAX_ACTIVE_COUNT: usize = 8;
-/// A request keeps its interval from other peers for at most this long, or for this many typical latencies.
-const MIN_EXCLUSIVE_TIME_S: f64 = 2.0;
-const EXCLUSIVE_LATENCY_COUNT: f64 = 4.0;
 /// A peer that is further ahead is not asked for its whole index until this node has its headers.
 const MAX_SOURCE_LEAD_BLOCKS: u64 = 20;
 /// For a delivery, every peer is asked for a page of this many intervals.
@@ -315,9 +312,7 @@ impl CertificateSync {
         )| {
             let copy_count =
                 requests.iter().filter(|other| other.2 == interval && other.4 <= sent_at).count();
-            let latency_s = context.peers.typical.get_latency_s(pending.byte_count);
-            let timeout_s =
-                (EXCLUSIVE_LATENCY_COUNT * latency_s).max(MIN_EXCLUSIVE_TIME_S) * copy_count as f64;
+            let timeout = context.requests.get_progress_timeout(&context.peers, pending.byte_count);
             let max_lateness =
                 if source.supplied_at.is_some() { Lateness::Lagging } else { Lateness::OnTime };
             OpenRequest {
@@ -325,7 +320,7 @@ impl CertificateSync {
                 subnet: context.peers.get(pending.connection).map(|peer| peer.info.subnet),
                 interval,
                 is_on_time: pending.lateness <= max_lateness
-                    && (context.get_time() - sent_at).as_secs_f64() < timeout_s,
+                    && context.get_time() < sent_at + timeout * copy_count as u32,
                 is_probe: source.requests.height_count.is_none()
                     && heights.count_heights() as usize <= PROBE_HEIGHT_COUNT,
             }
