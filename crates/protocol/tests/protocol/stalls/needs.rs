@@ -94,7 +94,8 @@ fn announce_everywhere(network: &mut Network, announcement: &Announcement) {
 #[test]
 fn header_arrives_although_nearby_liars_pass_the_hedge_between_them() {
     let (mut network, mut store, _) = create_proven_liars(2);
-    announce_everywhere(&mut network, &announce_chain(2, 0..0));
+    // A request for a single header is too small to be cancelled.
+    announce_everywhere(&mut network, &announce_chain(5, 0..0));
     let mut withheld_count = 0;
     network.run_for(6.0, |network, action| match action {
         Action::Request { connection, .. } if is_liar(connection) => withheld_count += 1,
@@ -110,7 +111,7 @@ fn header_arrives_although_nearby_liars_pass_the_hedge_between_them() {
         action => store.handle_action(network, action),
     });
     assert!(withheld_count >= 2);
-    assert_eq!(store.next_height, 3);
+    assert_eq!(store.next_height, 6);
 }
 
 #[test]
