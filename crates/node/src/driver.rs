@@ -289,7 +289,7 @@ impl Driver {
                 _ = reply.send(ManifestProgress::new(&self.node.store, from_epoch))
             }
             Command::ReadProofPrefix(height, reply) => {
-                self.node.executor.read_proof_prefix(height, move |result| _ = reply.send(result));
+                self.node.executor.read_proof_prefix(height, reply);
             }
             Command::OpenStream(request, reply) => _ = reply.send(self.open_stream(request)),
             Command::CloseStream(stream) => self.close_stream(stream, Ok(())),

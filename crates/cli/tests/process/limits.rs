@@ -1,11 +1,15 @@
 //! Oversized input, and API clients that send or read slowly.
 
 use std::io::{BufRead, BufReader, Read, Write};
-use std::net::{TcpListener, TcpStream};
-use std::thread;
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::num::NonZeroU64;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::PathBuf;
+use std::time::Duration;
+use std::{fs, thread};
 
 use cistern_ledger::reference::ChainBuilder;
-use cistern_ledger::{ChainParameters, write_record};
+use cistern_ledger::{ChainParameters, rotating, verify_proof, write_record};
 
 use crate::support::{RunningNode, Workspace, create_command, run_expecting, wait_until};
 
@@ -186,4 +190,98 @@ fn oversized_responses_are_refused() {
         });
         run_expecting(&mut command, 1, "exceeds the limit");
     }
+}
+
+#[test]
+fn client_that_sends_an_oversized_body_or_half_closes_gets_its_status() {
+    let workspace = Workspace::new(20);
+    let node =
+        RunningNode::start(workspace.create_node_command("node --data-dir data --api-request-limit 2MiB"));
+    for (body, status) in [(workspace.chain.encode_records(0..20).to_vec(), 200), (vec![0; 32 << 20], 413)] {
+        let mut stream = send_head(&node, "POST /v1/blocks", &format!("Content-Length: {}\r\n", body.len()));
+        stream.write_all(&body).and_then(|()| stream.shutdown(Shutdown::Write)).unwrap();
+        assert!(read_status_line(&stream).starts_with(&format!("HTTP/1.1 {status}")));
+    }
+}
+
+/// Returns the request buffers of `node`, which are its open files without a name.
+fn list_unnamed_files(node: &RunningNode) -> Vec<PathBuf> {
+    let paths = fs::read_dir(format!("/proc/{}/fd", node.get_process_id())).unwrap().flatten();
+    let is_unnamed = |path: &PathBuf| {
+        fs::metadata(path).is_ok_and(|file| file.is_file() && file.nlink() == 0 && file.len() > 0)
+    };
+    let is_in_data_directory = |path: &PathBuf| {
+        fs::read_link(path).is_ok_and(|target| target.parent().is_some_and(|parent| parent.ends_with("data")))
+    };
+    paths.map(|entry| entry.path()).filter(is_unnamed).filter(is_in_data_directory).collect()
+}
+
+#[test]
+fn damage_to_the_buffer_of_valid_blocks_is_a_local_fault() {
+    let (_workspace, node, records) = start_with_large_blocks(1);
+    let mut stream =
+        send_head(&node, "POST /v1/blocks", &format!("Content-Length: {}\r\n", records[0].len()));
+    stream.write_all(&records[0][..3 << 20]).unwrap();
+    let path = wait_until(|| {
+        list_unnamed_files(&node)
+            .into_iter()
+            .find(|path| fs::metadata(path).is_ok_and(|file| (1 << 20..=3 << 20).contains(&file.len())))
+    });
+    fs::File::options().write(true).open(path).unwrap().write_all_at(&[0xFF; 8], 10_000).unwrap();
+    stream.write_all(&records[0][3 << 20..]).unwrap();
+    assert!(read_status_line(&stream).starts_with("HTTP/1.1 503"));
+}
+
+#[test]
+fn two_slow_uploads_within_the_limit_are_not_refused() {
+    let workspace = Workspace::new(0);
+    let node =
+        RunningNode::start(workspace.create_node_command("node --data-dir data --api-request-limit 16MiB"));
+    let mut uploads = [(); 2].map(|()| send_head(&node, "POST /v1/blocks", "Content-Length: 15000000\r\n"));
+    thread::scope(|scope| {
+        for upload in &mut uploads {
+            scope.spawn(|| {
+                upload.write_all(&vec![0; 14_900_000]).unwrap();
+                // Longer than a body may hold space for which another one waits.
+                thread::sleep(Duration::from_secs(3));
+                upload.write_all(&vec![0; 100_000]).unwrap();
+                // The zeros were received, and found invalid.
+                assert!(read_status_line(upload).starts_with("HTTP/1.1 400"));
+            });
+        }
+    });
+}
+
+#[test]
+fn stored_block_is_read_while_the_most_reads_wait_for_peers() {
+    let workspace = Workspace::new(140);
+    workspace.write_file("archive", workspace.chain.encode_records(0..140));
+    run_expecting(
+        &mut workspace.create_command("import --data-dir data --genesis genesis.toml archive"),
+        0,
+        "",
+    );
+    let node = RunningNode::start(workspace.create_node_command("node --data-dir data"));
+    let _clients =
+        Vec::from_iter((0..128).map(|height| send_head(&node, &format!("GET /v1/blocks/{height}"), "")));
+    for _ in 0..20 {
+        workspace.chain.assert_stream(&node.get_bytes("/v1/blocks/139"), 139..140);
+    }
+}
+
+#[test]
+fn proof_that_exceeds_a_buffer_is_sent_whole() {
+    let parameters = ChainParameters { validator_count: 16, max_block_bytes: 1000, ..Default::default() };
+    let mut builder = rotating::ChainBuilder::new(&parameters, NonZeroU64::MIN).unwrap();
+    let (workspace, mut records) = (Workspace::new(0), Vec::new());
+    workspace.write_file("genesis.toml", builder.get_genesis_text());
+    for height in 0..100 {
+        let record = builder.append_block(height * 60_000, vec![1; 100].into(), true);
+        write_record(&*builder.get_genesis().ledger, &record, &mut records);
+    }
+    let node = RunningNode::start(workspace.create_node_command("node --data-dir data"));
+    assert_eq!(node.post_blocks(&records).0, 200);
+    let proof = node.get_bytes("/v1/blocks/99/proof");
+    assert!(proof.len() > 64 << 10);
+    assert_eq!(verify_proof(&*builder.get_genesis().ledger, proof.into()).unwrap().header.height, 99);
 }

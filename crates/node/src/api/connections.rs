@@ -2,11 +2,14 @@
 //! longest, so clients that stop sending or reading cannot lock out the others.
 
 use std::convert::Infallible;
+use std::future::poll_fn;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use axum::Router;
-use axum::http::{Request, StatusCode};
+use axum::http::{Method, Request, StatusCode};
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -20,6 +23,7 @@ use tokio::time::{sleep, timeout};
 
 use super::BUFFER_BYTES;
 use super::error::ApiError;
+use super::socket::{HalfClosableSocket, drain_socket};
 
 const MAX_CONNECTION_COUNT: usize = 320;
 /// Connections take at most one in this many of the process's file descriptors.
@@ -128,20 +132,32 @@ pub(super) async fn serve_connections(
     }
 }
 
-async fn serve_connection(stream: TcpStream, connection: Connection, router: Router) {
+async fn serve_connection(mut stream: TcpStream, connection: Connection, router: Router) {
     // Without this, a small record can wait for the acknowledgement of the previous one.
     if let Err(error) = stream.set_nodelay(true) {
         tracing::debug!(%error, "cannot set TCP_NODELAY on an API connection");
     }
     let router = TowerToHyperService::new(router);
+    let is_end_deferred = Arc::new(AtomicBool::new(false));
+    let socket = HalfClosableSocket { stream: &mut stream, is_end_deferred: is_end_deferred.clone() };
     let service = service_fn(move |mut request: Request<_>| {
         connection.record_activity();
         request.extensions_mut().insert(connection.clone());
-        router.call(request)
+        let is_block_read =
+            request.method() != Method::POST && request.uri().path().starts_with("/v1/blocks");
+        is_end_deferred.store(!is_block_read, Ordering::Relaxed);
+        let (response, is_end_deferred) = (router.call(request), is_end_deferred.clone());
+        async move {
+            let response = response.await;
+            is_end_deferred.store(false, Ordering::Relaxed);
+            poll_fn(|context| Poll::Ready(context.waker().clone())).await.wake();
+            response
+        }
     });
     let mut builder = http1::Builder::new();
     builder.timer(TokioTimer::new()).header_read_timeout(HEADER_READ_TIMEOUT).max_buf_size(BUFFER_BYTES);
-    if let Err(error) = builder.serve_connection(TokioIo::new(stream), service).await {
+    if let Err(error) = builder.serve_connection(TokioIo::new(socket), service).await {
         tracing::debug!(%error, "an API connection failed");
     }
+    drain_socket(stream).await;
 }

@@ -8,7 +8,9 @@ mod error;
 mod guard;
 mod manifests;
 mod metrics;
+mod proof;
 mod read;
+mod socket;
 mod status;
 mod submit;
 mod upload;
@@ -39,6 +41,8 @@ const BUFFER_BYTES: usize = 32 << 10;
 /// cache of historic reads, which has a budget already.
 const STORED_READ_MEMORY_DIVISOR: u64 = 32;
 const FETCHED_READ_MEMORY_DIVISOR: u64 = 16;
+/// The reads of the node's limit that are reserved for stored blocks. Neither budget can then exceed that limit.
+const STORED_READ_COUNT: usize = MAX_READ_COUNT / 4;
 
 /// The settings of the API.
 #[derive(Clone, Debug)]
@@ -62,6 +66,10 @@ struct Limits {
     /// Separate budgets, so that a read from the disk never waits for one from peers.
     stored_read_budget: Budget,
     fetched_read_budget: Budget,
+    /// The disk space of the proofs that wait for their clients.
+    proof_budget: Budget,
+    /// One proof is in memory at a time.
+    proof_lock: Mutex<()>,
     /// Aborts the stalled streams when the limit on streams refuses one, or when a read waits for long.
     stream_contention: Notify,
     /// One submitted manifest is in memory at a time.
@@ -84,12 +92,18 @@ pub async fn serve_api(listener: TcpListener, node: NodeHandle, config: ApiConfi
 
 fn create_router(node: NodeHandle, max_request_bytes: u64) -> Router {
     let max_body_bytes = max_request_bytes.max(manifests::BODY_LIMIT.max_bytes);
-    let create_read_budget = |divisor| Budget::new(node.memory_limit_bytes / divisor, MAX_READ_COUNT as u32);
+    let create_read_budget =
+        |divisor, read_count| Budget::new(node.memory_limit_bytes / divisor, read_count as u32);
     let limits = Limits {
         max_request_bytes,
         body_receiver: BodyReceiver::new(node.data_directory.clone(), max_body_bytes),
-        stored_read_budget: create_read_budget(STORED_READ_MEMORY_DIVISOR),
-        fetched_read_budget: create_read_budget(FETCHED_READ_MEMORY_DIVISOR),
+        stored_read_budget: create_read_budget(STORED_READ_MEMORY_DIVISOR, STORED_READ_COUNT),
+        fetched_read_budget: create_read_budget(
+            FETCHED_READ_MEMORY_DIVISOR,
+            MAX_READ_COUNT - STORED_READ_COUNT,
+        ),
+        proof_budget: Budget::new(DEFAULT_MAX_REQUEST_BYTES, proof::MAX_FILE_COUNT),
+        proof_lock: Mutex::default(),
         stream_contention: Notify::new(),
         manifest_lock: Mutex::default(),
         coverage_lock: Mutex::default(),
@@ -102,7 +116,7 @@ fn create_router(node: NodeHandle, max_request_bytes: u64) -> Router {
         .route("/v1/ready", get(status::get_readiness))
         .route("/v1/blocks", get(read::stream_blocks).post(submit::submit_blocks))
         .route("/v1/blocks/{height}", get(read::get_block))
-        .route("/v1/blocks/{height}/proof", get(read::get_proof))
+        .route("/v1/blocks/{height}/proof", get(proof::get_proof))
         .route("/v1/manifests", get(manifests::get_progress).post(manifests::submit_manifest))
         .fallback(async |uri: Uri| {
             ApiError::new(

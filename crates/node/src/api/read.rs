@@ -25,14 +25,16 @@ use crate::handle::NodeHandle;
 
 /// While other reads wait for memory, a record stays in memory for its client for this long.
 const MIN_RECORD_HOLD_TIME: Duration = Duration::from_millis(50);
+/// The same for its first load, when nothing shows yet that the client reads. It suffices to fill the socket's buffer.
+const FIRST_RECORD_HOLD_TIME: Duration = Duration::from_millis(2);
 /// A record leaves memory if its client takes nothing for this long.
 const READ_STALL_TIME: Duration = Duration::from_millis(250);
 /// A stream whose client has read nothing for this long is aborted when another request needs its resources.
-const STREAM_STALL_TIME: Duration = Duration::from_secs(10);
+pub(super) const STREAM_STALL_TIME: Duration = Duration::from_secs(10);
 /// The time that such streams get to close, and between the checks of a read that waits for its header.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-const OCTET_STREAM: [(HeaderName, &str); 1] = [(CONTENT_TYPE, "application/octet-stream")];
+pub(super) const OCTET_STREAM: [(HeaderName, &str); 1] = [(CONTENT_TYPE, "application/octet-stream")];
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -55,18 +57,22 @@ impl From<StreamError> for ApiError {
 }
 
 /// One whole record, and its share of the read budget.
-struct LoadedRecord {
+pub(super) struct LoadedRecord {
     node: NodeHandle,
     limits: Arc<Limits>,
     height: u64,
     pieces: Vec<Bytes>,
-    body_bytes: usize,
+    pub(super) body_bytes: usize,
     budget: Budget,
     _reservation: OwnedSemaphorePermit,
 }
 
 impl LoadedRecord {
-    async fn load(node: NodeHandle, limits: Arc<Limits>, height: u64) -> Result<Self, StreamError> {
+    pub(super) async fn load(
+        node: NodeHandle,
+        limits: Arc<Limits>,
+        height: u64,
+    ) -> Result<Self, StreamError> {
         let BodyInfo { byte_count, is_stored } = node.load_body_info(height).await?;
         let budget = if is_stored { &limits.stored_read_budget } else { &limits.fetched_read_budget }.clone();
         let reservation = budget.reserve_bytes(byte_count).await;
@@ -113,26 +119,35 @@ impl LoadedRecord {
         bytes.into()
     }
 
+    /// Returns all that precedes the body. A later load may have another certificate.
+    pub(super) fn copy_prefix(&self) -> Bytes {
+        self.copy_bytes(0, self.count_bytes() - self.body_bytes)
+    }
+
+    async fn send_bytes(self, sender: mpsc::Sender<Bytes>, connection: Connection) -> Result<(), BoxError> {
+        sender.send(self.copy_prefix()).await?;
+        self.send_body(sender, connection).await
+    }
+
     /// If the client stalls or other reads need the memory, the record is dropped, and loaded again when the client
     /// continues.
-    async fn send_bytes(
+    pub(super) async fn send_body(
         mut self,
         sender: mpsc::Sender<Bytes>,
         connection: Connection,
     ) -> Result<(), BoxError> {
         let (node, limits, height) = (self.node.clone(), self.limits.clone(), self.height);
-        let mut remaining_bytes = self.body_bytes;
-        // A later load may have another certificate, so all that precedes the body is sent from this one.
-        sender.send(self.copy_bytes(0, self.count_bytes() - remaining_bytes)).await?;
+        let (mut remaining_bytes, mut hold_time) = (self.body_bytes, FIRST_RECORD_HOLD_TIME);
         loop {
             tokio::select! {
                 biased;
                 result = self.send_suffix(&sender, &connection, &mut remaining_bytes) => result?,
-                () = self.budget.wait_for_contention(MIN_RECORD_HOLD_TIME) => {}
+                () = self.budget.wait_for_contention(hold_time) => {}
             }
             if remaining_bytes == 0 {
                 return Ok(());
             }
+            hold_time = MIN_RECORD_HOLD_TIME;
             drop(self);
             drop(sender.reserve().await?);
             self = Self::load(node.clone(), limits.clone(), height).await?;
@@ -160,7 +175,7 @@ impl LoadedRecord {
 
 /// Returns a response body with the pieces that `produce` sends. An error makes the server close the connection
 /// before the response's end, which aborts the response.
-fn spawn_body<Producer>(produce: impl FnOnce(mpsc::Sender<Bytes>) -> Producer) -> Body
+pub(super) fn spawn_body<Producer>(produce: impl FnOnce(mpsc::Sender<Bytes>) -> Producer) -> Body
 where
     Producer: Future<Output = Result<(), BoxError>> + Send + 'static,
 {
@@ -193,21 +208,6 @@ pub(super) async fn get_block(
     let Path(height) = height?;
     let _guard = connection.create_reader_guard()?;
     Ok(LoadedRecord::load(node, limits, height).await?.into_response(connection))
-}
-
-pub(super) async fn get_proof(
-    State(node): State<NodeHandle>,
-    Extension(limits): Extension<Arc<Limits>>,
-    Extension(connection): Extension<Connection>,
-    height: Result<Path<u64>, PathRejection>,
-) -> Result<impl IntoResponse, ApiError> {
-    let _guard = connection.create_reader_guard()?;
-    let mut record = LoadedRecord::load(node, limits, height?.0).await?;
-    let prefix = record.node.read_proof_prefix(record.height).await;
-    record
-        .pieces
-        .insert(0, prefix.map_err(|error| ApiError::new(StatusCode::SERVICE_UNAVAILABLE, error))?.into());
-    Ok(record.into_response(connection))
 }
 
 pub(super) async fn stream_blocks(

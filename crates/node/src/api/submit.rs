@@ -39,6 +39,10 @@ pub(super) async fn submit_blocks(
     let advice = "split it after a certificate, or raise --api-request-limit";
     let limit = BodyLimit { max_bytes: limits.max_request_bytes, advice };
     let records = limits.body_receiver.receive_body(&connection, body, limit).await?;
-    let next_height = node.submit_source(Box::new(records)).await?;
+    let result = node.submit_source(Box::new(records.clone())).await;
+    if result.is_err() {
+        records.check_buffer().await?;
+    }
+    let next_height = result?;
     Ok(Json(json!({ "next_height": next_height })))
 }

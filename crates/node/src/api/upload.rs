@@ -2,12 +2,15 @@
 
 use std::io::{self, Read, Seek, Write};
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::body::{Body, BodyDataStream, HttpBody};
 use axum::http::StatusCode;
+use crc_fast::{CrcAlgorithm, Digest};
 use futures_util::stream::Fuse;
 use futures_util::{StreamExt, TryStreamExt};
+use parking_lot::Mutex;
 use tempfile::SpooledTempFile;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::spawn_blocking;
@@ -19,6 +22,7 @@ use super::connections::{Connection, ConnectionGuard};
 use super::error::ApiError;
 
 const BODY_READ_TIMEOUT: Duration = Duration::from_secs(10);
+const CHECKSUM_ALGORITHM: CrcAlgorithm = CrcAlgorithm::Crc32Iscsi;
 const MAX_FILE_COUNT: u32 = 64;
 /// Each write to a file takes two thread switches.
 const WRITE_BYTES: usize = 128 << 10;
@@ -30,23 +34,38 @@ const MIN_HOLD_TIME: Duration = Duration::from_secs(2);
 pub(super) struct BodyReceiver {
     directory: PathBuf,
     budget: Budget,
-    /// Its holder needs no more of `budget`, so one body can always finish, and partial bodies cannot deadlock.
+    /// Its holder needs none of `budget`, so one body can always finish, and partial bodies cannot deadlock.
     overflow: Budget,
     large_buffer: Semaphore,
 }
 
-/// A whole request body, positioned at its start.
-pub(super) struct ReceivedBody {
-    file: SpooledTempFile,
+/// A whole request body, positioned at its start. Clones share the position.
+#[derive(Clone)]
+pub(super) struct ReceivedBody(Arc<BufferedBody>);
+
+struct BufferedBody {
+    file: Mutex<SpooledTempFile>,
+    /// Of the bytes as they arrived.
+    checksum: u64,
     _reservations: Vec<OwnedSemaphorePermit>,
     _guard: ConnectionGuard,
 }
 
 impl ReceivedBody {
-    pub(super) async fn into_bytes(mut self) -> Result<Vec<u8>, ApiError> {
-        let mut bytes = Vec::new();
-        let result = run_file_operation(move || self.read_to_end(&mut bytes).map(|_| bytes)).await;
-        result.map_err(|error| {
+    pub(super) async fn into_bytes(self) -> Result<Vec<u8>, ApiError> {
+        self.copy_into(Vec::new()).await
+    }
+
+    /// Fails if the disk has changed the body, so that the client is not blamed for it.
+    pub(super) async fn check_buffer(self) -> Result<(), ApiError> {
+        self.copy_into(io::sink()).await.map(drop)
+    }
+
+    async fn copy_into<W: Write + Send + 'static>(self, mut writer: W) -> Result<W, ApiError> {
+        let copy = move || {
+            copy_checked_bytes(&mut self.0.file.lock(), self.0.checksum, &mut writer).map(|()| writer)
+        };
+        run_file_operation(copy).await.map_err(|error| {
             ApiError::new(
                 StatusCode::SERVICE_UNAVAILABLE,
                 format!("cannot read the buffered request body: {error}"),
@@ -57,14 +76,24 @@ impl ReceivedBody {
 
 impl Read for ReceivedBody {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.file.read(buffer)
+        self.0.file.lock().read(buffer)
     }
 }
 
 impl Seek for ReceivedBody {
     fn seek(&mut self, position: io::SeekFrom) -> io::Result<u64> {
-        self.file.seek(position)
+        self.0.file.lock().seek(position)
     }
+}
+
+fn copy_checked_bytes(file: &mut SpooledTempFile, checksum: u64, writer: &mut impl Write) -> io::Result<()> {
+    let (mut digest, mut buffer) = (Digest::new(CHECKSUM_ALGORITHM), vec![0; WRITE_BYTES]);
+    file.rewind()?;
+    while let byte_count @ 1.. = file.read(&mut buffer)? {
+        digest.update(&buffer[..byte_count]);
+        writer.write_all(&buffer[..byte_count])?;
+    }
+    if digest.finalize() == checksum { Ok(()) } else { Err(io::Error::other("checksum mismatch")) }
 }
 
 /// The bound on one body, and what a client that exceeds it should do.
@@ -121,6 +150,7 @@ impl BodyReceiver {
     async fn write_file(&self, reader: &mut BodyReader<'_>) -> Result<io::Result<ReceivedBody>, ApiError> {
         let mut file = tempfile::spooled_tempfile_in(BUFFER_BYTES, &self.directory);
         let (mut reservations, mut reserved_bytes, mut client_time) = (Vec::new(), 0, Duration::ZERO);
+        let mut digest = Digest::new(CHECKSUM_ALGORITHM);
         let large_buffer = self.large_buffer.try_acquire();
         let write_bytes = if large_buffer.is_ok() { LARGE_WRITE_BYTES } else { WRITE_BYTES };
         loop {
@@ -140,18 +170,31 @@ impl BodyReceiver {
                 let (reservation, budget) = tokio::select! {
                     biased;
                     reservation = self.budget.reserve_bytes(1) => (reservation, &self.budget),
-                    reservation = self.overflow.reserve_bytes(1) => (reservation, &self.overflow),
+                    reservation = self.overflow.reserve_bytes(1) => {
+                        // It covers the whole body, so another one of the same size need not wait.
+                        reservations.clear();
+                        (reservation, &self.overflow)
+                    }
                 };
                 reservations.push(reservation);
                 reserved_bytes = budget.get_unit_bytes().saturating_add(reserved_bytes);
             }
+            digest.update(&buffer);
             file = match run_file_operation(move || file.write_all(&buffer).map(|()| file)).await {
                 Ok(file) => file,
                 Err(error) => return Ok(Err(error)),
             };
         }
         let guard = reader.connection.create_guard();
-        Ok(file.rewind().map(|()| ReceivedBody { file, _reservations: reservations, _guard: guard }))
+        Ok(file.rewind().map(|()| {
+            let (file, checksum) = (Mutex::new(file), digest.finalize());
+            ReceivedBody(Arc::new(BufferedBody {
+                file,
+                checksum,
+                _reservations: reservations,
+                _guard: guard,
+            }))
+        }))
     }
 }
 
@@ -187,7 +230,7 @@ impl BodyReader<'_> {
     }
 }
 
-async fn run_file_operation<T: Send + 'static>(
+pub(super) async fn run_file_operation<T: Send + 'static>(
     operation: impl FnOnce() -> io::Result<T> + Send + 'static,
 ) -> io::Result<T> {
     spawn_blocking(operation).await?

@@ -56,15 +56,19 @@ impl Executor {
         self.context.find_lost_certificate(height..height.saturating_add(1)).is_some()
     }
 
-    /// Calls `reply` with the bytes that precede the record of `height` in its proof.
+    /// Sends the bytes that precede the record of `height` in its proof, unless `reply` is closed
+    /// before its turn.
     pub fn read_proof_prefix(
         &self,
         height: u64,
-        reply: impl FnOnce(Result<Vec<u8>, LocalError>) + Send + 'static,
+        reply: tokio::sync::oneshot::Sender<Result<Vec<u8>, LocalError>>,
     ) {
-        self.context.spawn_task(&self.certificate_worker, move |context| {
+        self.context.spawn_task(&self.proof_worker, move |context| {
+            if reply.is_closed() {
+                return;
+            }
             let headers = context.finish_job(context.store.read_proof_headers(height));
-            reply(headers.map(|headers| encode_proof_prefix(&*context.genesis.ledger, &headers)));
+            _ = reply.send(headers.map(|headers| encode_proof_prefix(&*context.genesis.ledger, &headers)));
         });
     }
 }

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use super::context::{Context, HostError};
 use super::decoding::DecodedSymbols;
 use super::output::{OutputError, OutputPiece, OutputRecord, ScanState, Sink, SinkError};
-use super::worker::Worker;
+use super::worker::{Worker, WorkerThreads};
 
 /// How many headers are read at a time.
 const HEADERS_PER_READ: u64 = 1024;
@@ -153,6 +153,10 @@ impl Stream {
     pub(super) fn close(&self) {
         self.is_closed.store(true, Ordering::Relaxed);
         (self.interrupt_sink)();
+    }
+
+    pub(super) fn get_threads(&self) -> WorkerThreads {
+        self.worker.get_threads()
     }
 
     /// Closes the stream, and calls `reply` once its consumer has taken the current batch, however long that takes.

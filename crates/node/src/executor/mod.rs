@@ -3,7 +3,8 @@
 //! | Worker | Threads | Work |
 //! | --- | --- | --- |
 //! | `chain` | 1 | headers, raw bodies and submitted blocks, in order |
-//! | `certificate` | up to 4 | signature checks, shards and proofs |
+//! | `certificate` | up to 4 | signature checks and shards |
+//! | `proof` | 1 | proofs, each of which may read every handover |
 //! | `decode` | 2 to 4 | the decoders; an epoch stays on one thread |
 //! | `read` | 1 | the symbol cache of historic reads, in order |
 //! | `slice` | up to 4 | slice writes and copies, prunes and other passes over a raw epoch |
@@ -55,7 +56,7 @@ pub use self::output::{
 };
 use self::reads::SymbolCache;
 pub use self::submit::SubmitError;
-use self::worker::Worker;
+use self::worker::{Worker, WorkerThreads};
 use crate::block_stream::{BodyInfo, StreamError, StreamRequest};
 
 /// These workers mostly wait for the disk, so their number does not depend on the cores.
@@ -91,6 +92,7 @@ pub struct ExecutorOptions {
 pub struct Executor {
     context: Arc<Context>,
     certificate_worker: Worker,
+    proof_worker: Worker,
     chain_worker: Worker,
     decode_workers: DecodeWorkers,
     read_worker: Worker,
@@ -103,6 +105,8 @@ pub struct Executor {
     /// Dropping the sender stops the maintenance.
     maintenance_stop: Mutex<Option<mpsc::Sender<()>>>,
     streams: Mutex<FxHashMap<StreamId, Arc<Stream>>>,
+    /// The threads of removed streams. Each keeps the store, and so its lock, until its delivery ends.
+    removed_threads: Mutex<Vec<WorkerThreads>>,
 }
 
 impl Executor {
@@ -125,6 +129,7 @@ impl Executor {
         Self {
             context,
             certificate_worker: Worker::new("certificate", MAX_DISK_THREAD_COUNT),
+            proof_worker: Worker::new("proof", 1),
             chain_worker: Worker::new("chain", 1),
             decode_workers: DecodeWorkers::new(),
             read_worker: Worker::new("read", 1),
@@ -136,6 +141,7 @@ impl Executor {
             maintenance_worker,
             maintenance_stop: Mutex::new(Some(stop_sender)),
             streams: Mutex::default(),
+            removed_threads: Mutex::default(),
         }
     }
 
@@ -182,6 +188,9 @@ impl Executor {
     pub fn remove_stream(&self, stream: StreamId) {
         if let Some(stream) = self.streams.lock().remove(&stream) {
             stream.close();
+            let mut removed_threads = self.removed_threads.lock();
+            removed_threads.retain(|threads| !threads.is_finished());
+            removed_threads.push(stream.get_threads());
         }
     }
 
@@ -203,7 +212,9 @@ impl Executor {
         self.decode_workers.join();
         self.read_worker.join();
         streams.into_values().for_each(|stream| stream.finish(&self.context));
+        std::mem::take(&mut *self.removed_threads.lock()).iter().for_each(WorkerThreads::join);
         for worker in [
+            &self.proof_worker,
             &self.certificate_worker,
             &self.chain_worker,
             &self.slice_worker,

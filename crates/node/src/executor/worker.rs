@@ -55,17 +55,30 @@ impl Worker {
         Ok(())
     }
 
-    /// Refuses new tasks. The threads that it returns end when the queue is empty.
-    pub(super) fn close(&self) -> Vec<JoinHandle<()>> {
-        let mut state = self.queue.state.lock();
-        state.is_closed = true;
-        self.queue.task_added.notify_all();
-        std::mem::take(&mut state.threads)
+    /// Refuses new tasks and waits for the queued ones.
+    pub(super) fn join(&self) {
+        self.get_threads().join();
+    }
+
+    pub(super) fn get_threads(&self) -> WorkerThreads {
+        WorkerThreads(Arc::clone(&self.queue))
+    }
+}
+
+/// The threads of a [`Worker`], which may outlive it.
+pub(super) struct WorkerThreads(Arc<Queue>);
+
+impl WorkerThreads {
+    pub(super) fn is_finished(&self) -> bool {
+        let state = self.0.state.lock();
+        state.is_closed && state.threads.iter().all(JoinHandle::is_finished)
     }
 
     /// Refuses new tasks and waits for the queued ones.
     pub(super) fn join(&self) {
-        for thread in self.close() {
+        self.0.close();
+        let threads = std::mem::take(&mut self.0.state.lock().threads);
+        for thread in threads {
             // The panic hook has already printed the message of a task that panicked.
             let _ = thread.join();
         }
@@ -74,11 +87,17 @@ impl Worker {
 
 impl Drop for Worker {
     fn drop(&mut self) {
-        self.close();
+        self.queue.close();
     }
 }
 
 impl Queue {
+    /// Refuses new tasks. The threads end when the queue is empty.
+    fn close(&self) {
+        self.state.lock().is_closed = true;
+        self.task_added.notify_all();
+    }
+
     fn run_tasks(&self) {
         while let Some(task) = self.wait_for_task() {
             task();

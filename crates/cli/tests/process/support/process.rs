@@ -110,6 +110,10 @@ impl RunningNode {
         prlimit(Some(Pid::from_child(&self.process.child)), resource, limits).unwrap().current
     }
 
+    pub fn get_process_id(&self) -> u32 {
+        self.process.child.id()
+    }
+
     pub fn read_peak_memory_bytes(&self) -> u64 {
         let status = fs::read_to_string(format!("/proc/{}/status", self.process.child.id())).unwrap();
         let kibibytes = status.split_whitespace().skip_while(|word| *word != "VmHWM:").nth(1);

@@ -1,0 +1,97 @@
+//! `GET /v1/blocks/{height}/proof`. A proof grows with the handovers, so it waits for its client in an unnamed file.
+
+use std::io::{self, Read, Seek, Write};
+use std::sync::Arc;
+
+use axum::extract::rejection::PathRejection;
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_LENGTH;
+use axum::response::IntoResponse;
+use axum::{BoxError, Extension};
+use bytes::Bytes;
+use tempfile::SpooledTempFile;
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
+
+use super::connections::Connection;
+use super::error::ApiError;
+use super::read::{LoadedRecord, OCTET_STREAM, STREAM_STALL_TIME, spawn_body};
+use super::upload::run_file_operation;
+use super::{BUFFER_BYTES, Limits};
+use crate::handle::NodeHandle;
+
+pub(super) const MAX_FILE_COUNT: u32 = 64;
+
+/// The part of a proof that precedes its record.
+struct BufferedProof {
+    file: SpooledTempFile,
+    byte_count: usize,
+    /// `None` if the proof fits in one buffer, and so stays in memory.
+    reservation: Option<OwnedSemaphorePermit>,
+}
+
+impl BufferedProof {
+    async fn load(node: &NodeHandle, limits: &Limits, height: u64) -> Result<Self, ApiError> {
+        let _guard = limits.proof_lock.lock().await;
+        let bytes = (node.read_proof_prefix(height).await)
+            .map_err(|error| ApiError::new(StatusCode::SERVICE_UNAVAILABLE, error))?;
+        let byte_count = bytes.len();
+        let reservation = match byte_count > BUFFER_BYTES {
+            true => Some(limits.proof_budget.reserve_bytes(byte_count as u64).await),
+            false => None,
+        };
+        let mut file = tempfile::spooled_tempfile_in(BUFFER_BYTES, &node.data_directory);
+        let result =
+            run_file_operation(move || file.write_all(&bytes).and_then(|()| file.rewind()).map(|()| file));
+        let file = result.await.map_err(|error| {
+            let cause = format!("cannot buffer the proof in the data directory: {error}");
+            ApiError::new(StatusCode::SERVICE_UNAVAILABLE, cause)
+        })?;
+        Ok(Self { file, byte_count, reservation })
+    }
+
+    async fn send_bytes(self, sender: &mpsc::Sender<Bytes>, connection: &Connection) -> Result<(), BoxError> {
+        let Self { mut file, byte_count, reservation: _reservation } = self;
+        for offset in (0..byte_count).step_by(BUFFER_BYTES) {
+            let mut buffer = vec![0; BUFFER_BYTES.min(byte_count - offset)];
+            (file, buffer) =
+                run_file_operation(move || file.read_exact(&mut buffer).map(|()| (file, buffer))).await?;
+            sender.send(buffer.into()).await?;
+            connection.record_activity();
+        }
+        Ok(())
+    }
+}
+
+pub(super) async fn get_proof(
+    State(node): State<NodeHandle>,
+    Extension(limits): Extension<Arc<Limits>>,
+    Extension(connection): Extension<Connection>,
+    height: Result<Path<u64>, PathRejection>,
+) -> Result<impl IntoResponse, ApiError> {
+    let Path(height) = height?;
+    let _guard = connection.create_reader_guard()?;
+    // The record is loaded again after the proof, so that it does not hold memory that other reads need.
+    let (record_prefix, body_bytes) = {
+        let record = LoadedRecord::load(node.clone(), limits.clone(), height).await?;
+        (record.copy_prefix(), record.body_bytes)
+    };
+    let proof = BufferedProof::load(&node, &limits, height).await?;
+    let byte_count = proof.byte_count + record_prefix.len() + body_bytes;
+    let body = spawn_body(async move |sender| {
+        let has_file = proof.reservation.is_some();
+        tokio::select! {
+            result = proof.send_bytes(&sender, &connection) => result?,
+            () = limits.proof_budget.wait_for_contention(STREAM_STALL_TIME), if has_file => {
+                return Err(io::Error::other("other proofs need the disk space of this one").into());
+            }
+        }
+        sender.send(record_prefix).await?;
+        let record = {
+            let _guard = connection.create_guard();
+            LoadedRecord::load(node, limits, height).await?
+        };
+        record.send_body(sender, connection).await
+    });
+    Ok((OCTET_STREAM, [(CONTENT_LENGTH, byte_count)], body))
+}
