@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use rangemap::RangeSet;
 
-use super::rebuild::Rebuild;
+use super::rebuild::{MAX_OPEN_EPOCHS, Rebuild};
 use super::slices::SliceKeeper;
 use super::streams::{StreamWindow, Streams};
 use crate::state::context::Context;
@@ -73,7 +73,8 @@ pub(crate) fn admit_epochs(
             .any(|window| (window.is_output || !window.is_slow) && window.whole_epochs.contains(&epoch))
     };
     let store_claims = store_epochs.enumerate().map(|(index, epoch)| {
-        let is_next = index == 0 && !is_streamed_soon(epoch);
+        // No consumer repeats the download of an epoch that is nearly raw, and the node's readiness waits for it.
+        let is_next = index == 0 && (!is_streamed_soon(epoch) || local.has_most_bodies(epoch));
         (if is_next { Claim::NextOfStore } else { Claim::StoreLookahead }, epoch)
     });
     let pinned_epochs = slices.iter_pinned_epochs(context).filter(|&epoch| rebuild.is_complete(epoch));
@@ -98,8 +99,16 @@ pub(crate) fn admit_epochs(
             window.is_output
                 && (rebuild.is_complete(window.next_epoch) || local.has_all_bodies(window.next_epoch))
         });
+    let rebuilding_count = windows.iter().filter(|window| !window.whole_epochs.is_empty()).count();
+    let mut decoder_count = 0;
     for (claim, epoch) in claims {
-        if local.has_all_bodies(epoch) || whole_epochs.contains(&epoch) {
+        // The epochs that wait for a paused consumer must leave a decoder for each other consumer's next epoch.
+        let needs_decoder =
+            rebuild.has_fetch(epoch) || windows.iter().any(|window| window.next_epoch == epoch);
+        if local.has_all_bodies(epoch)
+            || whole_epochs.contains(&epoch)
+            || needs_decoder && decoder_count == MAX_OPEN_EPOCHS
+        {
             continue;
         }
         let epoch_bytes = local.get_epoch(epoch).map_or(0, |summary| summary.body_bytes);
@@ -110,7 +119,7 @@ pub(crate) fn admit_epochs(
             // Its write has failed. It stays for the retry only if the consumers leave room for all of it.
             Claim::NextOfStore | Claim::StoreLookahead if rebuild.is_complete(epoch) => epoch_bytes,
             // The rebuild fills a partly admitted epoch up to the whole budget, whose margin covers one consumer.
-            _ if consumer_count > 1 => epoch_bytes,
+            _ if consumer_count > 1 || rebuilding_count > 1 => epoch_bytes,
             _ => 1,
         };
         let is_idle = match claim {
@@ -128,6 +137,7 @@ pub(crate) fn admit_epochs(
         if whole_epochs.is_empty() || free_bytes >= required_bytes {
             idle_epochs.extend(is_idle.then_some(epoch));
             free_bytes = free_bytes.saturating_sub(epoch_bytes);
+            decoder_count += usize::from(needs_decoder);
             whole_epochs.push(epoch);
         }
     }

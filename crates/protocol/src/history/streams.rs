@@ -15,7 +15,7 @@ use crate::wire::ids::StreamId;
 use crate::wire::job::{BlockOrigin, Job, LocalError, OutputNeeds};
 
 /// The typical size of one delivery from memory, which is all that a stuck consumer can keep allocated.
-const CHUNK_BYTES: u64 = 4 << 20;
+pub(super) const CHUNK_BYTES: u64 = 4 << 20;
 /// A consumer that takes longer for one delivery counts as slow until the end of that epoch.
 const SLOW_DELIVERY_TIME: Duration = Duration::from_secs(2);
 /// A stream that needs at most one block, or one part in this many of an epoch's blocks, does not rebuild it.
@@ -78,6 +78,7 @@ impl Stream {
         heights.start.max(self.heights.start)..heights.end.min(self.heights.end)
     }
 
+    /// The size is estimated from the mean block. A partial read and the executor cut a chunk that is larger.
     fn get_chunk(&self, local: &LocalChain) -> Range<u64> {
         let epoch = local.find_epoch(self.heights.start);
         let portion = self.get_portion(local, epoch);
@@ -210,6 +211,12 @@ impl Streams {
             .any(|window| !window.is_slow && (window.next_epoch..window.whole_epochs.end).contains(&epoch))
     }
 
+    /// Whether a consumer's next block is in `epoch`.
+    pub(crate) fn is_epoch_next(&self, local: &LocalChain, epoch: u64) -> bool {
+        let heights = local.get_heights(epoch);
+        self.0.values().any(|stream| !stream.heights.is_empty() && heights.contains(&stream.heights.start))
+    }
+
     /// Makes the streams that are in `epoch` rebuild it whole.
     pub(crate) fn mark_unreadable(&mut self, local: &LocalChain, epoch: u64) {
         for stream in self.0.values_mut().filter(|stream| local.find_epoch(stream.heights.start) == epoch) {
@@ -275,7 +282,9 @@ impl Streams {
                 (heights, BlockOrigin::Decoder(epoch))
             } else if let Some(raw_heights) = local.get_inventory().raw_heights.get(&start) {
                 (start..heights.end.min(raw_heights.end), BlockOrigin::Raw)
-            } else if epoch < local.get_epoch_count() && reads.has_blocks(epoch, &heights) {
+            } else if epoch < local.get_epoch_count()
+                && let Some(heights) = reads.find_cached_chunk(epoch, &heights)
+            {
                 (heights, BlockOrigin::Cache(epoch))
             } else {
                 continue;

@@ -274,7 +274,7 @@ impl Protocol {
         if context.slice != slice {
             self.announcer.refresh(context);
         }
-        self.rebuild.poll(context, &self.needs.coded_epochs, is_tick);
+        self.rebuild.poll(context, &self.needs.coded_epochs, &self.streams, is_tick);
         self.bodies.poll_deferred(context);
         if !self.serving.has_bulk_backlog() {
             self.rebuild.offer_symbols(context);

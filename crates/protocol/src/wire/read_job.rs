@@ -83,6 +83,21 @@ impl SymbolMap {
         }
     }
 
+    /// The first blocks of `heights` that have about `max_bytes`, and at least one. `heights` lie in the epoch.
+    pub(crate) fn limit_heights(&self, heights: &Range<u64>, max_bytes: u64) -> Range<u64> {
+        let indices =
+            (heights.start - self.first_height) as usize..(heights.end - self.first_height) as usize;
+        // The first and the last symbol may be mostly those of other blocks.
+        let max_symbol_count = max_bytes / self.symbol_bytes.max(1) + 2;
+        let mut first_symbol = None;
+        let is_included = |symbols: &&Range<SymbolIndex>| {
+            symbols.is_empty()
+                || u64::from(symbols.end - *first_symbol.get_or_insert(symbols.start)) <= max_symbol_count
+        };
+        let block_count = self.block_symbols[indices].iter().take_while(is_included).count().max(1);
+        heights.start..heights.end.min(heights.start + block_count as u64)
+    }
+
     /// The symbols of `heights`, which lie in the epoch. One that two blocks share is repeated.
     pub(crate) fn iter_symbols(&self, heights: &Range<u64>) -> impl Iterator<Item = SymbolIndex> {
         let indices =

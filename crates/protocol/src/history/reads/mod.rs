@@ -15,6 +15,7 @@ use std::ops::Range;
 use cistern_code::{Buffer, SymbolIndex};
 
 pub(crate) use self::session::PeelSession;
+use super::streams::CHUNK_BYTES;
 use crate::fetch::{PendingRequest, Requester};
 use crate::state::context::Context;
 use crate::wire::job::{Job, LocalError};
@@ -29,7 +30,7 @@ const BORROWED_BUDGET_DIVISOR: u64 = 4;
 /// What to fetch without the rest of its epoch, in order of priority.
 #[derive(Debug, Default)]
 pub(crate) struct ReadNeeds {
-    /// Each lies in one sealed epoch.
+    /// Each lies in one sealed epoch. Only its first `CHUNK_BYTES` are fetched.
     pub(crate) ranges: Vec<Range<u64>>,
     /// An epoch and the symbols of its repair.
     pub(crate) repair: Option<(u64, Vec<SymbolIndex>)>,
@@ -48,11 +49,12 @@ pub(crate) struct Reads {
 }
 
 impl Reads {
-    /// Whether the executor can deliver `heights`, which lie in `epoch`, from its cache.
-    pub(crate) fn has_blocks(&self, epoch: u64, heights: &Range<u64>) -> bool {
-        self.sessions.get(&epoch).is_some_and(|session| {
-            session.map.iter_symbols(heights).all(|symbol| session.symbols.contains_key(&symbol))
-        })
+    /// The first chunk of `heights`, which lie in `epoch`, if the executor can deliver it from its cache.
+    pub(crate) fn find_cached_chunk(&self, epoch: u64, heights: &Range<u64>) -> Option<Range<u64>> {
+        let session = self.sessions.get(&epoch)?;
+        let chunk = session.map.limit_heights(heights, CHUNK_BYTES);
+        let is_cached = session.map.iter_symbols(&chunk).all(|symbol| session.symbols.contains_key(&symbol));
+        is_cached.then_some(chunk)
     }
 
     /// Ends a request, with `payload` if it was answered.
@@ -141,9 +143,9 @@ impl Reads {
             let epoch = context.local.find_epoch(heights.start);
             (
                 epoch,
-                self.sessions
-                    .get(&epoch)
-                    .map_or(Vec::new(), |session| session.map.iter_symbols(heights).collect()),
+                self.sessions.get(&epoch).map_or(Vec::new(), |session| {
+                    session.map.iter_symbols(&session.map.limit_heights(heights, CHUNK_BYTES)).collect()
+                }),
             )
         });
         let (mut epochs, mut targets) = (Vec::new(), BTreeMap::<u64, Vec<SymbolIndex>>::new());

@@ -3,10 +3,11 @@
 use super::fetch::{EpochFetch, Role, Stage};
 use super::{MAX_OPEN_EPOCHS, Rebuild};
 use crate::fetch::{LAG_MARGIN_S, Lateness};
+use crate::history::streams::Streams;
 use crate::state::context::Context;
 use crate::wire::job::Job;
 
-/// No epoch is opened while this many are complete and wait for a consumer or the disk. Running further ahead
+/// No lookahead is opened while this many are complete and wait for a consumer or the disk. Running further ahead
 /// of those would gain no time, and would only touch more memory.
 const MAX_WAITING_EPOCHS: usize = 2;
 /// New keys at addresses that have lied get requests while their false bytes stay under one part in this many
@@ -33,9 +34,9 @@ const MAX_WAIT_S: f64 = 3.0;
 
 impl Rebuild {
     /// Works on `epochs`, which are in order of priority, and closes all other decoders.
-    pub(crate) fn poll(&mut self, context: &mut Context, epochs: &[u64], is_tick: bool) {
+    pub(crate) fn poll(&mut self, context: &mut Context, epochs: &[u64], streams: &Streams, is_tick: bool) {
         self.close_unneeded_fetches(context, epochs);
-        let active_epochs = self.divide_memory(context, epochs);
+        let active_epochs = self.divide_memory(context, epochs, streams);
         let Some(first_epoch) = active_epochs.first() else { return };
         if is_tick {
             self.holders.droplet_bytes = self.fetches[first_epoch].symbol_bytes;
@@ -92,15 +93,14 @@ impl Rebuild {
     ///
     /// Each epoch reserves its whole size before a later one gets any, so the first can always finish once
     /// the closed decoders are freed.
-    fn divide_memory(&mut self, context: &mut Context, epochs: &[u64]) -> Vec<u64> {
+    fn divide_memory(&mut self, context: &mut Context, epochs: &[u64], streams: &Streams) -> Vec<u64> {
         let mut committed_bytes: u64 = self.fetches.values().map(EpochFetch::get_used_bytes).sum();
         committed_bytes += context.slice_backlog.count_bytes();
         committed_bytes += self.closing.iter().map(|(_, byte_count)| byte_count).sum::<u64>();
         let mut active_epochs = Vec::new();
         let is_store_ready =
             self.retry_at <= context.get_time() && !context.slice_backlog.is_full(&context.config);
-        let mut may_open = is_store_ready && self.fetches.len() < MAX_OPEN_EPOCHS;
-        may_open &= self.iter_complete_epochs().count() < MAX_WAITING_EPOCHS;
+        let mut may_open = self.iter_complete_epochs().count() < MAX_WAITING_EPOCHS;
         for (position, &epoch) in epochs.iter().enumerate() {
             let free_bytes = context.config.decode_budget_bytes.saturating_sub(committed_bytes);
             let is_unlimited = position == 0 && self.closing.is_empty();
@@ -109,7 +109,10 @@ impl Rebuild {
                 let has_bodies = context.local.get_raw_epochs().contains(&epoch);
                 let initial_bytes =
                     context.local.get_epoch(epoch).filter(|_| has_bodies).map_or(0, |epoch| epoch.body_bytes);
-                if is_unlimited && is_store_ready || may_open && free_bytes > initial_bytes {
+                // The complete epochs may wait for another consumer, which need never read them.
+                let is_due = may_open || streams.is_epoch_next(&context.local, epoch);
+                let has_capacity = self.fetches.len() < MAX_OPEN_EPOCHS && free_bytes > initial_bytes;
+                if is_store_ready && (is_unlimited || is_due && has_capacity) {
                     self.open_fetch(context, epoch);
                 }
                 may_open = false;

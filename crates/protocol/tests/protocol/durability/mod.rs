@@ -1,6 +1,7 @@
 //! The rule for "saved", and what a node keeps, deletes and reports by it.
 
 mod alarms;
+mod consumers;
 mod network;
 mod postponement;
 mod pruning;

@@ -1,0 +1,123 @@
+//! What one consumer of history may take from the node and from the other consumers.
+
+use std::time::Duration;
+
+use cistern_protocol::*;
+
+use super::network::Behavior::*;
+use super::network::*;
+use crate::common::*;
+
+const EPOCH_COUNT: u64 = 40;
+
+fn create_saved_inventory(epoch_count: u64) -> Inventory {
+    let epochs = create_set(0..epoch_count);
+    Inventory { slice_epochs: epochs.clone(), saved_epochs: epochs, ..Inventory::default() }
+}
+
+/// The test's executor never finishes a delivery, so the stream is stuck once its first epoch is complete.
+fn open_stream(network: &mut Network, stream: StreamId, first_epoch: u64) {
+    let heights = first_epoch * BLOCKS_PER_EPOCH..EPOCH_COUNT * BLOCKS_PER_EPOCH;
+    network.events.push(Event::StreamOpened { stream, heights });
+}
+
+#[test]
+fn each_stream_gets_its_epoch_beside_consumers_that_have_stopped_reading() {
+    // Late responses let a consumer's lookahead take every decoder before its first epoch is complete.
+    for (first_stream, behavior) in
+        [(StreamId::OUTPUT, Honest), (StreamId(1), Honest), (StreamId::OUTPUT, Late(Duration::from_secs(1)))]
+    {
+        let mut network = Network::new(EPOCH_COUNT, create_saved_inventory(EPOCH_COUNT));
+        network.answers_pings = true;
+        open_stream(&mut network, first_stream, 0);
+        network.add_holders(0..40, behavior).run_for(30);
+        for (stream, epoch) in [(2, 39), (3, 38), (4, 37)] {
+            open_stream(&mut network, StreamId(stream), epoch);
+            let requests = network.run_for(15).requests.iter();
+            let is_for_epoch = |request: &&Request| matches!(request, Request::Droplet { epoch: other, .. } if *other == epoch);
+            let droplet_count = requests.filter(is_for_epoch).count();
+            assert!(droplet_count >= 16, "{droplet_count} droplets of epoch {epoch} beside {first_stream:?}");
+        }
+    }
+}
+
+#[test]
+fn nearly_raw_epoch_is_completed_before_a_stream_reaches_it() {
+    let last_epoch = EPOCH_COUNT - 1;
+    let first_height = last_epoch * BLOCKS_PER_EPOCH;
+    let raw_heights = create_set(first_height..first_height + 1);
+    let inventory = Inventory { raw_heights, ..create_saved_inventory(last_epoch) };
+    let mut network = Network::with_config(EPOCH_COUNT, inventory, |config| {
+        // One consumer reserves 8 MiB.
+        config.decode_budget_bytes = (8 << 20) + 2 * config.coding.epoch_bytes;
+    });
+    // The stream waits for an epoch that no peer offers.
+    open_stream(&mut network, StreamId(1), last_epoch - 8);
+    network
+        .add_holders(0..10, Honest)
+        .edit_announcements(|announcement| announcement.slice_epochs = create_set(last_epoch..EPOCH_COUNT));
+    assert_eq!(network.run_for(4).inventory.slice_epochs, create_set(0..EPOCH_COUNT));
+}
+
+#[test]
+fn partial_read_of_large_blocks_is_not_sized_by_the_mean_block() {
+    const SYMBOL_BYTES: u64 = 1 << 20;
+    let (small_count, large_count) = (4000, 8);
+    let mut config = Config { read_budget_bytes: 64 << 20, ..create_config() };
+    config.coding.symbol_count = 16;
+    let mut stored = create_stored_state(small_count + large_count, create_saved_inventory(1));
+    stored.epochs.truncate(1);
+    (stored.epochs[0].last_height, stored.epochs[0].body_bytes) =
+        (small_count + large_count - 1, 16 * SYMBOL_BYTES);
+    let block_symbols = (0..small_count).map(|_| 0..1).chain((0..8).map(|index| 2 * index..2 * index + 2));
+    let map =
+        SymbolMap { symbol_bytes: SYMBOL_BYTES, first_height: 0, block_symbols: block_symbols.collect() };
+
+    let mut node = Protocol::new(get_clocks(Duration::ZERO), config, stored);
+    let heights = small_count..small_count + large_count;
+    let mut events = vec![Event::StreamOpened { stream: StreamId(1), heights }];
+    for index in 1..=40 {
+        let announcement = Announcement {
+            slice: u32::from(index) - 1,
+            clock_unix_ms: 1,
+            slice_epochs: create_set(0..1),
+            ..Announcement::default()
+        };
+        events.extend(list_peer_handshake_events(index, true));
+        events.push(receive_announcement(index, announcement));
+    }
+    let mut deliveries = Vec::new();
+    for now in (0..1200).map(|step| get_clocks(STEP * step)) {
+        events.drain(..).for_each(|event| node.handle_event(now, event));
+        while let Some(action) = node.poll_action(now) {
+            events.extend(match action {
+                Action::Run(Job::Read(ReadJob::Open(epoch))) => {
+                    Some(Event::Outcome(Outcome::Read(ReadOutcome::Opened {
+                        epoch,
+                        result: Ok(map.clone()),
+                    })))
+                }
+                Action::Run(Job::Read(job)) => execute_read_job(job, SYMBOL_BYTES).map(Event::Outcome),
+                Action::Request { connection, id, request: Request::Droplet { .. }, .. } => {
+                    Some(Event::Received {
+                        connection,
+                        message: Message::Data { id, payload: vec![0].into() },
+                    })
+                }
+                Action::Run(Job::Deliver { stream, heights, origin, .. }) => {
+                    deliveries.push((heights.clone(), origin));
+                    Some(Event::Outcome(Outcome::Delivered {
+                        stream,
+                        next_height: heights.end,
+                        result: Ok(()),
+                    }))
+                }
+                _ => None,
+            });
+        }
+    }
+    assert_eq!(
+        deliveries,
+        [4000..4003, 4003..4006, 4006..4008].map(|heights| (heights, BlockOrigin::Cache(0)))
+    );
+}

@@ -1,0 +1,14 @@
+# A consumer that was catching up stopped its node at the next seal
+
+**Found by.** A model that checked a record of client requests.
+
+**Symptom.** The node did not fetch the block that sealed an epoch, and lost readiness, while a stream read history.
+
+**Cause.** The store waits for a stream that is about to rebuild the same epoch, to avoid a second download. It also did so for an
+epoch of which it lacked one body, and the stream's lookahead left no memory for it.
+
+**Fix.** The store does not wait with an epoch that is mostly raw.
+
+**Cost.** With little memory, such an epoch may displace a stream's lookahead.
+
+**Tests.** `nearly_raw_epoch_is_completed_before_a_stream_reaches_it`, and `checks/regressions/stream_starves_new_block.py`.

@@ -1,0 +1,14 @@
+# A stream over uneven blocks exceeded the memory limit
+
+**Found by.** A model that checked a record of client requests.
+
+**Symptom.** 67 blocks of 2 MB after 4,000 small ones took 156 MiB under a limit of 96, and ten times their bytes in downloads.
+
+**Cause.** A partial read took as many blocks as have 4 MiB at the epoch's mean size. It kept all their symbols, the executor delivered
+4 MiB of them, and the rest were evicted and fetched again.
+
+**Fix.** The epoch's symbol map cuts each partial read at 4 MiB.
+
+**Cost.** None.
+
+**Tests.** `partial_read_of_large_blocks_is_not_sized_by_the_mean_block`, and `checks/regressions/uneven_stream_memory.py`.
