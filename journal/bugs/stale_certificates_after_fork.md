@@ -10,4 +10,5 @@
   certificates whose synced headers are damaged later, and stale certificates that an earlier release has already put
   under new headers.
 - **Tests:** `surviving_certificates_are_kept_only_if_they_match_the_new_headers`,
+  `shard_does_not_outlive_its_headers_after_a_kill`,
   `checks/regressions/stale_certificates_after_fork.py`.

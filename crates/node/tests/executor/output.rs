@@ -208,3 +208,46 @@ fn output_whose_last_write_failed_is_not_confirmed() {
     harness.executor.close_output(move |result| sender.send(result).unwrap());
     assert!(reply.recv().unwrap().unwrap_err().to_string().contains("the write of the last record failed"));
 }
+
+#[test]
+fn shutdown_releases_the_store_although_the_thread_of_a_removed_stream_is_slow() {
+    use std::sync::{Arc, mpsc};
+
+    use cistern_node::internal::{Executor, ExecutorOptions, Report, create_channel_sink};
+    use cistern_protocol::{Job, Outcome};
+
+    let chain = Chain::new();
+    let harness = Harness::with_blocks(&chain);
+    let (reference_count, (sender, deliveries)) = (Arc::strong_count(&harness.store), mpsc::channel());
+    let delay_delivery = move |report| {
+        if let Report::Outcome(Outcome::Delivered { .. }) = report {
+            sender.send(()).unwrap();
+            std::thread::sleep(std::time::Duration::from_secs(1));
+        }
+    };
+    let options = ExecutorOptions {
+        decode_budget_bytes: u64::MAX,
+        scratch_directory: harness.scratch_directory.path().into(),
+        allows_missing_certificates: false,
+    };
+    let executor = Executor::start(
+        chain.genesis.clone(),
+        harness.store.clone(),
+        harness.pool.clone(),
+        options,
+        delay_delivery,
+    );
+    let stream = StreamId(1);
+    executor.add_stream(stream, create_channel_sink().0);
+    executor.run_job(Job::Deliver {
+        stream,
+        heights: 0..1,
+        origin: BlockOrigin::Raw,
+        certified_heights: Vec::new(),
+    });
+    deliveries.recv().unwrap();
+    executor.remove_stream(stream);
+    executor.shutdown();
+    drop(executor);
+    assert_eq!(Arc::strong_count(&harness.store), reference_count);
+}

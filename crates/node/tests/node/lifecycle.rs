@@ -130,19 +130,3 @@ async fn least_memory_limit_grows_with_the_blocks_and_is_named() {
         stop_node(start_node(expected_mib << 20).await.unwrap()).await;
     }
 }
-
-#[tokio::test]
-async fn directory_is_unlocked_after_a_stop_although_a_stream_was_just_dropped() {
-    use futures_util::TryStreamExt;
-
-    let network = Network::new();
-    let mut node = network.start_node(1, &[]).await;
-    network.submit_records(&node, 0..100).await;
-    for _ in 0..100 {
-        for _ in 0..4 {
-            node.get_handle().open_stream(0, None, true).await.unwrap().try_next().await.unwrap();
-        }
-        stop_node(node).await;
-        node = network.start_node(1, &[]).await;
-    }
-}

@@ -115,15 +115,21 @@ impl Store {
 
     /// Verifies the certificates of `bundle`, and keeps one of its shards unless all of its heights are held.
     pub fn adopt_bundle(&self, interval: u64, bundle: &CertificateBundle) -> Result<()> {
-        self.verify_certificates(&Vec::from_iter(bundle.certificates.clone()))?;
+        self.verify_bundle(bundle)?;
         self.headers.update_interval(interval, |record| record.adopt_bundle(bundle)).map(drop)
     }
 
     /// Verifies the certificates of `bundle`, and replaces the raw certificates of its heights by one of its
     /// shards. Whether the network has saved the bundle is the caller's decision.
     pub fn prune_certificates(&self, interval: u64, bundle: &CertificateBundle) -> Result<()> {
-        self.verify_certificates(&Vec::from_iter(bundle.certificates.clone()))?;
+        self.verify_bundle(bundle)?;
         self.headers.update_interval(interval, |record| record.prune_certificates(bundle)).map(drop)
+    }
+
+    /// Also makes the headers of `bundle` durable, because a shard that outlives them cannot be verified again.
+    fn verify_bundle(&self, bundle: &CertificateBundle) -> Result<()> {
+        self.verify_certificates(&Vec::from_iter(bundle.certificates.clone()))?;
+        bundle.certificates.keys().next_back().map_or(Ok(()), |&height| self.headers.sync_through(height))
     }
 
     /// Returns the headers that prove the block at `height`, for [`cistern_ledger::encode_proof_prefix`].

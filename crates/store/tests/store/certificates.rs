@@ -116,6 +116,7 @@ fn certificates_over_the_cap_get_a_shard_and_stay_until_their_own_bundle_is_save
 
     let later_certificates = fixture.certify_heights(7..8);
     add_certificates(&store, &later_certificates);
+    store.sync().unwrap();
     let unpruned_bytes = store.get_stored_bytes();
     store.prune_certificates(0, &bundle).unwrap();
     let record = store.read_interval(0).unwrap();

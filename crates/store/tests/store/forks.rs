@@ -1,5 +1,6 @@
 //! Data that outlives its headers, which are then replaced by those of another branch.
 
+use cistern_code::certificates::CertificateBundle;
 use cistern_code::{BufferPool, Manifest};
 use cistern_store::{Store, StoreError};
 
@@ -118,4 +119,16 @@ fn replay_stops_at_a_segment_that_forks_within_the_open_one() {
     let store = fork.open_store(&file_system);
     assert_eq!(store.get_next_height(), 200);
     fork.assert_headers_match(&store);
+}
+
+#[test]
+fn shard_does_not_outlive_its_headers_after_a_kill() {
+    let chain = Chain::new(20, 1000);
+    let certificates =
+        (10..15).map(|height| (height, chain.records[height as usize].certificate.clone().unwrap()));
+    let bundle = CertificateBundle::encode(certificates.collect());
+    for store_shard in [Store::adopt_bundle, Store::prune_certificates] {
+        let file_system = kill_with_unsynced_headers(&chain, |store| store_shard(store, 0, &bundle).unwrap());
+        assert_eq!(chain.open_store(&file_system).get_next_height(), 20);
+    }
 }
