@@ -16,7 +16,7 @@ use super::writer::{Completion, Writer};
 use super::{ConnectionError, SharedIo};
 use crate::hooks::{ByteStream, WrappedConnection};
 
-/// The least time between two `Event::DataProgress` of a connection.
+/// The least time between two `Event::DataProgress`, or two `Event::SendProgress`, of a connection.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(50);
 
 /// How long a closing connection waits for the peer to take its last records and close too.
@@ -33,6 +33,7 @@ pub(super) struct Connection {
     next_progress_time: Instant,
     /// The request of the last `Event::DataStarted`.
     started_id: Option<RequestId>,
+    next_send_progress_time: Instant,
 }
 
 impl Connection {
@@ -53,6 +54,7 @@ impl Connection {
             waker,
             next_progress_time: Instant::now(),
             started_id: None,
+            next_send_progress_time: Instant::now(),
         }
     }
 
@@ -175,6 +177,13 @@ impl Connection {
         match self.writer.poll_write(context, &mut *self.stream, shared, handle_completion)? {
             Poll::Ready(written_bytes @ 1..) => {
                 self.waker.wake_by_ref();
+                if let Some((id, sent_bytes)) = self.writer.get_progress()
+                    && let now = Instant::now()
+                    && now >= self.next_send_progress_time
+                {
+                    self.next_send_progress_time = now + PROGRESS_INTERVAL;
+                    events.push(Event::SendProgress { connection: self.id, id, sent_bytes });
+                }
                 Ok(written_bytes)
             }
             _ => Ok(0),

@@ -96,6 +96,13 @@ impl Writer {
         Ok(())
     }
 
+    /// The payload that is being written, and about how many of its bytes the stream has accepted.
+    pub(super) fn get_progress(&self) -> Option<(RequestId, u64)> {
+        let queued = self.payloads.front()?;
+        let sent_bytes = queued.sealed_bytes.saturating_sub(self.unwritten.len());
+        (sent_bytes > 0).then_some((queued.id, sent_bytes as u64))
+    }
+
     /// Writes once and returns the size of the write, which is 0 if nothing is queued.
     pub(super) fn poll_write(
         &mut self,

@@ -70,12 +70,14 @@ impl Endpoint {
         self.transport.get_listen_address()
     }
 
-    /// Returns the next event other than `DataStarted` and `DataProgress`.
+    /// Returns the next event other than `DataStarted`, `DataProgress` and `SendProgress`.
     pub async fn receive_event(&mut self) -> Event {
         run_with_timeout(async {
             loop {
                 match self.events.pop_front() {
-                    Some(Event::DataStarted { .. } | Event::DataProgress { .. }) => {}
+                    Some(
+                        Event::DataStarted { .. } | Event::DataProgress { .. } | Event::SendProgress { .. },
+                    ) => {}
                     Some(event) => return event,
                     None => self.run_batch().await,
                 }

@@ -75,7 +75,9 @@ async fn control_message_overtakes_a_payload_that_is_in_transit() {
     for _ in 0..10 {
         server.run_ready_batch().await;
     }
-    assert!(server.events.is_empty(), "DataSent must wait for the reader");
+    let is_progress = |event: &Event| matches!(*event, Event::SendProgress { id: RequestId(1), sent_bytes, .. } if sent_bytes < byte_count as u64);
+    assert!(server.events.iter().all(is_progress), "DataSent must wait for the reader");
+    assert!(!server.events.is_empty(), "the first write must give a SendProgress");
     server.transport.send_message(CONNECTION, create_cancel(2));
 
     server.run_during(client.run_batch()).await;

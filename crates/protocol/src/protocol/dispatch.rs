@@ -70,6 +70,9 @@ impl Protocol {
             Event::Received { connection, message: Message::Data { id, payload } } => {
                 self.handle_data(connection, id, payload)
             }
+            Event::SendProgress { connection, id, sent_bytes } => {
+                return self.serving.handle_send_progress(now.monotonic, (connection, id), sent_bytes);
+            }
             Event::DataSent { connection, id } => {
                 return self.serving.handle_sent(now.monotonic, (connection, id), &mut context.actions);
             }

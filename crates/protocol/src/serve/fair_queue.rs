@@ -114,8 +114,9 @@ impl FairQueue {
         self.remove_at(key, index)
     }
 
-    pub(super) fn remove_client(&mut self, connection: ConnectionId) {
-        self.queues.extract_if(get_key_range(connection), |_, _| true).for_each(drop);
+    /// Returns the requests that it has removed.
+    pub(super) fn remove_client(&mut self, connection: ConnectionId) -> Vec<ClassifiedRequest> {
+        self.queues.extract_if(get_key_range(connection), |_, _| true).flat_map(|(_, queue)| queue).collect()
     }
 
     fn remove_at(&mut self, key: QueueKey, index: usize) -> Option<ClassifiedRequest> {

@@ -1,11 +1,13 @@
 //! The responses that are under way: from their `Job::Serve` until their client has them.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
 use super::class::{Class, ClassifiedRequest};
+use crate::address::ClientGroup;
 use crate::wire::ids::{ConnectionId, RequestId};
 
 /// A connection has as many responses in the driver as take this long, so that a fast uplink does not wait for the disk.
@@ -20,10 +22,18 @@ const SENT_DIVISOR: u64 = 2;
 const STALL_FACTOR: u32 = 4;
 const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// Further new blocks wait, and can still be cancelled, while sockets refuse this many, each for at most the timeout.
+/// Clients whose drain time exceeds that timeout are counted apart, so that they delay only each other.
 const MAX_UNSENT_RELAY_COUNT: usize = 2;
-const RELAY_STALL_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const RELAY_STALL_TIMEOUT: Duration = Duration::from_secs(1);
 const INITIAL_DURATION: Duration = Duration::from_secs(1);
 const MAX_DURATION: Duration = Duration::from_secs(15);
+/// What an idle socket takes at once, whatever its client's rate.
+const SOCKET_BUFFER_BYTES: u64 = 64 << 10;
+/// A connection is outpaced by one that drains this many times as fast.
+pub(super) const OUTPACING_FACTOR: f64 = 4.0;
+const MAX_DRAIN_TIME_S: f64 = 120.0;
+/// A drain time is forgotten after this long plus several times itself, in which its client waits for another turn.
+const DRAIN_TIME_LIFETIME: Duration = Duration::from_secs(60);
 
 pub(super) type ResponseKey = (ConnectionId, RequestId);
 
@@ -34,6 +44,27 @@ pub(super) struct Response {
     pub is_cancelled: bool,
     /// Whether its socket has taken it.
     pub is_sent: bool,
+    /// The drain time of its client at `started_at`.
+    pub client_drain_time: Duration,
+    /// Whether the last response to its group was outpaced.
+    was_client_outpaced: bool,
+    /// The bytes of it that its socket has taken.
+    sent_bytes: u64,
+    /// The bytes of any response that its socket has taken since `started_at`, and when it last took some.
+    drained_bytes: u64,
+    pub drained_at: Duration,
+    /// Whether a later response went much faster on another connection, so that the uplink is not what delays this one.
+    pub is_outpaced: bool,
+}
+
+impl Response {
+    fn compute_drained_bytes_per_s(&self, now: Duration) -> f64 {
+        self.drained_bytes as f64 / (now - self.started_at).as_secs_f64().max(f64::EPSILON)
+    }
+
+    pub(super) fn estimate_remaining_s(&self, now: Duration) -> f64 {
+        (self.classified.byte_count - self.sent_bytes).max(1) as f64 / self.compute_drained_bytes_per_s(now)
+    }
 }
 
 #[derive(Debug, Default)]
@@ -41,9 +72,104 @@ pub(super) struct Responses {
     pub(super) entries: BTreeMap<ResponseKey, Response>,
     /// How long the faster of the recent bulk responses took. It falls at once, and rises by doubling.
     pub(super) typical_duration: Option<Duration>,
+    drain_records: FxHashMap<ClientGroup, DrainRecord>,
+}
+
+/// The last response of a group, if its socket was slow to take it.
+#[derive(Debug)]
+struct DrainRecord {
+    drain_time: Duration,
+    is_outpaced: bool,
+    ended_at: Duration,
 }
 
 impl Responses {
+    pub(super) fn start_response(&mut self, now: Duration, key: ResponseKey, classified: ClassifiedRequest) {
+        let response = Response {
+            client_drain_time: self.get_drain_time(now, key.0, classified.group),
+            was_client_outpaced: self
+                .drain_records
+                .get(&classified.group)
+                .is_some_and(|record| record.is_outpaced),
+            classified,
+            started_at: now,
+            is_cancelled: false,
+            is_sent: false,
+            sent_bytes: 0,
+            drained_bytes: 0,
+            drained_at: now,
+            is_outpaced: false,
+        };
+        self.entries.insert(key, response);
+    }
+
+    /// Records that a socket has taken the first `sent_bytes` of a response. Returns the added bytes of a large body.
+    pub(super) fn record_progress(&mut self, now: Duration, key: ResponseKey, sent_bytes: u64) -> u64 {
+        let Some(response) = self.entries.get_mut(&key) else { return 0 };
+        let added_bytes = sent_bytes.min(response.classified.byte_count).saturating_sub(response.sent_bytes);
+        if added_bytes == 0 {
+            return 0;
+        }
+        response.sent_bytes += added_bytes;
+        let is_large_body = response.classified.is_large_new_body();
+        for (_, response) in self.entries.range_mut(get_key_range(key.0)) {
+            (response.drained_bytes, response.drained_at) = (response.drained_bytes + added_bytes, now);
+        }
+        if is_large_body { added_bytes } else { 0 }
+    }
+
+    /// Takes the rate of a response that its socket has just taken, for its own client and against the others.
+    pub(super) fn record_drain_time(&mut self, now: Duration, key: ResponseKey) {
+        let Some(&Response { ref classified, started_at, is_outpaced, .. }) = self.entries.get(&key) else {
+            return;
+        };
+        let ClassifiedRequest { group, byte_count, .. } = *classified;
+        if now > started_at + RELAY_STALL_TIMEOUT {
+            self.drain_records
+                .insert(group, DrainRecord { drain_time: now - started_at, is_outpaced, ended_at: now });
+        } else if byte_count > SMALL_RESPONSE_BYTES {
+            self.drain_records.remove(&group);
+        }
+        let bytes_per_s =
+            byte_count.saturating_sub(SOCKET_BUFFER_BYTES) as f64 / (now - started_at).as_secs_f64();
+        for (_, other) in self.entries.iter_mut().filter(|(other_key, _)| other_key.0 != key.0) {
+            other.is_outpaced |= other.started_at < started_at
+                && now > other.started_at + RELAY_STALL_TIMEOUT
+                && OUTPACING_FACTOR * other.compute_drained_bytes_per_s(now) < bytes_per_s;
+        }
+    }
+
+    /// How long a client's socket takes for a response: the longer of its group's last time and its current wait.
+    pub(super) fn get_drain_time(
+        &self,
+        now: Duration,
+        connection: ConnectionId,
+        group: ClientGroup,
+    ) -> Duration {
+        let unsent = self.entries.range(get_key_range(connection)).filter(|(_, response)| !response.is_sent);
+        let last_time = self.drain_records.get(&group).map_or(Duration::ZERO, |record| record.drain_time);
+        unsent.map(|(_, response)| now - response.started_at).fold(last_time, Duration::max)
+    }
+
+    pub(super) fn remove_expired_drain_records(&mut self, now: Duration) {
+        self.drain_records.retain(|_, record| {
+            now < record.ended_at + DRAIN_TIME_LIFETIME + STALL_FACTOR * record.drain_time
+        });
+    }
+
+    /// Keeps the drain time of the client's group, so that a new connection does not reset it.
+    pub(super) fn remove_client(&mut self, now: Duration, connection: ConnectionId) {
+        for (_, response) in self.entries.extract_if(get_key_range(connection), |_, _| true) {
+            if !response.is_sent && now > response.started_at + RELAY_STALL_TIMEOUT {
+                let duration_s =
+                    (now - response.started_at).as_secs_f64() + response.estimate_remaining_s(now);
+                let drain_time = Duration::from_secs_f64(duration_s.min(MAX_DRAIN_TIME_S));
+                let record = DrainRecord { drain_time, is_outpaced: response.is_outpaced, ended_at: now };
+                self.drain_records.insert(response.classified.group, record);
+            }
+        }
+    }
+
     /// Returns the size of the response.
     pub(super) fn finish_response(&mut self, now: Duration, key: ResponseKey) -> u64 {
         let Some(Response { classified, started_at, .. }) = self.entries.remove(&key) else { return 0 };
@@ -62,7 +188,7 @@ impl Responses {
             .map(|(key, _)| key.0)
     }
 
-    fn iter_unsent(&self) -> impl Iterator<Item = (ConnectionId, &Response)> {
+    pub(super) fn iter_unsent(&self) -> impl Iterator<Item = (ConnectionId, &Response)> {
         self.entries.iter().filter(|(_, response)| !response.is_sent).map(|(key, response)| (key.0, response))
     }
 
@@ -70,15 +196,12 @@ impl Responses {
         (STALL_FACTOR * self.typical_duration.unwrap_or(INITIAL_DURATION)).max(MIN_STALL_TIMEOUT)
     }
 
-    pub(super) fn count_unsent_bytes(&self) -> u64 {
-        self.iter_unsent().map(|(_, response)| response.classified.byte_count).sum()
-    }
-
-    /// The client of the oldest response, if that is stalled.
-    pub(super) fn find_stalled_client(&self, now: Duration) -> Option<ConnectionId> {
-        let (started_at, connection) =
-            self.iter_unsent().map(|(client, response)| (response.started_at, client)).min()?;
-        (now >= started_at + self.get_stall_timeout()).then_some(connection)
+    /// The large new bodies that the uplink may be delaying.
+    pub(super) fn count_large_bodies(&self) -> usize {
+        let is_counted = |response: &Response| {
+            response.classified.is_large_new_body() && !response.is_outpaced && !response.was_client_outpaced
+        };
+        self.iter_unsent().filter(|(_, response)| is_counted(response)).count()
     }
 
     /// Whether `slot_bytes` admit any response of history, and whether they admit a small one. A response counts as
@@ -100,12 +223,20 @@ impl Responses {
         (used_bytes - small_bytes.min(small_slot_bytes) < slot_bytes, small_bytes < small_slot_bytes)
     }
 
-    /// New blocks wait only while TCP refuses their bytes.
-    pub(super) fn has_relay_capacity(&self, now: Duration) -> bool {
-        let is_blocked = |response: &Response| {
-            response.classified.class == Class::Relay && now < response.started_at + RELAY_STALL_TIMEOUT
-        };
-        self.iter_unsent().filter(|(_, response)| is_blocked(response)).count() < MAX_UNSENT_RELAY_COUNT
+    /// Returns a test of whether a client with a given drain time gets a piece or a small new body. These wait only
+    /// while TCP refuses their bytes.
+    pub(super) fn create_relay_capacity_test(&self, now: Duration) -> impl Fn(Duration) -> bool + use<> {
+        let get_index = |drain_time| usize::from(drain_time > RELAY_STALL_TIMEOUT);
+        let mut blocked_counts = [0; 2];
+        for (_, Response { classified, started_at, client_drain_time, .. }) in self.iter_unsent() {
+            blocked_counts[get_index(*client_drain_time)] += usize::from(
+                classified.class == Class::Relay
+                    && !classified.is_for_headers()
+                    && !classified.is_large_new_body()
+                    && now < *started_at + RELAY_STALL_TIMEOUT,
+            );
+        }
+        move |drain_time| blocked_counts[get_index(drain_time)] < MAX_UNSENT_RELAY_COUNT
     }
 
     /// Returns a test of whether a connection's socket needs the response to a request.
@@ -130,4 +261,8 @@ impl Responses {
                 && senders.get(&request.get_flow()).is_none_or(|&sender| sender == connection)
         }
     }
+}
+
+fn get_key_range(connection: ConnectionId) -> RangeInclusive<ResponseKey> {
+    (connection, RequestId(0))..=(connection, RequestId(u64::MAX))
 }

@@ -257,7 +257,8 @@ fn memory_in_stalled_responses_is_bounded() {
     let mut clients: Vec<_> = (0..200).map(|_| create_client(1, 0.0)).collect();
     run_server(1e6, &mut clients, Duration::from_millis(100), 3000);
     let disconnected_count = clients.iter().filter(|client| client.is_disconnected).count();
-    assert_eq!(disconnected_count as u64, 200 - MAX_UNSENT_BYTES / DROPLET_BYTES);
+    // An eighth of the budget is reserved for new blocks.
+    assert_eq!(disconnected_count as u64, 200 - MAX_UNSENT_BYTES * 7 / 8 / DROPLET_BYTES);
 }
 
 #[test]

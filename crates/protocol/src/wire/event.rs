@@ -93,6 +93,16 @@ pub enum Event {
         /// The payload bytes received so far.
         received_bytes: u64,
     },
+    /// The socket has taken part of a [`Message::Data`] of an [`Action::Send`]. Without this event, a client that reads
+    /// slowly counts as one that does not read.
+    SendProgress {
+        /// The connection on which it is sent.
+        connection: ConnectionId,
+        /// The request that it answers.
+        id: RequestId,
+        /// The payload bytes taken so far.
+        sent_bytes: u64,
+    },
     /// A [`Message::Data`] of an [`Action::Send`] has left the driver's queue for the socket.
     DataSent {
         /// The connection on which it was sent.

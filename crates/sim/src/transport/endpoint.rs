@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use cistern_protocol::{Control, Request, RequestId};
+use cistern_protocol::{ConnectionId, Control, Event, Request, RequestId};
 use cistern_scenario::liar::{Session, Timing};
 
 use super::packet::{Frame, Socket};
@@ -14,6 +14,8 @@ use crate::time::MILLISECOND_NS;
 /// The header and tag of a TLS record.
 pub const RECORD_OVERHEAD_BYTES: u64 = 22;
 const MAX_RECORD_BYTES: u64 = 16 << 10;
+/// The payload bytes between two `SendProgress` events.
+const SEND_PROGRESS_BYTES: u64 = 32 << 10;
 /// The time between two `DataProgress` events, and between two parts of a dripped payload.
 pub const PROGRESS_INTERVAL_NS: u64 = 50 * MILLISECOND_NS;
 
@@ -79,8 +81,8 @@ impl Endpoint {
         self.expected.iter().position(|expected| expected.id == id)
     }
 
-    /// Writes queued messages while the socket takes them, and passes on each request whose `DataSent` is due.
-    pub fn write_messages(&mut self, mut handle_sent: impl FnMut(RequestId)) {
+    /// Writes queued messages while the socket takes them, and passes on each `SendProgress` and `DataSent` that is due.
+    pub fn write_messages(&mut self, connection: ConnectionId, mut handle_event: impl FnMut(Event)) {
         while !self.is_truncated {
             if let Some((byte_count, control)) =
                 self.controls.pop_front_if(|(byte_count, _)| self.sender.poll_writable(*byte_count))
@@ -107,9 +109,13 @@ impl Endpoint {
             queued.sent_bytes += part_bytes;
             let frame = Frame::Part { id, payload, end_offset: queued.sent_bytes };
             self.sender.write_frame(part_bytes + RECORD_OVERHEAD_BYTES, frame);
-            if part_bytes == remaining_bytes && self.payloads.pop_front().is_some_and(|sent| sent.is_awaited)
-            {
-                handle_sent(id);
+            let sent_bytes = queued.sent_bytes;
+            if part_bytes < remaining_bytes {
+                if sent_bytes % SEND_PROGRESS_BYTES < part_bytes {
+                    handle_event(Event::SendProgress { connection, id, sent_bytes });
+                }
+            } else if self.payloads.pop_front().is_some_and(|sent| sent.is_awaited) {
+                handle_event(Event::DataSent { connection, id });
             }
         }
     }

@@ -165,7 +165,7 @@ impl Transport {
             self.endpoints.get_mut(&connection).or_else(|| self.closing_endpoints.get_mut(&connection));
         let Some(endpoint) = endpoint else { return };
         let was_pausing = endpoint.is_pausing;
-        endpoint.write_messages(|id| self.events.push_back(Event::DataSent { connection, id }));
+        endpoint.write_messages(connection, |event| self.events.push_back(event));
         if endpoint.is_pausing && !was_pausing {
             self.timers.push(context.now_ns + PROGRESS_INTERVAL_NS, Timer::ResumeDrip(connection));
         }
