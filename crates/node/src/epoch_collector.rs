@@ -25,6 +25,8 @@ pub enum ManifestStreamError {
 /// the manifest of blocks that are not final is true too, and no node accepts it.
 pub struct EpochCollector {
     sealer: EpochSealer,
+    /// The sealer before the first of `records`.
+    initial_sealer: EpochSealer,
     records: Vec<Record>,
 }
 
@@ -32,7 +34,8 @@ impl EpochCollector {
     /// Creates a collector whose first epoch follows `previous_epoch`.
     pub fn new(genesis: &Genesis, previous_epoch: Option<&EpochSummary>) -> Result<Self, ManifestSizeError> {
         check_manifest_size(genesis)?;
-        Ok(Self { sealer: EpochSealer::new(&genesis.coding, previous_epoch), records: Vec::new() })
+        let sealer = EpochSealer::new(&genesis.coding, previous_epoch);
+        Ok(Self { sealer, initial_sealer: sealer, records: Vec::new() })
     }
 
     /// Returns the height of the next record that is needed.
@@ -40,8 +43,10 @@ impl EpochCollector {
         self.sealer.get_next_height()
     }
 
-    /// Adds a record, and returns the epoch that it seals. A record below the next height is ignored.
+    /// Adds a record, and returns the epoch that it seals. A record below the next height is ignored, unless it
+    /// replaces an uncertified block.
     pub fn push_record(&mut self, record: Record) -> Result<Option<RawEpoch>, ManifestStreamError> {
+        self.discard_replaced_records(&record);
         let (height, expected_height) = (record.header.height, self.get_next_height());
         if height < expected_height {
             return Ok(None);
@@ -54,7 +59,24 @@ impl EpochCollector {
         }
         let summary = self.sealer.push_header(&record.header);
         self.records.push(record);
+        if summary.is_some() {
+            self.initial_sealer = self.sealer;
+        }
         Ok(summary.map(|summary| RawEpoch { summary, records: std::mem::take(&mut self.records) }))
+    }
+
+    /// Discards the records from the height of `record` on, if they are of another branch and have no certificate.
+    fn discard_replaced_records(&mut self, record: &Record) {
+        let index = self.records.partition_point(|held| held.header.height < record.header.height);
+        let later_records = &self.records[index..];
+        if later_records.first().is_some_and(|held| {
+            held.header.height == record.header.height && held.header.id != record.header.id
+        }) && later_records.iter().all(|held| held.certificate.is_none())
+        {
+            self.records.truncate(index);
+            self.sealer = self.initial_sealer;
+            self.records.iter().for_each(|held| _ = self.sealer.push_header(&held.header));
+        }
     }
 }
 

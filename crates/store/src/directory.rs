@@ -15,11 +15,13 @@ use crate::error::{
 use crate::file::File;
 use crate::file_id::{FileId, FileKind, SUBDIRECTORIES, TEMPORARY_SUFFIX};
 use crate::file_system::{FileHandle, FileSystem, OpenMode};
-use crate::format::{self, FORMAT_VERSION, FormatError, Preamble};
+use crate::format::{self, FORMAT_VERSION, FRAME_HEADER_BYTES, FormatError, PREAMBLE_BYTES, Preamble};
 use crate::options::AccessMode;
+use crate::ownership;
 use crate::read_faults::ReadFaults;
+use crate::slices::check_size;
 
-/// Bounds the allocation for a record file whose length is wrong.
+/// Bounds the allocation for a record file whose length no intact frame header confirms.
 const MAX_RECORD_FILE_BYTES: u64 = 64 << 20;
 
 #[derive(Default)]
@@ -38,6 +40,8 @@ pub(crate) struct Directory {
     lengths: Mutex<[FileLengths; FileKind::ALL.len()]>,
     /// The subdirectories that the open could not sync, and that have not been synced since.
     unsynced_subdirectories: Mutex<BTreeSet<&'static str>>,
+    /// The payload of `format`, while a full disk postpones the migration. No other file is created before it.
+    pub pending_format: Mutex<Option<Vec<u8>>>,
 }
 
 impl Directory {
@@ -63,6 +67,7 @@ impl Directory {
             network_tag,
             lengths: Mutex::default(),
             unsynced_subdirectories: Mutex::default(),
+            pending_format: Mutex::default(),
         })
     }
 
@@ -134,6 +139,12 @@ impl Directory {
         let mut indices = Vec::from_iter(self.lengths.lock()[kind as usize].by_index.keys().map(|key| key.0));
         indices.dedup();
         indices
+    }
+
+    /// Returns whether a file of `kinds` is known. Its recorded length may be 0 because `stat` has failed.
+    pub fn has_files(&self, kinds: &[FileKind]) -> bool {
+        let lengths = self.lengths.lock();
+        kinds.iter().any(|&kind| !lengths[kind as usize].by_index.is_empty())
     }
 
     /// Returns one more than the last known generation of `id`, or 0 if there is none.
@@ -216,11 +227,17 @@ impl Directory {
         for id in
             (0..self.count_generations(id).max(1)).rev().map(|generation| id.with_generation(generation))
         {
-            let path = self.get_path(&id);
-            ignore_not_found(self.file_system.remove_file(&path)).map_err(map_io_error("remove", &path))?;
-            self.record_length(&id, None);
+            self.remove_generation(&id)?;
         }
         self.faults.remove_file(id);
+        Ok(())
+    }
+
+    /// Like [`remove_file`](Self::remove_file), for only the generation that `id` names.
+    pub fn remove_generation(&self, id: &FileId) -> Result<()> {
+        let path = self.get_path(id);
+        ignore_not_found(self.file_system.remove_file(&path)).map_err(map_io_error("remove", &path))?;
+        self.record_length(id, None);
         Ok(())
     }
 
@@ -252,7 +269,10 @@ impl Directory {
 
     pub fn sync_path(&self, path: &Path) -> Result<()> {
         match self.mode {
-            AccessMode::Durable => self.file_system.sync_directory(path).map_err(map_io_error("sync", path)),
+            AccessMode::Durable => {
+                let sync = || self.file_system.sync_directory(path);
+                self.faults.pending_calls.run_call("sync", sync).map_err(map_io_error("sync", path))
+            }
             AccessMode::Bulk | AccessMode::ReadOnly => Ok(()),
         }
     }
@@ -278,10 +298,47 @@ impl Directory {
 
     /// Like [`write_record`](Self::write_record), for an encoded value.
     pub fn write_payload(&self, id: &FileId, payload: &[u8]) -> Result<()> {
+        check_size("a record", payload.len() as u64, u32::MAX.into())?;
         let bytes = format::encode_record(&self.get_preamble(id), payload);
-        let staged_file = self.stage_file(id, &[&bytes])?;
-        if matches!(id.kind, FileKind::Identity | FileKind::HeaderTip | FileKind::Certificates)
-            && self.faults.contains_file(id)
+        self.commit_record(self.stage_file(id, &[&bytes])?)
+    }
+
+    /// Like [`write_record`](Self::write_record). On a full disk it consumes the file `reserve_id`: it overwrites and
+    /// renames that file, because another writer could take the space that a removal frees.
+    pub fn write_record_with_reserve(
+        &self,
+        id: &FileId,
+        reserve_id: &FileId,
+        value: &impl Serialize,
+    ) -> Result<()> {
+        let error = match self.write_record(id, value) {
+            Err(error) if error.is_disk_full() => error,
+            result => return result,
+        };
+        let file = self.open_file(reserve_id, OpenMode::ReadWrite)?.ok_or(error)?;
+        let bytes = format::encode_record(&self.get_preamble(id), &format::encode_value(value));
+        let length = bytes.len() as u64;
+        let staged_file = StagedFile { directory: self, id, path: Some(self.get_path(reserve_id)), length };
+        self.record_length(reserve_id, None);
+        if file
+            .write_bytes(0, &bytes)
+            .and_then(|()| file.set_length(length))
+            .and_then(|()| file.sync_data())
+            .is_ok()
+        {
+            return self.commit_record(staged_file);
+        }
+        // A copy-on-write file system needs free space for an overwrite too.
+        drop((file, staged_file));
+        self.write_record(id, value)
+    }
+
+    fn commit_record(&self, staged_file: StagedFile) -> Result<()> {
+        let id = staged_file.id;
+        if matches!(
+            id.kind,
+            FileKind::Identity | FileKind::State | FileKind::HeaderTip | FileKind::Certificates
+        ) && self.faults.contains_file(id)
         {
             self.preserve_record(id)?;
         }
@@ -337,13 +394,23 @@ impl Directory {
     /// Returns the unchecked bytes of a record file, or `None` if it does not exist.
     pub fn read_file(&self, id: &FileId) -> Result<Option<Vec<u8>>> {
         let Some(file) = self.open_file(id, OpenMode::Read)? else { return Ok(None) };
-        let mut bytes = vec![0; file.get_length()?.min(MAX_RECORD_FILE_BYTES) as usize];
+        let mut byte_count = file.get_length()?;
+        if byte_count > MAX_RECORD_FILE_BYTES {
+            let mut prefix = [0; PREAMBLE_BYTES + FRAME_HEADER_BYTES];
+            file.read_bytes(0, &mut prefix)?;
+            let record_bytes = format::parse_record_length(&prefix).unwrap_or(0);
+            byte_count = byte_count.min(record_bytes.max(MAX_RECORD_FILE_BYTES));
+        }
+        let mut bytes = vec![0; byte_count as usize];
         file.read_bytes(0, &mut bytes)?;
         Ok(Some(bytes))
     }
 
     fn create_path(&self, id: &FileId, path: PathBuf, mode: OpenMode) -> Result<File> {
         self.check_writable()?;
+        if id.kind != FileKind::Format {
+            ownership::write_pending_format(self)?;
+        }
         let handle = self.file_system.open_file(&path, mode);
         Ok(self.wrap_handle(handle.map_err(map_io_error("create", &path))?, id, path))
     }
@@ -380,5 +447,27 @@ impl Drop for StagedFile<'_> {
             // The next open removes the file if this fails.
             let _ = self.directory.file_system.remove_file(path);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+
+    use super::*;
+    use crate::file_system::OsFileSystem;
+
+    #[test]
+    fn record_beyond_the_allocation_bound_is_read_whole() {
+        let root = tempfile::tempdir().unwrap();
+        let directory =
+            Directory::open(Arc::new(OsFileSystem::default()), root.path(), AccessMode::Bulk, 0).unwrap();
+        let (id, value) = (FileKind::Format.into(), Bytes::from(vec![7; MAX_RECORD_FILE_BYTES as usize + 1]));
+        directory.write_record(&id, &value).unwrap();
+        assert!(directory.read_record::<Bytes>(&id).unwrap() == Some(value));
+
+        let file = directory.open_file(&id, OpenMode::ReadWrite).unwrap().unwrap();
+        file.write_bytes(PREAMBLE_BYTES as u64, &[1]).unwrap();
+        assert_eq!(directory.read_file(&id).unwrap().unwrap().len() as u64, MAX_RECORD_FILE_BYTES);
     }
 }

@@ -119,6 +119,8 @@ pub enum StoreError {
         "the droplet of {droplet} is repeated, empty or differs in length from the others of epoch {epoch}"
     )]
     MismatchedDroplet { epoch: u64, droplet: DropletId },
+    #[error("epoch {epoch} has the maximum number of manifest drafts")]
+    TooManyDrafts { epoch: u64 },
     #[error("no durable slice of epoch {epoch} is stored")]
     MissingSlice { epoch: u64 },
     #[error("byte range {range:?} is not within a droplet of {droplet_bytes} bytes")]
@@ -132,6 +134,11 @@ impl StoreError {
             Self::Damaged(damage) => damage.cause == FormatError::Unreadable,
             _ => false,
         }
+    }
+
+    pub(crate) fn is_disk_full(&self) -> bool {
+        matches!(self, Self::Io { error, .. }
+            if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded))
     }
 
     /// Replaces the generic description of lost data, which the file layer cannot know.
@@ -162,6 +169,17 @@ pub(crate) fn ignore_media_error<T>(result: Result<T>) -> Result<Option<T>> {
             Ok(None)
         }
         other => other.map(Some),
+    }
+}
+
+/// Like [`ignore_media_error`], and also for a full disk.
+pub(crate) fn ignore_unwritable<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(error) if error.is_disk_full() => {
+            tracing::warn!("{error}");
+            Ok(None)
+        }
+        other => ignore_media_error(other),
     }
 }
 

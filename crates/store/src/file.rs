@@ -1,5 +1,6 @@
 //! An open file of a data directory, whose errors name its path.
 
+use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -44,7 +45,7 @@ impl File {
     }
 
     pub fn write_bytes(&self, offset: u64, bytes: &[u8]) -> Result<()> {
-        self.record_result(self.handle.write_bytes(offset, bytes).map_err(map_io_error("write", &self.path)))
+        self.run_write("write", || self.handle.write_bytes(offset, bytes))
     }
 
     pub fn get_length(&self) -> Result<u64> {
@@ -58,7 +59,7 @@ impl File {
     }
 
     pub fn set_length(&self, length: u64) -> Result<()> {
-        self.record_result(self.handle.set_length(length).map_err(map_io_error("truncate", &self.path)))
+        self.run_write("truncate", || self.handle.set_length(length))
     }
 
     pub fn deallocate_range(&self, offset: u64, byte_count: u64) -> Result<()> {
@@ -70,11 +71,16 @@ impl File {
         if !self.is_sync_enabled {
             return Ok(());
         }
-        self.record_result(self.handle.sync_data().map_err(map_io_error("sync", &self.path)))
+        self.run_write("sync", || self.handle.sync_data())
     }
 
     pub fn describe_damage(&self, cause: FormatError) -> StoreError {
         Damage { path: self.path.clone(), cause, lost: LostData::Contents }.into()
+    }
+
+    fn run_write(&self, operation: &'static str, write: impl FnOnce() -> io::Result<()>) -> Result<()> {
+        let result = self.faults.pending_calls.run_call(operation, write);
+        self.record_result(result.map_err(map_io_error(operation, &self.path)))
     }
 
     fn record_result<T>(&self, result: Result<T>) -> Result<T> {

@@ -4,6 +4,7 @@
 //! format                     the genesis to which the directory belongs      record
 //! identity.key               the node's secret key                           record
 //! state                      slice id, verified epochs, saved epochs         record
+//! state.reserve              disk space for a replacement of `state`         zeros
 //! holdings                   a copy of `blobs/holdings`                      record
 //! blobs/<name>               the node's own state, such as the address book  record
 //! headers/<pack>.pack        closed header segments                          frame log
@@ -21,7 +22,7 @@
 //! ```
 //!
 //! After a media error a file has further generations, `<name>.1` and so on: the continuations of a frame log,
-//! or the unreadable predecessors of a record.
+//! or the unreadable predecessors of a record. The generations of a draft are further drafts of its epoch.
 
 /// The suffix of a file that is not yet renamed to its final name.
 pub(crate) const TEMPORARY_SUFFIX: &str = ".tmp";
@@ -47,10 +48,11 @@ pub(crate) enum FileKind {
     CertificateSummaries = 14,
     PartialSegment = 15,
     HoldingsCopy = 16,
+    StateReserve = 17,
 }
 
 impl FileKind {
-    pub const ALL: [Self; 17] = [
+    pub const ALL: [Self; 18] = [
         Self::Format,
         Self::Identity,
         Self::State,
@@ -68,6 +70,7 @@ impl FileKind {
         Self::CertificateSummaries,
         Self::PartialSegment,
         Self::HoldingsCopy,
+        Self::StateReserve,
     ];
 
     /// The records that identify a directory. Every release accepts any of them in place of a lost `format`, so
@@ -94,6 +97,7 @@ impl FileKind {
             Self::CertificateSummaries => ("headers", "certificate-summaries"),
             Self::PartialSegment => ("headers", ".partial"),
             Self::HoldingsCopy => ("", "holdings"),
+            Self::StateReserve => ("", "state.reserve"),
         }
     }
 

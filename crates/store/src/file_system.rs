@@ -4,13 +4,13 @@ use std::any::Any;
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{FileExt, MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use rustix::fs::{
-    Advice, AtFlags, CWD, Dir, FallocateFlags, Mode, OFlags, fadvise, fallocate, mkdirat, openat, renameat,
-    statat, unlinkat,
+    Advice, AtFlags, CWD, Dir, FallocateFlags, Mode, OFlags, fadvise, fallocate, fstat, mkdirat, openat,
+    renameat, statat, unlinkat,
 };
 use rustix::io::{Errno, ReadWriteFlags, preadv2};
 
@@ -97,6 +97,19 @@ struct PinnedDirectory {
     device_and_inode: (u64, u64),
 }
 
+/// Gives `file` to the owner of `directory` if root has created it, so that the node's user can still open it after
+/// root has run a command on the directory. A file system or a user namespace may not permit that.
+pub fn inherit_owner(file: &File, directory: &File) -> io::Result<()> {
+    let owner = directory.metadata()?;
+    if owner.uid() == 0 || file.metadata()?.uid() != 0 {
+        return Ok(());
+    }
+    fchown(file, Some(owner.uid()), Some(owner.gid())).or_else(|error| match Errno::from_io_error(&error) {
+        Some(Errno::PERM | Errno::INVAL | Errno::NOTSUP | Errno::NOSYS) => Ok(()),
+        _ => Err(error),
+    })
+}
+
 impl OsFileSystem {
     /// Returns the directory and the path to pass to an `*at` system call.
     fn resolve_path<'a>(&'a self, path: &'a Path) -> (BorrowedFd<'a>, &'a Path) {
@@ -112,6 +125,14 @@ impl OsFileSystem {
         let (directory, path) = self.resolve_path(path);
         Ok(openat(directory, path, flags | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR)?.into())
     }
+
+    /// Opens a new file or directory, and gives it the owner of the pinned directory. It follows no symbolic link,
+    /// through which that owner could obtain any file of root.
+    fn open_new_path(&self, path: &Path, flags: OFlags) -> io::Result<File> {
+        let file = self.open_path(path, flags | OFlags::NOFOLLOW)?;
+        self.pinned.iter().try_for_each(|pinned| inherit_owner(&file, &pinned.descriptor))?;
+        Ok(file)
+    }
 }
 
 impl FileSystem for OsFileSystem {
@@ -122,7 +143,8 @@ impl FileSystem for OsFileSystem {
             OpenMode::Create => OFlags::RDWR | OFlags::CREATE | OFlags::TRUNC,
             OpenMode::CreateNew => OFlags::RDWR | OFlags::CREATE | OFlags::EXCL,
         };
-        Ok(Box::new(self.open_path(path, flags)?))
+        let open = if flags.contains(OFlags::CREATE) { Self::open_new_path } else { Self::open_path };
+        Ok(Box::new(open(self, path, flags)?))
     }
 
     fn rename_file(&self, source: &Path, target: &Path) -> io::Result<()> {
@@ -139,10 +161,11 @@ impl FileSystem for OsFileSystem {
         if self.pinned.is_none() {
             return fs::create_dir_all(path);
         }
-        let (directory, path) = self.resolve_path(path);
-        match mkdirat(directory, path, Mode::from_raw_mode(0o777)) {
+        let (directory, relative_path) = self.resolve_path(path);
+        match mkdirat(directory, relative_path, Mode::from_raw_mode(0o777)) {
+            Ok(()) => self.open_new_path(path, OFlags::DIRECTORY).map(drop),
             Err(Errno::EXIST) => Ok(()),
-            result => Ok(result?),
+            Err(error) => Err(error.into()),
         }
     }
 
@@ -153,7 +176,16 @@ impl FileSystem for OsFileSystem {
             if name == c"." || name == c".." {
                 continue;
             }
-            match statat(entries.fd()?, name, AtFlags::SYMLINK_NOFOLLOW) {
+            let directory = entries.fd()?;
+            let read_through_descriptor = |_| {
+                fstat(openat(
+                    directory,
+                    name,
+                    OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC,
+                    Mode::empty(),
+                )?)
+            };
+            match statat(directory, name, AtFlags::SYMLINK_NOFOLLOW).or_else(read_through_descriptor) {
                 // A read-only store may list a directory in which a running node removes files.
                 Err(Errno::NOENT) => {}
                 // Any other error recurs when the file is opened, and then affects only that file.

@@ -183,6 +183,12 @@ pub fn parse_record<'a>(bytes: &'a [u8], preamble: &Preamble) -> Result<&'a [u8]
     Ok(payload)
 }
 
+/// Returns the length of the record that starts with `prefix`.
+pub(crate) fn parse_record_length(prefix: &[u8]) -> Result<u64, FormatError> {
+    let preamble = Preamble::parse(prefix)?;
+    Ok(PREAMBLE_BYTES as u64 + FrameHeader::parse(&prefix[PREAMBLE_BYTES..], &preamble)?.get_frame_bytes())
+}
+
 pub(crate) fn check_checksum(bytes: &[u8], expected: u32) -> Result<(), FormatError> {
     if compute_checksum(bytes) == expected { Ok(()) } else { Err(FormatError::ChecksumMismatch) }
 }

@@ -73,7 +73,8 @@ impl Store {
             report.collect_damage(self.read_manifest(epoch))?;
         }
         for epoch in self.get_draft_epochs().into_iter().flatten() {
-            report.collect_damage(self.read_manifest_draft(epoch))?;
+            let files = report.collect_damage(self.read_draft_files(epoch))?;
+            report.damage.extend(files.into_iter().flat_map(|files| files.damage));
         }
         for name in self.node_state.list_blob_names()? {
             report.collect_damage(self.read_blob(&name))?;

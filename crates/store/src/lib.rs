@@ -18,6 +18,7 @@ mod log_set;
 mod node_state;
 mod options;
 mod ownership;
+mod pending_calls;
 mod raw;
 mod read_faults;
 mod slice_file;

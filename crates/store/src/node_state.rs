@@ -3,11 +3,12 @@
 //! ```text
 //! identity.key   record: | 32-byte secret key |
 //! state          record: | slice id | verified epochs | saved epochs |
+//! state.reserve  zeros, whose disk space a prune uses for `state` on a full disk
 //! blobs/<name>   record: | bytes |
 //! ```
 //!
 //! Crash behavior: each file is replaced atomically. A damaged one starts anew; the slice id is then read from the
-//! slice files. An unreadable identity is preserved, and is used again by the first open that can read it.
+//! slice files. An unreadable identity or state is preserved, and is used again by the first open that can read it.
 
 use std::sync::Arc;
 
@@ -20,12 +21,17 @@ use serde::{Deserialize, Serialize};
 
 use crate::directory::Directory;
 use crate::error::{
-    Damage, Result, StoreError, catch_damage, ignore_media_error, ignore_not_found, map_io_error,
+    Damage, Result, StoreError, catch_damage, ignore_media_error, ignore_not_found, ignore_unwritable,
+    map_io_error,
 };
 use crate::file_id::{FileId, FileKind};
+use crate::format;
 
 /// Half of the allowance that a data directory has for its identity and address book.
 const MAX_BLOB_BYTES: u64 = 512 << 10;
+/// The reserve for `state` is a whole number of these, with room for the record's headers and for two more ranges.
+const DISK_BLOCK_BYTES: u64 = 4096;
+const RESERVE_MARGIN_BYTES: u64 = 128;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct NodeState {
@@ -59,7 +65,57 @@ impl NodeStateStore {
             saved_epochs: RangeSet::new(),
         };
         let state = read_or_create(&directory, FileKind::State, damage, initial_state)?;
-        Ok(Self { directory, identity_key, state: RwLock::new(state), write_lock: Mutex::default() })
+        let store = Self { directory, identity_key, state: RwLock::new(state), write_lock: Mutex::default() };
+        store.merge_preserved_states()?;
+        Ok(store)
+    }
+
+    /// Takes over the marks of each `state` that was unreadable when it was replaced, and then removes that file.
+    /// A mark may have been withdrawn since: by a fork, which removes the slice, or by a submission of raw bodies.
+    fn merge_preserved_states(&self) -> Result<()> {
+        let (directory, id) = (&self.directory, FileId::from(FileKind::State));
+        let has_fault = directory.faults.contains_file(&id);
+        let list_epochs = |kind| {
+            RangeSet::from_iter(directory.list_indices(kind).into_iter().map(|epoch| epoch..epoch + 1))
+        };
+        let mut merged_ids = Vec::new();
+        for preserved_id in (1..directory.count_generations(&id)).rev().map(|index| id.with_generation(index))
+        {
+            let Ok(Some(mut preserved)) = directory.read_record::<NodeState>(&preserved_id) else { continue };
+            let (mut state, slice_epochs) = (self.state.write(), list_epochs(FileKind::Slice));
+            list_epochs(FileKind::RawLog)
+                .into_iter()
+                .for_each(|epochs| preserved.saved_epochs.remove(epochs));
+            state.verified_epochs.extend(preserved.verified_epochs.intersection(&slice_epochs));
+            state.saved_epochs.extend(preserved.saved_epochs.intersection(&slice_epochs));
+            if slice_epochs.is_empty() {
+                state.slice_id = preserved.slice_id;
+            }
+            merged_ids.push(preserved_id);
+        }
+        if !has_fault {
+            directory.faults.remove_file(&id);
+        }
+        if !merged_ids.is_empty()
+            && directory.is_writable()
+            && ignore_unwritable(directory.write_record(&id, &self.inspect_state(NodeState::clone)))?
+                .is_some()
+        {
+            let result = merged_ids.iter().try_for_each(|id| directory.remove_generation(id));
+            ignore_unwritable(result.and_then(|()| directory.sync_subdirectory(id.kind)))?;
+        }
+        Ok(())
+    }
+
+    /// Creates the reserve, unless it is large enough.
+    pub fn allocate_reserve(&self) -> Result<()> {
+        let (id, _guard) = (FileKind::StateReserve.into(), self.write_lock.lock());
+        let state_bytes = self.inspect_state(format::encode_value).len() as u64;
+        let byte_count = (state_bytes + RESERVE_MARGIN_BYTES).next_multiple_of(DISK_BLOCK_BYTES);
+        if self.directory.get_file_length(&id) >= Some(byte_count) {
+            return Ok(());
+        }
+        self.directory.stage_file(&id, &[&vec![0; byte_count as usize]])?.commit()
     }
 
     pub fn inspect_state<T>(&self, inspect: impl FnOnce(&NodeState) -> T) -> T {
@@ -68,11 +124,25 @@ impl NodeStateStore {
 
     /// Makes a change durable, and only then visible. A read-only store changes only its memory.
     pub fn update_state(&self, update: impl FnOnce(&mut NodeState)) -> Result<()> {
+        self.apply_update(update, |state| self.directory.write_record(&FileKind::State.into(), state))
+    }
+
+    /// Like [`update_state`](Self::update_state), and consumes the reserve if the disk is full.
+    pub fn update_state_with_reserve(&self, update: impl FnOnce(&mut NodeState)) -> Result<()> {
+        let (id, reserve_id) = (FileKind::State.into(), FileKind::StateReserve.into());
+        self.apply_update(update, |state| self.directory.write_record_with_reserve(&id, &reserve_id, state))
+    }
+
+    fn apply_update(
+        &self,
+        update: impl FnOnce(&mut NodeState),
+        write: impl FnOnce(&NodeState) -> Result<()>,
+    ) -> Result<()> {
         let _guard = self.write_lock.lock();
         let mut state = self.state.read().clone();
         update(&mut state);
         if self.directory.is_writable() && self.inspect_state(|stored| *stored != state) {
-            self.directory.write_record(&FileKind::State.into(), &state)?;
+            write(&state)?;
         }
         *self.state.write() = state;
         Ok(())
@@ -113,12 +183,18 @@ fn read_or_create<T: Serialize + DeserializeOwned>(
     initial_value: T,
 ) -> Result<T> {
     match catch_damage(directory.read_record(&kind.into()))? {
-        Ok(Some(value)) => return Ok(value),
+        Ok(Some(value)) => {
+            directory.faults.remove_file(&kind.into());
+            return Ok(value);
+        }
         Ok(None) => {}
         Err(file_damage) => damage.push(file_damage),
     }
     if directory.is_writable() {
-        ignore_media_error(directory.write_record(&kind.into(), &initial_value))?;
+        // A full disk prevents only the creation of a directory.
+        let is_established = directory.has_files(&[kind, FileKind::HeaderTip]);
+        let ignore_error = if is_established { ignore_unwritable } else { ignore_media_error };
+        ignore_error(directory.write_record(&kind.into(), &initial_value))?;
     }
     Ok(initial_value)
 }

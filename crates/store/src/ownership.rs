@@ -5,7 +5,8 @@
 //! ```
 //!
 //! Crash behavior: `format` is the first file of a directory, and is durable before any other is created. A
-//! migration replaces it first, so an earlier release refuses the directory before any other file has changed.
+//! migration replaces it first, so an earlier release refuses the directory before any other file is created or
+//! replaced.
 
 use std::any::Any;
 use std::io;
@@ -15,7 +16,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::directory::Directory;
 use crate::error::{
-    Damage, LostData, Result, StoreError, catch_damage, ignore_media_error, ignore_not_found, map_io_error,
+    Damage, LostData, Result, StoreError, catch_damage, ignore_media_error, ignore_not_found,
+    ignore_unwritable, map_io_error,
 };
 use crate::file_id::{FileId, FileKind};
 use crate::file_system::OpenMode;
@@ -75,7 +77,7 @@ pub(crate) fn claim_directory(directory: &Directory, genesis: &Genesis) -> Resul
     let damage = Damage { path: directory.get_path(&id), cause, lost: LostData::Contents };
     if has_own_file(directory)? {
         if directory.is_writable() {
-            ignore_media_error(directory.write_record(&id, &expected))?;
+            ignore_unwritable(directory.write_record(&id, &expected))?;
         }
         return Ok(Some(damage));
     }
@@ -88,7 +90,7 @@ pub(crate) fn claim_directory(directory: &Directory, genesis: &Genesis) -> Resul
 }
 
 /// Raises the version of the identifying records, which is all that version 2 changes. It continues an interrupted
-/// migration, and needs no free space, because a node must start on a full disk.
+/// migration. A node must start on a full disk, so the migration needs no free space or waits for it.
 pub(crate) fn migrate_directory(directory: &Directory) -> Result<()> {
     for id in FileKind::IDENTIFYING.map(FileId::from) {
         let (preamble, Ok(Some(bytes))) =
@@ -98,16 +100,39 @@ pub(crate) fn migrate_directory(directory: &Directory) -> Result<()> {
         };
         if !bytes.starts_with(&preamble.encode())
             && let Ok(payload) = format::parse_record(&bytes, &preamble)
-            && let Err(error) = directory.write_payload(&id, payload)
-            && id.kind == FileKind::Format
         {
-            // The other records can wait for the next start. If this write is torn, they replace `format`.
-            let file = directory.open_file(&id, OpenMode::ReadWrite)?.ok_or(error)?;
-            file.write_bytes(0, &format::encode_record(&preamble, payload))?;
-            file.sync_data()?;
-            ignore_media_error(directory.sync_subdirectory(id.kind))?;
+            if id.kind != FileKind::Format {
+                // These records can wait for the next start.
+                _ = directory.write_payload(&id, payload);
+                continue;
+            }
+            *directory.pending_format.lock() = Some(payload.to_vec());
+            match write_pending_format(directory) {
+                // A copy-on-write file system needs free space for an overwrite too.
+                Err(error) if error.is_disk_full() => {
+                    tracing::warn!("the migration waits for free space: {error}");
+                    return Ok(());
+                }
+                result => result?,
+            }
         }
     }
+    Ok(())
+}
+
+/// Writes `format` with the current version, if the migration has not done so yet.
+pub(crate) fn write_pending_format(directory: &Directory) -> Result<()> {
+    let (id, mut pending_payload) = (FileKind::Format.into(), directory.pending_format.lock());
+    if let Some(payload) = &*pending_payload
+        && let Err(error) = directory.write_payload(&id, payload)
+    {
+        // If this write is torn, the other identifying records replace `format`.
+        let file = directory.open_file(&id, OpenMode::ReadWrite)?.ok_or(error)?;
+        file.write_bytes(0, &format::encode_record(&directory.get_preamble(&id), payload))?;
+        file.sync_data()?;
+        ignore_media_error(directory.sync_subdirectory(id.kind))?;
+    }
+    *pending_payload = None;
     Ok(())
 }
 

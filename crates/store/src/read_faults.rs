@@ -13,6 +13,7 @@ use crate::error::{Damage, LostData, Result, map_io_error};
 use crate::file_id::{FileId, FileKind};
 use crate::file_system::FileSystem;
 use crate::format::FormatError;
+use crate::pending_calls::PendingCalls;
 
 /// Returns whether `error` reports a bad sector, or a corrupt structure of the file system.
 pub(crate) fn is_media_error(error: &io::Error) -> bool {
@@ -24,11 +25,17 @@ pub(crate) struct ReadFaults {
     /// The kind and index of each file that was unreadable or missing, and has not been replaced since.
     files: Mutex<BTreeSet<(FileKind, u64)>>,
     has_device_failed: AtomicBool,
+    pub pending_calls: PendingCalls,
 }
 
 impl ReadFaults {
     pub fn new(file_system: Arc<dyn FileSystem>) -> Self {
-        Self { file_system, files: Mutex::default(), has_device_failed: false.into() }
+        Self {
+            file_system,
+            files: Mutex::default(),
+            has_device_failed: false.into(),
+            pending_calls: PendingCalls::default(),
+        }
     }
 
     /// Runs `read`, an access to the file `id`. A repeated media error on a working disk is damage. So is a
@@ -39,6 +46,7 @@ impl ReadFaults {
         (id, path): (&FileId, &Path),
         mut read: impl FnMut() -> io::Result<T>,
     ) -> Result<T> {
+        let mut read = || self.pending_calls.run_call(operation, &mut read);
         read().or_else(|error| if is_media_error(&error) { read() } else { Err(error) }).map_err(|error| {
             let cause = if error.kind() == io::ErrorKind::UnexpectedEof {
                 FormatError::Truncated
@@ -58,7 +66,7 @@ impl ReadFaults {
     }
 
     pub fn check_device(&self) -> io::Result<()> {
-        let result = self.file_system.check_device();
+        let result = self.pending_calls.run_call("read", || self.file_system.check_device());
         self.has_device_failed.store(result.is_err(), Ordering::SeqCst);
         result
     }

@@ -33,6 +33,9 @@ pub(super) enum HostError {
     Encode(#[from] MissingSymbolsError),
     #[error("{0}")]
     Scratch(io::Error),
+    /// The decoder of the epoch that contains `height` cannot read a symbol back.
+    #[error("{cause}")]
+    LostSymbol { height: u64, cause: io::Error },
     #[error("the raw body at height {height} is not stored")]
     MissingBody { height: u64 },
     #[error("the certificate of height {height} is no longer stored")]
@@ -143,7 +146,16 @@ impl Context {
     /// the store if it finds damage.
     pub(super) fn finish_job<T>(&self, result: Result<T, impl Into<HostError>>) -> Result<T, LocalError> {
         self.publish_changes();
-        result.map_err(|error| LocalError(error.into().to_string()))
+        result.map_err(Into::into).map_err(|error: HostError| {
+            let cause = LocalError(error.to_string());
+            // Every retry would read the same bytes, so the epoch must be decoded again.
+            if let HostError::LostSymbol { height, .. } = error
+                && let Some(epoch) = self.store.find_epoch(height)
+            {
+                self.report_outcome(Outcome::DecoderFailed(epoch.index, cause.clone()));
+            }
+            cause
+        })
     }
 
     /// Like [`finish_job`](Self::finish_job), for work that has no outcome.
@@ -250,7 +262,7 @@ pub fn load_stored_state(store: &Store) -> Result<StoredState, StoreError> {
         tip: get_tip(&store.get_cursor()),
         epochs: store.get_epochs(),
         inventory: get_inventory(store),
-        slice: (store.get_usage().slice_bytes > 0).then(|| store.get_slice_id()),
+        slice: store.has_slice_files().then(|| store.get_slice_id()),
         address_book: address_book.unwrap_or_default(),
     })
 }

@@ -219,6 +219,11 @@ impl DecodedSymbols {
         Self { layout, symbols, last_symbol: Mutex::default() }
     }
 
+    fn load_symbol(&self, symbol: &KnownSymbol, pool: &BufferPool) -> Result<VerifiedSymbol, HostError> {
+        let height = self.layout.get_heights().start;
+        symbol.load_symbol(pool).map_err(|cause| HostError::LostSymbol { height, cause })
+    }
+
     pub(super) fn encode_droplets(
         &self,
         droplets: impl IntoIterator<Item = DropletId>,
@@ -226,7 +231,7 @@ impl DecodedSymbols {
     ) -> Result<Vec<VerifiedDroplet>, HostError> {
         let mut encoder = SliceEncoder::new(self.layout.get_graph(), droplets, pool);
         for symbol in self.symbols.values() {
-            encoder.add_symbol(&symbol.load_symbol(pool).map_err(HostError::Scratch)?);
+            encoder.add_symbol(&self.load_symbol(symbol, pool)?);
         }
         Ok(encoder.finish()?)
     }
@@ -291,7 +296,7 @@ impl DecodedSymbols {
             let known = self.symbols.get(&piece.symbol).ok_or(HostError::UndecodedBody { height })?;
             let symbol = match last_symbol.take().filter(|symbol| symbol.get_index() == piece.symbol) {
                 Some(symbol) => symbol,
-                None => known.load_symbol(pool).map_err(HostError::Scratch)?,
+                None => self.load_symbol(known, pool)?,
             };
             Ok(OutputPiece::from_symbol(last_symbol.insert(symbol), piece.data_range, can_splice))
         }))

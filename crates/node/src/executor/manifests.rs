@@ -11,10 +11,14 @@ use cistern_code::{
 use cistern_ledger::{ValidatorSignature, ValidatorState};
 use cistern_protocol::{JobError, LocalError, ManifestJob, ManifestOutcome, ManifestSignature, Outcome};
 use cistern_store::StoreError;
+use rand::seq::SliceRandom;
 
 use super::Executor;
 use super::context::{Context, HostError};
 use crate::manifests::{ManifestSubmission, SubmitManifestError};
+
+/// Bounds the files that one validator can create for an epoch. It does not affect the drafts of the others.
+const MAX_DRAFTS_PER_SIGNER: usize = 8;
 
 /// Why a manifest, a signature or part of a copy was not accepted.
 #[derive(Debug, thiserror::Error)]
@@ -27,6 +31,8 @@ pub(super) enum ManifestFault {
     UnsealedEpoch { epoch: u64 },
     #[error("the key {public_key} is not that of a validator at height {height}")]
     UnknownValidator { public_key: String, height: u64 },
+    #[error("each signer has already signed {MAX_DRAFTS_PER_SIGNER} other manifests of epoch {epoch}")]
+    ExcessDraft { epoch: u64 },
     #[error(transparent)]
     Size(#[from] ManifestSizeError),
     #[error("the manifest of epoch {epoch} is not stored")]
@@ -45,9 +51,10 @@ impl From<ManifestFault> for SubmitManifestError {
     fn from(fault: ManifestFault) -> Self {
         let cause = fault.to_string();
         match fault {
-            ManifestFault::False(_) | ManifestFault::UnknownValidator { .. } | ManifestFault::Size(_) => {
-                Self::Invalid(cause)
-            }
+            ManifestFault::False(_)
+            | ManifestFault::UnknownValidator { .. }
+            | ManifestFault::ExcessDraft { .. }
+            | ManifestFault::Size(_) => Self::Invalid(cause),
             ManifestFault::UnknownHeight { .. } | ManifestFault::UnsealedEpoch { .. } => Self::Early(cause),
             _ => Self::Local(LocalError(cause)),
         }
@@ -75,12 +82,13 @@ impl Executor {
                     ManifestOutcome::SignatureChecked { source, signature, result }
                 }
                 ManifestJob::LoadSignatures(epoch) => {
-                    let draft = context
-                        .store
-                        .read_manifest_draft(epoch)
-                        .inspect_err(|error| tracing::warn!("{error}"));
+                    let drafts = context.store.read_manifest_drafts(epoch);
+                    let mut drafts =
+                        drafts.inspect_err(|error| tracing::warn!("{error}")).unwrap_or_default();
+                    // Of one validator's signatures for an epoch, a peer relays only the first that arrives.
+                    drafts.shuffle(&mut rand::rng());
                     ManifestOutcome::SignaturesLoaded(
-                        draft.iter().flatten().flat_map(|draft| list_signatures(epoch, draft)).collect(),
+                        drafts.iter().flat_map(|draft| list_signatures(epoch, draft)).collect(),
                     )
                 }
                 ManifestJob::OpenCopy { source, copy, payload } => {
@@ -178,7 +186,7 @@ fn add_signature(context: &Context, gossiped: &ManifestSignature) -> Result<(), 
     let ManifestSignature { epoch, commitment, signature } = gossiped;
     let signers = load_signers(context, *epoch, commitment.validator_height)?;
     verify_signature(context, &signers, commitment, signature)?;
-    if let Some(mut draft) = read_draft(context, *epoch, commitment)?
+    if let Some(mut draft) = merge_drafts(context.store.read_manifest_drafts(*epoch)?, commitment)
         && draft.add_signature(signature.clone())
     {
         store_draft(context, &signers, draft)?;
@@ -209,9 +217,18 @@ fn submit_manifest(context: &Context, submission: ManifestSubmission) -> Result<
         return Ok(true);
     }
     let submitted = list_signatures(epoch, &draft);
-    for signature in read_draft(context, epoch, &commitment)?.into_iter().flat_map(|stored| stored.signatures)
-    {
-        draft.add_signature(signature);
+    let stored_drafts = context.store.read_manifest_drafts(epoch)?;
+    let is_at_limit = draft.signatures.iter().all(|submitted| {
+        let stored = stored_drafts.iter().flat_map(|stored| &stored.signatures);
+        stored.filter(|stored| stored.validator_index == submitted.validator_index).count()
+            >= MAX_DRAFTS_PER_SIGNER
+    });
+    match merge_drafts(stored_drafts, &commitment) {
+        Some(stored) => {
+            stored.signatures.into_iter().for_each(|signature| _ = draft.add_signature(signature))
+        }
+        None if is_at_limit => return Err(ManifestFault::ExcessDraft { epoch }),
+        None => {}
     }
     let is_certified = store_draft(context, &signers, draft)?;
     if !is_certified {
@@ -220,13 +237,14 @@ fn submit_manifest(context: &Context, submission: ManifestSubmission) -> Result<
     Ok(is_certified)
 }
 
-/// Returns the draft of `epoch` if it has this `commitment`.
-fn read_draft(
-    context: &Context,
-    epoch: u64,
-    commitment: &Commitment,
-) -> Result<Option<Manifest>, StoreError> {
-    Ok(context.store.read_manifest_draft(epoch)?.filter(|draft| draft.compute_commitment() == *commitment))
+/// Combines the signatures of those `drafts` that have this `commitment`.
+fn merge_drafts(drafts: Vec<Manifest>, commitment: &Commitment) -> Option<Manifest> {
+    drafts.into_iter().filter(|draft| draft.compute_commitment() == *commitment).reduce(
+        |mut merged, draft| {
+            draft.signatures.into_iter().for_each(|signature| _ = merged.add_signature(signature));
+            merged
+        },
+    )
 }
 
 /// Stores `draft`, whose signatures are verified, and returns whether they made it a manifest.

@@ -70,15 +70,11 @@ pub(super) fn write_slice(
 /// Deletes an epoch's raw bodies. If it has all of them, the node has verified it, even if it copied its slice.
 pub(super) fn prune_epoch(store: &Store, proof: SavedProof) -> Result<(), StoreError> {
     let epoch = proof.get_epoch();
-    if store
-        .get_epoch(epoch)
-        .is_some_and(|summary| store.get_raw_heights().gaps(&summary.get_heights()).next().is_none())
-    {
-        store.mark_epochs_verified(epoch..epoch + 1)?;
-    }
     // `Job::MarkSaved` may still be queued on another thread, and nothing proves a pruned epoch saved again.
-    store.mark_epochs_saved(epoch..epoch + 1)?;
-    store.prune_epoch(epoch)
+    let result = store.mark_epoch_for_pruning(epoch).and_then(|()| store.prune_epoch(epoch));
+    // Downloads are about to take the freed space. If this fails, the maintenance tries again.
+    _ = store.allocate_reserve();
+    result
 }
 
 /// Adds the first of `droplets` that fit under the storage cap to the stored slice, and returns their number.

@@ -354,3 +354,39 @@ fn repair_droplets_are_encoded_from_cached_symbols() {
     assert!(matches!(outcome, Outcome::RepairDropletsStored { result: Ok(1), .. }), "{outcome:?}");
     assert!(harness.serve_request(Request::Droplet { epoch: 0, droplet }) == Ok(expected));
 }
+
+#[test]
+fn raw_epochs_are_pruned_on_a_full_disk() {
+    let mut harness = Harness::with_blocks(&Chain::new());
+    harness.store_slice(0, 6, BlockOrigin::Raw).unwrap();
+    harness.store.allocate_reserve().unwrap();
+    harness.file_system.is_full.store(true, Ordering::SeqCst);
+    let outcome = harness.run_job(create_prune_job());
+    assert!(matches!(outcome, Outcome::Pruned { result: Ok(()), .. }), "{outcome:?}");
+    assert!(harness.inventory.saved_epochs.contains(&0) && !harness.inventory.raw_heights.contains(&0));
+}
+
+#[test]
+fn decoder_fails_when_a_delivery_cannot_read_its_scratch_file() {
+    let chain = Chain::new();
+    let mut harness = Harness::with_budget(&chain.genesis, 1 << 20);
+    harness.append_headers(0, chain.encode_headers(0..BLOCK_COUNT)).unwrap();
+    harness.decode_epoch(&chain, 1, Some(9));
+    let mut descriptors = std::fs::read_dir("/proc/self/fd").unwrap().map(|entry| entry.unwrap().path());
+    let scratch_path = descriptors.find(|path| {
+        path.read_link().is_ok_and(|target| target.starts_with(harness.scratch_directory.path()))
+    });
+    std::fs::write(scratch_path.unwrap(), "").unwrap();
+
+    let (sink, _receiver) = create_channel_sink();
+    harness.executor.add_stream(StreamId::OUTPUT, sink);
+    let (heights, origin) = (chain.epochs[1].get_heights(), BlockOrigin::Decoder(1));
+    let outcome = harness.run_job(Job::Deliver {
+        stream: StreamId::OUTPUT,
+        heights,
+        origin,
+        certified_heights: Vec::new(),
+    });
+    assert!(matches!(outcome, Outcome::DecoderFailed(1, _)), "{outcome:?}");
+    harness.wait_for_delivery().1.unwrap_err();
+}

@@ -5,6 +5,7 @@
 //! ```
 
 use std::ops::Range;
+use std::time::{Duration, Instant};
 
 use cistern_ledger::CHECKPOINT_INTERVAL;
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,8 @@ use crate::format;
 use crate::node_state::get_blob_id;
 
 const LOST_TIP_BLOB: &str = "lost-tip";
+/// A file system call that takes this long is reported. It is the default command timeout of Linux's block layer.
+const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A lasting fault of the data directory or of its header chain.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -54,6 +57,18 @@ impl Store {
         (!faults.is_empty()).then(|| StoreFault {
             cause: Vec::from_iter(faults.iter().map(|fault| &fault.cause[..])).join("; "),
             unreadable_heights: span.unwrap_or_default(),
+        })
+    }
+
+    /// Describes the oldest read, write or sync that has not returned for 30 s at `now`.
+    pub fn find_stalled_call(&self, now: Instant) -> Option<String> {
+        let (start_time, operation) = self.directory.faults.pending_calls.get_oldest_call()?;
+        let (root, elapsed) = (self.directory.root.display(), now.saturating_duration_since(start_time));
+        (elapsed >= STALL_TIMEOUT).then(|| {
+            format!(
+                "the disk of {root} does not respond: one {operation} call has not returned for {} s",
+                elapsed.as_secs()
+            )
         })
     }
 

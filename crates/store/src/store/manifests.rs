@@ -2,7 +2,6 @@
 //!
 //! ```text
 //! slices/<epoch>.manifest   record: | validator height | slice hashes | a quorum of signatures |
-//! slices/<epoch>.draft      the same, with fewer signatures; only at a validator's node
 //! ```
 //!
 //! Crash behavior: each file is replaced atomically. A draft that outlives its manifest's write is ignored.
@@ -20,8 +19,8 @@ use crate::file_id::{FileId, FileKind};
 pub(super) struct ManifestFiles {
     kind: FileKind,
     /// Never locked during I/O.
-    held_epochs: RwLock<RangeSet<u64>>,
-    write_lock: Mutex<()>,
+    pub(super) held_epochs: RwLock<RangeSet<u64>>,
+    pub(super) write_lock: Mutex<()>,
 }
 
 impl ManifestFiles {
@@ -85,17 +84,6 @@ impl Store {
     /// Returns the epochs whose manifest is held.
     pub fn get_manifest_epochs(&self) -> RangeSet<u64> {
         truncate_set(self.manifests.held_epochs.read().clone(), self.get_epoch_count())
-    }
-
-    /// Stores or replaces a manifest that still collects signatures. It is never served.
-    pub fn write_manifest_draft(&self, epoch: u64, draft: &Manifest) -> Result<()> {
-        self.sync_epochs(epoch..epoch + 1)?;
-        self.drafts.write_file(&self.directory, epoch, draft)
-    }
-
-    /// Returns the checksummed draft of `epoch`, or `None` if there is none.
-    pub fn read_manifest_draft(&self, epoch: u64) -> Result<Option<Manifest>> {
-        self.drafts.read_file(&self.directory, epoch)
     }
 
     /// Returns the epochs that have a draft and no manifest.

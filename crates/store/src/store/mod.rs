@@ -2,6 +2,7 @@
 
 mod blocks;
 mod certificates;
+mod drafts;
 mod droplets;
 mod epoch_ids;
 mod faults;
@@ -208,13 +209,18 @@ impl Store {
         self.node_state.inspect_state(|state| state.slice_id)
     }
 
+    /// Returns whether a file of droplets exists, readable or not. The slice id cannot change then.
+    pub fn has_slice_files(&self) -> bool {
+        self.directory.has_files(&[FileKind::Slice, FileKind::Repair])
+    }
+
     /// Changes the slice id durably. Fails with [`StoreError::SliceIdConflict`] once a slice is stored.
     pub fn set_slice_id(&self, slice_id: SliceId) -> Result<()> {
         self.directory.check_writable()?;
         check_slice_id(&self.genesis, slice_id)?;
         let _guard = self.slice_id_lock.write();
         let stored = self.get_slice_id();
-        if slice_id != stored && self.directory.get_total_bytes(&[FileKind::Slice, FileKind::Repair]) > 0 {
+        if slice_id != stored && self.has_slice_files() {
             return Err(StoreError::SliceIdConflict { requested: slice_id, stored });
         }
         self.node_state.update_state(|state| state.slice_id = slice_id)
@@ -243,6 +249,25 @@ impl Store {
         self.directory.check_writable()?;
         self.sync_epochs(epochs.clone())?;
         self.node_state.update_state(|state| insert_range(&mut state.saved_epochs, epochs))
+    }
+
+    /// Marks `epoch` as saved, and as verified if all its bodies are held, durably. On a full disk this consumes the
+    /// space of [`allocate_reserve`](Self::allocate_reserve), so call it only to prune the epoch.
+    pub fn mark_epoch_for_pruning(&self, epoch: u64) -> Result<()> {
+        self.directory.check_writable()?;
+        self.sync_epochs(epoch..epoch + 1)?;
+        let is_whole = self
+            .get_epoch(epoch)
+            .is_some_and(|summary| self.get_raw_heights().gaps(&summary.get_heights()).next().is_none());
+        self.node_state.update_state_with_reserve(|state| {
+            state.verified_epochs.extend(is_whole.then_some(epoch..epoch + 1));
+            state.saved_epochs.insert(epoch..epoch + 1);
+        })
+    }
+
+    /// Allocates the disk space that one prune needs. It does no I/O while that space is allocated.
+    pub fn allocate_reserve(&self) -> Result<()> {
+        self.node_state.allocate_reserve()
     }
 
     /// Removes the non-empty range `epochs` from the saved epochs, durably.

@@ -51,7 +51,7 @@ fn epoch_pages_raw_markers_and_drafts_of_the_first_release_open_whole() {
     assert_eq!(Vec::from_iter(store.get_raw_heights()), [514..516, 517..519]);
     assert_eq!(Vec::from_iter(store.get_slice_epochs()), [3..4, 254..257]);
     assert_eq!(Vec::from_iter(store.get_saved_epochs().into_iter().flatten()), [254, 255, 256]);
-    assert_eq!(store.read_manifest_draft(3).unwrap(), Some(create_draft()));
+    assert_eq!(store.read_manifest_drafts(3).unwrap(), [create_draft()]);
 }
 
 #[test]
@@ -88,16 +88,22 @@ fn migration_survives_a_failed_write_or_a_power_loss_at_any_step() {
             file_system.set_faults(Faults { failing_writes: write_index..end_index, ..Default::default() });
             let result = Store::open_with(ROOT, &workload.chain.genesis, build_options(&file_system));
             // The first five operations sync the directories. After them, a full disk must not prevent the start.
-            assert!(result.is_ok() || write_index < 5 || end_index == u64::MAX, "{write_index}");
+            assert!(result.is_ok() || write_index < 5, "{write_index}");
             for seed in 0..4 {
                 let file_system = file_system.copy_after_power_loss(0.5, seed);
                 let versions = list_versions(&file_system);
                 assert!(
-                    versions[0] == 2 || versions == [1; 4] && result.is_err(),
+                    versions[0] == 2 || versions == [1; 4] && (result.is_err() || end_index == u64::MAX),
                     "{write_index}: {versions:?}"
                 );
                 workload.assert_promises_kept(&workload.chain.open_store(&file_system), &promises);
                 assert_eq!(list_versions(&file_system), [2; 4]);
+            }
+            // A postponed migration precedes the first new file.
+            if let Ok(store) = result {
+                file_system.set_faults(Faults::default());
+                store.write_blob("peers", b"1").unwrap();
+                assert_eq!(list_versions(&file_system.copy_after_power_loss(0.0, 0))[0], 2, "{write_index}");
             }
         }
     }

@@ -16,5 +16,6 @@ mod losses;
 mod media_errors;
 mod memory_file_system;
 mod mounts;
+mod records;
 mod slices;
 mod workload;

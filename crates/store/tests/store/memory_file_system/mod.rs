@@ -36,6 +36,10 @@ pub struct Faults {
     pub is_device_absent: bool,
     /// Whether opening a file for writing fails with `EROFS`.
     pub is_read_only: bool,
+    /// Whether creating a file fails with `ENOSPC`.
+    pub is_full: bool,
+    /// Whether a listing reports each length as 0, as it does after a failed `stat`.
+    pub hides_lengths: bool,
 }
 
 #[derive(Default)]
@@ -168,6 +172,9 @@ impl FileSystem for MemoryFileSystem {
         }
         if matches!(mode, OpenMode::Create | OpenMode::CreateNew) {
             state.begin_write()?;
+            if state.faults.is_full {
+                return Err(io::ErrorKind::StorageFull.into());
+            }
             match state.find_inode(path) {
                 Ok(inode) => state.disk.inodes[inode].apply_change(Change::SetLength(0)),
                 Err(_) => {
@@ -212,6 +219,7 @@ impl FileSystem for MemoryFileSystem {
         state.check_access(directory)?;
         for path in state.disk.entries.keys().filter(|path| path.parent() == Some(directory)) {
             let length = state.find_inode(path).map_or(0, |inode| state.disk.inodes[inode].visible.len());
+            let length = if state.faults.hides_lengths { 0 } else { length };
             on_entry(path.file_name().unwrap().to_str().unwrap(), length as u64);
         }
         Ok(())

@@ -1,0 +1,139 @@
+//! The small files of a directory, on a disk that is full, fails or hangs.
+
+use std::os::unix::fs::{MetadataExt, chown};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use cistern_code::Manifest;
+use cistern_store::{Store, StoreError};
+
+use crate::chain::{Chain, ROOT, SLICE_ID, build_options};
+use crate::directories::read_tree;
+use crate::memory_file_system::{Faults, MemoryFileSystem};
+
+/// Returns a directory with the slices and the raw bodies of three epochs.
+fn populate_directory() -> (Chain, MemoryFileSystem) {
+    let (chain, file_system) = (Chain::new(6, 2), MemoryFileSystem::default());
+    let store = chain.open_with_headers(&file_system);
+    chain.write_bodies(&store, 0..6);
+    (0..3).for_each(|epoch| store.write_slice(epoch, &chain.encode_slice(epoch)).unwrap());
+    (chain, file_system)
+}
+
+fn create_read_fault(file_system: &MemoryFileSystem, name: &str) -> Faults {
+    Faults { unreadable_range: Some((file_system.find_inode(name), 0..u64::MAX)), ..Default::default() }
+}
+
+fn list_marks(store: &Store) -> [Vec<u64>; 2] {
+    [store.get_verified_epochs(), store.get_saved_epochs()]
+        .map(|epochs| epochs.into_iter().flatten().collect())
+}
+
+fn create_draft(validator_height: u64) -> Manifest {
+    Manifest { validator_height, slice_hashes: vec![7; 32], signatures: Vec::new() }
+}
+
+#[test]
+fn unreadable_state_is_merged_once_when_it_is_readable_again() {
+    let (chain, file_system) = populate_directory();
+    let store = chain.open_store(&file_system);
+    store.mark_epochs_verified(0..2).unwrap();
+    store.mark_epochs_saved(0..2).unwrap();
+    store.prune_epoch(0).unwrap();
+    drop(store);
+    file_system.set_faults(create_read_fault(&file_system, "state"));
+    chain.open_store(&file_system).mark_epochs_verified(2..3).unwrap();
+    file_system.set_faults(Faults::default());
+
+    // Epoch 1 is still raw, and a submission may have withdrawn its saved mark.
+    let store = chain.open_store(&file_system);
+    assert_eq!(list_marks(&store), [vec![0, 1, 2], vec![0]]);
+    store.unmark_epochs_saved(0..1).unwrap();
+    let store = chain.open_store(&file_system.copy_after_power_loss(0.0, 0));
+    assert_eq!(list_marks(&store), [vec![0, 1, 2], vec![]]);
+}
+
+#[test]
+fn damaged_record_does_not_prevent_an_open_on_a_full_disk() {
+    for name in ["format", "state", "identity.key"] {
+        let (chain, file_system) = populate_directory();
+        file_system.edit_file(name, |data| *data.last_mut().unwrap() ^= 1);
+        file_system.set_faults(Faults { is_full: true, ..Default::default() });
+        let store = Store::open_with(ROOT, &chain.genesis, build_options(&file_system)).unwrap();
+        let report = store.check_integrity().unwrap();
+        assert_eq!((report.body_count, report.slice_count, report.damage.len()), (6, 3, 1), "{name}");
+    }
+}
+
+#[test]
+fn reserve_makes_the_marks_of_a_prune_durable_on_a_full_disk() {
+    let (chain, file_system) = populate_directory();
+    let store = chain.open_store(&file_system);
+    store.allocate_reserve().unwrap();
+    file_system.set_faults(Faults { is_full: true, ..Default::default() });
+    // No other write may consume the reserve.
+    store.mark_epochs_saved(1..2).unwrap_err();
+    store.mark_epoch_for_pruning(0).unwrap();
+    store.mark_epoch_for_pruning(1).unwrap_err();
+    assert_eq!(list_marks(&chain.open_store(&file_system.copy_after_power_loss(0.0, 0))), [[0], [0]]);
+}
+
+#[test]
+fn slice_id_stays_fixed_when_the_lengths_of_the_slices_are_unknown() {
+    let (chain, file_system) = populate_directory();
+    file_system.set_faults(Faults { hides_lengths: true, ..Default::default() });
+    let result = chain.open_store(&file_system).set_slice_id(SLICE_ID + 1);
+    assert!(matches!(result, Err(StoreError::SliceIdConflict { .. })), "{result:?}");
+}
+
+#[test]
+fn draft_replaces_neither_another_commitment_nor_an_unreadable_file() {
+    let (chain, file_system) = populate_directory();
+    let store = chain.open_store(&file_system);
+    [1, 2, 1].into_iter().for_each(|height| store.write_manifest_draft(0, &create_draft(height)).unwrap());
+    file_system.set_faults(create_read_fault(&file_system, "slices/0000000000.draft"));
+    store.write_manifest_draft(0, &create_draft(3)).unwrap();
+    file_system.set_faults(Faults::default());
+    assert_eq!(store.read_manifest_drafts(0).unwrap(), [1, 2, 3].map(create_draft));
+
+    file_system.edit_file("slices/0000000000.draft", |data| *data.last_mut().unwrap() ^= 1);
+    assert_eq!(store.check_integrity().unwrap().damage.len(), 1);
+    let store = chain.open_store(&file_system.copy_after_kill());
+    assert_eq!(store.read_manifest_drafts(0).unwrap(), [2, 3].map(create_draft));
+    assert!(store.get_draft_epochs().contains(&0));
+}
+
+#[test]
+fn sync_that_does_not_return_is_reported_until_it_does() {
+    let (chain, file_system) = populate_directory();
+    let store = chain.open_store(&file_system);
+    let (start_time, sync_count) = (Instant::now(), file_system.get_sync_count());
+    let find_later = || store.find_stalled_call(Instant::now() + Duration::from_secs(30));
+    let reports = thread::scope(|scope| {
+        let _guard = file_system.sync_gate.write();
+        scope.spawn(|| store.mark_epochs_saved(0..1).unwrap());
+        while file_system.get_sync_count() == sync_count {
+            thread::yield_now();
+        }
+        (store.find_stalled_call(start_time), find_later())
+    });
+    assert_eq!((reports.0, find_later()), (None, None));
+    assert!(reports.1.unwrap().starts_with("the disk of /data does not respond: one sync call"));
+}
+
+#[test]
+fn files_that_root_creates_belong_to_the_owner_of_the_directory() {
+    const OWNER_ID: u32 = 61_234;
+    let (chain, directory) = (Chain::new(6, 2), tempfile::tempdir().unwrap());
+    if chown(&directory, Some(OWNER_ID), Some(OWNER_ID)).is_err() {
+        return eprintln!("skipped: only root can change the owner of a directory");
+    }
+    let store = Store::open(&directory, &chain.genesis).unwrap();
+    store.append_headers(&chain.verify_headers(0..6)).unwrap();
+    chain.write_bodies(&store, 0..6);
+    drop(store);
+    for path in read_tree(directory.path()).into_keys() {
+        let metadata = path.metadata().unwrap();
+        assert_eq!((metadata.uid(), metadata.gid()), (OWNER_ID, OWNER_ID), "{}", path.display());
+    }
+}
