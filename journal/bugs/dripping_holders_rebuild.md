@@ -12,6 +12,9 @@
 - **Failed attempts:** without that probe, `peers_that_were_overloaded_replace_dripping_ones` took 75.8 s of its 75 on one
   seed. All honest peers kept the estimate of an overload that had ended, so the dripping ones looked fastest. Seeds 1 to 12
   took 64 to 78 s before any change, and take 64 to 67 s now.
+- **Found later:** the deadline ran only while the link's window had room, and silent connections under new keys kept it full.
+  It now also runs while all of the epoch's requests are at unproven inbound peers. The test is
+  `holders_under_new_keys_that_fill_the_window_delay_the_report_for_a_bounded_time`.
 - **Cost:** in that test the download ratio rose from 1.06–1.16 to 1.10–1.26. If only dripping peers send, they look like a
   slow local link, and the solver starts after 57 s. Other simulated figures are in
   [header_hedge_stall](header_hedge_stall.md).

@@ -13,5 +13,17 @@
   raise it for the honest peers.
 - **Cost:** liars can still delay each need by a timeout for each draw that they win. Peers that drip more than 1 MB look
   like a slow local link, and extend a timeout to 52 s.
+- **Simulated cost:** seconds to ready at p99, and the largest download ratio, with `--tick-ms 5` and each scenario's seed.
+  The second figure includes all fixes of stalls by one host.
+
+  | Scenario | Seconds | Download ratio |
+  | --- | --- | --- |
+  | `poison` | 19.7, 19.5 | 1.064, 1.053 |
+  | `stopping-set` | 9.1, 9.1 | 1.017, 1.015 |
+  | `slow-link` | 42.0, 42.8 | 1.028, 1.040 |
+  | `thin-peers` | 40.8, 40.4 | 1.008, 1.012 |
+  | `slow-uplinks` | 20.1, 20.8 | 1.127, 1.140 |
+  | `false-raw-offer` | 6.7, 6.1 | 1.308, 1.448 |
+
 - **Tests:** `header_arrives_although_nearby_liars_pass_the_hedge_between_them`,
   `many_connections_of_one_host_count_once_in_the_typical_speed_and_the_load`, `checks/regressions/header_hedge_stall.py`.

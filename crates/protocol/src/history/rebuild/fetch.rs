@@ -10,7 +10,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::elimination::Elimination;
 use super::offers::{Claim, Offers};
 use super::plan::PeelPlan;
-use super::progress::ProgressWatch;
+use super::progress::{ProgressWatch, is_drawn_or_proven};
 use super::select::{Selection, SymbolClaim};
 use crate::fetch::{Need, Priority, Requester};
 use crate::state::context::Context;
@@ -157,7 +157,15 @@ impl EpochFetch {
 
     /// Counts the time since the last tick against the deadline, if `may_wait` and the epoch waits only for peers.
     pub(super) fn update_stall(&mut self, context: &Context, may_wait: bool) {
-        let is_waiting = may_wait && self.has_capacity(context);
+        // Requests to new inbound keys can fill the link's window while nothing arrives.
+        let has_only_unproven_requests = || {
+            let requested = self.attempts.iter().filter(|(_, attempt)| {
+                matches!(attempt.stage, Stage::Requested(id) if context.requests.get(id).is_some_and(|pending| !pending.is_expired))
+            });
+            let mut sources = requested.filter_map(|(source, _)| context.peers.get(source.0)).peekable();
+            sources.peek().is_some() && !sources.any(is_drawn_or_proven)
+        };
+        let is_waiting = may_wait && (self.has_capacity(context) || has_only_unproven_requests());
         let timeout = context.requests.get_progress_timeout(&context.peers, self.symbol_bytes);
         self.progress.update(context.get_time(), is_waiting, self.elimination.is_solving(), timeout);
         self.is_stalled = self.is_idle || self.progress.is_expired;

@@ -91,7 +91,7 @@ impl ProgressWatch {
     /// Elimination verifies little until all of its droplets have arrived, so those of drawn or proven peers count.
     /// Their number is bounded by the restart of the decoder.
     pub(super) fn record_retained(&mut self, sender: &Peer) {
-        if sender.info.is_outbound || !sender.is_on_probation() {
+        if is_drawn_or_proven(sender) {
             self.clear_requests(sender);
             if !self.is_restarted {
                 self.record_progress();
@@ -109,4 +109,9 @@ impl ProgressWatch {
             request_counts.remove(&sender.group);
         }
     }
+}
+
+/// Whether one host cannot supply such peers without limit.
+pub(super) fn is_drawn_or_proven(peer: &Peer) -> bool {
+    peer.info.is_outbound || !peer.is_on_probation()
 }

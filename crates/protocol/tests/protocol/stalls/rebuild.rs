@@ -1,6 +1,6 @@
 //! Epochs that are rebuilt or read from droplets.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use cistern_code::{DecodeEvent, DegreeClass, DropletId, SolveResult};
@@ -221,4 +221,22 @@ fn read_falls_back_to_a_rebuild_while_its_droplets_drip() {
     });
     // A slow honest holder has had time too.
     assert!(opened_at.unwrap() > dripped_at.unwrap() + Duration::from_secs(30));
+}
+
+#[test]
+fn holders_under_new_keys_that_fill_the_window_delay_the_report_for_a_bounded_time() {
+    let mut network = create_joiner();
+    let mut liars = VecDeque::new();
+    for round in 0..3000 {
+        liars.extend(
+            (0..8).map(|index| network.connect_peer(true, announce_slice((8 * round + index) % 400))),
+        );
+        liars.drain(..liars.len().saturating_sub(40)).for_each(|liar| network.close_connection(liar));
+        network.run_for(0.03, |network, action| {
+            if let Action::Run(job) = action {
+                execute_job(network, job)
+            }
+        });
+    }
+    assert_eq!(network.get_unavailable_height(), Some(0));
 }
