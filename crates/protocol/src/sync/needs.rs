@@ -28,6 +28,8 @@ const RAW_STALL_TIME: Duration = Duration::from_secs(5);
 const RAW_STALL_LATENCY_COUNT: f64 = 8.0;
 /// For how long after such a stall every epoch is fetched as droplets first.
 const RAW_DISTRUST_TIME: Duration = Duration::from_secs(30);
+/// With more partly raw epochs than this, those are completed before older history.
+const MAX_WAITING_PARTIAL_COUNT: usize = 2;
 
 /// The sealed epochs to fetch, in order of priority. An epoch whose peel has stalled is in both lists.
 #[derive(Debug, Default)]
@@ -84,6 +86,18 @@ impl Needs {
             if is_raw_preferred
                 || self.needs_raw_fallback(context, rebuild, epoch)
                     && may_fetch_raw(context, epoch, &self.raw_epochs)
+            {
+                self.raw_epochs.push(epoch);
+            }
+        }
+        // An epoch that was just sealed can be encoded and pruned only once it is whole, and its last bodies take no
+        // decoder. So they do not wait behind the history that a joiner rebuilds.
+        for epoch in context.local.iter_partial_raw_epochs() {
+            if !context.local.has_slice(epoch)
+                && context.local.lacks_only_new_bodies(epoch)
+                && !self.coded_epochs.contains(&epoch)
+                && !self.raw_epochs.contains(&epoch)
+                && is_raw_preferred(context, epoch)
             {
                 self.raw_epochs.push(epoch);
             }
@@ -147,7 +161,20 @@ fn iter_store_epochs(
         .flatten()
         // These are marked only when they are pruned, and must not keep later ones from being listed.
         .filter(|&epoch| !local.has_all_bodies(epoch));
+    // Parts of epochs would else accumulate on disk until the rebuild of history reaches them.
+    let unencoded_epochs = Vec::from_iter(
+        (local.iter_partial_raw_epochs())
+            .filter(|epoch| !local.has_slice(*epoch) && !postponed_epochs.contains(epoch)),
+    );
+    let is_needed = |epoch: &u64| undeferred_ranges.iter().any(|epochs| epochs.contains(epoch));
+    let mut promoted_epochs = Vec::new();
+    if unencoded_epochs.len() > MAX_WAITING_PARTIAL_COUNT {
+        // The epochs in progress stay first, or they would lose their memory.
+        let unopened_epochs = unencoded_epochs.into_iter().filter(|&epoch| !rebuild.has_fetch(epoch));
+        promoted_epochs.extend(rebuild.iter_open_epochs().chain(unopened_epochs).filter(is_needed));
+    }
     let missing_slices = started_epochs
+        .chain(promoted_epochs)
         .chain(undeferred_ranges.into_iter().flatten())
         .chain(copied_epochs)
         .filter(|&epoch| !context.slice_backlog.contains(epoch))

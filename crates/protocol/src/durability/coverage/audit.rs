@@ -30,6 +30,12 @@ use crate::witnesses::Quota;
 
 /// The requests that may be on time or arriving at once. It keeps the queue in front of new blocks short.
 const MAX_ACTIVE_REQUEST_COUNT: usize = 8;
+/// A response that has begun holds one of those for this long, or for `SAMPLE_TIMEOUT_FACTOR` times the median
+/// duration of the verified ones. Arriving bytes are no progress, since a liar can drip them.
+const MIN_SAMPLE_TIMEOUT: Duration = Duration::from_secs(10);
+const SAMPLE_TIMEOUT_FACTOR: u32 = 4;
+/// The end of the audit waits this many such timeouts for a response that has begun.
+const FINAL_TIMEOUT_COUNT: u32 = 6;
 /// The audit ends once no holder has appeared or answered for this long.
 const QUIET_TIME: Duration = Duration::from_secs(5);
 /// It also ends once its candidates have grown by less than `MIN_GROWTH_PERCENT` in this time. Nodes that keep
@@ -71,6 +77,7 @@ struct Candidate {
     busy_count: u8,
     /// The droplet that is requested or being verified.
     attempt: Option<(RequestId, DropletId)>,
+    requested_at: Duration,
     /// The plain copy and then the soliton droplets, each with its neighbors.
     droplets: Vec<(DropletId, Vec<SymbolIndex>)>,
 }
@@ -90,6 +97,8 @@ pub(super) struct Audit {
     /// The requests that were not refused as busy.
     request_count: usize,
     received_bytes: u64,
+    /// The time from request to verdict of each correct droplet, in ascending order.
+    sample_durations: Vec<Duration>,
     started_at: Duration,
     progress_at: Duration,
     /// When the candidates had last grown by `MIN_GROWTH_PERCENT`, and their number then.
@@ -120,6 +129,7 @@ impl Audit {
             congested_holders: CongestedHolders::default(),
             request_count: 0,
             received_bytes: 0,
+            sample_durations: Vec::new(),
             started_at: context.get_time(),
             progress_at: context.get_time(),
             last_growth: (context.get_time(), 0),
@@ -175,6 +185,11 @@ impl Audit {
         let Some(index) = self.candidates.iter().position(is_sender) else { return };
         let candidate = &mut self.candidates[index];
         (candidate.attempt, self.is_selection_due, self.progress_at) = (None, true, context.get_time());
+        if is_correct {
+            let duration = context.get_time() - candidate.requested_at;
+            self.sample_durations
+                .insert(self.sample_durations.partition_point(|&other| other < duration), duration);
+        }
         if !is_correct {
             self.fail_candidate(index);
         } else if droplet.slot >= SLICE_DROPLET_COUNT {
@@ -236,6 +251,7 @@ impl Audit {
                 sample: None,
                 busy_count: 0,
                 attempt: None,
+                requested_at: Duration::ZERO,
                 droplets: droplets.map(|id| (id, self.graph.get_neighbors(id))).collect(),
             });
             self.progress_at = context.get_time();
@@ -253,7 +269,7 @@ impl Audit {
         let priority = if self.is_background { Priority::Background } else { Priority::Bulk };
         let max_request_count =
             get_size_limit(context).min(MAX_REQUESTS_PER_CANDIDATE * self.candidates.len());
-        for active_count in self.count_live_attempts(context)..MAX_ACTIVE_REQUEST_COUNT {
+        for active_count in self.count_live_attempts(context, 1)..MAX_ACTIVE_REQUEST_COUNT {
             if self.request_count >= max_request_count
                 || !context.requests.is_admitted(Requester::Audit, priority)
             {
@@ -269,6 +285,7 @@ impl Audit {
             let need = Need::new(Requester::Audit, priority, request, session.map.symbol_bytes);
             candidate.attempt =
                 context.get_engine().fetch_from(need, candidate.connection).zip(Some(droplet));
+            candidate.requested_at = context.get_time();
             self.request_count += 1;
         }
     }
@@ -336,13 +353,27 @@ impl Audit {
 
     /// Counts the droplets that are on time, arriving or being verified. A holder that keeps a request in its queue,
     /// while it answers others, counts as busy and cannot prolong the audit.
-    fn count_live_attempts(&self, context: &Context) -> usize {
-        let is_live = |pending: &PendingRequest| {
-            pending.lateness == Lateness::OnTime
-                || pending.has_started() && pending.lateness != Lateness::Overdue
+    /// So does one whose response is incomplete after `timeout_count` timeouts.
+    fn count_live_attempts(&self, context: &Context, timeout_count: u32) -> usize {
+        let now = context.get_time();
+        // Until a droplet has arrived, the local link may be the cause, and further requests would slow it more.
+        let timeout = (self.sample_durations.get(self.sample_durations.len() / 2))
+            .map_or((now - self.started_at) / 2, |&median| SAMPLE_TIMEOUT_FACTOR * median)
+            .max(MIN_SAMPLE_TIMEOUT);
+        let is_live = |pending: &PendingRequest, requested_at| {
+            now < requested_at + timeout_count * timeout
+                && (pending.lateness == Lateness::OnTime
+                    || pending.has_started() && pending.lateness != Lateness::Overdue)
         };
-        let attempts = self.candidates.iter().filter_map(|candidate| candidate.attempt);
-        attempts.filter(|&(id, _)| context.requests.get(id).is_none_or(is_live)).count()
+        let attempts = self
+            .candidates
+            .iter()
+            .filter_map(|candidate| Some((candidate.attempt?.0, candidate.requested_at)));
+        attempts
+            .filter(|&(id, requested_at)| {
+                context.requests.get(id).is_none_or(|pending| is_live(pending, requested_at))
+            })
+            .count()
     }
 
     /// Returns the tally of each epoch, and the verified holders that count.
@@ -382,7 +413,7 @@ impl Audit {
             keys.any(|key| !self.keys.contains(&key))
         };
         let is_quiet = (is_exhausted || now >= self.progress_at + QUIET_TIME)
-            && self.count_live_attempts(context) == 0
+            && self.count_live_attempts(context, FINAL_TIMEOUT_COUNT) == 0
             && (now >= self.started_at + MAX_DIAL_WAIT || !is_connecting());
         self.has_reached_target || is_quiet || now >= self.started_at + AUDIT_TIMEOUT
     }

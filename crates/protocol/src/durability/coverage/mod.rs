@@ -167,9 +167,9 @@ impl Coverage {
             audit.request_droplets(context, session);
         }
         if (is_tick || audit.has_reached_target) && audit.is_finished(context) {
-            let (result, kind) = (audit.summarize(context), audit.kind);
+            let (result, kind, is_background) = (audit.summarize(context), audit.kind, audit.is_background);
             self.end_audit(context);
-            self.apply_result(context, result, kind);
+            self.apply_result(context, result, kind, is_background);
         }
     }
 
@@ -211,7 +211,13 @@ impl Coverage {
         }
     }
 
-    fn apply_result(&mut self, context: &mut Context, result: AuditResult, kind: AuditKind) {
+    fn apply_result(
+        &mut self,
+        context: &mut Context,
+        result: AuditResult,
+        kind: AuditKind,
+        is_background: bool,
+    ) {
         let AuditSummary { epoch, epoch_count, live_slice_count, busy_holder_count, .. } = result.summary;
         let coding = context.config.coding;
         let select_verdict =
@@ -229,12 +235,22 @@ impl Coverage {
         if kind == AuditKind::Sampling || !is_unknown {
             self.audited_epoch_count = epoch_count;
         }
+        if kind == AuditKind::Sampling {
+            let has_shortfall = is_unknown && live_slice_count < coding.min_saved_slices;
+            self.schedule.record_shortfall(context, has_shortfall, is_background);
+        }
+        let is_shortfall_persistent = self.schedule.is_shortfall_persistent();
         let had_alarm = self.describe_alarm(context).is_some();
         let low_tallies = result.tallies.clone().into_iter().filter(|(_, tally)| match kind {
-            AuditKind::Sampling => is_coverage_low(&coding, tally),
+            AuditKind::Sampling => is_coverage_low(&coding, tally, is_shortfall_persistent),
             AuditKind::Census => tally.get_verdict(&coding) == Verdict::NotSaved,
         });
         self.alarm = Some((low_tallies.collect(), kind));
+        let lowest = self.alarm.as_ref().and_then(|(tallies, _)| find_lowest_coded(context, tallies));
+        self.schedule.recovery_slice_count = lowest.map(|(_, tally)| match kind {
+            AuditKind::Sampling => tally.get_required_count(&coding).max(get_alarm_slice_count(&coding)),
+            AuditKind::Census => tally.get_required_count(&coding),
+        });
         self.is_limited_by_subnet_cap = is_limited_by_subnet_cap(context, epoch);
         if kind == AuditKind::Sampling {
             tracing::info!(epoch, live_slice_count, "audited an epoch");
@@ -242,7 +258,7 @@ impl Coverage {
             for epochs in &select_verdict(Verdict::Saved) & &unconfirmed_epochs {
                 context.actions.run_job(Job::MarkSaved(epochs));
             }
-            self.repairer.plan_repairs(context, &result);
+            self.repairer.plan_repairs(context, &result, is_shortfall_persistent);
             self.result = Some(Arc::new(result));
         }
         match self.describe_alarm(context) {

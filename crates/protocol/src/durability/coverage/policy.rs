@@ -24,9 +24,16 @@ pub fn get_alarm_slice_count(coding: &CodingParameters) -> u32 {
     scale_min_saved_slices(coding, ALARM_PERCENT)
 }
 
-/// Whether `tally` raises the alarm. Holders that did not answer are no reason for one.
-pub(super) fn is_coverage_low(coding: &CodingParameters, tally: &Tally) -> bool {
-    tally.claimed_count < get_alarm_slice_count(coding) || tally.get_verdict(coding) == Verdict::NotSaved
+/// Whether `tally` raises the alarm. Holders that did not answer are a reason for one only if
+/// `is_shortfall_persistent`: one audit cannot tell liars from the holders that a crowd of joiners keeps busy.
+pub(super) fn is_coverage_low(
+    coding: &CodingParameters,
+    tally: &Tally,
+    is_shortfall_persistent: bool,
+) -> bool {
+    tally.claimed_count < get_alarm_slice_count(coding)
+        || tally.get_verdict(coding) == Verdict::NotSaved
+        || is_shortfall_persistent && tally.verified_count < coding.min_saved_slices
 }
 
 /// The margin of `tally`, unless it is negative only for lack of answers.

@@ -73,7 +73,12 @@ impl Repairer {
     ///
     /// Epochs mostly have the same holders, so the audited one stands for those after it. Consecutive epochs
     /// also keep the announcement short.
-    pub(super) fn plan_repairs(&mut self, context: &mut Context, result: &AuditResult) {
+    pub(super) fn plan_repairs(
+        &mut self,
+        context: &mut Context,
+        result: &AuditResult,
+        is_shortfall_persistent: bool,
+    ) {
         let (coding, summary) = (&context.config.coding, &result.summary);
         let probability =
             compute_repair_probability(coding, summary.live_slice_count, summary.repair_droplet_count);
@@ -82,7 +87,8 @@ impl Repairer {
             return;
         }
         let local = &context.local;
-        let low_epochs = select_epochs(&result.tallies, |tally| is_coverage_low(coding, tally));
+        let low_epochs =
+            select_epochs(&result.tallies, |tally| is_coverage_low(coding, tally, is_shortfall_persistent));
         self.queue = &low_epochs & &local.get_inventory().slice_epochs;
         let excluded = local.get_inventory().repair_epochs.union(local.get_raw_epochs());
         excluded.for_each(|range| self.queue.remove(range));

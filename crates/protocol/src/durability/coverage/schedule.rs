@@ -28,6 +28,10 @@ const EARLY_SPREAD_BYTES_PER_S: f64 = 2e6;
 /// The spread grows by this factor with each audit that leaves an epoch unconfirmed, which bounds the audits that
 /// false claims can cause.
 const EARLY_BACKOFF_FACTOR: f64 = 4.0;
+/// A shortfall of verified slices raises the alarm once this many audits in a row have found it.
+const PERSISTENT_SHORTFALL_COUNT: u8 = 3;
+/// The delay of the audits that confirm a shortfall, in audit intervals: 22 to 68 minutes by default.
+const SHORTFALL_DELAY_FACTORS: Range<f64> = 0.0625..0.1875;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum AuditKind {
@@ -45,12 +49,30 @@ pub(super) struct AuditSchedule {
     early_at: Option<Duration>,
     /// The audits that have ended since the node last had no unconfirmed epoch.
     attempt_count: u8,
+    /// The consecutive audits that verified fewer than `min_saved_slices`, although most holders answered.
+    shortfall_count: u8,
+    /// While the alarm is raised: the distinct slices that would end it.
+    pub(super) recovery_slice_count: Option<u32>,
+    /// When to audit because the known peers claim that many.
+    recovery_at: Option<Duration>,
+    /// The audits of that kind since the alarm began. Their backoff bounds what false claims cost.
+    recovery_attempt_count: u8,
 }
 
 impl AuditSchedule {
     pub(super) fn new(context: &mut Context) -> Self {
         let periodic_at = draw_periodic_time(context, FIRST_DELAY_FACTORS);
-        Self { census_at: None, has_enough_claims: false, periodic_at, early_at: None, attempt_count: 0 }
+        Self {
+            census_at: None,
+            has_enough_claims: false,
+            periodic_at,
+            early_at: None,
+            attempt_count: 0,
+            shortfall_count: 0,
+            recovery_slice_count: None,
+            recovery_at: None,
+            recovery_attempt_count: 0,
+        }
     }
 
     /// Returns the audit that is due. The node must have all its slices and fetch no history.
@@ -68,7 +90,18 @@ impl AuditSchedule {
                 self.census_at = Some(now + MIN_EARLY_DELAY);
             }
         }
-        if self.is_periodic_due(now) || self.early_at.is_some_and(|early_at| now >= early_at) {
+        match self.recovery_slice_count {
+            None => (self.recovery_at, self.recovery_attempt_count) = (None, 0),
+            Some(slice_count) if count_known_slices(context) < slice_count => self.recovery_at = None,
+            Some(_) => {
+                _ = self
+                    .recovery_at
+                    .get_or_insert_with(|| draw_early_time(context, self.recovery_attempt_count))
+            }
+        }
+        if self.is_periodic_due(now)
+            || [self.early_at, self.recovery_at].iter().flatten().any(|&due_at| now >= due_at)
+        {
             return Some(AuditKind::Sampling);
         }
         self.census_at.filter(|&census_at| now >= census_at).map(|_| AuditKind::Census)
@@ -82,12 +115,32 @@ impl AuditSchedule {
         self.periodic_at = draw_periodic_time(context, DELAY_FACTORS);
     }
 
+    pub(super) fn is_shortfall_persistent(&self) -> bool {
+        self.shortfall_count >= PERSISTENT_SHORTFALL_COUNT
+    }
+
+    /// Takes the result of a sampling audit. Loaded holders refuse one that `is_background`, so it shows no shortfall.
+    pub(super) fn record_shortfall(
+        &mut self,
+        context: &mut Context,
+        has_shortfall: bool,
+        is_background: bool,
+    ) {
+        self.shortfall_count =
+            if has_shortfall { self.shortfall_count.saturating_add(u8::from(!is_background)) } else { 0 };
+        if has_shortfall && !self.is_shortfall_persistent() {
+            self.periodic_at = self.periodic_at.min(draw_periodic_time(context, SHORTFALL_DELAY_FACTORS));
+        }
+    }
+
     pub(super) fn record_end(&mut self, kind: AuditKind, is_finished: bool) {
         self.census_at = is_finished.then_some(Duration::MAX);
         if kind == AuditKind::Census {
             return;
         }
         (self.early_at, self.attempt_count) = (None, self.attempt_count.saturating_add(1));
+        self.recovery_attempt_count =
+            self.recovery_attempt_count.saturating_add(self.recovery_at.take().is_some().into());
     }
 }
 
@@ -104,6 +157,12 @@ fn can_confirm_epochs(context: &Context) -> bool {
     let slices: BTreeSet<_> =
         context.peering.iter_known_holders(context.now).map(|known| known.slice).collect();
     slices.len() >= context.config.coding.min_saved_slices as usize
+}
+
+/// The distinct slices of the known peers whose last dial, if any, did not fail.
+fn count_known_slices(context: &Context) -> u32 {
+    let holders = context.peering.iter_known_holders(context.now).filter(|known| known.failure_count == 0);
+    BTreeSet::from_iter(holders.map(|known| known.slice)).len() as u32
 }
 
 fn draw_periodic_time(context: &mut Context, factors: Range<f64>) -> Duration {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cistern_protocol::DialFailure;
+use cistern_protocol::{DialFailure, Inventory};
 
 use super::network::Behavior::*;
 use super::network::*;
@@ -123,4 +123,46 @@ fn early_audits_yield_to_loaded_holders_and_the_periodic_audit_does_not() {
     assert!((1..=12 * coverage.audit_count).contains(&(network.requests.len() as u64)));
     let status = network.run_for(200).get_status();
     assert_eq!((status.coverage.coverage_alarm, status.saved_height), (None, Some(1)));
+}
+
+#[test]
+fn holders_that_never_answer_raise_the_alarm_in_the_third_audit() {
+    for behavior in [Busy, Dripping] {
+        let inventory = Inventory { saved_epochs: create_set(0..1), ..create_inventory(0..0) };
+        let mut network = Network::new(1, inventory);
+        network.answers_pings = true;
+        network.add_holders(0..5, Honest).add_holders(5..9, behavior);
+        for audit_count in 1..=3 {
+            network.protocol.request_audit(None);
+            let coverage = network.run_for(90).get_status().coverage;
+            assert_eq!(
+                (coverage.audit_count, coverage.coverage_alarm.is_some()),
+                (audit_count, audit_count == 3),
+                "{behavior:?}"
+            );
+        }
+        network.add_holders(9..12, Honest).protocol.request_audit(None);
+        assert_eq!(network.run_for(90).get_status().coverage.coverage_alarm, None);
+    }
+}
+
+#[test]
+fn the_alarm_ends_soon_after_the_network_has_grown() {
+    let mut network = create_importer();
+    network.answers_pings = true;
+    network.add_holders(0..7, Honest).protocol.request_audit(None);
+    let status = network.run_for(120).get_status();
+    assert!(status.coverage.coverage_alarm.is_some() && status.saved_height.is_some(), "{status:?}");
+    assert_eq!(status.coverage.audit_count, 1);
+    network.add_holders(7..10, Honest).add_records(0..10).dial_failure = None;
+    assert_eq!(network.run_for(300).get_status().coverage.coverage_alarm, None);
+}
+
+#[test]
+fn holders_that_drip_their_samples_do_not_keep_an_audit_from_the_others() {
+    let mut network = create_importer();
+    network.answers_pings = true;
+    network.add_holders(20..40, Dripping).add_holders(0..12, Honest).protocol.request_audit(None);
+    let status = network.run_for(120).get_status();
+    assert_eq!((status.coverage.audit_count, status.saved_height), (1, Some(1)), "{status:?}");
 }

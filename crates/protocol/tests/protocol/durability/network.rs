@@ -29,6 +29,8 @@ pub enum Behavior {
     Silent,
     /// It answers correctly after this delay.
     Late(Duration),
+    /// It sends four bytes of a response each second, and never the last.
+    Dripping,
     /// It serves droplets, and refuses bodies.
     WithholdsBodies,
 }
@@ -239,8 +241,14 @@ impl Network {
     fn answer_request(&mut self, connection: ConnectionId, id: RequestId, request: Request) {
         let create_data = |byte| Message::Data { id, payload: vec![byte; SYMBOL_BYTES as usize].into() };
         let create_refusal = |refusal| Message::Control(Control::Refuse { id, refusal });
+        if self.behaviors[&connection] == Behavior::Dripping {
+            self.delayed_events.extend((1..SYMBOL_BYTES).map(|received_bytes| {
+                let due_at = self.elapsed + STEP + Duration::from_millis(250 * (received_bytes - 1));
+                (due_at, Event::DataProgress { connection, id, received_bytes })
+            }));
+        }
         let (delay, message) = match (self.behaviors[&connection], &request) {
-            (Behavior::Silent, _) => (Duration::from_hours(1), create_data(0)),
+            (Behavior::Silent | Behavior::Dripping, _) => (Duration::from_hours(1), create_data(0)),
             (Behavior::Late(delay), _) => (delay, create_data(0)),
             (Behavior::Corrupt, _) => (STEP, create_data(1)),
             (Behavior::Busy, _) => (STEP, create_refusal(Refusal::Busy { retry_after_ms: 0 })),

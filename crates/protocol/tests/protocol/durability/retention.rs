@@ -195,3 +195,26 @@ fn past_the_budget_a_joiner_keeps_the_epochs_with_the_fewest_raw_copies() {
     let raw_heights = &network.add_raw_holders(4..5, Honest).run_for(40).inventory.raw_heights;
     assert_eq!(raw_heights.gaps(&(0..8)).next(), None);
 }
+
+#[test]
+fn a_joiner_completes_and_prunes_the_epochs_that_are_sealed_during_its_rebuild() {
+    // The node lacks the last body of each of the newest epochs. Peers have pruned them in the second case.
+    for (partial_epochs, offered_heights, pruned_count) in [(59..60, 118..120, 1), (50..60, 0..0, 8)] {
+        let raw_heights = partial_epochs
+            .clone()
+            .map(|epoch| epoch * BLOCKS_PER_EPOCH..epoch * BLOCKS_PER_EPOCH + 1)
+            .collect();
+        let mut network =
+            Network::with_config(60, Inventory { raw_heights, ..Inventory::default() }, |config| {
+                config.decode_budget_bytes = config.coding.epoch_bytes
+            });
+        network.add_holders(0..10, Honest).edit_announcements(|announcement| {
+            announcement.raw_heights = create_set(offered_heights.clone())
+        });
+        while network.get_status().slice_epoch_count < 30 {
+            network.run_for(1);
+        }
+        assert!(!network.inventory.slice_epochs.contains(&45));
+        assert_eq!(network.pruned_epochs, Vec::from_iter(partial_epochs.take(pruned_count)));
+    }
+}
