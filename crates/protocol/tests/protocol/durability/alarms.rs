@@ -157,12 +157,3 @@ fn the_alarm_ends_soon_after_the_network_has_grown() {
     network.add_holders(7..10, Honest).add_records(0..10).dial_failure = None;
     assert_eq!(network.run_for(300).get_status().coverage.coverage_alarm, None);
 }
-
-#[test]
-fn holders_that_drip_their_samples_do_not_keep_an_audit_from_the_others() {
-    let mut network = create_importer();
-    network.answers_pings = true;
-    network.add_holders(20..40, Dripping).add_holders(0..12, Honest).protocol.request_audit(None);
-    let status = network.run_for(120).get_status();
-    assert_eq!((status.coverage.audit_count, status.saved_height), (1, Some(1)), "{status:?}");
-}

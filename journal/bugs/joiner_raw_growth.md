@@ -1,0 +1,14 @@
+# A joiner kept the epochs that were sealed during its join raw
+
+**Found by** a model that checked a record of requests. Its directory grew to 11% of history, with no alarm.
+
+**Cause.** The body that seals an epoch was no longer part of the tail, and its epoch was queued behind all missing history.
+An epoch that lacks one body is neither encoded nor pruned.
+
+**Fix.** The last bodies of such an epoch are fetched at once, outside the decode budget. If peers have pruned them and more
+than two partial epochs wait, those are rebuilt before older history.
+
+**Cost.** A joiner with an output downloads such an epoch again when the output reaches it.
+
+**Tests.** `a_joiner_completes_and_prunes_the_epochs_that_are_sealed_during_its_rebuild`;
+`checks/regressions/joiner_raw_growth.py`.

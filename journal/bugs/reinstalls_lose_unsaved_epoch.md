@@ -1,0 +1,19 @@
+# Reinstalls lost an unsaved epoch
+
+**Found by** the project's own journal, and reproduced by a model. 140 nodes were each reinstalled once, a chosen 40% left,
+and an acknowledged epoch was gone.
+
+**Cause.** Each joiner kept 8 of 21 unsaved epochs raw, and was ready about a minute before it held any.
+
+**Fix.** The same as in [slice_join_drops_unsaved_epochs](slice_join_drops_unsaved_epochs.md). The script now waits for all
+epochs on every node, not for 8.
+
+**A failed attempt.** The vote first ignored suspects. Slow honest holders become suspects, and the joiner was then ready
+with no raw copy.
+
+**Cost.** An epoch that only a minority keeps raw is fetched after the node is ready, since one liar could else keep it
+unready.
+
+**Tests.** `a_node_keeps_every_epoch_that_one_peer_offers_in_a_network_that_is_too_small`,
+`a_joiner_is_ready_only_once_it_stores_the_epochs_that_most_holders_keep_raw`;
+`checks/regressions/reinstalls_lose_unsaved_epoch.py`.

@@ -1,0 +1,12 @@
+# The alarm stayed for hours after the network had grown
+
+**Found by** a model in an earlier round. Nodes that had counted 215 slices kept the alarm at 270.
+
+**Cause.** Only the next periodic audit, six hours later, could end it.
+
+**Fix.** A node with an alarm audits in the background once its known peers claim enough distinct slices. The delay grows
+fourfold with each such audit.
+
+**Cost.** False claims can cause a few more audits.
+
+**Tests.** `the_alarm_ends_soon_after_the_network_has_grown`; `checks/regressions/stale_alarm.py`.
