@@ -106,7 +106,8 @@ pub fn is_loss_tolerated(coding: &CodingParameters, holder_counts: &[u32]) -> bo
             && capped_count >= 2 * scaled_min_count
             && 8 * (holder_count - capped_count) <= 3 * holder_count;
         // The bound for a `cap` above 1 is looser, which takes up to one more id for each 200.
-        15 * survivor_count >= required_fifteenths + 15 * (cap - 1) * min_count / 200 || is_excess_within_liars
+        15 * survivor_count >= required_fifteenths + 15 * (cap - 1) * min_count / 200
+            || is_excess_within_liars
     })
 }
 

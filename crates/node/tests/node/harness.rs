@@ -16,7 +16,7 @@ use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 
 /// Ends a test that hangs. No test depends on it otherwise.
-const TEST_TIMEOUT: Duration = Duration::from_secs(120);
+pub const TEST_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Long enough that the tip stays fresh for any test's duration.
 const BLOCK_INTERVAL_MS: u64 = 60_000;

@@ -1,6 +1,7 @@
 //! Nodes that combine signatures into manifests, and that copy slices.
 
 use std::fs;
+use std::time::Duration;
 
 use cistern_code::{BufferPool, DropletId, EpochSummary};
 use cistern_node::internal::{EpochCollector, ImportConfig, ImportInput, import_blocks};
@@ -8,6 +9,7 @@ use cistern_node::manifests::{ManifestSubmission, SubmitManifestError};
 use cistern_node::{Node, NodeConfig, NodeHooks, NodeStatus};
 use cistern_protocol::HistoryVerification;
 use cistern_store::Store;
+use tokio::time::{Instant, sleep};
 
 use crate::harness::*;
 
@@ -97,9 +99,22 @@ impl SignedNetwork {
 async fn wait_until_joined(node: &Node, manifest_count: u64) -> NodeStatus {
     wait_until(&node.get_handle(), |status| {
         let status = &status.protocol;
-        status.ready && status.slice_epoch_count == 2 && status.manifest_epoch_count == manifest_count
+        // A node can be ready before it has its peers' certificates.
+        status.ready
+            && status.history_verification != HistoryVerification::Incomplete
+            && status.slice_epoch_count == 2
+            && status.manifest_epoch_count == manifest_count
     })
     .await
+}
+
+/// Waits until `node` offers no sealed epoch raw. The status shows only that they are saved, which precedes the prune.
+async fn wait_until_pruned(node: &Node) {
+    let start = Instant::now();
+    while node.get_handle().get_coverage(0..2).await.unwrap().rows.iter().any(|row| row.is_raw) {
+        assert!(start.elapsed() < TEST_TIMEOUT, "the node has not pruned within {TEST_TIMEOUT:?}");
+        sleep(Duration::from_millis(10)).await;
+    }
 }
 
 #[tokio::test]
@@ -202,7 +217,7 @@ async fn a_slice_with_no_holder_is_minted_and_can_then_be_copied() {
     signed.certify_epochs(&origin, 2).await;
     let minter = signed.start_joiner(2, &[&origin], false).await;
     assert!(wait_until_joined(&minter, 2).await.protocol.history_verified);
-    wait_until(&minter.get_handle(), |status| status.protocol.unsaved_epoch_count == 0).await;
+    wait_until_pruned(&minter).await;
 
     // This joiner learns of the minter only from the origin.
     wait_until(&origin.get_handle(), |status| status.protocol.peering.known_address_count == 1).await;

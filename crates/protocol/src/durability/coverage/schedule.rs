@@ -139,8 +139,9 @@ impl AuditSchedule {
             return;
         }
         (self.early_at, self.attempt_count) = (None, self.attempt_count.saturating_add(1));
-        self.recovery_attempt_count =
-            self.recovery_attempt_count.saturating_add(self.recovery_at.take().is_some().into());
+        // An audit that yields to loaded holders costs a few requests, and shows no false claim.
+        let is_recovery_attempt = self.recovery_at.take().is_some() && is_finished;
+        self.recovery_attempt_count = self.recovery_attempt_count.saturating_add(is_recovery_attempt.into());
     }
 }
 
