@@ -169,9 +169,12 @@ fn iter_store_epochs(
     let is_needed = |epoch: &u64| undeferred_ranges.iter().any(|epochs| epochs.contains(epoch));
     let mut promoted_epochs = Vec::new();
     if unencoded_epochs.len() > MAX_WAITING_PARTIAL_COUNT {
-        // The epochs in progress stay first, or they would lose their memory.
-        let unopened_epochs = unencoded_epochs.into_iter().filter(|&epoch| !rebuild.has_fetch(epoch));
-        promoted_epochs.extend(rebuild.iter_open_epochs().chain(unopened_epochs).filter(is_needed));
+        // An older epoch in progress stays first until memory admits one of these, or it would lose its symbols.
+        let (open_epochs, unopened_epochs): (Vec<_>, Vec<_>) =
+            unencoded_epochs.into_iter().partition(|&epoch| rebuild.has_fetch(epoch));
+        let older_epoch = rebuild.iter_open_epochs().next().filter(|_| open_epochs.is_empty());
+        promoted_epochs
+            .extend(older_epoch.into_iter().chain(open_epochs).chain(unopened_epochs).filter(is_needed));
     }
     let missing_slices = started_epochs
         .chain(promoted_epochs)

@@ -99,7 +99,7 @@ pub(super) struct Audit {
     received_bytes: u64,
     /// The time from request to verdict of each correct droplet, in ascending order.
     sample_durations: Vec<Duration>,
-    started_at: Duration,
+    pub(super) started_at: Duration,
     progress_at: Duration,
     /// When the candidates had last grown by `MIN_GROWTH_PERCENT`, and their number then.
     last_growth: (Duration, usize),

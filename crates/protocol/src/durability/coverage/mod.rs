@@ -167,9 +167,10 @@ impl Coverage {
             audit.request_droplets(context, session);
         }
         if (is_tick || audit.has_reached_target) && audit.is_finished(context) {
-            let (result, kind, is_background) = (audit.summarize(context), audit.kind, audit.is_background);
-            self.end_audit(context);
-            self.apply_result(context, result, kind, is_background);
+            let result = audit.summarize(context);
+            if let Some(audit) = self.take_audit(context) {
+                self.apply_result(context, result, &audit);
+            }
         }
     }
 
@@ -202,22 +203,23 @@ impl Coverage {
     }
 
     fn end_audit(&mut self, context: &mut Context) {
-        let Some(audit) = self.audit.take() else { return };
+        self.take_audit(context);
+    }
+
+    /// Ends the audit, if one runs, and returns it.
+    fn take_audit(&mut self, context: &mut Context) -> Option<Audit> {
+        let audit = self.audit.take()?;
         context.requests.cancel_claims(Requester::Audit, |_| true, &mut context.actions);
         self.audit_count += u64::from(audit.kind == AuditKind::Sampling);
         self.schedule.record_end(audit.kind, audit.is_finished(context));
         if audit.kind == AuditKind::Sampling && !audit.is_background {
             self.schedule.postpone_periodic_audit(context);
         }
+        Some(audit)
     }
 
-    fn apply_result(
-        &mut self,
-        context: &mut Context,
-        result: AuditResult,
-        kind: AuditKind,
-        is_background: bool,
-    ) {
+    fn apply_result(&mut self, context: &mut Context, result: AuditResult, audit: &Audit) {
+        let kind = audit.kind;
         let AuditSummary { epoch, epoch_count, live_slice_count, busy_holder_count, .. } = result.summary;
         let coding = context.config.coding;
         let select_verdict =
@@ -237,9 +239,9 @@ impl Coverage {
         }
         if kind == AuditKind::Sampling {
             let has_shortfall = is_unknown && live_slice_count < coding.min_saved_slices;
-            self.schedule.record_shortfall(context, has_shortfall, is_background);
+            self.schedule.record_shortfall(context, has_shortfall, audit);
         }
-        let is_shortfall_persistent = self.schedule.is_shortfall_persistent();
+        let is_shortfall_persistent = self.schedule.is_shortfall_persistent(context.get_time());
         let had_alarm = self.describe_alarm(context).is_some();
         let low_tallies = result.tallies.clone().into_iter().filter(|(_, tally)| match kind {
             AuditKind::Sampling => is_coverage_low(&coding, tally, is_shortfall_persistent),

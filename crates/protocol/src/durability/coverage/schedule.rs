@@ -14,6 +14,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rangemap::RangeSet;
 
+use super::audit::Audit;
 use crate::state::context::Context;
 
 /// The delay of the first periodic audit in audit intervals. Nodes that start together audit at different times.
@@ -30,6 +31,8 @@ const EARLY_SPREAD_BYTES_PER_S: f64 = 2e6;
 const EARLY_BACKOFF_FACTOR: f64 = 4.0;
 /// A shortfall of verified slices raises the alarm once this many audits in a row have found it.
 const PERSISTENT_SHORTFALL_COUNT: u8 = 3;
+/// Those must span this long, since frequent audits can saturate slow uplinks themselves.
+const MIN_SHORTFALL_DURATION: Duration = Duration::from_mins(3);
 /// The delay of the audits that confirm a shortfall, in audit intervals: 22 to 68 minutes by default.
 const SHORTFALL_DELAY_FACTORS: Range<f64> = 0.0625..0.1875;
 
@@ -50,7 +53,8 @@ pub(super) struct AuditSchedule {
     /// The audits that have ended since the node last had no unconfirmed epoch.
     attempt_count: u8,
     /// The consecutive audits that verified fewer than `min_saved_slices`, although most holders answered.
-    shortfall_count: u8,
+    /// It holds the start of the first, and their number.
+    shortfall: Option<(Duration, u8)>,
     /// While the alarm is raised: the distinct slices that would end it.
     pub(super) recovery_slice_count: Option<u32>,
     /// When to audit because the known peers claim that many.
@@ -68,7 +72,7 @@ impl AuditSchedule {
             periodic_at,
             early_at: None,
             attempt_count: 0,
-            shortfall_count: 0,
+            shortfall: None,
             recovery_slice_count: None,
             recovery_at: None,
             recovery_attempt_count: 0,
@@ -115,20 +119,22 @@ impl AuditSchedule {
         self.periodic_at = draw_periodic_time(context, DELAY_FACTORS);
     }
 
-    pub(super) fn is_shortfall_persistent(&self) -> bool {
-        self.shortfall_count >= PERSISTENT_SHORTFALL_COUNT
+    pub(super) fn is_shortfall_persistent(&self, now: Duration) -> bool {
+        self.shortfall.is_some_and(|(since, audit_count)| {
+            audit_count >= PERSISTENT_SHORTFALL_COUNT && now >= since + MIN_SHORTFALL_DURATION
+        })
     }
 
-    /// Takes the result of a sampling audit. Loaded holders refuse one that `is_background`, so it shows no shortfall.
-    pub(super) fn record_shortfall(
-        &mut self,
-        context: &mut Context,
-        has_shortfall: bool,
-        is_background: bool,
-    ) {
-        self.shortfall_count =
-            if has_shortfall { self.shortfall_count.saturating_add(u8::from(!is_background)) } else { 0 };
-        if has_shortfall && !self.is_shortfall_persistent() {
+    /// Takes the result of a sampling audit. Loaded holders refuse a background one, so it shows no shortfall.
+    pub(super) fn record_shortfall(&mut self, context: &mut Context, has_shortfall: bool, audit: &Audit) {
+        if !has_shortfall {
+            return self.shortfall = None;
+        }
+        if !audit.is_background {
+            let (_, audit_count) = self.shortfall.get_or_insert((audit.started_at, 0));
+            *audit_count = audit_count.saturating_add(1);
+        }
+        if self.shortfall.is_none_or(|(_, audit_count)| audit_count < PERSISTENT_SHORTFALL_COUNT) {
             self.periodic_at = self.periodic_at.min(draw_periodic_time(context, SHORTFALL_DELAY_FACTORS));
         }
     }
