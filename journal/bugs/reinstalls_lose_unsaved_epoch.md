@@ -17,3 +17,7 @@ unready.
 **Tests.** `a_node_keeps_every_epoch_that_one_peer_offers_in_a_network_that_is_too_small`,
 `a_joiner_is_ready_only_once_it_stores_the_epochs_that_most_holders_keep_raw`;
 `checks/regressions/reinstalls_lose_unsaved_epoch.py`.
+
+**A bug in the fix.** In fuzz seed 29, two withholding liars were most of a node's dialed holders, and kept it unready for good.
+Readiness now waits at most 120 s without a new body
+(`holders_that_withhold_the_epochs_that_they_offer_delay_readiness_for_a_bounded_time`).

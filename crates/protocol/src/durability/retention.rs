@@ -25,6 +25,8 @@ const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
 const DISCOVERY_DELAY: Duration = Duration::from_secs(1);
 /// The most runs of epochs whose holders one review counts. The others follow as these are stored or found saved.
 const MAX_COUNTED_RUN_COUNT: usize = 16;
+/// Readiness stops waiting for offered epochs once no body of them has arrived for this long.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(120);
 
 type Offers = BTreeMap<Subnet, RangeSet<u64>>;
 
@@ -38,6 +40,8 @@ pub(crate) struct Retention {
     majority_epochs: RangeSet<u64>,
     /// `majority_epochs`, and those whose majority is one subnet while other peers are being dialed.
     awaited_epochs: RangeSet<u64>,
+    /// The number of missing bodies of `awaited_epochs`, and since when it holds.
+    progress: Option<(u64, Duration)>,
     /// `unsaved_epochs` are fetched from this one on, so that nodes with small disks keep different ones.
     first_epoch: Option<u64>,
     /// Whether low disk space keeps the node from fetching an epoch.
@@ -104,6 +108,26 @@ impl Retention {
         }
     }
 
+    /// Records the progress of `awaited_epochs`, and returns whether there was none for `PROGRESS_TIMEOUT`.
+    fn has_timed_out(&mut self, context: &Context) -> bool {
+        let (now, local) = (context.get_time(), &context.local);
+        // An epoch that was just sealed lacks its last bodies only briefly.
+        let epochs = self
+            .awaited_epochs
+            .iter()
+            .cloned()
+            .flatten()
+            .filter(|&epoch| !local.lacks_only_new_bodies(epoch));
+        let missing_count = epochs.map(|epoch| local.count_missing_bodies(epoch)).sum();
+        // The rebuild of missing slices precedes the fetch.
+        let progress = self.progress.filter(|&(count, _)| {
+            count == missing_count
+                && local.get_first_missing_height() + CHECKPOINT_INTERVAL >= local.get_next_height()
+        });
+        let (_, since) = *self.progress.insert(progress.unwrap_or((missing_count, now)));
+        missing_count > 0 && now >= since + PROGRESS_TIMEOUT
+    }
+
     fn clear_selection(&mut self) {
         self.epochs.clear();
         (self.unsaved_epochs, self.majority_epochs, self.awaited_epochs) = Default::default();
@@ -128,10 +152,15 @@ impl Retention {
         let (majority_epochs, is_final) = find_majority_epochs(context);
         self.awaited_epochs = &majority_epochs & &offered_epochs;
         self.majority_epochs = if is_final { self.awaited_epochs.clone() } else { RangeSet::new() };
+        let trusted_epochs = offers.values().flat_map(|heights| local.iter_contained_epochs(heights));
+        let offered_epochs = &RangeSet::from_iter(trusted_epochs) & unproven_epochs;
+        // Liars can be the majority of a few dialed holders. Their offers must delay neither readiness nor other epochs.
+        if self.has_timed_out(context) {
+            self.awaited_epochs.clear();
+            self.majority_epochs = &self.majority_epochs & &offered_epochs;
+        }
         self.unsaved_epochs = self.majority_epochs.clone();
         if context.peering.has_finished_discovery() {
-            let trusted_epochs = offers.values().flat_map(|heights| local.iter_contained_epochs(heights));
-            let offered_epochs = &RangeSet::from_iter(trusted_epochs) & unproven_epochs;
             let claims = context.peers.iter().map(|(_, peer)| (&peer.announcement.slice_epochs, 1));
             let claim_counts = sum_overlaps(claims, local.get_epoch_count());
             let runs = offered_epochs.iter().flat_map(|offered| {

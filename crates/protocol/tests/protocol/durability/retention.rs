@@ -218,3 +218,18 @@ fn a_joiner_completes_and_prunes_the_epochs_that_are_sealed_during_its_rebuild()
         assert_eq!(network.pruned_epochs, Vec::from_iter(partial_epochs.take(pruned_count)));
     }
 }
+
+#[test]
+fn holders_that_withhold_the_epochs_that_they_offer_delay_readiness_for_a_bounded_time() {
+    let mut network = Network::new(1, create_inventory(0..0));
+    network.answers_pings = true;
+    network.add_raw_holders(0..2, WithholdsBodies).add_holders(2..3, Honest).edit_announcements(
+        |announcement| {
+            (announcement.tip, announcement.clock_unix_ms) =
+                (create_stored_state(2, Inventory::default()).tip, 1);
+        },
+    );
+    assert!(!network.run_for(100).get_status().ready);
+    let status = network.run_for(30).get_status();
+    assert!(status.ready, "{status:?}");
+}
