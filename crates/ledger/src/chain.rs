@@ -193,6 +193,9 @@ impl ChainVerifier {
             Some(certificate) => {
                 let verified =
                     VerifiedCertificate::verify(ledger, &self.cursor.validators, &header, certificate)?;
+                if height == 0 {
+                    check_bound_fields(ledger, &header)?;
+                }
                 self.certificates.push(verified);
             }
             // Without its own certificate, a handover would let the incoming set certify itself.
@@ -236,4 +239,27 @@ impl ChainVerifier {
     fn get_certified_cursor(&self) -> &ChainCursor {
         self.certificates.last().map_or(&self.start_cursor, |certificate| &certificate.cursor)
     }
+}
+
+/// Fails if a change of one byte in the certified `header` changes a field, but not the id. This is a test of `ledger`
+/// that finds a field which its hash omits; it is no proof.
+fn check_bound_fields(ledger: &dyn Ledger, header: &Header) -> Result<(), ChainError> {
+    let mut bytes = header.compact.to_vec();
+    for index in 0..bytes.len() {
+        bytes[index] ^= 1;
+        match ledger
+            .expand_header(header.height, header.parent_id, &bytes)
+            .ok()
+            .filter(|other| other.id == header.id)
+        {
+            Some(other) if other.body_length != header.body_length => {
+                return Err(ChainError::UnboundField { field: "body_length" });
+            }
+            Some(other) if other.timestamp_ms != header.timestamp_ms => {
+                return Err(ChainError::UnboundField { field: "timestamp_ms" });
+            }
+            _ => bytes[index] ^= 1,
+        }
+    }
+    Ok(())
 }

@@ -50,7 +50,7 @@ pub enum QuorumError {
 
 /// Headers do not extend the verified chain.
 ///
-/// Every variant except `Gap` and `Conflict` proves that the input is invalid; see
+/// Every variant except `Gap`, `Conflict` and `UnboundField` proves that the input is invalid; see
 /// [`is_proven_lie`](Self::is_proven_lie).
 #[derive(Clone, Debug, Error, PartialEq, Eq)]
 #[expect(missing_docs, reason = "the messages document the variants")]
@@ -61,6 +61,12 @@ pub enum ChainError {
     /// A validator quorum certified two different chains. The node must halt.
     #[error("conflicting certified headers at height {height}: held {held_id}, received {received_id}")]
     Conflict { height: u64, held_id: BlockId, received_id: BlockId },
+    /// The [`Ledger`](crate::Ledger) is faulty, and not the input.
+    #[error(
+        "this Ledger is unsafe: its block id does not cover {field}, so a peer could change that in a certified \
+         header; expand_header must hash or verify it"
+    )]
+    UnboundField { field: &'static str },
     #[error(transparent)]
     Format(#[from] FormatError),
     #[error("the input contains no headers")]
@@ -89,7 +95,7 @@ pub enum ChainError {
 impl ChainError {
     /// Returns whether no honest node could have sent the input.
     pub fn is_proven_lie(&self) -> bool {
-        !matches!(self, Self::Gap { .. } | Self::Conflict { .. })
+        !matches!(self, Self::Gap { .. } | Self::Conflict { .. } | Self::UnboundField { .. })
     }
 }
 

@@ -52,6 +52,10 @@ pub trait Ledger: Debug + Send + Sync {
     ///
     /// The result's `compact` holds exactly the bytes consumed, at least one. A `body_length` above
     /// [`get_max_block_bytes`](Self::get_max_block_bytes) is an error.
+    ///
+    /// Two accepted inputs with one id must have the same `body_length`, `timestamp_ms`, body hash and handover, since
+    /// a certificate proves only the id. A node stores a header before its body, and bans the senders of bodies of
+    /// another length. [`ChainVerifier`](crate::ChainVerifier) tests the first two fields on the header at height 0.
     fn expand_header(&self, height: u64, parent_id: BlockId, bytes: &[u8]) -> Result<Header, FormatError>;
 
     /// Parses the header and certificate at the start of a record, with the limits of
