@@ -51,15 +51,18 @@ pub(super) async fn connect(
         socket.set_reuseport(true)?;
         socket.bind((source_ip.unwrap_or(wildcard_ip), listen_address.port()).into())?;
     } else if let Some(source_ip) = source_ip {
-        bind_source_ip(&socket, source_ip)?;
+        bind_source_ip(&socket, source_ip, libc::IP_BIND_ADDRESS_NO_PORT)?;
     }
     socket.connect(address).await
 }
 
 /// Leaves the choice of the port to `connect`, which shares one port among destinations. A port that `bind` chooses
 /// is lost to every `connect` on the host until it leaves TIME_WAIT, so many nodes on one host would use up all.
-fn bind_source_ip(socket: &TcpSocket, ip: IpAddr) -> io::Result<()> {
-    set_integer_option(socket, libc::IPPROTO_IP, libc::IP_BIND_ADDRESS_NO_PORT, 1)?;
+/// Some kernels and emulators lack `no_port_option`, and the dial works without it.
+fn bind_source_ip(socket: &TcpSocket, ip: IpAddr, no_port_option: c_int) -> io::Result<()> {
+    if let Err(error) = set_integer_option(socket, libc::IPPROTO_IP, no_port_option, 1) {
+        tracing::debug!("cannot set IP_BIND_ADDRESS_NO_PORT: {error}");
+    }
     socket.bind((ip, 0).into())
 }
 
@@ -105,7 +108,14 @@ mod tests {
     #[test]
     fn source_ip_reserves_no_port() {
         let socket = TcpSocket::new_v4().unwrap();
-        bind_source_ip(&socket, [127, 0, 0, 2].into()).unwrap();
+        bind_source_ip(&socket, [127, 0, 0, 2].into(), libc::IP_BIND_ADDRESS_NO_PORT).unwrap();
         assert_eq!(socket.local_addr().unwrap(), ([127, 0, 0, 2], 0).into());
+    }
+
+    #[test]
+    fn source_ip_is_bound_if_the_kernel_lacks_the_option() {
+        let socket = TcpSocket::new_v4().unwrap();
+        bind_source_ip(&socket, [127, 0, 0, 2].into(), c_int::MAX).unwrap();
+        assert_eq!(socket.local_addr().unwrap().ip(), Ipv4Addr::new(127, 0, 0, 2));
     }
 }
