@@ -95,7 +95,7 @@ impl Drop for Node {
 }
 
 /// Blocks on the disk. The output is opened last, so a node that cannot start leaves it unchanged.
-fn create_components(config: NodeConfig, hooks: NodeHooks) -> Result<Components, NodeError> {
+fn create_components(mut config: NodeConfig, hooks: NodeHooks) -> Result<Components, NodeError> {
     let socket_limits = SocketLimits::acquire();
     let store_options = StoreOptions { slice_id: config.slice_id, ..Default::default() };
     let store = Arc::new(Store::open_with(&config.data_directory, &config.genesis, store_options)?);
@@ -112,6 +112,9 @@ fn create_components(config: NodeConfig, hooks: NodeHooks) -> Result<Components,
         .as_ref()
         .map(|output| open_output(output, config.get_sync_heights().end, &config.genesis, &store))
         .transpose()?;
+    if let Some((output_config, (sink, _))) = config.output.as_mut().zip(output.as_ref()) {
+        output_config.from_height = output_config.from_height.or(sink.get_from_height());
+    }
     // A certificate may be posted after its block, which must not keep a follower from restarting.
     if config.is_full_rebuild && !config.allows_missing_certificates {
         output.iter_mut().for_each(|(sink, _)| sink.require_certificates());

@@ -38,7 +38,7 @@ pub(super) struct FileSink {
     /// Whether another program changed only the change time, by a `chmod` or by a write that it then backdated.
     needs_rescan: bool,
     /// The file must not end before this height.
-    from_height: u64,
+    pub(super) from_height: u64,
     /// Its version is that after this node's last write.
     checkpoint: Checkpoint,
     checkpointer: Checkpointer,

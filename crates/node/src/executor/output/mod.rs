@@ -177,6 +177,12 @@ impl Sink {
         }
     }
 
+    /// Returns the first height that an output file must hold, whose default depends on the file.
+    pub(crate) fn get_from_height(&self) -> Option<u64> {
+        let SinkKind::File(_, sink) = &self.0 else { return None };
+        Some(sink.from_height)
+    }
+
     /// Makes the scan of an output file refuse records that lack a certificate which the network keeps.
     pub(crate) fn require_certificates(&mut self) {
         if let SinkKind::File(_, sink) = &mut self.0 {
