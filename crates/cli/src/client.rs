@@ -8,10 +8,12 @@ use bytesize::ByteSize;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use ureq::http::{Response, StatusCode};
+use ureq::unversioned::resolver::DefaultResolver;
 use ureq::{Agent, Body};
 
 use crate::Unavailable;
 use crate::input::{check_size, read_bytes};
+use crate::keepalive::KeepaliveConnector;
 use crate::options::DEFAULT_API_ADDRESS;
 
 /// `Body::read_json` has the same limit.
@@ -53,7 +55,7 @@ impl ClientOptions {
             .with_context(|| format!("cannot read the response to {path}"))
     }
 
-    /// Like [`fetch`](Self::fetch), for a response whose body may take any time.
+    /// Like [`fetch`](Self::fetch), for a response whose body may take any time, while the node's host answers.
     pub(crate) fn open_stream(&self, path: &str) -> Result<impl Read + use<>> {
         Ok(self.send_request(path, None, |agent, url| agent.get(url).call())?.into_reader())
     }
@@ -82,15 +84,22 @@ impl ClientOptions {
         let scheme = if self.api.contains("://") { "" } else { "http://" };
         let url = format!("{scheme}{}{path}", self.api.trim_end_matches('/'));
         // The request goes only to the address that the operator named: no proxy and no redirect.
-        let agent: Agent = Agent::config_builder()
+        let config = Agent::config_builder()
             .proxy(None)
             .max_redirects(0)
             .http_status_as_error(false)
             .timeout_global(timeout)
             .timeout_connect(Some(self.get_timeout()))
             .timeout_recv_response(Some(self.get_timeout()))
-            .build()
-            .into();
+            .build();
+        let agent = match timeout {
+            Some(_) => config.into(),
+            None => Agent::with_parts(
+                config,
+                KeepaliveConnector { timeout: self.get_timeout() },
+                DefaultResolver::default(),
+            ),
+        };
         let response = send(&agent, &url)
             .with_context(|| format!("no response from a node's API at {} (see --api)", self.api))?;
         match response.status() {

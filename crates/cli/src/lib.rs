@@ -5,8 +5,10 @@ mod client;
 mod commands;
 mod genesis;
 mod input;
+mod keepalive;
 mod logging;
 mod options;
+mod paths;
 mod progress;
 #[cfg(test)]
 mod reference;

@@ -19,6 +19,7 @@ use serde::de::value::{self, StrDeserializer};
 use crate::UsageError;
 use crate::genesis::read_genesis;
 use crate::input::read_text_file;
+use crate::paths::{create_path_parser, resolve_path};
 use crate::units::{Rate, Size};
 
 const MAX_CONFIG_SIZE: ByteSize = ByteSize::mib(1);
@@ -33,16 +34,16 @@ pub(crate) const DEFAULT_API_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ip
 #[serde(default, deny_unknown_fields)]
 pub(crate) struct NodeOptions {
     /// A TOML file whose keys are these flags with `_` for `-`. Flags override it
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", value_parser = create_path_parser())]
     #[serde(skip)]
     config: Option<PathBuf>,
 
     /// The network's genesis file [required]
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", value_parser = create_path_parser())]
     genesis: Option<PathBuf>,
 
     /// Where the node keeps its data; created if missing [required]
-    #[arg(long, value_name = "DIRECTORY")]
+    #[arg(long, value_name = "DIRECTORY", value_parser = create_path_parser())]
     data_dir: Option<PathBuf>,
 
     /// The slice to keep [default: the stored one, or else a random one]
@@ -54,7 +55,7 @@ pub(crate) struct NodeOptions {
     full_rebuild: Option<bool>,
 
     /// Write the block stream to a file, which is verified, repaired and continued, or to `-`
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", value_parser = create_path_parser())]
     output: Option<PathBuf>,
 
     /// The first height that the output must hold [default: 0, or the start of a file that this node wrote]
@@ -147,7 +148,8 @@ impl NodeOptions {
             .map_err(|error| UsageError(format!("invalid config file {}: {error}", path.display())))?;
         let output = options.output.as_mut().filter(|output| !is_standard_stream(output));
         for file_path in [options.genesis.as_mut(), options.data_dir.as_mut(), output].into_iter().flatten() {
-            *file_path = path.with_file_name("").join(&file_path);
+            *file_path = resolve_path(&path.with_file_name(""), file_path)
+                .map_err(|error| UsageError(format!("invalid config file {}: {error}", path.display())))?;
         }
         Ok(options)
     }
@@ -236,15 +238,15 @@ impl NodeOptions {
 #[derive(Debug, clap::Args)]
 pub(crate) struct StoreSelection {
     /// A node's configuration file. Flags override it
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", value_parser = create_path_parser())]
     config: Option<PathBuf>,
 
     /// The network's genesis file [required]
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", value_parser = create_path_parser())]
     genesis: Option<PathBuf>,
 
     /// The node's data directory [required]
-    #[arg(long, value_name = "DIRECTORY")]
+    #[arg(long, value_name = "DIRECTORY", value_parser = create_path_parser())]
     data_dir: Option<PathBuf>,
 }
 

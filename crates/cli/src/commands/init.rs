@@ -12,6 +12,7 @@ use rand::rngs::SysRng;
 
 use super::write_output;
 use crate::UsageError;
+use crate::paths::create_path_parser;
 use crate::units::Size;
 
 const PUBLIC_FILE_MODE: u32 = 0o644;
@@ -20,7 +21,7 @@ const SECRET_FILE_MODE: u32 = 0o600;
 #[derive(Debug, clap::Args)]
 pub(crate) struct InitOptions {
     /// Where to write genesis.toml and validator-N.key; created if missing. No file is overwritten
-    #[arg(value_name = "DIRECTORY")]
+    #[arg(value_name = "DIRECTORY", value_parser = create_path_parser())]
     output_directory: PathBuf,
 
     /// The network's name

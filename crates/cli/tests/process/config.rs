@@ -34,6 +34,27 @@ fn file_supplies_settings_and_flags_override_it() {
 }
 
 #[test]
+fn tilde_is_the_home_directory_unless_a_directory_of_that_name_has_the_path() {
+    let workspace = Workspace::new(0);
+    let create_command = |arguments: &str| {
+        let mut command =
+            workspace.create_command(&format!("node --listen 127.0.0.1:0 --api 127.0.0.1:0 {arguments}"));
+        command.env("HOME", workspace.get_path(""));
+        command
+    };
+    workspace.write_file("etc/a.toml", "genesis = '~/genesis.toml'\ndata_dir = '~/a'\noutput = '~/a.blocks'");
+    for arguments in ["--config etc/a.toml", "--config=~/etc/a.toml --data-dir=~/b --output=~/b.blocks"] {
+        RunningNode::start(create_command(arguments));
+    }
+    assert!(["a", "a.blocks", "b", "b.blocks"].iter().all(|name| workspace.get_path(name).exists()));
+    assert!(["~", "etc/~"].iter().all(|name| !workspace.get_path(name).exists()));
+
+    run_expecting(&mut create_command("--config etc/a.toml --data-dir=~user/a"), 2, "only `~/` is expanded");
+    std::fs::create_dir_all(workspace.get_path("etc/~/a")).unwrap();
+    run_expecting(&mut create_command("--config etc/a.toml"), 2, "exists in a directory named `~`");
+}
+
+#[test]
 fn invalid_file_is_a_usage_error() {
     let workspace = Workspace::new(0);
     let mut command = workspace.create_node_command("node --data-dir data --config cistern.toml");
