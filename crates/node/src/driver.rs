@@ -35,6 +35,8 @@ const MAX_BUSY_TIME: Duration = Duration::from_micros(500);
 
 /// A node that has halted on a fork answers requests for this long, so that the other branch gets the evidence too.
 const HALT_LINGER_TIME: Duration = Duration::from_secs(3);
+/// It continues for up to this long in total while a peer of that branch is connected, and has not halted.
+const MAX_HALT_LINGER_TIME: Duration = Duration::from_secs(30);
 
 /// The bound on open streams of one block. Each may have a thread.
 pub(crate) const MAX_READ_COUNT: usize = 128;
@@ -82,7 +84,7 @@ pub(crate) struct Driver {
     seed_lookups: JoinSet<Event>,
     next_idle_check: Duration,
     traffic_bytes_at_idle_check: u64,
-    /// The exit time and the cause of a halt.
+    /// The time and the cause of a halt.
     halt: Option<(Duration, NodeError)>,
     is_output_closed: bool,
 }
@@ -125,6 +127,9 @@ impl Driver {
             })
             .await;
         };
+        if let Some(job) = self.node.protocol.take_unsaved_address_book() {
+            self.node.executor.run_job(job);
+        }
         let Components { transport, executor, commands, store, mut reports, .. } = self.node;
         // Waiting handles and streams learn of the stop now, and not after the disk is synced.
         drop((commands, self.streams));
@@ -174,21 +179,29 @@ impl Driver {
     fn handle_batch(&mut self, mut batch: Batch) -> Flow {
         self.now = read_clocks(self.node.clock_offset_ms);
         for report in batch.reports {
+            if let (Report::Halted(_, Some(evidence)), None) = (&report, &self.halt) {
+                self.node.protocol.send_fork_evidence(evidence);
+            }
             match extract_outcome(report) {
                 Ok(Some(outcome)) => self.handle_outcome(outcome),
                 Ok(None) => self.close_unreadable_streams(),
                 Err(error @ NodeError::Fork(_)) => {
-                    self.halt.get_or_insert((self.now.monotonic + HALT_LINGER_TIME, error));
+                    self.halt.get_or_insert((self.now.monotonic, error));
                 }
                 Err(error) => return ControlFlow::Break(Err(error)),
             }
         }
-        if let Some((exit_time, _)) = self.halt {
+        if let Some((halted_at, _)) = self.halt {
             // To its handles and streams, the node has stopped.
             self.node.commands.close();
             batch.commands.clear();
             self.streams.drain().for_each(|(stream, _)| self.node.executor.remove_stream(stream));
-            if self.now.monotonic >= exit_time {
+            let linger_time = if self.node.protocol.has_conflicting_peer() {
+                MAX_HALT_LINGER_TIME
+            } else {
+                HALT_LINGER_TIME
+            };
+            if self.now.monotonic >= halted_at + linger_time {
                 return ControlFlow::Break(Ok(()));
             }
         }
@@ -368,6 +381,6 @@ fn extract_outcome(report: Report) -> Result<Option<Outcome>, NodeError> {
         Report::LastingFault => Ok(None),
         Report::Fatal(cause) => Err(NodeError::Fatal(cause)),
         Report::StoreDetached(error) => Err(error.into()),
-        Report::Halted(cause) => Err(cause.into()),
+        Report::Halted(cause, _) => Err(cause.into()),
     }
 }

@@ -3,19 +3,24 @@
 //! ```text
 //! fork-evidence.reserve        disk space for the evidence, allocated at each start
 //! fork-evidence                text; while this name exists, the directory is halted
-//! fork-evidence.<unix ms>      cleared evidence
+//! fork-evidence.<unix ms>      cleared evidence; the branch that it names halts the directory no more
 //! ```
 //!
 //! Crash behavior: the reserve is renamed before it is written, so a full disk or a crash can lose the text,
 //! but not the halt. See `journal/fork-halt.md`.
+
+mod cleared;
 
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use cistern_ledger::{BlockId, CHECKPOINT_INTERVAL, ChainError, HeaderBatch, Ledger};
+use cistern_protocol::peers::ForkEvidence;
 use cistern_store::Store;
 
+pub(crate) use self::cleared::Branch;
+use self::cleared::classify_branch;
 use crate::clock::read_clocks;
 
 const EVIDENCE_FILE_NAME: &str = "fork-evidence";
@@ -49,6 +54,9 @@ pub struct Fork {
     pub(crate) conflict: ChainError,
     /// Whether the validators of the held tip certified the received headers. Retired keys may have leaked.
     pub(crate) is_certified: bool,
+    pub(crate) branch: Branch,
+    /// The held headers from the conflict to the next certificate, for the peers of the other branch.
+    pub(crate) held_headers: Option<ForkEvidence>,
     /// The record prefixes of both chains in hexadecimal, from the conflict to the next certificate.
     evidence: String,
 }
@@ -61,28 +69,41 @@ impl Fork {
         let last_height = batch.get_heights().end.min(tip_cursor.next_height).checked_sub(1)?;
         let intact_next_height = store.get_damaged_header_heights().first().map(|heights| heights.start);
         let parent = batch.first_height.checked_sub(1).map(|height| (height, batch.parent_id));
-        let received_ids = parent.into_iter().chain(headers.iter().map(|header| (header.height, header.id)));
-        let (height, held_id, received_id) = received_ids.rev().find_map(|(height, received_id)| {
-            let held_id = match store.find_epoch(height) {
-                Some(epoch) if epoch.last_height == height => epoch.last_block_id,
-                // An id commits to all ancestors, and damage ends at a checkpoint.
-                _ if height == last_height
-                    || height.checked_add(1) == intact_next_height
-                    || height.is_multiple_of(CHECKPOINT_INTERVAL) =>
-                {
-                    read_held_id(store, height)?
-                }
-                _ => return None,
-            };
-            (held_id != received_id).then_some((height, held_id, received_id))
-        })?;
+        let received_ids =
+            Vec::from_iter(parent.into_iter().chain(headers.iter().map(|header| (header.height, header.id))));
+        let (height, held_id, received_id) =
+            received_ids.iter().rev().find_map(|&(height, received_id)| {
+                let held_id = match store.find_epoch(height) {
+                    Some(epoch) if epoch.last_height == height => epoch.last_block_id,
+                    // An id commits to all ancestors, and damage ends at a checkpoint.
+                    _ if height == last_height
+                        || height.checked_add(1) == intact_next_height
+                        || height.is_multiple_of(CHECKPOINT_INTERVAL) =>
+                    {
+                        read_held_id(store, height)?
+                    }
+                    _ => return None,
+                };
+                (held_id != received_id).then_some((height, held_id, received_id))
+            })?;
         let (certified_height, certificate) = batch.certificates.iter().find(|entry| entry.0 >= height)?;
         let header = headers.iter().find(|header| header.height == *certified_height)?;
         let held_batch = store.read_header_batch(height..height + 1).ok().flatten();
         let batches = held_batch.iter().map(|batch| ("held", batch)).chain([("received", batch)]);
+        let is_certified = ledger.verify_certificate(&tip_cursor.validators, header, certificate).is_ok();
+        // The headers after that certificate are unproven.
+        let certified_ids =
+            &received_ids[..received_ids.partition_point(|entry| entry.0 <= *certified_height)];
         Some(Self {
             conflict: ChainError::Conflict { height, held_id, received_id },
-            is_certified: ledger.verify_certificate(&tip_cursor.validators, header, certificate).is_ok(),
+            is_certified,
+            branch: if is_certified { classify_branch(store, certified_ids) } else { Branch::New },
+            held_headers: held_batch.as_ref().and_then(|batch| {
+                Some(ForkEvidence {
+                    first_height: batch.first_height,
+                    payload: postcard::to_vec(batch).ok()?,
+                })
+            }),
             evidence: batches.map(|(label, batch)| format_prefixes(ledger, label, batch, height)).collect(),
         })
     }

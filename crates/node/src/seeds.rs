@@ -1,6 +1,6 @@
 //! Resolves the operator's seed names.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
 use cistern_protocol::peers::{Scope, SeedResolution, UnresolvedSeed};
@@ -33,7 +33,17 @@ pub(crate) async fn resolve_seeds(seeds: Vec<String>) -> SeedResolution {
             Err(reason) => resolution.unresolved_seeds.push(UnresolvedSeed { seed, reason }),
         }
     }
+    resolution.source_ips = resolution.addresses.iter().copied().filter_map(find_source_ip).collect();
     resolution
+}
+
+/// Returns the local address of the route to `address`. Connecting a UDP socket sends no packet.
+fn find_source_ip(address: SocketAddr) -> Option<IpAddr> {
+    let wildcard_ip: IpAddr =
+        if address.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+    let socket = UdpSocket::bind((wildcard_ip, 0)).ok()?;
+    socket.connect(address).ok()?;
+    Some(socket.local_addr().ok()?.ip().to_canonical())
 }
 
 async fn resolve_seed(seed: &str) -> Result<Vec<SocketAddr>, String> {
@@ -73,6 +83,11 @@ mod tests {
         let addresses = ["0.0.0.0:1", "[::]:1", "192.0.2.1:1"].map(|text| text.parse().unwrap());
         assert_eq!(remove_unspecified_addresses(addresses.to_vec()).unwrap(), addresses[2..]);
         assert!(remove_unspecified_addresses(addresses[..2].to_vec()).unwrap_err().contains("0.0.0.0"));
+    }
+
+    #[tokio::test]
+    async fn resolution_has_the_source_address_of_the_route() {
+        assert_eq!(resolve_seeds(vec!["127.0.0.2:1".into()]).await.source_ips, [Ipv4Addr::LOCALHOST]);
     }
 
     #[tokio::test]

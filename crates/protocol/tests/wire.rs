@@ -3,8 +3,8 @@
 use cistern_code::{BufferPool, Commitment, DropletId};
 use cistern_ledger::{BlockId, Certificate, HeaderBatch, ValidatorSignature};
 use cistern_protocol::peers::{
-    Hello, Introduction, IntroductionRequest, MAX_PEERING_MESSAGE_BYTES, PeerRecord, PeeringMessage, Query,
-    RecordFilter,
+    ForkEvidence, Hello, Introduction, IntroductionRequest, MAX_PEERING_MESSAGE_BYTES, PeerRecord,
+    PeeringMessage, Query, RecordFilter,
 };
 use cistern_protocol::wire::{self, FrameDecoder, MAX_CONTROL_BYTES, WireError};
 use cistern_protocol::{
@@ -121,6 +121,10 @@ fn create_peering_vectors() -> Vec<(Control, String)> {
         (PeeringMessage::Query(query), "00 02 ac02 0105 00 00".to_owned()),
         (PeeringMessage::Records(vec![record.clone().into()]), format!("00 03 01 {RECORD}")),
         (PeeringMessage::OwnRecord(Box::new(record)), format!("00 04 {RECORD}")),
+        (
+            PeeringMessage::ForkEvidence(Box::new(ForkEvidence { first_height: 300, payload: vec![7, 8] })),
+            "00 0b ac02 02 0708".to_owned(),
+        ),
         (PeeringMessage::Ping, "00 05".to_owned()),
         (PeeringMessage::Pong, "00 06".to_owned()),
         (PeeringMessage::DialBack(7410), "00 07 f239".to_owned()),

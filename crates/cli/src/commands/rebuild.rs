@@ -20,6 +20,8 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(600);
 const TIP_WAIT_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a complete rebuild waits for headers that may show a fork. The claims that they answer may be lies.
 const FORK_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
+/// The same for a peer that claims another block than the held one. It exceeds the timeout of a request to a silent peer.
+const BRANCH_COMPARISON_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a rebuild that is done at its timeout still waits for the current write.
 const MIN_CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A node that is at most this many blocks behind its newest header only follows the tip.
@@ -190,7 +192,10 @@ impl Monitor {
             let is_at_end = self.until_height.is_some() || status.delivered_height == status.header_height;
             let is_checked = !status.is_checking_certificates
                 && (!status.is_checking_tips || ready_duration >= FORK_CHECK_TIMEOUT);
-            return Ok(is_at_end && is_checked || is_expired || ready_duration >= TIP_WAIT_TIMEOUT);
+            let is_compared = !status.is_comparing_branches || ready_duration >= BRANCH_COMPARISON_TIMEOUT;
+            return Ok(
+                is_expired || is_compared && (is_at_end && is_checked || ready_duration >= TIP_WAIT_TIMEOUT)
+            );
         }
         match &status.local_error {
             _ if !is_expired => Ok(false),
@@ -301,6 +306,15 @@ mod tests {
             assert!(!monitor.check_done(&status, SECOND).unwrap());
             assert!(monitor.check_done(&status, SECOND + FORK_CHECK_TIMEOUT).unwrap());
         }
+    }
+
+    #[test]
+    fn complete_rebuild_waits_longer_for_a_peer_that_claims_another_block() {
+        let mut monitor = Monitor::new(None, None);
+        let status = Status { ready: true, is_comparing_branches: true, ..create_status(100, 100) };
+        assert!(!monitor.check_done(&status, SECOND).unwrap());
+        assert!(!monitor.check_done(&status, BRANCH_COMPARISON_TIMEOUT).unwrap());
+        assert!(monitor.check_done(&status, SECOND + BRANCH_COMPARISON_TIMEOUT).unwrap());
     }
 
     #[test]

@@ -164,3 +164,24 @@ fn unrepairable_damage_near_the_end_is_refused_before_the_timeout() {
     run_rebuild(&workspace, &seed, "--output out --timeout-s 60", 1, "no repair fits");
     assert!(workspace.read_file("out") == content);
 }
+
+#[test]
+fn default_from_height_fetches_no_epoch_before_the_file() {
+    let workspace = Workspace::new(BLOCK_COUNT);
+    let seed = start_seed(&workspace);
+    for range in ["--from-height 140 --until-height 143", "--until-height 146"] {
+        run_rebuild(&workspace, &seed, &format!("--output range.blocks --timeout-s 60 {range}"), 0, "");
+    }
+    workspace.chain.assert_stream(&workspace.read_file("range.blocks"), 140..147);
+    assert_eq!(std::fs::read_dir(workspace.get_path("data/slices")).unwrap().count(), 0);
+}
+
+#[test]
+fn short_rebuild_saves_the_address_of_its_peer() {
+    let workspace = Workspace::new(BLOCK_COUNT);
+    let seed = start_seed(&workspace);
+    run_rebuild(&workspace, &seed, "--until-height 0 --timeout-s 60", 0, "");
+    drop(seed);
+    let node = RunningNode::start(workspace.create_node_command("node --data-dir data"));
+    assert_eq!(node.get_status()["known_address_count"], 1);
+}

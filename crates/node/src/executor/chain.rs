@@ -13,7 +13,7 @@ use cistern_store::StoreError;
 
 use super::Report;
 use super::context::Context;
-use crate::fork::Fork;
+use crate::fork::{Branch, Fork};
 
 /// Why blocks were not stored.
 #[derive(Debug, thiserror::Error)]
@@ -24,6 +24,8 @@ pub(super) enum BlockError {
     Unconfirmed,
     #[error("the unconfirmed replacements of damaged headers were discarded: {0}")]
     Contradicted(ChainError),
+    #[error("the headers conflict with the held chain, which `cistern clear-fork` has kept")]
+    ClearedFork { probe_height: Option<u64> },
     #[error("the verified pieces of a body changed in memory: {0}")]
     Misassembled(BodyError),
     #[error(transparent)]
@@ -39,6 +41,7 @@ impl From<BlockError> for JobError {
         let message = error.to_string();
         match error {
             BlockError::Chain(ChainError::Conflict { .. }) => Self::Conflict(message),
+            BlockError::ClearedFork { probe_height } => Self::ClearedConflict { probe_height },
             BlockError::Chain(error) if error.is_proven_lie() => Self::Lie(message),
             BlockError::Malformed(_) | BlockError::Body(_) => Self::Lie(message),
             _ => Self::Local(LocalError(message)),
@@ -47,8 +50,13 @@ impl From<BlockError> for JobError {
 }
 
 /// Returns the headers of `batch` that the store lacks, starting at its first damaged header if the batch
-/// reaches back that far. A fork that the current validators certified halts the node.
-pub(super) fn verify_headers(context: &Context, batch: &HeaderBatch) -> Result<VerifiedHeaders, BlockError> {
+/// reaches back that far. A fork that the current validators certified halts the node, unless it is a cleared one.
+/// If `batch` does not show which it is, it halts the node unless `can_probe`: its sender can be asked for more.
+pub(super) fn verify_headers(
+    context: &Context,
+    batch: &HeaderBatch,
+    can_probe: bool,
+) -> Result<VerifiedHeaders, BlockError> {
     let intact_next_height = context.get_intact_next_height();
     let pending_cursor = context.pending_headers.get_end_cursor(intact_next_height);
     if pending_cursor.is_none() || batch.first_height <= intact_next_height {
@@ -74,8 +82,15 @@ pub(super) fn verify_headers(context: &Context, batch: &HeaderBatch) -> Result<V
         context.pending_headers.clear();
     }
     match (fork, result) {
+        (Some(Fork { branch: Branch::Cleared, conflict, .. }), _) => {
+            tracing::info!("ignored a branch that was cleared: {conflict}");
+            Err(BlockError::ClearedFork { probe_height: None })
+        }
+        (Some(Fork { branch: Branch::Undecided { probe_height }, .. }), _) if can_probe => {
+            Err(BlockError::ClearedFork { probe_height: Some(probe_height) })
+        }
         (Some(fork), _) if fork.is_certified => {
-            context.send_report(Report::Halted(fork.record_evidence(&context.store)));
+            context.send_report(Report::Halted(fork.record_evidence(&context.store), fork.held_headers));
             Err(fork.conflict.into())
         }
         (None, Ok(headers)) if is_restoring => context
@@ -119,7 +134,7 @@ pub(super) fn append_headers(context: &Context, first_height: u64, payload: &[u8
         }
         .into());
     }
-    match verify_headers(context, &batch) {
+    match verify_headers(context, &batch, true) {
         Err(BlockError::Unconfirmed) => Ok(()),
         headers => Ok(context.store.append_headers(&headers?).map(drop)?),
     }

@@ -73,8 +73,8 @@ pub enum Report {
     Fatal(String),
     /// The node must stop, because its store no longer uses the data directory.
     StoreDetached(cistern_store::StoreError),
-    /// The node must stop, because the validators certified a fork.
-    Halted(crate::fork::ForkError),
+    /// The node must stop, because the validators certified a fork. The held headers are for the other branch.
+    Halted(crate::fork::ForkError, Option<cistern_protocol::peers::ForkEvidence>),
 }
 
 /// The resources that an executor may use.

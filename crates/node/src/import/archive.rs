@@ -18,7 +18,7 @@ use super::group::RecordGroup;
 use super::input::{BodyReader, InputScanner, RecordLocation};
 use super::{ImportError, ImportInput, RecordFault, Spool};
 use crate::executor::slices::encode_bodies;
-use crate::fork::Fork;
+use crate::fork::{Branch, Fork};
 
 /// Each thread that verifies certificates of stored headers reads their whole segment.
 const MIN_CHUNK_CERTIFICATES: usize = 16;
@@ -179,7 +179,9 @@ impl<'a> ArchiveReader<'a> {
                 .try_for_each(|(prefix, location)| self.add_record(prefix, location));
             self.store_repeated_certificates()?;
             result.map_err(|error| match batch.and_then(|batch| Fork::find(ledger, self.store, &batch)) {
-                Some(fork) if fork.is_certified => ImportError::Fork(fork.into()),
+                Some(fork) if fork.is_certified && fork.branch != Branch::Cleared => {
+                    ImportError::Fork(fork.into())
+                }
                 _ => error,
             })?;
         }

@@ -160,7 +160,7 @@ impl Harness {
             Report::StoreDetached(error) => panic!("{error}"),
             Report::LastingFault => {}
             Report::Fatal(cause) => self.fatal_errors.push(cause),
-            Report::Halted(cause) => self.fatal_errors.push(cause.to_string()),
+            Report::Halted(cause, _) => self.fatal_errors.push(cause.to_string()),
             Report::Outcome(Outcome::OutputChecked(needs)) => {
                 if !needs.certificate_heights.is_empty() {
                     self.executor.run_job(Job::ResumeScan);

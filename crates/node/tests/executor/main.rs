@@ -3,6 +3,7 @@
 mod blocks;
 mod certificates;
 mod chain;
+mod cleared_fork;
 mod decoding;
 mod fork;
 mod harness;

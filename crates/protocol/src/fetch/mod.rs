@@ -14,6 +14,6 @@ mod tests;
 mod window;
 
 pub(crate) use needs::{Engine, HEDGE_TIME_FRACTION, Need};
-pub(crate) use peer::{ForkCheck, Peer, Peers};
+pub(crate) use peer::{BranchSearch, ForkCheck, Peer, Peers};
 pub(crate) use pending::{Lateness, PendingRequest, Priority, Requester};
 pub(crate) use requests::{LAG_MARGIN_S, Requests};

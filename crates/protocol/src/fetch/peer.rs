@@ -46,6 +46,17 @@ pub(crate) enum ForkCheck {
     Conflicting,
 }
 
+/// The search for the height at which a peer's branch leaves the local chain. It tells a new fork from a cleared one.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct BranchSearch {
+    /// The peer's headers below this height are the local ones, or need no request.
+    pub(crate) start_height: u64,
+    /// The parent of the peer's header at this height is not the local one.
+    pub(crate) end_height: u64,
+    /// The height to request next.
+    pub(crate) probe_height: u64,
+}
+
 #[derive(Debug)]
 pub(crate) struct Peer {
     pub(crate) info: PeerInfo,
@@ -55,6 +66,8 @@ pub(crate) struct Peer {
     pub(crate) announcement: Announcement,
     pub(crate) piece_offers: PieceOffers,
     pub(crate) fork_check: ForkCheck,
+    /// While this exists, the peer gets no other request.
+    pub(crate) branch_search: Option<BranchSearch>,
     /// The deadline and the reason of a ban that waits for the fork check. The peer gets no other request.
     pub(crate) pending_ban: Option<(Duration, String)>,
     pub(super) estimate: SpeedEstimate,
@@ -167,7 +180,10 @@ impl Peer {
 
     /// Whether the peer would queue another request.
     pub(crate) fn has_credit(&self) -> bool {
-        self.outstanding_count < MAX_OUTSTANDING_REQUESTS && self.pending_ban.is_none()
+        self.outstanding_count < MAX_OUTSTANDING_REQUESTS
+            && self.pending_ban.is_none()
+            && self.branch_search.is_none()
+            && self.fork_check != ForkCheck::Conflicting
     }
 
     /// Counts a response against the trust window until [`Peer::end_verification`].
@@ -269,6 +285,7 @@ impl Peers {
             announcement: Announcement::default(),
             piece_offers: PieceOffers::default(),
             fork_check: ForkCheck::Idle { matched_tip: None, retry_at: now },
+            branch_search: None,
             pending_ban: None,
             speed: estimate.get_speed(self.typical),
             estimate,

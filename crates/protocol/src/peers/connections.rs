@@ -40,6 +40,8 @@ pub(super) struct Connection {
     pub next_reachability_check_at: Duration,
     /// Orders peers by when they last supplied verified data; 0 if they never did.
     pub useful_sequence: u64,
+    pub accepts_fork_evidence: bool,
+    pub has_sent_fork_evidence: bool,
     pub queries: QueryState,
     pub introductions: IntroductionState,
     /// For an introduced peer, the connection on which the introduction arrived.
@@ -76,6 +78,8 @@ impl Connection {
             ping_sent_at: None,
             next_reachability_check_at: now,
             useful_sequence: 0,
+            accepts_fork_evidence: false,
+            has_sent_fork_evidence: false,
             queries: QueryState::new(now),
             introductions: IntroductionState::new(now),
             introducer,

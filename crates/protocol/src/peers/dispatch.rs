@@ -62,6 +62,7 @@ impl Peering {
             PeeringMessage::Introduction(introduction) => {
                 self.handle_introduction(now, id, *introduction, actions)
             }
+            PeeringMessage::ForkEvidence(evidence) => self.handle_fork_evidence(id, *evidence),
             PeeringMessage::DialBack(port) => self.handle_dial_back(now, id, port),
             PeeringMessage::DialBackResult(is_reached) => {
                 self.reachability.handle_dial_back_result(id, is_reached)

@@ -7,6 +7,7 @@ use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
 use super::Random;
+use super::introductions::RequestBackoff;
 use crate::address::Subnet;
 use crate::wire::event::DialFailure;
 use crate::wire::record::PeerRecord;
@@ -55,6 +56,8 @@ pub(super) struct Entry {
     pub failure_count: u8,
     /// How often a banned key was found here.
     pub ban_count: u8,
+    /// That of the last outbound connection, so that an introducer cannot reset it by disconnecting.
+    pub introduction_backoff: RequestBackoff,
     banned_at: Duration,
     failed_at: Duration,
     first_failed_at: Duration,
@@ -74,6 +77,7 @@ impl Entry {
             is_attempted: false,
             failure_count: 0,
             ban_count: 0,
+            introduction_backoff: RequestBackoff::default(),
             banned_at: Duration::ZERO,
             failed_at: Duration::ZERO,
             first_failed_at: Duration::ZERO,

@@ -11,7 +11,9 @@ use super::{PeerChange, PeerInfo, Peering, add_jitter, send_message};
 use crate::address::{Scope, Subnet, canonicalize_address};
 use crate::wire::event::{Action, Actions, DialFailure};
 use crate::wire::ids::{ConnectionId, Now, PeerKey};
-use crate::wire::peering_message::{Hello, INTRODUCTIONS_CAPABILITY, PROTOCOL_VERSIONS, PeeringMessage};
+use crate::wire::peering_message::{
+    FORK_EVIDENCE_CAPABILITY, Hello, INTRODUCTIONS_CAPABILITY, PROTOCOL_VERSIONS, PeeringMessage,
+};
 use crate::wire::record::PeerRecord;
 
 /// The redial delay after a connection ended with no reason given.
@@ -26,6 +28,9 @@ const OWN_ADDRESS_REDIAL_DELAY: Duration = Duration::from_secs(3600);
 
 /// Two connections in opposite directions that open within this time are a simultaneous dial.
 const SIMULTANEOUS_DIAL_WINDOW: Duration = Duration::from_secs(30);
+
+const OWN_KEY_REASON: &str = "has the key of this node; unless that address leads to this node, one data directory is \
+                              a copy of the other: stop the copy and delete its identity.key";
 
 const MAX_DROP_REPORT_COUNT: usize = 16;
 const MAX_REASON_CHARS: usize = 300;
@@ -47,8 +52,9 @@ impl Peering {
         if is_outbound {
             source = self.dialer.finish_dial(address).unwrap_or(source);
             self.finish_dial_back(address, Some(key));
-        } else if key != self.key && introducer.is_none() {
-            self.reachability.note_inbound(now);
+        } else if let Some((_, existing)) = self.connections.find_joined(key).filter(|_| introducer.is_none())
+        {
+            self.reachability.note_second_connection(now, existing);
         }
         let connection = Connection { source, ..Connection::new(now, key, address, is_outbound, introducer) };
         self.start_handshake(id, connection, actions);
@@ -83,10 +89,10 @@ impl Peering {
             versions: PROTOCOL_VERSIONS,
             genesis_values: self.config.genesis_values.clone(),
             slice: self.slice,
-            record: self.reachability.get_record().cloned(),
+            record: self.reachability.get_record_for(address.ip()).cloned(),
             observed_ip: address.ip(),
             query: is_seed.then(|| self.start_query(now, id)),
-            capabilities: INTRODUCTIONS_CAPABILITY,
+            capabilities: INTRODUCTIONS_CAPABILITY | FORK_EVIDENCE_CAPABILITY,
         };
         send_message(actions, id, PeeringMessage::Hello(Box::new(hello)));
         if !is_outbound
@@ -135,6 +141,9 @@ impl Peering {
         else {
             return Ok(());
         };
+        if !is_outbound && !is_introduced {
+            self.reachability.note_dialed_ip(now, hello.observed_ip);
+        }
         if let Some((existing_id, existing)) = self.connections.find_joined(key) {
             // After a simultaneous dial, both sides keep the connection that the lower key opened. In
             // every other case the peer dialed again because it lost the existing connection. An introduced
@@ -146,7 +155,12 @@ impl Peering {
                 self.admit_key(now, key, address, is_outbound);
                 return Err("duplicate connection".to_owned());
             }
-            self.close_connection(now, existing_id, "duplicate connection", actions);
+            let reason = if existing.info.address.ip() == address.ip() {
+                "duplicate connection"
+            } else {
+                "duplicate connection from another IP address; a copied data directory needs a new identity.key"
+            };
+            self.close_connection(now, existing_id, reason, actions);
         }
 
         if self.connections.get_joined_count() == 0 {
@@ -162,6 +176,10 @@ impl Peering {
             if is_outbound { elapsed } else { elapsed.max(self.typical_rtt.unwrap_or_default()) };
         connection.info.slice = hello.slice;
         connection.observed_ip = (!is_introduced).then_some(hello.observed_ip.to_canonical());
+        if let Some(entry) = self.book.get(address).filter(|_| is_outbound) {
+            connection.introductions.backoff = entry.introduction_backoff;
+        }
+        connection.accepts_fork_evidence = hello.capabilities & FORK_EVIDENCE_CAPABILITY != 0;
         connection.introductions.is_supported = hello.capabilities & INTRODUCTIONS_CAPABILITY != 0;
         self.changes.push_back(PeerChange::Joined(id, connection.info.clone()));
         if let Some(introducer) = connection.introducer.and_then(|id| self.connections.get_mut(id)) {
@@ -175,6 +193,7 @@ impl Peering {
         }
         self.accept_own_record(now, id, hello.record);
         self.reachability.note_observed_ip(hello.observed_ip);
+        self.send_own_evidence(id, actions);
         if let Some(query) = hello.query {
             self.answer_query(now, id, query, actions);
         }
@@ -251,20 +270,39 @@ impl Peering {
             let delay =
                 if reason.is_some() && !needs_addresses { CLOSED_REDIAL_DELAY } else { LOST_REDIAL_DELAY };
             entry.defer_dial(now + add_jitter(delay, &mut self.random));
+            if is_outbound && connection.is_joined {
+                entry.introduction_backoff = connection.introductions.backoff;
+            }
         }
         if let Some(reason) = reason {
             tracing::debug!(%key, %address, reason, "closed a connection");
-            if self.dropped_peers.len() == MAX_DROP_REPORT_COUNT {
-                self.dropped_peers.pop_front();
-            }
-            self.dropped_peers.push_back(PeerReport {
-                key: key.to_string(),
-                address,
-                reason: reason.to_owned(),
-            });
+            self.report_drop(key, address, reason);
         }
         self.dialer.request_round();
         true
+    }
+
+    fn report_drop(&mut self, key: PeerKey, address: SocketAddr, reason: &str) {
+        if self.dropped_peers.len() == MAX_DROP_REPORT_COUNT {
+            self.dropped_peers.pop_front();
+        }
+        self.dropped_peers.push_back(PeerReport { key: key.to_string(), address, reason: reason.to_owned() });
+    }
+
+    /// Reports a dial to `address` that found this node's key, unless `address` is known to be this node's.
+    fn report_own_key(&mut self, address: SocketAddr) {
+        let is_own_address = self.reachability.get_address() == Some(address)
+            || self.config.listen.is_some_and(|listen| {
+                let is_local = listen.ip() == address.ip()
+                    || (listen.ip().is_unspecified()
+                        && (address.ip().is_loopback()
+                            || self.reachability.source_ips.contains(&address.ip())));
+                is_local && listen.port() == address.port()
+            });
+        if !is_own_address {
+            tracing::warn!("{address} {OWN_KEY_REASON}");
+            self.report_drop(self.key, address, OWN_KEY_REASON);
+        }
     }
 
     /// Returns whether a new connection to `key` needs a handshake. If not, it delays a redial of `address`.
@@ -287,6 +325,8 @@ impl Peering {
             self.book.insert_confirmed(address, existing.record.as_ref(), Source::Reached);
             let is_alias = existing.get_listen_address() != Some(address);
             redial_delay = if is_alias { ALIAS_REDIAL_DELAY } else { Duration::ZERO };
+        } else {
+            self.report_own_key(address);
         }
         self.book.get_mut(address).into_iter().for_each(|entry| entry.defer_dial(now + redial_delay));
         false

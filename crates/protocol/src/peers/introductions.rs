@@ -78,6 +78,14 @@ impl Introductions {
     }
 }
 
+/// Delays the requests to an introducer whose introductions give no peer.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct RequestBackoff {
+    /// This node's requests since the last one that gave a peer.
+    failure_count: u32,
+    requested_at: Duration,
+}
+
 /// The requests on one connection, in both directions.
 #[derive(Debug)]
 pub(super) struct IntroductionState {
@@ -85,9 +93,7 @@ pub(super) struct IntroductionState {
     pub is_supported: bool,
     /// This node's unanswered requests: at most the waiting one, and one whose answer is in transit.
     unanswered_count: u8,
-    /// This node's requests since the last one that gave a peer.
-    failure_count: u32,
-    requested_at: Duration,
+    pub backoff: RequestBackoff,
     /// The peer's request that waits for a partner, as the introduction that the partner gets.
     waiting: Option<Introduction>,
     pairing_budget: TokenBucket,
@@ -98,19 +104,19 @@ impl IntroductionState {
         Self {
             is_supported: false,
             unanswered_count: 0,
-            failure_count: 0,
-            requested_at: Duration::ZERO,
+            backoff: RequestBackoff::default(),
             waiting: None,
             pairing_budget: TokenBucket::new(now, PAIRING_BURST_COUNT * TOKENS_PER_OPERATION),
         }
     }
 
     pub(super) fn record_success(&mut self) {
-        self.failure_count = 0;
+        self.backoff.failure_count = 0;
     }
 
     fn get_next_request_time(&self) -> Duration {
-        self.requested_at + Duration::from_secs(1 << (self.failure_count / 2).min(MAX_BACKOFF_EXPONENT))
+        let RequestBackoff { failure_count, requested_at } = self.backoff;
+        requested_at + Duration::from_secs(1 << (failure_count / 2).min(MAX_BACKOFF_EXPONENT))
     }
 }
 
@@ -137,7 +143,9 @@ impl Peering {
         if request_count == 0 {
             return;
         }
-        let request = IntroductionRequest { port: listen.port(), is_dialable, is_seeking: missing_count > 0 };
+        // A simultaneous open leaves from the listening port, whichever port the router forwards.
+        let port = self.reachability.get_address().filter(|_| is_dialable).unwrap_or(listen).port();
+        let request = IntroductionRequest { port, is_dialable, is_seeking: missing_count > 0 };
         let mut candidates = Vec::from_iter(self.connections.iter_mut().filter(|(id, connection)| {
             let state = &connection.introductions;
             connection.info.is_outbound
@@ -150,8 +158,8 @@ impl Peering {
         candidates.shuffle(&mut self.random);
         for (id, Connection { introductions: state, .. }) in candidates.into_iter().take(request_count) {
             state.unanswered_count = (state.unanswered_count + 1).min(2);
-            state.failure_count += 1;
-            state.requested_at = now;
+            state.backoff.failure_count += 1;
+            state.backoff.requested_at = now;
             send_message(actions, id, PeeringMessage::RequestIntroduction(request));
         }
     }

@@ -133,4 +133,10 @@ impl Peering {
             actions.run_job(Job::SaveAddressBook(self.book.encode(&mut self.random)));
         }
     }
+
+    /// Returns the job that saves the changes since the last save, if there are any.
+    pub(crate) fn take_unsaved_book(&mut self) -> Option<Job> {
+        std::mem::take(&mut self.book.is_dirty)
+            .then(|| Job::SaveAddressBook(self.book.encode(&mut self.random)))
+    }
 }

@@ -9,6 +9,7 @@ mod dialer;
 mod dispatch;
 mod entry;
 mod eviction;
+mod evidence;
 mod exchange;
 mod handshake;
 mod holders;
@@ -116,6 +117,9 @@ pub(crate) struct Peering {
     typical_rtt: Option<Duration>,
     useful_sequence: u64,
     changes: VecDeque<PeerChange>,
+    own_evidence: Option<ForkEvidence>,
+    /// In the order of the first heights.
+    received_evidence: VecDeque<(ConnectionId, ForkEvidence)>,
     dropped_peers: VecDeque<PeerReport>,
     last_seed_error: Option<(SocketAddr, String)>,
     unresolved_seeds: Vec<UnresolvedSeed>,
@@ -149,6 +153,8 @@ impl Peering {
             typical_rtt: None,
             useful_sequence: 0,
             changes: VecDeque::new(),
+            own_evidence: None,
+            received_evidence: VecDeque::new(),
             dropped_peers: VecDeque::new(),
             last_seed_error: None,
             unresolved_seeds: Vec::new(),
@@ -168,6 +174,8 @@ impl Peering {
         }
         self.unresolved_seeds = resolution.unresolved_seeds;
         if !resolution.addresses.is_empty() {
+            self.reachability.source_ips = resolution.source_ips;
+            self.reachability.is_update_due |= self.reachability.get_address().is_none();
             self.book.set_seeds(resolution.addresses.into_iter().map(canonicalize_address).collect());
             self.last_seed_error.take_if(|(address, _)| !self.book.get_seeds().contains(address));
             self.dialer.request_round();

@@ -5,6 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use super::config::PeeringConfig;
+use super::connections::Connection;
 use super::{Peering, send_message};
 use crate::address::{Scope, Subnet, canonicalize_address};
 use crate::wire::event::Actions;
@@ -30,6 +31,8 @@ pub(super) struct Reachability {
     /// Whether the record is advertised even though dial-backs fail.
     is_advertising_forced: bool,
     record: Option<PeerRecord>,
+    /// The local addresses of this host's routes to the seeds. They apply if no peer observes a usable address.
+    pub source_ips: Vec<IpAddr>,
     /// Whether the record may be out of date.
     pub is_update_due: bool,
     /// Whether the connected peers lack the current record.
@@ -58,6 +61,7 @@ impl Reachability {
             fixed_address,
             is_advertising_forced: config.advertise.is_some(),
             record: None,
+            source_ips: Vec::new(),
             is_update_due: true,
             is_broadcast_due: false,
             is_dialable: config.listen.is_none().then_some(false),
@@ -75,13 +79,51 @@ impl Reachability {
         self.record.as_ref().filter(|_| self.is_advertising_forced || self.is_dialable != Some(false))
     }
 
+    /// Like [`Self::get_record`], for the peer at `ip`, which must not learn an address of a narrower scope.
+    pub(super) fn get_record_for(&self, ip: IpAddr) -> Option<&PeerRecord> {
+        self.get_record().filter(|record| Scope::from_ip(record.address.ip()) >= Scope::from_ip(ip))
+    }
+
+    /// The address in this node's record, even while that is withheld.
+    pub(super) fn get_address(&self) -> Option<SocketAddr> {
+        self.record.as_ref().map(|record| record.address)
+    }
+
+    /// Whether the peer of `connection` sees this node at the IP address of its record.
+    fn is_record_observed(&self, connection: &Connection) -> bool {
+        self.get_address().is_some_and(|address| connection.observed_ip == Some(address.ip()))
+    }
+
+    /// Whether the peer of `connection` has the address family of the record, and no narrower scope.
+    fn is_in_record_network(&self, connection: &Connection) -> bool {
+        let ip = connection.info.address.ip();
+        self.get_address().is_some_and(|address| {
+            address.is_ipv4() == ip.is_ipv4() && Scope::from_ip(ip) >= Scope::from_ip(address.ip())
+        })
+    }
+
     /// Like `is_dialable`, but already false once a second dial-back has been due with no inbound connection.
     pub(super) fn estimate_dialability(&self) -> Option<bool> {
         self.is_dialable.or((self.dial_back_interval > 2 * MIN_DIAL_BACK_INTERVAL).then_some(false))
     }
 
-    /// Any inbound connection proves that the node can be dialed, so a claim of success is not needed.
-    pub(super) fn note_inbound(&mut self, now: Duration) {
+    /// Takes the IP address that an inbound peer has dialed. Only that of the record proves the node dialable.
+    pub(super) fn note_dialed_ip(&mut self, now: Duration, ip: IpAddr) {
+        if self.get_address().is_some_and(|address| address.ip() == ip.to_canonical()) {
+            self.note_inbound(now);
+        }
+    }
+
+    /// Takes an inbound connection from the peer of `existing`. A dial-back, like any second connection, ends before
+    /// the hello that would name the dialed address, so that is inferred from `existing`.
+    pub(super) fn note_second_connection(&mut self, now: Duration, existing: &Connection) {
+        if self.is_record_observed(existing) || self.is_in_record_network(existing) {
+            self.note_inbound(now);
+        }
+    }
+
+    /// A connection to the address of the record proves that it can be dialed, so a claim of success is not needed.
+    fn note_inbound(&mut self, now: Duration) {
         self.restart_dial_backs(now + DIALABLE_LIFETIME);
         if self.is_dialable.replace(true) == Some(false) {
             self.is_broadcast_due = true;
@@ -102,13 +144,21 @@ impl Reachability {
 
     pub(super) fn handle_dial_back_result(&mut self, id: ConnectionId, is_reached: bool) {
         if self.dial_back_peers.remove(&id) && !is_reached {
-            self.failure_count += 1;
-            if self.failure_count >= FAILED_DIAL_BACK_LIMIT && self.is_dialable != Some(false) {
-                tracing::info!(
-                    "peers cannot dial this node; it serves only on the connections that it opens"
-                );
-                self.is_dialable = Some(false);
-            }
+            self.record_failure();
+        }
+    }
+
+    fn record_failure(&mut self) {
+        self.failure_count += 1;
+        if self.failure_count >= FAILED_DIAL_BACK_LIMIT && self.is_dialable.replace(false) != Some(false) {
+            let cause = match self.get_address() {
+                Some(address) => format!("peers cannot dial this node at {address}"),
+                None => "no peer observes an address on which this node listens".to_owned(),
+            };
+            tracing::info!(
+                "{cause}, so it serves only on the connections that it opens; forward the port, or set --advertise \
+                 to the address that peers can dial"
+            );
         }
     }
 
@@ -135,46 +185,60 @@ impl Peering {
     pub(super) fn update_own_record(&mut self, now: Now, actions: &mut Actions) {
         self.reachability.is_update_due = false;
         let Some(listen) = self.config.listen else { return };
-        let observed_address = || Some(SocketAddr::new(self.elect_observed_ip()?, listen.port()));
+        let observed_address = || Some(SocketAddr::new(self.elect_observed_ip(listen)?, listen.port()));
         let Some(address) = self.reachability.fixed_address.or_else(observed_address) else { return };
         let state = &mut self.reachability;
         let previous = state.record.as_ref().map(|record| (record.address, record.slice, record.sequence));
         if previous.is_none_or(|previous| (previous.0, previous.1) != (address, self.slice)) {
-            if previous.is_some_and(|previous| previous.0 != address) {
-                state.is_dialable = None;
-                state.restart_dial_backs(now.monotonic);
-            }
             let sequence = previous.map_or(now.unix_ms, |previous| now.unix_ms.max(previous.2 + 1));
             state.record = Some(PeerRecord::sign(&self.config.signing_key, address, self.slice, sequence));
             state.is_broadcast_due = true;
         }
-        if std::mem::take(&mut state.is_broadcast_due)
-            && let Some(record) = state.get_record()
-        {
-            for (id, _) in self.connections.iter() {
-                send_message(actions, id, PeeringMessage::OwnRecord(Box::new(record.clone())));
+        if previous.is_none_or(|previous| previous.0 != address) {
+            state.is_dialable = None;
+            state.restart_dial_backs(now.monotonic);
+            let mut inbound = self.connections.iter().filter(|(_, connection)| !connection.info.is_outbound);
+            if inbound.any(|(_, connection)| state.is_record_observed(connection)) {
+                state.note_inbound(now.monotonic);
+            }
+        }
+        if std::mem::take(&mut state.is_broadcast_due) {
+            for (id, connection) in self.connections.iter() {
+                if let Some(record) = state.get_record_for(connection.info.address.ip()) {
+                    send_message(actions, id, PeeringMessage::OwnRecord(Box::new(record.clone())));
+                }
             }
         }
     }
 
     /// Asks one peer for a dial-back, at growing intervals, until an inbound connection arrives.
+    ///
+    /// A dial-back goes to the address that the peer observes, so it tests the record only if that is the record's. If
+    /// the peers observe another address, or the node has no record, that counts as a failure.
     pub(super) fn check_dialability(&mut self, now: Duration, actions: &mut Actions) {
         let state = &mut self.reachability;
-        let outbound = self.connections.iter_joined().filter(|(_, connection)| connection.info.is_outbound);
-        if now >= state.next_dial_back_at
-            && let Some(record) = &state.record
-            && let Some(&id) = draw_by_subnet(
-                outbound.map(|(id, connection)| (connection.info.subnet, id)),
-                &mut self.random,
-            )
-            .first()
+        if now < state.next_dial_back_at {
+            return;
+        }
+        let mut outbound =
+            self.connections.iter_joined().filter(|(_, connection)| connection.info.is_outbound);
+        let observers = (outbound.clone().filter(|(_, connection)| state.is_record_observed(connection)))
+            .map(|(id, connection)| (connection.info.subnet, id));
+        if let Some(address) = state.get_address()
+            && let Some(&id) = draw_by_subnet(observers, &mut self.random).first()
         {
-            send_message(actions, id, PeeringMessage::DialBack(record.address.port()));
+            send_message(actions, id, PeeringMessage::DialBack(address.port()));
             state.dial_back_peers.retain(|id| self.connections.get(*id).is_some());
             state.dial_back_peers.insert(id);
-            state.next_dial_back_at = now + state.dial_back_interval;
-            state.dial_back_interval = (state.dial_back_interval * 2).min(MAX_DIAL_BACK_INTERVAL);
+        } else if outbound.any(|(_, connection)| {
+            state.record.is_none() || (state.is_in_record_network(connection) && !is_behind_proxy(connection))
+        }) {
+            state.record_failure();
+        } else {
+            return;
         }
+        state.next_dial_back_at = now + state.dial_back_interval;
+        state.dial_back_interval = (state.dial_back_interval * 2).min(MAX_DIAL_BACK_INTERVAL);
     }
 
     /// The peer names only the port, so it cannot direct a dial at another host.
@@ -207,12 +271,15 @@ impl Peering {
 
     /// Returns the IP address that peers in the most subnets observe, in the widest scope that has one.
     /// Peers that this node chose outrank inbound ones, and a tie keeps the current address.
-    fn elect_observed_ip(&self) -> Option<IpAddr> {
+    fn elect_observed_ip(&self, listen: SocketAddr) -> Option<IpAddr> {
+        // The IPv6 wildcard address accepts both families.
+        let is_accepted = |ip: &IpAddr| listen.is_ipv6() || ip.is_ipv4();
         let mut voters = BTreeMap::<IpAddr, BTreeSet<(bool, Subnet)>>::new();
         for (_, connection) in self.connections.iter_joined() {
             let scope = Scope::from_ip(connection.info.address.ip());
-            if let Some(ip) =
-                connection.observed_ip.filter(|ip| scope.is_some() && Scope::from_ip(*ip) == scope)
+            if let Some(ip) = connection
+                .observed_ip
+                .filter(|ip| is_accepted(ip) && scope.is_some() && Scope::from_ip(*ip) == scope)
             {
                 voters.entry(ip).or_default().insert((connection.info.is_outbound, connection.info.subnet));
             }
@@ -222,6 +289,18 @@ impl Peering {
             let outbound_count = voters.iter().filter(|(is_outbound, _)| *is_outbound).count();
             (outbound_count > 0, Scope::from_ip(*ip), outbound_count, voters.len(), Some(*ip) == current_ip)
         });
-        elected.map(|(ip, _)| ip).or(current_ip)
+        let find_source_ip = || {
+            let proxied =
+                self.connections.iter_joined().filter(|(_, connection)| is_behind_proxy(connection));
+            let scope = proxied.map(|(_, connection)| Scope::from_ip(connection.info.address.ip())).max()?;
+            let mut source_ips = self.reachability.source_ips.iter().copied();
+            source_ips.find(|ip| is_accepted(ip) && Scope::from_ip(*ip) == scope)
+        };
+        elected.map(|(ip, _)| ip).or(current_ip).or_else(find_source_ip)
     }
+}
+
+/// Whether the peer observes an address of a narrower scope than its own, which is that of its proxy.
+fn is_behind_proxy(connection: &Connection) -> bool {
+    connection.observed_ip.is_some_and(|ip| Scope::from_ip(ip) < Scope::from_ip(connection.info.address.ip()))
 }

@@ -111,10 +111,9 @@ impl Peering {
     fn query_holders(&mut self, slice: SliceId, actions: &mut Actions) {
         let records = self.book.iter().filter_map(|(_, entry)| entry.record.as_deref());
         let records: Vec<&PeerRecord> = records.filter(|record| record.slice == slice).collect();
-        let idle = self
-            .connections
-            .iter_joined()
-            .filter(|(_, connection)| connection.queries.requested_count.is_none());
+        let idle = self.connections.iter_joined().filter(|(_, connection)| {
+            connection.queries.requested_count.is_none() && !connection.info.is_introduced
+        });
         let receivers: Vec<ConnectionId> =
             idle.map(|(id, _)| id).sample(&mut self.random, QUERIES_PER_INTERVAL);
         for id in receivers {

@@ -6,6 +6,7 @@ mod dispatch;
 mod offers;
 mod report;
 pub(crate) mod status;
+mod stop;
 
 use std::time::Duration;
 

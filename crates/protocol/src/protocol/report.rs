@@ -7,6 +7,7 @@ use rangemap::RangeSet;
 use super::Protocol;
 use super::status::{HistoryVerification, Status};
 use crate::durability::SUBNET_CAP_CAUSE;
+use crate::state::forks;
 use crate::wire::ids::Now;
 
 /// The newest epoch is unsaved for a short time on every node, so the alarm starts at this many.
@@ -91,6 +92,7 @@ impl Protocol {
             unverified_output_bytes,
             is_output_blocked: self.streams.is_output_blocked(now.monotonic),
             is_checking_tips: self.headers.is_checking_tips(&self.context),
+            is_comparing_branches: forks::is_comparing_branches(&self.context),
             is_checking_certificates: self.certificates.is_output_disputed(&self.context),
             omitted_certificate_height: self.certificates.get_omitted_height(),
             local_error: self.context.get_local_error(now.monotonic).map(ToString::to_string),

@@ -72,6 +72,10 @@ pub struct Status {
     /// Whether headers are under way that may show a fork. It is not part of the HTTP API.
     #[serde(skip)]
     pub is_checking_tips: bool,
+    /// Whether a peer claims another block than the held one, and has not sent its header yet. It is not part of the HTTP
+    /// API.
+    #[serde(skip)]
+    pub is_comparing_branches: bool,
     /// Whether a peer claims certificates that records of the output may lack. It is not part of the HTTP API.
     #[serde(skip)]
     pub is_checking_certificates: bool,

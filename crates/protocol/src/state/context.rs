@@ -141,6 +141,7 @@ impl Context {
         match error {
             JobError::Lie(reason) => self.ban_sender(source, reason),
             JobError::Conflict(reason) => self.actions.push(Action::Halt(reason)),
+            JobError::ClearedConflict { .. } => {}
             JobError::Local(error) => return self.record_local_error(error),
         }
         self.get_time()

@@ -6,10 +6,11 @@
 use std::time::Duration;
 
 use super::context::Context;
-use crate::fetch::{ForkCheck, Need, Peer, Priority, Requester};
+use crate::fetch::{BranchSearch, ForkCheck, Need, Peer, Priority, Requester};
 use crate::wire::ids::ConnectionId;
 use crate::wire::job::{Job, JobError};
 use crate::wire::message::{Request, Tip};
+use crate::wire::peering_message::ForkEvidence;
 
 /// The least time between two reads of the store for one peer.
 const COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
@@ -25,6 +26,13 @@ pub(crate) fn check_tip(context: &mut Context, connection: ConnectionId) {
     if let Some((_, reason)) = peer.pending_ban.take_if(|ban| is_answered || now >= ban.0) {
         peer.fork_check = ForkCheck::Answered;
         context.ban_sender(connection, reason);
+    } else if peer.fork_check == ForkCheck::Conflicting && context.peering.is_peer_halted(connection) {
+        context.peering.drop_peer(
+            context.now,
+            connection,
+            "is on another certified branch",
+            &mut context.actions,
+        );
     } else if matches!(peer.fork_check, ForkCheck::Due(due_at) if now >= due_at) {
         request_header(context, connection);
     } else if let ForkCheck::Idle { matched_tip, retry_at } = &mut peer.fork_check
@@ -45,6 +53,24 @@ pub(crate) fn check_all_tips(context: &mut Context) {
     connections.into_iter().for_each(|connection| check_tip(context, connection));
 }
 
+/// Whether a peer's branch may differ from the local one, and its header has not decided that yet.
+pub(crate) fn is_comparing_branches(context: &Context) -> bool {
+    context.peers.iter().any(|(_, peer)| {
+        matches!(peer.fork_check, ForkCheck::Comparing | ForkCheck::Due(_) | ForkCheck::Requested(_))
+    })
+}
+
+/// Sends `evidence` to each peer, present or future, that is not known to hold its first header.
+pub(crate) fn send_evidence(context: &mut Context, evidence: &ForkEvidence) {
+    context.peering.set_own_evidence(evidence);
+    for (connection, peer) in context.peers.iter() {
+        if !matches!(peer.fork_check, ForkCheck::Idle { matched_tip: Some(tip), .. } if tip.height >= evidence.first_height)
+        {
+            context.peering.send_own_evidence(connection, &mut context.actions);
+        }
+    }
+}
+
 pub(crate) fn handle_comparison(context: &mut Context, source: ConnectionId, tip: Tip, is_different: bool) {
     let peer = context.peers.get_mut(source).filter(|peer| peer.fork_check == ForkCheck::Comparing);
     let (now, Some(peer)) = (context.now.monotonic, peer) else { return };
@@ -56,19 +82,18 @@ pub(crate) fn handle_comparison(context: &mut Context, source: ConnectionId, tip
     }
 }
 
-/// Requests the last header that both the local chain and that of `connection` have.
+/// Requests the last header that both the local chain and that of `connection` have, or the next one of a search.
 fn request_header(context: &mut Context, connection: ConnectionId) {
     let Some(peer) = context.peers.get_mut(connection) else { return };
-    let Some(height) = peer.get_next_height().min(context.local.get_next_height()).checked_sub(1) else {
-        return;
-    };
-    // The engine sends nothing to a peer with a pending ban.
-    let pending_ban = peer.pending_ban.take();
+    let common_height = peer.get_next_height().min(context.local.get_next_height()).checked_sub(1);
+    let Some(height) = peer.branch_search.map(|search| search.probe_height).or(common_height) else { return };
+    // The engine sends nothing to a peer with either of these.
+    let (pending_ban, branch_search) = (peer.pending_ban.take(), peer.branch_search.take());
     let request = Request::Headers { heights: height..height + 1 };
     let need = Need::new(Requester::ForkCheck, Priority::Urgent, request, ESTIMATED_RESPONSE_BYTES);
     let is_sent = context.get_engine().fetch_from(need, connection).is_some();
     let peer = context.peers.get_mut(connection).expect("a request removes no peer");
-    peer.pending_ban = pending_ban;
+    (peer.pending_ban, peer.branch_search) = (pending_ban, branch_search);
     if is_sent {
         peer.fork_check = ForkCheck::Requested(height);
     }
@@ -93,13 +118,41 @@ pub(crate) fn handle_left(context: &mut Context, connection: ConnectionId) {
 /// Takes the verdict on any headers from `peer`, which were requested from `first_height` on.
 pub(crate) fn handle_verdict(peer: &mut Peer, first_height: u64, result: &Result<(), JobError>) {
     match (result, peer.fork_check) {
-        (Err(JobError::Conflict(_)), _) | (_, ForkCheck::Conflicting) => {
-            (peer.fork_check, peer.pending_ban) = (ForkCheck::Conflicting, None)
+        (Err(JobError::Conflict(_) | JobError::ClearedConflict { probe_height: None }), _)
+        | (_, ForkCheck::Conflicting) => mark_conflicting(peer),
+        (Err(JobError::Lie(_)), _) => (peer.fork_check, peer.branch_search) = (ForkCheck::Answered, None),
+        (_, check) if peer.branch_search.is_some() && check != ForkCheck::Requested(first_height) => {}
+        (&Err(JobError::ClearedConflict { probe_height: Some(probe_height) }), _) => {
+            let start_height = peer.branch_search.map_or(0, |search| search.start_height);
+            continue_search(peer, BranchSearch { start_height, end_height: first_height, probe_height });
+        }
+        (_, _) if let Some(search) = peer.branch_search => {
+            // After a local fault the same height is requested again.
+            let start_height = if result.is_ok() { first_height + 1 } else { search.start_height };
+            continue_search(peer, BranchSearch { start_height, ..search });
         }
         (Ok(()), ForkCheck::Requested(height)) if height != first_height => {}
-        (Err(JobError::Lie(_)), _) | (_, ForkCheck::Requested(_)) => peer.fork_check = ForkCheck::Answered,
+        (_, ForkCheck::Requested(_)) => peer.fork_check = ForkCheck::Answered,
         _ => {}
     }
+}
+
+fn mark_conflicting(peer: &mut Peer) {
+    (peer.fork_check, peer.pending_ban, peer.branch_search) = (ForkCheck::Conflicting, None, None);
+}
+
+/// Takes the middle of the remaining heights unless `probe_height` is among them. None remain only if the peer has
+/// contradicted itself.
+fn continue_search(peer: &mut Peer, mut search: BranchSearch) {
+    let heights = search.start_height..search.end_height;
+    if heights.is_empty() {
+        return mark_conflicting(peer);
+    }
+    if !heights.contains(&search.probe_height) {
+        search.probe_height = heights.start.midpoint(heights.end);
+    }
+    (peer.fork_check, peer.pending_ban, peer.branch_search) =
+        (ForkCheck::Due(Duration::ZERO), None, Some(search));
 }
 
 /// Returns whether a fork may explain the false data of `connection`. [`check_tip`] then bans it if none does.
@@ -108,6 +161,7 @@ pub(crate) fn defer_ban(context: &mut Context, connection: ConnectionId, reason:
     let tip = peer.announcement.tip;
     match peer.fork_check {
         ForkCheck::Conflicting => return true,
+        _ if peer.branch_search.is_some() => return true,
         ForkCheck::Answered => return false,
         _ if tip.zip(context.local.get_tip()).is_none_or(|(claimed, held)| claimed == held) => return false,
         ForkCheck::Idle { matched_tip, .. } if matched_tip == tip => return false,

@@ -15,6 +15,7 @@ use crate::state::forks;
 use crate::wire::ids::ConnectionId;
 use crate::wire::job::{Job, JobError};
 use crate::wire::message::{MAX_HEADERS_PER_REQUEST, Request};
+use crate::wire::peering_message::ForkEvidence;
 
 /// Headers are requested this far past the tip at first, and further only while full ranges verify. Peers
 /// that inflate their height thus attract few requests.
@@ -51,16 +52,13 @@ pub(crate) struct HeaderSync {
 impl HeaderSync {
     /// Whether headers are under way that may show a fork.
     pub(crate) fn is_checking_tips(&self, context: &Context) -> bool {
-        let is_checked = |peer: &Peer| {
-            matches!(peer.fork_check, ForkCheck::Comparing | ForkCheck::Due(_) | ForkCheck::Requested(_))
-        };
         self.appending.is_some()
             || (context
                 .requests
                 .iter_claims(Requester::Headers)
                 .filter_map(|claim| context.peers.get(claim.connection)))
             .any(|peer| !is_speculative(peer, get_max_plausible_next_height(context)))
-            || context.peers.iter().any(|(_, peer)| is_checked(peer))
+            || forks::is_comparing_branches(context)
     }
 
     pub(crate) fn handle_response(
@@ -70,18 +68,39 @@ impl HeaderSync {
         heights: Range<u64>,
         payload: Buffer,
     ) {
-        let buffered_bytes: usize = self.responses.iter().map(|response| response.payload.len()).sum();
         // Past the limit, a response that can be verified at once is kept if it is small or no other one waits.
         let next_height = context.local.get_next_height();
         let is_exempt = heights.start <= next_height
             && (payload.len() <= MAX_SMALL_RESPONSE_BYTES
                 || self.responses.iter().all(|response| response.heights.start > next_height));
-        if (buffered_bytes as u64) < context.config.payload_limits.body_bytes || is_exempt {
+        if self.has_capacity(context) || is_exempt {
             self.responses.push(Response { heights, source, payload });
+            // The request may have been that of a fork check.
+            context.requests.polls.schedule_poll(Requester::Headers);
         } else if (context.peers.get(source))
             .is_some_and(|peer| peer.fork_check == ForkCheck::Requested(heights.start))
         {
             forks::handle_refusal(context, source);
+        }
+    }
+
+    fn has_capacity(&self, context: &Context) -> bool {
+        let buffered_bytes: usize = self.responses.iter().map(|response| response.payload.len()).sum();
+        (buffered_bytes as u64) < context.config.payload_limits.body_bytes
+    }
+
+    /// Verifies the evidence of halted peers like responses, once the local chain has reached it.
+    fn queue_fork_evidence(&mut self, context: &mut Context) {
+        while self.has_capacity(context)
+            && let Some((source, ForkEvidence { first_height, payload })) =
+                context.peering.take_received_evidence(context.local.get_next_height())
+        {
+            self.responses.push(Response {
+                heights: first_height..first_height + 1,
+                source,
+                payload: payload.into(),
+            });
+            context.requests.polls.schedule_poll(Requester::Headers);
         }
     }
 
@@ -129,6 +148,7 @@ impl HeaderSync {
     }
 
     pub(crate) fn poll(&mut self, context: &mut Context) {
+        self.queue_fork_evidence(context);
         if context.take_poll(Requester::Headers) {
             self.append_next_response(context);
             self.request_missing_ranges(context);

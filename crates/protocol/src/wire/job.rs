@@ -282,6 +282,11 @@ pub enum JobError {
     Lie(String),
     /// The response holds a certified header that conflicts with a stored one.
     Conflict(String),
+    /// Like `Conflict`, but the header may be on a branch that the operator has cleared.
+    ClearedConflict {
+        /// An earlier height at which the sender's header tells the branches apart; `None` if it is that branch.
+        probe_height: Option<u64>,
+    },
     /// The response may be correct.
     Local(LocalError),
 }

@@ -16,6 +16,9 @@ pub const PROTOCOL_VERSIONS: RangeInclusive<u16> = 2..=2;
 /// The bit of [`Hello::capabilities`] for [`PeeringMessage::RequestIntroduction`] and its response.
 pub const INTRODUCTIONS_CAPABILITY: u64 = 1;
 
+/// The bit of [`Hello::capabilities`] for [`PeeringMessage::ForkEvidence`].
+pub const FORK_EVIDENCE_CAPABILITY: u64 = 2;
+
 /// The largest number of records in [`PeeringMessage::Records`].
 pub const MAX_RECORDS_PER_MESSAGE: usize = 512;
 
@@ -48,6 +51,17 @@ pub enum PeeringMessage {
     RequestIntroduction(IntroductionRequest),
     /// Names a node that is told about the receiver at the same time.
     Introduction(Box<Introduction>),
+    /// The sender has halted on a certified fork. Unlike a response, this does not wait behind other payloads.
+    ForkEvidence(Box<ForkEvidence>),
+}
+
+/// The headers of the sender's branch from a conflicting one to the next certificate.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ForkEvidence {
+    /// The height of the first header.
+    pub first_height: u64,
+    /// An encoded `HeaderBatch`.
+    pub payload: Vec<u8>,
 }
 
 /// What a node says about itself when a connection opens.
@@ -77,7 +91,7 @@ fn deserialize_capabilities<'de, D: Deserializer<'de>>(deserializer: D) -> Resul
 /// The sender's consent to one connection with a node that the receiver chooses.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct IntroductionRequest {
-    /// The sender's listening port.
+    /// The sender's advertised port if it is dialable, and otherwise its listening port.
     pub port: u16,
     /// Whether the sender can be dialed.
     pub is_dialable: bool,

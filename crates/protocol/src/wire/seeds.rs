@@ -1,6 +1,6 @@
 //! The result of resolving seed names, which happens outside the state machine.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
 
@@ -11,11 +11,13 @@ pub struct SeedResolution {
     pub addresses: Vec<SocketAddr>,
     /// The other seeds.
     pub unresolved_seeds: Vec<UnresolvedSeed>,
+    /// The local addresses from which this host would connect to `addresses`.
+    pub source_ips: Vec<IpAddr>,
 }
 
 impl From<Vec<SocketAddr>> for SeedResolution {
     fn from(addresses: Vec<SocketAddr>) -> Self {
-        Self { addresses, unresolved_seeds: Vec::new() }
+        Self { addresses, ..Self::default() }
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod audit;
 mod availability;
+mod branches;
 mod certificates;
 mod common;
 mod durability;

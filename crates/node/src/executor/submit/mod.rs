@@ -54,10 +54,10 @@ impl From<BlockError> for SubmitError {
                 Self::Gap { first_height, next_height }
             }
             BlockError::Chain(ChainError::UncertifiedEnd { height }) => Self::Uncertified { height },
-            error => match JobError::from(error) {
-                JobError::Lie(cause) => Self::Invalid(cause),
-                JobError::Conflict(cause) => Self::Conflict(cause),
-                JobError::Local(cause) => Self::Local(cause),
+            error => match (error.to_string(), JobError::from(error)) {
+                (cause, JobError::Lie(_) | JobError::ClearedConflict { .. }) => Self::Invalid(cause),
+                (cause, JobError::Conflict(_)) => Self::Conflict(cause),
+                (_, JobError::Local(cause)) => Self::Local(cause),
             },
         }
     }
@@ -137,7 +137,7 @@ fn store_group(
         }
         error => error.into(),
     };
-    let headers = verify_headers(context, &batch).map_err(convert_error)?;
+    let headers = verify_headers(context, &batch, false).map_err(convert_error)?;
     let held_count =
         records.partition_point(|record| record.prefix.header.height < headers.get_heights().start);
     let repeats = verify_repeats(context, &records[..held_count]).map_err(convert_error)?;

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::rc::Rc;
 
 use super::network::{Network, create_address};
-use crate::peers::{Demand, PeerInfo};
+use crate::peers::{Demand, HolderSearch, PeerInfo};
 use crate::wire::ids::PeerKey;
 use crate::wire::peering_message::{Introduction, IntroductionRequest, PeeringMessage};
 
@@ -197,4 +197,29 @@ fn flood_of_requests_starts_few_pairings() {
         inject_message(&mut network, 0, |peer| peer.slice == 1, || create_request(true));
     }
     assert_eq!(introduction_count.get(), 2 * 8);
+}
+
+#[test]
+fn introducer_cannot_reset_its_backoff_by_disconnecting() {
+    let mut addresses = (1000..60_000).map(create_address);
+    let mut network = create_network(1, 1);
+    for _ in 0..20 {
+        flood_last_node(&mut network, 30, || addresses.next().unwrap());
+        let id = *network.nodes[0].peers.keys().next().unwrap();
+        network.call_node(0, |peering, now, actions| peering.drop_peer(now, id, "", actions));
+    }
+    let attempt_count = network.nodes[1].attempts.len();
+    assert!((1..=18).contains(&attempt_count), "{attempt_count}");
+}
+
+#[test]
+fn holder_search_asks_no_introduced_peer_for_addresses() {
+    let mut network = create_network(1, 2);
+    network.run_for_s(50);
+    assert_eq!(list_introduced(&network, 1).len(), 1);
+    network.call_node(1, |peering, now, actions| {
+        peering.poll_search(now.monotonic, &mut HolderSearch::new(now.monotonic, 77), actions);
+    });
+    let mut connections = network.nodes[1].peering.connections.iter();
+    assert!(connections.all(|(_, peer)| peer.queries.requested_count.is_some() != peer.info.is_introduced));
 }

@@ -3,3 +3,4 @@ mod connections;
 mod discovery;
 mod introductions;
 mod network;
+mod reachability;

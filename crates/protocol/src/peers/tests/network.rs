@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use crate::peers::{PeerChange, PeerInfo, Peering, PeeringConfig};
+use crate::peers::{PeerChange, PeerInfo, Peering, PeeringConfig, SeedResolution};
 use crate::wire::event::{Action, Actions, DialFailure, OpenMethod};
 use crate::wire::ids::{ConnectionId, Now};
 use crate::wire::job::Job;
@@ -184,7 +184,10 @@ impl Network {
     fn execute_action(&mut self, index: usize, action: Action) {
         let node = &mut self.nodes[index];
         match action {
-            Action::ResolveSeeds => node.peering.handle_seeds(node.seeds.clone().into()),
+            Action::ResolveSeeds => node.peering.handle_seeds(SeedResolution {
+                source_ips: vec![node.address.ip()],
+                ..node.seeds.clone().into()
+            }),
             Action::Run(Job::SaveAddressBook(bytes)) => node.saved_book = bytes,
             Action::Dial(address) => {
                 node.dialed.push(address);

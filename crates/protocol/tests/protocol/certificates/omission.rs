@@ -195,7 +195,7 @@ fn unreached_seeds_are_silent_witnesses_of_a_rebuild() {
         vec![UnresolvedSeed { seed: "seed.invalid:7410".into(), reason: String::new() }; 3];
     harness
         .events
-        .push_back(Event::SeedsResolved(SeedResolution { addresses: Vec::new(), unresolved_seeds }));
+        .push_back(Event::SeedsResolved(SeedResolution { unresolved_seeds, ..SeedResolution::default() }));
     assert!(!harness.run_for(90 * SECOND).has_delivered);
 }
 

@@ -1,0 +1,68 @@
+//! Conflicting headers that reach a node after `clear-fork`.
+
+use cistern_ledger::{ChainParameters, reference};
+use cistern_node::SubmitError;
+use cistern_node::internal::{check_not_halted, clear_evidence};
+use cistern_protocol::JobError;
+
+use crate::chain::{BLOCK_COUNT, Chain};
+use crate::harness::Harness;
+
+/// Each block has a certificate, and the bodies differ from `fork_height` on.
+fn generate_branch(fork_height: u64, body_byte: u8) -> Chain {
+    let mut builder = reference::ChainBuilder::new(&ChainParameters::default()).unwrap();
+    let genesis = builder.get_genesis().clone();
+    let append_block = |height| {
+        builder.append_block(
+            (height + 1) * 5000,
+            vec![if height < fork_height { 0 } else { body_byte }].into(),
+            true,
+        )
+    };
+    Chain { genesis, records: (0..BLOCK_COUNT).map(append_block).collect(), epochs: Vec::new() }
+}
+
+fn offer_header(harness: &mut Harness, branch: &Chain, height: u64) -> Result<(), JobError> {
+    harness.append_headers(height, branch.encode_headers(height..height + 1))
+}
+
+/// Returns a node that has halted on the header at height 60 of the returned branch, and was cleared.
+fn clear_fork() -> (Harness, Chain) {
+    let (mut harness, abandoned) = (Harness::with_headers(&generate_branch(0, 0)), generate_branch(50, 1));
+    assert!(matches!(offer_header(&mut harness, &abandoned, 60), Err(JobError::Conflict(_))));
+    clear_evidence(&harness.store).unwrap().unwrap();
+    (harness, abandoned)
+}
+
+#[test]
+fn no_header_of_a_cleared_branch_halts_the_node() {
+    let (mut harness, abandoned) = clear_fork();
+    for height in 50..BLOCK_COUNT {
+        let expected = JobError::ClearedConflict { probe_height: (height > 61).then_some(60) };
+        assert_eq!(offer_header(&mut harness, &abandoned, height), Err(expected));
+    }
+    let result = harness.submit_blocks(abandoned.encode_stream(55..70));
+    assert!(
+        matches!(&result, Err(SubmitError::Invalid(cause)) if cause.contains("clear-fork")),
+        "{result:?}"
+    );
+    check_not_halted(harness.directory.path()).unwrap();
+}
+
+#[test]
+fn other_branch_halts_a_cleared_node_and_both_stay_cleared() {
+    for (fork_height, height) in [(50, 60), (61, 61), (500, 500)] {
+        let ((mut harness, abandoned), branch) = (clear_fork(), generate_branch(fork_height, 2));
+        assert!(matches!(offer_header(&mut harness, &branch, height), Err(JobError::Conflict(_))));
+        check_not_halted(harness.directory.path()).unwrap_err();
+        // The name of cleared evidence has a resolution of a millisecond.
+        std::thread::sleep(std::time::Duration::from_millis(2));
+        clear_evidence(&harness.store).unwrap().unwrap();
+        for (branch, height) in [(&abandoned, 60), (&abandoned, height), (&branch, height)] {
+            assert!(matches!(
+                offer_header(&mut harness, branch, height),
+                Err(JobError::ClearedConflict { .. })
+            ));
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! The address that a node advertises, and what proves that peers can dial it. No packet leaves the process.
+
+use std::cell::RefCell;
+use std::net::SocketAddr;
+use std::rc::Rc;
+
+use super::network::{Network, create_address, create_secret};
+use crate::peers::{Demand, PeeringConfig, PeeringStatus};
+use crate::wire::job::Job;
+use crate::wire::peering_message::PeeringMessage;
+
+const PRIVATE_ADDRESS: &str = "[fc00::1]:7000";
+
+fn create_network(node_count: usize) -> Network {
+    let mut network = Network::default();
+    (0..node_count).for_each(|_| _ = network.add_node(&[0]));
+    network
+}
+
+/// Adds a node whose seed is node 0.
+fn add_node(network: &mut Network, configure: impl FnOnce(&mut PeeringConfig)) -> usize {
+    network.add_custom_node(create_address(network.nodes.len()), vec![create_address(0)], &[], configure)
+}
+
+fn listen_on_wildcard(config: &mut PeeringConfig) {
+    config.listen = "[::]:7000".parse().ok();
+}
+
+fn get_status(network: &Network, index: usize) -> PeeringStatus {
+    network.nodes[index].peering.get_status()
+}
+
+/// Returns the messages that node `index` sends from now on.
+fn record_messages(network: &mut Network, index: usize) -> Rc<RefCell<Vec<PeeringMessage>>> {
+    let messages = Rc::new(RefCell::new(Vec::new()));
+    let recorded = messages.clone();
+    network.nodes[index].rewrite = Some(Box::new(move |message| recorded.borrow_mut().push(message.clone())));
+    messages
+}
+
+/// Makes the hellos of node `index` report `PRIVATE_ADDRESS` as the receiver's address.
+fn observe_private_address(network: &mut Network, index: usize) {
+    network.nodes[index].rewrite = Some(Box::new(|message| {
+        if let PeeringMessage::Hello(hello) = message {
+            hello.observed_ip = PRIVATE_ADDRESS.parse::<SocketAddr>().unwrap().ip();
+        }
+    }));
+}
+
+#[test]
+fn wrong_advertised_address_is_not_dialable() {
+    for (advertised_index, is_dialable) in [(4, true), (1000, false)] {
+        let mut network = create_network(4);
+        let index =
+            add_node(&mut network, |config| config.advertise = Some(create_address(advertised_index)));
+        network.run_for_s(200);
+        assert_eq!(get_status(&network, index).is_dialable, Some(is_dialable));
+    }
+}
+
+#[test]
+fn connection_to_the_local_address_does_not_make_the_public_one_dialable() {
+    let mut network = create_network(4);
+    let index = add_node(&mut network, listen_on_wildcard);
+    network.nodes[index].accepts_inbound = false;
+    network.run_for_s(100);
+    network.nodes[index].accepts_inbound = true;
+    let neighbor =
+        network.add_custom_node("[fc00::2]:7000".parse().unwrap(), vec![create_address(index)], &[], |_| {});
+    observe_private_address(&mut network, neighbor);
+    network.run_for_s(1);
+    let status = get_status(&network, index);
+    assert!(network.nodes[index].peers.values().any(|peer| peer.slice as usize == neighbor));
+    assert_eq!((status.is_dialable, status.advertised_address), (Some(false), None));
+}
+
+#[test]
+fn ipv4_listener_advertises_no_ipv6_address() {
+    let mut network = create_network(4);
+    let index = add_node(&mut network, |config| config.listen = "0.0.0.0:7000".parse().ok());
+    let has_record = |network: &Network| get_status(network, index).advertised_address.is_some();
+    assert_eq!(network.run_until(std::time::Duration::from_secs(60), has_record), None);
+    assert_eq!(get_status(&network, index).is_dialable, Some(false));
+}
+
+#[test]
+fn nodes_of_a_proxied_seed_advertise_their_source_address() {
+    let mut network = create_network(1);
+    observe_private_address(&mut network, 0);
+    let indices = [(); 3].map(|()| add_node(&mut network, listen_on_wildcard));
+    network.run_for_s(100);
+    for index in indices {
+        let status = get_status(&network, index);
+        assert_eq!(
+            (status.connected_peer_count, status.advertised_address),
+            (3, Some(create_address(index)))
+        );
+    }
+}
+
+#[test]
+fn public_peer_gets_no_private_record() {
+    let mut network = create_network(1);
+    let index = add_node(&mut network, |config| config.listen = PRIVATE_ADDRESS.parse().ok());
+    let messages = record_messages(&mut network, index);
+    network.run_for_s(1);
+    network.call_node(index, |peering, _, _| peering.set_slice(77));
+    assert_eq!(network.nodes[index].peers.len(), 1);
+    assert!(messages.borrow().iter().all(|message| match message {
+        PeeringMessage::Hello(hello) => hello.record.is_none(),
+        message => !matches!(message, PeeringMessage::OwnRecord(_)),
+    }));
+}
+
+#[test]
+fn introduction_request_has_the_advertised_port_only_if_that_is_dialable() {
+    for (is_dialable, expected_port) in [(true, 7000), (false, 7410)] {
+        let mut network = create_network(4);
+        let index = add_node(&mut network, |config| {
+            (config.listen, config.advertise) = ("[::]:7410".parse().ok(), Some(create_address(4)));
+        });
+        network.nodes[index].accepts_inbound = is_dialable;
+        network.nodes[index].peering.set_demand(Demand { introduced_count: 4, ..Demand::default() });
+        let messages = record_messages(&mut network, index);
+        network.run_for_s(60);
+        let ports = Vec::from_iter(messages.take().into_iter().filter_map(|message| match message {
+            PeeringMessage::RequestIntroduction(request) => Some(request.port),
+            _ => None,
+        }));
+        assert!(!ports.is_empty() && ports.iter().all(|port| *port == expected_port), "{ports:?}");
+    }
+}
+
+#[test]
+fn copied_identity_is_reported_and_the_own_address_is_not() {
+    let mut network = create_network(1);
+    let copy = add_node(&mut network, |config| config.signing_key = create_secret(0).into());
+    network.run_for_s(1);
+    assert_eq!(get_status(&network, 0).dropped_peers, []);
+    assert!(
+        get_status(&network, copy).dropped_peers.iter().any(|report| report.reason.contains("identity.key"))
+    );
+}
+
+#[test]
+fn peer_of_both_copies_names_the_shared_identity() {
+    let mut network = create_network(2);
+    network.run_for_s(1);
+    add_node(&mut network, |config| config.signing_key = create_secret(1).into());
+    network.run_for_s(1);
+    assert!(
+        get_status(&network, 1).dropped_peers.iter().any(|report| report.reason.contains("identity.key"))
+    );
+}
+
+#[test]
+fn book_of_a_short_run_supplies_peers_without_the_seed() {
+    let mut network = create_network(4);
+    network.run_for_s(10);
+    let index = network.add_node(&[0]);
+    network
+        .run_until(std::time::Duration::from_secs(1), |network| network.nodes[index].peers.len() == 4)
+        .unwrap();
+    let Some(Job::SaveAddressBook(book)) = network.nodes[index].peering.take_unsaved_book() else {
+        panic!("expected unsaved addresses");
+    };
+    [0, index].into_iter().for_each(|index| network.stop_node(index));
+    let restarted = network.add_custom_node(create_address(99), vec![create_address(0)], &book, |_| {});
+    network.run_for_s(1);
+    assert_eq!(network.nodes[restarted].peers.len(), 3);
+}

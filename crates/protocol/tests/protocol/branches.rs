@@ -1,0 +1,204 @@
+//! Peers on another certified branch: the evidence of a halt, and branches that the operator has cleared.
+
+use std::time::Duration;
+
+use cistern_ledger::BlockId;
+use cistern_protocol::peers::{FORK_EVIDENCE_CAPABILITY, ForkEvidence, PeeringMessage};
+use cistern_protocol::*;
+
+use crate::common::*;
+
+const CLEARED_HEIGHT: u64 = 20;
+
+/// A node with 200 blocks, and a peer that claims another block at height 190.
+struct Pair {
+    protocol: Protocol,
+    now: Now,
+    answers_requests: bool,
+    requested_heights: Vec<u64>,
+    sent_evidence: Vec<ForkEvidence>,
+    is_halted: bool,
+}
+
+impl Pair {
+    fn new(capabilities: u64) -> Self {
+        let inventory = Inventory { slice_epochs: std::iter::once(0..200).collect(), ..Inventory::default() };
+        let (mut protocol, now) =
+            (create_protocol(create_config(), 200, inventory), get_clocks(Duration::ZERO));
+        for mut event in list_handshake_events(false) {
+            if let Event::Received {
+                message: Message::Control(Control::Peering(PeeringMessage::Hello(hello))),
+                ..
+            } = &mut event
+            {
+                hello.capabilities = capabilities;
+            }
+            protocol.handle_event(now, event);
+        }
+        let mut pair = Self {
+            protocol,
+            now,
+            answers_requests: true,
+            requested_heights: Vec::new(),
+            sent_evidence: Vec::new(),
+            is_halted: false,
+        };
+        pair.announce_tip(190);
+        pair
+    }
+
+    fn announce_tip(&mut self, height: u64) {
+        let tip = Some(Tip { height, id: BlockId([4; 32]), timestamp_ms: 0 });
+        self.protocol
+            .handle_event(self.now, receive_announcement(1, Announcement { tip, ..Announcement::default() }));
+    }
+
+    fn receive_evidence(&mut self, first_height: u64) {
+        let message = PeeringMessage::ForkEvidence(Box::new(create_evidence(first_height)));
+        self.protocol.handle_event(self.now, receive_control(Control::Peering(message)));
+    }
+
+    /// Runs for a second. `get_verdict` gives the result for the peer's headers from a height on.
+    fn run_steps(&mut self, get_verdict: impl Fn(u64) -> Result<(), JobError>) {
+        for _ in 0..20 {
+            self.now = get_clocks(self.now.monotonic + STEP);
+            while let Some(action) = self.protocol.poll_action(self.now) {
+                if let Some(event) = self.execute_action(action, &get_verdict) {
+                    self.protocol.handle_event(self.now, event);
+                }
+            }
+        }
+    }
+
+    fn execute_action(
+        &mut self,
+        action: Action,
+        get_verdict: impl Fn(u64) -> Result<(), JobError>,
+    ) -> Option<Event> {
+        match action {
+            Action::Run(Job::CompareTip { source, tip }) => {
+                return Some(Event::Outcome(Outcome::TipCompared { source, tip, is_different: true }));
+            }
+            Action::Run(Job::AppendHeaders { source, first_height, .. }) => {
+                return Some(Event::Outcome(Outcome::HeadersAppended {
+                    source,
+                    result: get_verdict(first_height),
+                }));
+            }
+            Action::Request { connection, id, request: Request::Headers { heights }, .. }
+                if self.answers_requests =>
+            {
+                self.requested_heights.push(heights.start);
+                return Some(Event::Received {
+                    connection,
+                    message: Message::Data { id, payload: vec![0].into() },
+                });
+            }
+            Action::Send {
+                message: Message::Control(Control::Peering(PeeringMessage::ForkEvidence(evidence))),
+                ..
+            } => self.sent_evidence.push(*evidence),
+            Action::Halt(_) => self.is_halted = true,
+            _ => {}
+        }
+        None
+    }
+
+    fn count_banned_peers(&self) -> usize {
+        self.protocol.get_status(self.now).peering.banned_peer_count
+    }
+}
+
+fn create_evidence(first_height: u64) -> ForkEvidence {
+    ForkEvidence { first_height, payload: vec![0] }
+}
+
+fn report_conflict(_height: u64) -> Result<(), JobError> {
+    Err(JobError::Conflict("fork".into()))
+}
+
+fn report_undecided_branch() -> Result<(), JobError> {
+    Err(JobError::ClearedConflict { probe_height: Some(CLEARED_HEIGHT) })
+}
+
+#[test]
+fn evidence_halts_a_node_whose_request_has_no_response() {
+    let mut pair = Pair { answers_requests: false, ..Pair::new(FORK_EVIDENCE_CAPABILITY) };
+    pair.run_steps(report_conflict);
+    assert!(!pair.is_halted && pair.protocol.get_status(pair.now).is_comparing_branches);
+    pair.receive_evidence(190);
+    pair.run_steps(report_conflict);
+    assert!(pair.is_halted && !pair.protocol.has_conflicting_peer());
+}
+
+#[test]
+fn only_the_first_evidence_of_a_connection_is_verified_and_only_up_to_the_tip() {
+    let mut pair = Pair { answers_requests: false, ..Pair::new(FORK_EVIDENCE_CAPABILITY) };
+    [u64::MAX, 190].into_iter().for_each(|height| pair.receive_evidence(height));
+    pair.run_steps(report_conflict);
+    assert!(!pair.is_halted);
+}
+
+#[test]
+fn evidence_above_the_tip_waits_for_header_sync_after_its_sender_has_left() {
+    let mut pair = Pair { answers_requests: false, ..Pair::new(FORK_EVIDENCE_CAPABILITY) };
+    pair.receive_evidence(300);
+    pair.protocol.handle_event(pair.now, Event::Disconnected(LIAR));
+    pair.run_steps(report_conflict);
+    assert!(!pair.is_halted);
+    let tip = Some(Tip { height: 400, id: BLOCK_ID, timestamp_ms: 0 });
+    pair.protocol.handle_event(pair.now, Event::Outcome(Outcome::ChainChanged { tip, sealed: Vec::new() }));
+    pair.run_steps(report_conflict);
+    assert!(pair.is_halted);
+}
+
+#[test]
+fn halted_node_sends_evidence_and_waits_for_that_of_the_peer() {
+    for (capabilities, expected) in [(FORK_EVIDENCE_CAPABILITY, vec![create_evidence(190)]), (0, Vec::new())]
+    {
+        let mut pair = Pair::new(capabilities);
+        pair.run_steps(report_conflict);
+        pair.protocol.send_fork_evidence(&create_evidence(190));
+        pair.run_steps(report_conflict);
+        assert_eq!(pair.sent_evidence, expected);
+        assert!(pair.protocol.has_conflicting_peer());
+        pair.receive_evidence(190);
+        pair.run_steps(report_conflict);
+        assert!(!pair.protocol.has_conflicting_peer());
+    }
+}
+
+#[test]
+fn peer_of_a_cleared_branch_gets_no_ban_and_no_further_request() {
+    let mut pair = Pair::new(0);
+    let get_verdict = |height| match height {
+        CLEARED_HEIGHT => Err(JobError::ClearedConflict { probe_height: None }),
+        _ => report_undecided_branch(),
+    };
+    pair.run_steps(get_verdict);
+    pair.announce_tip(203);
+    pair.run_steps(get_verdict);
+    assert_eq!(pair.requested_heights, [190, CLEARED_HEIGHT]);
+    assert!(!pair.is_halted && pair.count_banned_peers() == 0);
+}
+
+#[test]
+fn search_finds_each_fork_after_a_cleared_one() {
+    for fork_height in CLEARED_HEIGHT..190 {
+        let mut pair = Pair::new(0);
+        pair.run_steps(|height| match height.cmp(&fork_height) {
+            std::cmp::Ordering::Less => Ok(()),
+            std::cmp::Ordering::Equal => report_conflict(height),
+            std::cmp::Ordering::Greater => report_undecided_branch(),
+        });
+        assert!(pair.is_halted && pair.requested_heights.len() <= 10, "{:?}", pair.requested_heights);
+    }
+}
+
+#[test]
+fn peer_that_mixes_a_cleared_branch_with_the_held_one_halts_nothing() {
+    let mut pair = Pair::new(0);
+    pair.run_steps(|height| if height < 100 { Ok(()) } else { report_undecided_branch() });
+    assert!(!pair.is_halted && !pair.protocol.get_status(pair.now).is_comparing_branches);
+    assert!(pair.requested_heights.len() <= 10, "{:?}", pair.requested_heights);
+}

@@ -1,0 +1,24 @@
+# A cleared fork halted the node again
+
+**Found by.** A model that tested the operator's tools.
+
+**Symptom.** After `clear-fork`, any peer that still held the abandoned branch halted the node.
+
+**Cause.** Nothing read the cleared evidence.
+
+**Fix.** The first line of each cleared evidence file names one abandoned block (`fork/cleared.rs`), so files of earlier
+releases count too. Headers that contain that block, or lie wholly below it, are ignored. Their sender gets no ban and
+no further request, and is still served, so that it halts. For headers wholly above it, the node requests the sender's
+header at that height. If that is the held one, it bisects for the height at which the branches part. It halts only on
+headers that provably are on no cleared branch, so a liar that keeps the abandoned branch cannot halt it.
+
+**Rejected.** Ignoring all conflicts up to the tip at the time of `clear-fork` misses a third branch, and a longer
+abandoned branch would still halt the node.
+
+**Cost.** A third branch that ends below the recorded block looks like a prefix of the abandoned one, and is ignored;
+the operator has chosen the held chain at those heights. `import` and a POST cannot be asked for earlier headers, so
+records wholly above the recorded block still halt. So does a fork whose evidence text was lost on a full disk, or
+deleted.
+
+**Tests.** `crates/node/tests/executor/cleared_fork.rs`, `crates/protocol/tests/protocol/branches.rs`, and
+`checks/regressions/cleared_fork_halts_again.py`.

@@ -1,0 +1,24 @@
+# A fork at a slow peer halted neither a rebuild nor the longer branch
+
+**Found by.** It was admitted in `journal/fork-halt.md`.
+
+**Symptom.** With 2 kbit/s on the shorter branch, `rebuild` exited 0, and the longer branch stayed ready after the
+shorter one had halted.
+
+**Cause.** The conflicting header was an ordinary response, behind the peer's other payloads and its upload limit. The
+halted node exited after 3 s, and `rebuild` waited for 3 s.
+
+**Fix.** A node that halts sends its held headers as `ForkEvidence`, a control message behind a capability bit, which
+passes queued payloads. The receiver verifies it like a response, once for each connection, when its own chain has reached that height. The message also tells that
+its sender has halted: a halted node serves until each conflicting peer has sent it or left, for at most 30 s. `rebuild`
+waits up to 30 s, not 3, for a peer that claims another block at a held height.
+
+**Rejected.** Longer waits alone: the header can queue behind a batch that takes 44 s. Exit code 3 for an open
+comparison gives one liar a veto.
+
+**Cost.** A liar that claims a false tip and withholds its header delays the exit of `rebuild` by up to 30 s. A halted
+node may take 30 s to exit, also after SIGTERM. A peer that needs over 30 s for one header looks like that liar, and is
+still missed. A claim above the held tip looks like the next block, and gets 3 s.
+
+**Tests.** `crates/protocol/tests/protocol/branches.rs`,
+`complete_rebuild_waits_longer_for_a_peer_that_claims_another_block`, and `checks/regressions/fork_slow_peer.py`.
