@@ -21,3 +21,8 @@ ready.
 **Tests.** `a_joiner_keeps_every_epoch_that_most_holders_keep_raw`,
 `a_slice_joiner_stores_unsaved_epochs_raw_before_it_is_ready`,
 `low_disk_space_stops_retention_with_an_alarm_until_space_is_freed`; `checks/regressions/slice_join_drops_unsaved_epochs.py`.
+
+**A bug in the fix.** If the holder of a slice had dialed the joiner, the one raw holder that the joiner dialed was a majority, and
+a saved epoch was fetched raw instead of copied. One subnet now counts only if it is the majority of all connected holders too,
+and the node has known of no further peer for a second
+(`one_dialed_raw_holder_is_no_majority_beside_an_inbound_holder_of_a_slice`).

@@ -149,9 +149,20 @@ impl Retention {
         if offered_epochs.is_empty() {
             return self.clear_selection();
         }
-        let (majority_epochs, is_final) = find_majority_epochs(context);
-        self.awaited_epochs = &majority_epochs & &offered_epochs;
-        self.majority_epochs = if is_final { self.awaited_epochs.clone() } else { RangeSet::new() };
+        // Liars choose to connect, so inbound peers make a majority only on a node that has dialed none.
+        let has_outbound_peer = context.peering.get_outbound_count() > 0;
+        let (dialed_epochs, shared_epochs) = find_majority_epochs(context, |peer| {
+            !peer.info.is_introduced && (peer.info.is_outbound || !has_outbound_peer)
+        });
+        // One subnet may just have answered first, or be the only holder that this node has dialed.
+        let (connected_epochs, _) = find_majority_epochs(context, |peer| !peer.info.is_introduced);
+        self.awaited_epochs = &(&shared_epochs | &(&dialed_epochs & &connected_epochs)) & &offered_epochs;
+        let has_seen_network = !has_unknown_peer(context)
+            && self
+                .discovery_ended_at
+                .is_some_and(|ended_at| context.get_time() >= ended_at + DISCOVERY_DELAY);
+        self.majority_epochs =
+            if has_seen_network { self.awaited_epochs.clone() } else { &shared_epochs & &offered_epochs };
         let trusted_epochs = offers.values().flat_map(|heights| local.iter_contained_epochs(heights));
         let offered_epochs = &RangeSet::from_iter(trusted_epochs) & unproven_epochs;
         // Liars can be the majority of a few dialed holders. Their offers must delay neither readiness nor other epochs.
@@ -237,25 +248,13 @@ impl Retention {
     }
 }
 
-/// The epochs that most of the subnets that hold them keep raw, and whether that vote is final.
-///
-/// Liars choose to connect, so inbound peers count only on a node that has dialed none. The vote of one subnet is not final
-/// while another peer is being dialed, since it may just have answered first.
-fn find_majority_epochs(context: &Context) -> (RangeSet<u64>, bool) {
-    let has_outbound_peer = context.peering.get_outbound_count() > 0;
-    let is_witness = |peer: &Peer| !peer.info.is_introduced && (peer.info.is_outbound || !has_outbound_peer);
+/// The epochs that most of the subnets that hold them keep raw, and those of them that several subnets do.
+fn find_majority_epochs(
+    context: &Context,
+    is_witness: impl Fn(&Peer) -> bool,
+) -> (RangeSet<u64>, RangeSet<u64>) {
     // A suspect counts, since a slow local link makes every holder one.
-    let (local, offers) = (&context.local, collect_offers(context, is_witness, |_| true));
-    let raw_offer_count = offers.values().filter(|heights| !heights.is_empty()).count();
-    let is_dialing = || {
-        context.peering.is_discovering()
-            || context.peering.has_untried_address()
-            || context
-                .peers
-                .iter()
-                .any(|(_, peer)| peer.info.is_outbound && peer.announcement.clock_unix_ms == 0)
-    };
-    let is_final = raw_offer_count > 1 || !is_dialing();
+    let (local, offers) = (&context.local, collect_offers(context, &is_witness, |_| true));
     // For each subnet: the epochs that it keeps raw, and those that it holds in either form.
     let mut holdings = BTreeMap::from_iter(offers.iter().map(|(&subnet, heights)| {
         let raw_epochs = RangeSet::from_iter(local.iter_contained_epochs(heights));
@@ -266,7 +265,12 @@ fn find_majority_epochs(context: &Context) -> (RangeSet<u64>, bool) {
         held_epochs.extend(peer.announcement.slice_epochs.iter().cloned());
     }
     let votes = holdings.values().flat_map(|(raw_epochs, held_epochs)| [(raw_epochs, 2), (held_epochs, -1)]);
-    (select_epochs(&sum_overlaps(votes, local.get_epoch_count()), |&margin: &i64| margin > 0), is_final)
+    let majority_epochs =
+        select_epochs(&sum_overlaps(votes, local.get_epoch_count()), |&margin: &i64| margin > 0);
+    let raw_counts =
+        sum_overlaps(holdings.values().map(|(raw_epochs, _)| (raw_epochs, 1)), local.get_epoch_count());
+    let shared_epochs = &majority_epochs & &select_epochs(&raw_counts, |&count| count > 1);
+    (majority_epochs, shared_epochs)
 }
 
 /// The heights that the witnesses of each connected subnet offer raw, of those that `is_trusted` accepts.

@@ -233,3 +233,12 @@ fn holders_that_withhold_the_epochs_that_they_offer_delay_readiness_for_a_bounde
     let status = network.run_for(30).get_status();
     assert!(status.ready, "{status:?}");
 }
+
+#[test]
+fn one_dialed_raw_holder_is_no_majority_beside_an_inbound_holder_of_a_slice() {
+    let mut network =
+        Network::with_config(1, create_inventory(0..0), |config| config.coding.min_saved_slices = 1);
+    network.add_raw_holders(0..1, Honest).add_peer(1, Honest, None, false, false);
+    network.edit_announcements(|announcement| announcement.clock_unix_ms = 1);
+    assert_eq!(network.run_for(4).requests, []);
+}
