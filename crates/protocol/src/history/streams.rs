@@ -13,6 +13,7 @@ use crate::state::local::LocalChain;
 use crate::wire::event::Action;
 use crate::wire::ids::StreamId;
 use crate::wire::job::{BlockOrigin, Job, LocalError, OutputNeeds};
+use crate::wire::read_job::SymbolMap;
 
 /// The typical size of one delivery from memory, which is all that a stuck consumer can keep allocated.
 pub(super) const CHUNK_BYTES: u64 = 4 << 20;
@@ -20,6 +21,8 @@ pub(super) const CHUNK_BYTES: u64 = 4 << 20;
 const SLOW_DELIVERY_TIME: Duration = Duration::from_secs(2);
 /// A stream that needs at most one block, or one part in this many of an epoch's blocks, does not rebuild it.
 const PARTIAL_READ_DIVISOR: u64 = 8;
+/// It does rebuild it if a partial read finds that those blocks lie in over one part in this many of the symbols.
+const LARGE_PORTION_DIVISOR: u64 = 4;
 
 /// What one stream needs of the sealed epochs.
 #[derive(Debug)]
@@ -50,6 +53,8 @@ struct Stream {
     certificate_wait: Option<CertificateWait>,
     slow_epoch: Option<u64>,
     unreadable_epoch: Option<u64>,
+    /// An epoch of which it needs few blocks, but many bytes.
+    large_portion_epoch: Option<u64>,
     retry_at: Duration,
     watch: UnavailableWatch,
     reported_height: Option<u64>,
@@ -93,7 +98,16 @@ impl Stream {
         let epoch_count = count_heights(local.get_heights(epoch));
         epoch_count > 1
             && self.unreadable_epoch != Some(epoch)
+            && self.large_portion_epoch != Some(epoch)
             && count_heights(self.get_portion(local, epoch)) <= (epoch_count / PARTIAL_READ_DIVISOR).max(1)
+    }
+
+    /// Whether the stream needs several chunks of `epoch`, whose partial reads would cost more than a rebuild.
+    fn is_portion_large(&self, context: &Context, epoch: u64, map: &SymbolMap) -> bool {
+        let portion = self.get_portion(&context.local, epoch);
+        let max_bytes =
+            u64::from(context.config.coding.symbol_count) * map.symbol_bytes / LARGE_PORTION_DIVISOR;
+        !portion.is_empty() && map.limit_heights(&portion, max_bytes.max(CHUNK_BYTES)) != portion
     }
 
     /// Returns `None` if the stream's next block is in no sealed epoch.
@@ -274,6 +288,14 @@ impl Streams {
             }
             let (local, start) = (&context.local, stream.heights.start);
             let (epoch, chunk) = (local.find_epoch(start), stream.get_chunk(local));
+            if id != StreamId::OUTPUT
+                && reads
+                    .sessions
+                    .get(&epoch)
+                    .is_some_and(|session| stream.is_portion_large(context, epoch, &session.map))
+            {
+                stream.large_portion_epoch = Some(epoch);
+            }
             // The node's own output is never preempted, so it needs no chunks.
             let heights = if id == StreamId::OUTPUT { stream.get_portion(local, epoch) } else { chunk };
             let (heights, origin) = if heights.is_empty() {

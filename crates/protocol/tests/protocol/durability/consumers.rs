@@ -1,5 +1,6 @@
 //! What one consumer of history may take from the node and from the other consumers.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use cistern_protocol::*;
@@ -59,24 +60,25 @@ fn nearly_raw_epoch_is_completed_before_a_stream_reaches_it() {
     assert_eq!(network.run_for(4).inventory.slice_epochs, create_set(0..EPOCH_COUNT));
 }
 
-#[test]
-fn partial_read_of_large_blocks_is_not_sized_by_the_mean_block() {
+/// Streams `streamed_count` of the 32 large blocks that follow 4,000 small ones in an epoch. Returns the heights that
+/// partial reads deliver, and whether the epoch is rebuilt.
+fn stream_large_blocks(streamed_count: u64) -> (Vec<Range<u64>>, bool) {
     const SYMBOL_BYTES: u64 = 1 << 20;
-    let (small_count, large_count) = (4000, 8);
+    let (small_count, large_count) = (4000, 32);
     let mut config = Config { read_budget_bytes: 64 << 20, ..create_config() };
-    config.coding.symbol_count = 16;
+    config.coding.symbol_count = 64;
     let mut stored = create_stored_state(small_count + large_count, create_saved_inventory(1));
     stored.epochs.truncate(1);
     (stored.epochs[0].last_height, stored.epochs[0].body_bytes) =
-        (small_count + large_count - 1, 16 * SYMBOL_BYTES);
-    let block_symbols = (0..small_count).map(|_| 0..1).chain((0..8).map(|index| 2 * index..2 * index + 2));
+        (small_count + large_count - 1, 64 * SYMBOL_BYTES);
+    let block_symbols = (0..small_count).map(|_| 0..1).chain((0..32).map(|index| 2 * index..2 * index + 2));
     let map =
         SymbolMap { symbol_bytes: SYMBOL_BYTES, first_height: 0, block_symbols: block_symbols.collect() };
 
     let mut node = Protocol::new(get_clocks(Duration::ZERO), config, stored);
-    let heights = small_count..small_count + large_count;
+    let heights = small_count..small_count + streamed_count;
     let mut events = vec![Event::StreamOpened { stream: StreamId(1), heights }];
-    for index in 1..=40 {
+    for index in 1..=120 {
         let announcement = Announcement {
             slice: u32::from(index) - 1,
             clock_unix_ms: 1,
@@ -86,7 +88,7 @@ fn partial_read_of_large_blocks_is_not_sized_by_the_mean_block() {
         events.extend(list_peer_handshake_events(index, true));
         events.push(receive_announcement(index, announcement));
     }
-    let mut deliveries = Vec::new();
+    let (mut deliveries, mut is_rebuilt) = (Vec::new(), false);
     for now in (0..1200).map(|step| get_clocks(STEP * step)) {
         events.drain(..).for_each(|event| node.handle_event(now, event));
         while let Some(action) = node.poll_action(now) {
@@ -104,20 +106,32 @@ fn partial_read_of_large_blocks_is_not_sized_by_the_mean_block() {
                         message: Message::Data { id, payload: vec![0].into() },
                     })
                 }
-                Action::Run(Job::Deliver { stream, heights, origin, .. }) => {
-                    deliveries.push((heights.clone(), origin));
+                Action::Run(Job::Deliver { stream, heights, origin: BlockOrigin::Cache(_), .. }) => {
+                    deliveries.push(heights.clone());
                     Some(Event::Outcome(Outcome::Delivered {
                         stream,
                         next_height: heights.end,
                         result: Ok(()),
                     }))
                 }
+                Action::Run(Job::OpenDecoder { .. }) => {
+                    is_rebuilt = true;
+                    None
+                }
                 _ => None,
             });
         }
     }
-    assert_eq!(
-        deliveries,
-        [4000..4003, 4003..4006, 4006..4008].map(|heights| (heights, BlockOrigin::Cache(0)))
-    );
+    (deliveries, is_rebuilt)
+}
+
+#[test]
+fn partial_read_of_large_blocks_is_not_sized_by_the_mean_block() {
+    assert_eq!(stream_large_blocks(8), (vec![4000..4003, 4003..4006, 4006..4008], false));
+}
+
+#[test]
+fn few_blocks_with_most_bytes_of_an_epoch_are_rebuilt() {
+    let (deliveries, is_rebuilt) = stream_large_blocks(32);
+    assert!(is_rebuilt && deliveries.len() <= 1, "{deliveries:?}, {is_rebuilt}");
 }
