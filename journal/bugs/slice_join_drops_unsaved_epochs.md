@@ -24,5 +24,5 @@ ready.
 
 **A bug in the fix.** If the holder of a slice had dialed the joiner, the one raw holder that the joiner dialed was a majority, and
 a saved epoch was fetched raw instead of copied. One subnet now counts only if it is the majority of all connected holders too,
-and the node has known of no further peer for a second
+the claims are too few to save the epoch, and the node has known of no further peer for a second
 (`one_dialed_raw_holder_is_no_majority_beside_an_inbound_holder_of_a_slice`).

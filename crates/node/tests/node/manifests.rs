@@ -197,6 +197,8 @@ async fn only_an_epoch_with_no_manifest_is_fetched_whole_until_a_full_rebuild() 
     signed.certify_epochs(&holder, 1).await;
     let origin = signed.start_origin(2, &[&holder]).await;
     wait_until_joined(&origin, 1).await;
+    // The holder may have fetched bodies while the origin had no slice yet.
+    wait_until_pruned(&holder).await;
     let joiner = signed.start_joiner(3, &[&origin, &holder], false).await;
     let status = wait_until_joined(&joiner, 1).await;
     assert_eq!(status.protocol.copied_epoch_count, 1);

@@ -156,7 +156,16 @@ impl Retention {
         });
         // One subnet may just have answered first, or be the only holder that this node has dialed.
         let (connected_epochs, _) = find_majority_epochs(context, |peer| !peer.info.is_introduced);
-        self.awaited_epochs = &(&shared_epochs | &(&dialed_epochs & &connected_epochs)) & &offered_epochs;
+        let mut single_epochs = &(&dialed_epochs & &connected_epochs) & &offered_epochs;
+        // Nor does it count while the claims would save the epoch.
+        let max_holder_count = context.config.max_holders_per_subnet;
+        if single_epochs
+            .first()
+            .is_some_and(|epochs| !has_too_few_claims(context, epochs.start, max_holder_count))
+        {
+            single_epochs.clear();
+        }
+        self.awaited_epochs = &(&shared_epochs & &offered_epochs) | &single_epochs;
         let has_seen_network = !has_unknown_peer(context)
             && self
                 .discovery_ended_at

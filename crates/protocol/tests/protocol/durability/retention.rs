@@ -242,3 +242,11 @@ fn one_dialed_raw_holder_is_no_majority_beside_an_inbound_holder_of_a_slice() {
     network.edit_announcements(|announcement| announcement.clock_unix_ms = 1);
     assert_eq!(network.run_for(4).requests, []);
 }
+
+#[test]
+fn a_single_raw_holder_is_not_copied_while_its_claim_would_save_the_epoch() {
+    let mut network =
+        Network::with_config(1, create_inventory(0..0), |config| config.coding.min_saved_slices = 1);
+    network.add_raw_holders(0..1, Honest).edit_announcements(|announcement| announcement.clock_unix_ms = 1);
+    assert_eq!(network.run_for(4).requests, []);
+}
