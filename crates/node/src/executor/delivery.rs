@@ -202,7 +202,12 @@ impl Stream {
             source = BodySource::Copies(bodies);
         }
         while *next_height < end_height {
-            let heights = *next_height..end_height.min(*next_height + HEADERS_PER_READ);
+            let mut heights = *next_height..end_height.min(*next_height + HEADERS_PER_READ);
+            // A sync that fails must not withhold the blocks whose headers are durable.
+            let durable_count = context.store.get_durable_header_count();
+            if heights.start < durable_count {
+                heights.end = heights.end.min(durable_count);
+            }
             let headers = context.store.read_headers(heights.clone()).map_err(HostError::from)?;
             context.store.sync_header(heights.end - 1).map_err(HostError::from)?;
             // The read may find a loss, and another thread may end one during it.

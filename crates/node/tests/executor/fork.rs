@@ -2,6 +2,7 @@
 
 use std::num::NonZeroU64;
 use std::ops::Range;
+use std::sync::atomic::Ordering;
 
 use cistern_ledger::{ChainParameters, rotating};
 use cistern_node::SubmitError;
@@ -105,4 +106,18 @@ fn header_of_a_delivered_block_survives_a_kill() {
     harness.executor.add_stream(StreamId::OUTPUT, sink);
     assert_eq!(harness.deliver_blocks(10..11, BlockOrigin::Raw), (11, Ok(())));
     assert_eq!(Store::open_read_only(&harness.directory, &chain.genesis).unwrap().get_next_height(), 20);
+}
+
+#[test]
+fn blocks_with_durable_headers_are_delivered_if_later_headers_cannot_be_synced() {
+    let (chain, (sink, _receiver)) = (Chain::new(), create_channel_sink());
+    let mut harness = Harness::new(&chain.genesis);
+    harness.append_headers(0, chain.encode_headers(0..10)).unwrap();
+    harness.store.sync().unwrap();
+    harness.append_headers(10, chain.encode_headers(10..20)).unwrap();
+    harness.store_bodies(9..11, chain.concatenate_bodies(9..11)).unwrap();
+    harness.file_system.is_full.store(true, Ordering::SeqCst);
+    harness.executor.add_stream(StreamId::OUTPUT, sink);
+    let (next_height, result) = harness.deliver_blocks(9..11, BlockOrigin::Raw);
+    assert_eq!((next_height, result.is_err()), (10, true));
 }

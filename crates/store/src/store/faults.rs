@@ -5,6 +5,7 @@
 //! ```
 
 use std::ops::Range;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use cistern_ledger::CHECKPOINT_INTERVAL;
@@ -45,7 +46,7 @@ impl Store {
         let truncation = self
             .describe_lost_tip(next_height)
             .map(|cause| StoreFault { cause, unreadable_heights: next_height..u64::MAX });
-        let durable_height = self.headers.get_durable_height();
+        let durable_height = self.get_durable_header_count();
         let sync_failure = self
             .find_sync_failure()
             .map(|cause| StoreFault { cause, unreadable_heights: durable_height..next_height });
@@ -72,12 +73,20 @@ impl Store {
         })
     }
 
+    /// Returns the number of headers that the next open finds without another sync.
+    pub fn get_durable_header_count(&self) -> u64 {
+        self.headers.get_durable_height().max(self.replayed_header_count.load(Ordering::SeqCst))
+    }
+
     /// Makes the header at `height` durable, unless it is already. Call it before its block is delivered: a node that
     /// has forgotten the header could continue the consumer's chain on another branch of a fork.
     ///
     /// A failure is a fault until that header is durable.
     pub fn sync_header(&self, height: u64) -> Result<()> {
-        let result = self.headers.sync_through(height);
+        if height < self.get_durable_header_count() {
+            return Ok(());
+        }
+        let result = self.headers.sync();
         result.inspect_err(|error| *self.failed_sync.lock() = Some((height, error.to_string())))
     }
 
@@ -101,7 +110,10 @@ impl Store {
         }
         if let Some(header_count) = self.headers.lost_tip_height {
             let next_height = self.get_next_height();
-            let packed_count = self.headers.read_packed_end_height()?.max(next_height);
+            let packed_count = self.headers.read_packed_end_height()?;
+            self.replayed_header_count
+                .store(packed_count.max(header_count).min(next_height), Ordering::SeqCst);
+            let packed_count = packed_count.max(next_height);
             let body_count =
                 self.raw.read_durable_end_height(&(next_height..packed_count + CHECKPOINT_INTERVAL))?;
             let header_count = header_count.max(packed_count).max(body_count);

@@ -16,6 +16,7 @@ use std::fmt;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use cistern_code::SliceId;
 use cistern_ledger::Genesis;
@@ -64,6 +65,8 @@ pub struct Store {
     /// The result of the last check of the directory.
     directory_fault: Mutex<Option<StoreFault>>,
     lost_tip: Mutex<LostTip>,
+    /// The durable headers that the open replayed because it could not use the tip file.
+    replayed_header_count: AtomicU64,
     /// The height and the error of the last [`sync_header`](Self::sync_header) that failed.
     failed_sync: Mutex<Option<(u64, String)>>,
     /// As last saved. Its lock serializes syncs.
@@ -163,6 +166,7 @@ impl Store {
             startup_damage,
             directory_fault: Mutex::default(),
             lost_tip: Mutex::default(),
+            replayed_header_count: AtomicU64::default(),
             failed_sync: Mutex::default(),
             holdings: Mutex::default(),
             _directory_lock: directory_lock,

@@ -223,6 +223,29 @@ fn header_that_cannot_be_synced_for_a_delivery_is_a_fault_until_it_is() {
 }
 
 #[test]
+fn packed_headers_need_no_sync_for_a_delivery_after_the_tip_is_lost() {
+    let chain = Chain::new(300, 1000);
+    let file_system = write_chain(&chain);
+    file_system.edit_file("headers/tip", |data| data[100] ^= 1);
+    let store = chain.open_store(&file_system);
+    file_system.set_faults(Faults { failing_writes: 0..u64::MAX, ..Default::default() });
+    store.sync_header(256).unwrap();
+    assert_eq!(get_unreadable_heights(&store), Some(257..u64::MAX));
+    assert_eq!(chain.open_store(&file_system.copy_after_power_loss(0.0, 0)).get_next_height(), 257);
+}
+
+#[test]
+fn packed_headers_that_no_process_has_synced_need_a_sync_for_a_delivery() {
+    let (chain, original) = (Chain::new(300, 1000), MemoryFileSystem::default());
+    let _killed_store = chain.open_with_headers(&original);
+    let file_system = original.copy_after_kill();
+    let store = chain.open_store(&file_system);
+    assert_eq!(store.get_next_height(), 257);
+    file_system.set_faults(Faults { failing_writes: 0..u64::MAX, ..Default::default() });
+    store.sync_header(0).unwrap_err();
+}
+
+#[test]
 fn damaged_certificate_file_without_holdings_is_reported_if_every_block_is_certified() {
     for (certificate_interval, is_reported) in [(1, true), (2, false)] {
         let chain = Chain::with_parameters(&build_parameters(1 << 20, 4), 600, 1, certificate_interval);
