@@ -97,6 +97,8 @@ impl Context {
         options: ExecutorOptions,
         report: Box<dyn Fn(Report) + Send + Sync>,
     ) -> Self {
+        // A node must start on a full disk too. The maintenance tries again.
+        _ = store.allocate_reserve();
         let published = Mutex::new(Published {
             next_height: store.get_next_height(),
             epoch_count: store.get_epoch_count(),

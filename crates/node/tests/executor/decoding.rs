@@ -359,7 +359,6 @@ fn repair_droplets_are_encoded_from_cached_symbols() {
 fn raw_epochs_are_pruned_on_a_full_disk() {
     let mut harness = Harness::with_blocks(&Chain::new());
     harness.store_slice(0, 6, BlockOrigin::Raw).unwrap();
-    harness.store.allocate_reserve().unwrap();
     harness.file_system.is_full.store(true, Ordering::SeqCst);
     let outcome = harness.run_job(create_prune_job());
     assert!(matches!(outcome, Outcome::Pruned { result: Ok(()), .. }), "{outcome:?}");
