@@ -96,6 +96,14 @@ struct UsageError(String);
 #[error("{0}")]
 struct Unavailable(String);
 
+/// A signal has stopped an import.
+#[derive(Debug, thiserror::Error)]
+#[error("{cause}")]
+struct Interrupted {
+    cause: ImportError,
+    exit_code: u8,
+}
+
 /// Runs one `cistern` command. The first of `arguments` is the program's name.
 ///
 /// It installs signal handlers, and must not be called from within a tokio runtime. `hooks` apply to the commands
@@ -121,6 +129,8 @@ fn report_error(error: anyhow::Error) -> ExitCode {
         ExitCode::from(2)
     } else if error.is::<Unavailable>() {
         ExitCode::from(3)
+    } else if let Some(interrupted) = error.downcast_ref::<Interrupted>() {
+        ExitCode::from(interrupted.exit_code)
     } else {
         ExitCode::FAILURE
     }

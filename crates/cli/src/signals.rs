@@ -1,14 +1,14 @@
 //! The process's signal handlers.
 
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, LazyLock};
 
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGXFSZ};
 use signal_hook::flag;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
-/// True unless a [`StopSignals`] exists.
+/// True unless a [`StopSignals`] exists, or a [`SignalFlag`] was installed.
 static EXITS_ON_SIGNAL: LazyLock<Arc<AtomicBool>> = LazyLock::new(|| Arc::new(AtomicBool::new(true)));
 
 /// Installs the handlers that every command needs.
@@ -24,6 +24,34 @@ pub(crate) fn install_handlers() -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+/// Records SIGINT and SIGTERM, for a blocking command that syncs its data before it exits. A second signal ends the
+/// process at once.
+#[derive(Default)]
+pub(crate) struct SignalFlag {
+    pub(crate) is_set: Arc<AtomicBool>,
+    exit_code: Arc<AtomicUsize>,
+}
+
+impl SignalFlag {
+    pub(crate) fn install() -> io::Result<Self> {
+        let signal_flag = Self::default();
+        // Handlers run in the order of their registration.
+        for stop_signal in [SIGINT, SIGTERM] {
+            let exit_code = 128 + stop_signal;
+            flag::register_conditional_shutdown(stop_signal, exit_code, signal_flag.is_set.clone())?;
+            flag::register_usize(stop_signal, signal_flag.exit_code.clone(), exit_code as usize)?;
+            flag::register(stop_signal, signal_flag.is_set.clone())?;
+        }
+        EXITS_ON_SIGNAL.store(false, Ordering::SeqCst);
+        Ok(signal_flag)
+    }
+
+    /// Returns the code that a shell reports for a process that the received signal has ended.
+    pub(crate) fn get_exit_code(&self) -> u8 {
+        self.exit_code.load(Ordering::SeqCst) as u8
+    }
 }
 
 /// Receives SIGINT and SIGTERM, for a command that syncs its data before it exits.

@@ -306,6 +306,7 @@ impl Driver {
             }
             Command::OpenStream(request, reply) => _ = reply.send(self.open_stream(request)),
             Command::CloseStream(stream) => self.close_stream(stream, Ok(())),
+            Command::ReportFault(error) => self.handle_outcome(Outcome::LocalFault(error)),
             Command::CloseOutput(reply) => {
                 self.is_output_closed = true;
                 self.node.executor.close_output(move |result| _ = reply.send(result));

@@ -17,11 +17,14 @@ use std::path::{Path, PathBuf};
 
 use cistern_ledger::{BlockId, CHECKPOINT_INTERVAL, ChainError, HeaderBatch, Ledger};
 use cistern_protocol::peers::ForkEvidence;
-use cistern_store::Store;
+use cistern_store::file_system::inherit_owner;
+use cistern_store::{Store, StoreError};
+use rustix::fs::{Mode, OFlags};
 
 pub(crate) use self::cleared::Branch;
 use self::cleared::classify_branch;
 use crate::clock::read_clocks;
+use crate::node::NodeError;
 
 const EVIDENCE_FILE_NAME: &str = "fork-evidence";
 const RESERVE_FILE_NAME: &str = "fork-evidence.reserve";
@@ -126,18 +129,28 @@ impl Fork {
 }
 
 /// Fails if `data_directory` holds evidence that no operator has cleared, readable or not.
-pub fn check_not_halted(data_directory: &Path) -> Result<(), ForkError> {
+pub fn check_not_halted(data_directory: &Path) -> Result<(), NodeError> {
+    check_no_evidence(data_directory)
+}
+
+/// A failed lookup is a fault of the disk and not a halt: it stops this start, and a service manager retries.
+fn check_no_evidence<E: From<ForkError> + From<StoreError>>(data_directory: &Path) -> Result<(), E> {
     let path = data_directory.join(EVIDENCE_FILE_NAME);
-    if path.try_exists().unwrap_or(true) { Err(ForkError::Uncleared { path }) } else { Ok(()) }
+    match path.try_exists() {
+        Ok(false) => Ok(()),
+        Ok(true) => Err(ForkError::Uncleared { path }.into()),
+        Err(error) => Err(StoreError::Io { operation: "look up", path, error }.into()),
+    }
 }
 
 /// Like [`check_not_halted`], and reserves the disk space that a later halt needs.
-pub(crate) fn prepare_directory(store: &Store) -> Result<(), ForkError> {
-    check_not_halted(store.get_directory_path())?;
+pub(crate) fn prepare_directory<E: From<ForkError> + From<StoreError>>(store: &Store) -> Result<(), E> {
+    check_no_evidence::<E>(store.get_directory_path())?;
     let path = store.get_directory_path().join(RESERVE_FILE_NAME);
     // A node must still start and serve on a disk that is already full.
     if !path.metadata().is_ok_and(|metadata| metadata.len() == RESERVE_BYTES as u64)
-        && let Err(error) = fs::write(&path, [b'\n'; RESERVE_BYTES])
+        && let Err(error) = open_reserve(store.get_directory_path(), OFlags::TRUNC)
+            .and_then(|mut file| file.write_all(&[b'\n'; RESERVE_BYTES]))
     {
         tracing::warn!("cannot write {}: {error}", path.display());
     }
@@ -156,10 +169,17 @@ pub fn clear_evidence(store: &Store) -> io::Result<Option<PathBuf>> {
     Ok(Some(cleared_path))
 }
 
+/// Opens or creates the reserve for writing, as a file of the owner of `directory`.
+fn open_reserve(directory: &Path, flags: OFlags) -> io::Result<File> {
+    let flags = flags | OFlags::WRONLY | OFlags::CREATE | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    let file = rustix::fs::open(directory.join(RESERVE_FILE_NAME), flags, Mode::from_raw_mode(0o666))?.into();
+    inherit_owner(&file, &File::open(directory)?)?;
+    Ok(file)
+}
+
 fn write_evidence(directory: &Path, text: &str) -> io::Result<()> {
-    let reserve_path = directory.join(RESERVE_FILE_NAME);
-    let mut file = File::options().write(true).create(true).truncate(false).open(&reserve_path)?;
-    fs::rename(reserve_path, directory.join(EVIDENCE_FILE_NAME))?;
+    let mut file = open_reserve(directory, OFlags::empty())?;
+    fs::rename(directory.join(RESERVE_FILE_NAME), directory.join(EVIDENCE_FILE_NAME))?;
     File::open(directory)?.sync_all()?;
     file.write_all(text.as_bytes())?;
     file.set_len(text.len() as u64)?;

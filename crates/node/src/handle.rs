@@ -4,6 +4,7 @@ use std::io::{Cursor, Read, Seek};
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::path::PathBuf;
+use std::time::Instant;
 
 use bytes::Bytes;
 use cistern_ledger::Genesis;
@@ -38,6 +39,9 @@ impl NodeStatus {
     /// Adds the lasting faults of `store`. The protocol knows only of failed jobs.
     pub(crate) fn add_store_faults(mut self, store: &Store) -> Self {
         let (status, directory) = (&mut self.protocol, store.get_directory_path().display());
+        if let Some(cause) = store.find_stalled_call(Instant::now()) {
+            status.local_error = Some(cause);
+        }
         if let Some(fault) = store.find_fault() {
             status.ready = false;
             status.not_ready_reason.get_or_insert_with(|| "the data directory has a fault".to_owned());
@@ -78,6 +82,7 @@ pub(crate) enum Command {
     ReadProofPrefix(u64, oneshot::Sender<Result<Vec<u8>, LocalError>>),
     OpenStream(StreamRequest, oneshot::Sender<Result<BlockStream, StreamError>>),
     CloseStream(StreamId),
+    ReportFault(LocalError),
     CloseOutput(oneshot::Sender<Result<(), OutputError>>),
     Shutdown,
 }
@@ -132,13 +137,24 @@ impl NodeHandle {
 
     pub(crate) async fn submit_source(&self, records: Box<dyn RecordSource>) -> Result<u64, SubmitError> {
         let result = self.call_driver(|reply| Command::SubmitBlocks(records, reply)).await;
+        if let Ok(Err(SubmitError::Local(error))) = &result {
+            self.report_fault(error.clone());
+        }
         result.map_err(|stopped| LocalError(stopped.to_string()))?
+    }
+
+    /// Logs a fault of this host that made a request fail, and shows it in the status.
+    pub(crate) fn report_fault(&self, error: LocalError) {
+        _ = self.commands.send(Command::ReportFault(error));
     }
 
     /// Verifies, durably stores and gossips validators' signatures of a manifest. Returns whether a quorum has
     /// signed the epoch's manifest now.
     pub async fn submit_manifest(&self, submission: ManifestSubmission) -> Result<bool, SubmitManifestError> {
         let result = self.call_driver(|reply| Command::SubmitManifest(submission, reply)).await;
+        if let Ok(Err(SubmitManifestError::Local(error))) = &result {
+            self.report_fault(error.clone());
+        }
         result.map_err(|stopped| LocalError(stopped.to_string()))?
     }
 

@@ -9,7 +9,9 @@ mod archive;
 mod group;
 mod input;
 mod pipe;
+mod restoration;
 mod spool;
+mod stop;
 mod writer;
 
 use std::io;
@@ -20,15 +22,17 @@ use std::thread::{self, available_parallelism};
 
 use cistern_code::{CodingError, LayoutError, SliceId, validate_coding};
 use cistern_ledger::{BlockId, BodyError, ChainError, Genesis};
-use cistern_store::{Store, StoreError, StoreOptions};
+use cistern_store::StoreError;
 use parking_lot::Mutex;
 
 pub use self::archive::{ArchiveReader, BlockRun};
 pub use self::input::ImportInput;
 pub use self::pipe::PipeRelay;
 pub use self::spool::Spool;
+pub use self::stop::StopFlag;
 use self::writer::RunWriter;
-use crate::fork::{self, Fork, ForkError};
+use crate::directory::open_directory;
+use crate::fork::{Fork, ForkError};
 
 /// Each thread holds one body and one slice in memory. More than this outrun any disk that holds an archive.
 const MAX_THREAD_COUNT: usize = 8;
@@ -62,7 +66,7 @@ pub struct ImportProgress {
     pub block_count: u64,
     /// The epochs whose slice this import stored.
     pub encoded_epoch_count: u64,
-    /// The epochs whose slice was held already. Their bodies are read only if the epoch is held raw.
+    /// The epochs whose slice was held already and is intact. Their bodies are only verified.
     pub skipped_epoch_count: u64,
 }
 
@@ -93,6 +97,8 @@ pub enum ImportError {
     Spool { input: String, cause: io::Error },
     #[error("{input}: the record at offset {offset}{} is invalid: {cause}", describe_height(*height))]
     Record { input: String, offset: u64, height: Option<u64>, cause: Box<RecordFault> },
+    #[error("the import was interrupted; the same command continues it")]
+    Interrupted,
     #[error("cannot start a worker thread: {0}")]
     Thread(io::Error),
     #[error(transparent)]
@@ -121,6 +127,17 @@ pub enum RecordFault {
     Body(#[from] BodyError),
 }
 
+/// Logs damage and returns `None` for it, because the inputs may replace what it has removed.
+fn catch_damage<T>(result: Result<T, StoreError>) -> Result<Option<T>, StoreError> {
+    match result {
+        Err(StoreError::Damaged(damage)) => {
+            tracing::warn!("{damage}");
+            Ok(None)
+        }
+        result => result.map(Some),
+    }
+}
+
 fn describe_height(height: Option<u64>) -> String {
     height.map_or_else(String::new, |height| format!(" (height {height})"))
 }
@@ -132,24 +149,37 @@ pub fn import_blocks(
     config: ImportConfig,
     on_progress: impl FnMut(&ImportProgress) + Send,
 ) -> Result<ImportSummary, ImportError> {
+    import_blocks_until(config, StopFlag::default(), on_progress)
+}
+
+/// Like [`import_blocks`]. Once `stop_flag` is set, it syncs the certified blocks that it has read, and fails with
+/// [`ImportError::Interrupted`].
+pub fn import_blocks_until(
+    config: ImportConfig,
+    stop_flag: StopFlag,
+    on_progress: impl FnMut(&ImportProgress) + Send,
+) -> Result<ImportSummary, ImportError> {
     let ImportConfig { genesis, data_directory, slice_id, inputs, memory_limit_bytes } = config;
     validate_coding(&genesis)?;
     // This also finds a misspelled file name before the directory is created.
     let lengths: Vec<Option<u64>> = inputs.iter().map(ImportInput::read_length).collect::<Result<_, _>>()?;
     let progress = ImportProgress { total_bytes: lengths.into_iter().sum(), ..Default::default() };
-    let store = Store::open_with(&data_directory, &genesis, StoreOptions { slice_id, ..Default::default() })?;
-    fork::prepare_directory(&store)?;
+    let store = open_directory::<ImportError>(&data_directory, &genesis, slice_id)?;
 
     // A quarter of the limit is left for the threads, and for the gaps between bodies of different sizes.
     let spool = Spool::new(data_directory, (memory_limit_bytes / 4 * 3).saturating_sub(FIXED_MEMORY_BYTES));
-    let mut reader = ArchiveReader::new(&genesis, &store, inputs, spool);
+    let mut reader = ArchiveReader::new(&genesis, &store, inputs, spool).with_stop_flag(stop_flag);
     let writer = RunWriter::new(&genesis, &store, progress, on_progress);
     let result = write_runs(&mut reader, &writer).map_err(|error| match error {
         ImportError::Fork(fork) => fork.record_evidence(&store).into(),
         error => error,
     });
     let sync_result = store.sync();
-    result?;
+    match result {
+        // An interruption tells the operator that all is synced.
+        Err(ImportError::Interrupted) if sync_result.is_err() => {}
+        result => result?,
+    }
     sync_result?;
     store.check_directory()?;
     let raw_heights = store.get_raw_heights();

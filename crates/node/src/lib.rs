@@ -6,6 +6,7 @@ mod archive_check;
 mod block_stream;
 mod clock;
 mod config;
+mod directory;
 mod driver;
 mod epoch_collector;
 mod executor;
@@ -42,7 +43,7 @@ pub mod internal {
     pub use crate::hooks::{ByteStream, ConnectionHook, MessageHook, RemoteEndpoint, WrappedConnection};
     pub use crate::import::{
         ArchiveReader, BlockRun, ImportConfig, ImportError, ImportInput, ImportProgress, ImportSummary,
-        PipeRelay, RecordFault, Spool, import_blocks,
+        PipeRelay, RecordFault, Spool, StopFlag, import_blocks, import_blocks_until,
     };
     pub use crate::transport::{MessageSender, SocketLimits, TlsEndpoint, Transport, TransportConfig};
 }

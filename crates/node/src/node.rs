@@ -6,15 +6,16 @@ use std::sync::Arc;
 
 use cistern_code::{BufferPool, CodingError};
 use cistern_protocol::{Event, Outcome, Protocol, StreamId};
-use cistern_store::{Store, StoreError, StoreOptions};
+use cistern_store::StoreError;
 use tokio::sync::mpsc;
 use tokio::task::{JoinError, JoinHandle, coop, spawn_blocking};
 
 use crate::clock::read_clocks;
 use crate::config::NodeConfig;
+use crate::directory::open_directory;
 use crate::driver::{Components, Driver};
 use crate::executor::{Executor, ExecutorOptions, OutputError, load_stored_state, open_output};
-use crate::fork::{self, ForkError};
+use crate::fork::ForkError;
 use crate::handle::NodeHandle;
 use crate::hooks::NodeHooks;
 use crate::transport::SocketLimits;
@@ -97,9 +98,8 @@ impl Drop for Node {
 /// Blocks on the disk. The output is opened last, so a node that cannot start leaves it unchanged.
 fn create_components(mut config: NodeConfig, hooks: NodeHooks) -> Result<Components, NodeError> {
     let socket_limits = SocketLimits::acquire();
-    let store_options = StoreOptions { slice_id: config.slice_id, ..Default::default() };
-    let store = Arc::new(Store::open_with(&config.data_directory, &config.genesis, store_options)?);
-    fork::prepare_directory(&store)?;
+    let store =
+        Arc::new(open_directory::<NodeError>(&config.data_directory, &config.genesis, config.slice_id)?);
     let mut stored = load_stored_state(&store)?;
     stored.slice = config.slice_id.or(stored.slice);
     let secret_key = hooks.secret_key.unwrap_or_else(|| store.get_identity_key());

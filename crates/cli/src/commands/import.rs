@@ -4,11 +4,15 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use cistern_node::MachineMemory;
-use cistern_node::internal::{ImportConfig, ImportInput, ImportProgress, ImportSummary, import_blocks};
+use cistern_node::internal::{
+    ImportConfig, ImportError, ImportInput, ImportProgress, ImportSummary, StopFlag, import_blocks_until,
+};
 use indicatif::MultiProgress;
 
+use crate::Interrupted;
 use crate::options::{StoreSelection, is_standard_stream};
 use crate::progress::{Progress, ProgressReporter};
+use crate::signals::SignalFlag;
 use crate::units::{Size, format_bytes, format_height};
 
 #[derive(Debug, clap::Args)]
@@ -43,7 +47,14 @@ pub(crate) fn run_import(options: ImportOptions, progress_bars: &MultiProgress) 
             .map_or_else(|| MachineMemory::read().compute_default_limit(), |size| size.byte_count),
     };
     let mut reporter = ProgressReporter::new(progress_bars);
-    let summary = import_blocks(config, move |progress| reporter.update(|| describe_progress(progress)))?;
+    let signal_flag = SignalFlag::install()?;
+    let on_progress = move |progress: &ImportProgress| reporter.update(|| describe_progress(progress));
+    let summary = match import_blocks_until(config, StopFlag(signal_flag.is_set.clone()), on_progress) {
+        Err(cause @ ImportError::Interrupted) => {
+            return Err(Interrupted { cause, exit_code: signal_flag.get_exit_code() }.into());
+        }
+        result => result?,
+    };
     log_summary(&summary);
     Ok(())
 }

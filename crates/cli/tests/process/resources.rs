@@ -95,3 +95,16 @@ fn deleted_middle_slice_is_encoded_again() {
     assert!(fs::read(&slice_path).unwrap() == original_slice);
     run_on_store("verify");
 }
+
+#[test]
+fn post_that_the_disk_refuses_is_reported_as_a_local_error() {
+    let workspace = Workspace::new(20);
+    let node = RunningNode::start(workspace.create_node_command("node --data-dir data"));
+    node.set_soft_limit(Resource::Fsize, Some(1 << 15));
+    // The fault is reported for 5 s after each request.
+    let cause = wait_until(|| {
+        assert_eq!(node.post_blocks(workspace.chain.encode_records(0..20)).0, 503);
+        node.get_status()["local_error"].as_str().map(str::to_owned)
+    });
+    assert!(cause.starts_with("cannot buffer the request body"), "{cause}");
+}

@@ -96,7 +96,7 @@ fn create_router(node: NodeHandle, max_request_bytes: u64) -> Router {
         |divisor, read_count| Budget::new(node.memory_limit_bytes / divisor, read_count as u32);
     let limits = Limits {
         max_request_bytes,
-        body_receiver: BodyReceiver::new(node.data_directory.clone(), max_body_bytes),
+        body_receiver: BodyReceiver::new(node.clone(), max_body_bytes),
         stored_read_budget: create_read_budget(STORED_READ_MEMORY_DIVISOR, STORED_READ_COUNT),
         fetched_read_budget: create_read_budget(
             FETCHED_READ_MEMORY_DIVISOR,

@@ -1,12 +1,12 @@
 //! Receives request bodies into unnamed files, so that a slow client occupies neither memory nor a worker thread.
 
 use std::io::{self, Read, Seek, Write};
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::body::{Body, BodyDataStream, HttpBody};
 use axum::http::StatusCode;
+use cistern_protocol::LocalError;
 use crc_fast::{CrcAlgorithm, Digest};
 use futures_util::stream::Fuse;
 use futures_util::{StreamExt, TryStreamExt};
@@ -20,6 +20,7 @@ use super::BUFFER_BYTES;
 use super::budget::Budget;
 use super::connections::{Connection, ConnectionGuard};
 use super::error::ApiError;
+use crate::handle::NodeHandle;
 
 const BODY_READ_TIMEOUT: Duration = Duration::from_secs(10);
 const CHECKSUM_ALGORITHM: CrcAlgorithm = CrcAlgorithm::Crc32Iscsi;
@@ -32,7 +33,7 @@ const LARGE_WRITE_BYTES: usize = 1 << 20;
 const MIN_HOLD_TIME: Duration = Duration::from_secs(2);
 
 pub(super) struct BodyReceiver {
-    directory: PathBuf,
+    node: NodeHandle,
     budget: Budget,
     /// Its holder needs none of `budget`, so one body can always finish, and partial bodies cannot deadlock.
     overflow: Budget,
@@ -117,9 +118,9 @@ impl BodyLimit {
 }
 
 impl BodyReceiver {
-    pub(super) fn new(directory: PathBuf, max_body_bytes: u64) -> Self {
+    pub(super) fn new(node: NodeHandle, max_body_bytes: u64) -> Self {
         Self {
-            directory,
+            node,
             budget: Budget::new(max_body_bytes, MAX_FILE_COUNT),
             overflow: Budget::new(max_body_bytes, 1),
             large_buffer: Semaphore::new(1),
@@ -142,13 +143,17 @@ impl BodyReceiver {
         // Most clients read no response until they have sent the whole body.
         while !reader.read_buffer(BUFFER_BYTES).await?.is_empty() {}
         let cause = format!("cannot buffer the request body in the data directory: {error}");
+        // Contention for the budget is no fault of this host.
+        if error.kind() != io::ErrorKind::Other {
+            self.node.report_fault(LocalError(cause.clone()));
+        }
         Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, cause))
     }
 
     /// Reserves space for the bytes that have arrived, and never for those that the client only announces. The outer
     /// error is the client's, and the inner one is this host's.
     async fn write_file(&self, reader: &mut BodyReader<'_>) -> Result<io::Result<ReceivedBody>, ApiError> {
-        let mut file = tempfile::spooled_tempfile_in(BUFFER_BYTES, &self.directory);
+        let mut file = tempfile::spooled_tempfile_in(BUFFER_BYTES, &self.node.data_directory);
         let (mut reservations, mut reserved_bytes, mut client_time) = (Vec::new(), 0, Duration::ZERO);
         let mut digest = Digest::new(CHECKSUM_ALGORITHM);
         let large_buffer = self.large_buffer.try_acquire();

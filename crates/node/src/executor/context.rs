@@ -16,6 +16,7 @@ use super::pieces::PieceCache;
 use super::restoration::PendingHeaders;
 use super::worker::Worker;
 use super::{ExecutorOptions, Report};
+use crate::directory::is_slice_id_assigned;
 
 pub(super) const ADDRESS_BOOK_BLOB: &str = "address-book";
 
@@ -264,7 +265,7 @@ pub fn load_stored_state(store: &Store) -> Result<StoredState, StoreError> {
         tip: get_tip(&store.get_cursor()),
         epochs: store.get_epochs(),
         inventory: get_inventory(store),
-        slice: store.has_slice_files().then(|| store.get_slice_id()),
+        slice: (store.has_slice_files() || is_slice_id_assigned(store)).then(|| store.get_slice_id()),
         address_book: address_book.unwrap_or_default(),
     })
 }

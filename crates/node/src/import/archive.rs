@@ -16,7 +16,8 @@ use rayon::prelude::*;
 
 use super::group::RecordGroup;
 use super::input::{BodyReader, InputScanner, RecordLocation};
-use super::{ImportError, ImportInput, RecordFault, Spool};
+use super::restoration::restore_headers;
+use super::{ImportError, ImportInput, RecordFault, Spool, StopFlag, catch_damage};
 use crate::executor::slices::encode_bodies;
 use crate::fork::{Branch, Fork};
 
@@ -28,6 +29,18 @@ const MIN_CHUNK_CERTIFICATES: usize = 16;
 struct LocatedBlock {
     header: Header,
     location: RecordLocation,
+}
+
+impl LocatedBlock {
+    fn read_body(
+        &self,
+        genesis: &Genesis,
+        reader: &mut BodyReader,
+        pool: &BufferPool,
+    ) -> Result<VerifiedBody, ImportError> {
+        VerifiedBody::verify(&*genesis.ledger, &self.header, reader.read_body(&self.location, pool)?)
+            .map_err(|cause| self.location.describe_fault(self.header.height, cause))
+    }
 }
 
 /// Consecutive certified blocks of one epoch, or of the unsealed tail. Their bodies are verified as they are
@@ -59,11 +72,7 @@ impl BlockRun {
         pool: &BufferPool,
     ) -> impl Iterator<Item = Result<VerifiedBody, ImportError>> {
         let mut reader = BodyReader::default();
-        self.blocks.iter().map(move |LocatedBlock { header, location }| {
-            let body = reader.read_body(location, pool)?;
-            VerifiedBody::verify(&*genesis.ledger, header, body)
-                .map_err(|cause| location.describe_fault(header.height, cause))
-        })
+        self.blocks.iter().map(move |block| block.read_body(genesis, &mut reader, pool))
     }
 
     /// Verifies every body of the epoch of `layout` and encodes `droplets` from them. `read_other_body`
@@ -94,8 +103,8 @@ impl BlockRun {
 
 /// Verifies the headers of block streams, appends them to a store, and yields their blocks as [`BlockRun`]s.
 ///
-/// A block that several inputs contain is yielded once. After a fault it yields the certified blocks that
-/// precede the fault, then the error, and then ends.
+/// A block that several inputs contain is yielded once, and the reader verifies the other copies. After a
+/// fault it yields the certified blocks that precede the fault, then the error, and then ends.
 pub struct ArchiveReader<'a> {
     genesis: &'a Genesis,
     store: &'a Store,
@@ -114,6 +123,13 @@ pub struct ArchiveReader<'a> {
     stored_headers: Vec<Header>,
     /// The unverified certificates of the current group whose headers were stored before, and their records.
     repeated_certificates: (Vec<(u64, Certificate)>, BTreeMap<u64, RecordLocation>),
+    /// The records that replace damaged headers, until later ones confirm them.
+    deferred_group: RecordGroup,
+    /// The first uncertified record that differs from a stored header. It is an error unless a later input replaces it.
+    mismatch: Option<(u64, ImportError)>,
+    /// For the bodies of repeated blocks.
+    pool: BufferPool,
+    stop_flag: StopFlag,
     /// Set when reading has ended, with the error that is still to be yielded.
     end: Option<Option<ImportError>>,
 }
@@ -133,8 +149,17 @@ impl<'a> ArchiveReader<'a> {
             accepted_heights: RangeSet::new(),
             stored_headers: Vec::new(),
             repeated_certificates: Default::default(),
+            deferred_group: RecordGroup::default(),
+            mismatch: None,
+            pool: BufferPool::for_single_buffer(),
+            stop_flag: StopFlag::default(),
             end: None,
         }
+    }
+
+    /// Makes the reader end with [`ImportError::Interrupted`] once `stop_flag` is set.
+    pub(super) fn with_stop_flag(self, stop_flag: StopFlag) -> Self {
+        Self { stop_flag, ..self }
     }
 
     /// Returns the heights that were read and that no certificate covers.
@@ -145,12 +170,19 @@ impl<'a> ArchiveReader<'a> {
     /// Reads one group of records, and returns whether more may follow.
     fn read_group(&mut self) -> Result<bool, ImportError> {
         let Some(scanner) = &mut self.scanner else {
-            self.scanner = self.inputs.next().map(InputScanner::open).transpose()?;
-            return Ok(self.scanner.is_some());
+            let Some(input) = self.inputs.next() else {
+                let group = std::mem::take(&mut self.deferred_group);
+                self.add_group(group)?;
+                return self.mismatch.take().map_or(Ok(false), |(_, error)| Err(error));
+            };
+            self.scanner = Some(InputScanner::open(input, self.stop_flag.clone())?);
+            return Ok(true);
         };
-        let (ledger, mut group) = (&*self.genesis.ledger, RecordGroup::default());
+        let (ledger, mut group) = (&*self.genesis.ledger, std::mem::take(&mut self.deferred_group));
+        let deferred_count = group.records.len();
         let scan_result = loop {
             match scanner.scan_record(ledger, &mut self.spool) {
+                _ if self.stop_flag.is_set() => break Err(ImportError::Interrupted),
                 Ok(Some((prefix, location))) => group.push_record(ledger, prefix, location),
                 Ok(None) => {
                     self.scanner = None;
@@ -162,7 +194,26 @@ impl<'a> ArchiveReader<'a> {
                 break Ok(());
             }
         };
-        if let Some((verifier, certificates)) = group.verify_headers(ledger, &self.verifier) {
+        // The store knows of damage only after a read.
+        if let Some(((first, _), _)) = group.records[deferred_count..].split_first()
+            && first.header.height < self.store.get_next_height()
+        {
+            let end_height = first.header.height + (group.records.len() - deferred_count) as u64;
+            catch_damage(self.store.scrub_headers(first.header.height..end_height))?;
+        }
+        if restore_headers(ledger, self.store, &group.records)? {
+            self.deferred_group = group;
+        } else {
+            self.add_group(group)?;
+        }
+        scan_result.map(|()| true)
+    }
+
+    fn add_group(&mut self, group: RecordGroup) -> Result<(), ImportError> {
+        let ledger = &*self.genesis.ledger;
+        if self.mismatch.is_none()
+            && let Some((verifier, certificates)) = group.verify_headers(ledger, &self.verifier)
+        {
             self.verifier = verifier;
             let blocks = group
                 .records
@@ -185,7 +236,7 @@ impl<'a> ArchiveReader<'a> {
                 _ => error,
             })?;
         }
-        scan_result.map(|()| true)
+        Ok(())
     }
 
     fn store_repeated_certificates(&mut self) -> Result<(), ImportError> {
@@ -204,31 +255,69 @@ impl<'a> ArchiveReader<'a> {
 
     fn add_record(&mut self, prefix: RecordPrefix, location: RecordLocation) -> Result<(), ImportError> {
         let RecordPrefix { header, certificate, .. } = prefix;
-        let (height, ledger) = (header.height, &*self.genesis.ledger);
+        let height = header.height;
         let pending_heights = self.verifier.get_uncertified_heights();
+        match self.mismatch.take() {
+            Some((first_height, error)) if height > first_height && certificate.is_some() => {
+                return Err(error);
+            }
+            mismatch => self.mismatch = mismatch.filter(|entry| entry.0 != height),
+        }
+        if self.mismatch.as_ref().is_some_and(|entry| height > entry.0) {
+            return Ok(());
+        }
         if height < pending_heights.start {
             let expected_id = self.read_stored_id(height)?;
             if header.id != expected_id {
-                return Err(location
-                    .describe_fault(height, RecordFault::Mismatch { found_id: header.id, expected_id }));
+                let error = location
+                    .describe_fault(height, RecordFault::Mismatch { found_id: header.id, expected_id });
+                if certificate.is_some() {
+                    return Err(error);
+                }
+                self.mismatch = Some((height, error));
+                return Ok(());
             }
             let entry = certificate
                 .map(|certificate| ((height, certificate), (height, location.clone_without_body())));
             self.repeated_certificates.extend(entry);
-            self.accept_block(LocatedBlock { header, location });
-            return Ok(());
+            return self.accept_block(LocatedBlock { header, location });
         }
         if height > pending_heights.end {
             let cause = ChainError::Gap { first_height: height, next_height: pending_heights.end };
             return Err(location.describe_fault(height, cause));
         }
-        if height < pending_heights.end {
-            self.discard_uncertified(height);
+        let block = LocatedBlock { header, location };
+        let index = (height - pending_heights.start) as usize;
+        match self.uncertified.get(index) {
+            None => return self.push_block(block, certificate),
+            Some(pending) if pending.header.id != block.header.id => {
+                self.discard_uncertified(height);
+                return self.push_block(block, certificate);
+            }
+            Some(pending) if certificate.is_some() => self.verify_body(pending)?,
+            Some(_) => return self.verify_body(&block),
         }
-        (self.verifier.push_header(ledger, header.clone(), certificate))
-            .map_err(|cause| location.describe_fault(height, cause))?;
-        self.uncertified.push(LocatedBlock { header, location });
+        // The record certifies a pending block, whose descendants stay pending.
+        let descendants = self.uncertified.split_off(index + 1);
+        self.discard_uncertified(height);
+        self.push_block(block, certificate)?;
+        descendants.into_iter().try_for_each(|block| self.push_block(block, None))
+    }
+
+    fn push_block(
+        &mut self,
+        block: LocatedBlock,
+        certificate: Option<Certificate>,
+    ) -> Result<(), ImportError> {
+        (self.verifier.push_header(&*self.genesis.ledger, block.header.clone(), certificate))
+            .map_err(|cause| block.location.describe_fault(block.header.height, cause))?;
+        self.uncertified.push(block);
         self.store_certified_headers()
+    }
+
+    /// Checks a copy of a block that no run will contain.
+    fn verify_body(&self, block: &LocatedBlock) -> Result<(), ImportError> {
+        block.read_body(self.genesis, &mut BodyReader::default(), &self.pool).map(drop)
     }
 
     /// Stores the pending headers, if the last of them is certified.
@@ -236,7 +325,9 @@ impl<'a> ArchiveReader<'a> {
         let headers = self.verifier.take_verified();
         if !headers.is_empty() {
             self.store.append_headers(&headers)?;
-            std::mem::take(&mut self.uncertified).into_iter().for_each(|block| self.accept_block(block));
+            std::mem::take(&mut self.uncertified)
+                .into_iter()
+                .try_for_each(|block| self.accept_block(block))?;
         }
         Ok(())
     }
@@ -260,16 +351,24 @@ impl<'a> ArchiveReader<'a> {
         }
         // The store reads the headers up to a checkpoint as one unit.
         let end_height = self.store.get_next_height().min(height.next_multiple_of(CHECKPOINT_INTERVAL) + 1);
+        let damaged_heights = self.store.get_damaged_header_heights();
+        let end_height = damaged_heights
+            .gaps(&(height..end_height))
+            .next()
+            .filter(|intact| intact.start == height)
+            .map_or(end_height, |intact| intact.end);
         self.stored_headers = self.store.read_headers(height..end_height)?;
         Ok(self.stored_headers[0].id)
     }
 
-    fn accept_block(&mut self, block: LocatedBlock) {
+    fn accept_block(&mut self, block: LocatedBlock) -> Result<(), ImportError> {
         let height = block.header.height;
-        if !self.accepted_heights.contains(&height) {
-            self.accepted_heights.insert(height..height + 1);
-            self.certified.push_back(block);
+        if self.accepted_heights.contains(&height) {
+            return self.verify_body(&block);
         }
+        self.accepted_heights.insert(height..height + 1);
+        self.certified.push_back(block);
+        Ok(())
     }
 
     /// Removes the first run, if no later record can extend it.

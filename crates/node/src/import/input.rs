@@ -4,16 +4,18 @@ use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Read, Seek};
 use std::os::fd::AsFd;
 use std::os::unix::fs::FileTypeExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use cistern_code::BufferPool;
 use cistern_ledger::{ChainError, Ledger, Parsed, RecordPrefix};
+use rustix::fs::{Mode, OFlags};
 
 use super::pipe::PipeRelay;
 use super::spool::{Spool, SpooledBody, read_file_range};
-use super::{ImportError, RecordFault};
+use super::stop::StoppableReader;
+use super::{ImportError, RecordFault, StopFlag};
 
 /// A block stream to read.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -38,7 +40,7 @@ impl ImportInput {
     fn open_file(&self) -> Result<File, ImportError> {
         let file = match self {
             Self::StandardInput => io::stdin().as_fd().try_clone_to_owned().map(File::from),
-            Self::Path(path) => File::open(path),
+            Self::Path(path) => open_without_waiting(path),
         };
         file.map_err(|cause| self.describe_read_error(cause))
     }
@@ -53,6 +55,14 @@ impl ImportInput {
     fn describe_read_error(&self, cause: io::Error) -> ImportError {
         ImportError::Read { input: self.get_name(), cause }
     }
+}
+
+/// Does not wait for the writer of a FIFO. The `poll` before the first read does, and a [`StopFlag`] can end that.
+fn open_without_waiting(path: &Path) -> io::Result<File> {
+    let descriptor =
+        rustix::fs::open(path, OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())?;
+    rustix::fs::fcntl_setfl(&descriptor, OFlags::empty())?;
+    Ok(descriptor.into())
 }
 
 /// Where a record is. It holds no descriptor of an input file, because an epoch may span thousands of them.
@@ -136,14 +146,19 @@ enum Source {
 
 impl Source {
     /// Also returns the offset of the first record: a redirected standard input need not be at its start.
-    fn new(mut file: File) -> io::Result<(Self, u64)> {
+    fn new(mut file: File, stop_flag: StopFlag) -> io::Result<(Self, u64)> {
         let metadata = file.metadata()?;
         if metadata.is_file() {
             let offset = file.stream_position()?;
             return Ok((Self::File { reader: BufReader::new(file), file_bytes: metadata.len() }, offset));
         }
-        let stream: Box<dyn Read + Send> =
-            if metadata.file_type().is_fifo() { Box::new(PipeRelay::new(file)?) } else { Box::new(file) };
+        let stream: Box<dyn Read + Send> = if metadata.file_type().is_fifo() {
+            let mut relay = PipeRelay::new(file)?;
+            relay.stop_flag = Some(stop_flag);
+            Box::new(relay)
+        } else {
+            Box::new(StoppableReader { file, stop_flag })
+        };
         Ok((Self::Stream(BufReader::new(stream)), 0))
     }
 
@@ -156,9 +171,9 @@ impl Source {
 }
 
 impl InputScanner {
-    pub(super) fn open(input: ImportInput) -> Result<Self, ImportError> {
+    pub(super) fn open(input: ImportInput, stop_flag: StopFlag) -> Result<Self, ImportError> {
         let (source, offset) =
-            Source::new(input.open_file()?).map_err(|cause| input.describe_read_error(cause))?;
+            Source::new(input.open_file()?, stop_flag).map_err(|cause| input.describe_read_error(cause))?;
         Ok(Self { input: Arc::new(input), source, offset, next_height: None })
     }
 

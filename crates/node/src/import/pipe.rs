@@ -5,6 +5,7 @@ use std::os::fd::OwnedFd;
 
 use rustix::pipe::{SpliceFlags, splice};
 
+use super::StopFlag;
 use crate::executor::enlarge_pipe;
 
 /// More than a pipe holds, so that each splice takes all that it can.
@@ -19,6 +20,7 @@ pub struct PipeRelay {
     writer: PipeWriter,
     /// The bytes in the private pipe.
     pending_bytes: usize,
+    pub(super) stop_flag: Option<StopFlag>,
 }
 
 impl PipeRelay {
@@ -28,13 +30,14 @@ impl PipeRelay {
         let (reader, writer) = io::pipe()?;
         enlarge_pipe(&input);
         enlarge_pipe(&reader);
-        Ok(Self { input, reader, writer, pending_bytes: 0 })
+        Ok(Self { input, reader, writer, pending_bytes: 0, stop_flag: None })
     }
 }
 
 impl Read for PipeRelay {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         if self.pending_bytes == 0 {
+            self.stop_flag.iter().try_for_each(|stop_flag| stop_flag.wait_for_input(&self.input))?;
             self.pending_bytes =
                 splice(&self.input, None, &self.writer, None, MAX_SPLICE_BYTES, SpliceFlags::empty())?;
         }

@@ -9,7 +9,7 @@ use cistern_ledger::Genesis;
 use cistern_store::Store;
 use parking_lot::Mutex;
 
-use super::{BlockRun, ImportError, ImportProgress};
+use super::{BlockRun, ImportError, ImportProgress, catch_damage};
 use crate::executor::slices::store_slice;
 
 pub(super) struct RunWriter<'a, OnProgress> {
@@ -46,10 +46,16 @@ impl<'a, OnProgress: FnMut(&ImportProgress)> RunWriter<'a, OnProgress> {
         let is_whole_epoch = epoch.is_some_and(|epoch| epoch.get_heights() == heights);
         let _guard = (!is_whole_epoch).then(|| self.partial_run_lock.lock());
         // A challenge needs the whole raw epoch. To prune a part, the node would have to download the epoch.
-        if epoch.is_some_and(|epoch| self.store.get_raw_heights().overlaps(&epoch.get_heights())) {
+        let raw_heights = &self.store.get_raw_heights() | &self.store.get_lost_raw_heights();
+        let is_held_raw = epoch.is_some_and(|epoch| raw_heights.overlaps(&epoch.get_heights()));
+        if is_held_raw {
             self.store_raw_bodies(&run)?;
         }
-        let has_slice = epoch.is_some_and(|epoch| self.store.get_slice_epochs().contains(&epoch.index));
+        let has_slice =
+            catch_damage(epoch.map_or(Ok(false), |epoch| self.store.scrub_slice(epoch.index)))? == Some(true);
+        if has_slice && !is_held_raw {
+            run.read_bodies(self.genesis, &self.pool).try_for_each(|body| body.map(drop))?;
+        }
         let droplets = if has_slice { None } else { self.encode_or_store_raw(&run)? };
         // Its spooled bodies must not wait for the `fsync` below.
         drop(run);
@@ -95,6 +101,7 @@ impl<'a, OnProgress: FnMut(&ImportProgress)> RunWriter<'a, OnProgress> {
     }
 
     fn store_raw_bodies(&self, run: &BlockRun) -> Result<(), ImportError> {
+        self.store.scrub_bodies(run.get_heights(), &self.pool)?;
         let raw_heights = self.store.get_raw_heights();
         run.read_bodies(self.genesis, &self.pool).try_for_each(|body| {
             let body = body?;

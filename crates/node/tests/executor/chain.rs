@@ -78,6 +78,16 @@ impl Chain {
         })
     }
 
+    /// A chain with no sealed epoch, whose validators change every 300 blocks. Each `body_seed` gives a fork of it.
+    pub fn generate_with_retired_validators(body_seed: u64) -> Self {
+        let interval = NonZeroU64::new(300).unwrap();
+        let parameters = ChainParameters { max_block_bytes: 64_000, ..Default::default() };
+        let mut builder = rotating::ChainBuilder::new(&parameters, interval).unwrap();
+        Self::build(builder.get_genesis().clone(), body_seed, |time, body, flag| {
+            builder.append_block(time, body, flag)
+        })
+    }
+
     fn build(genesis: Genesis, seed: u64, mut append_block: impl FnMut(u64, Bytes, bool) -> Record) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
         let create_record = |height: u64| {

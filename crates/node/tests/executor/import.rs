@@ -1,12 +1,16 @@
 //! Importing block streams.
 
+use std::io::Write;
 use std::ops::Range;
+use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering;
 use std::{fs, thread};
 
 use cistern_code::BufferPool;
 use cistern_node::internal::{
-    ImportConfig, ImportError, ImportInput, ImportSummary, RecordFault, import_blocks,
+    ImportConfig, ImportError, ImportInput, ImportSummary, RecordFault, StopFlag, import_blocks,
+    import_blocks_until, load_stored_state,
 };
 use cistern_store::Store;
 use rangemap::RangeSet;
@@ -35,15 +39,18 @@ impl Importer {
         }
     }
 
-    fn import_paths(&self, paths: Vec<PathBuf>) -> Result<ImportSummary, ImportError> {
-        let config = ImportConfig {
+    fn create_config(&self, paths: Vec<PathBuf>) -> ImportConfig {
+        ImportConfig {
             genesis: self.chain.genesis.clone(),
             data_directory: self.data_directory.path().into(),
             slice_id: Some(SLICE),
             inputs: paths.into_iter().map(ImportInput::Path).collect(),
             memory_limit_bytes: self.memory_limit_bytes,
-        };
-        let mut last_progress = None;
+        }
+    }
+
+    fn import_paths(&self, paths: Vec<PathBuf>) -> Result<ImportSummary, ImportError> {
+        let (config, mut last_progress) = (self.create_config(paths), None);
         let summary = import_blocks(config, |progress| last_progress = Some(progress.clone()))?;
         assert!(last_progress.is_none_or(|progress| progress == summary.progress));
         Ok(summary)
@@ -69,6 +76,14 @@ impl Importer {
 
     fn import_range(&self, heights: Range<u64>) -> Result<ImportSummary, ImportError> {
         self.import_ranges([heights])
+    }
+
+    fn invert_middle_byte(&self, name: &str) {
+        let path = self.data_directory.path().join(name);
+        let mut bytes = fs::read(&path).unwrap();
+        let index = bytes.len() / 2;
+        bytes[index] ^= 0xFF;
+        fs::write(path, bytes).unwrap();
     }
 
     fn open_store(&self) -> Store {
@@ -222,4 +237,147 @@ fn missing_input_is_reported_before_the_directory_is_written() {
     let message = importer.import_paths(vec![Path::new("missing.blocks").into()]).unwrap_err().to_string();
     assert!(message.starts_with("cannot read missing.blocks"), "{message}");
     assert_eq!(fs::read_dir(&importer.data_directory).unwrap().count(), 0);
+}
+
+#[test]
+fn false_body_is_refused_in_a_held_epoch_and_in_each_copy_of_a_block() {
+    let chain = Chain::new();
+    let corrupt_last_body = |heights: Range<u64>| {
+        let mut stream = chain.encode_stream(heights);
+        *stream.last_mut().unwrap() ^= 1;
+        stream
+    };
+    // Height 419 has a certificate, and height 415 has none.
+    let cases = [
+        (BLOCK_COUNT, vec![corrupt_last_body(0..420)], 419),
+        (0, vec![chain.encode_stream(0..500), corrupt_last_body(400..420)], 419),
+        (0, vec![chain.encode_stream(0..418), corrupt_last_body(412..416)], 415),
+        (0, vec![corrupt_last_body(0..416), chain.encode_stream(412..500)], 415),
+    ];
+    for (held_count, streams, expected_height) in cases {
+        let importer = Importer::new();
+        importer.import_range(0..held_count).unwrap();
+        let message = importer.import_streams(&streams).unwrap_err().to_string();
+        assert!(
+            message.contains(&format!("(height {expected_height})")) && message.contains("body hash"),
+            "{message}"
+        );
+    }
+}
+
+#[test]
+fn repeated_import_restores_damaged_headers_bodies_and_slices() {
+    let importer = Importer::new();
+    importer.import_range(0..BLOCK_COUNT).unwrap();
+    for name in ["headers/0000000000.pack", "raw/0000000003.log", "slices/0000000001.slice"] {
+        importer.invert_middle_byte(name);
+        importer.import_ranges([0..305, 300..BLOCK_COUNT]).unwrap();
+        let report = importer.open_store().check_integrity().unwrap();
+        assert_eq!((report.header_count, report.damage), (BLOCK_COUNT, vec![]), "{name}");
+        importer.assert_holds_prefix(BLOCK_COUNT, &[]);
+    }
+}
+
+#[test]
+fn headers_of_retired_validators_replace_damaged_ones_only_if_they_link_to_an_intact_header() {
+    let importer = Importer { chain: Chain::generate_with_retired_validators(0), ..Importer::new() };
+    importer.import_range(0..BLOCK_COUNT).unwrap();
+    fs::write(importer.data_directory.path().join("headers/0000000000.pack"), "").unwrap();
+    for heights in [0..600, 0..800] {
+        importer
+            .import_streams(&[Chain::generate_with_retired_validators(1).encode_stream(heights)])
+            .unwrap_err();
+        importer.open_store().read_headers(200..201).unwrap_err();
+    }
+    importer.import_ranges([0..350, 300..BLOCK_COUNT]).unwrap();
+    let report = importer.open_store().check_integrity().unwrap();
+    assert_eq!((report.body_count, report.damage), (BLOCK_COUNT, vec![]));
+}
+
+#[test]
+fn fork_does_not_replace_damaged_headers() {
+    let importer = Importer::new();
+    importer.import_range(0..BLOCK_COUNT).unwrap();
+    fs::write(importer.data_directory.path().join("headers/0000000000.pack"), "").unwrap();
+    let fork = Chain::generate(0, 1);
+    let result = importer.import_streams(&[fork.encode_stream(0..BLOCK_COUNT)]);
+    assert!(matches!(result, Err(ImportError::Halted(_))), "{result:?}");
+    assert_eq!(
+        importer.open_store().read_block_id(BLOCK_COUNT - 1).unwrap(),
+        Some(importer.chain.records[999].header.id)
+    );
+}
+
+#[test]
+fn repeated_blocks_do_not_discard_their_uncertified_descendants() {
+    let importer = Importer::new();
+    let mut sparse_chain = Chain::new();
+    sparse_chain.records[109].certificate = None;
+    let encode_stream = |heights| importer.chain.encode_stream(heights);
+    let streams = [
+        sparse_chain.encode_stream(0..118),
+        encode_stream(102..105),
+        encode_stream(105..112),
+        encode_stream(118..200),
+    ];
+    assert_eq!(importer.import_streams(&streams).unwrap().next_height, 200);
+    importer.assert_holds_prefix(200, &[]);
+}
+
+#[test]
+fn abandoned_blocks_below_the_stored_tip_are_accepted_only_if_a_later_input_replaces_them() {
+    let importer = Importer::new();
+    importer.import_range(0..200).unwrap();
+    let import_with_abandoned_blocks = |heights| {
+        let abandoned_blocks = Chain::generate(0, 1).encode_stream(100..105);
+        importer.import_streams(&[
+            importer.chain.encode_stream(0..100),
+            abandoned_blocks,
+            importer.chain.encode_stream(heights),
+        ])
+    };
+    let result = import_with_abandoned_blocks(101..300);
+    assert!(matches!(result, Err(ImportError::Record { height: Some(100), .. })), "{result:?}");
+    assert_eq!(import_with_abandoned_blocks(100..300).unwrap().next_height, 300);
+}
+
+#[test]
+fn assigned_slice_id_is_kept_before_the_first_slice() {
+    let importer = Importer::new();
+    importer.import_range(0..20).unwrap();
+    assert_eq!(load_stored_state(&importer.open_store()).unwrap().slice, Some(SLICE));
+    assert_eq!(load_stored_state(&Harness::new(&importer.chain.genesis).store).unwrap().slice, None);
+}
+
+#[test]
+fn failed_lookup_of_the_fork_evidence_is_not_a_halt() {
+    let importer = Importer::new();
+    importer.import_range(0..20).unwrap();
+    symlink("fork-evidence", importer.data_directory.path().join("fork-evidence")).unwrap();
+    let result = importer.import_range(0..20);
+    assert!(matches!(result, Err(ImportError::Store(_))), "{result:?}");
+}
+
+#[test]
+fn stop_flag_ends_an_import_from_an_open_pipe_with_its_blocks_synced() {
+    let (importer, stop_flag) = (Importer::new(), StopFlag::default());
+    let path = importer.input_directory.path().join("fifo");
+    mkfifoat(CWD, &path, Mode::RUSR | Mode::WUSR).unwrap();
+    let (config, is_set) = (importer.create_config(vec![path.clone()]), stop_flag.0.clone());
+    let stream = importer.chain.encode_stream(0..769);
+    let result = thread::scope(|scope| {
+        // The thread's result keeps the pipe open.
+        let writer = scope.spawn(|| {
+            let mut pipe = fs::File::options().write(true).open(&path).unwrap();
+            pipe.write_all(&stream).map(|()| pipe)
+        });
+        // The headers of the second epoch are stored only with the last record, which is a checkpoint.
+        let result = import_blocks_until(config, stop_flag, |progress| {
+            is_set.store(progress.encoded_epoch_count == 2, Ordering::SeqCst)
+        });
+        writer.join().unwrap().unwrap();
+        result
+    });
+    assert!(matches!(result, Err(ImportError::Interrupted)), "{result:?}");
+    importer.assert_holds_prefix(769, &[]);
 }

@@ -238,3 +238,46 @@ async fn a_slice_joiner_stores_unsaved_epochs_raw_before_it_is_ready() {
     let status = wait_until_joined(&joiner, 2).await.protocol;
     assert_eq!((status.unsaved_epoch_count, status.history_verified), (2, true));
 }
+
+#[tokio::test]
+async fn signatures_of_other_manifests_do_not_displace_a_draft() {
+    let signed = SignedNetwork::new();
+    let (node, (summary, slice_hashes)) = (signed.start_holder(1).await, &signed.epochs[0]);
+    let (handle, Network { genesis, keys, .. }) = (node.get_handle(), &signed.network);
+    assert_eq!(handle.submit_manifest(signed.sign_epoch(0, 0..1)).await, Ok(false));
+    for offset in 1..=9 {
+        let height = summary.last_height + offset;
+        let submission = ManifestSubmission::sign(genesis, summary, slice_hashes.clone(), height, &keys[3..]);
+        let result = handle.submit_manifest(submission).await;
+        assert_eq!(result.ok(), (offset <= 8).then_some(false), "offset {offset}");
+    }
+    assert_eq!(handle.submit_manifest(signed.sign_epoch(0, 1..3)).await, Ok(true));
+    let names = fs::read_dir(signed.network.directory.path().join("1/slices")).unwrap();
+    assert!(
+        names.map(|entry| entry.unwrap().file_name()).all(|name| !name.to_str().unwrap().contains("draft"))
+    );
+}
+
+#[tokio::test]
+async fn slices_without_marks_or_manifests_do_not_count_as_copied() {
+    let signed = SignedNetwork::new();
+    stop_node(signed.start_holder(1).await).await;
+    fs::write(signed.network.directory.path().join("1/state"), "damaged").unwrap();
+    let node = signed.network.start_node(1, &[]).await;
+    let status = wait_until(&node.get_handle(), |status| status.protocol.ready).await.protocol;
+    assert_eq!(
+        (status.history_verification, status.copied_epoch_count),
+        (HistoryVerification::Incomplete, 0)
+    );
+}
+
+#[test]
+fn collector_replaces_uncertified_blocks_of_another_branch() {
+    let SignedNetwork { network, epochs } = SignedNetwork::new();
+    let mut abandoned = network.records[5].clone();
+    (abandoned.header.id, abandoned.certificate) = (network.records[0].header.id, None);
+    let mut collector = EpochCollector::new(&network.genesis, None).unwrap();
+    let mut records = network.records[..5].iter().chain([&abandoned]).chain(&network.records[5..]);
+    let epoch = records.find_map(|record| collector.push_record(record.clone()).unwrap()).unwrap();
+    assert_eq!(epoch.get_summary(), epochs[0].0);
+}

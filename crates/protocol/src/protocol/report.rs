@@ -45,7 +45,8 @@ impl Protocol {
             inventory.verified_epochs.gaps(&(0..epoch_count)).collect();
         // Raw bodies are verified too, and their epoch is marked before they are pruned.
         local.get_complete_raw_epochs().iter().for_each(|raw| unverified_epochs.remove(raw.clone()));
-        let copied_epochs: RangeSet<u64> = unverified_epochs.intersection(&inventory.slice_epochs).collect();
+        // A slice also lacks the verified mark if the stored marks were lost, so a copy needs its manifest.
+        let copied_epochs = &(&unverified_epochs & &inventory.slice_epochs) & &inventory.manifest_epochs;
         let history_verification = if local.get_tip().is_none()
             || copied_epochs != unverified_epochs
             || !self.certificates.is_complete(&self.context)

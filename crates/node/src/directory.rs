@@ -1,0 +1,35 @@
+//! Opens the data directory of a node or of an import.
+
+use std::path::Path;
+
+use cistern_code::SliceId;
+use cistern_ledger::Genesis;
+use cistern_store::{Store, StoreError, StoreOptions};
+
+use crate::fork::{self, ForkError};
+
+/// The slice id that the operator has assigned, as a little-endian `u32`.
+const ASSIGNED_SLICE_ID_BLOB: &str = "assigned-slice-id";
+
+/// Opens a directory that is not halted, and records `slice_id` for the starts that lack it.
+pub(crate) fn open_directory<E: From<StoreError> + From<ForkError>>(
+    path: &Path,
+    genesis: &Genesis,
+    slice_id: Option<SliceId>,
+) -> Result<Store, E> {
+    let store = Store::open_with(path, genesis, StoreOptions { slice_id, ..Default::default() })?;
+    fork::prepare_directory::<E>(&store)?;
+    // A node must start on a full disk too.
+    if let Some(slice_id) = slice_id.filter(|_| !store.has_slice_files() && !is_slice_id_assigned(&store))
+        && let Err(error) = store.write_blob(ASSIGNED_SLICE_ID_BLOB, &slice_id.to_le_bytes())
+    {
+        tracing::warn!("cannot record slice id {slice_id}: {error}");
+    }
+    Ok(store)
+}
+
+/// Returns whether the operator chose the stored id. Any other is provisional until the first slice is stored.
+pub(crate) fn is_slice_id_assigned(store: &Store) -> bool {
+    let bytes = store.read_blob(ASSIGNED_SLICE_ID_BLOB).inspect_err(|error| tracing::warn!("{error}"));
+    bytes.ok().flatten().is_some_and(|bytes| bytes == store.get_slice_id().to_le_bytes())
+}
