@@ -7,13 +7,17 @@ const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 5000;
 const MAX_SAMPLE_COUNT = 120;
 const RATE_SAMPLE_COUNT = 10;
+/** @type {Counter[]} */
+const COUNTERS = ["verified_bytes", "downloaded_bytes", "uploaded_bytes"];
+// A slice join copies this many epochs at once, so fewer finished copies show no rate.
+const MIN_COPIED_EPOCH_COUNT = 8;
 // A data directory holds at most this fraction of sealed history, 1 MiB, and the unsaved tail.
 const STORAGE_CAP_FRACTION = 0.015;
 const STORAGE_CAP_EXTRA_BYTES = 2 ** 20;
 
 const RENDERERS = [renderReadiness, renderProgress, renderThroughput, renderStorage, renderCoverage, renderPeers];
 
-/** @type {Sample[]} The byte counters of recent statuses, oldest first. */
+/** @type {Sample[]} The progress figures of recent statuses, oldest first. */
 const samples = [];
 /**
  * The response of /v1/coverage, and the status values for which it was fetched.
@@ -86,16 +90,56 @@ function setFacts(id, facts) {
 }
 
 /** @param {Status} status */
-function recordSample({ verified_bytes, downloaded_bytes, uploaded_bytes }) {
+function recordSample(status) {
   // The counters start at 0 when the node restarts.
-  if (downloaded_bytes < (samples.at(-1)?.downloaded_bytes ?? 0)) samples.length = 0;
-  samples.push({ timeMs: performance.now(), verified_bytes, downloaded_bytes, uploaded_bytes });
+  if (COUNTERS.some((counter) => status[counter] < (samples.at(-1)?.[counter] ?? 0))) samples.length = 0;
+  const { verified_bytes, downloaded_bytes, uploaded_bytes, remaining_bytes, copied_epoch_count } = status;
+  samples.push({
+    timeMs: performance.now(),
+    verified_bytes,
+    downloaded_bytes,
+    uploaded_bytes,
+    remaining_bytes,
+    copied_epoch_count,
+    missingBlockCount: (status.header_height ?? -1) - Math.min(status.held_height ?? -1, status.delivered_height ?? -1),
+  });
   if (samples.length > MAX_SAMPLE_COUNT) samples.shift();
 }
 
 /** @param {Counter} counter */
 function computeRate(counter, first = samples.at(-RATE_SAMPLE_COUNT) ?? samples[0], last = samples[samples.length - 1]) {
   return first === last ? 0 : ((last[counter] - first[counter]) * 1000) / (last.timeMs - first.timeMs);
+}
+
+/**
+ * Extrapolates the decline of `field` since its latest peak. Returns `null` before `RATE_SAMPLE_COUNT` samples of it.
+ * @param {"remaining_bytes" | "missingBlockCount"} field
+ */
+function extrapolateDecline(field) {
+  const first = samples.reduce((peak, sample) => (sample[field] >= peak[field] ? sample : peak));
+  const last = samples[samples.length - 1];
+  if (samples.length - samples.indexOf(first) < RATE_SAMPLE_COUNT) return null;
+  return ((last[field] / (first[field] - last[field])) * (last.timeMs - first.timeMs)) / 1000;
+}
+
+/**
+ * Returns the seconds until the join ends, or `null` if the estimate could be wrong by a factor of two.
+ * @param {Status} status
+ */
+function estimateSecondsLeft(status) {
+  if (status.remaining_bytes === 0)
+    return samples[samples.length - 1].missingBlockCount > 0 ? extrapolateDecline("missingBlockCount") : null;
+  const rate = computeRate("verified_bytes");
+  if (rate === 0) return null;
+  // `remaining_bytes` counts bodies, of which a slice join downloads about 1%.
+  const copiedCount = status.copied_epoch_count - samples[0].copied_epoch_count;
+  let seconds = null;
+  if (copiedCount >= MIN_COPIED_EPOCH_COUNT) seconds = extrapolateDecline("remaining_bytes");
+  else if (copiedCount <= 0 && (status.manifest_epoch_count === 0 || status.remaining_bytes < samples[0].remaining_bytes))
+    seconds = status.remaining_bytes / rate;
+  // It omits the tail, and counts a raw epoch until all of it has arrived. Each is up to one epoch.
+  const epochSeconds = status.sealed_bytes / status.sealed_epoch_count / rate;
+  return seconds !== null && seconds >= 2 * epochSeconds ? seconds : null;
 }
 
 /** @param {Status} status */
@@ -113,7 +157,7 @@ function listWarnings(status) {
 }
 
 /**
- * @param {"ready" | "not-ready" | "offline"} state
+ * @param {"ready" | "alarm" | "fault" | "not-ready" | "offline"} state
  * @param {string} headline
  * @param {string} reason
  * @param {string[]} warnings
@@ -132,18 +176,20 @@ function showState(state, headline, reason, warnings) {
 /** @param {Status} status */
 function renderReadiness(status) {
   setText("identity", `node ${status.node_key.slice(0, 12)} on ${status.listen_address}`);
-  if (status.ready) showState("ready", "Ready", "Within 20 blocks of the tip.", listWarnings(status));
-  else showState("not-ready", "Not ready", /** @type {string} */ (status.not_ready_reason), listWarnings(status));
+  const [reason, warnings] = [status.not_ready_reason ?? "Within 20 blocks of the tip.", listWarnings(status)];
+  if (!status.ready) showState("not-ready", "Not ready", reason, warnings);
+  else if (status.local_error) showState("fault", "Ready, with a fault", reason, warnings);
+  else if (warnings.length > 0) showState("alarm", "Ready, with an alarm", reason, warnings);
+  else showState("ready", "Ready", reason, warnings);
 }
 
 /** @param {Status} status */
 function renderProgress(status) {
   const fraction = status.sealed_bytes === 0 ? 0 : 1 - status.remaining_bytes / status.sealed_bytes;
   const percent = Math.floor(fraction * 1000) / 10;
-  const rate = computeRate("verified_bytes");
-  let timeLeft = "none";
-  if (status.remaining_bytes > 0)
-    timeLeft = rate > 0 ? formatDuration(status.remaining_bytes / rate) : "unknown";
+  const secondsLeft = estimateSecondsLeft(status);
+  let timeLeft = secondsLeft === null ? "unknown" : formatDuration(secondsLeft);
+  if (status.ready && status.remaining_bytes === 0) timeLeft = "none";
   setText(
     "progress-headline",
     status.sealed_bytes === 0 ? "None yet" : `${percent}% of ${formatBytes(status.sealed_bytes)}`,
@@ -207,11 +253,16 @@ function getCoverageLevel(row, report) {
   return row.live_slice_count < report.alarm_slice_count ? "warning" : "good";
 }
 
+/** @param {number | null} margin */
+function formatMargin(margin) {
+  return margin === null ? "unknown" : `${margin > 0 ? "+" : ""}${margin}`;
+}
+
 /** @param {CoverageRow} row */
 function describeCoverageRow(row) {
   if (row.live_slice_count === null) return `Epoch ${row.epoch}: not audited yet`;
   const basis = row.is_sampled ? "sampled" : "estimated";
-  return `Epoch ${row.epoch} (${basis}): ${row.live_slice_count} slices, margin ${row.margin}, ${row.rarest_symbol_holder_count} holders of the rarest symbol`;
+  return `Epoch ${row.epoch} (${basis}): ${row.live_slice_count} slices, margin ${formatMargin(row.margin)}, ${row.rarest_symbol_holder_count} holders of the rarest symbol`;
 }
 
 /** @param {Coverage} report */
@@ -225,9 +276,8 @@ function describeAudit({ audit, repair_epoch_count }) {
 function renderCoverage(status) {
   // `pollStatus` awaits `refreshCoverage` before it renders, so `report` is not null.
   const report = /** @type {Coverage} */ (coverage.report);
-  const margin = `${(status.coverage_margin ?? 0) > 0 ? "+" : ""}${status.coverage_margin}`;
   const prefix = report.audit?.has_reached_target ? "At least " : "";
-  let headline = `${prefix}${status.live_slice_count} live slices, margin ${margin}`;
+  let headline = `${prefix}${status.live_slice_count} live slices, margin ${formatMargin(status.coverage_margin)}`;
   if (status.live_slice_count === null) headline = report.audit ? "All audited epochs are held raw" : "No audit yet";
   setText("coverage-headline", headline);
   setText("coverage-summary", describeAudit(report));

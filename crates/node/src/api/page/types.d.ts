@@ -5,10 +5,13 @@ export interface Status {
   not_ready_reason: string | null;
   header_height: number | null;
   delivered_height: number | null;
+  held_height: number | null;
   saved_height: number | null;
   unavailable_height: number | null;
   history_verification: "bodies" | "manifests" | "incomplete";
   history_verified: boolean;
+  copied_epoch_count: number;
+  manifest_epoch_count: number;
   slice_id: number;
   sealed_epoch_count: number;
   slice_epoch_count: number;
@@ -73,5 +76,9 @@ export interface CoverageRow {
 
 export type Counter = "verified_bytes" | "downloaded_bytes" | "uploaded_bytes";
 
-/** The byte counters of one status, and `performance.now()` at its arrival. */
-export type Sample = Pick<Status, Counter> & { timeMs: number };
+/** The progress figures of one status, and `performance.now()` at its arrival. */
+export type Sample = Pick<Status, Counter | "remaining_bytes" | "copied_epoch_count"> & {
+  timeMs: number;
+  /** The certified blocks that are not both held and delivered. */
+  missingBlockCount: number;
+};
