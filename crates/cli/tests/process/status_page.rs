@@ -51,7 +51,7 @@ fn render_page(
 fn browser_renders_the_state_of_the_node() {
     let workspace = Workspace::new(BLOCK_COUNT);
     let node = start_lone_node(&workspace);
-    let Some((document, log)) = render_page(&workspace, &node.api_address, 2500) else {
+    let Some((document, log)) = render_page(&workspace, node.api_address, 2500) else {
         return eprintln!("skipped: chromium is not on PATH");
     };
     let node_key = node.get_status()["node_key"].as_str().unwrap().to_owned();
