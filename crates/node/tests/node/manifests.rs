@@ -197,7 +197,9 @@ async fn only_an_epoch_with_no_manifest_is_fetched_whole_until_a_full_rebuild() 
     signed.certify_epochs(&holder, 1).await;
     let origin = signed.start_origin(2, &[&holder]).await;
     wait_until_joined(&origin, 1).await;
-    // The holder may have fetched bodies while the origin had no slice yet.
+    // A holder that has found its epochs unsaved fetches them raw, and offers them until it has proven them saved.
+    let saved_height = Some(signed.epochs[1].0.last_height);
+    wait_until(&holder.get_handle(), |status| status.protocol.saved_height == saved_height).await;
     wait_until_pruned(&holder).await;
     let joiner = signed.start_joiner(3, &[&origin, &holder], false).await;
     let status = wait_until_joined(&joiner, 1).await;
