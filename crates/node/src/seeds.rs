@@ -29,7 +29,7 @@ pub(crate) async fn resolve_seeds(seeds: Vec<String>) -> SeedResolution {
     let mut resolution = SeedResolution::default();
     for (seed, result) in seeds.into_iter().zip(results) {
         match result {
-            Ok(addresses) => resolution.addresses.extend(addresses),
+            Ok(addresses) => resolution.add_seed(addresses),
             Err(reason) => resolution.unresolved_seeds.push(UnresolvedSeed { seed, reason }),
         }
     }

@@ -91,19 +91,29 @@ impl Peering {
         silent.map(|(address, _)| address)
     }
 
-    /// The seeds that are not connected, and whose last dial failed or whose first one has not ended.
+    /// The seeds that are not connected, and whose last dial failed or has not ended.
+    ///
+    /// Both address families of a name stand for the same hosts, so only the one with more reached addresses counts.
     pub(crate) fn list_unreached_seeds(&self) -> Vec<SocketAddr> {
         let is_unreached = |&address: &SocketAddr| {
             self.book.get(address).is_some_and(|entry| {
-                let is_first_dial = entry.source == Source::Seed
-                    && (!entry.is_attempted || self.iter_used_addresses().any(|(used, _)| used == address));
-                entry.ban_count == 0 && (entry.failure_count > 0 || is_first_dial)
+                let is_dial_pending =
+                    !entry.is_attempted || self.iter_used_addresses().any(|(used, _)| used == address);
+                entry.ban_count == 0 && (entry.failure_count > 0 || is_dial_pending)
             }) && !self
                 .connections
                 .iter_joined()
                 .any(|(_, connection)| connection.get_listen_address() == Some(address))
         };
-        self.book.get_seeds().iter().copied().filter(is_unreached).collect()
+        let count_reached =
+            |addresses: &[SocketAddr]| addresses.iter().filter(|address| !is_unreached(address)).count();
+        let mut seeds = Vec::from_iter(self.book.get_seeds().iter().copied().filter(is_unreached));
+        for [ipv4_addresses, ipv6_addresses] in &self.dual_stack_seeds {
+            let uses_ipv6 = count_reached(ipv6_addresses) > count_reached(ipv4_addresses);
+            let ignored_addresses = if uses_ipv6 { ipv4_addresses } else { ipv6_addresses };
+            seeds.retain(|address| !ignored_addresses.contains(address));
+        }
+        seeds
     }
 
     pub(crate) fn count_unresolved_seeds(&self) -> usize {

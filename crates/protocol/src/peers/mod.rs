@@ -123,6 +123,7 @@ pub(crate) struct Peering {
     dropped_peers: VecDeque<PeerReport>,
     last_seed_error: Option<(SocketAddr, String)>,
     unresolved_seeds: Vec<UnresolvedSeed>,
+    dual_stack_seeds: Vec<[Vec<SocketAddr>; 2]>,
     last_mismatch: Option<String>,
 }
 
@@ -158,6 +159,7 @@ impl Peering {
             dropped_peers: VecDeque::new(),
             last_seed_error: None,
             unresolved_seeds: Vec::new(),
+            dual_stack_seeds: Vec::new(),
             last_mismatch: None,
             config,
         };
@@ -177,6 +179,7 @@ impl Peering {
             self.reachability.source_ips = resolution.source_ips;
             self.reachability.is_update_due |= self.reachability.get_address().is_none();
             self.book.set_seeds(resolution.addresses.into_iter().map(canonicalize_address).collect());
+            self.dual_stack_seeds = resolution.dual_stack_seeds;
             self.last_seed_error.take_if(|(address, _)| !self.book.get_seeds().contains(address));
             self.dialer.request_round();
         }

@@ -22,6 +22,8 @@ pub(super) struct CatchUp {
     claim_deadline: Option<Duration>,
     /// A majority that claims only a few certificates sets `is_behind` until this time.
     start_deadline: Duration,
+    /// Unreached seeds count as claimants until this time. It is `None` until the node has had a witness.
+    seed_deadline: Option<Duration>,
     next_height: u64,
 }
 
@@ -36,6 +38,7 @@ impl CatchUp {
         if witnesses.is_empty() {
             return;
         }
+        self.seed_deadline.get_or_insert(now + WAIT_BUDGET);
         if self.claim_deadline.is_none() {
             self.start_deadline = now + WAIT_BUDGET;
         }
@@ -66,8 +69,19 @@ impl CatchUp {
     /// Whether the node has the certificates of its peers, as far as it can tell.
     pub(super) fn is_complete(&self, context: &Context) -> bool {
         !self.is_behind
+            && !self.awaits_seeds(context)
             && (self.claim_deadline.is_some_and(|deadline| context.get_time() >= deadline)
                 || !context.peers.iter().any(|(_, peer)| claims_more(context, peer)))
+    }
+
+    /// No claim is stored, so after a start the node does not know what it lacks until its seeds have answered.
+    fn awaits_seeds(&self, context: &Context) -> bool {
+        let peering = &context.peering;
+        context.config.has_seeds
+            && self.seed_deadline.is_none_or(|deadline| context.get_time() < deadline)
+            && (peering.is_resolving_seeds()
+                || peering.count_unresolved_seeds() > 0
+                || !peering.list_unreached_seeds().is_empty())
     }
 }
 

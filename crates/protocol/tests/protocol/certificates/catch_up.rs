@@ -39,6 +39,18 @@ fn false_claims_of_a_minority_only_delay_the_verification_of_history() {
 }
 
 #[test]
+fn history_is_not_verified_after_a_start_while_a_seed_is_unreached() {
+    // The harness's seed is unreachable.
+    assert!(!start_node(create_config(), &[]).run_for(90 * SECOND).get_status().history_verified);
+    let mut harness = start_node(create_config(), &[list_deniers(2)]);
+    assert!(!harness.run_for(24 * SECOND).get_status().history_verified);
+    assert!(harness.run_for(2 * SECOND).get_status().history_verified);
+
+    let config = Config { has_seeds: false, ..create_config() };
+    assert!(start_node(config, &[]).run_for(SECOND).get_status().history_verified);
+}
+
+#[test]
 fn certificates_of_a_minority_do_not_remove_a_node_from_the_witnesses() {
     let mut harness = start_node(create_config(), &[list_deniers(3), list_full_holders(1, Trickling)]);
     for _ in 0..60 {

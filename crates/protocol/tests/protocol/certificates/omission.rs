@@ -200,6 +200,22 @@ fn unreached_seeds_are_silent_witnesses_of_a_rebuild() {
 }
 
 #[test]
+fn seed_with_both_address_families_is_one_witness() {
+    // The first two seeds are the deniers, and no IPv6 address is reachable.
+    for (seed_count, run_time, expects_delivery) in
+        [(2, SECOND, true), (3, 27 * SECOND, true), (5, 90 * SECOND, false)]
+    {
+        let (mut harness, mut resolution) = (start_rebuild(&[list_deniers(2)]), SeedResolution::default());
+        for index in 1..=seed_count {
+            let ipv6_address = ([0x2001, 0xdb8, index.into(), 0, 0, 0, 0, 1], 1000).into();
+            resolution.add_seed(vec![([127, 1, index, 1], 1000 + u16::from(index)).into(), ipv6_address]);
+        }
+        harness.events.push_back(Event::SeedsResolved(resolution));
+        assert_eq!(harness.run_for(run_time).has_delivered, expects_delivery, "{seed_count} seeds");
+    }
+}
+
+#[test]
 fn unreached_minority_seed_delays_the_output_for_one_budget() {
     for dial_failure in [DialFailure::Rejected, DialFailure::HandshakeTimeout] {
         for mut harness in [start_rebuild(&[list_deniers(2)]), start_read(&[list_deniers(2)])] {
