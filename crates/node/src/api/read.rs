@@ -1,7 +1,7 @@
 //! `GET /v1/blocks/{height}`, its proof, and `GET /v1/blocks`.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::body::Body;
 use axum::extract::rejection::{PathRejection, QueryRejection};
@@ -25,7 +25,8 @@ use crate::handle::NodeHandle;
 
 /// While other reads wait for memory, a record stays in memory for its client for this long.
 const MIN_RECORD_HOLD_TIME: Duration = Duration::from_millis(50);
-/// The same for its first load, when nothing shows yet that the client reads. It suffices to fill the socket's buffer.
+/// The same for the first load of a stored record, when nothing shows yet that the client reads. It suffices to fill
+/// the socket's buffer.
 const FIRST_RECORD_HOLD_TIME: Duration = Duration::from_millis(2);
 /// A record leaves memory if its client takes nothing for this long.
 const READ_STALL_TIME: Duration = Duration::from_millis(250);
@@ -63,6 +64,8 @@ pub(super) struct LoadedRecord {
     height: u64,
     pieces: Vec<Bytes>,
     pub(super) body_bytes: usize,
+    /// The time that the load took, unless the body is stored.
+    fetch_time: Option<Duration>,
     budget: Budget,
     _reservation: OwnedSemaphorePermit,
 }
@@ -76,6 +79,7 @@ impl LoadedRecord {
         let BodyInfo { byte_count, is_stored } = node.load_body_info(height).await?;
         let budget = if is_stored { &limits.stored_read_budget } else { &limits.fetched_read_budget }.clone();
         let reservation = budget.reserve_bytes(byte_count).await;
+        let start_time = Instant::now();
         let mut collect = node.open_stream(height, Some(height), false).await?.try_collect();
         let pieces = loop {
             match timeout(STREAM_STALL_TIME, &mut collect).await {
@@ -90,6 +94,7 @@ impl LoadedRecord {
             height,
             pieces,
             body_bytes: byte_count as usize,
+            fetch_time: (!is_stored).then(|| start_time.elapsed()),
             budget,
             _reservation: reservation,
         })
@@ -137,8 +142,9 @@ impl LoadedRecord {
         connection: Connection,
     ) -> Result<(), BoxError> {
         let (node, limits, height) = (self.node.clone(), self.limits.clone(), self.height);
-        let (mut remaining_bytes, mut hold_time) = (self.body_bytes, FIRST_RECORD_HOLD_TIME);
+        let (mut remaining_bytes, mut is_first_load) = (self.body_bytes, true);
         loop {
+            let hold_time = get_hold_time(self.fetch_time, is_first_load);
             tokio::select! {
                 biased;
                 result = self.send_suffix(&sender, &connection, &mut remaining_bytes) => result?,
@@ -147,7 +153,7 @@ impl LoadedRecord {
             if remaining_bytes == 0 {
                 return Ok(());
             }
-            hold_time = MIN_RECORD_HOLD_TIME;
+            is_first_load = false;
             drop(self);
             drop(sender.reserve().await?);
             self = Self::load(node.clone(), limits.clone(), height).await?;
@@ -170,6 +176,16 @@ impl LoadedRecord {
             connection.record_activity();
         }
         Ok(())
+    }
+}
+
+/// Returns how long a record stays in memory while other reads wait. Another load of a fetched record may download it
+/// again, so it stays for at least its `fetch_time`.
+fn get_hold_time(fetch_time: Option<Duration>, is_first_load: bool) -> Duration {
+    match fetch_time {
+        Some(fetch_time) => fetch_time.max(MIN_RECORD_HOLD_TIME),
+        None if is_first_load => FIRST_RECORD_HOLD_TIME,
+        None => MIN_RECORD_HOLD_TIME,
     }
 }
 
@@ -262,4 +278,19 @@ pub(super) async fn stream_blocks(
         Ok(())
     });
     Ok((OCTET_STREAM, body))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fetched_record_is_held_for_at_least_its_fetch_time() {
+        let fetch_time = Duration::from_millis(700);
+        for is_first_load in [true, false] {
+            assert_eq!(get_hold_time(Some(fetch_time), is_first_load), fetch_time);
+            assert_eq!(get_hold_time(Some(Duration::ZERO), is_first_load), MIN_RECORD_HOLD_TIME);
+        }
+        assert_eq!(get_hold_time(None, true), FIRST_RECORD_HOLD_TIME);
+    }
 }
