@@ -1,4 +1,4 @@
-"""Proof requests whose clients have left must not stop a node's other reads, or its exit (P36, P54, P96).
+"""Proof requests whose clients have left must not stop a node's other reads, or its exit.
 
 The node follows a rotating chain with 500 handovers of 100 validators. Trigger: 100 concurrent proof requests, each of
 which gives up after 30 s. Control: the same requests for the block instead of its proof.

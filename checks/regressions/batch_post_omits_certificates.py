@@ -1,4 +1,4 @@
-"""A POST of several hundred new blocks must not make followers write them without their certificates (P36, P41).
+"""A POST of several hundred new blocks must not make followers write them without their certificates.
 
 100 honest nodes run with no fault, and 30 have `--output`. Trigger: a ledger that catches up posts 600 blocks at a
 time to each of two nodes. Control: it posts the same blocks, 10 at a time.

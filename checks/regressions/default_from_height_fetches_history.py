@@ -1,4 +1,4 @@
-"""`rebuild --until-height` must fetch no epoch below the start of the output file that it continues (P49).
+"""`rebuild --until-height` must fetch no epoch below the start of the output file that it continues.
 
 Trigger: the second command leaves `--from-height` at its default, the start of the file. Control: it repeats the flag.
 """

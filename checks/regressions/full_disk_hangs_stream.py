@@ -1,4 +1,4 @@
-"""A stream must deliver the durable blocks of a node whose disk is full, and must not hang (P36, P37, P40).
+"""A stream must deliver the durable blocks of a node whose disk is full, and must not hang.
 
 A follower has 600 durable blocks and 100 whose headers it has not synced yet. Then its disk fills.
 With CISTERN_CONTROL=1, the disk is not filled.

@@ -1,4 +1,4 @@
-"""Blocks that got a 200 must survive a restart with every validator count that the genesis file allows (P22, P27).
+"""Blocks that got a 200 must survive a restart with every validator count that the genesis file allows.
 
 Trigger: 4,200 validators all sign each of 250 blocks, so the certificates since the last checkpoint exceed 64 MiB.
 Control: 230 such blocks, whose certificates stay below 64 MiB.

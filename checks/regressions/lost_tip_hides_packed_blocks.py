@@ -1,4 +1,4 @@
-"""A lost tip must cost only the blocks after the last checkpoint, also on a full disk (P25).
+"""A lost tip must cost only the blocks after the last checkpoint, also on a full disk.
 
 With CISTERN_CONTROL=1, the disk is not filled.
 """

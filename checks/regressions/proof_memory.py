@@ -1,4 +1,4 @@
-"""Proofs that cross many handovers must keep a node within `--memory-limit` (P90).
+"""Proofs that cross many handovers must keep a node within `--memory-limit`.
 
 Trigger: 20 clients each request a proof across 500 handovers of 100 validators (4.9 MB), and pause after the response
 headers. Control: they request the proof of height 1, which crosses one handover.
