@@ -19,8 +19,16 @@ pub(crate) fn open_directory<E: From<StoreError> + From<ForkError>>(
 ) -> Result<Store, E> {
     let store = Store::open_with(path, genesis, StoreOptions { slice_id, ..Default::default() })?;
     fork::prepare_directory::<E>(&store)?;
+    let unrecorded_id = if store.has_slice_files() {
+        // The id is final, but `verify` would report a damaged record forever.
+        let result = store.read_blob(ASSIGNED_SLICE_ID_BLOB);
+        matches!(result, Err(StoreError::Damaged(damage)) if damage.cause.is_permanent())
+            .then(|| store.get_slice_id())
+    } else {
+        slice_id.filter(|_| !is_slice_id_assigned(&store))
+    };
     // A node must start on a full disk too.
-    if let Some(slice_id) = slice_id.filter(|_| !store.has_slice_files() && !is_slice_id_assigned(&store))
+    if let Some(slice_id) = unrecorded_id
         && let Err(error) = store.write_blob(ASSIGNED_SLICE_ID_BLOB, &slice_id.to_le_bytes())
     {
         tracing::warn!("cannot record slice id {slice_id}: {error}");

@@ -350,6 +350,16 @@ fn assigned_slice_id_is_kept_before_the_first_slice() {
 }
 
 #[test]
+fn damaged_record_of_the_assigned_slice_id_is_replaced() {
+    let importer = Importer::new();
+    importer.import_range(0..769).unwrap();
+    assert!(importer.open_store().has_slice_files());
+    fs::write(importer.data_directory.path().join("blobs/assigned-slice-id"), b"damaged").unwrap();
+    importer.import_range(0..769).unwrap();
+    assert_eq!(importer.open_store().check_integrity().unwrap().damage.len(), 0);
+}
+
+#[test]
 fn failed_lookup_of_the_fork_evidence_is_not_a_halt() {
     let importer = Importer::new();
     importer.import_range(0..20).unwrap();

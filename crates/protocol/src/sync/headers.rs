@@ -139,7 +139,12 @@ impl HeaderSync {
                 next_height > self.next_height_before_append
             }
             Err(error) => {
-                self.responses.retain(|response| response.source != source);
+                // A fork check that continues does not repeat its request, so its response is kept.
+                let fork_check = context.peers.get(source).map(|peer| peer.fork_check);
+                self.responses.retain(|response| {
+                    response.source != source
+                        || fork_check == Some(ForkCheck::Requested(response.heights.start))
+                });
                 let retry_at = context.handle_job_error(source, error);
                 context.requests.polls.pause_polls(Requester::Headers, retry_at);
                 false

@@ -196,6 +196,32 @@ fn search_finds_each_fork_after_a_cleared_one() {
 }
 
 #[test]
+fn search_continues_if_evidence_is_verified_while_a_response_waits() {
+    let mut pair = Pair::new(FORK_EVIDENCE_CAPABILITY);
+    let get_verdict = |height| match height {
+        CLEARED_HEIGHT => report_conflict(height),
+        _ => report_undecided_branch(),
+    };
+    let response = loop {
+        let action = pair.protocol.poll_action(pair.now).expect("expected a request for CLEARED_HEIGHT");
+        match pair.execute_action(action, get_verdict) {
+            Some(event) if pair.requested_heights.contains(&CLEARED_HEIGHT) => break event,
+            Some(event) => pair.protocol.handle_event(pair.now, event),
+            None => {}
+        }
+    };
+    pair.receive_evidence(190);
+    let evidence_job = std::iter::from_fn(|| pair.protocol.poll_action(pair.now))
+        .find(|action| matches!(action, Action::Run(Job::AppendHeaders { first_height: 190, .. })))
+        .unwrap();
+    pair.protocol.handle_event(pair.now, response);
+    let verdict = pair.execute_action(evidence_job, get_verdict).unwrap();
+    pair.protocol.handle_event(pair.now, verdict);
+    pair.run_steps(get_verdict);
+    assert!(pair.is_halted, "{:?}", pair.requested_heights);
+}
+
+#[test]
 fn peer_that_mixes_a_cleared_branch_with_the_held_one_halts_nothing() {
     let mut pair = Pair::new(0);
     pair.run_steps(|height| if height < 100 { Ok(()) } else { report_undecided_branch() });
