@@ -15,8 +15,12 @@ sampling error would let them stop all pruning. With 768 or more ids the rule th
 ids. Accepting 40% gave a bound of 2e-2 if those holders are honest.
 
 **Cost.** Liars in many subnets that take one id can stop the pruning of a network with under 768 ids, which costs disk
-space. In a larger one a third of them delay it until a node has reached about 3,000 peers; that was tested on the rule
-alone, not on a network.
+space. In a larger one a third of them delay it until a node has reached about 3,000 peers; one node among 6,000 mock
+holders, 2,000 of them on one id, pruned after 398 s, against 40 s before. With 400 honest nodes, 42 holders of one id stop pruning.
+
+**Open.** The exception for 3/8 accepts skewed counts. With 216 ids of three holders, 551 of one and an id of 723, a chosen 40% loss
+leaves 145 ids. With 400 large groups instead, the bound exceeds 1. It takes honest holders in all those groups, and was
+computed, not run.
 
 **Tests.** `many_holders_of_one_id_require_enough_slices_for_the_worst_loss`,
 `every_sample_of_a_large_network_with_random_ids_is_saved` (400 to 40,000 holders);

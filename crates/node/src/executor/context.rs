@@ -284,19 +284,20 @@ fn get_inventory(store: &Store) -> Inventory {
         manifest_epochs: store.get_manifest_epochs(),
         draft_epochs: store.get_draft_epochs(),
         repair_epochs: store.get_repair_epochs(),
-        is_disk_low: is_disk_low(store),
+        spare_epoch_count: count_spare_epochs(store),
     }
 }
 
-/// Returns false if the file system reports no size, as some FUSE file systems do.
-fn is_disk_low(store: &Store) -> bool {
+/// Returns `None` if the file system reports no size, as some FUSE file systems do, or has so much room that the
+/// count decides nothing. Other programs' writes then do not change the inventory.
+fn count_spare_epochs(store: &Store) -> Option<u64> {
     let epoch_count = store.get_epoch_count();
-    let Some(last_epoch) = store.get_epoch(epoch_count.saturating_sub(1)) else { return false };
+    let epoch_bytes = store.get_epoch(epoch_count.checked_sub(1)?)?.body_bytes.max(1);
     let missing_slice_count =
         store.get_slice_epochs().gaps(&(0..epoch_count)).map(|gap| gap.end - gap.start).sum::<u64>();
-    let reserved_bytes =
-        last_epoch.body_bytes * (RESERVED_EPOCH_COUNT + missing_slice_count / SLICES_PER_EPOCH_SIZE);
-    rustix::fs::statvfs(store.get_directory_path()).is_ok_and(|statistics| {
-        statistics.f_blocks > 0 && statistics.f_bavail.saturating_mul(statistics.f_frsize) < reserved_bytes
-    })
+    let statistics = rustix::fs::statvfs(store.get_directory_path()).ok()?;
+    let free_count = statistics.f_bavail.saturating_mul(statistics.f_frsize) / epoch_bytes;
+    let spare_count =
+        free_count.saturating_sub(RESERVED_EPOCH_COUNT + missing_slice_count / SLICES_PER_EPOCH_SIZE);
+    (statistics.f_blocks > 0 && spare_count < 2 * epoch_count).then_some(spare_count)
 }

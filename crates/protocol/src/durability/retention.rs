@@ -3,6 +3,7 @@
 //! The bodies come from the peers that offer them, never from a decoder, so a false offer writes nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use cistern_ledger::CHECKPOINT_INTERVAL;
@@ -46,17 +47,28 @@ pub(crate) struct Retention {
     first_epoch: Option<u64>,
     /// Whether low disk space keeps the node from fetching an epoch.
     pub(crate) is_limited_by_disk: bool,
+    /// Whether the disk lacks room for the whole selection. It is then fetched one epoch at a time, since epochs
+    /// that start together would pass the reserve.
+    is_sequential: bool,
     /// Whether the node has been ready. Peers' offers cannot make it unready afterwards.
     pub(crate) has_joined: bool,
     /// The number of sealed epochs at the last review.
     epoch_count: u64,
+    /// The inventory's `spare_epoch_count` at the last review.
+    spare_epoch_count: Option<u64>,
     review_at: Duration,
     discovery_ended_at: Option<Duration>,
 }
 
 impl Retention {
+    /// Whether the node fetches `epoch` raw when it needs it for its slice or for a consumer.
     pub(crate) fn is_retained(&self, epoch: u64) -> bool {
-        self.epochs.contains(&epoch) || self.unsaved_epochs.contains(&epoch)
+        !self.is_sequential && (self.epochs.contains(&epoch) || self.unsaved_epochs.contains(&epoch))
+    }
+
+    /// Makes the next call of [`Self::review_epochs`] use the current offers.
+    pub(crate) fn request_review(&mut self) {
+        self.review_at = Duration::ZERO;
     }
 
     /// The epoch to fetch next. One that only a minority offers cannot delay the others.
@@ -83,12 +95,23 @@ impl Retention {
     }
 
     /// Selects among the epochs that are not known to be saved. `audited_epoch_count` were covered by an audit.
-    pub(crate) fn review_epochs(&mut self, context: &mut Context, audited_epoch_count: u64) {
+    /// `output_heights` remain to be written, possibly to the same disk.
+    pub(crate) fn review_epochs(
+        &mut self,
+        context: &mut Context,
+        audited_epoch_count: u64,
+        output_heights: Option<Range<u64>>,
+    ) {
         // A joiner can become ready within one interval of its first headers.
         let epoch_count = context.local.get_epoch_count();
-        if context.get_time() < self.review_at && (self.has_joined || epoch_count == self.epoch_count) {
+        let spare_epoch_count = context.local.get_inventory().spare_epoch_count;
+        if context.get_time() < self.review_at
+            && (self.has_joined || epoch_count == self.epoch_count)
+            && spare_epoch_count == self.spare_epoch_count
+        {
             return;
         }
+        self.spare_epoch_count = spare_epoch_count;
         (self.review_at, self.epoch_count) = (context.get_time() + REVIEW_INTERVAL, epoch_count);
         let (local, inventory) = (&context.local, context.local.get_inventory());
         let mut unproven_epochs = inventory.slice_epochs.clone();
@@ -102,7 +125,20 @@ impl Retention {
         let offers = collect_offers(context, |peer| !peer.info.is_introduced, |peer| !peer.is_suspect());
         self.select_unsaved_epochs(context, &offers, &unproven_epochs);
         self.select_within_budget(context, &offers, unproven_epochs, audited_epoch_count);
-        if context.local.get_inventory().is_disk_low {
+        self.limit_to_disk(context, output_heights.unwrap_or_default());
+    }
+
+    fn limit_to_disk(&mut self, context: &Context, output_heights: Range<u64>) {
+        let local = &context.local;
+        let Some(spare_count) = self.spare_epoch_count else {
+            return self.is_sequential = false;
+        };
+        let output_epochs = local.find_contained_epochs(&output_heights);
+        let spare_count = spare_count.saturating_sub(output_epochs.end.saturating_sub(output_epochs.start));
+        let budgeted_epochs = self.epochs.iter().filter(|epoch| !self.unsaved_epochs.contains(epoch));
+        let unsaved_count: u64 = self.unsaved_epochs.iter().map(|epochs| epochs.end - epochs.start).sum();
+        self.is_sequential = unsaved_count + budgeted_epochs.count() as u64 > spare_count;
+        if spare_count == 0 {
             self.is_limited_by_disk = self.find_next_epoch(context).is_some();
             self.clear_selection();
         }

@@ -219,7 +219,9 @@ impl Protocol {
         if is_review_due {
             self.streams.mark_slow_consumers(context);
             let deferred_epochs = self.manifests.join.get_deferred_epochs();
-            self.retention.review_epochs(context, self.coverage.get_audited_epoch_count());
+            let (audited_count, output_heights) =
+                (self.coverage.get_audited_epoch_count(), self.streams.get_output_heights());
+            self.retention.review_epochs(context, audited_count, output_heights);
             self.postponement.review_epochs(context, &self.streams, deferred_epochs);
             let is_coverage_running = self.coverage.is_running();
             let postponed_epochs = self.postponement.get_postponed_epochs(is_coverage_running);
@@ -286,7 +288,6 @@ impl Protocol {
         if is_review_due {
             self.watch_unavailable_blocks();
             self.refuse_unrepairable_output();
-            self.retention.has_joined = self.retention.has_joined || self.has_finished_join();
             let need = self.get_peer_need();
             let is_discovery_limited =
                 need == PeerNeed::Following && self.manifests.join.is_discovery_limited(&self.context);
@@ -295,7 +296,21 @@ impl Protocol {
         }
         self.context.peering.poll(self.context.now, &mut self.context.actions);
         self.apply_peer_changes();
-        self.readiness.poll(&self.context);
+        if self.readiness.poll(&self.context) || is_review_due {
+            self.review_join();
+        }
+    }
+
+    /// Ends the join only on current offers: a node that has its slices can be ready between two reviews of them.
+    fn review_join(&mut self) {
+        if self.retention.has_joined || !self.has_finished_join() {
+            return;
+        }
+        let (audited_count, output_heights) =
+            (self.coverage.get_audited_epoch_count(), self.streams.get_output_heights());
+        self.retention.request_review();
+        self.retention.review_epochs(&mut self.context, audited_count, output_heights);
+        self.retention.has_joined = self.has_finished_join();
     }
 
     /// The scan of an output file cannot tell whether more headers will follow.

@@ -266,8 +266,9 @@ pub struct Inventory {
     pub draft_epochs: RangeSet<u64>,
     /// The epochs whose stored slice has repair droplets.
     pub repair_epochs: RangeSet<u64>,
-    /// Whether the free disk space is needed for the tail and the missing slices.
-    pub is_disk_low: bool,
+    /// The further epochs that fit on the disk beside the reserve for the tail and the missing slices. `None` if all
+    /// history would fit twice, or the size is unknown.
+    pub spare_epoch_count: Option<u64>,
 }
 
 /// A fault of this host, such as a full disk. It blames no peer, and the job is tried again.

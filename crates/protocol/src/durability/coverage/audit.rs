@@ -415,7 +415,11 @@ impl Audit {
         let is_quiet = (is_exhausted || now >= self.progress_at + QUIET_TIME)
             && self.count_live_attempts(context, FINAL_TIMEOUT_COUNT) == 0
             && (now >= self.started_at + MAX_DIAL_WAIT || !is_connecting());
-        self.has_reached_target || is_quiet || now >= self.started_at + AUDIT_TIMEOUT
+        self.has_reached_target || is_quiet || self.has_timed_out(context)
+    }
+
+    pub(super) fn has_timed_out(&self, context: &Context) -> bool {
+        context.get_time() >= self.started_at + AUDIT_TIMEOUT
     }
 
     pub(super) fn summarize(&self, context: &Context) -> AuditResult {

@@ -238,7 +238,9 @@ impl Coverage {
             self.audited_epoch_count = epoch_count;
         }
         if kind == AuditKind::Sampling {
-            let has_shortfall = is_unknown && live_slice_count < coding.min_saved_slices;
+            // A slow local link ends an audit before it has asked every holder.
+            let has_shortfall =
+                is_unknown && live_slice_count < coding.min_saved_slices && !audit.has_timed_out(context);
             self.schedule.record_shortfall(context, has_shortfall, audit);
         }
         let is_shortfall_persistent = self.schedule.is_shortfall_persistent(context.get_time());

@@ -80,23 +80,25 @@ impl Readiness {
 
     /// Keeps a node that has just started from being ready until its first peers have announced their tips, and
     /// it has fetched those. One honest peer among them then corrects a slow clock by a certified timestamp.
-    pub(crate) fn poll(&mut self, context: &Context) {
+    /// Returns whether this call ended that wait.
+    pub(crate) fn poll(&mut self, context: &Context) -> bool {
         let now = context.get_time();
         if now >= self.next_review_at {
             self.live_seeds = context.peering.list_live_seeds();
             self.review_votes(context.now);
             self.next_review_at = now + REVIEW_INTERVAL;
         }
-        let Some(deadline) = &mut self.first_peers_deadline else { return };
+        let Some(deadline) = &mut self.first_peers_deadline else { return false };
         let max_next_height = context.local.get_next_height() + MAX_LAG_BLOCKS - CLOCK_ALLOWANCE_BLOCKS;
         let is_pending =
             |peer: &Peer| peer.announcement.clock_unix_ms == 0 || peer.get_next_height() > max_next_height;
-        if now < *deadline
+        let has_ended = now < *deadline
             && !context.peering.is_dialing(now)
-            && !context.peers.iter().any(|(_, peer)| is_pending(peer))
-        {
+            && !context.peers.iter().any(|(_, peer)| is_pending(peer));
+        if has_ended {
             *deadline = now;
         }
+        has_ended
     }
 
     fn review_votes(&mut self, now: Now) {

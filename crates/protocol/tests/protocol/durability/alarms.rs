@@ -157,3 +157,19 @@ fn the_alarm_ends_soon_after_the_network_has_grown() {
     network.add_holders(7..10, Honest).add_records(0..10).dial_failure = None;
     assert_eq!(network.run_for(300).get_status().coverage.coverage_alarm, None);
 }
+
+#[test]
+fn audits_that_a_slow_link_cannot_finish_raise_no_alarm() {
+    let inventory = Inventory { saved_epochs: create_set(0..1), ..create_inventory(0..0) };
+    let mut network = Network::with_config(1, inventory, |config| config.coding.min_saved_slices = 40);
+    network.answers_pings = true;
+    for audit_count in 1..=3 {
+        // The node closes its surplus connections after each audit.
+        let first_slice = 60 * audit_count as u32;
+        network.add_holders(first_slice..first_slice + 60, Slow).protocol.request_audit(None);
+        let coverage = network.run_for(920).get_status().coverage;
+        assert_eq!(coverage.audit_count, audit_count);
+        assert!(coverage.live_slice_count.is_some_and(|count| count < 40), "{coverage:?}");
+        assert_eq!(coverage.coverage_alarm, None);
+    }
+}

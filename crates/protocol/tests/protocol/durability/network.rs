@@ -31,6 +31,8 @@ pub enum Behavior {
     Late(Duration),
     /// It sends four bytes of a response each second, and never the last.
     Dripping,
+    /// It does the same, and then sends the last.
+    Slow,
     /// It serves droplets, and refuses bodies.
     WithholdsBodies,
 }
@@ -44,6 +46,8 @@ pub struct Network {
     /// The number of later prunes that fail.
     pub prune_failure_count: u32,
     pub is_slice_write_failing: bool,
+    /// Whether each epoch whose bodies are stored lowers `inventory.spare_epoch_count`.
+    pub is_disk_limited: bool,
     pub disconnect_count: u32,
     /// Otherwise the node drops a peer that has sent nothing for 40 s.
     pub answers_pings: bool,
@@ -98,6 +102,7 @@ impl Network {
             pruned_epochs: Vec::new(),
             prune_failure_count: 0,
             is_slice_write_failing: false,
+            is_disk_limited: false,
             disconnect_count: 0,
             answers_pings: false,
             check_delay: Duration::ZERO,
@@ -187,7 +192,11 @@ impl Network {
     }
 
     pub fn run_for(&mut self, duration_s: u64) -> &mut Self {
-        let end = self.elapsed + Duration::from_secs(duration_s);
+        self.run_steps(Duration::from_secs(duration_s))
+    }
+
+    pub fn run_steps(&mut self, duration: Duration) -> &mut Self {
+        let end = self.elapsed + duration;
         while self.elapsed < end {
             let now = get_clocks(self.elapsed);
             let due_events = self.delayed_events.extract_if(.., |(due_at, _)| *due_at <= now.monotonic);
@@ -241,7 +250,7 @@ impl Network {
     fn answer_request(&mut self, connection: ConnectionId, id: RequestId, request: Request) {
         let create_data = |byte| Message::Data { id, payload: vec![byte; SYMBOL_BYTES as usize].into() };
         let create_refusal = |refusal| Message::Control(Control::Refuse { id, refusal });
-        if self.behaviors[&connection] == Behavior::Dripping {
+        if matches!(self.behaviors[&connection], Behavior::Dripping | Behavior::Slow) {
             self.delayed_events.extend((1..SYMBOL_BYTES).map(|received_bytes| {
                 let due_at = self.elapsed + STEP + Duration::from_millis(250 * (received_bytes - 1));
                 (due_at, Event::DataProgress { connection, id, received_bytes })
@@ -249,6 +258,7 @@ impl Network {
         }
         let (delay, message) = match (self.behaviors[&connection], &request) {
             (Behavior::Silent | Behavior::Dripping, _) => (Duration::from_hours(1), create_data(0)),
+            (Behavior::Slow, _) => (Duration::from_millis(250 * SYMBOL_BYTES), create_data(0)),
             (Behavior::Late(delay), _) => (delay, create_data(0)),
             (Behavior::Corrupt, _) => (STEP, create_data(1)),
             (Behavior::Busy, _) => (STEP, create_refusal(Refusal::Busy { retry_after_ms: 0 })),
@@ -297,6 +307,12 @@ impl Network {
                 result: Ok(vec![1; heights.count()]),
             },
             Job::StoreBodies { source, heights, .. } => {
+                if self.is_disk_limited
+                    && let Some(count) = &mut self.inventory.spare_epoch_count
+                {
+                    *count = count
+                        .saturating_sub(heights.end / BLOCKS_PER_EPOCH - heights.start / BLOCKS_PER_EPOCH);
+                }
                 self.inventory.raw_heights.insert(heights.clone());
                 Outcome::BodiesStored { source, heights, result: Ok(()) }
             }

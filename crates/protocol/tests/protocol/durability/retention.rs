@@ -89,12 +89,13 @@ fn inbound_liars_cannot_make_a_node_exceed_the_budget() {
 
 #[test]
 fn low_disk_space_stops_retention_with_an_alarm_until_space_is_freed() {
-    let inventory = Inventory { slice_epochs: create_set(0..20), is_disk_low: true, ..Inventory::default() };
+    let inventory =
+        Inventory { slice_epochs: create_set(0..20), spare_epoch_count: Some(0), ..Inventory::default() };
     let mut network = Network::new(20, inventory);
     let status = network.add_raw_holders(0..5, Honest).run_for(10).get_status();
     assert_eq!(status.unsaved_epoch_count, 0);
     assert!(status.tail_alarm.is_some_and(|alarm| alarm.contains("the disk has no room")));
-    network.inventory.is_disk_low = false;
+    network.inventory.spare_epoch_count = None;
     network.publish_inventory();
     assert_eq!(network.run_for(9).get_status().unsaved_epoch_count, 20);
 }
@@ -249,4 +250,43 @@ fn a_single_raw_holder_is_not_copied_while_its_claim_would_save_the_epoch() {
         Network::with_config(1, create_inventory(0..0), |config| config.coding.min_saved_slices = 1);
     network.add_raw_holders(0..1, Honest).edit_announcements(|announcement| announcement.clock_unix_ms = 1);
     assert_eq!(network.run_for(4).requests, []);
+}
+
+#[test]
+fn retention_leaves_the_disk_space_that_the_output_needs() {
+    for (spare_epoch_count, is_fetch_expected) in [(20, false), (40, true)] {
+        let inventory = Inventory { spare_epoch_count: Some(spare_epoch_count), ..Inventory::default() };
+        let mut network = Network::new(20, inventory);
+        // The test's executor never finishes a delivery.
+        network.events.push(Event::StreamOpened { stream: StreamId::OUTPUT, heights: 0..u64::MAX });
+        network.add_raw_holders(0..5, Honest).run_for(10);
+        assert_eq!(count_raw_epochs(&network) > 0, is_fetch_expected, "{spare_epoch_count}");
+    }
+}
+
+#[test]
+fn epochs_that_do_not_all_fit_on_the_disk_are_fetched_one_at_a_time() {
+    for spare_count in [1, 3, 10, 17] {
+        let inventory = Inventory { spare_epoch_count: Some(spare_count), ..Inventory::default() };
+        let mut network = Network::new(20, inventory);
+        network.is_disk_limited = true;
+        let status = network.add_raw_holders(0..5, Honest).run_for(30).get_status();
+        assert_eq!((status.slice_epoch_count, status.unsaved_epoch_count), (20, spare_count));
+        assert!(status.tail_alarm.is_some_and(|alarm| alarm.contains("the disk has no room")));
+    }
+}
+
+#[test]
+fn a_node_that_has_its_slices_is_not_ready_before_it_has_reviewed_the_first_offers() {
+    let mut network = Network::new(1, create_inventory(0..0));
+    network.add_raw_holders(0..3, Late(Duration::from_secs(2))).edit_announcements(|announcement| {
+        (announcement.tip, announcement.clock_unix_ms) =
+            (create_stored_state(2, Inventory::default()).tip, 1);
+    });
+    network.delay_messages(Duration::from_millis(100));
+    for _ in 0..100 {
+        let status = network.run_steps(Duration::from_millis(50)).get_status();
+        assert!(!status.ready || status.unsaved_epoch_count == 1, "{status:?}");
+    }
+    assert!(network.run_for(10).get_status().ready);
 }
