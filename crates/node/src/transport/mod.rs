@@ -225,14 +225,23 @@ impl Transport {
     }
 
     fn run_turns(&mut self) {
-        let mut batch_bytes = 0;
+        let (mut batch_bytes, mut allocated_bytes) = (0, 0);
         while let Some(id) = self.ready.pop() {
             let Some(connection) = self.connections.get_mut(&id) else { continue };
+            let first_event_index = self.events.len();
             match connection.run_turn(&mut self.shared, &mut self.events) {
                 Ok(byte_count) => batch_bytes += byte_count.max(MIN_TURN_COST_BYTES),
                 Err(error) => self.abort_connection(id, &error),
             }
-            if batch_bytes >= MAX_BATCH_BYTES || self.events.len() >= MAX_BATCH_EVENT_COUNT {
+            // One byte of a payload makes a huge page resident, and the protocol bounds payloads only between batches.
+            for event in &self.events[first_event_index..] {
+                if let Event::DataStarted { payload_bytes, .. } = *event {
+                    allocated_bytes += payload_bytes as usize;
+                }
+            }
+            if batch_bytes.max(allocated_bytes) >= MAX_BATCH_BYTES
+                || self.events.len() >= MAX_BATCH_EVENT_COUNT
+            {
                 return;
             }
         }

@@ -1,7 +1,7 @@
 //! Handshakes and the delivery of messages.
 
 use cistern_node::internal::TransportConfig;
-use cistern_protocol::{Control, DialFailure, Event, Message, PeerKey, RequestId, wire};
+use cistern_protocol::{ConnectionId, Control, DialFailure, Event, Message, PeerKey, RequestId, wire};
 use ed25519_dalek::SigningKey;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -168,5 +168,35 @@ async fn control_message_arrives_while_a_payload_is_stalled() {
         peer.write_all(&frames).await.unwrap();
         let message = node.receive_message().await;
         assert!(matches!(message, Message::Control(Control::Cancel { id: received }) if received.0 == id));
+    }
+}
+
+/// The protocol can close the senders of oversized responses only between batches.
+#[tokio::test]
+async fn batch_ends_with_the_start_of_a_large_payload() {
+    const PEER_COUNT: u64 = 8;
+    const PAYLOAD_BYTES: u64 = 4 << 20;
+    let mut node = Endpoint::bind(&create_config(2));
+    let mut peers = Vec::new();
+    for index in 0..PEER_COUNT {
+        peers.push(node.connect_raw_peer().await);
+        node.transport.send_request(ConnectionId(index), RequestId(1), REQUEST, PAYLOAD_BYTES);
+    }
+    let mut frames = Vec::new();
+    wire::encode_data_start(RequestId(1), PAYLOAD_BYTES, &mut frames);
+    wire::encode_data_part_header(1, &mut frames);
+    frames.push(0);
+    for peer in &mut peers {
+        peer.write_all(&frames).await.unwrap();
+        peer.flush().await.unwrap();
+    }
+
+    let mut started_count = 0;
+    while started_count < PEER_COUNT {
+        node.run_batch().await;
+        let batch_count =
+            node.events.drain(..).filter(|event| matches!(event, Event::DataStarted { .. })).count();
+        assert!(batch_count <= 1, "one batch allocated {batch_count} payloads of {PAYLOAD_BYTES} bytes");
+        started_count += batch_count as u64;
     }
 }
