@@ -40,6 +40,11 @@ impl BodyLimit {
         responses.count_large_bodies() < self.round.as_ref().map_or(1, |round| round.max_count)
     }
 
+    /// Whether the current round tests a doubled limit.
+    pub(super) fn is_probing(&self) -> bool {
+        self.round.as_ref().is_some_and(|round| round.previous_max_count.is_some())
+    }
+
     /// Records that sockets have taken `byte_count` bytes of large bodies.
     pub(super) fn record_drained_bytes(&mut self, now: Duration, byte_count: u64) {
         if let Some(round) = self.round.as_mut().filter(|round| now > round.measured_from) {

@@ -291,6 +291,39 @@ fn slow_readers_do_not_stop_whole_bodies() {
     }
 }
 
+/// Their constant total rate looks like a full uplink, and their idle time has put them first in the fair queue.
+#[test]
+fn slow_readers_with_a_common_limit_do_not_stop_whole_bodies() {
+    const READER_COUNT: usize = 12;
+    const READER_BYTES_PER_S: f64 = 700e3;
+    let mut network =
+        Network::new(MAX_UNSENT_BYTES, UNLIMITED_BYTES_PER_S, create_clients(3 * READER_COUNT, 1e8, false));
+    let (mut stall_s, mut max_stall_s) = (0, 0);
+    for height in FIRST_HEIGHT..FIRST_HEIGHT + 60 {
+        network.server.set_chain(height + 1, 0, Load::Idle);
+        for index in 0..network.clients.len() {
+            let is_reader = index < READER_COUNT;
+            if network.clients[index].outstanding.is_empty() && (!is_reader || height > FIRST_HEIGHT + 5) {
+                let height = if is_reader { height - 2 } else { height };
+                network.send_request(index, Request::Bodies { heights: height..height + 1 });
+            }
+        }
+        for _ in 0..Duration::from_secs(1).div_duration_f64(STEP) as u32 {
+            let readers = &mut network.clients[..READER_COUNT];
+            let active_count = readers.iter().filter(|reader| !reader.sending.is_empty()).count().max(1);
+            for reader in readers {
+                reader.downlink_bytes_per_s = READER_BYTES_PER_S / active_count as f64;
+            }
+            network.run_for(STEP);
+        }
+        let followers = network.clients[READER_COUNT..].iter_mut();
+        let body_count = followers.flat_map(|follower| follower.responses.drain(..)).count();
+        stall_s = if body_count > 0 { 0 } else { stall_s + 1 };
+        max_stall_s = max_stall_s.max(stall_s);
+    }
+    assert!(max_stall_s < 6, "no follower got a body for {max_stall_s} s");
+}
+
 #[test]
 fn relay_flows_are_charged_the_size_of_their_responses() {
     let mut network = Network::new(MAX_UNSENT_BYTES, 1e6, create_clients(4, UNLIMITED_BYTES_PER_S, false));

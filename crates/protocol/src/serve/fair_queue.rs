@@ -4,7 +4,9 @@
 //! The response that would then end first goes first. Virtual time only advances, so no request starves.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
@@ -63,6 +65,18 @@ impl FairQueue {
             .iter_heads(is_eligible)
             .map(|(key, head, start)| (start + head.byte_count as f64 / head.weight, key));
         ends.min_by(|left, right| left.0.total_cmp(&right.0)).map(|(_, key)| key)
+    }
+
+    /// Returns a queue that `is_eligible` accepts, with the same probability for each group. Clients cannot predict
+    /// the nanoseconds of `now`, which seed the draw.
+    pub(super) fn draw_queue(
+        &self,
+        now: Duration,
+        is_eligible: impl Fn(ConnectionId, &ClassifiedRequest) -> bool,
+    ) -> Option<QueueKey> {
+        let hasher = BuildHasherDefault::<DefaultHasher>::default();
+        let heads = self.iter_heads(is_eligible);
+        heads.min_by_key(|(_, head, _)| hasher.hash_one((now, head.group))).map(|(key, _, _)| key)
     }
 
     /// Like [`Self::find_first`], where the other requests wait for their own clients, so virtual time passes them.
