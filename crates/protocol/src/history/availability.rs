@@ -3,6 +3,7 @@
 //! Only time in which the node waits for peers counts. It does not while a consumer, memory or the disk keeps it
 //! from requesting the block (`journal/fault-recovery.md`).
 
+use std::ops::Range;
 use std::time::Duration;
 
 use cistern_code::SLICE_DROPLET_COUNT;
@@ -10,7 +11,6 @@ use rustc_hash::FxHashSet;
 
 use crate::fetch::{Peer, Requester};
 use crate::state::context::Context;
-use crate::sync::BodyFetcher;
 use crate::wire::message::MAX_NEW_BLOCK_COUNT;
 use crate::wire::piece::PieceMask;
 
@@ -36,7 +36,7 @@ impl FetchState {
     /// The state of an offered body, whose epoch has gained no symbol for `stall_time`.
     pub(crate) fn new_offered(
         context: &Context,
-        bodies: &BodyFetcher,
+        count_pieces: impl FnOnce(Range<u64>) -> u32,
         height: u64,
         stall_time: Duration,
     ) -> Self {
@@ -45,7 +45,7 @@ impl FetchState {
         let gaps = context.local.get_inventory().raw_heights.gaps(&heights);
         let missing_count: u64 = gaps.map(|gap| gap.end - gap.start).sum();
         let verified_level =
-            i64::from(bodies.count_pieces(heights)) - missing_count as i64 * i64::from(PieceMask::BITS);
+            i64::from(count_pieces(heights)) - missing_count as i64 * i64::from(PieceMask::BITS);
         let request_bytes =
             context.requests.iter_claims(Requester::Bodies).map(|claim| claim.byte_count).max();
         let request_timeout =

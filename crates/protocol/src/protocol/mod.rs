@@ -374,9 +374,12 @@ impl Protocol {
                 Some(_) if has_unused_offer && !is_body_requested && !context.requests.has_capacity() => {
                     FetchState::Active
                 }
-                Some(stall_time) if has_unused_offer || is_body_requested => {
-                    FetchState::new_offered(context, bodies, height, stall_time)
-                }
+                Some(stall_time) if has_unused_offer || is_body_requested => FetchState::new_offered(
+                    context,
+                    |heights| bodies.count_pieces(heights),
+                    height,
+                    stall_time,
+                ),
                 Some(stall_time) => FetchState::Stalled {
                     stall_time: stall_time.min(piece_age.unwrap_or(Duration::MAX)),
                     has_potential_source: piece_age.is_some() || has_potential_source(context, height),
