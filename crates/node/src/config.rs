@@ -56,6 +56,9 @@ pub struct NodeConfig {
     pub allowed_scopes: Vec<Scope>,
     /// Whether to verify every body of history, even where manifests allow a slice join. `output` implies it.
     pub is_full_rebuild: bool,
+    /// Whether the process exits once it has its blocks, as `cistern rebuild` does. Peers then count it as no holder.
+    /// It is off because a network prunes only if its nodes count (`journal/bugs/rebuilds_count_as_holders.md`).
+    pub is_temporary: bool,
     /// Whether to deliver blocks without waiting for their optional certificates. It is off because an output then
     /// lacks some. Turn it on to read blocks whose certificates are lost (`journal/certificates.md`).
     pub allows_missing_certificates: bool,
@@ -91,6 +94,7 @@ impl NodeConfig {
             max_peers_per_subnet: None,
             allowed_scopes: Vec::new(),
             is_full_rebuild: false,
+            is_temporary: false,
             allows_missing_certificates: false,
             coverage: CoverageConfig::default(),
             output: None,
@@ -211,6 +215,7 @@ impl NodeConfig {
         let max_inbound_count = defaults.max_inbound_count.min(connection_count * 2 / 5);
         PeeringConfig {
             advertise: self.advertise,
+            is_temporary: self.is_temporary,
             allowed_scopes: self
                 .allowed_scopes
                 .iter()

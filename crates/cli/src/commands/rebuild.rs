@@ -54,6 +54,7 @@ pub(crate) fn run_rebuild(
         config: NodeConfig {
             until_height,
             is_full_rebuild: true,
+            is_temporary: true,
             verifies_whole_output: true,
             ..node.create_node_config()?
         },

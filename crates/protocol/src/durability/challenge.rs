@@ -298,7 +298,7 @@ fn replace_uncounted_holders(context: &mut Context, epoch: u64) {
     let mut add_holder = |slice, ip| !slices.contains(&slice) && quota.admit_peer(ip) && slices.insert(slice);
     let uncounted = context.peers.iter().filter(|(_, peer)| {
         peer.info.is_outbound
-            && peer.has_slice(epoch)
+            && peer.has_durable_slice(epoch)
             && !add_holder(peer.announcement.slice, peer.info.address.ip())
     });
     let connections = Vec::from_iter(uncounted.map(|(connection, _)| connection));
@@ -330,7 +330,7 @@ impl Challenge {
         let (epoch, sample_bytes) = (self.epoch, SAMPLE_BYTES.min(symbol_bytes));
         let claimants: Vec<_> = (context.peers.iter())
             .filter(|(source, peer)| {
-                peer.has_slice(epoch)
+                peer.has_durable_slice(epoch)
                     && !self.responders.contains_key(source)
                     && !self.confirmed.contains_key(&peer.info.key)
             })

@@ -60,6 +60,8 @@ pub(crate) struct BranchSearch {
 #[derive(Debug)]
 pub(crate) struct Peer {
     pub(crate) info: PeerInfo,
+    /// Whether the peer exits by design. It serves like any other, but its slice and shards save nothing.
+    pub(crate) is_temporary: bool,
     pub(crate) group: ClientGroup,
     /// Its share of [`GROUP_WEIGHT`].
     weight: u64,
@@ -120,6 +122,11 @@ impl Peer {
 
     pub(crate) fn has_slice(&self, epoch: u64) -> bool {
         self.announcement.slice_epochs.contains(&epoch)
+    }
+
+    /// Whether the peer claims a slice of `epoch` that may count toward "saved".
+    pub(crate) fn has_durable_slice(&self, epoch: u64) -> bool {
+        self.has_slice(epoch) && !self.is_temporary
     }
 
     pub(crate) fn is_syncing(&self) -> bool {
@@ -280,6 +287,7 @@ impl Peers {
         let group = ClientGroup::from_ip(info.address.ip());
         let peer = Peer {
             info,
+            is_temporary: false,
             group,
             weight: 0,
             announcement: Announcement::default(),

@@ -20,6 +20,8 @@ pub struct PeeringConfig {
     pub listen: Option<SocketAddr>,
     /// The address that peers should dial. Default: a specific `listen`, else the IP that peers observe.
     pub advertise: Option<SocketAddr>,
+    /// Whether the process exits by design, so that peers must not count it as a holder. Default: false.
+    pub is_temporary: bool,
     /// Scopes that may be dialed besides those of the seeds, `listen` and `advertise`. Default: none.
     pub allowed_scopes: Vec<Scope>,
     /// The outbound connections that a node keeps while it fetches no history. Default: 10.
@@ -53,6 +55,7 @@ impl PeeringConfig {
             genesis_values,
             listen,
             advertise: None,
+            is_temporary: false,
             allowed_scopes: Vec::new(),
             idle_outbound_count: 10,
             max_outbound_count: 2560,

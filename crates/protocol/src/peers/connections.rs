@@ -40,6 +40,8 @@ pub(super) struct Connection {
     pub next_reachability_check_at: Duration,
     /// Orders peers by when they last supplied verified data; 0 if they never did.
     pub useful_sequence: u64,
+    /// The capability bits of the peer's hello.
+    pub capabilities: u64,
     pub accepts_fork_evidence: bool,
     pub has_sent_fork_evidence: bool,
     pub queries: QueryState,
@@ -78,6 +80,7 @@ impl Connection {
             ping_sent_at: None,
             next_reachability_check_at: now,
             useful_sequence: 0,
+            capabilities: 0,
             accepts_fork_evidence: false,
             has_sent_fork_evidence: false,
             queries: QueryState::new(now),

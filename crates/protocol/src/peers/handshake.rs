@@ -13,6 +13,7 @@ use crate::wire::event::{Action, Actions, DialFailure};
 use crate::wire::ids::{ConnectionId, Now, PeerKey};
 use crate::wire::peering_message::{
     FORK_EVIDENCE_CAPABILITY, Hello, INTRODUCTIONS_CAPABILITY, PROTOCOL_VERSIONS, PeeringMessage,
+    TEMPORARY_PEER_FLAG, TEMPORARY_PEERS_CAPABILITY,
 };
 use crate::wire::record::PeerRecord;
 
@@ -92,7 +93,10 @@ impl Peering {
             record: self.reachability.get_record_for(address.ip()).cloned(),
             observed_ip: address.ip(),
             query: is_seed.then(|| self.start_query(now, id)),
-            capabilities: INTRODUCTIONS_CAPABILITY | FORK_EVIDENCE_CAPABILITY,
+            capabilities: INTRODUCTIONS_CAPABILITY
+                | FORK_EVIDENCE_CAPABILITY
+                | TEMPORARY_PEERS_CAPABILITY
+                | if self.config.is_temporary { TEMPORARY_PEER_FLAG } else { 0 },
         };
         send_message(actions, id, PeeringMessage::Hello(Box::new(hello)));
         if !is_outbound
@@ -175,6 +179,7 @@ impl Peering {
         connection.info.handshake_rtt =
             if is_outbound { elapsed } else { elapsed.max(self.typical_rtt.unwrap_or_default()) };
         connection.info.slice = hello.slice;
+        connection.capabilities = hello.capabilities;
         connection.observed_ip = (!is_introduced).then_some(hello.observed_ip.to_canonical());
         if let Some(entry) = self.book.get(address).filter(|_| is_outbound) {
             connection.introductions.backoff = entry.introduction_backoff;

@@ -264,6 +264,11 @@ impl Peering {
         self.connections.find_joined(key).is_some_and(|(_, connection)| connection.is_dialable)
     }
 
+    /// Whether the hello on connection `id` had the bit `capability`.
+    pub(crate) fn has_capability(&self, id: ConnectionId, capability: u64) -> bool {
+        self.connections.get(id).is_some_and(|connection| connection.capabilities & capability != 0)
+    }
+
     pub(crate) fn is_banned(&self, key: PeerKey) -> bool {
         self.bans.contains(key)
     }

@@ -157,6 +157,7 @@ fn find_replacement_reason(peer: &Peer, need: PeerNeed) -> Option<&'static str> 
         PeerNeed::Checking { epoch } | PeerNeed::Rebuilding { epoch, .. } if !peer.has_slice(epoch) => {
             Some("holds no slice of the epoch in progress")
         }
+        PeerNeed::Checking { .. } if peer.is_temporary => Some("is temporary and counts as no holder"),
         _ => None,
     }
 }

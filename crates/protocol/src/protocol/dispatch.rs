@@ -13,6 +13,7 @@ use crate::wire::event::Event;
 use crate::wire::ids::{ConnectionId, Now, RequestId};
 use crate::wire::job::{JobError, Outcome};
 use crate::wire::message::{Announcement, Control, Load, Message, Refusal, Request};
+use crate::wire::peering_message::TEMPORARY_PEER_FLAG;
 
 impl Protocol {
     /// Takes one event. Its actions come from [`poll_action`](Self::poll_action).
@@ -98,6 +99,9 @@ impl Protocol {
                 PeerChange::Joined(connection, info) => {
                     let address_lie_count = context.peering.get_lie_count(info.address.ip());
                     context.peers.insert(context.get_time(), connection, info, address_lie_count);
+                    if let Some(peer) = context.peers.get_mut(connection) {
+                        peer.is_temporary = context.peering.has_capability(connection, TEMPORARY_PEER_FLAG);
+                    }
                     self.announcer.handle_joined(context, connection);
                 }
                 PeerChange::Left(connection) => {

@@ -76,7 +76,9 @@ pub(crate) fn iter_reached_holders(
 pub(crate) fn list_holders(context: &Context, epoch: u64, verified: &VerifiedHolders) -> Vec<Holder> {
     let claims = (context.peers.iter())
         .filter(|(_, peer)| {
-            peer.has_slice(epoch) && !peer.info.is_introduced && !verified.contains_key(&peer.info.key)
+            peer.has_durable_slice(epoch)
+                && !peer.info.is_introduced
+                && !verified.contains_key(&peer.info.key)
         })
         .map(|(_, peer)| describe_claim(context, peer));
     let unbanned = verified.iter().filter(|(key, _)| !context.peering.is_banned(**key));
@@ -122,7 +124,8 @@ pub(crate) fn record_rebuild(context: &mut Context, epoch: u64, sources: &[(Conn
     // One stored symbol would pass as the plain copy, or as a repair droplet, which its holder chooses.
     let samples = sources.iter().filter(|(_, droplet)| (1..SLICE_DROPLET_COUNT).contains(&droplet.slot));
     let verified = samples.filter_map(|&(connection, droplet)| {
-        let peer = context.peers.get(connection).filter(|peer| is_dialable(context, peer))?;
+        let peer =
+            context.peers.get(connection).filter(|peer| is_dialable(context, peer) && !peer.is_temporary)?;
         (peer.announcement.slice == droplet.slice).then(|| (peer.info.key, describe_claim(context, peer)))
     });
     record_holders(context, epoch, &verified.collect());

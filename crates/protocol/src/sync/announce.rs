@@ -14,6 +14,7 @@ use crate::fetch::Peer;
 use crate::state::context::Context;
 use crate::wire::ids::ConnectionId;
 use crate::wire::message::{Announcement, Control, Load, MAX_ANNOUNCED_RANGES};
+use crate::wire::peering_message::TEMPORARY_PEERS_CAPABILITY;
 
 /// With a third of peers lying, all of this many are liars for one node in 500,000.
 const SUBSCRIPTION_COUNT: usize = 12;
@@ -185,11 +186,18 @@ impl Announcer {
 
     pub(crate) fn send_announcement(&mut self, context: &mut Context, connection: ConnectionId) {
         self.sent.insert(connection, SentAnnouncement { version: self.version, sent_at: context.get_time() });
-        let announcement = Announcement {
+        let mut announcement = Announcement {
             clock_unix_ms: context.now.unix_ms,
             is_subscribed: self.subscriptions.contains(&connection),
             ..self.current.clone()
         };
+        // An earlier release counts every announced slice toward "saved".
+        if context.config.peering.is_temporary
+            && !context.peering.has_capability(connection, TEMPORARY_PEERS_CAPABILITY)
+        {
+            announcement.slice_epochs.clear();
+            announcement.repair_epochs.clear();
+        }
         context.actions.send_control(connection, Control::Announce(Box::new(announcement)));
     }
 

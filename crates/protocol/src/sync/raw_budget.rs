@@ -41,7 +41,7 @@ pub(crate) fn has_too_few_holders(context: &Context, epoch: u64) -> bool {
     let claimants = context
         .peers
         .iter()
-        .filter(|(_, peer)| peer.has_slice(epoch) && !peer.is_suspect() && !peer.info.is_introduced);
+        .filter(|(_, peer)| peer.has_durable_slice(epoch) && !peer.is_suspect() && !peer.info.is_introduced);
     let mut holders = Vec::from_iter(claimants.map(|(_, peer)| describe_claim(context, peer)));
     let records =
         context.peering.iter_undialed_records().chain(context.peering.iter_congested_records(context.now));

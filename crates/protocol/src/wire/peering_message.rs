@@ -19,6 +19,12 @@ pub const INTRODUCTIONS_CAPABILITY: u64 = 1;
 /// The bit of [`Hello::capabilities`] for [`PeeringMessage::ForkEvidence`].
 pub const FORK_EVIDENCE_CAPABILITY: u64 = 2;
 
+/// The bit of [`Hello::capabilities`] for a sender that obeys [`TEMPORARY_PEER_FLAG`].
+pub const TEMPORARY_PEERS_CAPABILITY: u64 = 4;
+
+/// The bit of [`Hello::capabilities`] for a sender that exits by design, and must not count as a holder.
+pub const TEMPORARY_PEER_FLAG: u64 = 8;
+
 /// The largest number of records in [`PeeringMessage::Records`].
 pub const MAX_RECORDS_PER_MESSAGE: usize = 512;
 

@@ -104,6 +104,19 @@ pub fn list_peer_handshake_events(index: u8, is_outbound: bool) -> Vec<Event> {
     ]
 }
 
+/// Sets `capabilities` in every hello among `events`.
+pub fn set_capabilities(events: &mut [Event], capabilities: u64) {
+    for event in events {
+        if let Event::Received {
+            message: Message::Control(Control::Peering(PeeringMessage::Hello(hello))),
+            ..
+        } = event
+        {
+            hello.capabilities = capabilities;
+        }
+    }
+}
+
 pub fn receive_announcement(peer_index: u8, announcement: Announcement) -> Event {
     let message = Message::Control(Control::Announce(Box::new(announcement)));
     Event::Received { connection: ConnectionId(peer_index.into()), message }

@@ -222,7 +222,7 @@ impl Audit {
     pub(super) fn add_candidates(&mut self, context: &mut Context) {
         self.congested_holders.record_peers(context);
         let (dialable, undialed): (Vec<_>, Vec<_>) = (context.peers.iter())
-            .filter(|(_, peer)| peer.has_slice(self.epoch) && !self.keys.contains(&peer.info.key))
+            .filter(|(_, peer)| peer.has_durable_slice(self.epoch) && !self.keys.contains(&peer.info.key))
             .partition(|(_, peer)| is_dialable(context, peer));
         undialed.iter().for_each(|(_, peer)| context.peering.request_dial(context.now, peer.info.key));
         let claims: Vec<Holder> = dialable.iter().map(|(_, peer)| describe_claim(context, peer)).collect();

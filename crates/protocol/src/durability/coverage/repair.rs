@@ -105,8 +105,10 @@ impl Repairer {
         let is_repaired = context.local.get_inventory().repair_epochs.contains(&epoch);
         let Some(summary) = context.local.get_epoch(epoch).filter(|_| !is_repaired) else { return };
         let graph = context.create_graph(summary);
-        let holders =
-            context.peers.iter().filter(|(_, peer)| peer.has_slice(epoch) && !peer.info.is_introduced);
+        let holders = context
+            .peers
+            .iter()
+            .filter(|(_, peer)| peer.has_durable_slice(epoch) && !peer.info.is_introduced);
         let offers = holders.flat_map(|(connection, peer)| {
             let repair_droplets = context.repair_lists.get_droplets(epoch, connection).iter().copied();
             DropletId::list_slice(peer.announcement.slice).chain(repair_droplets)

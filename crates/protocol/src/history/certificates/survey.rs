@@ -81,8 +81,10 @@ pub(super) fn are_holders_sufficient(
     is_holder: impl Fn(ConnectionId) -> bool,
 ) -> bool {
     let (holders, votes) = poll_witnesses(context, interval, |connection, _| is_holder(connection));
-    let holders =
-        holders.iter().map(|peer| Holder { response: Response::Verified, ..describe_claim(context, peer) });
+    let holders = holders
+        .iter()
+        .filter(|peer| !peer.is_temporary)
+        .map(|peer| Holder { response: Response::Verified, ..describe_claim(context, peer) });
     let holders = Vec::from_iter(holders.chain(iter_reached_holders(context, |_| false)));
     let tally = context.config.get_saved_rule().count_holders(&holders);
     votes.is_majority() && tally.get_verdict(&context.config.coding) == Verdict::Saved
@@ -91,7 +93,7 @@ pub(super) fn are_holders_sufficient(
 #[derive(Debug)]
 pub(super) struct SurveyResponse {
     reports: Vec<IntervalReport>,
-    /// Whether the survey's quota admitted the sender.
+    /// Whether the survey's quota admitted the sender, which was then connected and not temporary.
     is_counted: bool,
     subnet: Subnet,
     /// The memory that the shards take.
@@ -149,14 +151,15 @@ impl Survey {
             && self.drawn_peers.remove(&source)
             && let Some(info) = context.peers.find_sender(source)
         {
-            let is_counted = self.quota.admit_peer(info.address.ip());
+            let is_admitted = self.quota.admit_peer(info.address.ip());
+            let is_counted = is_admitted && context.peers.get(source).is_some_and(|peer| !peer.is_temporary);
             let mut response =
                 SurveyResponse { reports: reports.to_vec(), is_counted, subnet: info.subnet, byte_count: 0 };
             response.update_byte_count();
             self.responses.insert(source, response);
             self.limit_memory(context);
             self.has_new_responses = true;
-            self.progress_at = if is_counted { context.get_time() } else { self.progress_at };
+            self.progress_at = if is_admitted { context.get_time() } else { self.progress_at };
         }
     }
 

@@ -58,6 +58,7 @@ pub struct ScriptedPeer {
     /// By default each peer has a subnet of its own.
     pub shared_subnet: Option<u8>,
     pub is_inbound: bool,
+    pub capabilities: u64,
     pub load: Load,
 }
 
@@ -150,6 +151,7 @@ impl Harness {
                     peer.shared_subnet.map_or([127, 1, index, 1], |subnet| [127, 2, subnet, 1]).into(),
                 );
             }
+            crate::common::set_capabilities(&mut handshake_events, peer.capabilities);
             events.extend(handshake_events);
             events.push_back(receive_announcement(index, announcement));
         }

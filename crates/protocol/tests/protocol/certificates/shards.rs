@@ -2,6 +2,7 @@
 
 use cistern_code::certificates::{CertificateBundle, CertificateShard, HeightMask, IntervalSummary};
 use cistern_ledger::Certificate;
+use cistern_protocol::peers::TEMPORARY_PEER_FLAG;
 use cistern_protocol::{Action, CertificateJob, CertificateOutcome, Job};
 
 use super::harness::*;
@@ -25,6 +26,23 @@ fn raw_certificates_are_pruned_only_for_a_bundle_that_survives_any_40_percent_lo
     assert_eq!(list_prunes(&[holders, vec![ScriptedPeer::default(); 110]]), [], "no majority");
     let repeated_shards = (0..120).map(|index| bundle.create_shard(index % 100));
     assert_eq!(list_prunes(&[list_holders(repeated_shards)]), [], "too few distinct shards");
+}
+
+#[test]
+fn shards_of_temporary_peers_recover_a_bundle_but_do_not_save_it() {
+    let bundle = create_bundle(20, 0);
+    let mut holders = list_distinct_holders(&bundle, MIN_SAVED_SLICES);
+    holders[0].capabilities = TEMPORARY_PEER_FLAG;
+    let summary = IntervalSummary {
+        raw_heights: bundle.get_heights(),
+        coded_heights: bundle.get_heights(),
+        excess_bytes: 1 << 20,
+    };
+    assert_eq!(Harness::new(summary, false, &[holders.clone()]).run_for(RUN_TIME).decoded_bundles, []);
+
+    holders.iter_mut().for_each(|holder| holder.capabilities = TEMPORARY_PEER_FLAG);
+    let summary = IntervalSummary { coded_heights: bundle.get_heights(), ..Default::default() };
+    assert!(Harness::new(summary, true, &[holders]).open_stream().run_for(RUN_TIME).has_delivered);
 }
 
 #[test]

@@ -7,3 +7,4 @@ mod postponement;
 mod pruning;
 mod retention;
 mod rule;
+mod temporary_peers;
