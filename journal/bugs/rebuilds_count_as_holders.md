@@ -16,4 +16,4 @@
 - **What remains:** a `rebuild` of an earlier release looks like a node, and still counts. A ddf3207 node can still count the
   certificate shards of a new `rebuild` that holds those blocks raw. Both end with the upgrade. Neither was run.
 - **Tests:** `durability/temporary_peers.rs` and `shards_of_temporary_peers_recover_a_bundle_but_do_not_save_it` in
-  `cistern-protocol`, and `checks/regressions/rebuilds_count_as_holders.py`.
+  `cistern-protocol`, and `checks/regressions/rebuilds_count_as_holders.py`. The script also passed once with ddf3207 as the 60 nodes.
