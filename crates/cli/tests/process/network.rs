@@ -119,6 +119,7 @@ fn newcomer_that_is_killed_100_times_outputs_the_exact_chain() {
         (0..100).map(|_| random.random_range(0..EPOCH_COUNT * EPOCH_BYTES)).collect();
     kill_offsets.sort_unstable();
 
+    let epoch_record_bytes = workspace.chain.encode_records(0..TestChain::EPOCH_BLOCK_COUNT).len() as u64;
     let mut verified_bytes_at_kills = 0;
     for (kill_index, kill_offset) in kill_offsets.into_iter().enumerate() {
         let mut command = workspace.create_node_command(&format!("node {options}"));
@@ -137,7 +138,9 @@ fn newcomer_that_is_killed_100_times_outputs_the_exact_chain() {
             });
             thread::sleep(Duration::from_micros(random.random_range(0..10_000)));
             assert_eq!(node.stop(Signal::KILL), None, "the node exited before kill {kill_index}");
-            let lost_bytes = (start_bytes + get_verified_bytes(&status)).saturating_sub(get_output_bytes());
+            // An epoch that an earlier kill left partly written is decoded again from its start.
+            let epoch_offset = start_bytes - start_bytes % epoch_record_bytes;
+            let lost_bytes = (epoch_offset + get_verified_bytes(&status)).saturating_sub(get_output_bytes());
             assert!(lost_bytes <= MAX_IN_FLIGHT_BYTES, "kill {kill_index} lost {lost_bytes} verified bytes");
             assert_eq!(status["banned_peer_count"], 0);
             verified_bytes_at_kills += get_verified_bytes(&status);
