@@ -20,8 +20,9 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::thread::{self, available_parallelism};
 
-use cistern_code::{CodingError, LayoutError, SliceId, validate_coding};
+use cistern_code::{CodingError, LayoutError, SLICE_DROPLET_COUNT, SliceId, validate_coding};
 use cistern_ledger::{BlockId, BodyError, ChainError, Genesis};
+use cistern_protocol::memory::get_largest_symbol_bytes;
 use cistern_store::StoreError;
 use parking_lot::Mutex;
 
@@ -166,11 +167,11 @@ pub fn import_blocks_until(
     let progress = ImportProgress { total_bytes: lengths.into_iter().sum(), ..Default::default() };
     let store = open_directory::<ImportError>(&data_directory, &genesis, slice_id)?;
 
-    // A quarter of the limit is left for the threads, and for the gaps between bodies of different sizes.
-    let spool = Spool::new(data_directory, (memory_limit_bytes / 4 * 3).saturating_sub(FIXED_MEMORY_BYTES));
+    let (thread_count, spool_bytes) = divide_memory(&genesis, memory_limit_bytes);
+    let spool = Spool::new(data_directory, spool_bytes);
     let mut reader = ArchiveReader::new(&genesis, &store, inputs, spool).with_stop_flag(stop_flag);
     let writer = RunWriter::new(&genesis, &store, progress, on_progress);
-    let result = write_runs(&mut reader, &writer).map_err(|error| match error {
+    let result = write_runs(&mut reader, &writer, thread_count).map_err(|error| match error {
         ImportError::Fork(fork) => fork.record_evidence(&store).into(),
         error => error,
     });
@@ -195,10 +196,26 @@ pub fn import_blocks_until(
     })
 }
 
+/// Returns the number of threads, at least one, and the bytes of the spool that fit in `limit_bytes`.
+fn divide_memory(genesis: &Genesis, limit_bytes: u64) -> (usize, u64) {
+    let block_bytes = genesis.ledger.get_max_block_bytes();
+    // The reader holds a body on its way to a spool file, and one that the inputs repeat.
+    let free_bytes = limit_bytes.saturating_sub(FIXED_MEMORY_BYTES + 2 * block_bytes);
+    // Bodies of different sizes leave gaps in the pool, so each counts twice.
+    let thread_bytes =
+        2 * block_bytes + (u64::from(SLICE_DROPLET_COUNT) + 1) * get_largest_symbol_bytes(genesis);
+    // Two threads per core keep the cores busy while one of them waits for an `fsync`.
+    let max_thread_count = (2 * available_parallelism().map_or(1, NonZeroUsize::get)).min(MAX_THREAD_COUNT);
+    let thread_count = (free_bytes / thread_bytes).clamp(1, max_thread_count as u64);
+    // The spool has such gaps too.
+    (thread_count as usize, free_bytes.saturating_sub(thread_count * thread_bytes) / 5 * 4)
+}
+
 /// Lets each thread take the next run when it is free, and returns the error that is first in the input.
 fn write_runs(
     reader: &mut ArchiveReader,
     writer: &RunWriter<impl FnMut(&ImportProgress) + Send>,
+    thread_count: usize,
 ) -> Result<(), ImportError> {
     let runs = Mutex::new(reader.enumerate());
     let errors = Mutex::new(Vec::new());
@@ -214,8 +231,6 @@ fn write_runs(
             }
         }
     };
-    // Two threads per core keep the cores busy while one of them waits for an `fsync`.
-    let thread_count = (2 * available_parallelism().map_or(1, NonZeroUsize::get)).min(MAX_THREAD_COUNT);
     thread::scope(|scope| {
         (0..thread_count).try_for_each(|_| thread::Builder::new().spawn_scoped(scope, run_worker).map(drop))
     })

@@ -129,6 +129,7 @@ fn compute_graph_bytes(rebuild_bytes: u64, connection_count: u64, coding: &Codin
     (epoch_count.min(MAX_OPEN_EPOCHS as f64) * graph_bytes as f64) as u64
 }
 
-fn get_largest_symbol_bytes(genesis: &Genesis) -> u64 {
+/// Returns an upper bound on the symbol size of any epoch.
+pub fn get_largest_symbol_bytes(genesis: &Genesis) -> u64 {
     get_max_symbol_bytes(genesis, genesis.coding.epoch_bytes + genesis.ledger.get_max_block_bytes())
 }

@@ -24,7 +24,8 @@ pub(crate) struct ImportOptions {
     #[arg(long, value_name = "ID")]
     slice_id: Option<u32>,
 
-    /// The bound on the memory in which blocks from a pipe wait; the rest wait on disk [default: as for `node`]
+    /// The bound on resident memory, beyond which blocks from a pipe wait on disk. A value below the least of `node`
+    /// counts as that least [default: as for `node`]
     #[arg(long, value_name = "SIZE")]
     memory_limit: Option<Size>,
 
