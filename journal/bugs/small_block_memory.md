@@ -1,7 +1,20 @@
-# An epoch of tiny blocks exceeds the memory limit (open)
+# An epoch of tiny blocks exceeded the memory limit (partly fixed)
 
 - **Found by:** a model that tested the clients.
 - **How it showed:** sealing 256 MiB of blocks of 256 bytes took 464 MiB under a limit of 128. Blocks of 16 KiB stay within it.
-- **Cause, from reading:** `load_layout` holds every header of the epoch, a million here, outside all budgets.
-- **Fix:** none was tried yet. Sealing at a block count is no option, since it would move the epochs of existing chains.
-- **Test:** `checks/regressions/small_block_memory.py`, an expected failure.
+- **Cause:** several structures had an entry for each block of an epoch, a million here, outside all budgets: each layout's
+  headers, the index of the raw log, and the copies and scans of that index that the scrub made.
+- **Fix:** the peak in that case is 83 MiB.
+  - The layout of an epoch of over 20,000 blocks keeps 8 bytes of each, and reads headers in pages (`epoch_headers.rs`). If a read
+    fails, a true symbol is refused, so the decoder then fails as a local fault, and its verdicts are discarded.
+  - The index is packed, at 40 bytes for each block. The scrub neither copies it nor keeps a scan.
+- **Not chosen:** sealing at a block count would move the epochs of existing chains. No limit can be refused at the start, since
+  the genesis file has no least block size. Closing large logs early would make each switch between epochs scan a million frames.
+- **Cost:** such an epoch's headers are read and hashed again for each pass. A log with a repeated key is scanned once more by
+  the scrub.
+- **Left:** a node indexes up to 16 raw epochs at once, so several unsaved epochs of such blocks still exceed a low limit. That
+  needs an index on the disk. `import`, `verify --archive` and `sign-manifests` still hold all headers of an epoch.
+- **Tests:** `checks/regressions/small_block_memory.py`,
+  `epoch_of_small_blocks_is_decoded_and_its_unreadable_headers_blame_no_source`,
+  `layout_with_a_header_reader_has_the_same_symbols_and_reports_a_failed_or_false_read`.
+  `checks/regressions/small_block_import_memory.py` is an expected failure.

@@ -66,7 +66,10 @@ fn measure_coding(criterion: &mut Criterion) {
     let create_encoder = || SliceEncoder::new(layout.get_graph(), list_droplets(1), &pool);
 
     criterion.bench_function("layout", |bencher| {
-        bencher.iter(|| EpochLayout::new(&epoch.genesis, layout.get_headers().to_vec()))
+        let headers = Vec::from_iter(
+            layout.get_heights().map(|height| layout.load_header(height).unwrap().into_owned()),
+        );
+        bencher.iter(|| EpochLayout::new(&epoch.genesis, headers.clone()))
     });
     criterion.bench_function("expand 300 slices", |bencher| {
         bencher.iter(|| {
@@ -119,7 +122,7 @@ fn measure_coding(criterion: &mut Criterion) {
         first_height: 0,
         last_height: BLOCK_COUNT as u64 - 1,
         body_bytes: (BLOCK_BYTES * BLOCK_COUNT) as u64,
-        last_block_id: layout.get_headers()[BLOCK_COUNT - 1].id,
+        last_block_id: layout.get_last_block_id(),
     };
     group.bench_function("manifest", |bencher| {
         bencher.iter(|| compute_slice_hashes(&epoch.genesis, &summary, &epoch.symbols, &pool).unwrap())

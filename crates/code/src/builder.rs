@@ -12,7 +12,8 @@ use std::sync::Arc;
 /// A body that matches its header, with the proofs that its symbols carry.
 pub struct ProvenBody<'a> {
     height: u64,
-    block_id: BlockId,
+    /// The last block of the epoch.
+    last_block_id: BlockId,
     body: &'a [u8],
     pieces: Vec<Piece>,
     proofs: Vec<Vec<u8>>,
@@ -21,14 +22,11 @@ pub struct ProvenBody<'a> {
 impl<'a> ProvenBody<'a> {
     /// Verifies and proves `body` in one hashing pass. Bodies can be proven on any thread.
     pub fn new(layout: &EpochLayout, height: u64, body: &'a [u8]) -> Result<Self, LayoutError> {
-        if !layout.get_heights().contains(&height) {
-            return Err(LayoutError::HeightOutsideEpoch { height, heights: layout.get_heights() });
-        }
-        let header = &layout.get_headers()[layout.get_block_index(height)];
+        let header = layout.load_header(height)?;
         let pieces: Vec<Piece> = layout.list_pieces(height).collect();
         let ranges: Vec<Range<u64>> = pieces.iter().map(|piece| piece.body_range.clone()).collect();
-        let proofs = layout.get_ledger().prove_ranges(header, body, &ranges)?;
-        Ok(Self { height, block_id: header.id, body, pieces, proofs })
+        let proofs = layout.get_ledger().prove_ranges(&header, body, &ranges)?;
+        Ok(Self { height, last_block_id: layout.get_last_block_id(), body, pieces, proofs })
     }
 
     /// Returns each symbol with the data and the proof that this body contributes, and their offsets in it.
@@ -48,15 +46,18 @@ struct BodyTracker {
 
 impl BodyTracker {
     fn new(layout: Arc<EpochLayout>) -> Self {
-        Self { is_added: layout.get_headers().iter().map(|header| header.body_length == 0).collect(), layout }
+        Self {
+            is_added: layout.get_heights().map(|height| layout.get_body_length(height) == 0).collect(),
+            layout,
+        }
     }
 
     /// Returns whether `body` is new.
     fn insert_body(&mut self, body: &ProvenBody) -> bool {
         let block = self.layout.get_block_index(body.height);
         assert_eq!(
-            self.layout.get_headers()[block].id,
-            body.block_id,
+            self.layout.get_last_block_id(),
+            body.last_block_id,
             "the body was proven against another layout"
         );
         !std::mem::replace(&mut self.is_added[block], true)

@@ -5,13 +5,15 @@
 //! ```
 //! Only the first and the last piece can be less than a whole body, so only they need proofs.
 
+use crate::epoch_headers::{EpochHeaders, HeaderReader};
 use crate::packing::BodyOffsets;
 use crate::xor::is_zero;
 use crate::{DropletGraph, SymbolIndex, SymbolVerifier, VerifiedSymbol};
-use cistern_ledger::{BodyError, Genesis, Header, LazyBytes, Ledger, LocatedRange};
+use cistern_ledger::{BlockId, BodyError, Genesis, Header, LazyBytes, Ledger, LocatedRange};
+use std::borrow::Cow;
 use std::fmt;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 /// Headers or bodies do not fit an epoch.
 #[derive(Debug, thiserror::Error)]
@@ -31,6 +33,8 @@ pub enum LayoutError {
     MissingBody { height: u64 },
     #[error("sample range {range:?} is not within a droplet of {symbol_bytes} bytes")]
     InvalidSample { range: Range<usize>, symbol_bytes: usize },
+    #[error("{0}")]
+    UnreadableHeaders(String),
     #[error(transparent)]
     Body(#[from] BodyError),
 }
@@ -51,7 +55,10 @@ pub struct Piece {
 /// The layout of one sealed epoch, a pure function of its headers and the genesis.
 pub struct EpochLayout {
     ledger: Arc<dyn Ledger>,
-    headers: Vec<Header>,
+    headers: EpochHeaders,
+    last_block_id: BlockId,
+    /// The first fault of the header reader during the verification of a symbol.
+    read_failure: OnceLock<String>,
     body_offsets: BodyOffsets,
     /// Symbol `i` holds the bytes `boundaries[i]..boundaries[i + 1]` of the concatenated bodies.
     boundaries: Vec<u64>,
@@ -64,29 +71,47 @@ pub struct EpochLayout {
 impl EpochLayout {
     /// Computes the layout. `headers` must be all headers of one epoch, from the verified header chain.
     pub fn new(genesis: &Genesis, headers: Vec<Header>) -> Result<Self, LayoutError> {
-        let body_offsets = BodyOffsets::new(headers.iter().map(|header| header.body_length));
+        Self::from_headers(genesis, EpochHeaders::Resident(headers))
+    }
+
+    /// Like [`new`](Self::new), but keeps only 8 bytes of each block in memory, and reads headers again when it
+    /// needs them. After each verification of symbols, the caller must call [`check_headers`](Self::check_headers).
+    pub fn with_header_reader(
+        genesis: &Genesis,
+        heights: Range<u64>,
+        read_headers: HeaderReader,
+    ) -> Result<Self, LayoutError> {
+        Self::from_headers(genesis, EpochHeaders::Paged { heights, read_headers, cache: Default::default() })
+    }
+
+    fn from_headers(genesis: &Genesis, headers: EpochHeaders) -> Result<Self, LayoutError> {
+        let header_count = headers.get_heights().count();
+        let (mut body_offsets, mut last_block) = (BodyOffsets::with_capacity(header_count), None);
+        let mut header_result = Ok(());
+        for block in 0..header_count {
+            let header = headers.load_header(block)?;
+            header_result =
+                header_result.and_then(|()| check_header(genesis, &header, last_block.map(|(id, _)| id)));
+            body_offsets.push_block(header.body_length);
+            last_block = Some((header.id, header.body_length));
+        }
         let (body_bytes, epoch_bytes) = (body_offsets.get_total_bytes(), genesis.coding.epoch_bytes);
-        let seals_epoch =
-            |header: &&Header| body_bytes >= epoch_bytes && body_bytes - header.body_length < epoch_bytes;
-        let Some(last_header) = headers.last().filter(seals_epoch) else {
-            return Err(LayoutError::NotAnEpoch { header_count: headers.len(), body_bytes, epoch_bytes });
+        let seals_epoch = |&(_, body_length): &(BlockId, u64)| {
+            body_bytes >= epoch_bytes && body_bytes - body_length < epoch_bytes
         };
-        if let Some([_, header]) =
-            headers.array_windows().find(|[parent, header]| header.parent_id != parent.id)
-        {
-            return Err(LayoutError::NotConsecutive { height: header.height });
-        }
-        // No symbol holds an empty body, so no symbol check would cover its hash.
-        for header in headers.iter().filter(|header| header.body_length == 0) {
-            genesis.ledger.verify_body(header, &[])?;
-        }
+        let Some((last_block_id, _)) = last_block.filter(seals_epoch) else {
+            return Err(LayoutError::NotAnEpoch { header_count, body_bytes, epoch_bytes });
+        };
+        header_result?;
         let (symbol_bytes, boundaries) =
             body_offsets.find_packing(genesis).ok_or(LayoutError::ProofTooLong)?;
         let graph =
-            DropletGraph::new(genesis.ledger.get_chain_id(), last_header.id, genesis.coding.symbol_count);
+            DropletGraph::new(genesis.ledger.get_chain_id(), last_block_id, genesis.coding.symbol_count);
         Ok(Self {
             ledger: genesis.ledger.clone(),
             headers,
+            last_block_id,
+            read_failure: OnceLock::new(),
             first_blocks: boundaries.iter().map(|&offset| body_offsets.find_block(offset)).collect(),
             body_offsets,
             boundaries,
@@ -110,14 +135,28 @@ impl EpochLayout {
         &self.graph
     }
 
-    /// Returns the epoch's headers in height order.
-    pub fn get_headers(&self) -> &[Header] {
-        &self.headers
+    /// Returns the header at `height`. It fails only for a height outside the epoch, or with a header reader.
+    pub fn load_header(&self, height: u64) -> Result<Cow<'_, Header>, LayoutError> {
+        if !self.get_heights().contains(&height) {
+            return Err(LayoutError::HeightOutsideEpoch { height, heights: self.get_heights() });
+        }
+        self.headers.load_header(self.get_block_index(height))
+    }
+
+    /// Fails if the header reader has ever failed during the verification of a symbol. A refusal of a symbol then
+    /// proves no lie, and the layout must be replaced.
+    pub fn check_headers(&self) -> Result<(), LayoutError> {
+        self.read_failure.get().map_or(Ok(()), |cause| Err(LayoutError::UnreadableHeaders(cause.clone())))
+    }
+
+    /// Returns the id of the epoch's last block.
+    pub fn get_last_block_id(&self) -> BlockId {
+        self.last_block_id
     }
 
     /// Returns the heights of the epoch's blocks.
     pub fn get_heights(&self) -> Range<u64> {
-        self.headers[0].height..self.headers[0].height + self.headers.len() as u64
+        self.headers.get_heights()
     }
 
     /// Returns the symbols that hold the body at `height`; none if it is empty.
@@ -132,9 +171,15 @@ impl EpochLayout {
         first_symbol..if extent.is_empty() { first_symbol } else { find_symbol(extent.end - 1) + 1 }
     }
 
+    /// Returns the length of the body at `height`.
+    pub fn get_body_length(&self, height: u64) -> u64 {
+        let extent = self.body_offsets.get_extent(self.get_block_index(height));
+        extent.end - extent.start
+    }
+
     /// Returns the end of the heights whose bodies lie within the first `symbol_count` symbols.
     pub fn get_prefix_end_height(&self, symbol_count: u16) -> u64 {
-        self.headers[0].height
+        self.get_heights().start
             + self.body_offsets.find_block(self.boundaries[usize::from(symbol_count)]) as u64
     }
 
@@ -159,7 +204,7 @@ impl EpochLayout {
 
     pub(crate) fn get_block_index(&self, height: u64) -> usize {
         assert!(self.get_heights().contains(&height), "height {height} is outside {:?}", self.get_heights());
-        (height - self.headers[0].height) as usize
+        (height - self.get_heights().start) as usize
     }
 
     /// Returns the part of the concatenated bodies that `symbol` holds.
@@ -196,6 +241,17 @@ impl EpochLayout {
     }
 }
 
+fn check_header(genesis: &Genesis, header: &Header, parent_id: Option<BlockId>) -> Result<(), LayoutError> {
+    if parent_id.is_some_and(|id| id != header.parent_id) {
+        return Err(LayoutError::NotConsecutive { height: header.height });
+    }
+    // No symbol holds an empty body, so no symbol check would cover its hash.
+    if header.body_length == 0 {
+        genesis.ledger.verify_body(header, &[])?;
+    }
+    Ok(())
+}
+
 impl SymbolVerifier for EpochLayout {
     fn get_symbol_bytes(&self) -> usize {
         self.symbol_bytes
@@ -209,12 +265,16 @@ impl SymbolVerifier for EpochLayout {
         if index >= self.get_symbol_count() {
             return false;
         }
-        let extent = self.get_extent(index);
-        let locate_range = |block: usize| {
-            let Piece { body_range, data_range, proof_range, .. } = self.get_piece(block, index);
-            LocatedRange { header: &self.headers[block], body_range, data_range, proof_range }
+        let blocks = self.body_offsets.list_blocks(self.get_extent(index));
+        let headers: Result<Vec<_>, LayoutError> =
+            blocks.map(|block| Ok((block, self.headers.load_header(block)?))).collect();
+        let Ok(headers) = headers.map_err(|error| self.read_failure.set(error.to_string())) else {
+            return false;
         };
-        let ranges: Vec<_> = self.body_offsets.list_blocks(extent).map(locate_range).collect();
+        let ranges = Vec::from_iter(headers.iter().map(|(block, header)| {
+            let Piece { body_range, data_range, proof_range, .. } = self.get_piece(*block, index);
+            LocatedRange { header, body_range, data_range, proof_range }
+        }));
         let padding_start = ranges.last().map_or(0, |range| range.proof_range.end);
         self.ledger.verify_ranges(&ranges, bytes).is_ok() && is_zero(&bytes.get_all()[padding_start..])
     }

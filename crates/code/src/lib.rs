@@ -10,6 +10,7 @@ mod decoder;
 mod droplet;
 mod encoder;
 mod epoch;
+mod epoch_headers;
 mod event;
 mod graph;
 mod layout;
@@ -33,6 +34,7 @@ pub use droplet::{
 };
 pub use encoder::{MAX_STREAMED_DROPLETS, MissingSymbolsError, SliceEncoder};
 pub use epoch::{EpochSealer, EpochSummary};
+pub use epoch_headers::HeaderReader;
 pub use event::{DecodeEvent, Offer, SolveResult};
 pub use graph::DropletGraph;
 pub use layout::{EpochLayout, LayoutError, Piece};

@@ -22,11 +22,19 @@ pub(crate) struct BodyOffsets {
 
 impl BodyOffsets {
     pub(crate) fn new(body_lengths: impl Iterator<Item = u64>) -> Self {
-        let ends = body_lengths.scan(0, |end, body_length| {
-            *end += body_length;
-            Some(*end)
-        });
-        Self { offsets: std::iter::once(0).chain(ends).collect() }
+        let mut offsets = Self::with_capacity(body_lengths.size_hint().0);
+        body_lengths.for_each(|body_length| offsets.push_block(body_length));
+        offsets
+    }
+
+    pub(crate) fn with_capacity(block_count: usize) -> Self {
+        let mut offsets = Vec::with_capacity(block_count + 1);
+        offsets.push(0);
+        Self { offsets }
+    }
+
+    pub(crate) fn push_block(&mut self, body_length: u64) {
+        self.offsets.push(self.get_total_bytes() + body_length);
     }
 
     pub(crate) fn get_total_bytes(&self) -> u64 {

@@ -7,6 +7,7 @@ use cistern_code::{
 use cistern_ledger::{ChainParameters, CodingParameters, reference::ChainBuilder};
 use proptest::prelude::*;
 use proptest::sample::Index;
+use std::sync::{Arc, Mutex};
 
 /// Empty, tiny, chunk-sized and huge bodies. Few seeds, so that bodies repeat; seed 0 is all zeros.
 fn generate_epochs() -> impl Strategy<Value = (bool, u16, Vec<(u64, usize)>)> {
@@ -215,5 +216,41 @@ fn coding_parameters_that_break_a_guarantee_are_refused() {
         };
         assert_eq!(validate(is_flat, CodingParameters { epoch_bytes: minimum, ..default }), Ok(()));
         assert!(validate(is_flat, CodingParameters { epoch_bytes: minimum - 1, ..default }).is_err());
+    }
+}
+
+#[test]
+fn layout_with_a_header_reader_has_the_same_symbols_and_reports_a_failed_or_false_read() {
+    let lengths = Vec::from_iter((1..=2500).map(|index| index % 7 * 20));
+    let TestEpoch { genesis, bodies, layout, symbols } = TestEpoch::from_lengths(16, &lengths);
+    let headers =
+        Vec::from_iter(layout.get_heights().map(|height| layout.load_header(height).unwrap().into_owned()));
+    let mut other_headers = headers.clone();
+    other_headers[1023].id = headers[0].id;
+    for fault in [Err("media error".to_owned()), Ok(other_headers)] {
+        let stored_headers = Arc::new(Mutex::new(Ok(headers.clone())));
+        let source = stored_headers.clone();
+        let read_headers = move |heights: std::ops::Range<u64>| {
+            source
+                .lock()
+                .unwrap()
+                .clone()
+                .map(|headers| headers[heights.start as usize..heights.end as usize].to_vec())
+        };
+        let layout =
+            Arc::new(EpochLayout::with_header_reader(&genesis, 0..2500, Box::new(read_headers)).unwrap());
+        let (mut builder, mut built_symbols) =
+            (SymbolBuilder::new(layout.clone(), &BufferPool::new()), Vec::new());
+        for (height, body) in (0..).zip(&bodies) {
+            builder.add_body(height, body, |symbol| built_symbols.push(symbol)).unwrap();
+        }
+        builder.finish(|symbol| built_symbols.push(symbol)).unwrap();
+        assert!(built_symbols.iter().map(|symbol| &symbol[..]).eq(symbols.iter().map(|symbol| &symbol[..])));
+        assert!(symbols.iter().all(|symbol| layout.verify_symbol(symbol.get_index(), symbol)));
+        layout.check_headers().unwrap();
+
+        *stored_headers.lock().unwrap() = fault;
+        assert!(!layout.verify_symbol(0, &symbols[0]));
+        assert!(matches!(layout.check_headers(), Err(LayoutError::UnreadableHeaders(_))));
     }
 }

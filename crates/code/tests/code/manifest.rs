@@ -35,7 +35,7 @@ struct SignedEpoch {
 impl SignedEpoch {
     fn new() -> Self {
         let epoch = TestEpoch::from_lengths(32, &[30_000, 0, 20_000]);
-        let last_block_id = epoch.layout.get_headers()[2].id;
+        let last_block_id = epoch.layout.load_header(2).unwrap().id;
         let summary =
             EpochSummary { index: 0, first_height: 0, last_height: 2, body_bytes: 50_000, last_block_id };
         let slice_hashes =

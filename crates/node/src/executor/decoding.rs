@@ -103,8 +103,9 @@ impl EpochDecoder {
         self.check_scratch()
     }
 
-    /// Fails if the decoder has lost a payload in its scratch file.
+    /// Fails if the decoder has lost a payload in its scratch file, or could not read the headers of a symbol.
     pub(super) fn check_scratch(&self) -> Result<(), HostError> {
+        self.layout.check_headers()?;
         let failure = self.decoder.get_failure().map(|error| io::Error::new(error.kind(), error.to_string()));
         failure.map_or(Ok(()), |error| Err(HostError::Scratch(error)))
     }
@@ -134,7 +135,9 @@ impl EpochDecoder {
     ) -> Vec<DecodeEvent> {
         // Receiving straight into the partition would put its page faults on the I/O thread, which is the
         // bottleneck (`journal/fast-path.md`).
-        self.decoder.add_droplet_copy(droplet, source, &payload)
+        let events = self.decoder.add_droplet_copy(droplet, source, &payload);
+        // Without its headers, a true symbol is refused too, and the events would blame an honest source.
+        if self.layout.check_headers().is_ok() { events } else { Vec::new() }
     }
 
     /// Fails unless the scratch file has room for the droplets that the solver asks for.
@@ -275,10 +278,11 @@ impl DecodedSymbols {
 
     /// Returns the length of the body at `height`, or 0 if it is in another epoch.
     pub(super) fn get_body_length(&self, height: u64) -> usize {
-        let index = height.checked_sub(self.layout.get_heights().start);
-        index
-            .and_then(|index| self.layout.get_headers().get(index as usize))
-            .map_or(0, |header| header.body_length as usize)
+        if self.layout.get_heights().contains(&height) {
+            self.layout.get_body_length(height) as usize
+        } else {
+            0
+        }
     }
 
     /// Returns the body at `height` in pieces that share the memory of the symbols.

@@ -98,7 +98,11 @@ impl SymbolCache {
         let known: Option<Vec<&[u8]>> =
             neighbors.map(|index| symbols.get(&index).map(AsRef::as_ref)).collect();
         xor_into(&mut payload, &known.ok_or_else(missing_input)?);
+        if layout.check_headers().is_err() {
+            *layout = context.load_layout(epoch)?;
+        }
         let verified = VerifiedSymbol::verify(&**layout, symbol, payload);
+        layout.check_headers()?;
         Ok(verified.map(|verified| symbols.insert(symbol, verified)).is_ok())
     }
 }

@@ -62,6 +62,15 @@ impl Chain {
         Self::from_records(builder.get_genesis().clone(), records)
     }
 
+    /// One epoch with so many blocks that its layout reads the headers on demand.
+    pub fn generate_with_small_blocks() -> Self {
+        let mut builder = reference::ChainBuilder::new(&create_parameters(0, 64_000)).unwrap();
+        let create_record =
+            |height: u64| builder.append_block(height * 5000, height.to_le_bytes().repeat(32).into(), false);
+        let records = (0..=1 << 15).map(create_record).collect();
+        Self::from_records(builder.get_genesis().clone(), records)
+    }
+
     pub fn generate_single_block(body_bytes: u32) -> Self {
         let mut builder = reference::ChainBuilder::new(&create_parameters(0, body_bytes)).unwrap();
         let body = StdRng::seed_from_u64(0).random_iter::<u8>().take(body_bytes as usize).collect();

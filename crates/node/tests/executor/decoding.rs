@@ -51,6 +51,48 @@ fn decoded_epoch_is_delivered_and_encoded_in_memory_and_in_a_scratch_file() {
 }
 
 #[test]
+fn epoch_of_small_blocks_is_decoded_and_its_unreadable_headers_blame_no_source() {
+    let chain = Chain::generate_with_small_blocks();
+    let mut harness = Harness::new(&chain.genesis);
+    for end in (1..=chain.records.len() as u64).step_by(256) {
+        let start = end.saturating_sub(256);
+        harness.append_headers(start, chain.encode_headers(start..end)).unwrap();
+    }
+    harness.decode_epoch(&chain, 0, Some(9));
+    harness.store_slice(0, 9, BlockOrigin::Decoder(0)).unwrap();
+    chain.assert_slice(&harness.store, 0, 9);
+
+    harness.run_job(Job::OpenDecoder { epoch: 0, slice: None });
+    harness.run_job(Job::Read(ReadJob::Open(0)));
+    harness.damage_file("headers");
+    let (mut has_decoder_failed, mut read_results) = (false, Vec::new());
+    for (symbol, (droplet, payload)) in
+        (0..).zip(chain.encode_droplets(0, (0..1024).map(DropletId::new_symbol)))
+    {
+        let mut outcome = harness.run_job(Job::Decode {
+            epoch: 0,
+            droplet,
+            source: SOURCE,
+            payload: payload.clone().into(),
+        });
+        if let Outcome::DecoderFailed(..) = outcome {
+            (has_decoder_failed, outcome) = (true, harness.wait_for_outcome());
+        }
+        let Outcome::Decoded { events, .. } = outcome else { panic!("unexpected {outcome:?}") };
+        assert!(!events.iter().any(|event| matches!(event, DecodeEvent::Rejected { .. })), "{events:?}");
+
+        let step = ReadStep { epoch: 0, droplet, symbol, source: Some(SOURCE) };
+        let outcome = harness.run_job(Job::Read(ReadJob::Resolve { step, payload: Some(payload.into()) }));
+        let Outcome::Read(ReadOutcome::Resolved { result, .. }) = outcome else {
+            panic!("unexpected {outcome:?}")
+        };
+        read_results.push(result.ok());
+    }
+    assert!(has_decoder_failed);
+    assert!(read_results.contains(&None) && !read_results.contains(&Some(false)));
+}
+
+#[test]
 fn decoder_starts_with_the_symbols_of_raw_bodies() {
     let chain = Chain::new();
     let mut harness = Harness::with_headers(&chain);

@@ -26,8 +26,9 @@ impl<'a> EpochEncoder<'a> {
     /// Regenerates the bodies of `epoch` and builds its symbols.
     pub fn new(chain: &TrueChain, epoch: &EpochSummary, pool: &'a BufferPool) -> Result<Self> {
         let layout = build_layout(chain, epoch)?;
-        let generate_body = |header: &Header| (header.height, generate_body(chain, header, pool));
-        let bodies: Vec<(u64, Buffer)> = layout.get_headers().par_iter().map(generate_body).collect();
+        let generate_body = |height| Ok((height, generate_body(chain, &*layout.load_header(height)?, pool)));
+        let bodies: Vec<(u64, Buffer)> =
+            layout.get_heights().into_par_iter().map(generate_body).collect::<Result<_>>()?;
         let proven_bodies: Vec<ProvenBody> = (bodies.par_iter())
             .map(|(height, body)| ProvenBody::new(&layout, *height, body))
             .collect::<Result<_, _>>()?;
@@ -68,8 +69,8 @@ pub fn encode_streamed(
     let layout = build_layout(chain, epoch)?;
     let mut encoder = SliceEncoder::new(layout.get_graph(), ids, pool);
     let mut builder = SymbolBuilder::new(layout.clone(), pool);
-    for header in layout.get_headers() {
-        builder.add_body(header.height, &generate_body(chain, header, pool), |symbol| {
+    for height in layout.get_heights() {
+        builder.add_body(height, &generate_body(chain, &*layout.load_header(height)?, pool), |symbol| {
             encoder.add_symbol(&symbol)
         })?;
     }

@@ -15,9 +15,9 @@ impl FrameLog {
         let writer = self.writer.lock();
         let unsynced_keys = writer.list_unsynced_keys();
         let mut end_offsets = BTreeMap::new();
-        for (key, location) in self.frames.read().iter() {
+        for location in self.frames.read().iter() {
             // The next sync copies the other frames.
-            if writer.contains_frame(location) || !unsynced_keys.contains(key) {
+            if writer.contains_frame(location) || !unsynced_keys.contains(&location.header.key) {
                 let entry =
                     end_offsets.entry(Arc::as_ptr(&location.file)).or_insert((location.file.clone(), 0));
                 entry.1 = location.get_end_offset().max(entry.1);
@@ -44,12 +44,12 @@ impl FrameLog {
         let has_lost_frames = log.has_lost_frames();
         let (mut new_writer, mut frames) = (log.writer.into_inner(), log.frames.into_inner());
         let previous_frames = self.frames.read().clone();
-        for (key, location) in previous_frames {
-            if frames.get(&key).is_none_or(|current| current.header != location.header)
+        for location in previous_frames.iter() {
+            if frames.get(location.header.key).is_none_or(|current| current.header != location.header)
                 && catch_damage(self.is_replaced(&location.file))?.unwrap_or(false)
             {
                 new_writer.unsynced_frames.push(location.clone());
-                frames.insert(key, location);
+                frames.insert(location.clone());
             }
         }
         self.is_dirty.store(!new_writer.unsynced_frames.is_empty(), Ordering::SeqCst);

@@ -91,6 +91,9 @@ impl FrameLocation {
     }
 }
 
+/// Adds a frame to [`Scan::frames`], where it must then be the last.
+pub(super) type AddFrame<'a> = &'a mut dyn FnMut(&mut Vec<FrameLocation>, FrameLocation);
+
 /// The reachable frames of a file.
 #[derive(Default)]
 pub(super) struct Scan {
@@ -107,8 +110,8 @@ pub(super) struct Scan {
 
 impl Scan {
     /// Indexes the file `id` from the end of the frames found so far, without changing it.
-    pub fn continue_scan(mut self, directory: &Directory, id: &FileId) -> Result<Self> {
-        let damage = catch_damage(self.read_frames(directory, id))?.err();
+    pub fn continue_scan(mut self, directory: &Directory, id: &FileId, add_frame: AddFrame) -> Result<Self> {
+        let damage = catch_damage(self.read_frames(directory, id, add_frame))?.err();
         self.is_interrupted = damage.is_some_and(|damage| !damage.cause.is_permanent());
         Ok(self)
     }
@@ -146,7 +149,7 @@ impl Scan {
         directory.open_file(id, OpenMode::Read)
     }
 
-    fn read_frames(&mut self, directory: &Directory, id: &FileId) -> Result<()> {
+    fn read_frames(&mut self, directory: &Directory, id: &FileId, add_frame: AddFrame) -> Result<()> {
         let Some(file) = self.open_file(directory, id)?.map(Arc::new) else {
             let Some(_) = directory.get_file_length(id) else { return Ok(()) };
             directory.record_length(id, Some(0));
@@ -166,7 +169,7 @@ impl Scan {
             if location.get_end_offset() > self.synced_length {
                 location.read_payload()?;
             }
-            self.frames.push(location);
+            add_frame(&mut self.frames, location);
         }
         Ok(())
     }

@@ -5,20 +5,22 @@
 //! the only copy of them. The log continues in a file of the next generation, and reads from all of them.
 
 mod detachment;
+mod index;
 mod log_file;
 mod reclaim;
 mod repair;
 mod salvage;
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::DerefMut;
+use std::collections::BTreeSet;
+use std::ops::{Bound, DerefMut, RangeBounds};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::{Mutex, RwLock};
 use rangemap::RangeSet;
 
-use self::log_file::{FIRST_FRAME_OFFSET, FrameLocation, Scan, write_file_header};
+use self::index::FrameIndex;
+use self::log_file::{AddFrame, FIRST_FRAME_OFFSET, FrameLocation, Scan, write_file_header};
 use crate::directory::Directory;
 use crate::error::{Result, StoreError, catch_damage};
 use crate::file::File;
@@ -70,7 +72,7 @@ pub(crate) struct FrameLog {
     id: FileId,
     preamble: Preamble,
     /// Never locked during I/O, so that reads do not wait for the writer.
-    frames: RwLock<BTreeMap<u64, FrameLocation>>,
+    frames: RwLock<FrameIndex>,
     writer: Mutex<Writer>,
     is_dirty: AtomicBool,
     has_lost_frames: AtomicBool,
@@ -82,13 +84,13 @@ impl FrameLog {
     /// Indexes the files without changing them. A log without a file is empty.
     pub fn load(directory: Arc<Directory>, id: FileId) -> Result<Self> {
         let LogScan(mut scans) = LogScan::default().continue_scan(&directory, &id)?;
-        let (mut frames, mut unsynced_frames) = (BTreeMap::new(), Vec::new());
+        let (mut frames, mut unsynced_frames) = (FrameIndex::default(), Vec::new());
         for scan in &scans {
-            frames.extend(scan.frames.iter().map(|location| (location.header.key, location.clone())));
+            scan.frames.iter().for_each(|location| frames.insert(location.clone()));
             let unsynced = scan.frames.iter().filter(|frame| frame.get_end_offset() > scan.synced_length);
             unsynced_frames.extend(unsynced.cloned());
         }
-        unsynced_frames.retain(|location| frames[&location.header.key] == *location);
+        unsynced_frames.retain(|location| frames.get(location.header.key) == Some(location));
         if scans.iter().any(Scan::may_hide_frames) {
             directory.faults.insert_file(&id);
         }
@@ -124,11 +126,16 @@ impl FrameLog {
     }
 
     pub fn contains_key(&self, key: u64) -> bool {
-        self.frames.read().contains_key(&key)
+        self.frames.read().get(key).is_some()
     }
 
     pub fn get_keys(&self) -> RangeSet<u64> {
-        self.frames.read().keys().filter_map(|&key| Some(key..key.checked_add(1)?)).collect()
+        self.frames
+            .read()
+            .iter()
+            .map(|location| location.header.key)
+            .filter_map(|key| Some(key..key.checked_add(1)?))
+            .collect()
     }
 
     pub fn is_dirty(&self) -> bool {
@@ -154,7 +161,7 @@ impl FrameLog {
     where
         B: DerefMut<Target = [u8]>,
     {
-        let Some(location) = self.frames.read().get(&key).cloned() else {
+        let Some(location) = self.frames.read().get(key).cloned() else {
             if self.has_lost_frames() {
                 self.directory.faults.insert_file(&self.id);
             }
@@ -172,7 +179,7 @@ impl FrameLog {
                 self.remove_frame(&location);
                 return Err(location.file.describe_damage(FormatError::Unverifiable));
             }
-            if let Some(indexed) = self.frames.write().get_mut(&key).filter(|indexed| **indexed == location) {
+            if let Some(indexed) = self.frames.write().get_mut(key).filter(|indexed| **indexed == location) {
                 indexed.is_authenticated = true;
             }
         }
@@ -181,7 +188,7 @@ impl FrameLog {
 
     /// See [`FrameLocation::read_unchecked_range`].
     pub fn read_unchecked_range(&self, key: u64, offset: u64, bytes: &mut [u8]) -> Option<()> {
-        let location = self.frames.read().get(&key).cloned()?;
+        let location = self.frames.read().get(key).cloned()?;
         location.read_unchecked_range(offset, bytes)
     }
 
@@ -193,7 +200,7 @@ impl FrameLog {
         }
         let header = FrameHeader::new(key, payload);
         let mut writer = self.writer.lock();
-        let indexed = self.frames.read().get(&key).cloned();
+        let indexed = self.frames.read().get(key).cloned();
         if let Some(location) = indexed {
             if location.has_payload(header, payload)? {
                 return Ok(());
@@ -236,13 +243,27 @@ impl FrameLog {
     pub fn get_durable_end_key(&self) -> u64 {
         let (writer, frames) = (self.writer.lock(), self.frames.read());
         let unsynced_keys = writer.list_unsynced_keys();
-        frames.keys().rfind(|key| !unsynced_keys.contains(key)).map_or(0, |key| key.saturating_add(1))
+        frames
+            .iter()
+            .map(|location| location.header.key)
+            .rfind(|key| !unsynced_keys.contains(key))
+            .map_or(0, |key| key.saturating_add(1))
+    }
+
+    /// Returns the locations of `keys` one at a time, so that the index is neither copied nor locked during I/O.
+    fn iter_locations(&self, keys: impl RangeBounds<u64>) -> impl Iterator<Item = FrameLocation> {
+        let mut keys = (keys.start_bound().cloned(), keys.end_bound().cloned());
+        std::iter::from_fn(move || {
+            let location = self.frames.read().find_first(keys)?.clone();
+            keys.0 = Bound::Excluded(location.header.key);
+            Some(location)
+        })
     }
 
     fn remove_frame(&self, location: &FrameLocation) {
         let mut frames = self.frames.write();
-        if frames.get(&location.header.key) == Some(location) {
-            frames.remove(&location.header.key);
+        if frames.get(location.header.key) == Some(location) {
+            frames.remove(location.header.key);
         }
     }
 
@@ -264,7 +285,7 @@ impl FrameLog {
         self.directory.record_length(&location.file.id, Some(writer.length));
         writer.unsynced_frames.push(location.clone());
         self.is_dirty.store(true, Ordering::SeqCst);
-        self.frames.write().insert(header.key, location);
+        self.frames.write().insert(location);
         Ok(())
     }
 
@@ -328,7 +349,7 @@ impl FrameLog {
             }
             // A copy would supersede the frame that has superseded this one.
             if !is_in_place
-                && self.frames.read().get(&location.header.key).is_some_and(|last| *last != location)
+                && self.frames.read().get(location.header.key).is_some_and(|last| *last != location)
             {
                 writer.unsynced_frames.remove(index);
                 continue;
@@ -369,10 +390,27 @@ pub(crate) struct LogScan(Vec<Scan>);
 impl LogScan {
     /// Adds the frames and the files of the log `id` that this scan lacks, also files that could not be listed.
     fn continue_scan(self, directory: &Directory, id: &FileId) -> Result<Self> {
+        self.scan_files(directory, id, &mut Vec::push)
+    }
+
+    /// Passes each frame of the log `id` to `on_frame`. The result has only the last frame of each file.
+    fn visit_frames(
+        directory: &Directory,
+        id: &FileId,
+        mut on_frame: impl FnMut(&FrameLocation),
+    ) -> Result<Self> {
+        Self::default().scan_files(directory, id, &mut |frames, location| {
+            on_frame(&location);
+            frames.clear();
+            frames.push(location);
+        })
+    }
+
+    fn scan_files(self, directory: &Directory, id: &FileId, add_frame: AddFrame) -> Result<Self> {
         let (mut previous_scans, mut scans) = (self.0.into_iter(), Vec::new());
         loop {
             let id = id.with_generation(scans.len() as u32);
-            let scan = previous_scans.next().unwrap_or_default().continue_scan(directory, &id)?;
+            let scan = previous_scans.next().unwrap_or_default().continue_scan(directory, &id, add_frame)?;
             if scan.is_absent() && id.generation >= directory.count_generations(&id) {
                 return Ok(Self(scans));
             }

@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use rangemap::RangeInclusiveSet;
+
 use super::log_file::{FIRST_FRAME_OFFSET, write_file_header};
 use super::{FrameLog, LogScan};
 use crate::error::{Result, catch_damage};
@@ -17,7 +19,7 @@ impl FrameLog {
     /// Its frame header stays, because a scan needs it.
     pub fn deallocate_damaged_payloads(&self) -> Result<()> {
         let _writer = self.writer.lock();
-        if self.is_dirty() || !self.directory.is_writable() {
+        if self.is_dirty() || !self.directory.is_writable() || !self.has_repeated_key()? {
             return Ok(());
         }
         let LogScan(scans) = LogScan::default().continue_scan(&self.directory, &self.id)?;
@@ -39,6 +41,15 @@ impl FrameLog {
         Ok(())
     }
 
+    fn has_repeated_key(&self) -> Result<bool> {
+        let (mut keys, mut is_repeated) = (RangeInclusiveSet::new(), false);
+        LogScan::visit_frames(&self.directory, &self.id, |frame| {
+            is_repeated |= keys.contains(&frame.header.key);
+            keys.insert(frame.header.key..=frame.header.key);
+        })?;
+        Ok(is_repeated)
+    }
+
     /// Truncates each earlier generation after its last indexed frame, provided that every key of `keys`
     /// has a durable, reachable and intact frame. `keys` must cover all keys that the log can contain.
     pub fn reclaim_dead_bytes(&self, keys: Range<u64>, scan: LogScan) -> Result<()> {
@@ -49,7 +60,7 @@ impl FrameLog {
         let (scans, frames) = (scan.continue_scan(&self.directory, &self.id)?.0, self.frames.read().clone());
         let mut live_lengths = vec![FIRST_FRAME_OFFSET; scans.len()];
         for key in keys {
-            let Some(location) = frames.get(&key) else { return Ok(()) };
+            let Some(location) = frames.get(key) else { return Ok(()) };
             let generation = location.file.id.generation as usize;
             if scans.get(generation).is_none_or(|scan| location.get_end_offset() > scan.get_end_offset()) {
                 return Ok(());
@@ -60,7 +71,7 @@ impl FrameLog {
         let truncations = Vec::from_iter(
             earlier_scans.filter(|(scan, length)| !scan.is_interrupted && scan.file_length > *length),
         );
-        for location in frames.values().filter(|_| !truncations.is_empty()) {
+        for location in frames.iter().filter(|_| !truncations.is_empty()) {
             if catch_damage(location.read_payload())?.is_err() {
                 return Ok(());
             }

@@ -18,8 +18,7 @@ impl FrameLog {
         }
         let mut writer = self.writer.lock();
         self.needs_rescan.fetch_or(should_rescan, Ordering::SeqCst);
-        let locations = Vec::from_iter(self.frames.read().range(keys).map(|entry| entry.1.clone()));
-        for FrameLocation { file, offset, header, .. } in locations {
+        for FrameLocation { file, offset, header, .. } in self.iter_locations(keys) {
             let Err(damage) = catch_damage(FrameLocation::read_header(&file, &self.preamble, offset))? else {
                 continue;
             };
@@ -43,13 +42,12 @@ impl FrameLog {
     }
 
     fn rescan_files(&self, writer: &mut Writer) -> Result<()> {
-        let LogScan(scans) = LogScan::default().continue_scan(&self.directory, &self.id)?;
+        let LogScan(scans) = LogScan::visit_frames(&self.directory, &self.id, |_| {})?;
         let get_end_offset =
             |file: &File| scans.get(file.id.generation as usize).map_or(0, Scan::get_end_offset);
         writer.file.take_if(|file| get_end_offset(file) < writer.length);
         let unsynced_keys = writer.list_unsynced_keys();
-        let locations = Vec::from_iter(self.frames.read().values().cloned());
-        for location in locations {
+        for location in self.iter_locations(..) {
             if location.get_end_offset() > get_end_offset(&location.file)
                 && !unsynced_keys.contains(&location.header.key)
                 && catch_damage(location.read_payload())?.is_ok()

@@ -25,7 +25,7 @@ impl FrameLog {
                     && !self.contains_key(location.header.key)
                     && catch_damage(location.read_payload())?.is_ok()
                 {
-                    self.frames.write().insert(location.header.key, location.clone());
+                    self.frames.write().insert(location.clone());
                 }
             }
         }
