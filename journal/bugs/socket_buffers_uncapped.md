@@ -1,8 +1,10 @@
-# Socket buffers have no cap (open)
+# Socket buffers exceeded the memory limit
 
-- **Found by:** a model that compared the documents. No excess was measured on this release.
-- **How it showed:** `--memory-limit` is described as a bound on resident memory and socket buffers, but only reserves a share
-  for the latter.
-- **Cause:** the node bounds its requests, and not the kernel's buffers, since `SO_RCVBUF` [would slow long paths](../memory-limit.md).
-- **Fix:** none was tried yet.
-- **Test:** none.
+- **Found by:** a model that compared the documents. Another one measured it.
+- **How it showed:** 100 API clients on loopback requested a 2 MB block each, and never read. The node's sockets held 181 MiB
+  under a limit of 64.
+- **Cause:** the kernel took up to 4 MB for each API connection. Only peer sockets had `TCP_NOTSENT_LOWAT`.
+- **Fix:** API sockets take no more while 32 KiB are unsent. They hold 1 MiB in that case.
+- **Cost:** the kernel no longer takes a whole block from a client that pauses, so its record may be loaded again.
+- **Left:** the receive buffers of peer sockets have no cap, since `SO_RCVBUF` [would slow long paths](../memory-limit.md).
+- **Test:** `checks/regressions/socket_buffers_uncapped.py`.

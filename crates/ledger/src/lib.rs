@@ -24,7 +24,7 @@ pub use chain::{CHECKPOINT_INTERVAL, ChainCursor, ChainVerifier, VerifiedCertifi
 pub use error::{BodyError, ChainError, FormatError, QuorumError};
 pub use genesis::{CodingParameters, Genesis, GenesisError, GenesisFile};
 pub use ledger::{Ledger, ValidatorSignature, ValidatorState};
-pub use proof::{ProofError, encode_proof_prefix, verify_proof};
+pub use proof::{ProofError, encode_proof_prefix, encode_proof_start, verify_proof};
 pub use quorum::{ValidatorKey, ValidatorSetError};
 pub use ranges::{LazyBytes, LocatedRange, prefetch_bytes};
 pub use stream::{Parsed, RecordParser, RecordPrefix, parse_record, write_record};

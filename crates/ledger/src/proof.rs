@@ -36,9 +36,14 @@ pub enum ProofError {
     Body(#[from] BodyError),
 }
 
+/// Returns the part of a proof that precedes its `header_count` record prefixes. Its length is constant.
+pub fn encode_proof_start(header_count: u32) -> Vec<u8> {
+    [MAGIC, &header_count.to_le_bytes()].concat()
+}
+
 /// Returns the part of a proof that precedes its record.
 pub fn encode_proof_prefix(ledger: &dyn Ledger, headers: &[(Header, Option<Certificate>)]) -> Vec<u8> {
-    let mut output = [MAGIC, &(headers.len() as u32).to_le_bytes()].concat();
+    let mut output = encode_proof_start(headers.len() as u32);
     for (header, certificate) in headers {
         ledger.write_record_prefix(header, certificate.as_ref(), &mut output);
     }

@@ -7,7 +7,7 @@ use std::task::{Context, Poll, ready};
 use bytes::Bytes;
 use cistern_protocol::StreamId;
 use cistern_store::Store;
-use futures_util::{FutureExt, Stream};
+use futures_util::{FutureExt, Stream, stream};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::executor::BlockReceiver;
@@ -91,11 +91,11 @@ pub(crate) fn check_readable(store: &Store, heights: &Range<u64>) -> Result<(), 
 /// The node fetches no faster than the stream is polled. A stream that yields no error is complete, and
 /// dropping it cancels it.
 pub struct BlockStream {
-    id: StreamId,
-    pieces: Pin<Box<BlockReceiver>>,
+    pieces: Pin<Box<dyn Stream<Item = Bytes> + Send + Sync>>,
     /// `None` once the result was yielded.
     result: Option<oneshot::Receiver<Result<(), StreamError>>>,
-    commands: mpsc::UnboundedSender<Command>,
+    /// `None` for a read of one block, whose task ends when `pieces` is dropped.
+    driver: Option<(StreamId, mpsc::UnboundedSender<Command>)>,
 }
 
 impl BlockStream {
@@ -105,7 +105,15 @@ impl BlockStream {
         result: oneshot::Receiver<Result<(), StreamError>>,
         commands: mpsc::UnboundedSender<Command>,
     ) -> Self {
-        Self { id, pieces: Box::pin(pieces), result: Some(result), commands }
+        Self { pieces: Box::pin(pieces), result: Some(result), driver: Some((id, commands)) }
+    }
+
+    pub(crate) fn from_read(
+        mut pieces: mpsc::Receiver<Bytes>,
+        result: oneshot::Receiver<Result<(), StreamError>>,
+    ) -> Self {
+        let pieces = Box::pin(stream::poll_fn(move |context| pieces.poll_recv(context)));
+        Self { pieces, result: Some(result), driver: None }
     }
 }
 
@@ -125,7 +133,9 @@ impl Stream for BlockStream {
 
 impl Drop for BlockStream {
     fn drop(&mut self) {
-        // A closed channel means that the node has stopped, and has closed every stream.
-        let _ = self.commands.send(Command::CloseStream(self.id));
+        if let Some((id, commands)) = &self.driver {
+            // A closed channel means that the node has stopped, and has closed every stream.
+            let _ = commands.send(Command::CloseStream(*id));
+        }
     }
 }

@@ -301,8 +301,8 @@ impl Driver {
             Command::GetManifestProgress(from_epoch, reply) => {
                 _ = reply.send(ManifestProgress::new(&self.node.store, from_epoch))
             }
-            Command::ReadProofPrefix(height, reply) => {
-                self.node.executor.read_proof_prefix(height, reply);
+            Command::ReadProofPrefix(height, file, reply) => {
+                self.node.executor.read_proof_prefix(height, file, reply);
             }
             Command::OpenStream(request, reply) => _ = reply.send(self.open_stream(request)),
             Command::CloseStream(stream) => self.close_stream(stream, Ok(())),

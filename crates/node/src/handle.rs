@@ -4,6 +4,7 @@ use std::io::{Cursor, Read, Seek};
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -12,12 +13,14 @@ use cistern_protocol::coverage::{CoverageReport, CoverageSnapshot};
 use cistern_protocol::{LocalError, Status, StreamId};
 use cistern_store::Store;
 use serde::{Deserialize, Serialize};
+use tempfile::{SpooledData, SpooledTempFile};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::block_stream::{BlockStream, BodyInfo, StreamError, StreamRequest};
-use crate::executor::{OutputError, SubmitError};
+use crate::executor::{OutputError, ProofPrefix, SubmitError};
 use crate::manifests::{ManifestProgress, ManifestSubmission, SubmitManifestError};
 use crate::node::NodeError;
+use crate::single_read::{ReadLimits, open_read};
 
 /// The state of a node at one instant.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -79,7 +82,7 @@ pub(crate) enum Command {
     LoadBodyInfo(u64, oneshot::Sender<Result<BodyInfo, StreamError>>),
     SubmitManifest(ManifestSubmission, oneshot::Sender<Result<bool, SubmitManifestError>>),
     GetManifestProgress(u64, oneshot::Sender<ManifestProgress>),
-    ReadProofPrefix(u64, oneshot::Sender<Result<Vec<u8>, LocalError>>),
+    ReadProofPrefix(u64, SpooledTempFile, oneshot::Sender<Result<ProofPrefix, LocalError>>),
     OpenStream(StreamRequest, oneshot::Sender<Result<BlockStream, StreamError>>),
     CloseStream(StreamId),
     ReportFault(LocalError),
@@ -95,6 +98,9 @@ pub struct NodeHandle {
     pub(crate) listen_address: SocketAddr,
     pub(crate) data_directory: PathBuf,
     pub(crate) memory_limit_bytes: u64,
+    pub(crate) read_limits: Arc<ReadLimits>,
+    /// The runtime that the node was started on.
+    pub(crate) runtime: tokio::runtime::Handle,
 }
 
 impl NodeHandle {
@@ -165,7 +171,19 @@ impl NodeHandle {
 
     /// Returns the bytes that, followed by the record of `height`, pass [`cistern_ledger::verify_proof`].
     pub async fn read_proof_prefix(&self, height: u64) -> Result<Vec<u8>, LocalError> {
-        let result = self.call_driver(|reply| Command::ReadProofPrefix(height, reply)).await;
+        match self.write_proof_prefix(height, SpooledTempFile::new(usize::MAX)).await?.file.into_inner() {
+            SpooledData::InMemory(cursor) => Ok(cursor.into_inner()),
+            SpooledData::OnDisk(_) => unreachable!("no proof has more than usize::MAX bytes"),
+        }
+    }
+
+    /// Like [`read_proof_prefix`](Self::read_proof_prefix), into the empty `file`.
+    pub(crate) async fn write_proof_prefix(
+        &self,
+        height: u64,
+        file: SpooledTempFile,
+    ) -> Result<ProofPrefix, LocalError> {
+        let result = self.call_driver(|reply| Command::ReadProofPrefix(height, file, reply)).await;
         result.map_err(|stopped| LocalError(stopped.to_string()))?
     }
 
@@ -177,7 +195,17 @@ impl NodeHandle {
         until_height: Option<u64>,
         should_follow: bool,
     ) -> Result<BlockStream, StreamError> {
-        let request = StreamRequest { from_height, until_height, should_follow };
+        if until_height == Some(from_height) {
+            return open_read(self, from_height, should_follow).await;
+        }
+        self.open_driver_stream(StreamRequest { from_height, until_height, should_follow }).await
+    }
+
+    /// For one block, the caller must have reserved its memory in `read_limits`.
+    pub(crate) async fn open_driver_stream(
+        &self,
+        request: StreamRequest,
+    ) -> Result<BlockStream, StreamError> {
         self.call_driver(|reply| Command::OpenStream(request, reply)).await?
     }
 

@@ -4,6 +4,7 @@
 pub mod api;
 mod archive_check;
 mod block_stream;
+mod budget;
 mod clock;
 mod config;
 mod directory;
@@ -18,6 +19,7 @@ mod machine_memory;
 pub mod manifests;
 mod node;
 mod seeds;
+mod single_read;
 mod transport;
 
 pub use block_stream::{BlockStream, StreamError};

@@ -18,6 +18,7 @@ use crate::executor::{Executor, ExecutorOptions, OutputError, load_stored_state,
 use crate::fork::ForkError;
 use crate::handle::NodeHandle;
 use crate::hooks::NodeHooks;
+use crate::single_read::ReadLimits;
 use crate::transport::SocketLimits;
 
 /// Why a node did not start, or stopped without being asked to.
@@ -152,6 +153,8 @@ fn create_components(mut config: NodeConfig, hooks: NodeHooks) -> Result<Compone
         listen_address,
         data_directory: config.data_directory,
         memory_limit_bytes: config.memory_limit_bytes,
+        read_limits: Arc::new(ReadLimits::new(config.memory_limit_bytes)),
+        runtime: tokio::runtime::Handle::current(),
     };
     let (seeds, clock_offset_ms) = (config.seeds, hooks.clock_offset_ms);
     Ok(Components {

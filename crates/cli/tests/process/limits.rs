@@ -253,6 +253,26 @@ fn two_slow_uploads_within_the_limit_are_not_refused() {
 }
 
 #[test]
+fn unread_streams_of_small_blocks_yield_to_a_new_stream_and_an_idle_reader_does_not() {
+    let workspace = Workspace::new(30);
+    let node =
+        RunningNode::start(workspace.create_node_command("node --data-dir data --memory-limit 128MiB"));
+    assert_eq!(node.post_blocks(workspace.chain.encode_records(0..20)).0, 200);
+    let target = "/v1/blocks?from=0&until=29&follow=true";
+    let mut reader = node.send_request("GET", target, &[], ()).into_body().into_reader();
+    let mut records = vec![0; workspace.chain.encode_records(0..20).len()];
+    reader.read_exact(&mut records).unwrap();
+    // The records exceed a client's receive buffer, and fit in the node's send buffer.
+    let clients = [(); 3].map(|()| send_head(&node, &format!("GET {target}"), ""));
+    clients.iter().for_each(|client| assert_eq!(read_status_line(client), "HTTP/1.1 200 OK"));
+    wait_until(|| (node.send_request("GET", "/v1/blocks?from=18", &[], ()).status() == 200).then_some(()));
+
+    assert_eq!(node.post_blocks(workspace.chain.encode_records(20..30)).0, 200);
+    reader.read_to_end(&mut records).unwrap();
+    workspace.chain.assert_stream(&records, 0..30);
+}
+
+#[test]
 fn stored_block_is_read_while_the_most_reads_wait_for_peers() {
     let workspace = Workspace::new(140);
     workspace.write_file("archive", workspace.chain.encode_records(0..140));

@@ -3,6 +3,7 @@
 
 use std::convert::Infallible;
 use std::future::poll_fn;
+use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Poll;
@@ -16,6 +17,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
+use socket2::SockRef;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::{AbortHandle, JoinSet};
@@ -23,13 +25,16 @@ use tokio::time::{sleep, timeout};
 
 use super::BUFFER_BYTES;
 use super::error::ApiError;
-use super::socket::{HalfClosableSocket, drain_socket};
+use super::socket::{HalfClosableSocket, drain_socket, read_send_stall_time};
 
 const MAX_CONNECTION_COUNT: usize = 320;
 /// Connections take at most one in this many of the process's file descriptors.
 const DESCRIPTOR_DIVISOR: u64 = 6;
 /// The buffers of a stalled upload take about a third of this.
 const MEMORY_LIMIT_BYTES_PER_CONNECTION: u64 = 400 << 10;
+/// The kernel takes no more of a response while this much is unsent. It would otherwise hold up to 4 MB for each client
+/// that does not read.
+const MAX_UNSENT_BYTES: u32 = 32 << 10;
 /// One connection in this many is never used for reading blocks.
 const RESERVED_DIVISOR: usize = 8;
 /// A connection is replaced only after it has been inactive for this long.
@@ -42,6 +47,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 #[derive(Clone)]
 pub(super) struct Connection {
     activity: Arc<Mutex<Activity>>,
+    /// The socket, which stays open until the body of its last response is dropped.
+    descriptor: RawFd,
     /// Shared by all connections.
     reader_slots: Arc<Semaphore>,
 }
@@ -77,6 +84,11 @@ impl Connection {
         let mut guard = self.create_guard();
         guard._reader_slot = Some(slot);
         Ok(guard)
+    }
+
+    /// Returns how long the client has accepted none of the bytes that wait for it, or zero if that is unknown.
+    pub(super) fn read_send_stall_time(&self) -> Duration {
+        read_send_stall_time(self.descriptor).unwrap_or_default()
     }
 
     fn get_inactive_time(&self) -> Duration {
@@ -126,7 +138,8 @@ pub(super) async fn serve_connections(
             _ = timeout(RETRY_DELAY, tasks.join_next()).await;
         }
         let activity = Arc::new(Mutex::new(Activity { last_active_at: Instant::now(), guard_count: 0 }));
-        let connection = Connection { activity, reader_slots: reader_slots.clone() };
+        let connection =
+            Connection { activity, descriptor: stream.as_raw_fd(), reader_slots: reader_slots.clone() };
         connections
             .push((connection.clone(), tasks.spawn(serve_connection(stream, connection, router.clone()))));
     }
@@ -136,6 +149,9 @@ async fn serve_connection(mut stream: TcpStream, connection: Connection, router:
     // Without this, a small record can wait for the acknowledgement of the previous one.
     if let Err(error) = stream.set_nodelay(true) {
         tracing::debug!(%error, "cannot set TCP_NODELAY on an API connection");
+    }
+    if let Err(error) = SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES) {
+        tracing::debug!(%error, "cannot set TCP_NOTSENT_LOWAT on an API connection");
     }
     let router = TowerToHyperService::new(router);
     let is_end_deferred = Arc::new(AtomicBool::new(false));

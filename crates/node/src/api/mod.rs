@@ -1,7 +1,7 @@
 //! The HTTP API: status, block reads, block submission, metrics and the status page.
 
 mod assets;
-mod budget;
+mod body_space;
 mod connections;
 mod coverage;
 mod error;
@@ -23,13 +23,12 @@ use axum::http::{Method, StatusCode, Uri};
 use axum::routing::{get, post};
 use axum::{Extension, Router, middleware};
 use tokio::net::TcpListener;
-use tokio::sync::{Mutex, Notify};
+use tokio::sync::Mutex;
 
-use self::budget::Budget;
 use self::error::ApiError;
 use self::guard::AllowedHosts;
 use self::upload::BodyReceiver;
-use crate::driver::MAX_READ_COUNT;
+use crate::budget::Budget;
 use crate::handle::NodeHandle;
 
 /// The default of [`ApiConfig::max_request_bytes`].
@@ -37,12 +36,6 @@ pub const DEFAULT_MAX_REQUEST_BYTES: u64 = 256 << 20;
 
 /// The size of a connection's buffers, and so the bound on a request's line and headers.
 const BUFFER_BYTES: usize = 32 << 10;
-/// Reads of one block reserve at most one part in this many of the memory limit. Fetched blocks are mostly in the
-/// cache of historic reads, which has a budget already.
-const STORED_READ_MEMORY_DIVISOR: u64 = 32;
-const FETCHED_READ_MEMORY_DIVISOR: u64 = 16;
-/// The reads of the node's limit that are reserved for stored blocks. Neither budget can then exceed that limit.
-const STORED_READ_COUNT: usize = MAX_READ_COUNT / 4;
 
 /// The settings of the API.
 #[derive(Clone, Debug)]
@@ -63,15 +56,10 @@ impl Default for ApiConfig {
 struct Limits {
     max_request_bytes: u64,
     body_receiver: BodyReceiver,
-    /// Separate budgets, so that a read from the disk never waits for one from peers.
-    stored_read_budget: Budget,
-    fetched_read_budget: Budget,
     /// The disk space of the proofs that wait for their clients.
     proof_budget: Budget,
-    /// One proof is in memory at a time.
+    /// One proof at a time is computed, or waits for `proof_budget`.
     proof_lock: Mutex<()>,
-    /// Aborts the stalled streams when the limit on streams refuses one, or when a read waits for long.
-    stream_contention: Notify,
     /// One submitted manifest is in memory at a time.
     manifest_lock: Mutex<()>,
     /// One coverage report is computed at a time.
@@ -92,19 +80,11 @@ pub async fn serve_api(listener: TcpListener, node: NodeHandle, config: ApiConfi
 
 fn create_router(node: NodeHandle, max_request_bytes: u64) -> Router {
     let max_body_bytes = max_request_bytes.max(manifests::BODY_LIMIT.max_bytes);
-    let create_read_budget =
-        |divisor, read_count| Budget::new(node.memory_limit_bytes / divisor, read_count as u32);
     let limits = Limits {
         max_request_bytes,
         body_receiver: BodyReceiver::new(node.clone(), max_body_bytes),
-        stored_read_budget: create_read_budget(STORED_READ_MEMORY_DIVISOR, STORED_READ_COUNT),
-        fetched_read_budget: create_read_budget(
-            FETCHED_READ_MEMORY_DIVISOR,
-            MAX_READ_COUNT - STORED_READ_COUNT,
-        ),
         proof_budget: Budget::new(DEFAULT_MAX_REQUEST_BYTES, proof::MAX_FILE_COUNT),
         proof_lock: Mutex::default(),
-        stream_contention: Notify::new(),
         manifest_lock: Mutex::default(),
         coverage_lock: Mutex::default(),
     };

@@ -1,10 +1,9 @@
 //! `GET /v1/blocks/{height}/proof`. A proof grows with the handovers, so it waits for its client in an unnamed file.
 
-use std::io::{self, Read, Seek, Write};
+use std::io::{self, Read};
 use std::sync::Arc;
 
-use axum::extract::rejection::PathRejection;
-use axum::extract::{Path, State};
+use axum::extract::State;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_LENGTH;
 use axum::response::IntoResponse;
@@ -15,10 +14,12 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use super::connections::Connection;
 use super::error::ApiError;
-use super::read::{LoadedRecord, OCTET_STREAM, STREAM_STALL_TIME, spawn_body};
+use super::read::{OCTET_STREAM, RecordRequest, spawn_body};
 use super::upload::run_file_operation;
 use super::{BUFFER_BYTES, Limits};
+use crate::executor::ProofPrefix;
 use crate::handle::NodeHandle;
+use crate::single_read::{LoadedRecord, STREAM_STALL_TIME};
 
 pub(super) const MAX_FILE_COUNT: u32 = 64;
 
@@ -33,20 +34,13 @@ struct BufferedProof {
 impl BufferedProof {
     async fn load(node: &NodeHandle, limits: &Limits, height: u64) -> Result<Self, ApiError> {
         let _guard = limits.proof_lock.lock().await;
-        let bytes = (node.read_proof_prefix(height).await)
+        let file = tempfile::spooled_tempfile_in(BUFFER_BYTES, &node.data_directory);
+        let ProofPrefix { file, byte_count } = (node.write_proof_prefix(height, file).await)
             .map_err(|error| ApiError::new(StatusCode::SERVICE_UNAVAILABLE, error))?;
-        let byte_count = bytes.len();
         let reservation = match byte_count > BUFFER_BYTES {
             true => Some(limits.proof_budget.reserve_bytes(byte_count as u64).await),
             false => None,
         };
-        let mut file = tempfile::spooled_tempfile_in(BUFFER_BYTES, &node.data_directory);
-        let result =
-            run_file_operation(move || file.write_all(&bytes).and_then(|()| file.rewind()).map(|()| file));
-        let file = result.await.map_err(|error| {
-            let cause = format!("cannot buffer the proof in the data directory: {error}");
-            ApiError::new(StatusCode::SERVICE_UNAVAILABLE, cause)
-        })?;
         Ok(Self { file, byte_count, reservation })
     }
 
@@ -66,16 +60,12 @@ impl BufferedProof {
 pub(super) async fn get_proof(
     State(node): State<NodeHandle>,
     Extension(limits): Extension<Arc<Limits>>,
-    Extension(connection): Extension<Connection>,
-    height: Result<Path<u64>, PathRejection>,
+    request: RecordRequest,
 ) -> Result<impl IntoResponse, ApiError> {
-    let Path(height) = height?;
-    let _guard = connection.create_reader_guard()?;
+    let RecordRequest { record, connection, .. } = request;
+    let (height, record_prefix, body_bytes) = (record.height, record.copy_prefix(), record.body_bytes);
     // The record is loaded again after the proof, so that it does not hold memory that other reads need.
-    let (record_prefix, body_bytes) = {
-        let record = LoadedRecord::load(node.clone(), limits.clone(), height).await?;
-        (record.copy_prefix(), record.body_bytes)
-    };
+    drop(record);
     let proof = BufferedProof::load(&node, &limits, height).await?;
     let byte_count = proof.byte_count + record_prefix.len() + body_bytes;
     let body = spawn_body(async move |sender| {
@@ -89,9 +79,9 @@ pub(super) async fn get_proof(
         sender.send(record_prefix).await?;
         let record = {
             let _guard = connection.create_guard();
-            LoadedRecord::load(node, limits, height).await?
+            LoadedRecord::load(node, height).await?
         };
-        record.send_body(sender, connection).await
+        Ok(record.send_body(&sender, || connection.record_activity()).await?)
     });
     Ok((OCTET_STREAM, [(CONTENT_LENGTH, byte_count)], body))
 }

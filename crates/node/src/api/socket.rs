@@ -1,6 +1,7 @@
-//! Keeps a response from being lost because the client has finished sending, or is still sending.
+//! The socket of an API connection: half-closes, draining, and the state of its send queue.
 
 use std::io::{self, IoSlice};
+use std::os::fd::RawFd;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -71,4 +72,20 @@ impl AsyncWrite for HalfClosableSocket<'_> {
 pub(super) async fn drain_socket(mut stream: TcpStream) {
     _ = stream.shutdown().await;
     _ = timeout(DRAIN_TIMEOUT, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await;
+}
+
+/// Returns the time since the kernel last sent data on `descriptor`, or zero if it has no unsent byte. Probes of a
+/// closed receive window are not data.
+#[expect(unsafe_code, reason = "neither socket2 nor rustix has TCP_INFO")]
+pub(super) fn read_send_stall_time(descriptor: RawFd) -> io::Result<Duration> {
+    // SAFETY: `tcp_info` has only integer fields.
+    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+    let (pointer, mut length) = ((&raw mut info).cast(), size_of::<libc::tcp_info>() as libc::socklen_t);
+    // SAFETY: the kernel writes at most `length` bytes to `info`.
+    if unsafe { libc::getsockopt(descriptor, libc::IPPROTO_TCP, libc::TCP_INFO, pointer, &raw mut length) }
+        != 0
+    {
+        return Err(io::Error::last_os_error());
+    }
+    Ok(Duration::from_millis(if info.tcpi_notsent_bytes > 0 { info.tcpi_last_data_sent.into() } else { 0 }))
 }

@@ -12,19 +12,18 @@ use futures_util::stream::Fuse;
 use futures_util::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tempfile::SpooledTempFile;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use super::BUFFER_BYTES;
-use super::budget::Budget;
+use super::body_space::{BodyReservation, BodySpace};
 use super::connections::{Connection, ConnectionGuard};
 use super::error::ApiError;
 use crate::handle::NodeHandle;
 
 const BODY_READ_TIMEOUT: Duration = Duration::from_secs(10);
 const CHECKSUM_ALGORITHM: CrcAlgorithm = CrcAlgorithm::Crc32Iscsi;
-const MAX_FILE_COUNT: u32 = 64;
 /// Each write to a file takes two thread switches.
 const WRITE_BYTES: usize = 128 << 10;
 /// One upload at a time makes larger writes.
@@ -34,9 +33,7 @@ const MIN_HOLD_TIME: Duration = Duration::from_secs(2);
 
 pub(super) struct BodyReceiver {
     node: NodeHandle,
-    budget: Budget,
-    /// Its holder needs none of `budget`, so one body can always finish, and partial bodies cannot deadlock.
-    overflow: Budget,
+    space: Arc<BodySpace>,
     large_buffer: Semaphore,
 }
 
@@ -48,7 +45,7 @@ struct BufferedBody {
     file: Mutex<SpooledTempFile>,
     /// Of the bytes as they arrived.
     checksum: u64,
-    _reservations: Vec<OwnedSemaphorePermit>,
+    _reservation: Option<BodyReservation>,
     _guard: ConnectionGuard,
 }
 
@@ -121,8 +118,7 @@ impl BodyReceiver {
     pub(super) fn new(node: NodeHandle, max_body_bytes: u64) -> Self {
         Self {
             node,
-            budget: Budget::new(max_body_bytes, MAX_FILE_COUNT),
-            overflow: Budget::new(max_body_bytes, 1),
+            space: Arc::new(BodySpace::new(max_body_bytes.saturating_mul(2))),
             large_buffer: Semaphore::new(1),
         }
     }
@@ -134,8 +130,9 @@ impl BodyReceiver {
         limit: BodyLimit,
     ) -> Result<ReceivedBody, ApiError> {
         limit.check_length(body.size_hint().lower())?;
-        let mut reader =
-            BodyReader { pieces: body.into_data_stream().fuse(), byte_count: 0, limit, connection };
+        let max_bytes = body.size_hint().exact().unwrap_or(limit.max_bytes);
+        let pieces = body.into_data_stream().fuse();
+        let mut reader = BodyReader { pieces, byte_count: 0, max_bytes, limit, connection };
         let error = match self.write_file(&mut reader).await? {
             Ok(body) => return Ok(body),
             Err(error) => error,
@@ -154,15 +151,15 @@ impl BodyReceiver {
     /// error is the client's, and the inner one is this host's.
     async fn write_file(&self, reader: &mut BodyReader<'_>) -> Result<io::Result<ReceivedBody>, ApiError> {
         let mut file = tempfile::spooled_tempfile_in(BUFFER_BYTES, &self.node.data_directory);
-        let (mut reservations, mut reserved_bytes, mut client_time) = (Vec::new(), 0, Duration::ZERO);
+        let (mut reservation, mut client_time) = (None, Duration::ZERO);
         let mut digest = Digest::new(CHECKSUM_ALGORITHM);
         let large_buffer = self.large_buffer.try_acquire();
         let write_bytes = if large_buffer.is_ok() { LARGE_WRITE_BYTES } else { WRITE_BYTES };
         loop {
-            let (has_space, start_time) = (!reservations.is_empty(), Instant::now());
+            let (has_space, start_time) = (reservation.is_some(), Instant::now());
             let buffer = tokio::select! {
                 buffer = reader.read_buffer(if has_space { write_bytes } else { BUFFER_BYTES }) => buffer?,
-                () = self.budget.wait_for_contention(MIN_HOLD_TIME.saturating_sub(client_time)), if has_space => {
+                () = self.space.wait_for_contention(MIN_HOLD_TIME.saturating_sub(client_time)), if has_space => {
                     return Ok(Err(io::Error::other("other requests need the space; try again later")));
                 }
             };
@@ -171,18 +168,12 @@ impl BodyReceiver {
                 break;
             }
             // A body that fits in one buffer stays in memory.
-            while reader.byte_count > reserved_bytes.max(BUFFER_BYTES as u64) {
-                let (reservation, budget) = tokio::select! {
-                    biased;
-                    reservation = self.budget.reserve_bytes(1) => (reservation, &self.budget),
-                    reservation = self.overflow.reserve_bytes(1) => {
-                        // It covers the whole body, so another one of the same size need not wait.
-                        reservations.clear();
-                        (reservation, &self.overflow)
-                    }
+            if reader.byte_count > BUFFER_BYTES as u64 {
+                let current = match reservation.take() {
+                    Some(current) => current,
+                    None => self.space.reserve_file(reader.max_bytes).await,
                 };
-                reservations.push(reservation);
-                reserved_bytes = budget.get_unit_bytes().saturating_add(reserved_bytes);
+                reservation.insert(current).reserve_bytes(reader.byte_count).await;
             }
             digest.update(&buffer);
             file = match run_file_operation(move || file.write_all(&buffer).map(|()| file)).await {
@@ -190,15 +181,11 @@ impl BodyReceiver {
                 Err(error) => return Ok(Err(error)),
             };
         }
+        reservation.iter().for_each(BodyReservation::release_unused_claim);
         let guard = reader.connection.create_guard();
         Ok(file.rewind().map(|()| {
             let (file, checksum) = (Mutex::new(file), digest.finalize());
-            ReceivedBody(Arc::new(BufferedBody {
-                file,
-                checksum,
-                _reservations: reservations,
-                _guard: guard,
-            }))
+            ReceivedBody(Arc::new(BufferedBody { file, checksum, _reservation: reservation, _guard: guard }))
         }))
     }
 }
@@ -206,6 +193,8 @@ impl BodyReceiver {
 struct BodyReader<'a> {
     pieces: Fuse<BodyDataStream>,
     byte_count: u64,
+    /// The declared length, or else that of `limit`.
+    max_bytes: u64,
     limit: BodyLimit,
     connection: &'a Connection,
 }

@@ -7,7 +7,7 @@ use cistern_code::Buffer;
 use cistern_code::certificates::{
     CertificateBundle, CertificateShard, HeightMask, get_interval, get_interval_heights,
 };
-use cistern_ledger::{Certificate, encode_proof_prefix};
+use cistern_ledger::Certificate;
 use cistern_protocol::{
     CertificateJob, CertificateOutcome, CertificateResponse, IntervalClaim, IntervalReport, JobError,
     LocalError, MAX_CERTIFICATE_PAYLOAD_BYTES, MAX_SHARD_PAYLOAD_BYTES, Outcome, Request, ShardSet,
@@ -54,22 +54,6 @@ impl Executor {
     /// Returns whether the block at `height` waits for a certificate that the store has lost.
     pub(crate) fn is_certificate_lost(&self, height: u64) -> bool {
         self.context.find_lost_certificate(height..height.saturating_add(1)).is_some()
-    }
-
-    /// Sends the bytes that precede the record of `height` in its proof, unless `reply` is closed
-    /// before its turn.
-    pub fn read_proof_prefix(
-        &self,
-        height: u64,
-        reply: tokio::sync::oneshot::Sender<Result<Vec<u8>, LocalError>>,
-    ) {
-        self.context.spawn_task(&self.proof_worker, move |context| {
-            if reply.is_closed() {
-                return;
-            }
-            let headers = context.finish_job(context.store.read_proof_headers(height));
-            _ = reply.send(headers.map(|headers| encode_proof_prefix(&*context.genesis.ledger, &headers)));
-        });
     }
 }
 

@@ -26,6 +26,7 @@ mod maintenance;
 mod manifests;
 mod output;
 mod pieces;
+mod proof;
 mod reads;
 mod restoration;
 mod scratch;
@@ -54,6 +55,7 @@ pub(crate) use self::output::enlarge_pipe;
 pub use self::output::{
     BlockReceiver, OutputConfig, OutputError, OutputTarget, Sink, create_channel_sink, open_output,
 };
+pub(crate) use self::proof::ProofPrefix;
 use self::reads::SymbolCache;
 pub use self::submit::SubmitError;
 use self::worker::{Worker, WorkerThreads};

@@ -3,5 +3,6 @@
 mod harness;
 mod lifecycle;
 mod manifests;
+mod reads;
 mod restore;
 mod sync;

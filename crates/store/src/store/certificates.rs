@@ -134,41 +134,51 @@ impl Store {
 
     /// Returns the headers that prove the block at `height`, for [`cistern_ledger::encode_proof_prefix`].
     pub fn read_proof_headers(&self, height: u64) -> Result<Vec<(Header, Option<Certificate>)>> {
+        let mut proof = Vec::new();
+        self.visit_proof_headers(height, &mut |header, certificate| proof.push((header, certificate)))?;
+        Ok(proof)
+    }
+
+    /// Passes the result of [`read_proof_headers`](Self::read_proof_headers) to `on_header`, one header at a time.
+    pub fn visit_proof_headers(
+        &self,
+        height: u64,
+        on_header: &mut dyn FnMut(Header, Option<Certificate>),
+    ) -> Result<()> {
         let next_height = self.get_next_height();
         if height >= next_height {
             return Err(StoreError::UnknownHeight { height, next_height });
         }
-        let mut proof = Vec::new();
-        self.collect_handovers(0..height, &mut proof)?;
+        self.collect_handovers(0..height, on_header)?;
         let heights = height..next_height.min(height.next_multiple_of(CHECKPOINT_INTERVAL) + 1);
         let (certified_height, certificate) = (self.read_certificates(heights)?.into_iter().next())
             .expect("checkpoints and the last stored header are certified");
-        proof.extend(self.read_headers(height..certified_height + 1)?.into_iter().map(|header| {
+        for header in self.read_headers(height..certified_height + 1)? {
             let certificate = (header.height == certified_height).then(|| certificate.clone());
-            (header, certificate)
-        }));
-        Ok(proof)
+            on_header(header, certificate);
+        }
+        Ok(())
     }
 
     /// Bisects `heights`. A range that ends with the validators that it starts with needs no handover.
     fn collect_handovers(
         &self,
         heights: Range<u64>,
-        proof: &mut Vec<(Header, Option<Certificate>)>,
+        on_header: &mut dyn FnMut(Header, Option<Certificate>),
     ) -> Result<()> {
         if self.read_cursor(heights.start)?.validators == self.read_cursor(heights.end)?.validators {
             return Ok(());
         }
         if heights.end - heights.start > CHECKPOINT_INTERVAL {
             let middle = heights.start.midpoint(heights.end);
-            self.collect_handovers(heights.start..middle, proof)?;
-            return self.collect_handovers(middle..heights.end, proof);
+            self.collect_handovers(heights.start..middle, on_header)?;
+            return self.collect_handovers(middle..heights.end, on_header);
         }
         let mut certificates = BTreeMap::from_iter(self.headers.read_certificates(heights.clone())?);
         for header in self.read_headers(heights)? {
             if self.genesis.ledger.get_handover(&header).is_some() {
                 let certificate = certificates.remove(&header.height);
-                proof.push((header, certificate));
+                on_header(header, certificate);
             }
         }
         Ok(())

@@ -10,7 +10,7 @@ const CONTENTION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Bytes are reserved in whole units, so the number of units also bounds the number of holders.
 #[derive(Clone)]
-pub(super) struct Budget {
+pub(crate) struct Budget {
     units: Arc<Semaphore>,
     unit_count: u32,
     unit_bytes: u64,
@@ -19,7 +19,7 @@ pub(super) struct Budget {
 }
 
 impl Budget {
-    pub(super) fn new(total_bytes: u64, unit_count: u32) -> Self {
+    pub(crate) fn new(total_bytes: u64, unit_count: u32) -> Self {
         let unit_bytes = total_bytes.div_ceil(unit_count.into()).max(1);
         Self {
             units: Arc::new(Semaphore::new(unit_count as usize)),
@@ -29,20 +29,21 @@ impl Budget {
         }
     }
 
-    pub(super) fn get_unit_bytes(&self) -> u64 {
-        self.unit_bytes
+    /// Counts the caller as a waiting request until the result is dropped.
+    pub(crate) fn register_waiter(&self) -> watch::Receiver<()> {
+        self.waiters.subscribe()
     }
 
     /// Waits for `byte_count` bytes, or for the whole budget if that is less.
-    pub(super) async fn reserve_bytes(&self, byte_count: u64) -> OwnedSemaphorePermit {
+    pub(crate) async fn reserve_bytes(&self, byte_count: u64) -> OwnedSemaphorePermit {
         let unit_count = byte_count.div_ceil(self.unit_bytes).clamp(1, self.unit_count.into());
-        let _waiter = self.waiters.subscribe();
+        let _waiter = self.register_waiter();
         self.units.clone().acquire_many_owned(unit_count as u32).await.expect("the semaphore is never closed")
     }
 
     /// Returns once `min_hold_time` has passed and another request waits. A holder that waits for its client must
     /// then release its reservation.
-    pub(super) async fn wait_for_contention(&self, min_hold_time: Duration) {
+    pub(crate) async fn wait_for_contention(&self, min_hold_time: Duration) {
         sleep(min_hold_time).await;
         while self.waiters.receiver_count() == 0 {
             sleep(CONTENTION_POLL_INTERVAL).await;

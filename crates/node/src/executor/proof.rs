@@ -1,0 +1,62 @@
+//! Encodes proofs one header at a time, since a proof grows with the handovers.
+
+use std::io::{self, BufWriter, Seek, Write};
+
+use cistern_ledger::encode_proof_start;
+use cistern_protocol::LocalError;
+use tempfile::SpooledTempFile;
+use tokio::sync::oneshot;
+
+use super::Executor;
+use super::context::Context;
+
+/// The bytes that precede the record in a proof.
+pub(crate) struct ProofPrefix {
+    /// Positioned at its start.
+    pub(crate) file: SpooledTempFile,
+    pub(crate) byte_count: usize,
+}
+
+impl Executor {
+    /// Writes the proof prefix of `height` to the empty `file`, unless `reply` is closed before its turn.
+    pub(crate) fn read_proof_prefix(
+        &self,
+        height: u64,
+        file: SpooledTempFile,
+        reply: oneshot::Sender<Result<ProofPrefix, LocalError>>,
+    ) {
+        self.context.spawn_task(&self.proof_worker, move |context| {
+            if !reply.is_closed() {
+                _ = reply.send(write_proof_prefix(context, height, file));
+            }
+        });
+    }
+}
+
+fn write_proof_prefix(
+    context: &Context,
+    height: u64,
+    file: SpooledTempFile,
+) -> Result<ProofPrefix, LocalError> {
+    let (mut writer, mut header_count) = (BufWriter::new(file), 0);
+    let mut write_result = writer.write_all(&encode_proof_start(0));
+    context.finish_job(context.store.visit_proof_headers(height, &mut |header, certificate| {
+        if write_result.is_ok() {
+            let mut prefix = Vec::new();
+            context.genesis.ledger.write_record_prefix(&header, certificate.as_ref(), &mut prefix);
+            write_result = writer.write_all(&prefix);
+            header_count += 1;
+        }
+    }))?;
+    (write_result.and_then(|()| finish_prefix(writer, header_count)))
+        .map_err(|error| LocalError(format!("cannot buffer the proof in the data directory: {error}")))
+}
+
+fn finish_prefix(writer: BufWriter<SpooledTempFile>, header_count: u32) -> io::Result<ProofPrefix> {
+    let mut file = writer.into_inner()?;
+    let byte_count = file.stream_position()? as usize;
+    file.rewind()?;
+    file.write_all(&encode_proof_start(header_count))?;
+    file.rewind()?;
+    Ok(ProofPrefix { file, byte_count })
+}

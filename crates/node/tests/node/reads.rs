@@ -1,0 +1,49 @@
+//! Reads of one block through the library.
+
+use bytes::Bytes;
+use cistern_node::{Node, NodeConfig, NodeHooks, StreamError};
+use futures_util::TryStreamExt;
+
+use crate::harness::*;
+
+const MAX_READ_COUNT: u64 = 128;
+
+#[tokio::test]
+async fn paused_reads_are_limited_and_resume_on_a_runtime_without_timers() {
+    let network = Network::new();
+    // The bodies of the reads are four times the budget for stored blocks.
+    let config = NodeConfig { memory_limit_bytes: 64 << 20, ..network.create_config(0, &[]) };
+    let node = Node::start(config, NodeHooks::default()).await.unwrap();
+    network.submit_records(&node, 0..BLOCK_COUNT).await;
+    let (handle, mut reads) = (node.get_handle(), Vec::new());
+    let heights = (0..BLOCK_COUNT).filter(|&height| network.records[height as usize].body.len() > 40_000);
+    for height in heights.take(MAX_READ_COUNT as usize) {
+        let mut stream = handle.open_stream(height, Some(height), false).await.unwrap();
+        reads.push((height, stream.try_next().await.unwrap().unwrap(), stream));
+    }
+    let error = handle.open_stream(0, Some(0), false).await.err();
+    assert_eq!(error, Some(StreamError::LimitReached { max_count: MAX_READ_COUNT as usize, kind: "reads" }));
+    let finish_reads = move || {
+        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        for (height, first_piece, stream) in reads {
+            let pieces: Vec<Bytes> = runtime.block_on(stream.try_collect()).unwrap();
+            network.assert_records(&[first_piece.to_vec(), pieces.concat()].concat(), height..height + 1);
+        }
+    };
+    tokio::task::spawn_blocking(finish_reads).await.unwrap();
+}
+
+#[tokio::test]
+async fn read_above_the_tip_fails_or_waits_for_its_block_or_the_stop() {
+    let network = Network::new();
+    let node = network.start_node(0, &[]).await;
+    let handle = node.get_handle();
+    let error = handle.open_stream(5, Some(5), false).await.err();
+    assert_eq!(error, Some(StreamError::AboveTip { height: 5, next_height: 0 }));
+    let early_read = handle.open_stream(5, Some(5), true).await.unwrap();
+    let late_read = handle.open_stream(50, Some(50), true).await.unwrap();
+    network.submit_records(&node, 0..10).await;
+    network.assert_records(&read_stream(early_read).await.unwrap(), 5..6);
+    stop_node(node).await;
+    assert!(matches!(read_stream(late_read).await, Err(StreamError::Stopped(_))));
+}
