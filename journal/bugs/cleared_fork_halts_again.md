@@ -20,5 +20,13 @@ the operator has chosen the held chain at those heights. `import` and a POST can
 records wholly above the recorded block still halt. So does a fork whose evidence text was lost on a full disk, or
 deleted.
 
-**Tests.** `crates/node/tests/executor/cleared_fork.rs`, `crates/protocol/tests/protocol/branches.rs`, and
+**Why both stay.** The evidence has one block of the abandoned branch, often from a single header. A header below it belongs
+to that branch or to a third one, and only the headers in between, which the node never had, tell which. Halting on it would
+let any peer with the abandoned branch halt the node once for each height. Likewise, posted records above it belong to that
+branch or to a new fork. Refusing them without a halt would hide every later fork that a ledger posts. Answering 409 with the
+recorded height was considered too: after a repeat of held blocks `next_height` is the tip again, so a new fork would loop
+and never halt.
+
+**Tests.** `crates/node/tests/executor/cleared_fork.rs`, which has an expected failure for each of the two cases,
+`crates/protocol/tests/protocol/branches.rs`, and
 `checks/regressions/cleared_fork_halts_again.py`.

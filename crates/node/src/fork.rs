@@ -21,8 +21,8 @@ use cistern_store::file_system::inherit_owner;
 use cistern_store::{Store, StoreError};
 use rustix::fs::{Mode, OFlags};
 
-pub(crate) use self::cleared::Branch;
 use self::cleared::classify_branch;
+pub(crate) use self::cleared::{Branch, appends_abandoned_block};
 use crate::clock::read_clocks;
 use crate::node::NodeError;
 
@@ -118,7 +118,12 @@ impl Fork {
         if path.exists() {
             return ForkError::Recorded { conflict, path };
         }
-        match write_evidence(directory, &format!("{conflict}\n{}", self.evidence)) {
+        let result = write_evidence(directory, &format!("{conflict}\n{}", self.evidence));
+        // `clear-fork` must find the held chain, also after a kill.
+        if let Err(error) = store.sync_header(store.get_next_height().saturating_sub(1)) {
+            tracing::error!("cannot sync the held headers: {error}");
+        }
+        match result {
             Ok(()) => ForkError::Recorded { conflict, path },
             Err(cause) => {
                 tracing::error!("fork evidence:\n{}", self.evidence);

@@ -13,7 +13,7 @@ use cistern_store::StoreError;
 
 use super::Report;
 use super::context::Context;
-use crate::fork::{Branch, Fork};
+use crate::fork::{Branch, Fork, appends_abandoned_block};
 
 /// Why blocks were not stored.
 #[derive(Debug, thiserror::Error)]
@@ -57,6 +57,9 @@ pub(super) fn verify_headers(
     batch: &HeaderBatch,
     can_probe: bool,
 ) -> Result<VerifiedHeaders, BlockError> {
+    if appends_abandoned_block(&*context.genesis.ledger, &context.store, batch) {
+        return Err(BlockError::ClearedFork { probe_height: None });
+    }
     let intact_next_height = context.get_intact_next_height();
     let pending_cursor = context.pending_headers.get_end_cursor(intact_next_height);
     if pending_cursor.is_none() || batch.first_height <= intact_next_height {

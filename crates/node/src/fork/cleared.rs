@@ -7,7 +7,7 @@ use std::fs::{self, File};
 use std::io::Read;
 use std::path::Path;
 
-use cistern_ledger::BlockId;
+use cistern_ledger::{BlockId, HeaderBatch, Ledger};
 use cistern_store::Store;
 
 use super::{EVIDENCE_FILE_NAME, read_held_id};
@@ -47,14 +47,27 @@ pub(super) fn classify_branch(store: &Store, received_ids: &[(u64, BlockId)]) ->
     }
 }
 
+/// Whether `batch` has an abandoned block above the tip of `store`, which has then lost headers of the held chain.
+pub(crate) fn appends_abandoned_block(ledger: &dyn Ledger, store: &Store, batch: &HeaderBatch) -> bool {
+    iter_cleared_conflicts(store).any(|(height, _, abandoned_id)| {
+        height >= store.get_next_height()
+            && batch.get_heights().contains(&height)
+            && batch.expand_headers(ledger).iter().flatten().any(|header| header.id == abandoned_id)
+    })
+}
+
 /// Skips evidence that is unreadable, or whose held block the store no longer has. That fork then halts again.
 fn list_abandoned_blocks(store: &Store) -> impl Iterator<Item = (u64, BlockId)> {
-    let paths =
-        fs::read_dir(store.get_directory_path()).into_iter().flatten().flatten().map(|entry| entry.path());
-    paths.filter(|path| is_cleared_evidence(path)).filter_map(|path| {
-        let (height, held_id, received_id) = read_conflict(&path)?;
+    iter_cleared_conflicts(store).filter_map(|(height, held_id, received_id)| {
         (read_held_id(store, height)? == held_id).then_some((height, received_id))
     })
+}
+
+/// The height, the held id and the received id in each readable file of cleared evidence.
+fn iter_cleared_conflicts(store: &Store) -> impl Iterator<Item = (u64, BlockId, BlockId)> {
+    let paths =
+        fs::read_dir(store.get_directory_path()).into_iter().flatten().flatten().map(|entry| entry.path());
+    paths.filter(|path| is_cleared_evidence(path)).filter_map(|path| read_conflict(&path))
 }
 
 fn is_cleared_evidence(path: &Path) -> bool {

@@ -4,6 +4,7 @@ use cistern_ledger::{ChainParameters, reference};
 use cistern_node::SubmitError;
 use cistern_node::internal::{check_not_halted, clear_evidence};
 use cistern_protocol::JobError;
+use cistern_store::Store;
 
 use crate::chain::{BLOCK_COUNT, Chain};
 use crate::harness::Harness;
@@ -65,4 +66,43 @@ fn other_branch_halts_a_cleared_node_and_both_stay_cleared() {
             ));
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: cleared_fork_halts_again")]
+fn third_branch_below_the_cleared_height_halts_the_node() {
+    let (mut harness, _) = clear_fork();
+    let result = offer_header(&mut harness, &generate_branch(50, 2), 55);
+    assert!(matches!(result, Err(JobError::Conflict(_))), "known issue: cleared_fork_halts_again");
+}
+
+#[test]
+#[should_panic(expected = "known issue: cleared_fork_halts_again")]
+fn submission_of_a_cleared_branch_above_the_cleared_height_halts_nothing() {
+    let (mut harness, abandoned) = clear_fork();
+    harness.submit_blocks(abandoned.encode_stream(70..80)).unwrap_err();
+    assert!(check_not_halted(harness.directory.path()).is_ok(), "known issue: cleared_fork_halts_again");
+}
+
+#[test]
+fn held_headers_are_durable_at_a_halt() {
+    let held = generate_branch(0, 0);
+    let mut harness = Harness::new(&held.genesis);
+    harness.append_headers(0, held.encode_headers(0..70)).unwrap();
+    offer_header(&mut harness, &generate_branch(50, 1), 60).unwrap_err();
+    assert_eq!(Store::open_read_only(&harness.directory, &held.genesis).unwrap().get_next_height(), 70);
+}
+
+#[test]
+fn cleared_branch_does_not_replace_lost_headers() {
+    let ((cleared, abandoned), held) = (clear_fork(), generate_branch(0, 0));
+    let mut harness = Harness::new(&held.genesis);
+    for entry in std::fs::read_dir(&cleared.directory).unwrap().map(Result::unwrap) {
+        if entry.file_name().to_string_lossy().starts_with("fork-evidence.") {
+            std::fs::copy(entry.path(), harness.directory.path().join(entry.file_name())).unwrap();
+        }
+    }
+    let result = harness.append_headers(0, abandoned.encode_headers(0..70));
+    assert_eq!((result, harness.next_height), (Err(JobError::ClearedConflict { probe_height: None }), 0));
+    harness.append_headers(0, held.encode_headers(0..70)).unwrap();
 }
