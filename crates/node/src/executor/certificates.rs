@@ -164,9 +164,10 @@ pub(super) fn encode_certificates(
     heights: HeightMask,
 ) -> Result<Buffer, StoreError> {
     let mut payload = Vec::new();
-    for entry in
-        store.read_interval(interval)?.certificates.into_iter().filter(|entry| heights.contains(entry.0))
-    {
+    // A certificate that has outlived its header may be of another branch.
+    let next_height = store.get_next_height();
+    let certificates = store.read_interval(interval)?.certificates.into_iter();
+    for entry in certificates.filter(|entry| heights.contains(entry.0) && entry.0 < next_height) {
         let item = encode_item(&entry);
         if (payload.len() + item.len()) as u64 <= MAX_CERTIFICATE_PAYLOAD_BYTES {
             payload.extend(item);
@@ -182,10 +183,13 @@ pub(super) fn encode_shards(
 ) -> Result<Buffer, StoreError> {
     let mut payload = Vec::new();
     for interval in intervals {
+        let next_height = store.get_next_height();
         let mut record = store.read_interval(interval)?;
         let raw_heights = record.compute_summary().raw_heights;
         let sample_height = find_sample_height(interval, sample_offset, raw_heights);
-        let sample = sample_height.and_then(|height| record.certificates.remove(&height));
+        let sample = sample_height
+            .filter(|&height| height < next_height)
+            .and_then(|height| record.certificates.remove(&height));
         // Older releases use only the first four shards, so those that stand in for raw certificates precede the others.
         record.shards.sort_by_key(|shard| (shard.heights - raw_heights).is_empty());
         let item = encode_shard_response(ShardResponse { raw_heights, sample, shards: record.shards });
@@ -303,5 +307,35 @@ fn classify_error(error: StoreError) -> JobError {
     match error {
         StoreError::InvalidCertificate { .. } => JobError::Lie(error.to_string()),
         error => JobError::Local(LocalError(error.to_string())),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cistern_ledger::{ChainCursor, ChainParameters, reference, verify_records};
+
+    use super::*;
+
+    #[test]
+    fn certificates_that_outlived_their_headers_are_not_served() {
+        let mut builder = reference::ChainBuilder::new(&ChainParameters::default()).unwrap();
+        let records = Vec::from_iter(
+            (0..10).map(|height| builder.append_block(height * 5000, vec![0].into(), height == 9)),
+        );
+        let (directory, genesis) = (tempfile::tempdir().unwrap(), builder.get_genesis());
+        let (store, ledger) = (Store::open(&directory, genesis).unwrap(), &*genesis.ledger);
+        store
+            .append_headers(&verify_records(ledger, &ChainCursor::new(ledger), &records, |_| None).unwrap())
+            .unwrap();
+        let verified = store.verify_certificates(&[(5, builder.certify_header(&records[5].header))]).unwrap();
+        store.write_certificates(&verified).unwrap();
+
+        // The headers are not synced, so this is the store after a kill.
+        let store = Store::open_read_only(&directory, genesis).unwrap();
+        assert_eq!((store.get_next_height(), store.read_interval(0).unwrap().certificates.len()), (1, 1));
+        assert!(encode_certificates(&store, 0, !HeightMask::default()).unwrap().is_empty());
+        let response: ShardResponse =
+            postcard::from_bytes(&encode_shards(&store, 0..1, Some(0)).unwrap()).unwrap();
+        assert_eq!(response.sample, None);
     }
 }

@@ -14,6 +14,7 @@ use parking_lot::{Mutex, MutexGuard};
 use super::delivery::Stream;
 use super::pieces::PieceCache;
 use super::restoration::PendingHeaders;
+use super::serve::CachedShardResponse;
 use super::worker::Worker;
 use super::{ExecutorOptions, Report};
 use crate::directory::is_slice_id_assigned;
@@ -74,6 +75,7 @@ pub(super) struct Context {
     pub(super) options: ExecutorOptions,
     /// Certificates that were decoded from shards, by interval and height. The protocol decides which stay.
     pub(super) recovered_certificates: Mutex<BTreeMap<u64, BTreeMap<u64, Certificate>>>,
+    pub(super) shard_response: Mutex<Option<CachedShardResponse>>,
     report: Box<dyn Fn(Report) + Send + Sync>,
     /// Locked from taking a snapshot until it is reported, so that snapshots arrive in order.
     published: Mutex<Published>,
@@ -118,6 +120,7 @@ impl Context {
             pool,
             options,
             recovered_certificates: Mutex::default(),
+            shard_response: Mutex::default(),
             report,
             published,
             body_permit: Mutex::default(),

@@ -1,7 +1,9 @@
 //! Reads the data that peers request. Every number in a request is untrusted.
 
 use std::ops::Range;
+use std::time::{Duration, Instant};
 
+use cistern_code::certificates::IntervalSummary;
 use cistern_code::{Buffer, KnownSymbol};
 use cistern_protocol::{
     MAX_BODIES_PER_REQUEST, MAX_BODY_BATCH_BYTES, MAX_HEADER_PAYLOAD_BYTES, MAX_HEADERS_PER_REQUEST,
@@ -18,6 +20,18 @@ const LOCAL_FAULT_RETRY_MS: u32 = 1000;
 
 /// A larger body is served only in pieces, so that a client cannot make the node hold all of it in memory.
 const MAX_WHOLE_BODY_BYTES: u64 = 2 << 20;
+
+/// The shards of an interval whose raw certificates exceed the cap by this much are not read again for each request.
+const MIN_CACHED_EXCESS_BYTES: u64 = 64 << 10;
+/// A response may count toward a proof that the bundle is saved, so its shards must have been read recently.
+const SHARD_RESPONSE_LIFETIME: Duration = Duration::from_secs(5);
+
+/// The last response with the shards of a large file. All nodes ask each other for those before they prune.
+pub(super) struct CachedShardResponse {
+    key: (Range<u64>, Option<u8>, IntervalSummary),
+    read_at: Instant,
+    payload: Vec<u8>,
+}
 
 /// `None` if the data is not held or the request exceeds a limit.
 type ReadResult = Result<Option<Buffer>, StoreError>;
@@ -55,6 +69,27 @@ pub(super) fn copy_symbol(context: &Context, symbol: Option<&KnownSymbol>) -> Re
     Ok(context.pool.take_copy(&symbol))
 }
 
+fn read_shards(
+    context: &Context,
+    intervals: Range<u64>,
+    sample_offset: Option<u8>,
+) -> Result<Buffer, StoreError> {
+    let summary = context.store.get_interval_summary(intervals.start);
+    if summary.excess_bytes < MIN_CACHED_EXCESS_BYTES {
+        return encode_shards(&context.store, intervals, sample_offset);
+    }
+    let (key, read_at) = ((intervals.clone(), sample_offset, summary), Instant::now());
+    if let Some(cached) = &*context.shard_response.lock()
+        && cached.key == key
+        && cached.read_at.elapsed() < SHARD_RESPONSE_LIFETIME
+    {
+        return Ok(cached.payload.clone().into());
+    }
+    let payload = encode_shards(&context.store, intervals, sample_offset)?;
+    *context.shard_response.lock() = Some(CachedShardResponse { key, read_at, payload: payload.to_vec() });
+    Ok(payload)
+}
+
 fn read_response(context: &Context, request: Request) -> ReadResult {
     let has_valid_count =
         |heights: &Range<u64>, limit| (1..=limit).contains(&heights.end.saturating_sub(heights.start));
@@ -73,7 +108,7 @@ fn read_response(context: &Context, request: Request) -> ReadResult {
             encode_certificates(&context.store, interval, heights).map(Some)
         }
         Request::CertificateShards { intervals, sample_offset } => {
-            encode_shards(&context.store, intervals, sample_offset).map(Some)
+            read_shards(context, intervals, sample_offset).map(Some)
         }
         Request::Manifest { epoch } => {
             Ok(context.store.read_manifest(epoch)?.map(|manifest| manifest.encode().into()))

@@ -178,3 +178,26 @@ fn reads_of_a_large_certificate_file_take_turns() {
     });
     assert_eq!(max_reader_count.load(Ordering::SeqCst), 1);
 }
+
+#[test]
+fn large_file_is_not_read_for_each_request_for_its_shards() {
+    const REQUEST_COUNT: usize = 100;
+    let chain = CertifiedChain::new();
+    let (mut harness, open_count) = (chain.start_harness(600), Arc::new(AtomicUsize::new(0)));
+    let hook_count = open_count.clone();
+    harness
+        .file_system
+        .open_hook
+        .get_or_init(|| Box::new(move || _ = hook_count.fetch_add(1, Ordering::SeqCst)));
+    for end_height in [250, 256] {
+        chain.add_certificates(&harness, 1..end_height);
+        open_count.store(0, Ordering::SeqCst);
+        let expected_root = chain.encode_bundle(1..end_height).get_root();
+        for _ in 0..REQUEST_COUNT {
+            let payload = harness.serve_request(SHARD_REQUEST).unwrap();
+            let (_, _, shards): ShardResponse = postcard::from_bytes(&payload).unwrap();
+            assert_eq!(shards[0].compute_root(), expected_root);
+        }
+        assert!(open_count.load(Ordering::SeqCst) < REQUEST_COUNT);
+    }
+}
