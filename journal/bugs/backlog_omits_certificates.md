@@ -17,8 +17,8 @@ headers explain.
 **Rejected.** Requiring most peers to have caught up: no neighbor of the first node could, so every backlog would wait for
 the timeout. Sending certificates with more headers only moves the limit.
 
-**Cost.** If no such peer appears, uncertified blocks of the batch wait 25 s. One lying or older neighbor ends a node's wait
-early, which leaves the vote as it was before.
+**Cost.** If no such peer appears, uncertified blocks of the batch wait 25 s. One lying or older neighbor clears the flag
+early, so a follower [also waits on its own](backlog_lying_neighbor.md).
 
 **Tests.** The tests about a backlog and `index_is_void_once_its_sender_announces_further_certificates` in
 `certificates/spreading.rs`, and `checks/regressions/backlog_omits_certificates.py`.

@@ -11,14 +11,18 @@ halted node exited after 3 s, and `rebuild` waited for 3 s.
 **Fix.** A node that halts sends its held headers as `ForkEvidence`, a control message behind a capability bit, which
 passes queued payloads. The receiver verifies it like a response, once for each connection, when its own chain has reached that height. The message also tells that
 its sender has halted: a halted node serves until each conflicting peer has sent it or left, for at most 30 s. `rebuild`
-waits up to 30 s, not 3, for a peer that claims another block at a held height.
+waits up to 30 s, not 3, for a peer that claims another block at a held height, or a plausible later tip while none of its
+tips has matched. A peer's first tip is compared even while it has an overdue request.
 
 **Rejected.** Longer waits alone: the header can queue behind a batch that takes 44 s. Exit code 3 for an open
 comparison gives one liar a veto.
 
 **Cost.** A liar that claims a false tip and withholds its header delays the exit of `rebuild` by up to 30 s. A halted
-node may take 30 s to exit, also after SIGTERM. A peer that needs over 30 s for one header looks like that liar, and is
-still missed. A claim above the held tip looks like the next block, and gets 3 s.
+node may take 30 s to exit, also after SIGTERM.
+
+**Left.** A peer that needs over 30 s for one header is still missed. Until the header arrives, the node has received the same
+bytes as from that liar, beside whom a rebuild must finish. A longer wait only moves the limit, so no safe fix exists.
+`rebuild_is_not_done_while_a_peer_claims_another_block` is an expected failure.
 
 **Tests.** `crates/protocol/tests/protocol/branches.rs`,
 `complete_rebuild_waits_longer_for_a_peer_that_claims_another_block`, and `checks/regressions/fork_slow_peer.py`.

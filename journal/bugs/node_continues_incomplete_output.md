@@ -1,19 +1,22 @@
-# A node continued an incomplete file and said nothing
+# A node continued an incomplete file
 
 **Found by.** Admitted in the journal of an earlier round; a model wrote the script.
 
-**Symptom.** `node --output` continued a file that lacked 497 certificates of the network.
+**Symptom.** `node --output` continued a file that lacked 497 certificates of the network. `node --full-rebuild` had the
+opposite fault: it refused its own file at every start once any peer had supplied a certificate after its block.
 
-**Cause.** Only a full rebuild compared the records of a file with the certificates.
+**Cause.** `--full-rebuild` decided whether a start compares the records with the certificates, whoever had written them.
 
-**Fix.** The scan, the scrub and each delivery report records without a certificate. The node logs a warning with the first
-height whose certificate it holds, whenever that certificate arrives. The file stays as it is.
+**Fix.** `node` checks a file like `rebuild` when it first takes it over, with or without `--full-rebuild`, and exits 1 with
+the offset. The output checkpoint then records that a follower has accepted the file, so no restart depends on a late
+certificate. The mark follows the older fields, and a checkpoint without it counts as accepted, so an upgrade stops no node.
+A certificate that arrives after the node has written its record is logged as a warning.
 
-**Rejected.** Refusing the file: a ledger may post a certificate after its block, so a correct follower could never restart.
-Rewriting it: every later record would move under its consumers.
+**Rejected.** For that last case, each remedy is worse. Exiting or pausing the output lets one late certificate stop every
+follower. Truncating or inserting moves records that consumers have read, and one old certificate would rewrite 14 TB.
 
-**Cost.** About 40 bytes of memory for each interval with such a record. In an unchanged file, the warning waits for the
-scrub.
+**Cost.** The first start on an existing file reads every record prefix, and waits for denials as `rebuild` does.
+`node --full-rebuild` no longer refuses a file that it has continued before; `rebuild` does.
 
-**Tests.** `existing_and_new_records_without_a_certificate_are_reported`,
+**Tests.** `node_refuses_an_incomplete_file_unless_it_has_continued_that_file_before`,
 `certificate_that_arrives_after_its_record_is_reported`, and `checks/regressions/node_continues_incomplete_output.py`.

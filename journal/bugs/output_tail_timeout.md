@@ -10,5 +10,7 @@
   a later header, since a body may contain one.
 - **Cost:** a file that is up to 20 blocks ahead of every peer, and is damaged across that end, is refused although later
   headers would repair it. It is unchanged, and the same command succeeds later.
-- **Left:** on a halted chain the tip is never recent, so the command still ends in its timeout.
-- **Tests:** `unrepairable_damage_near_the_end_is_refused_before_the_timeout`, `checks/regressions/output_tail_timeout.py`.
+- **Halted chain:** its tip is never recent, and a peer with later headers may yet connect, so `rebuild` waits for its timeout.
+  It then exits 1 with that error if the longest chain of its peers is its own.
+- **Tests:** `unrepairable_damage_near_the_end_is_refused_before_the_timeout`,
+  `unrepairable_damage_is_an_error_also_on_a_halted_chain`, `checks/regressions/output_tail_timeout.py`.

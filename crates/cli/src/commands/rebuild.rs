@@ -20,7 +20,7 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(600);
 const TIP_WAIT_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a complete rebuild waits for headers that may show a fork. The claims that they answer may be lies.
 const FORK_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
-/// The same for a peer that claims another block than the held one. It exceeds the timeout of a request to a silent peer.
+/// The same for a peer that may be on another branch. It exceeds the timeout of a request to a silent peer.
 const BRANCH_COMPARISON_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a rebuild that is done at its timeout still waits for the current write.
 const MIN_CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -201,6 +201,7 @@ impl Monitor {
         match &status.local_error {
             _ if !is_expired => Ok(false),
             Some(error) => bail!("a fault of this host lasted until the timeout: {error}"),
+            None if let Some(cause) = &status.output_refusal => bail!("{cause}"),
             None => bail!(Unavailable(self.explain_failure(status))),
         }
     }
@@ -316,6 +317,16 @@ mod tests {
         assert!(!monitor.check_done(&status, SECOND).unwrap());
         assert!(!monitor.check_done(&status, BRANCH_COMPARISON_TIMEOUT).unwrap());
         assert!(monitor.check_done(&status, SECOND + BRANCH_COMPARISON_TIMEOUT).unwrap());
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: fork_slow_peer")]
+    fn rebuild_is_not_done_while_a_peer_claims_another_block() {
+        let mut monitor = Monitor::new(None, None);
+        let status = Status { ready: true, is_comparing_branches: true, ..create_status(100, 100) };
+        for elapsed_s in 0..60 {
+            assert!(!monitor.check_done(&status, elapsed_s * SECOND).unwrap(), "known issue: fork_slow_peer");
+        }
     }
 
     #[test]

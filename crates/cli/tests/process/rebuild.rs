@@ -166,6 +166,22 @@ fn unrepairable_damage_near_the_end_is_refused_before_the_timeout() {
 }
 
 #[test]
+fn unrepairable_damage_is_an_error_also_on_a_halted_chain() {
+    // All blocks are sealed, and so have old timestamps.
+    const HALTED_BLOCK_COUNT: u64 = 128;
+    let workspace = Workspace::new(HALTED_BLOCK_COUNT);
+    let seed = RunningNode::start(workspace.create_node_command("node --data-dir seed"));
+    let mut content = workspace.chain.encode_records(0..120);
+    assert_eq!(seed.post_blocks(&content).0, 200);
+    let offset = workspace.chain.encode_records(0..115).len() + 1000;
+    content.splice(offset..offset, [1; 100]);
+    workspace.write_file("out", &content);
+    run_rebuild(&workspace, &seed, "--until-height 119 --timeout-s 60", 0, "");
+    run_rebuild(&workspace, &seed, "--output out --timeout-s 15", 1, "no repair fits");
+    assert!(workspace.read_file("out") == content);
+}
+
+#[test]
 fn default_from_height_fetches_no_epoch_before_the_file() {
     let workspace = Workspace::new(BLOCK_COUNT);
     let seed = start_seed(&workspace);

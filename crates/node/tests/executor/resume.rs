@@ -434,3 +434,15 @@ fn flipped_bit_in_the_last_header_of_an_own_file_is_repaired() {
         }
     }
 }
+
+#[test]
+fn flipped_bit_in_a_last_record_without_body_and_certificate_is_repaired() {
+    let mut fixture = OutputFixture::with_own_file();
+    let record = &fixture.chain.records[3];
+    assert!(record.body.is_empty() && record.certificate.is_none());
+    for index in [0, 8, 16, 20, 60] {
+        let mut content = fixture.chain.encode_stream(0..4);
+        content[fixture.get_offset(3) + index] ^= 1;
+        assert_eq!(fixture.assert_completed(&content, 0..4), [3]);
+    }
+}

@@ -272,6 +272,7 @@ impl Streams {
         reads: &Reads,
         certificates: &mut Certificates,
     ) {
+        certificates.is_scanning = self.0.values().any(|stream| !stream.scan_heights.is_empty());
         for (&id, stream) in &mut self.0 {
             stream.certificate_wait = None;
             while !stream.awaited_scan_heights.is_empty()

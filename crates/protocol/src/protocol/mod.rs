@@ -249,8 +249,11 @@ impl Protocol {
             let epochs =
                 self.needs.coded_epochs.iter().copied().filter(|&epoch| self.rebuild.has_fetch(epoch));
             request_repair_lists(context, &Vec::from_iter(epochs.chain(self.coverage.get_epoch(context))));
+            // A node that announces `Syncing` is no witness, and an epoch may stay unavailable for good.
+            let unavailable_epochs = self.postponement.get_unavailable_epochs();
             let is_fetching_history =
-                !self.needs.coded_epochs.is_empty() || !self.manifests.join.get_deferred_epochs().is_empty();
+                self.needs.coded_epochs.iter().any(|epoch| !unavailable_epochs.contains(epoch))
+                    || !self.manifests.join.get_deferred_epochs().is_empty();
             self.load.update(
                 context.get_time(),
                 &context.local,

@@ -8,6 +8,7 @@ use super::Protocol;
 use super::status::{HistoryVerification, Status};
 use crate::durability::SUBNET_CAP_CAUSE;
 use crate::state::forks;
+use crate::sync::headers::has_unmatched_longer_chain;
 use crate::wire::ids::Now;
 
 /// The newest epoch is unsaved for a short time on every node, so the alarm starts at this many.
@@ -93,14 +94,23 @@ impl Protocol {
             unverified_output_bytes,
             is_output_blocked: self.streams.is_output_blocked(now.monotonic),
             is_checking_tips: self.headers.is_checking_tips(&self.context),
-            is_comparing_branches: forks::is_comparing_branches(&self.context),
+            is_comparing_branches: forks::is_comparing_branches(&self.context)
+                || has_unmatched_longer_chain(&self.context),
             is_checking_certificates: self.certificates.is_output_disputed(&self.context),
+            output_refusal: self.find_output_refusal(),
             omitted_certificate_height: self.certificates.get_omitted_height(),
             local_error: self.context.get_local_error(now.monotonic).map(ToString::to_string),
             certificates: local.certificates.status,
             coverage: self.coverage.get_status(&self.context),
             peering: self.context.peering.get_status(),
         }
+    }
+
+    fn find_output_refusal(&self) -> Option<String> {
+        let next_height = self.context.local.get_next_height();
+        let cause = self.streams.get_output_refusal(next_height)?;
+        let max_next_height = self.context.peers.iter().map(|(_, peer)| peer.get_next_height()).max();
+        (max_next_height == Some(next_height)).then(|| cause.to_owned())
     }
 
     fn describe_awaited_epochs(&self) -> Option<String> {

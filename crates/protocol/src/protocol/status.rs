@@ -72,13 +72,17 @@ pub struct Status {
     /// Whether headers are under way that may show a fork. It is not part of the HTTP API.
     #[serde(skip)]
     pub is_checking_tips: bool,
-    /// Whether a peer claims another block than the held one, and has not sent its header yet. It is not part of the HTTP
-    /// API.
+    /// Whether a peer claims another block than the held one, or has claimed only later ones, and has not sent its header
+    /// yet. It is not part of the HTTP API.
     #[serde(skip)]
     pub is_comparing_branches: bool,
     /// Whether a peer claims certificates that records of the output may lack. It is not part of the HTTP API.
     #[serde(skip)]
     pub is_checking_certificates: bool,
+    /// Why no repair of the output file fits the headers, if the peers have no further one. It is not part of the HTTP
+    /// API.
+    #[serde(skip)]
+    pub output_refusal: Option<String>,
     /// The first record of the output that lacks a certificate which the node holds, unless it was written near the live
     /// tip. It is not part of the HTTP API.
     #[serde(skip)]

@@ -41,7 +41,7 @@ pub(crate) fn check_tip(context: &mut Context, connection: ConnectionId) {
     {
         if context.local.get_tip() == Some(tip) {
             *matched_tip = Some(tip);
-        } else if now >= *retry_at && peer.is_responsive(now) {
+        } else if now >= *retry_at && (matched_tip.is_none() || peer.is_responsive(now)) {
             peer.fork_check = ForkCheck::Comparing;
             context.actions.run_job(Job::CompareTip { source: connection, tip });
         }

@@ -204,6 +204,15 @@ impl HeaderSync {
     }
 }
 
+/// Whether a peer may be on a longer branch, since none of its tips has matched.
+pub(crate) fn has_unmatched_longer_chain(context: &Context) -> bool {
+    let next_heights = context.local.get_next_height() + 1..=get_max_plausible_next_height(context);
+    context.peers.iter().any(|(_, peer)| {
+        matches!(peer.fork_check, ForkCheck::Idle { matched_tip: None, .. })
+            && next_heights.contains(&peer.get_next_height())
+    })
+}
+
 /// Requests a prefix of `gap` and removes it from `gap`. Returns false if no peer that `is_source` accepts was asked.
 fn request_prefix(context: &mut Context, gap: &mut Range<u64>, is_source: impl Fn(&Peer) -> bool) -> bool {
     let last_checkpoint =

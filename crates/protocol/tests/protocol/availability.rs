@@ -24,6 +24,7 @@ struct Joiner {
     complete_epochs: Range<u64>,
     refusal: Refusal,
     reported_streams: Vec<StreamId>,
+    announced_load: Load,
 }
 
 impl Joiner {
@@ -39,6 +40,7 @@ impl Joiner {
             complete_epochs,
             refusal: Refusal::Busy { retry_after_ms: 2000 },
             reported_streams: Vec::new(),
+            announced_load: Load::Idle,
         }
     }
 
@@ -77,6 +79,9 @@ impl Joiner {
         let (connection, reply) = match action {
             Action::Run(job) => return self.execute_job(job),
             Action::ReportUnavailable { stream, .. } => return self.reported_streams.push(stream),
+            Action::Send { message: Message::Control(Control::Announce(announcement)), .. } => {
+                return self.announced_load = announcement.load;
+            }
             Action::Request { connection, id, .. } => {
                 (connection, Control::Refuse { id, refusal: self.refusal })
             }
@@ -153,4 +158,20 @@ fn block_with_no_holder_and_no_untried_address_is_reported_promptly() {
     let mut joiner = Joiner::new(EPOCH_BYTES, 0..0);
     assert_eq!(joiner.wait_for_unavailable_height(10), Some(0));
     assert_eq!(joiner.reported_streams, [StreamId::OUTPUT]);
+}
+
+#[test]
+fn node_that_lacks_only_unavailable_epochs_does_not_announce_syncing() {
+    let mut joiner = Joiner::new(EPOCH_BYTES, 0..0);
+    // Only a node that lacks blocks far below its tip announces `Syncing`.
+    let tip = Some(Tip { height: 1000, id: BLOCK_ID, timestamp_ms: 0 });
+    joiner.events.push(Event::Outcome(Outcome::ChainChanged { tip, sealed: Vec::new() }));
+    joiner.wait_for_unavailable_height(1);
+    joiner.connect_holders(8);
+    joiner.wait_for_unavailable_height(1);
+    assert_eq!(joiner.announced_load, Load::Syncing);
+    while joiner.elapsed < Duration::from_secs(90) {
+        joiner.wait_for_unavailable_height(1);
+    }
+    assert_eq!(joiner.announced_load, Load::Idle);
 }

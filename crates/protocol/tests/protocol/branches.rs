@@ -22,6 +22,12 @@ struct Pair {
 
 impl Pair {
     fn new(capabilities: u64) -> Self {
+        let mut pair = Self::connect_peer(capabilities);
+        pair.announce_tip(190);
+        pair
+    }
+
+    fn connect_peer(capabilities: u64) -> Self {
         let inventory = Inventory { slice_epochs: std::iter::once(0..200).collect(), ..Inventory::default() };
         let (mut protocol, now) =
             (create_protocol(create_config(), 200, inventory), get_clocks(Duration::ZERO));
@@ -35,16 +41,14 @@ impl Pair {
             }
             protocol.handle_event(now, event);
         }
-        let mut pair = Self {
+        Self {
             protocol,
             now,
             answers_requests: true,
             requested_heights: Vec::new(),
             sent_evidence: Vec::new(),
             is_halted: false,
-        };
-        pair.announce_tip(190);
-        pair
+        }
     }
 
     fn announce_tip(&mut self, height: u64) {
@@ -227,4 +231,36 @@ fn peer_that_mixes_a_cleared_branch_with_the_held_one_halts_nothing() {
     pair.run_steps(|height| if height < 100 { Ok(()) } else { report_undecided_branch() });
     assert!(!pair.is_halted && !pair.protocol.get_status(pair.now).is_comparing_branches);
     assert!(pair.requested_heights.len() <= 10, "{:?}", pair.requested_heights);
+}
+
+#[test]
+fn longer_branch_is_being_compared_until_a_tip_of_its_peer_has_matched() {
+    for has_matched in [false, true] {
+        let mut pair = Pair { answers_requests: false, ..Pair::connect_peer(0) };
+        if has_matched {
+            let tip = Some(Tip { height: 199, id: BLOCK_ID, timestamp_ms: 0 });
+            let event = receive_announcement(1, Announcement { tip, ..Announcement::default() });
+            pair.protocol.handle_event(pair.now, event);
+        }
+        pair.announce_tip(202);
+        for elapsed_s in 1..=10 {
+            pair.run_steps(report_conflict);
+            assert_eq!(
+                pair.protocol.get_status(pair.now).is_comparing_branches,
+                !has_matched,
+                "after {elapsed_s} s"
+            );
+        }
+    }
+}
+
+#[test]
+fn first_tip_of_a_peer_with_an_overdue_request_is_compared() {
+    let mut pair = Pair { answers_requests: false, ..Pair::connect_peer(0) };
+    pair.announce_tip(202);
+    (0..10).for_each(|_| pair.run_steps(report_conflict));
+    let tip = Some(Tip { height: 204, id: BLOCK_ID, timestamp_ms: 0 });
+    pair.protocol.handle_event(pair.now, Event::Outcome(Outcome::ChainChanged { tip, sealed: Vec::new() }));
+    pair.run_steps(report_conflict);
+    assert!(pair.protocol.get_status(pair.now).is_comparing_branches);
 }

@@ -55,6 +55,9 @@ pub(super) struct Checkpoint {
     /// Where the scrub continues. It follows the other fields in the blob, where a migrated directory lacks it.
     #[serde(skip)]
     pub(super) scrub_cursor: Option<Position>,
+    /// True until a node that follows the tip has accepted the file. It follows `scrub_cursor`; earlier releases omit it.
+    #[serde(skip)]
+    pub(super) awaits_follower: bool,
 }
 
 impl Checkpoint {
@@ -62,7 +65,12 @@ impl Checkpoint {
     pub(super) fn load(store: &Store) -> Option<Self> {
         let bytes = store.read_blob(CHECKPOINT_BLOB).ok()??;
         let (checkpoint, remainder) = postcard::take_from_bytes(&bytes).ok()?;
-        Some(Self { scrub_cursor: postcard::from_bytes(remainder).unwrap_or(None), ..checkpoint })
+        let (scrub_cursor, remainder) = postcard::take_from_bytes(remainder).unwrap_or_default();
+        Some(Self {
+            scrub_cursor,
+            awaits_follower: postcard::from_bytes(remainder).unwrap_or(false),
+            ..checkpoint
+        })
     }
 }
 
@@ -116,7 +124,7 @@ impl SyncState {
         if let Err(error) = self.sync_file() {
             context.report_fatal(error.to_string());
         } else if !*self.has_failed.lock() {
-            let bytes = postcard::to_vec(&(&checkpoint, checkpoint.scrub_cursor))
+            let bytes = postcard::to_vec(&(&checkpoint, checkpoint.scrub_cursor, checkpoint.awaits_follower))
                 .expect("a Checkpoint has no unserializable field");
             let result = context.store.write_blob(CHECKPOINT_BLOB, &bytes);
             context.finish_background_task("saving the output checkpoint", result);

@@ -32,6 +32,7 @@ pub(super) struct FileSink {
     is_scanned: bool,
     scrubber: Scrubber,
     certificate_check: Option<CertificateCheck>,
+    is_follower: bool,
     /// Where a scan of one damaged region continues after that region.
     skip_target: Option<Position>,
     checkpointed_at: Instant,
@@ -68,6 +69,7 @@ impl FileSink {
         let saved = Checkpoint::load(store).filter(|saved| saved.canonical_path == canonical_path);
         let (version, file) = (FileVersion::read(&file)?, Arc::new(file));
         let is_own_file = saved.as_ref().is_some_and(|saved| saved.is_own_file);
+        let awaits_follower = saved.as_ref().is_none_or(|saved| !saved.is_own_file || saved.awaits_follower);
         let saved_height =
             saved.as_ref().filter(|_| is_own_file && version.length > 0).map(|saved| saved.first_height);
         let from_height = from_height.or(saved_height.filter(|&height| height < end_height)).unwrap_or(0);
@@ -105,6 +107,7 @@ impl FileSink {
             is_scanned: false,
             scrubber: Scrubber::new(first_record, scrub_cursor, position.offset),
             certificate_check: None,
+            is_follower: false,
             skip_target: None,
             checkpointed_at: Instant::now(),
             needs_rescan: false,
@@ -116,11 +119,20 @@ impl FileSink {
                 resume_position: position,
                 version,
                 scrub_cursor,
+                awaits_follower,
             },
         })
     }
 
+    pub(super) fn mark_follower(&mut self) {
+        self.is_follower = true;
+    }
+
     pub(super) fn require_certificates(&mut self) {
+        // A certificate may be posted after its block, which must not keep a follower from restarting.
+        if self.is_follower && !self.checkpoint.awaits_follower {
+            return;
+        }
         let position = Position { offset: 0, height: self.checkpoint.first_height };
         self.certificate_check = Some(CertificateCheck {
             position,
@@ -194,6 +206,7 @@ impl FileSink {
         }
         self.modify_file(Self::remove_torn_tail)?;
         (self.is_scanned, self.checkpoint.is_own_file) = (true, true);
+        self.checkpoint.awaits_follower &= !self.is_follower;
         self.queue_checkpoint(context);
         Ok(state)
     }

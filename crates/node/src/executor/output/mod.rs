@@ -183,6 +183,13 @@ impl Sink {
         Some(sink.from_height)
     }
 
+    /// Marks the node as one that keeps appending. Only the first such node to continue a file checks its certificates.
+    pub(crate) fn mark_follower(&mut self) {
+        if let SinkKind::File(_, sink) = &mut self.0 {
+            sink.mark_follower();
+        }
+    }
+
     /// Makes the scan of an output file refuse records that lack a certificate which the network keeps.
     pub(crate) fn require_certificates(&mut self) {
         if let SinkKind::File(_, sink) = &mut self.0 {

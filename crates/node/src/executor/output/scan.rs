@@ -16,6 +16,8 @@ use crate::executor::context::Context;
 const BATCH_BYTES: u64 = 4 << 20;
 /// Bounds the memory of the planned repairs.
 const MAX_REPAIR_COUNT: usize = 4096;
+/// A prefix that differs from the true one in at most this many bytes has none of the hashes of another block.
+const MAX_DECAYED_PREFIX_BYTES: usize = 8;
 
 /// A record to overwrite once its block is delivered.
 pub(super) struct Repair {
@@ -276,7 +278,7 @@ impl Scanner {
 
     /// Lays true records over the damaged region, with all stored certificates or only the required ones. They fit
     /// if they end at a true header, or cover the end of the file and contradict none of its prefixes, other than
-    /// those that this node wrote before a true certificate or body.
+    /// those that this node wrote before a true certificate or body, or that have no body and differ in a few bytes.
     fn fit_records(&self, context: &Context, has_all_certificates: bool) -> Result<RepairPlan, OutputFault> {
         let (ledger, mut position) = (&*self.reader.ledger, self.position);
         let max_end_height = position.height + MAX_REPAIR_COUNT as u64;
@@ -300,11 +302,16 @@ impl Scanner {
                 |(actual, expected): (&u8, &u8)| actual == expected || self.is_own_file && *actual == 0;
             let has_certificate = certificate.is_some()
                 && actual_prefix.is_some_and(|prefix| prefix.certificate.as_ref() == certificate);
+            let is_decayed = header.body_length == 0
+                && actual_bytes.len() == prefix.len()
+                && actual_bytes.iter().zip(&prefix).filter(|(actual, expected)| actual != expected).count()
+                    <= MAX_DECAYED_PREFIX_BYTES;
             is_consistent = is_consistent
                 && (has_header
                     || actual_bytes.iter().zip(&prefix).all(is_intact_or_lost)
                     || self.is_own_file
                         && (has_certificate
+                            || is_decayed
                             || self.has_body(position.offset + prefix.len() as u64, &header)?));
             let repair = Repair { position, record_bytes: prefix.len() as u64 + header.body_length, prefix };
             position = repair.get_end();

@@ -17,6 +17,8 @@ use crate::state::context::Context;
 /// The time between two attempts doubles from the first to the second value while they adopt nothing.
 const MIN_ATTEMPT_DELAY: Duration = Duration::from_secs(15);
 const MAX_ATTEMPT_DELAY: Duration = Duration::from_mins(30);
+/// Once the delay has grown to this, the remaining offers are presumed false.
+const DISCREDITING_DELAY: Duration = Duration::from_secs(60);
 
 #[derive(Debug, Default)]
 pub(super) struct MinorityOffers {
@@ -44,6 +46,11 @@ impl MinorityOffers {
 
     pub(super) fn has_attempt(&self) -> bool {
         self.attempt.is_some()
+    }
+
+    /// Whether offers remain, and fewer than three attempts in a row have adopted nothing.
+    pub(super) fn has_credible_offer(&self) -> bool {
+        (self.has_attempt() || !self.offers.is_empty()) && self.delay < DISCREDITING_DELAY
     }
 
     /// Returns the intervals of a drawn subnet's offer if an attempt is due.

@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::omission::WAIT_BUDGET;
+use super::shares_branch;
 use crate::fetch::Peer;
 use crate::state::context::Context;
 
@@ -65,6 +66,6 @@ impl Backlog {
     }
 
     pub(super) fn is_settled(&self, peer: &Peer) -> bool {
-        !peer.is_syncing() && peer.get_next_height() >= self.heights.end
+        shares_branch(peer) && !peer.is_syncing() && peer.get_next_height() >= self.heights.end
     }
 }

@@ -8,16 +8,17 @@ use cistern_code::certificates::IntervalSummary;
 
 use super::omission::WAIT_BUDGET;
 use super::sync::{CertificateSync, claims_more};
-use super::{MAX_FOLLOWING_LAG, is_witness};
+use super::{MAX_FOLLOWING_LAG, is_witness, list_voters};
 use crate::fetch::Peer;
 use crate::state::context::Context;
-use crate::state::holders::is_dialable;
 use crate::witnesses::Votes;
 
 #[derive(Debug, Default)]
 pub(super) struct CatchUp {
     /// Whether most witnesses claim certificates that the node lacks.
     is_behind: bool,
+    /// Whether the node is adopting shards, which extends `claim_deadline` like a supplied certificate.
+    is_adopting: bool,
     /// Any peer's claim counts until this time. It is `None` until the node has had a witness.
     claim_deadline: Option<Duration>,
     /// A majority that claims only a few certificates sets `is_behind` until this time.
@@ -28,7 +29,8 @@ pub(super) struct CatchUp {
 }
 
 impl CatchUp {
-    pub(super) fn update(&mut self, context: &Context, sync: &CertificateSync) {
+    pub(super) fn update(&mut self, context: &Context, sync: &CertificateSync, is_adopting: bool) {
+        self.is_adopting = is_adopting;
         let (now, next_height) = (context.get_time(), context.local.get_next_height());
         // The certificates of a batch of headers are fetched after it.
         if next_height > std::mem::replace(&mut self.next_height, next_height) + MAX_FOLLOWING_LAG {
@@ -56,6 +58,7 @@ impl CatchUp {
                     && is_majority(&|peer| peer.announcement.certificate_weight > max_weight));
         self.claim_deadline = Some(match self.claim_deadline.filter(|_| !self.is_behind) {
             None => now + WAIT_BUDGET,
+            Some(deadline) if now < deadline && is_adopting => now + WAIT_BUDGET,
             Some(deadline) if now < deadline => deadline.max(supply_deadline),
             Some(deadline) => deadline,
         });
@@ -71,7 +74,7 @@ impl CatchUp {
         !self.is_behind
             && !self.awaits_seeds(context)
             && (self.claim_deadline.is_some_and(|deadline| context.get_time() >= deadline)
-                || !context.peers.iter().any(|(_, peer)| claims_more(context, peer)))
+                || !self.is_adopting && !context.peers.iter().any(|(_, peer)| claims_more(context, peer)))
     }
 
     /// No claim is stored, so after a start the node does not know what it lacks until its seeds have answered.
@@ -85,13 +88,7 @@ impl CatchUp {
     }
 }
 
-/// The dialable peers that claim more certificates or have caught up, or if there is none, those that dialed in.
+/// The voters that claim more certificates or have caught up.
 fn list_witnesses(context: &Context) -> Vec<&Peer> {
-    let mut witnesses = Vec::from_iter(context.peers.iter().map(|entry| entry.1).filter(|peer| {
-        !peer.info.is_introduced && (claims_more(context, peer) || is_witness(context, peer, 0))
-    }));
-    if witnesses.iter().any(|peer| is_dialable(context, peer)) {
-        witnesses.retain(|peer| is_dialable(context, peer));
-    }
-    witnesses
+    list_voters(context, |peer| claims_more(context, peer) || is_witness(context, peer, 0))
 }

@@ -62,6 +62,8 @@ pub(super) struct CodedCertificates {
     pub(super) busy_intervals: BTreeSet<u64>,
     /// The recovered heights of each interval and the bytes of their certificates, oldest first.
     cached_intervals: VecDeque<(u64, HeightMask, usize)>,
+    /// The most bytes that were recovered of one interval.
+    pub(super) max_interval_bytes: usize,
     surveys: BTreeMap<Goal, Survey>,
     /// Intervals take turns, so that one that fails does not hold back the others.
     next_intervals: [u64; GOALS.len()],
@@ -89,6 +91,12 @@ impl CodedCertificates {
             self.minority_offers.add_offer(context, subnet, &intervals);
         }
         self.offered_intervals.extend(intervals);
+    }
+
+    /// Whether the node has yet to adopt shards of a claim that is likely true.
+    pub(super) fn is_adopting(&self) -> bool {
+        self.minority_offers.has_credible_offer()
+            || !self.offered_intervals.is_empty() && !self.minority_offers.has_attempt()
     }
 
     pub(super) fn get_cached_heights(&self, interval: u64) -> HeightMask {
@@ -124,6 +132,7 @@ impl CodedCertificates {
         let cached_entry = self.cached_intervals.iter().find(|entry| entry.0 == interval);
         let byte_count = cached_entry.map_or(0, |entry| entry.2)
             + certificates.values().map(|certificate| certificate.0.len()).sum::<usize>();
+        self.max_interval_bytes = self.max_interval_bytes.max(byte_count);
         self.offered_intervals.remove(interval..interval + 1);
         self.cached_intervals.retain(|entry| entry.0 != interval);
         self.cached_intervals.push_back((interval, heights, byte_count));
@@ -324,7 +333,13 @@ impl CodedCertificates {
             let other_heights =
                 if goal == Goal::Read { self.get_cached_heights(interval) } else { summary.coded_heights };
             groups.retain(|group| !(group.get_heights() - summary.raw_heights - other_heights).is_empty());
-            groups.iter().filter_map(|group| group.to_shard_set(false)).collect()
+            // A shard of a bundle that was never saved is useless once liars withhold theirs.
+            let create_shard_set = |group: &ShardGroup| {
+                let is_new = !(group.get_heights() - summary.raw_heights - summary.coded_heights).is_empty();
+                let should_merge = is_new && !survey.is_pruned_by_honest_peer(context, interval, group);
+                Some(ShardSet { should_merge, ..group.to_shard_set(false)? })
+            };
+            groups.iter().filter_map(create_shard_set).collect()
         };
         Some(shard_sets).filter(|sets| !sets.is_empty())
     }

@@ -7,6 +7,7 @@ mod adoption;
 mod backlog;
 mod catch_up;
 mod coded;
+mod new_batches;
 mod omission;
 mod omitted;
 mod requests;
@@ -27,8 +28,9 @@ pub(crate) use self::omission::Consumer;
 use self::omission::Omissions;
 use self::omitted::OmittedCertificates;
 use self::sync::{CertificateSync, claims_more};
-use crate::fetch::{Need, Peer, PendingRequest, Priority, Requester};
+use crate::fetch::{ForkCheck, Need, Peer, PendingRequest, Priority, Requester};
 use crate::state::context::Context;
+use crate::state::holders::is_dialable;
 use crate::wire::certificate_job::{
     CertificateJob, CertificateOutcome, CertificateResponse, estimate_response_bytes,
 };
@@ -39,6 +41,8 @@ use crate::witnesses::draw_by_subnet;
 
 /// The intervals from a stream's next block on that are recovered for it and not pruned.
 const READ_AHEAD_INTERVAL_COUNT: u64 = 8;
+/// There are fewer if their certificates exceed both this and the budget for reads.
+const MIN_READ_AHEAD_BYTES: u64 = 4 << 20;
 /// Blocks are reported unavailable once no awaited certificate has arrived for this long. They are still awaited.
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(30);
 /// A node that lacks at most this many blocks or certificates only follows the tip.
@@ -72,6 +76,10 @@ pub(crate) struct Certificates {
     omissions: Omissions,
     omitted: OmittedCertificates,
     catch_up: CatchUp,
+    /// The number of headers that were stored at the start.
+    initial_next_height: Option<u64>,
+    /// Whether the scan of an output file needs certificates. It reads those of several intervals at once.
+    pub(crate) is_scanning: bool,
     /// The heights that the streams of each consumer are about to need.
     needed_heights: [RangeSet<u64>; 2],
     /// The handovers of each queried interval, and the height below which they were looked up.
@@ -98,6 +106,7 @@ impl Certificates {
     /// Takes the `heights` of headers that a peer has supplied. A few new ones carry their certificates.
     pub(crate) fn handle_fetched_headers(&mut self, context: &Context, heights: Range<u64>) {
         if heights.end > heights.start + MAX_FOLLOWING_LAG {
+            self.sync.new_batches.add_headers(context, heights.clone());
             self.sync.backlog.add_headers(context, heights);
             self.sync.clear_index_delays();
         }
@@ -121,7 +130,7 @@ impl Certificates {
     }
 
     pub(crate) fn needs_witnesses(&self) -> bool {
-        self.omissions.iter_open_queries().next().is_some()
+        self.omissions.iter_open_queries().any(|(_, query)| !query.is_suspended)
     }
 
     /// An epoch of which many holders are needed, if any.
@@ -145,6 +154,15 @@ impl Certificates {
         match outcome {
             CertificateOutcome::Changed(summaries) => {
                 for (interval, summary) in summaries {
+                    let held = context.local.certificates.get_summary(interval);
+                    let added_heights =
+                        (summary.raw_heights | summary.coded_heights) - held.raw_heights - held.coded_heights;
+                    self.sync.new_batches.add_certificates(context.get_time(), interval, added_heights);
+                    if self.coded.busy_intervals.contains(&interval)
+                        && self.has_needed_height(interval, added_heights)
+                    {
+                        self.restore_shard_holder_budgets(context, interval);
+                    }
                     if context.local.certificates.set_summary(interval, summary) {
                         // Each denial was relative to the certificates that the node held then.
                         (self.sync, self.catch_up) = Default::default();
@@ -184,6 +202,24 @@ impl Certificates {
         }
     }
 
+    fn has_needed_height(&self, interval: u64, heights: HeightMask) -> bool {
+        get_interval_heights(interval)
+            .any(|height| heights.contains(height) && is_needed(&self.needed_heights, height))
+    }
+
+    /// Outvoted claimants have supplied a new bundle of `interval`, so their further claims of shards are awaited anew.
+    fn restore_shard_holder_budgets(&mut self, context: &Context, interval: u64) {
+        if self.omissions.has_spent_budget(interval) {
+            for peer in self
+                .sync
+                .iter_coded_claimants(interval..u64::MAX)
+                .filter_map(|source| context.peers.get(source))
+            {
+                self.omissions.restore_budget(peer.info.subnet, interval, context.get_time());
+            }
+        }
+    }
+
     fn handle_verified(
         &mut self,
         context: &mut Context,
@@ -208,9 +244,7 @@ impl Certificates {
                 let supply =
                     self.sync.handle_stored(context, source, (interval, heights), byte_count, has_changed);
                 if let Some((requested_at, added_heights)) = supply
-                    && get_interval_heights(interval).any(|height| {
-                        added_heights.contains(height) && is_needed(&self.needed_heights, height)
-                    })
+                    && self.has_needed_height(interval, added_heights)
                     && let Some(info) = context.peers.find_sender(source)
                 {
                     self.omissions.restore_budget(info.subnet, interval, requested_at);
@@ -234,22 +268,32 @@ impl Certificates {
         stream_heights: impl Iterator<Item = (Consumer, Range<u64>)>,
         is_review_due: bool,
     ) {
+        let initial_next_height = *self.initial_next_height.get_or_insert(context.local.get_next_height());
         if is_review_due {
             context.requests.polls.schedule_poll(Requester::Certificates);
-            self.catch_up.update(context, &self.sync);
+            self.catch_up.update(context, &self.sync, self.coded.is_adopting());
+            self.sync.new_batches.update(context);
         }
         if !context.take_poll(Requester::Certificates) {
             return;
         }
         self.sync.backlog.close_if_settled(context);
-        self.set_stream_heights(stream_heights);
+        self.set_stream_heights(stream_heights, self.count_read_ahead_intervals(context));
         let output_heights = self.needed_heights[Consumer::Output as usize].first();
         self.omissions.has_reached_tip |=
             output_heights.is_some_and(|heights| is_live(context, heights.start));
+        self.omissions.has_resumed |= !context.config.peering.is_temporary
+            && initial_next_height > 0
+            && output_heights.is_some_and(|heights| {
+                heights.start.saturating_add(MAX_FOLLOWING_LAG) >= initial_next_height
+            });
         self.remove_unneeded_queries(context);
         self.request_handovers(context);
-        let Self { coded, omissions, sync, needed_heights, .. } = self;
+        let Self { coded, omissions, sync, needed_heights, wait_start_times, .. } = self;
         omissions.poll(context, sync);
+        wait_start_times.retain(|&(consumer, height), _| {
+            omissions.queries.get(&(get_interval(height), consumer)).is_none_or(|query| !query.is_suspended)
+        });
         let queries = omissions.iter_open_queries();
         coded.claimed_intervals =
             queries.clone().map(|entry| entry.0).filter(|&interval| sync.has_coded_claim(interval)).collect();
@@ -261,11 +305,21 @@ impl Certificates {
         coded.poll(context);
     }
 
-    fn set_stream_heights(&mut self, stream_heights: impl Iterator<Item = (Consumer, Range<u64>)>) {
+    fn count_read_ahead_intervals(&self, context: &Context) -> u64 {
+        let max_bytes = context.config.read_budget_bytes.max(MIN_READ_AHEAD_BYTES);
+        (max_bytes.checked_div(self.coded.max_interval_bytes as u64).filter(|_| !self.is_scanning))
+            .map_or(READ_AHEAD_INTERVAL_COUNT, |count| count.clamp(1, READ_AHEAD_INTERVAL_COUNT))
+    }
+
+    fn set_stream_heights(
+        &mut self,
+        stream_heights: impl Iterator<Item = (Consumer, Range<u64>)>,
+        interval_count: u64,
+    ) {
         let mut next_heights = BTreeSet::new();
         (self.needed_heights, self.coded.read_intervals) = Default::default();
         for (consumer, heights) in stream_heights.filter(|entry| !entry.1.is_empty()) {
-            let intervals = get_read_intervals(heights.clone());
+            let intervals = get_read_intervals(heights.clone(), interval_count);
             let end_height = heights.end.min(get_interval_heights(intervals.end).start);
             self.needed_heights[consumer as usize].insert(heights.start..end_height);
             self.coded.read_intervals.insert(intervals);
@@ -320,8 +374,8 @@ impl Certificates {
 
     /// Those of `heights` that a delivery must not write without a certificate.
     pub(crate) fn list_certified_heights(&self, context: &Context, heights: Range<u64>) -> Vec<u64> {
-        let intervals =
-            get_read_intervals(heights.clone()).filter(|_| !context.config.allows_missing_certificates);
+        let intervals = get_read_intervals(heights.clone(), READ_AHEAD_INTERVAL_COUNT)
+            .filter(|_| !context.config.allows_missing_certificates);
         let certified_heights = intervals.flat_map(|interval| {
             let mask = self.get_deliverable_heights(context, interval);
             get_interval_heights(interval).filter(move |&height| mask.contains(height))
@@ -341,10 +395,11 @@ impl Certificates {
         if context.config.allows_missing_certificates {
             return Ok(heights);
         }
-        let heights = heights.start
-            ..heights.end.min(get_interval_heights(get_read_intervals(heights.clone()).end).start);
+        let interval_count = self.count_read_ahead_intervals(context);
+        let end_interval = get_read_intervals(heights.clone(), interval_count).end;
+        let heights = heights.start..heights.end.min(get_interval_heights(end_interval).start);
         let known_heights = heights.start..end_height.min(context.local.get_next_height()).max(heights.end);
-        let awaited_heights = get_read_intervals(known_heights.clone())
+        let awaited_heights = get_read_intervals(known_heights.clone(), interval_count)
             .filter_map(|interval| self.find_awaited_heights(context, interval, &known_heights, consumer));
         match awaited_heights.reduce(|first, last| first.start..last.end) {
             Some(awaited) if awaited.start == heights.start => {
@@ -397,17 +452,35 @@ fn is_needed(needed_heights: &[RangeSet<u64>], height: u64) -> bool {
     needed_heights.iter().any(|heights| heights.contains(&height))
 }
 
-fn get_read_intervals(heights: Range<u64>) -> Range<u64> {
+fn get_read_intervals(heights: Range<u64>, max_count: u64) -> Range<u64> {
     let first_interval = get_interval(heights.start);
-    first_interval..(get_interval(heights.end - 1) + 1).min(first_interval + READ_AHEAD_INTERVAL_COUNT)
+    first_interval..(get_interval(heights.end - 1) + 1).min(first_interval + max_count)
 }
 
 /// Whether `peer` would have the certificates of `interval`: it holds the blocks, and is not catching up.
 fn is_witness(context: &Context, peer: &Peer, interval: u64) -> bool {
     let height = get_interval_heights(interval).start;
-    !peer.is_syncing()
+    shares_branch(peer)
+        && !peer.is_syncing()
         && (peer.announcement.raw_heights.contains(&height)
             || peer.has_slice(context.local.find_epoch(height)))
+}
+
+/// Whether the claims of `peer` concern the held chain. A peer on another certified branch gets no requests.
+fn shares_branch(peer: &Peer) -> bool {
+    peer.fork_check != ForkCheck::Conflicting
+}
+
+/// The dialable peers that `is_eligible` accepts, or if there is none, those that dialed in.
+fn list_voters(context: &Context, is_eligible: impl Fn(&Peer) -> bool) -> Vec<&Peer> {
+    let peers = context.peers.iter().map(|entry| entry.1);
+    let mut voters = Vec::from_iter(
+        peers.filter(|peer| !peer.info.is_introduced && shares_branch(peer) && is_eligible(peer)),
+    );
+    if voters.iter().any(|peer| is_dialable(context, peer)) {
+        voters.retain(|peer| is_dialable(context, peer));
+    }
+    voters
 }
 
 /// Checks which inbound peers can be dialed.

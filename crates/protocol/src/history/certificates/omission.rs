@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use cistern_code::certificates::get_interval_heights;
 
-use super::is_witness;
 use super::sync::{Answer, CertificateSync, claims_more};
+use super::{is_witness, shares_branch};
 use crate::address::Subnet;
 use crate::fetch::{Peer, Requester};
 use crate::history::availability::has_unknown_peer;
@@ -59,6 +59,8 @@ pub(super) struct Query {
     pub(super) end_height: u64,
     pub(super) started_at: Duration,
     pub(super) is_denied: bool,
+    /// Whether only the time for the certificates of a [new batch](super::new_batches) keeps it from being denied.
+    pub(super) is_suspended: bool,
     /// Whether the node waits for a peer that is not catching up, and counts those that it cannot connect to.
     needs_peer: bool,
     /// Whether it also waits for the seeds that it has not reached, for whatever reason.
@@ -68,6 +70,8 @@ pub(super) struct Query {
     /// The part of each budget that was spent on this query. A certificate of a later interval does not restore it.
     spent_times: BTreeMap<Budget, Duration>,
     claimants: Claimants,
+    /// The subnets of the witnesses that have denied it at any time.
+    denier_subnets: BTreeSet<Subnet>,
 }
 
 /// A claimant of each subnet, and its announced weight. A claimant that disconnects refutes nothing.
@@ -101,6 +105,8 @@ pub(super) struct Omissions {
     pub(super) queries: BTreeMap<(u64, Consumer), Query>,
     /// Seeds may leave once the output has reached the tip, so only the queries before that await them.
     pub(super) has_reached_tip: bool,
+    /// Whether the output of a node that keeps running has reached the tip that was stored at its start.
+    pub(super) has_resumed: bool,
     /// The drawn claimants of a full rebuild. They may leave before its output reaches their certificates.
     rebuild_claimants: Claimants,
     spent_times: BTreeMap<Budget, Duration>,
@@ -144,8 +150,15 @@ impl Omissions {
         let is_minority = self.queries.iter().any(|(key, query)| {
             key.0 == interval && query.conclusive_since.is_some_and(|time| time <= requested_at)
         });
-        let is_kept = |budget: &Budget| {
-            *budget != Budget::Subnet(subnet) && (*budget != Budget::Minority || !is_minority)
+        // A witness that had denied it has it from another node, which may be any of the claimants.
+        let is_relayed = self
+            .queries
+            .iter()
+            .any(|(key, query)| key.0 == interval && query.denier_subnets.contains(&subnet));
+        let is_kept = |budget: &Budget| match *budget {
+            Budget::Subnet(other) => other != subnet && !is_relayed,
+            Budget::Minority => !is_minority,
+            Budget::FurtherWitnesses => true,
         };
         self.spent_times.retain(|budget, _| is_kept(budget));
         for (_, query) in self.queries.range_mut((interval, Consumer::Read)..) {
@@ -154,8 +167,14 @@ impl Omissions {
         }
     }
 
+    /// Whether a query of `interval` has waited for claimants that the witnesses had outvoted.
+    pub(super) fn has_spent_budget(&self, interval: u64) -> bool {
+        self.queries.iter().any(|(key, query)| key.0 == interval && !query.spent_times.is_empty())
+    }
+
     pub(super) fn clear_denials(&mut self) {
-        *self = Self { has_reached_tip: self.has_reached_tip, ..Self::default() };
+        *self =
+            Self { has_reached_tip: self.has_reached_tip, has_resumed: self.has_resumed, ..Self::default() };
     }
 
     /// Whether a claim from `subnet` would still delay a block.
@@ -198,11 +217,28 @@ impl Omissions {
         sync: &CertificateSync,
         key: (u64, Consumer),
     ) -> Vec<Budget> {
+        let budgets = self.count_denials(context, sync, key);
+        let query = self.queries.get_mut(&key).expect("`key` has a query");
+        let heights = get_interval_heights(key.0).start..query.end_height;
+        query.is_suspended = query.is_denied && sync.new_batches.overlaps_heights(heights);
+        if query.is_suspended {
+            (query.is_denied, query.started_at) = (false, context.get_time());
+        }
+        budgets
+    }
+
+    /// Like [`Self::review_query`], by the answers of the peers alone.
+    fn count_denials(
+        &mut self,
+        context: &Context,
+        sync: &CertificateSync,
+        key: (u64, Consumer),
+    ) -> Vec<Budget> {
         let (interval, query) = (key.0, self.queries.get_mut(&key).expect("`key` has a query"));
         let (mut witnesses, mut dissenters) = (Vec::new(), Vec::new());
         let mut needs_settled_denier =
             sync.backlog.needs_settled_denier(context.get_time(), query.end_height);
-        for (connection, peer) in context.peers.iter() {
+        for (connection, peer) in context.peers.iter().filter(|(_, peer)| shares_branch(peer)) {
             let answer = sync.get_answer(context, (connection, peer), query.end_height - 1);
             if answer != Answer::Denial {
                 dissenters.push((Budget::Subnet(peer.info.subnet), answer));
@@ -211,6 +247,9 @@ impl Omissions {
             needs_settled_denier &= !denies || !sync.backlog.is_settled(peer);
             if !denies || is_witness(context, peer, interval) {
                 witnesses.push((&peer.info, denies));
+                if denies && query.denier_subnets.len() < MAX_REMEMBERED_CLAIMANT_COUNT {
+                    query.denier_subnets.insert(peer.info.subnet);
+                }
             }
             if answer.is_claim() {
                 query.claimants.add_peer(connection, peer);
@@ -252,7 +291,7 @@ impl Omissions {
             let budgets = seeds.iter().map(|seed| Budget::Subnet(Subnet::from_ip(seed.ip())));
             dissenters.extend(budgets.map(|budget| (budget, Answer::Unknown)));
             // A follower must outlive its seeds, whereas a rebuild can be repeated with other ones.
-            if context.config.is_full_rebuild {
+            if context.config.is_full_rebuild && !self.has_resumed {
                 let claimants = self.rebuild_claimants.list_departed(context).into_iter();
                 let claimants = claimants.filter(|info| !context.peering.is_banned(info.key));
                 silent_addresses.extend(claimants.map(|info| info.address).chain(seeds));
@@ -262,7 +301,10 @@ impl Omissions {
         dissent.extend(silent_addresses.into_iter().map(|address| (address.ip(), true)));
         if Votes::count_answers(subnet_cap, dissent.into_iter()).add_agreeing(unresolved_count).is_majority()
             || query.needs_peer
-                && context.peers.iter().all(|(_, peer)| peer.is_syncing() || peer.info.is_introduced)
+                && context
+                    .peers
+                    .iter()
+                    .all(|(_, peer)| peer.is_syncing() || peer.info.is_introduced || !shares_branch(peer))
         {
             return Vec::new();
         }

@@ -253,6 +253,26 @@ impl Survey {
             .filter_map(move |(&source, response)| Some((source, response.reports.get(index)?)))
     }
 
+    /// Whether more of the asked witnesses hold `group` only as a shard than can be liars. An honest node does so only
+    /// for a bundle that the network has saved.
+    pub(super) fn is_pruned_by_honest_peer(
+        &self,
+        context: &Context,
+        interval: u64,
+        group: &ShardGroup,
+    ) -> bool {
+        let pruners = BTreeSet::from_iter(self.iter_reports(interval).filter_map(|(source, report)| {
+            (!(group.shards.get(&source)?.heights - report.raw_heights).is_empty()).then_some(source)
+        }));
+        let asked_peers = self.responses.keys().chain(&self.drawn_peers);
+        let answers = asked_peers.filter_map(|&source| {
+            let peer = context.peers.get(source)?;
+            (is_witness(context, peer, interval) && is_dialable(context, peer))
+                .then(|| (peer.info.address.ip(), pruners.contains(&source)))
+        });
+        Votes::count_answers(context.config.max_holders_per_subnet, answers).exceeds_liar_fraction()
+    }
+
     pub(super) fn has_several_roots(&self, interval: u64) -> bool {
         BTreeSet::from_iter(self.iter_reports(interval).flat_map(|(_, report)| report.shards.keys())).len()
             > 1

@@ -13,8 +13,9 @@ use rand::RngExt;
 use rangemap::RangeSet;
 
 use super::backlog::Backlog;
+use super::new_batches::NewBatches;
 use super::requests::{PROBE_HEIGHT_COUNT, SourceRequests, draw_heights};
-use super::{create_need, draw_peers};
+use super::{create_need, draw_peers, shares_branch};
 use crate::address::Subnet;
 use crate::fetch::{Lateness, Peer, PendingRequest, Requester};
 use crate::state::context::Context;
@@ -129,6 +130,7 @@ pub(super) struct CertificateSync {
     index_at: Duration,
     lower_indexed_at: Duration,
     pub(super) backlog: Backlog,
+    pub(super) new_batches: NewBatches,
 }
 
 impl CertificateSync {
@@ -171,7 +173,13 @@ impl CertificateSync {
     }
 
     pub(super) fn has_coded_claim(&self, interval: u64) -> bool {
-        self.sources.values().any(|source| source.claims.get(&interval).is_some_and(|claim| claim.has_pruned))
+        self.iter_coded_claimants(interval..interval + 1).next().is_some()
+    }
+
+    pub(super) fn iter_coded_claimants(&self, intervals: Range<u64>) -> impl Iterator<Item = ConnectionId> {
+        self.sources.iter().filter_map(move |(&connection, source)| {
+            source.claims.range(intervals.clone()).any(|(_, claim)| claim.has_pruned).then_some(connection)
+        })
     }
 
     /// Takes the open `claims` of a peer's index of `intervals`.
@@ -444,7 +452,8 @@ impl CertificateSync {
 
 /// Whether `peer` claims certificates that this node lacks, apart from those that come with the next few headers.
 pub(super) fn claims_more(context: &Context, peer: &Peer) -> bool {
-    exceeds_weight(peer, (context.local.get_next_height(), context.local.certificates.total_weight))
+    shares_branch(peer)
+        && exceeds_weight(peer, (context.local.get_next_height(), context.local.certificates.total_weight))
 }
 
 /// Whether `peer` claims more than `weight`, apart from the certificates of a few headers from `next_height` on.

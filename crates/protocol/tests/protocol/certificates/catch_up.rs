@@ -1,12 +1,13 @@
 //! What a node reports of the certificates that it, or its output, still lacks.
 
 use cistern_code::certificates::IntervalSummary;
-use cistern_protocol::{CertificateOutcome, Config, HistoryVerification, Load};
+use cistern_ledger::BlockId;
+use cistern_protocol::*;
 
 use super::harness::Behavior::*;
 use super::harness::*;
 use super::omission::*;
-use crate::common::create_config;
+use crate::common::{create_config, receive_announcement};
 
 #[test]
 fn history_is_not_verified_while_most_witnesses_hold_further_certificates() {
@@ -90,4 +91,44 @@ fn late_certificate_near_the_live_tip_is_no_omission() {
         harness.events.push_back(create_outcome(CertificateOutcome::Changed(vec![(1, summary)])));
         assert_eq!(harness.run_for(SECOND).get_status().omitted_certificate_height, expected_height);
     }
+}
+
+#[test]
+fn peer_on_a_cleared_branch_claims_no_certificate() {
+    let mut harness = start_node(create_config(), &[list_claimants(1, Empty)]);
+    let announcement = Announcement {
+        tip: Some(Tip { height: 301, id: BlockId([4; 32]), timestamp_ms: 0 }),
+        certificate_weight: 1 << 40,
+        clock_unix_ms: 1,
+        ..Default::default()
+    };
+    harness.events.push_back(receive_announcement(1, announcement));
+    harness.run_for(SECOND);
+    let result = Err(JobError::ClearedConflict { probe_height: None });
+    harness.events.push_back(Event::Outcome(Outcome::HeadersAppended { source: ConnectionId(1), result }));
+    harness.run_for(30 * SECOND);
+    assert!(harness.open_read(StreamId(1), READ_HEIGHT).run_for(SECOND).has_delivered);
+}
+
+#[test]
+fn history_is_not_verified_while_shards_of_a_minority_are_adopted() {
+    let mut holders = list_distinct_holders(&create_bundle(20, 0), 70);
+    holders[10..].iter_mut().for_each(|holder| holder.behavior = Busy);
+    let mut harness = start_node(create_config(), &[holders, list_deniers(150)]);
+    for elapsed_s in 1..=40 {
+        assert!(!harness.run_for(SECOND).get_status().history_verified, "after {elapsed_s} s");
+    }
+    harness.peers.iter_mut().for_each(|peer| peer.behavior = Honest);
+    assert!((0..60).any(|_| {
+        assert!(!harness.get_status().history_verified);
+        !harness.run_for(SECOND).decoded_bundles.is_empty()
+    }));
+}
+
+#[test]
+fn false_shard_claims_of_a_minority_only_delay_the_verification_of_history() {
+    let liars = list_distinct_holders(&create_bundle(200, FORGED_VARIANT), 10);
+    let mut harness = start_node(create_config(), &[liars, list_deniers(20)]);
+    harness.run_for(105 * SECOND);
+    assert!((0..300).all(|_| harness.run_for(SECOND).get_status().history_verified));
 }

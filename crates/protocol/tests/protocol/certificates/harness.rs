@@ -98,10 +98,14 @@ pub struct Harness {
     /// Responses of `Behavior::Honest` peers take this long.
     pub honest_latency: Duration,
     pub handover_heights: HeightMask,
+    /// Whether a `Recover` job gets an outcome.
+    pub finishes_recoveries: bool,
     /// The stream of each delivery, and the heights that it must write with a certificate.
     pub deliveries: Vec<(StreamId, Vec<u64>)>,
     /// The root of each decoded bundle, and whether it pruned.
     pub decoded_bundles: Vec<([u8; 32], bool)>,
+    /// The heights of decoded bundles whose certificates were stored raw.
+    pub merged_heights: HeightMask,
     /// The requests for shards, and the heights of each request for raw certificates.
     pub shard_request_count: usize,
     pub requested_heights: Vec<HeightMask>,
@@ -164,8 +168,10 @@ impl Harness {
             transfers: Vec::new(),
             honest_latency: Duration::ZERO,
             handover_heights: HeightMask::default(),
+            finishes_recoveries: true,
             deliveries: Vec::new(),
             decoded_bundles: Vec::new(),
+            merged_heights: HeightMask::default(),
             shard_request_count: 0,
             requested_heights: Vec::new(),
             summary,
@@ -330,7 +336,9 @@ impl Harness {
                 let result = Ok(self.verify_response(get_peer(source).clone(), &request));
                 return Some(create_outcome(CertificateOutcome::Verified { source, request, result }));
             }
-            Action::Run(Job::Certificate(CertificateJob::Recover { interval, shard_sets })) => {
+            Action::Run(Job::Certificate(CertificateJob::Recover { interval, shard_sets }))
+                if self.finishes_recoveries =>
+            {
                 let (mut liars, mut certificates) = (Vec::new(), BTreeMap::new());
                 for shard_set in &shard_sets {
                     let bundle = CertificateBundle::decode(interval, &shard_set.shards).unwrap();
@@ -338,6 +346,9 @@ impl Harness {
                         liars.extend(&shard_set.sources);
                     } else {
                         self.decoded_bundles.push((bundle.get_root(), shard_set.should_prune));
+                        if shard_set.should_merge {
+                            self.merged_heights = self.merged_heights | bundle.get_heights();
+                        }
                         certificates.extend(bundle.certificates);
                     }
                 }

@@ -236,6 +236,19 @@ fn output_that_has_reached_the_tip_does_not_await_its_seeds() {
 }
 
 #[test]
+fn restarted_follower_outlives_most_of_its_seeds_unlike_a_rebuild() {
+    for is_temporary in [false, true] {
+        // At this block interval, the stored tip is not live.
+        let mut config = Config { is_full_rebuild: true, block_interval_ms: 1, ..create_config() };
+        config.peering.is_temporary = is_temporary;
+        let mut harness = start_node(config, &[list_deniers(2)]);
+        add_unreachable_seeds(&mut harness, 3, DialFailure::Rejected);
+        assert!(!harness.open_read(StreamId::OUTPUT, 298).run_for(24 * SECOND).has_delivered);
+        assert_eq!(harness.run_for(3 * SECOND).has_delivered, !is_temporary);
+    }
+}
+
+#[test]
 fn slow_minority_holder_is_awaited_while_it_supplies_certificates() {
     for denier_count in [2, 20] {
         let mut harness =
@@ -311,5 +324,46 @@ fn holders_that_left_before_a_query_are_silent_witnesses_of_a_rebuild() {
             .extend((1..=holder_count as u64).map(|index| Event::Disconnected(ConnectionId(index))));
         harness.run_for(SECOND);
         assert_eq!(harness.open_stream().run_for(60 * SECOND).has_delivered, expects_delivery);
+    }
+}
+
+#[test]
+fn only_a_new_bundle_renews_the_wait_for_a_minority_of_shard_holders() {
+    for is_new in [true, false] {
+        let peers = [list_distinct_holders(&create_bundle(20, 0), 64), list_deniers(150)];
+        let mut harness = start_node(create_config(), &peers);
+        harness.finishes_recoveries = false;
+        harness.events.push_back(Event::StreamOpened { stream: StreamId::OUTPUT, heights: 3..21 });
+        assert!(!harness.run_for(7 * SECOND).has_delivered);
+        let summary = IntervalSummary {
+            raw_heights: HeightMask::from_iter(HELD_HEIGHTS),
+            coded_heights: HeightMask::from_iter([if is_new { 20 } else { 2 }]),
+            excess_bytes: 0,
+        };
+        // Without the shard of one holder, no further decoding starts.
+        let recovered = CertificateOutcome::Recovered {
+            interval: 0,
+            liars: vec![ConnectionId(1)],
+            result: Ok([].into()),
+        };
+        harness
+            .events
+            .extend([CertificateOutcome::Changed(vec![(0, summary)]), recovered].map(create_outcome));
+        assert_eq!(harness.run_for(7 * SECOND).has_delivered, !is_new);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: omission_slow_holder")]
+fn sole_holder_of_certificates_delays_a_stream_for_a_bounded_time() {
+    let mut harness = start_node(create_config(), &[list_deniers(3), list_full_holders(1, Slow)]);
+    harness.events.push_back(Event::StreamOpened { stream: StreamId::OUTPUT, heights: 3..256 });
+    // With a bounded wait, all blocks would be deliverable after the first delivery, which takes two minutes.
+    harness.run_for(120 * SECOND);
+    for next_height in 4..256 {
+        harness.deliveries.clear();
+        let outcome = Outcome::Delivered { stream: StreamId::OUTPUT, next_height, result: Ok(()) };
+        harness.events.push_back(Event::Outcome(outcome));
+        assert!(!harness.run_for(SECOND / 10).deliveries.is_empty(), "known issue: omission_slow_holder");
     }
 }

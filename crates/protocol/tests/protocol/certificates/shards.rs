@@ -3,10 +3,10 @@
 use cistern_code::certificates::{CertificateBundle, CertificateShard, HeightMask, IntervalSummary};
 use cistern_ledger::Certificate;
 use cistern_protocol::peers::TEMPORARY_PEER_FLAG;
-use cistern_protocol::{Action, CertificateJob, CertificateOutcome, Job};
+use cistern_protocol::{Action, Announcement, CertificateJob, CertificateOutcome, Event, Job, StreamId};
 
 use super::harness::*;
-use crate::common::{STEP, get_clocks};
+use crate::common::{STEP, get_clocks, receive_announcement};
 
 #[test]
 fn raw_certificates_are_pruned_only_for_a_bundle_that_survives_any_40_percent_loss() {
@@ -265,4 +265,65 @@ fn recovered_certificates_that_no_stream_needs_are_evicted_by_their_size() {
         });
         assert_eq!(Vec::from_iter(evicted_intervals), expected_intervals);
     }
+}
+
+#[test]
+fn stream_keeps_fewer_intervals_of_large_certificates() {
+    for (certificate_bytes, expected_kept_count) in [(100, 8), (3 << 20, 2)] {
+        let summary = IntervalSummary { raw_heights: HeightMask::from_iter([30]), ..Default::default() };
+        let mut harness = Harness::new(summary, false, &[]);
+        harness.events.push_back(Event::StreamOpened { stream: StreamId::OUTPUT, heights: 0..u64::MAX });
+        harness.run_for(STEP);
+        for interval in 0..8 {
+            let result = Ok([(256 * interval + 1, Certificate(vec![0; certificate_bytes].into()))].into());
+            let outcome = CertificateOutcome::Recovered { interval, liars: Vec::new(), result };
+            harness.protocol.handle_event(get_clocks(STEP), create_outcome(outcome));
+        }
+        let actions = std::iter::from_fn(|| harness.protocol.poll_action(get_clocks(2 * STEP)));
+        let evictions = actions
+            .filter(|action| matches!(action, Action::Run(Job::Certificate(CertificateJob::Evict(_)))));
+        assert_eq!(8 - evictions.count(), expected_kept_count);
+    }
+}
+
+#[test]
+fn bundle_that_only_liars_have_pruned_is_stored_raw() {
+    let bundle = create_bundle(20, 0);
+    let holders = list_distinct_holders(&bundle, 64);
+    let mut raw_holders = share_four_subnets(holders.clone());
+    for holder in &mut raw_holders[..30] {
+        (holder.shared_subnet, holder.report.raw_heights) = (None, bundle.get_heights());
+        // The survey ends before any raw certificate arrives.
+        holder.behavior = Behavior::Empty;
+    }
+    for (holders, coded_heights, expected_heights) in [
+        (share_four_subnets(holders.clone()), HeightMask::default(), bundle.get_heights()),
+        (holders.clone(), HeightMask::default(), HeightMask::default()),
+        // Liars complete the shards of a network that is too small to save the bundle.
+        (raw_holders, HeightMask::default(), bundle.get_heights()),
+        // A read of a bundle that the node has pruned stores nothing.
+        (share_four_subnets(holders), bundle.get_heights(), HeightMask::default()),
+    ] {
+        let summary =
+            IntervalSummary { raw_heights: HeightMask::from_iter([30]), coded_heights, excess_bytes: 0 };
+        let peers = [holders, vec![ScriptedPeer::default(); 20]];
+        let mut harness = Harness::new(summary, true, &peers).open_stream();
+        assert!(harness.run_for(RUN_TIME / 4).has_delivered_certificate);
+        assert_eq!(harness.merged_heights, expected_heights);
+    }
+}
+
+#[test]
+fn small_bundle_is_adopted_although_most_announcements_are_stale() {
+    let bundle = create_bundle(2, 0);
+    let summary = IntervalSummary { raw_heights: HeightMask::from_iter([30]), ..Default::default() };
+    let mut harness = Harness::new(summary, false, &[list_distinct_holders(&bundle, 100)]);
+    let stale_announcement = Announcement {
+        slice_epochs: [0..300; 1].into(),
+        certificate_weight: 1,
+        clock_unix_ms: 1,
+        ..Default::default()
+    };
+    harness.events.extend((2..=100).map(|index| receive_announcement(index, stale_announcement.clone())));
+    assert_eq!(harness.run_for(RUN_TIME / 4).decoded_bundles.first(), Some(&(bundle.get_root(), false)));
 }

@@ -1,5 +1,7 @@
 //! How new and imported certificates reach a node.
 
+use std::time::Duration;
+
 use cistern_code::certificates::IntervalSummary;
 use cistern_protocol::*;
 
@@ -30,16 +32,22 @@ fn create_announcement(tip: Tip, heights: &[u64], load: Load) -> Announcement {
 
 /// A node that has fetched 300 blocks from peers which announce `load`, and that reads one of them.
 fn start_backlog_read(load: Load) -> Harness {
-    let mut harness = start_node(Config { block_interval_ms: 10, ..create_config() }, &[list_deniers(20)]);
-    harness.run_for(30 * SECOND);
+    start_batch_read(load, 20, 30 * SECOND)
+}
+
+/// The same with `peer_count` peers, which announce those blocks `following_time` after they have connected.
+fn start_batch_read(load: Load, peer_count: u8, following_time: Duration) -> Harness {
+    let config = Config { block_interval_ms: 10, ..create_config() };
+    let mut harness = start_node(config, &[list_deniers(peer_count.into())]);
+    harness.run_for(following_time);
     let announcement = create_announcement(BACKLOG_TIP, &[1, 2], load);
-    harness.events.extend((1..=20).map(|index| receive_announcement(index, announcement.clone())));
+    harness.events.extend((1..=peer_count).map(|index| receive_announcement(index, announcement.clone())));
     harness.run_for(SECOND / 2);
     let inventory = Inventory { raw_heights: [0..600; 1].into(), ..Default::default() };
     harness.events.extend(
         [
             Outcome::ChainChanged { tip: Some(BACKLOG_TIP), sealed: Vec::new() },
-            Outcome::HeadersAppended { source: ConnectionId(20), result: Ok(()) },
+            Outcome::HeadersAppended { source: ConnectionId(peer_count.into()), result: Ok(()) },
             Outcome::InventoryChanged(inventory),
         ]
         .map(Event::Outcome),
@@ -57,15 +65,45 @@ fn backlog_is_neither_delivered_nor_denied_before_a_settled_peer_has_answered() 
     assert!(!loads.is_empty() && loads.iter().all(|&load| load == Load::Syncing), "{loads:?}");
 
     harness.events.push_back(receive_announcement(1, create_announcement(BACKLOG_TIP, &[1, 2], Load::Idle)));
-    assert!(harness.run_for(SECOND).has_delivered);
-    assert_eq!(harness.announced_load, Load::Idle);
+    assert_eq!(harness.run_for(SECOND).announced_load, Load::Idle);
+    assert!(!harness.has_delivered, "one settled peer may be a liar");
+    assert!(harness.run_for(15 * SECOND).has_delivered);
+}
+
+/// One liar clears the `Syncing` of its neighbors, and they clear that of all other nodes.
+#[test]
+fn settled_peers_do_not_end_the_wait_for_the_certificates_of_a_new_batch() {
+    for peer_count in [3, 20] {
+        let mut harness = start_batch_read(Load::Idle, peer_count, 30 * SECOND);
+        assert!(!harness.run_for(24 * SECOND).has_delivered);
+        let summaries = vec![(1, create_summary(&[400]))];
+        harness.events.push_back(create_outcome(CertificateOutcome::Changed(summaries)));
+        assert_eq!(harness.run_for(SECOND / 2).deliveries, [(StreamId(1), vec![400])]);
+    }
+}
+
+#[test]
+fn only_certificates_of_its_heights_extend_the_wait_for_a_new_batch() {
+    for (interval, heights, expected_delay_s) in
+        [(0, vec![1, 2, 3], 5), (1, vec![350], 25), (2, vec![600], 5)]
+    {
+        let mut harness = start_backlog_read(Load::Idle);
+        harness.run_for(20 * SECOND);
+        let summaries = vec![(interval, create_summary(&heights))];
+        harness.events.push_back(create_outcome(CertificateOutcome::Changed(summaries)));
+        assert!(!harness.run_for((expected_delay_s - 1) * SECOND).has_delivered);
+        assert!(harness.run_for(2 * SECOND).has_delivered && !harness.is_unavailable);
+    }
 }
 
 #[test]
 fn backlog_from_settled_peers_costs_no_wait_and_one_without_any_a_bounded_one() {
-    let mut harness = start_backlog_read(Load::Idle);
-    assert!(harness.run_for(SECOND / 2).has_delivered);
-    assert!(harness.announcements.iter().all(|sent| sent.load == Load::Idle));
+    // A joiner, and a follower with so few peers that none may lie.
+    for (peer_count, following_time) in [(20, Duration::ZERO), (2, 30 * SECOND)] {
+        let mut harness = start_batch_read(Load::Idle, peer_count, following_time);
+        assert!(harness.run_for(SECOND / 2).has_delivered, "{peer_count} peers");
+        assert!(harness.announcements.iter().all(|sent| sent.load == Load::Idle));
+    }
     assert!(start_backlog_read(Load::Syncing).run_for(26 * SECOND).has_delivered);
 }
 
@@ -83,6 +121,21 @@ fn index_is_void_once_its_sender_announces_further_certificates() {
     harness.events.push_back(receive_announcement(1, create_announcement(tip, &heights, Load::Idle)));
     harness.open_read(StreamId(2), READ_HEIGHT).run_for(5 * SECOND);
     assert_eq!(harness.deliveries.last(), Some(&(StreamId(2), vec![READ_HEIGHT])));
+}
+
+#[test]
+fn certificates_that_a_former_denier_relays_renew_the_wait_for_their_holder() {
+    let tip = Tip { height: 299, id: BLOCK_ID, timestamp_ms: 0 };
+    let mut harness = start_node(create_config(), &[list_deniers(2), list_full_holders(1, Busy)]);
+    harness.events.push_back(Event::StreamOpened { stream: StreamId::OUTPUT, heights: 3..256 });
+    let mut heights = vec![1, 2];
+    for height in 100..105 {
+        harness.peers[0] = list_raw_holders(1, &heights, Honest).remove(0);
+        harness.events.push_back(receive_announcement(1, create_announcement(tip, &heights, Load::Idle)));
+        assert!(!harness.run_for(15 * SECOND).has_delivered, "before height {height}");
+        heights.push(height);
+    }
+    assert!(harness.run_for(15 * SECOND).has_delivered);
 }
 
 #[test]
@@ -132,4 +185,20 @@ fn further_batches_extend_a_backlog_for_a_bounded_time() {
             .events
             .push_back(Event::Outcome(Outcome::ChainChanged { tip: Some(tip), sealed: Vec::new() }));
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: backlog_lying_neighbor")]
+fn certificates_that_a_liar_strips_from_a_small_batch_are_awaited() {
+    let tip = Tip { height: 309, id: BLOCK_ID, timestamp_ms: 1000 };
+    let mut harness = start_node(create_config(), &[list_deniers(20)]);
+    harness.run_for(30 * SECOND);
+    let inventory = Inventory { raw_heights: [0..310; 1].into(), ..Default::default() };
+    let outcomes =
+        [Outcome::ChainChanged { tip: Some(tip), sealed: Vec::new() }, Outcome::InventoryChanged(inventory)];
+    harness.events.extend(outcomes.map(Event::Outcome));
+    harness.open_read(StreamId::OUTPUT, 305).run_for(2 * SECOND);
+    harness.events.push_back(create_outcome(CertificateOutcome::Changed(vec![(1, create_summary(&[305]))])));
+    let deliveries = &harness.run_for(SECOND).deliveries;
+    assert_eq!(deliveries, &[(StreamId::OUTPUT, vec![305])], "known issue: backlog_lying_neighbor");
 }

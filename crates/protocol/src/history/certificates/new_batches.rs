@@ -1,0 +1,76 @@
+//! Suspends the denials for a batch of blocks that is new to the network.
+//!
+//! Right after a large POST, the nodes that deny its certificates are honest and wrong. The `Syncing` of a
+//! [backlog](super::backlog) marks them, but one liar can clear it everywhere. So a node that saw the batch appear waits
+//! for its certificates, whatever its peers announce.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use cistern_code::certificates::{HeightMask, get_interval_heights};
+
+use super::omission::WAIT_BUDGET;
+use super::{MAX_FOLLOWING_LAG, list_voters};
+use crate::fetch::Peer;
+use crate::state::context::Context;
+use crate::witnesses::Votes;
+
+/// One liar among fewer peers would be over a third of them.
+const MIN_PEER_COUNT: usize = 3;
+/// For this long after the first announcement, peers without any block may be other joiners.
+const JOIN_TIME: Duration = Duration::from_secs(3);
+const VOTE_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Default)]
+pub(super) struct NewBatches {
+    /// The heights of each batch and the end of its suspension, oldest first.
+    batches: Vec<(Range<u64>, Duration)>,
+    /// When an honest peer last had no batch for this node.
+    level_at: Option<Duration>,
+    first_vote_at: Option<Duration>,
+}
+
+impl NewBatches {
+    pub(super) fn update(&mut self, context: &Context) {
+        let now = context.get_time();
+        self.batches.retain(|(_, deadline)| now < *deadline);
+        if self.level_at.is_some_and(|time| now < time + VOTE_INTERVAL) {
+            return;
+        }
+        let voters = list_voters(context, |peer| peer.announcement.clock_unix_ms != 0);
+        if voters.is_empty() {
+            return;
+        }
+        let is_joining = now < *self.first_vote_at.get_or_insert(now) + JOIN_TIME;
+        let level_heights = u64::from(is_joining)..=context.local.get_next_height() + MAX_FOLLOWING_LAG;
+        let is_level = |peer: &Peer| !peer.is_syncing() && level_heights.contains(&peer.get_next_height());
+        let answers = voters.iter().map(|peer| (peer.info.address.ip(), is_level(peer)));
+        if Votes::count_answers(context.config.max_holders_per_subnet, answers).exceeds_liar_fraction() {
+            self.level_at = Some(now);
+        }
+    }
+
+    /// Takes the `heights` of a batch of headers that a peer has supplied.
+    pub(super) fn add_headers(&mut self, context: &Context, heights: Range<u64>) {
+        let now = context.get_time();
+        let is_new = !self.batches.is_empty() || self.level_at.is_some_and(|time| now < time + WAIT_BUDGET);
+        if is_new && context.peers.iter().count() >= MIN_PEER_COUNT {
+            self.batches.push((heights, now + WAIT_BUDGET));
+        }
+    }
+
+    /// Takes the `added_heights` of `interval`. Certificates arrive in order, so they extend later batches too.
+    pub(super) fn add_certificates(&mut self, now: Duration, interval: u64, added_heights: HeightMask) {
+        let first_height = get_interval_heights(interval)
+            .find(|&height| added_heights.contains(height) && self.overlaps_heights(height..height + 1));
+        for (heights, deadline) in &mut self.batches {
+            if first_height.is_some_and(|height| height < heights.end) {
+                *deadline = now + WAIT_BUDGET;
+            }
+        }
+    }
+
+    pub(super) fn overlaps_heights(&self, heights: Range<u64>) -> bool {
+        self.batches.iter().any(|(batch, _)| batch.start < heights.end && heights.start < batch.end)
+    }
+}

@@ -1,0 +1,26 @@
+# One lying neighbor made followers omit the certificates of a backlog
+
+**Found by.** The model that fixed [backlog_omits_certificates](backlog_omits_certificates.md), as a limit of that fix.
+
+**Symptom.** One host repeated each node's tip without `Syncing`. After a POST of 600 blocks, outputs lacked certificates.
+
+**Cause.** One settled peer closes a backlog. Its neighbors then count as settled too, so the honest majority denied
+certificates that were still spreading.
+
+**Fix.** A batch of over 20 headers is *new* if over 40% of the witnesses lacked it in the last 25 s. Its denials are
+suspended until 25 s have passed without a certificate of it or of an earlier new batch (`new_batches.rs`). No announcement
+shortens that. The wait does not count toward the 35 s after which a read fails, and dials no witnesses.
+
+**Rejected.** Closing a backlog only once 40% of the peers are settled. The flag names no height, so a ledger that keeps
+posting batches would keep every node `Syncing`, and the network would have no witness.
+
+**Cost.** With three or more peers, the blocks of a new batch that really have no certificate wait 25 s. Certified blocks,
+small batches and joins wait no longer than before.
+
+**Left.** A node that connects while the certificates spread cannot tell that the batch is new, and a liar can strip them from
+20 headers at a time. Covering either would delay every join, or every live block without a certificate, by 25 s. Both are cases
+of [a certificate whose holders the node does not hear](omission_lasting_pause.md).
+
+**Tests.** The two tests about a new batch in `certificates/spreading.rs`, and
+`checks/regressions/backlog_lying_neighbor.py`. Two tests there asserted that a settled peer ends a follower's wait. One now
+asserts the opposite, and the other asserts it for a joiner and for two peers.
