@@ -86,9 +86,9 @@ impl Connection {
         Ok(guard)
     }
 
-    /// Returns how long the client has accepted none of the bytes that wait for it, or zero if that is unknown.
-    pub(super) fn read_send_stall_time(&self) -> Duration {
-        read_send_stall_time(self.descriptor).unwrap_or_default()
+    /// Returns how long the client has accepted none of the bytes that wait for it, if the kernel reports any.
+    pub(super) fn read_send_stall_time(&self) -> Option<Duration> {
+        read_send_stall_time(self.descriptor).ok()?
     }
 
     fn get_inactive_time(&self) -> Duration {

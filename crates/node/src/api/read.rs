@@ -1,6 +1,6 @@
 //! `GET /v1/blocks/{height}`, its proof, and `GET /v1/blocks`.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::body::Body;
 use axum::extract::rejection::QueryRejection;
@@ -18,13 +18,12 @@ use tokio::time::sleep;
 
 use super::connections::{Connection, ConnectionGuard};
 use super::error::{ApiError, check_range_order};
-use crate::block_stream::{BlockStream, StreamError};
+use crate::block_stream::StreamError;
 use crate::handle::NodeHandle;
 use crate::single_read::{LoadedRecord, STREAM_STALL_TIME};
 
 /// The time that aborted streams get to close.
 const STREAM_CLOSE_TIME: Duration = Duration::from_millis(100);
-const STALLED_STREAM_CAUSE: &str = "the client does not read, and another request needs its resources";
 
 pub(super) const OCTET_STREAM: [(HeaderName, &str); 1] = [(CONTENT_TYPE, "application/octet-stream")];
 
@@ -125,7 +124,7 @@ pub(super) async fn stream_blocks(
         });
         return Ok((OCTET_STREAM, body));
     }
-    let pieces = match node.open_stream(from, until, follow).await {
+    let mut pieces = match node.open_stream(from, until, follow).await {
         Err(StreamError::LimitReached { .. }) => {
             node.read_limits.stream_contention.notify_waiters();
             sleep(STREAM_CLOSE_TIME).await;
@@ -135,37 +134,34 @@ pub(super) async fn stream_blocks(
     };
     let body = spawn_body(async move |sender| {
         let (_guard, contention) = (guard, &node.read_limits.stream_contention);
-        // With small blocks, a send blocks only long after the client's receive window has closed.
-        let wait_for_replacement = async {
-            contention.notified().await;
-            while connection.read_send_stall_time() < STREAM_STALL_TIME {
-                contention.notified().await;
+        loop {
+            let piece = tokio::select! {
+                piece = pieces.try_next() => piece?,
+                error = wait_for_replacement(&connection, contention, None) => return Err(error),
+            };
+            let Some(piece) = piece else { return Ok(()) };
+            tokio::select! {
+                biased;
+                result = sender.send(piece) => result?,
+                error = wait_for_replacement(&connection, contention, Some(Instant::now())) => return Err(error),
             }
-        };
-        tokio::select! {
-            result = send_pieces(pieces, &sender, contention) => result,
-            () = wait_for_replacement => Err(STALLED_STREAM_CAUSE.into()),
         }
     });
     Ok((OCTET_STREAM, body))
 }
 
-/// Fails if `contention` is notified once a send has blocked for `STREAM_STALL_TIME`.
-async fn send_pieces(
-    mut pieces: BlockStream,
-    sender: &mpsc::Sender<Bytes>,
+/// Returns once `contention` is notified while the client has accepted nothing for `STREAM_STALL_TIME`. The duration
+/// of a send depends on the sizes of pieces and buffers, so `blocked_at` counts only if the kernel reports nothing.
+async fn wait_for_replacement(
+    connection: &Connection,
     contention: &Notify,
-) -> Result<(), BoxError> {
-    while let Some(piece) = pieces.try_next().await? {
-        let wait_for_replacement = async {
-            sleep(STREAM_STALL_TIME).await;
-            contention.notified().await;
-        };
-        tokio::select! {
-            biased;
-            result = sender.send(piece) => result?,
-            () = wait_for_replacement => return Err(STALLED_STREAM_CAUSE.into()),
+    blocked_at: Option<Instant>,
+) -> BoxError {
+    loop {
+        contention.notified().await;
+        let stall_time = connection.read_send_stall_time().or(blocked_at.map(|time| time.elapsed()));
+        if stall_time >= Some(STREAM_STALL_TIME) {
+            return "the client does not read, and another request needs its resources".into();
         }
     }
-    Ok(())
 }

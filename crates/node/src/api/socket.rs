@@ -74,10 +74,10 @@ pub(super) async fn drain_socket(mut stream: TcpStream) {
     _ = timeout(DRAIN_TIMEOUT, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await;
 }
 
-/// Returns the time since the kernel last sent data on `descriptor`, or zero if it has no unsent byte. Probes of a
+/// Returns the time since the kernel last sent data on `descriptor`, or `None` if it has no unsent byte. Probes of a
 /// closed receive window are not data.
 #[expect(unsafe_code, reason = "neither socket2 nor rustix has TCP_INFO")]
-pub(super) fn read_send_stall_time(descriptor: RawFd) -> io::Result<Duration> {
+pub(super) fn read_send_stall_time(descriptor: RawFd) -> io::Result<Option<Duration>> {
     // SAFETY: `tcp_info` has only integer fields.
     let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
     let (pointer, mut length) = ((&raw mut info).cast(), size_of::<libc::tcp_info>() as libc::socklen_t);
@@ -87,5 +87,5 @@ pub(super) fn read_send_stall_time(descriptor: RawFd) -> io::Result<Duration> {
     {
         return Err(io::Error::last_os_error());
     }
-    Ok(Duration::from_millis(if info.tcpi_notsent_bytes > 0 { info.tcpi_last_data_sent.into() } else { 0 }))
+    Ok((info.tcpi_notsent_bytes > 0).then(|| Duration::from_millis(info.tcpi_last_data_sent.into())))
 }
