@@ -22,6 +22,9 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(50);
 /// How long a closing connection waits for the peer to take its last records and close too.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// What a closing connection reads under a download limit. It covers the peer's close_notify.
+const MAX_LIMITED_DISCARD_BYTES: u64 = 128;
+
 pub(super) struct Connection {
     id: ConnectionId,
     stream: Box<dyn ByteStream>,
@@ -48,7 +51,7 @@ impl Connection {
         Self {
             id,
             stream: wrapped.stream,
-            reader: Reader::new(session.receive_key, pool),
+            reader: Reader::new(session.receive_key, session.received_bytes, pool),
             writer: Writer::new(session.send_key),
             interceptor: wrapped.message_hook.map(|hook| Interceptor::new(hook, session.peer)),
             waker,
@@ -107,14 +110,20 @@ impl Connection {
         }
         let final_records = self.writer.seal_final_records(shared)?;
         let (mut stream, counters) = (self.stream, shared.counters.clone());
+        let max_discarded_bytes =
+            if shared.download_limit.is_limited() { MAX_LIMITED_DISCARD_BYTES } else { u64::MAX };
         let linger = async move {
             stream.write_all(&final_records).await?;
             counters.add_uploaded(final_records.len());
             stream.shutdown().await?;
             // Closing a socket with unread bytes resets it, which discards the records not delivered yet.
-            let mut discarded = [0; 4096];
+            let (mut discarded, mut stream) = ([0; 4096], stream.take(max_discarded_bytes));
             while let read_bytes @ 1.. = stream.read(&mut discarded).await? {
                 counters.add_downloaded(read_bytes);
+            }
+            if stream.limit() == 0 {
+                // The end of the input is out of reach, so the last records get all of `LINGER_TIMEOUT`.
+                std::future::pending::<()>().await;
             }
             io::Result::Ok(())
         };

@@ -191,6 +191,7 @@ impl Transport {
     pub fn poll_events(&mut self, context: &mut Context<'_>) -> Poll<Vec<Event>> {
         self.flush_queues();
         self.run_turns();
+        self.shared.download_limit.wake_waiters(context);
         while let Poll::Ready(Some(_)) = self.closing.poll_join_next(context) {}
         while let Poll::Ready(attempt) = self.connector.poll_attempt(context, self.get_socket_count()) {
             self.handle_attempt(attempt);

@@ -2,16 +2,21 @@
 //!
 //! A connection transfers first and is charged afterwards: it then pauses until the limit has paid for its
 //! bytes and for all that were charged earlier. Busy connections thus take turns in order.
+//!
+//! Each idle or new connection can overdraw the limit by one turn. Reads therefore also wait while the debt is large.
 
 use std::num::NonZeroU64;
 use std::pin::Pin;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use tokio::time::{Instant, Sleep, sleep_until};
 
 /// Unused time is saved up to this much, which absorbs the timer's granularity and short bursts.
 const BURST_DURATION: Duration = Duration::from_millis(100);
+
+/// No read starts while the unpaid bytes take longer than this. Below it, an idle connection is read at once.
+const MAX_DEBT_DURATION: Duration = Duration::from_secs(5);
 
 /// One turn takes at most this fraction of a second's bytes.
 const TURNS_PER_S: u64 = 100;
@@ -23,11 +28,41 @@ pub(super) struct RateLimit {
     bytes_per_s: Option<NonZeroU64>,
     /// When all bytes charged so far are paid for. `None` before the first charge.
     paid_at: Option<Instant>,
+    /// The connections that wait for the debt to fall below `MAX_DEBT_DURATION`, in order of arrival.
+    waiters: Vec<Waker>,
+    /// Ends when the `waiters` are woken.
+    debt_pause: Pause,
 }
 
 impl RateLimit {
     pub(super) fn new(bytes_per_s: Option<NonZeroU64>) -> Self {
-        Self { bytes_per_s, paid_at: None }
+        Self { bytes_per_s, paid_at: None, waiters: Vec::new(), debt_pause: Pause::default() }
+    }
+
+    pub(super) fn is_limited(&self) -> bool {
+        self.bytes_per_s.is_some()
+    }
+
+    /// Returns `Pending` while the debt exceeds `MAX_DEBT_DURATION`. [`wake_waiters`](Self::wake_waiters) wakes the caller.
+    pub(super) fn poll_credit(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        if self.waiters.is_empty() {
+            let Some(paid_at) = self.paid_at.filter(|&paid_at| paid_at > Instant::now() + MAX_DEBT_DURATION)
+            else {
+                return Poll::Ready(());
+            };
+            self.debt_pause.extend_until(paid_at - MAX_DEBT_DURATION + BURST_DURATION);
+        }
+        if !self.waiters.iter().any(|waiter| waiter.data() == context.waker().data()) {
+            self.waiters.push(context.waker().clone());
+        }
+        Poll::Pending
+    }
+
+    /// Wakes the waiting connections in order, or else the task of `context` when that is due.
+    pub(super) fn wake_waiters(&mut self, context: &mut Context<'_>) {
+        if self.debt_pause.poll_end(context).is_ready() {
+            self.waiters.drain(..).for_each(Waker::wake);
+        }
     }
 
     /// Reduces `byte_count` to what one connection may transfer before it is charged.

@@ -35,17 +35,20 @@ pub(super) struct Reader {
     partial_record: Vec<u8>,
     control_limit: RateLimit,
     pause: Pause,
+    /// The bytes of the TLS handshake. They are charged with the first read, so that handshakes cannot delay all turns.
+    uncharged_bytes: usize,
     wake_threshold: WakeThreshold,
 }
 
 impl Reader {
-    pub(super) fn new(key: RecordKey, pool: BufferPool) -> Self {
+    pub(super) fn new(key: RecordKey, handshake_bytes: usize, pool: BufferPool) -> Self {
         Self {
             key,
             decoder: FrameDecoder::new(pool),
             partial_record: Vec::new(),
             control_limit: RateLimit::new(CONTROL_BYTES_PER_S),
             pause: Pause::default(),
+            uncharged_bytes: handshake_bytes,
             wake_threshold: WakeThreshold::new(),
         }
     }
@@ -59,6 +62,7 @@ impl Reader {
         mut handle_message: impl FnMut(Message),
     ) -> Poll<Result<usize, ConnectionError>> {
         ready!(self.pause.poll_end(context));
+        ready!(shared.download_limit.poll_credit(context));
         let (partial_record, free) = shared.ciphertext.split_at_mut(self.partial_record.len());
         let max_read_bytes = shared.download_limit.clamp_to_turn(MAX_READ_BYTES);
         let mut read_buffer = ReadBuf::new(&mut free[..max_read_bytes]);
@@ -73,7 +77,7 @@ impl Reader {
             return Poll::Ready(Err(ConnectionError::Closed));
         }
         shared.counters.add_downloaded(read_bytes);
-        shared.download_limit.charge(read_bytes, &mut self.pause);
+        shared.download_limit.charge(read_bytes + std::mem::take(&mut self.uncharged_bytes), &mut self.pause);
 
         partial_record.copy_from_slice(&self.partial_record);
         let mut input = &mut shared.ciphertext[..self.partial_record.len() + read_bytes];

@@ -41,6 +41,8 @@ pub(super) struct Session {
     pub(super) peer: PeerKey,
     pub(super) send_key: RecordKey,
     pub(super) receive_key: RecordKey,
+    /// The size of the records that the handshake has read.
+    pub(super) received_bytes: usize,
 }
 
 /// The client and server configurations of one identity.
@@ -105,7 +107,7 @@ impl TlsEndpoint {
             let write_result = write_records(&mut connection, stream, counters).await;
             result.and(write_result)?;
         }
-        extract_session(connection).map_err(io::Error::other)
+        extract_session(connection, received_bytes).map_err(io::Error::other)
     }
 
     fn create_connection(&self, remote: RemoteEndpoint) -> Result<Connection, Error> {
@@ -155,14 +157,19 @@ async fn write_records(
     stream.flush().await
 }
 
-fn extract_session(connection: Connection) -> Result<Session, Error> {
+fn extract_session(connection: Connection, received_bytes: usize) -> Result<Session, Error> {
     if connection.alpn_protocol() != Some(ALPN_PROTOCOL) {
         return Err(Error::NoApplicationProtocol);
     }
     let certificate = connection.peer_certificates().and_then(<[_]>::first);
     let peer = parse_public_key(certificate.ok_or(Error::NoCertificatesPresented)?)?;
     let secrets = connection.dangerous_extract_secrets()?;
-    Ok(Session { peer, send_key: RecordKey::new(secrets.tx)?, receive_key: RecordKey::new(secrets.rx)? })
+    Ok(Session {
+        peer,
+        received_bytes,
+        send_key: RecordKey::new(secrets.tx)?,
+        receive_key: RecordKey::new(secrets.rx)?,
+    })
 }
 
 fn parse_public_key(encoded_key: &[u8]) -> Result<PeerKey, Error> {

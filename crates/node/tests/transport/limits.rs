@@ -145,3 +145,27 @@ async fn transfer_is_no_faster_than_either_limit() {
         assert!(start.elapsed() > Duration::from_millis(380), "{:?}", start.elapsed());
     }
 }
+
+#[tokio::test]
+async fn new_and_closing_connections_keep_the_download_limit() {
+    const BYTES_PER_S: u64 = 8000;
+    let mut endpoint =
+        Endpoint::bind(&TransportConfig { download_limit: NonZeroU64::new(BYTES_PER_S), ..create_config(2) });
+    let (start, mut peers) = (Instant::now(), Vec::new());
+    for _ in 0..100 {
+        peers.push(endpoint.connect_raw_peer().await);
+    }
+    let handshake_bytes = endpoint.transport.get_counters().get_downloaded_bytes();
+    for peer in &mut peers {
+        peer.write_all(&encode_cancel(1).repeat(2000)).await.unwrap();
+        peer.flush().await.unwrap();
+    }
+    for _ in 0..2 {
+        endpoint.run_during(tokio::time::sleep(Duration::from_millis(300))).await;
+        let read_bytes = endpoint.transport.get_counters().get_downloaded_bytes() - handshake_bytes;
+        // 5 s of debt, and one turn.
+        let max_bytes = (start.elapsed().as_secs_f64() + 5.5) * BYTES_PER_S as f64;
+        assert!(read_bytes as f64 <= max_bytes, "{read_bytes} bytes were read, expected at most {max_bytes}");
+        (0..100).for_each(|id| endpoint.transport.disconnect(ConnectionId(id)));
+    }
+}
