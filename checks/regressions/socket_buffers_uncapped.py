@@ -15,9 +15,9 @@ CLIENT_COUNT = 100
 MEMORY_LIMIT_MIB = 64
 
 
-def read_socket_bytes(node: Node) -> int:
-    """Returns the kernel memory of the receive and send queues of the node's API sockets."""
-    output = subprocess.run(["ss", "-tmn", "src", node.api_address], capture_output=True, text=True, check=True).stdout
+def read_socket_bytes(address: str) -> int:
+    """Returns the kernel memory of the receive and send queues of the sockets with the local `address`."""
+    output = subprocess.run(["ss", "-tmn", "src", address], capture_output=True, text=True, check=True).stdout
     return sum(map(int, re.findall(r"[(,][rw](\d+)", output)))
 
 
@@ -32,7 +32,7 @@ def check_socket_memory() -> Verdict:
     for response in responses if IS_CONTROL else []:
         response.read()
     time.sleep(1)
-    socket_mib, resident_mib = read_socket_bytes(node) >> 20, read_peak_resident_bytes(node) >> 20
+    socket_mib, resident_mib = read_socket_bytes(node.api_address) >> 20, read_peak_resident_bytes(node) >> 20
     return Verdict(
         socket_mib + resident_mib <= MEMORY_LIMIT_MIB and all(response.status == 200 for response in responses),
         f"{socket_mib=}, {resident_mib=}, {MEMORY_LIMIT_MIB=}",

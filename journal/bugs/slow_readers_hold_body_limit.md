@@ -9,6 +9,8 @@
 - **Fix:** during a doubling, large bodies go to drawn address groups among those whose last response was not slow.
 - **Failed attempts:** a draw that left out the last large body excluded the followers that needed it. A draw among all
   clients failed `fast_uplink_sends_whole_bodies_to_many_slow_followers_at_once`.
-- **Left:** each draw that a slow reader wins still delays new bodies by about three blocks. Readers that clear their record
+- **Left:** each draw that a slow reader wins still delays new bodies by about three blocks. The server can tell them from a
+  full uplink only by sending more copies, which is what caused the collapse. Readers that clear their record
   with a fast response were not tested.
 - **Tests:** `slow_readers_with_a_common_limit_do_not_stop_whole_bodies`, `checks/regressions/slow_readers_hold_body_limit.py`.
+  `slow_readers_with_a_common_limit_do_not_delay_whole_bodies` is an expected failure.

@@ -15,3 +15,6 @@ over a quarter of the bytes.
 
 **Tests.** `partial_read_of_large_blocks_is_not_sized_by_the_mean_block`, `few_blocks_with_most_bytes_of_an_epoch_are_rebuilt`,
 and `checks/regressions/uneven_stream_memory.py`.
+
+The script once timed out with a dev build on 2 cores. Its set-up runs 280 imports, and one took 1.07 CPU seconds with that build
+and 0.23 with a release build. They alone thus need 150 of its 400 s there.

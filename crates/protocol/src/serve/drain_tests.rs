@@ -292,8 +292,8 @@ fn slow_readers_do_not_stop_whole_bodies() {
 }
 
 /// Their constant total rate looks like a full uplink, and their idle time has put them first in the fair queue.
-#[test]
-fn slow_readers_with_a_common_limit_do_not_stop_whole_bodies() {
+/// Returns the longest time in which no follower gets one of the new bodies, of which there is one each second.
+fn measure_stall_s_beside_slow_readers() -> u32 {
     const READER_COUNT: usize = 12;
     const READER_BYTES_PER_S: f64 = 700e3;
     let mut network =
@@ -321,7 +321,20 @@ fn slow_readers_with_a_common_limit_do_not_stop_whole_bodies() {
         stall_s = if body_count > 0 { 0 } else { stall_s + 1 };
         max_stall_s = max_stall_s.max(stall_s);
     }
+    max_stall_s
+}
+
+#[test]
+fn slow_readers_with_a_common_limit_do_not_stop_whole_bodies() {
+    let max_stall_s = measure_stall_s_beside_slow_readers();
     assert!(max_stall_s < 6, "no follower got a body for {max_stall_s} s");
+}
+
+#[test]
+#[should_panic(expected = "known issue: slow readers delay whole bodies")]
+fn slow_readers_with_a_common_limit_do_not_delay_whole_bodies() {
+    let max_stall_s = measure_stall_s_beside_slow_readers();
+    assert!(max_stall_s < 2, "known issue: slow readers delay whole bodies by {max_stall_s} s");
 }
 
 #[test]

@@ -332,6 +332,20 @@ fn public_subnet_with_many_connections_gets_one_share() {
     assert!((0.2..0.4).contains(&share), "32 of 35 connections got a share of {share}");
 }
 
+#[test]
+#[should_panic(expected = "known issue: 16 addresses")]
+fn local_subnet_gets_one_share() {
+    let public_clients =
+        (1..=3).map(|subnet| TestClient { public_subnet: Some(subnet), ..create_client(4, 1e12) });
+    let mut clients = Vec::from_iter(public_clients.chain((0..16).map(|_| create_client(4, 1e12))));
+    run_server(12.5e6, &mut clients, Duration::from_millis(2), 5000);
+    let share = count_received_bytes(&clients[3..]) / count_received_bytes(&clients);
+    assert!(
+        (0.2..0.4).contains(&share),
+        "known issue: 16 addresses of one of 4 subnets got a share of {share}"
+    );
+}
+
 /// Starts a first response, and queues `requests` of the given clients behind it. Returns their indices in the order served.
 fn list_served_indices(requests: &[(u64, Request)]) -> Vec<u64> {
     let (mut server, actions, mut now) =
