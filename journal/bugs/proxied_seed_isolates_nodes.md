@@ -11,6 +11,8 @@ observed.
 the peer's scope.
 
 **Cost.** A node behind NAT has no such address. It reports `is_dialable: false`, and its log names `--advertise`.
+That cannot be fixed: only its router and the proxy see its public address, and neither speaks the protocol. It breaks no
+promise, since the node still gets addresses from the seed, and the first peer without a proxy tells it its own.
 
 **Tests.** `nodes_of_a_proxied_seed_advertise_their_source_address` in `peers/tests/reachability.rs`, and
 `checks/regressions/proxied_seed_isolates_nodes.py`.

@@ -12,10 +12,17 @@ one.
 only from peers that observe that address. If peers of the record's family and scope all observe another, that counts as
 a failed dial-back.
 
+A hello names no port, so that first fix still accepted a wrong port while peers dialed the real one. Now inbound connections
+neither postpone nor outweigh dial-backs until one has reached the advertised port. A node without a suitable outbound peer,
+such as a seed, asks an inbound one.
+
 **Rejected.** Dialing back a named address lets a peer aim dials at a third party.
 
 **Cost.** A host whose outbound address differs from a correct `--advertise` reports false until some peer dials its
-record. A wrong port with the right IP address is noticed only while no peer dials the real port.
+record. Nodes of 0.1.0 ignore the request of a node that they have dialed, so a seed with only such peers does not notice a wrong
+port. One peer's false claim of success also hides it. Three false denials in a row after a start make `is_dialable` false
+until an honest peer is asked; the record stays advertised.
 
-**Tests.** `wrong_advertised_address_is_not_dialable` in `peers/tests/reachability.rs`, and
+**Tests.** `wrong_advertised_address_is_not_dialable` and
+`wrong_advertised_port_is_not_dialable_although_peers_dial_the_real_one` in `peers/tests/reachability.rs`, and
 `checks/regressions/stale_advertise_is_dialable.py`.

@@ -53,9 +53,10 @@ impl Peering {
         if is_outbound {
             source = self.dialer.finish_dial(address).unwrap_or(source);
             self.finish_dial_back(address, Some(key));
-        } else if let Some((_, existing)) = self.connections.find_joined(key).filter(|_| introducer.is_none())
+        } else if let Some((existing_id, existing)) =
+            self.connections.find_joined(key).filter(|_| introducer.is_none())
         {
-            self.reachability.note_second_connection(now, existing);
+            self.reachability.note_second_connection(now, existing_id, existing);
         }
         let connection = Connection { source, ..Connection::new(now, key, address, is_outbound, introducer) };
         self.start_handshake(id, connection, actions);

@@ -24,6 +24,16 @@ const DIALABLE_LIFETIME: Duration = Duration::from_secs(900);
 /// The least time between two reachability checks for one connection.
 const REACHABILITY_CHECK_INTERVAL: Duration = Duration::from_secs(15);
 
+/// An inbound connection does not show which port its peer has dialed, so only a dial-back tests an advertised port.
+#[derive(Debug, Default)]
+struct UnconfirmedPort {
+    failed_dial_back_count: u32,
+    /// Until this time, an inbound connection confirms the advertised IP address.
+    ip_confirmed_until: Duration,
+    /// From this time on, the peer that was asked last serves another dial-back.
+    retry_at: Duration,
+}
+
 #[derive(Debug)]
 pub(super) struct Reachability {
     /// The address that the operator chose, which no observation changes.
@@ -39,6 +49,8 @@ pub(super) struct Reachability {
     is_broadcast_due: bool,
     pub is_dialable: Option<bool>,
     failure_count: u32,
+    /// Set until a dial-back has reached the port that the operator advertises.
+    unconfirmed_port: Option<UnconfirmedPort>,
     /// The peers whose results are outstanding. A dial to a firewall fails only at its timeout.
     dial_back_peers: BTreeSet<ConnectionId>,
     dial_back_interval: Duration,
@@ -66,6 +78,7 @@ impl Reachability {
             is_broadcast_due: false,
             is_dialable: config.listen.is_none().then_some(false),
             failure_count: 0,
+            unconfirmed_port: config.advertise.map(|_| UnconfirmedPort::default()),
             dial_back_peers: BTreeSet::new(),
             dial_back_interval: MIN_DIAL_BACK_INTERVAL,
             next_dial_back_at: Duration::ZERO,
@@ -116,7 +129,8 @@ impl Reachability {
 
     /// Takes an inbound connection from the peer of `existing`. A dial-back, like any second connection, ends before
     /// the hello that would name the dialed address, so that is inferred from `existing`.
-    pub(super) fn note_second_connection(&mut self, now: Duration, existing: &Connection) {
+    pub(super) fn note_second_connection(&mut self, now: Duration, id: ConnectionId, existing: &Connection) {
+        self.unconfirmed_port.take_if(|_| self.dial_back_peers.contains(&id));
         if self.is_record_observed(existing) || self.is_in_record_network(existing) {
             self.note_inbound(now);
         }
@@ -124,7 +138,17 @@ impl Reachability {
 
     /// A connection to the address of the record proves that it can be dialed, so a claim of success is not needed.
     fn note_inbound(&mut self, now: Duration) {
-        self.restart_dial_backs(now + DIALABLE_LIFETIME);
+        if let Some(port) = &mut self.unconfirmed_port {
+            (port.ip_confirmed_until, self.failure_count) =
+                (now + DIALABLE_LIFETIME, port.failed_dial_back_count);
+            // The port may have opened since the last dial-back.
+            self.next_dial_back_at = self.next_dial_back_at.min(port.retry_at);
+            if self.failure_count >= FAILED_DIAL_BACK_LIMIT {
+                return;
+            }
+        } else {
+            self.restart_dial_backs(now + DIALABLE_LIFETIME);
+        }
         if self.is_dialable.replace(true) == Some(false) {
             self.is_broadcast_due = true;
             self.is_update_due = true;
@@ -143,7 +167,13 @@ impl Reachability {
     }
 
     pub(super) fn handle_dial_back_result(&mut self, id: ConnectionId, is_reached: bool) {
-        if self.dial_back_peers.remove(&id) && !is_reached {
+        if !self.dial_back_peers.remove(&id) {
+            return;
+        }
+        if is_reached {
+            self.unconfirmed_port = None;
+        } else {
+            self.unconfirmed_port.iter_mut().for_each(|port| port.failed_dial_back_count += 1);
             self.record_failure();
         }
     }
@@ -222,17 +252,31 @@ impl Peering {
         }
         let mut outbound =
             self.connections.iter_joined().filter(|(_, connection)| connection.info.is_outbound);
-        let observers = (outbound.clone().filter(|(_, connection)| state.is_record_observed(connection)))
+        // A seed may have only inbound peers.
+        let asks_inbound = state.unconfirmed_port.is_some()
+            && !outbound.clone().any(|(_, connection)| state.is_record_observed(connection));
+        let observers = (self.connections.iter_joined())
+            .filter(|(_, connection)| {
+                (connection.info.is_outbound || asks_inbound) && state.is_record_observed(connection)
+            })
             .map(|(id, connection)| (connection.info.subnet, id));
+        let is_ip_confirmed =
+            state.unconfirmed_port.as_ref().is_some_and(|port| now < port.ip_confirmed_until);
         if let Some(address) = state.get_address()
             && let Some(&id) = draw_by_subnet(observers, &mut self.random).first()
         {
             send_message(actions, id, PeeringMessage::DialBack(address.port()));
             state.dial_back_peers.retain(|id| self.connections.get(*id).is_some());
             state.dial_back_peers.insert(id);
-        } else if outbound.any(|(_, connection)| {
-            state.record.is_none() || (state.is_in_record_network(connection) && !is_behind_proxy(connection))
-        }) {
+            if let Some(port) = &mut state.unconfirmed_port {
+                port.retry_at = now + REACHABILITY_CHECK_INTERVAL + MIN_DIAL_BACK_INTERVAL;
+            }
+        } else if !is_ip_confirmed
+            && outbound.any(|(_, connection)| {
+                state.record.is_none()
+                    || (state.is_in_record_network(connection) && !is_behind_proxy(connection))
+            })
+        {
             state.record_failure();
         } else {
             return;
@@ -245,7 +289,9 @@ impl Peering {
     pub(super) fn handle_dial_back(&mut self, now: Duration, id: ConnectionId, port: u16) {
         let Some(info) = self.connections.get(id).map(|connection| connection.info.clone()) else { return };
         let address = SocketAddr::new(info.address.ip(), port);
-        if !info.is_outbound && self.start_reachability_check(now, id, address) {
+        if info.is_outbound && info.address == address {
+            self.reachability.unsent_results.push((id, true));
+        } else if self.start_reachability_check(now, id, address) {
             self.reachability.served_dial_backs.insert(address, (id, info.key));
         }
     }

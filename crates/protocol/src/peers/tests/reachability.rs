@@ -59,6 +59,38 @@ fn wrong_advertised_address_is_not_dialable() {
 }
 
 #[test]
+fn wrong_advertised_port_is_not_dialable_although_peers_dial_the_real_one() {
+    for (port, is_dialable) in [(7000, true), (7001, false)] {
+        // Node 0 has only inbound peers.
+        for index in [0, 4] {
+            let mut network = create_network(index);
+            let address = SocketAddr::new(create_address(index).ip(), port);
+            add_node(&mut network, |config| config.advertise = Some(address));
+            for round in 0..8 {
+                network.add_node(&[index]);
+                network.run_for_s(1);
+                let status = get_status(&network, index);
+                assert!(round < 6 || status.is_dialable == Some(is_dialable), "port {port} of node {index}");
+                network.run_for_s(20);
+            }
+        }
+    }
+}
+
+#[test]
+fn advertised_port_that_opens_late_is_dialable_soon_after_the_first_inbound_connection() {
+    let mut network = create_network(4);
+    let index = add_node(&mut network, |config| config.advertise = Some(create_address(4)));
+    network.nodes[index].accepts_inbound = false;
+    network.run_for_s(600);
+    assert_eq!(get_status(&network, index).is_dialable, Some(false));
+    network.nodes[index].accepts_inbound = true;
+    network.add_node(&[index]);
+    network.run_for_s(5);
+    assert_eq!(get_status(&network, index).is_dialable, Some(true));
+}
+
+#[test]
 fn connection_to_the_local_address_does_not_make_the_public_one_dialable() {
     let mut network = create_network(4);
     let index = add_node(&mut network, listen_on_wildcard);
