@@ -1,5 +1,6 @@
 //! The validator's side of manifests: computing their slice hashes from a block stream.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use cistern_code::{
@@ -19,7 +20,7 @@ pub enum ManifestStreamError {
     Layout(#[from] LayoutError),
 }
 
-/// Divides a block stream into epochs. It holds the records of one epoch.
+/// Divides a block stream into epochs. It holds the records of the epochs that it has not returned.
 ///
 /// It checks parent links and no certificates: a manifest's digest covers the id of the epoch's last block, so
 /// the manifest of blocks that are not final is true too, and no node accepts it.
@@ -28,6 +29,10 @@ pub struct EpochCollector {
     /// The sealer before the first of `records`.
     initial_sealer: EpochSealer,
     records: Vec<Record>,
+    /// The epochs that `records` seal, each with the sealer after it.
+    sealed_epochs: VecDeque<(EpochSummary, EpochSealer)>,
+    /// The height of the last record with a certificate.
+    certified_height: Option<u64>,
 }
 
 impl EpochCollector {
@@ -35,7 +40,13 @@ impl EpochCollector {
     pub fn new(genesis: &Genesis, previous_epoch: Option<&EpochSummary>) -> Result<Self, ManifestSizeError> {
         check_manifest_size(genesis)?;
         let sealer = EpochSealer::new(&genesis.coding, previous_epoch);
-        Ok(Self { sealer, initial_sealer: sealer, records: Vec::new() })
+        Ok(Self {
+            sealer,
+            initial_sealer: sealer,
+            records: Vec::new(),
+            sealed_epochs: VecDeque::new(),
+            certified_height: None,
+        })
     }
 
     /// Returns the height of the next record that is needed.
@@ -43,13 +54,17 @@ impl EpochCollector {
         self.sealer.get_next_height()
     }
 
-    /// Adds a record, and returns the epoch that it seals. A record below the next height is ignored, unless it
-    /// replaces an uncertified block.
+    /// Adds a record of a stream whose blocks are all final, and returns the epoch that it seals.
     pub fn push_record(&mut self, record: Record) -> Result<Option<RawEpoch>, ManifestStreamError> {
+        self.append_record(record).map(|()| self.pop_epoch())
+    }
+
+    /// Adds a record. One below the next height is ignored, unless it replaces an uncertified block.
+    pub fn append_record(&mut self, record: Record) -> Result<(), ManifestStreamError> {
         self.discard_replaced_records(&record);
         let (height, expected_height) = (record.header.height, self.get_next_height());
         if height < expected_height {
-            return Ok(None);
+            return Ok(());
         }
         if height > expected_height {
             return Err(ManifestStreamError::Gap { height, expected_height });
@@ -57,12 +72,27 @@ impl EpochCollector {
         if self.records.last().is_some_and(|parent| parent.header.id != record.header.parent_id) {
             return Err(ManifestStreamError::UnexpectedParent { height });
         }
-        let summary = self.sealer.push_header(&record.header);
-        self.records.push(record);
-        if summary.is_some() {
-            self.initial_sealer = self.sealer;
+        self.sealed_epochs
+            .extend(self.sealer.push_header(&record.header).map(|summary| (summary, self.sealer)));
+        if record.certificate.is_some() {
+            self.certified_height = Some(height);
         }
-        Ok(summary.map(|summary| RawEpoch { summary, records: std::mem::take(&mut self.records) }))
+        self.records.push(record);
+        Ok(())
+    }
+
+    /// Removes the first sealed epoch.
+    pub fn pop_epoch(&mut self) -> Option<RawEpoch> {
+        let (summary, sealer) = self.sealed_epochs.pop_front()?;
+        self.initial_sealer = sealer;
+        let later_records = self.records.split_off(summary.get_heights().count());
+        Some(RawEpoch { summary, records: std::mem::replace(&mut self.records, later_records) })
+    }
+
+    /// Removes the first sealed epoch, unless a later record can still replace its last block.
+    pub fn pop_final_epoch(&mut self) -> Option<RawEpoch> {
+        self.sealed_epochs.front().filter(|entry| Some(entry.0.last_height) <= self.certified_height)?;
+        self.pop_epoch()
     }
 
     /// Discards the records from the height of `record` on, if they are of another branch and have no certificate.
@@ -74,6 +104,7 @@ impl EpochCollector {
         }) && later_records.iter().all(|held| held.certificate.is_none())
         {
             self.records.truncate(index);
+            self.sealed_epochs.retain(|entry| entry.0.last_height < record.header.height);
             self.sealer = self.initial_sealer;
             self.records.iter().for_each(|held| _ = self.sealer.push_header(&held.header));
         }

@@ -98,6 +98,9 @@ pub(crate) fn sign_manifests(options: &SignOptions) -> Result<()> {
         };
         result.with_context(|| path.display().to_string())?;
     }
+    while let Some(epoch) = signer.collector.pop_epoch() {
+        signer.sign_with_context(epoch)?;
+    }
     tracing::info!("signed {} epochs", signer.signed_count);
     Ok(())
 }
@@ -109,13 +112,26 @@ impl Signer<'_> {
         while let byte_count @ 1.. = stream.read(&mut buffer)? {
             parser.push_bytes(&buffer[..byte_count]);
             while let Some(record) = parser.pop_record()? {
-                if let Some(epoch) = self.collector.push_record(record)? {
-                    let index = epoch.get_summary().index;
-                    self.sign_epoch(epoch).with_context(|| format!("cannot sign epoch {index}"))?;
+                // A node returns only final blocks, but a file can end with abandoned ones.
+                if self.options.inputs.is_empty() {
+                    self.collector
+                        .push_record(record)?
+                        .map_or(Ok(()), |epoch| self.sign_with_context(epoch))?;
+                    continue;
+                }
+                self.collector.append_record(record)?;
+                while let Some(epoch) = self.collector.pop_final_epoch() {
+                    self.sign_with_context(epoch)?;
                 }
             }
         }
         Ok(parser.finish()?)
+    }
+
+    /// Like [`sign_epoch`](Self::sign_epoch), with an error that names the epoch.
+    fn sign_with_context(&mut self, epoch: RawEpoch) -> Result<()> {
+        let index = epoch.get_summary().index;
+        self.sign_epoch(epoch).with_context(|| format!("cannot sign epoch {index}"))
     }
 
     fn sign_epoch(&mut self, epoch: RawEpoch) -> Result<()> {

@@ -55,6 +55,22 @@ fn validators_sign_from_files_and_from_a_node() {
 }
 
 #[test]
+fn epoch_that_abandoned_blocks_seal_is_signed_with_their_replacements() {
+    // Epoch 0 ends at height 251, and the last certificate before it is that of height 249.
+    let coding =
+        CodingParameters { epoch_bytes: 252 << 16, ..create_workspace(0).chain.get_genesis().coding };
+    let workspace = Workspace::from_chain(TestChain::with_coding(0, 260, coding));
+    workspace.write_file("0.key", &workspace.chain.list_key_files()[0]);
+    let abandoned_records = workspace.chain.encode_abandoned_records(250..253);
+    workspace
+        .write_file("first.blocks", [workspace.chain.encode_records(0..250), abandoned_records].concat());
+    workspace.write_file("second.blocks", workspace.chain.encode_records(250..252));
+    let node = RunningNode::start(workspace.create_node_command("node --data-dir data"));
+    assert_eq!(node.post_blocks(workspace.chain.encode_records(0..260)).0, 200);
+    run_signer(&workspace, &node, "--key 0.key first.blocks second.blocks", 0, "signed 1 epochs");
+}
+
+#[test]
 fn bad_input_is_never_signed() {
     let workspace = create_workspace(260);
     let node = RunningNode::start(workspace.create_node_command("node --data-dir data"));

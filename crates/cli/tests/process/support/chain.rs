@@ -20,6 +20,7 @@ const CERTIFICATE_INTERVAL: u64 = 10;
 ///
 /// Sealed blocks have fixed timestamps, so that the droplet graphs are the same in every run.
 pub struct TestChain {
+    parameters: ChainParameters,
     builder: ChainBuilder,
     records: Vec<Record>,
 }
@@ -38,12 +39,12 @@ impl TestChain {
 
     pub fn with_parameters(block_count: u64, parameters: ChainParameters) -> Self {
         let coding = parameters.coding;
-        let mut builder = ChainBuilder::new(&ChainParameters {
+        let parameters = ChainParameters {
             block_interval_ms: BLOCK_INTERVAL_MS,
             max_block_bytes: BODY_BYTES as u32,
             ..parameters
-        })
-        .unwrap();
+        };
+        let mut builder = ChainBuilder::new(&parameters).unwrap();
         let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
         let sealed_count = block_count - block_count % (coding.epoch_bytes / BODY_BYTES as u64);
         let append_block = |height: u64| {
@@ -55,7 +56,7 @@ impl TestChain {
             builder.append_block(timestamp_ms, body.into(), (height + 1).is_multiple_of(CERTIFICATE_INTERVAL))
         };
         let records = (0..block_count).map(append_block).collect();
-        Self { builder, records }
+        Self { parameters, builder, records }
     }
 
     pub fn get_genesis(&self) -> &Genesis {
@@ -71,6 +72,20 @@ impl TestChain {
         let mut stream = Vec::new();
         for height in heights {
             write_record(&*self.get_genesis().ledger, &self.records[height as usize], &mut stream);
+        }
+        stream
+    }
+
+    /// Returns uncertified blocks of `heights` on a branch that forks from this chain at their start.
+    pub fn encode_abandoned_records(&self, heights: Range<u64>) -> Vec<u8> {
+        let (mut builder, mut stream) = (ChainBuilder::new(&self.parameters).unwrap(), Vec::new());
+        for Record { header, body, .. } in &self.records[..heights.start as usize] {
+            builder.append_block(header.timestamp_ms, body.clone(), false);
+        }
+        for height in heights {
+            let timestamp_ms = self.records[height as usize].header.timestamp_ms;
+            let record = builder.append_block(timestamp_ms, vec![0; BODY_BYTES].into(), false);
+            write_record(&*self.get_genesis().ledger, &record, &mut stream);
         }
         stream
     }
