@@ -90,12 +90,14 @@ pub(crate) struct NodeOptions {
     #[arg(long, value_name = "COUNT", help_heading = "Peers")]
     max_peers_per_subnet: Option<NonZeroUsize>,
 
-    /// How many distinct slices peers must hold before an epoch's raw blocks are deleted. A lower value than
-    /// the genesis default of 200 weakens the guarantee against loss [default: the genesis file's value]
+    /// How many distinct slices peers must hold before an epoch's raw blocks are deleted, and more if holders share
+    /// ids. A lower value than the genesis default of 200 weakens the guarantee against loss [default: the
+    /// genesis file's value]
     #[arg(long, value_name = "COUNT", help_heading = "Peers")]
     min_saved_slices: Option<NonZeroU32>,
 
-    /// How many holders in one subnet count toward --min-saved-slices [default: 1]
+    /// How many holders in one subnet count toward --min-saved-slices; 8 times as many count in one IPv4 /16 or
+    /// IPv6 /32 [default: 1]
     #[arg(long, value_name = "COUNT", help_heading = "Peers")]
     max_holders_per_subnet: Option<NonZeroU32>,
 
