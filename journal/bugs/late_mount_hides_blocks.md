@@ -1,11 +1,21 @@
-# Blocks that got a 200 before a late mount stayed hidden
+# Blocks that got a 200 before a late mount stayed hidden (partly open)
 
 - **Found by:** the authors, who listed it as a known limit.
 - **How it showed:** the node reopened the mounted directory, and only reported the missing heights.
 - **Cause:** it dropped its last descriptor of the hidden directory.
 - **Fix:** `node` keeps that descriptor, and copies the headers, raw certificates and raw bodies that the mounted
-  directory lacks, each verified again. The systemd unit has `RequiresMountsFor=`.
-- **Cost:** the node is down during the copy. Blocks stay hidden if it stops before it sees the mount, or if the mounted
-  volume has no data directory.
+  directory lacks, each verified again. It checks the path once more when it stops. If the volume has no data directory,
+  a node that a ledger has posted to creates one. It tells a mount from an unmount or a rename by the descriptor's link in
+  `/proc/self/fd`, which only a mount leaves unchanged. The systemd unit has `RequiresMountsFor=`.
+- **Rejected:** creating the directory on every node. One that holds no posted block would stop serving its slices, and
+  its `local_error` would end.
+- **Cost:** the node is down during the copy. On an empty volume it gets a new identity and slice id, as its next start would.
+- **Left:** blocks stay hidden if the node has stopped before the mount, is killed before the copy ends, or cannot write to the volume.
+- **Why no fix exists:** only a process that has the hidden directory open can read it.
+  1. The first process sees an empty path, exactly as in a first start on a host without a volume. That start must accept blocks.
+  2. It can leave no record for the second process. It may write only to its data directory, which the mount hides.
+  3. The second process sees the volume, exactly as in a run without the first process. Looking below a mount takes a
+     non-recursive bind mount of its parent, and so `CAP_SYS_ADMIN`, which the service lacks.
 - **Tests:** `blocks_of_a_hidden_directory_are_copied_unless_they_are_on_another_branch`,
-  `checks/regressions/late_mount_hides_blocks.py`.
+  `node_that_stops_right_after_a_mount_copies_the_hidden_blocks`, and in `checks/regressions/`: `late_mount_hides_blocks.py`,
+  `late_empty_mount.py`, and the expected failure `late_mount_after_stop.py`.

@@ -5,6 +5,12 @@
 - **Cause:** one file was the only record of what the store held.
 - **Fix:** the root directory has a second copy, which is read if the first is missing or damaged.
 - **Rejected:** treating a missing record as damage: an empty one is never written, and earlier releases wrote none.
-- **Cost:** a second small write for each epoch and interval. The loss of both copies and a file is still undetectable.
+- **Cost:** a second small write for each epoch and interval.
+- **Why no full fix exists:** after the loss of a raw log, of both copies and of `blobs/holding-details`,
+  the directory can equal, byte for byte, that of
+  a node that has fetched only the headers. Any rule that reports the first also reports the second. A further copy only
+  adds one file to the case. `next_height` still returns to such bodies, unless their whole epoch is gone and its slice is
+  held, which is the state after an `import`.
 - **Tests:** `lost_log_is_reported_although_the_holdings_are_lost_with_it`,
-  `checks/regressions/lost_holdings_hides_loss.py`.
+  `checks/regressions/lost_holdings_hides_loss.py`. The expected failure
+  `lost_log_is_reported_although_every_record_of_it_is_lost_too` also asserts that the two directories are equal.

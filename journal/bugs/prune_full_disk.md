@@ -1,11 +1,17 @@
-# A full disk could not be pruned
+# A full disk could not be pruned (partly open)
 
 - **Found by:** a model that tested the store and disks.
 - **How it showed:** The node kept saved epochs raw, and logged `state.tmp: No space left on device`.
 - **Cause:** a prune first makes the saved mark durable, which needs a new file.
 - **Fix:** a node keeps `state.reserve`. On a full disk, a prune overwrites that file and renames it to `state`; if the
-  overwrite fails, it frees the file and writes `state` as usual. No other write may use the reserve.
-- **Cost:** 4 KiB. A directory that was full before its first start with this release has no reserve, and an epoch whose
-  slice is not stored still needs space for it.
-- **Tests:** `reserve_makes_the_marks_of_a_prune_durable_on_a_full_disk`, `raw_epochs_are_pruned_on_a_full_disk`,
+  overwrite fails, it frees the file and writes `state` as usual. No other write may use the reserve. Without one, as on a
+  disk that was full before the upgrade, a prune overwrites `state` in place if it fits in a sector of 512 bytes.
+- **Cost:** 4 KiB. A disk that tears one sector in a power loss would lose the verified and saved marks, and no block. A full
+  copy-on-write file system may refuse the overwrite.
+- **Left:** an epoch whose slice is not stored needs space for it. That stalls a node only if it can prune no other epoch.
+- **Rejected:** deleting raw bodies before the slice is durable, which the guarantees forbid. A reserve of one slice, which
+  exceeds the storage cap's allowance of 1 MiB on a young chain.
+- **Tests:** the expected failure `epoch_without_a_slice_can_be_pruned_on_a_full_disk`,
+  `disk_that_was_full_before_a_reserve_existed_can_be_pruned`,
+  `reserve_makes_the_marks_of_a_prune_durable_on_a_full_disk`, `raw_epochs_are_pruned_on_a_full_disk`,
   `checks/regressions/prune_full_disk.py`.

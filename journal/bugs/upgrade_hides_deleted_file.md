@@ -9,7 +9,9 @@
   `identity.key` differed. Any rule that reports the first directory also reports the second, which is intact, and whose
   blocks would then get 503 for good on a follower.
 - **Rejected:** inferring the loss from a wholly certified adjacent interval, as for a damaged file. That is also what a
-  sparse archive followed by live posts looks like.
+  sparse archive followed by live posts looks like. Lowering only `next_height` would send the ledger of each intact directory
+  back to blocks that it may have deleted, and no peer could end that.
 - **What remains:** a node with peers fetches the certificates that they claim. For a sole holder, post the blocks again
   after the upgrade.
-- **Test:** `checks/regressions/upgrade_hides_deleted_file.py`, an expected failure.
+- **Tests:** `checks/regressions/upgrade_hides_deleted_file.py` and `certificate_file_that_is_deleted_without_holdings_is_reported`,
+  both expected failures. The second also asserts that the two directories are equal.

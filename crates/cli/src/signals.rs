@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGXFSZ};
 use signal_hook::flag;
@@ -10,6 +10,13 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 
 /// True unless a [`StopSignals`] exists, or a [`SignalFlag`] was installed.
 static EXITS_ON_SIGNAL: LazyLock<Arc<AtomicBool>> = LazyLock::new(|| Arc::new(AtomicBool::new(true)));
+
+/// Set by each SIGINT and SIGTERM after the first [`StopSignals::install`], also while no [`StopSignals`] exists.
+static IS_STOP_REQUESTED: OnceLock<Arc<AtomicBool>> = OnceLock::new();
+
+pub(crate) fn is_stop_requested() -> bool {
+    IS_STOP_REQUESTED.get().is_some_and(|is_requested| is_requested.load(Ordering::SeqCst))
+}
 
 /// Installs the handlers that every command needs.
 pub(crate) fn install_handlers() -> io::Result<()> {
@@ -64,6 +71,11 @@ impl StopSignals {
     pub(crate) fn install() -> io::Result<Self> {
         let signals =
             Self { interrupt: signal(SignalKind::interrupt())?, terminate: signal(SignalKind::terminate())? };
+        if IS_STOP_REQUESTED.get().is_none() {
+            for stop_signal in [SIGINT, SIGTERM] {
+                flag::register(stop_signal, IS_STOP_REQUESTED.get_or_init(Arc::default).clone())?;
+            }
+        }
         EXITS_ON_SIGNAL.store(false, Ordering::SeqCst);
         Ok(signals)
     }

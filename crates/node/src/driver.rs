@@ -306,7 +306,11 @@ impl Driver {
             }
             Command::OpenStream(request, reply) => _ = reply.send(self.open_stream(request)),
             Command::CloseStream(stream) => self.close_stream(stream, Ok(())),
-            Command::ReportFault(error) => self.handle_outcome(Outcome::LocalFault(error)),
+            Command::ReportFault(error, request_bytes) => {
+                // A request is buffered on the disk, and then stored.
+                self.node.store.record_refused_write(error.to_string(), 2 * request_bytes);
+                self.handle_outcome(Outcome::LocalFault(error));
+            }
             Command::CloseOutput(reply) => {
                 self.is_output_closed = true;
                 self.node.executor.close_output(move |result| _ = reply.send(result));

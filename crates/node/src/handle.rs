@@ -1,6 +1,6 @@
 //! The interface through which other tasks and threads use a running node.
 
-use std::io::{Cursor, Read, Seek};
+use std::io::{Cursor, Read, Seek, SeekFrom};
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::path::PathBuf;
@@ -11,7 +11,7 @@ use bytes::Bytes;
 use cistern_ledger::Genesis;
 use cistern_protocol::coverage::{CoverageReport, CoverageSnapshot};
 use cistern_protocol::{LocalError, Status, StreamId};
-use cistern_store::Store;
+use cistern_store::{PendingCalls, Store};
 use serde::{Deserialize, Serialize};
 use tempfile::{SpooledData, SpooledTempFile};
 use tokio::sync::{mpsc, oneshot};
@@ -45,6 +45,7 @@ impl NodeStatus {
         if let Some(cause) = store.find_stalled_call(Instant::now()) {
             status.local_error = Some(cause);
         }
+        status.local_error = status.local_error.take().or_else(|| store.find_refused_write());
         if let Some(fault) = store.find_fault() {
             status.ready = false;
             status.not_ready_reason.get_or_insert_with(|| "the data directory has a fault".to_owned());
@@ -85,7 +86,8 @@ pub(crate) enum Command {
     ReadProofPrefix(u64, SpooledTempFile, oneshot::Sender<Result<ProofPrefix, LocalError>>),
     OpenStream(StreamRequest, oneshot::Sender<Result<BlockStream, StreamError>>),
     CloseStream(StreamId),
-    ReportFault(LocalError),
+    /// With the length of the refused request.
+    ReportFault(LocalError, u64),
     CloseOutput(oneshot::Sender<Result<(), OutputError>>),
     Shutdown,
 }
@@ -97,6 +99,7 @@ pub struct NodeHandle {
     pub(crate) genesis: Genesis,
     pub(crate) listen_address: SocketAddr,
     pub(crate) data_directory: PathBuf,
+    pub(crate) pending_calls: Arc<PendingCalls>,
     pub(crate) memory_limit_bytes: u64,
     pub(crate) read_limits: Arc<ReadLimits>,
     /// The runtime that the node was started on.
@@ -141,17 +144,19 @@ impl NodeHandle {
         self.call_driver(|reply| Command::LoadBodyInfo(height, reply)).await?
     }
 
-    pub(crate) async fn submit_source(&self, records: Box<dyn RecordSource>) -> Result<u64, SubmitError> {
+    pub(crate) async fn submit_source(&self, mut records: Box<dyn RecordSource>) -> Result<u64, SubmitError> {
+        let request_bytes = records.seek(SeekFrom::End(0))?;
+        records.rewind()?;
         let result = self.call_driver(|reply| Command::SubmitBlocks(records, reply)).await;
         if let Ok(Err(SubmitError::Local(error))) = &result {
-            self.report_fault(error.clone());
+            self.report_fault(error.clone(), request_bytes);
         }
         result.map_err(|stopped| LocalError(stopped.to_string()))?
     }
 
     /// Logs a fault of this host that made a request fail, and shows it in the status.
-    pub(crate) fn report_fault(&self, error: LocalError) {
-        _ = self.commands.send(Command::ReportFault(error));
+    pub(crate) fn report_fault(&self, error: LocalError, request_bytes: u64) {
+        _ = self.commands.send(Command::ReportFault(error, request_bytes));
     }
 
     /// Verifies, durably stores and gossips validators' signatures of a manifest. Returns whether a quorum has
@@ -159,7 +164,7 @@ impl NodeHandle {
     pub async fn submit_manifest(&self, submission: ManifestSubmission) -> Result<bool, SubmitManifestError> {
         let result = self.call_driver(|reply| Command::SubmitManifest(submission, reply)).await;
         if let Ok(Err(SubmitManifestError::Local(error))) = &result {
-            self.report_fault(error.clone());
+            self.report_fault(error.clone(), 0);
         }
         result.map_err(|stopped| LocalError(stopped.to_string()))?
     }

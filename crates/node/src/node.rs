@@ -154,6 +154,7 @@ fn create_components(mut config: NodeConfig, hooks: NodeHooks) -> Result<Compone
         genesis: config.genesis,
         listen_address,
         data_directory: config.data_directory,
+        pending_calls: store.get_pending_calls().clone(),
         memory_limit_bytes: config.memory_limit_bytes,
         read_limits: Arc::new(ReadLimits::new(config.memory_limit_bytes)),
         runtime: tokio::runtime::Handle::current(),

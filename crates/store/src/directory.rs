@@ -16,6 +16,7 @@ use crate::file::File;
 use crate::file_id::{FileId, FileKind, SUBDIRECTORIES, TEMPORARY_SUFFIX};
 use crate::file_system::{FileHandle, FileSystem, OpenMode};
 use crate::format::{self, FORMAT_VERSION, FRAME_HEADER_BYTES, FormatError, PREAMBLE_BYTES, Preamble};
+use crate::monitored_file_system::MonitoredFileSystem;
 use crate::options::AccessMode;
 use crate::ownership;
 use crate::read_faults::ReadFaults;
@@ -23,6 +24,7 @@ use crate::slices::check_size;
 
 /// Bounds the allocation for a record file whose length no intact frame header confirms.
 const MAX_RECORD_FILE_BYTES: u64 = 64 << 20;
+const SECTOR_BYTES: u64 = 512;
 
 #[derive(Default)]
 struct FileLengths {
@@ -58,7 +60,10 @@ impl Directory {
         let file_system = ignore_not_found(file_system.pin_directory(root))
             .map_err(map_io_error("open", root))?
             .ok_or_else(|| StoreError::MissingDirectory { directory: root.to_owned() })?;
-        let faults = Arc::new(ReadFaults::new(file_system.clone()));
+        let pending_calls = Arc::default();
+        let file_system =
+            Arc::new(MonitoredFileSystem { inner: file_system, pending_calls: Arc::clone(&pending_calls) });
+        let faults = Arc::new(ReadFaults::new(file_system.clone(), pending_calls));
         Ok(Self {
             file_system,
             root: root.to_owned(),
@@ -269,10 +274,7 @@ impl Directory {
 
     pub fn sync_path(&self, path: &Path) -> Result<()> {
         match self.mode {
-            AccessMode::Durable => {
-                let sync = || self.file_system.sync_directory(path);
-                self.faults.pending_calls.run_call("sync", sync).map_err(map_io_error("sync", path))
-            }
+            AccessMode::Durable => self.file_system.sync_directory(path).map_err(map_io_error("sync", path)),
             AccessMode::Bulk | AccessMode::ReadOnly => Ok(()),
         }
     }
@@ -304,7 +306,8 @@ impl Directory {
     }
 
     /// Like [`write_record`](Self::write_record). On a full disk it consumes the file `reserve_id`: it overwrites and
-    /// renames that file, because another writer could take the space that a removal frees.
+    /// renames that file, because another writer could take the space that a removal frees. Without that file it
+    /// overwrites the record.
     pub fn write_record_with_reserve(
         &self,
         id: &FileId,
@@ -315,8 +318,10 @@ impl Directory {
             Err(error) if error.is_disk_full() => error,
             result => return result,
         };
-        let file = self.open_file(reserve_id, OpenMode::ReadWrite)?.ok_or(error)?;
         let bytes = format::encode_record(&self.get_preamble(id), &format::encode_value(value));
+        let Some(file) = self.open_file(reserve_id, OpenMode::ReadWrite)? else {
+            return self.overwrite_record(id, &bytes)?.ok_or(error);
+        };
         let length = bytes.len() as u64;
         let staged_file = StagedFile { directory: self, id, path: Some(self.get_path(reserve_id)), length };
         self.record_length(reserve_id, None);
@@ -331,6 +336,23 @@ impl Directory {
         // A copy-on-write file system needs free space for an overwrite too.
         drop((file, staged_file));
         self.write_record(id, value)
+    }
+
+    /// Replaces the intact record `id` by `bytes` in place, which needs no free space. Returns `None` unless both fit in
+    /// one sector, which a disk writes atomically.
+    fn overwrite_record(&self, id: &FileId, bytes: &[u8]) -> Result<Option<()>> {
+        ownership::write_pending_format(self)?;
+        let Some(file) = self.open_file(id, OpenMode::ReadWrite)? else { return Ok(None) };
+        let length = file.get_length()?.max(bytes.len() as u64);
+        if length > SECTOR_BYTES || !self.has_intact_record(id)? {
+            return Ok(None);
+        }
+        // Bytes after a record are ignored, so the file is valid after each step.
+        file.set_length(length)?;
+        file.sync_data()?;
+        self.record_length(id, Some(length));
+        file.write_bytes(0, bytes)?;
+        file.sync_data().map(Some)
     }
 
     fn commit_record(&self, staged_file: StagedFile) -> Result<()> {

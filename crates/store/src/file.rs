@@ -63,7 +63,8 @@ impl File {
     }
 
     pub fn deallocate_range(&self, offset: u64, byte_count: u64) -> Result<()> {
-        let result = self.handle.deallocate_range(offset, byte_count);
+        let deallocate = || self.handle.deallocate_range(offset, byte_count);
+        let result = self.faults.pending_calls.run_call("deallocate", deallocate);
         self.record_result(result.map_err(map_io_error("deallocate a range of", &self.path)))
     }
 

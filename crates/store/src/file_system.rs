@@ -3,7 +3,7 @@
 use std::any::Any;
 use std::fs::{self, File};
 use std::io;
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::os::unix::fs::{FileExt, MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -53,6 +53,10 @@ pub trait FileSystem: Send + Sync {
     fn check_path(&self) -> io::Result<()> {
         Ok(())
     }
+    /// Returns whether a mount is known to hide the pinned directory. It is false after an unmount or a rename.
+    fn is_covered_by_mount(&self) -> bool {
+        false
+    }
     /// Returns whether `path` is known not to exist.
     fn is_missing(&self, _path: &Path) -> bool {
         false
@@ -95,6 +99,13 @@ struct PinnedDirectory {
     path: PathBuf,
     descriptor: File,
     device_and_inode: (u64, u64),
+    /// The result of [`read_kernel_path`] when it was pinned.
+    kernel_path: Option<PathBuf>,
+}
+
+/// A rename, a removal and a lazy unmount change this path. A mount over the directory does not.
+fn read_kernel_path(directory: &File) -> Option<PathBuf> {
+    fs::read_link(format!("/proc/self/fd/{}", directory.as_raw_fd())).ok()
 }
 
 /// Gives `file` to the owner of `directory` if root has created it, so that the node's user can still open it after
@@ -213,8 +224,14 @@ impl FileSystem for OsFileSystem {
     fn pin_directory(self: Arc<Self>, path: &Path) -> io::Result<Arc<dyn FileSystem>> {
         let descriptor = self.open_path(path, OFlags::DIRECTORY)?;
         let device_and_inode = descriptor.metadata().map(|metadata| (metadata.dev(), metadata.ino()))?;
+        let kernel_path = read_kernel_path(&descriptor);
         Ok(Arc::new(Self {
-            pinned: Some(PinnedDirectory { path: path.to_owned(), descriptor, device_and_inode }),
+            pinned: Some(PinnedDirectory {
+                path: path.to_owned(),
+                descriptor,
+                device_and_inode,
+                kernel_path,
+            }),
         }))
     }
 
@@ -226,6 +243,15 @@ impl FileSystem for OsFileSystem {
             return Err(io::Error::new(io::ErrorKind::NotFound, "the path now names another directory"));
         }
         Ok(())
+    }
+
+    fn is_covered_by_mount(&self) -> bool {
+        let Some(pinned) = &self.pinned else { return false };
+        let Some(path) = &pinned.kernel_path else { return false };
+        // If only a symbolic link has changed, the kernel's path still names the directory.
+        read_kernel_path(&pinned.descriptor).as_ref() == Some(path)
+            && !fs::metadata(path)
+                .is_ok_and(|metadata| (metadata.dev(), metadata.ino()) == pinned.device_and_inode)
     }
 
     fn is_missing(&self, path: &Path) -> bool {

@@ -77,7 +77,7 @@ impl Store {
             report.damage.extend(files.into_iter().flat_map(|files| files.damage));
         }
         for name in self.node_state.list_blob_names()? {
-            report.collect_damage(self.read_blob(&name))?;
+            report.collect_damage(self.node_state.scrub_blob(&name))?;
         }
         report.collect_damage(self.read_holdings_copy())?;
         for loss in self.list_losses() {

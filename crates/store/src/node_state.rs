@@ -161,6 +161,16 @@ impl NodeStateStore {
         Ok(self.directory.read_record::<Bytes>(&get_blob_id(name)?)?.map(Vec::from))
     }
 
+    /// Checks the blob `name`. A writable store removes it if its bytes are proven wrong.
+    pub fn scrub_blob(&self, name: &str) -> Result<()> {
+        let _guard = self.write_lock.lock();
+        let Err(damage) = catch_damage(self.read_blob(name))? else { return Ok(()) };
+        if damage.cause.is_permanent() && self.directory.is_writable() {
+            self.directory.remove_file(&get_blob_id(name)?)?;
+        }
+        Err(damage.into())
+    }
+
     pub fn list_blob_names(&self) -> Result<Vec<String>> {
         let path = self.directory.root.join(FileKind::Blob.get_subdirectory());
         let mut names = Vec::new();

@@ -121,6 +121,11 @@ impl RawStore {
         self.lost_heights.lock().extend(Some(heights).filter(|heights| !heights.is_empty()));
     }
 
+    /// Stops counting the bodies of `heights` as lost, because they were never stored.
+    pub fn unmark_lost(&self, heights: &RangeSet<u64>) {
+        heights.iter().for_each(|heights| self.lost_heights.lock().remove(heights.clone()));
+    }
+
     /// Drops the bodies of `epoch` from the held set if their file was deleted or truncated, and repairs the frame
     /// headers of `heights`.
     pub fn check_log(&self, epoch: u64, heights: Range<u64>) -> Result<()> {

@@ -25,17 +25,12 @@ pub(crate) struct ReadFaults {
     /// The kind and index of each file that was unreadable or missing, and has not been replaced since.
     files: Mutex<BTreeSet<(FileKind, u64)>>,
     has_device_failed: AtomicBool,
-    pub pending_calls: PendingCalls,
+    pub pending_calls: Arc<PendingCalls>,
 }
 
 impl ReadFaults {
-    pub fn new(file_system: Arc<dyn FileSystem>) -> Self {
-        Self {
-            file_system,
-            files: Mutex::default(),
-            has_device_failed: false.into(),
-            pending_calls: PendingCalls::default(),
-        }
+    pub fn new(file_system: Arc<dyn FileSystem>, pending_calls: Arc<PendingCalls>) -> Self {
+        Self { file_system, files: Mutex::default(), has_device_failed: false.into(), pending_calls }
     }
 
     /// Runs `read`, an access to the file `id`. A repeated media error on a working disk is damage. So is a
@@ -66,7 +61,7 @@ impl ReadFaults {
     }
 
     pub fn check_device(&self) -> io::Result<()> {
-        let result = self.pending_calls.run_call("read", || self.file_system.check_device());
+        let result = self.file_system.check_device();
         self.has_device_failed.store(result.is_err(), Ordering::SeqCst);
         result
     }

@@ -9,6 +9,7 @@ use cistern_store::{Store, StoreError};
 
 use crate::options::{DEFAULT_LISTEN_ADDRESS, NodeOptions};
 use crate::runner::NodeRunner;
+use crate::signals::is_stop_requested;
 use crate::units::format_height;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -29,7 +30,7 @@ pub(crate) fn run_node(mut options: NodeOptions, hooks: NodeHooks) -> Result<()>
             return Err(error);
         };
         let NodeConfig { data_directory, genesis, output, .. } = &runner.config;
-        if output.is_none() {
+        if output.is_none() && !is_stop_requested() {
             tracing::warn!("{error}; the node reopens it once it is available");
             if !runner.wait_for_directory()? {
                 break;
@@ -45,6 +46,9 @@ pub(crate) fn run_node(mut options: NodeOptions, hooks: NodeHooks) -> Result<()>
         // A reopened node would repeat blocks within one output stream.
         if output.is_some() {
             return Err(error);
+        }
+        if is_stop_requested() {
+            break;
         }
     }
     Ok(())

@@ -9,6 +9,7 @@ use axum::http::header::CONTENT_LENGTH;
 use axum::response::IntoResponse;
 use axum::{BoxError, Extension};
 use bytes::Bytes;
+use cistern_store::PendingCalls;
 use tempfile::SpooledTempFile;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
@@ -27,6 +28,7 @@ pub(super) const MAX_FILE_COUNT: u32 = 64;
 struct BufferedProof {
     file: SpooledTempFile,
     byte_count: usize,
+    pending_calls: Arc<PendingCalls>,
     /// `None` if the proof fits in one buffer, and so stays in memory.
     reservation: Option<OwnedSemaphorePermit>,
 }
@@ -41,15 +43,17 @@ impl BufferedProof {
             true => Some(limits.proof_budget.reserve_bytes(byte_count as u64).await),
             false => None,
         };
-        Ok(Self { file, byte_count, reservation })
+        Ok(Self { file, byte_count, pending_calls: node.pending_calls.clone(), reservation })
     }
 
     async fn send_bytes(self, sender: &mpsc::Sender<Bytes>, connection: &Connection) -> Result<(), BoxError> {
-        let Self { mut file, byte_count, reservation: _reservation } = self;
+        let Self { mut file, byte_count, pending_calls, reservation: _reservation } = self;
         for offset in (0..byte_count).step_by(BUFFER_BYTES) {
             let mut buffer = vec![0; BUFFER_BYTES.min(byte_count - offset)];
-            (file, buffer) =
-                run_file_operation(move || file.read_exact(&mut buffer).map(|()| (file, buffer))).await?;
+            (file, buffer) = run_file_operation(&pending_calls, move || {
+                file.read_exact(&mut buffer).map(|()| (file, buffer))
+            })
+            .await?;
             sender.send(buffer.into()).await?;
             connection.record_activity();
         }

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use axum::body::{Body, BodyDataStream, HttpBody};
 use axum::http::StatusCode;
 use cistern_protocol::LocalError;
+use cistern_store::PendingCalls;
 use crc_fast::{CrcAlgorithm, Digest};
 use futures_util::stream::Fuse;
 use futures_util::{StreamExt, TryStreamExt};
@@ -45,6 +46,7 @@ struct BufferedBody {
     file: Mutex<SpooledTempFile>,
     /// Of the bytes as they arrived.
     checksum: u64,
+    pending_calls: Arc<PendingCalls>,
     _reservation: Option<BodyReservation>,
     _guard: ConnectionGuard,
 }
@@ -60,10 +62,11 @@ impl ReceivedBody {
     }
 
     async fn copy_into<W: Write + Send + 'static>(self, mut writer: W) -> Result<W, ApiError> {
+        let pending_calls = self.0.pending_calls.clone();
         let copy = move || {
             copy_checked_bytes(&mut self.0.file.lock(), self.0.checksum, &mut writer).map(|()| writer)
         };
-        run_file_operation(copy).await.map_err(|error| {
+        run_file_operation(&pending_calls, copy).await.map_err(|error| {
             ApiError::new(
                 StatusCode::SERVICE_UNAVAILABLE,
                 format!("cannot read the buffered request body: {error}"),
@@ -74,7 +77,7 @@ impl ReceivedBody {
 
 impl Read for ReceivedBody {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.0.file.lock().read(buffer)
+        self.0.pending_calls.run_call("read", || self.0.file.lock().read(buffer))
     }
 }
 
@@ -142,7 +145,7 @@ impl BodyReceiver {
         let cause = format!("cannot buffer the request body in the data directory: {error}");
         // Contention for the budget is no fault of this host.
         if error.kind() != io::ErrorKind::Other {
-            self.node.report_fault(LocalError(cause.clone()));
+            self.node.report_fault(LocalError(cause.clone()), reader.byte_count);
         }
         Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, cause))
     }
@@ -176,7 +179,11 @@ impl BodyReceiver {
                 reservation.insert(current).reserve_bytes(reader.byte_count).await;
             }
             digest.update(&buffer);
-            file = match run_file_operation(move || file.write_all(&buffer).map(|()| file)).await {
+            file = match run_file_operation(&self.node.pending_calls, move || {
+                file.write_all(&buffer).map(|()| file)
+            })
+            .await
+            {
                 Ok(file) => file,
                 Err(error) => return Ok(Err(error)),
             };
@@ -185,7 +192,13 @@ impl BodyReceiver {
         let guard = reader.connection.create_guard();
         Ok(file.rewind().map(|()| {
             let (file, checksum) = (Mutex::new(file), digest.finalize());
-            ReceivedBody(Arc::new(BufferedBody { file, checksum, _reservation: reservation, _guard: guard }))
+            ReceivedBody(Arc::new(BufferedBody {
+                file,
+                checksum,
+                pending_calls: self.node.pending_calls.clone(),
+                _reservation: reservation,
+                _guard: guard,
+            }))
         }))
     }
 }
@@ -225,7 +238,9 @@ impl BodyReader<'_> {
 }
 
 pub(super) async fn run_file_operation<T: Send + 'static>(
+    pending_calls: &Arc<PendingCalls>,
     operation: impl FnOnce() -> io::Result<T> + Send + 'static,
 ) -> io::Result<T> {
-    spawn_blocking(operation).await?
+    let pending_calls = pending_calls.clone();
+    spawn_blocking(move || pending_calls.run_call("temporary file", operation)).await?
 }

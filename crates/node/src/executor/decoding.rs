@@ -75,7 +75,11 @@ impl EpochDecoder {
             (usize::from(layout.get_symbol_count()), layout.get_symbol_bytes());
         let is_oversized = (symbol_count * symbol_bytes) as u64 > context.options.decode_budget_bytes;
         let max_resident_count = if is_oversized { 0 } else { symbol_count + EXTRA_RESIDENT_COUNT };
-        let scratch = Arc::new(ScratchFile::new(context.options.scratch_directory.clone(), symbol_bytes));
+        let scratch = Arc::new(ScratchFile::new(
+            context.options.scratch_directory.clone(),
+            symbol_bytes,
+            context.store.get_pending_calls().clone(),
+        ));
         scratch.check_space(symbol_count.saturating_sub(max_resident_count)).map_err(HostError::Scratch)?;
         // The partition holds only this epoch, so that an output pipe can take whole slabs by reference.
         let pool = context.pool.select_partition(epoch);

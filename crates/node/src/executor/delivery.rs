@@ -85,7 +85,9 @@ impl Stream {
         let stream = Arc::clone(&self);
         context.spawn_task(&self.worker, move |context| {
             let is_open = !stream.is_closed.load(Ordering::Relaxed);
-            match is_open.then(|| stream.sink.lock().scrub_records(context)) {
+            match is_open
+                .then(|| stream.run_sink_call(context, "read", || stream.sink.lock().scrub_records(context)))
+            {
                 Some(Ok(true)) => stream.run_scan(context),
                 Some(Err(error)) => context.report_fatal(error.to_string()),
                 Some(Ok(false)) | None => {}
@@ -98,7 +100,7 @@ impl Stream {
         let (mut sink, mut state) = (self.sink.lock(), ScanState::Running);
         while state != ScanState::Finished && is_open() {
             let header_count = context.get_intact_next_height();
-            state = match sink.scan_records(context) {
+            state = match self.run_sink_call(context, "read", || sink.scan_records(context)) {
                 Ok(state) => state,
                 Err(error) => return context.report_fatal(error.to_string()),
             };
@@ -112,6 +114,14 @@ impl Stream {
                 std::thread::sleep(SCAN_POLL_INTERVAL);
             }
         }
+    }
+
+    /// Runs `call` so that `local_error` names a disk that does not answer. Any other consumer may pause.
+    fn run_sink_call<T>(&self, context: &Context, operation: &'static str, call: impl FnOnce() -> T) -> T {
+        if !self.is_regular_file {
+            return call();
+        }
+        context.store.get_pending_calls().run_external_call("the output file", operation, call)
     }
 
     pub(super) fn resume_scan(&self) {
@@ -240,7 +250,8 @@ impl Stream {
                 if self.is_closed.load(Ordering::Relaxed) {
                     return Err(SinkError::Closed);
                 }
-                let result = sink.write_records(std::mem::take(&mut batch), next_height);
+                let write_batch = || sink.write_records(std::mem::take(&mut batch), next_height);
+                let result = self.run_sink_call(context, "write", write_batch);
                 uncertified_heights.retain(|height| height < next_height);
                 context.report_uncertified_records(std::mem::take(&mut uncertified_heights));
                 result?;

@@ -50,6 +50,7 @@ pub(super) fn run_maintenance(context: &Arc<Context>, stop_signal: &Receiver<()>
     let (mut recover_at, mut healthy_at) = (Instant::now(), Instant::now());
     let mut unchecked_heights = (0..context.store.get_next_height()).step_by(HEADERS_PER_TICK as usize);
     while stop_signal.recv_timeout(TICK_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+        initialize_covering_mount(context);
         let is_recovery_due = Instant::now() >= recover_at;
         let result =
             if is_recovery_due { context.store.probe_directory() } else { context.store.check_directory() };
@@ -69,6 +70,7 @@ pub(super) fn run_maintenance(context: &Arc<Context>, stop_signal: &Receiver<()>
                 continue;
             }
         }
+        context.store.recheck_refused_write();
         if let Some(height) = unchecked_heights.next() {
             context.finish_background_task(
                 "scrub",
@@ -101,6 +103,22 @@ pub(super) fn run_maintenance(context: &Arc<Context>, stop_signal: &Receiver<()>
             // The index after the last sealed epoch names the unsealed tail.
             epoch = (epoch + 1) % (context.store.get_epoch_count() + 1);
         }
+    }
+    // No later process can reach a directory that a mount has hidden since the last tick.
+    initialize_covering_mount(context);
+    if let Err(error @ StoreError::DirectoryDetached { hidden: Some(_), .. }) =
+        context.store.check_directory()
+    {
+        context.send_report(Report::StoreDetached(error));
+    }
+}
+
+/// Only a node that a ledger feeds moves to an empty volume. Any other keeps serving its slices, and reports the fault.
+fn initialize_covering_mount(context: &Context) {
+    if context.has_submissions.load(Ordering::Relaxed)
+        && let Err(error) = context.store.initialize_covering_mount()
+    {
+        tracing::warn!("a mount hides confirmed blocks, and they cannot be copied to it: {error}");
     }
 }
 

@@ -39,16 +39,17 @@ fn write_proof_prefix(
     file: SpooledTempFile,
 ) -> Result<ProofPrefix, LocalError> {
     let (mut writer, mut header_count) = (BufWriter::new(file), 0);
+    let pending_calls = context.store.get_pending_calls();
     let mut write_result = writer.write_all(&encode_proof_start(0));
     context.finish_job(context.store.visit_proof_headers(height, &mut |header, certificate| {
         if write_result.is_ok() {
             let mut prefix = Vec::new();
             context.genesis.ledger.write_record_prefix(&header, certificate.as_ref(), &mut prefix);
-            write_result = writer.write_all(&prefix);
+            write_result = pending_calls.run_call("write", || writer.write_all(&prefix));
             header_count += 1;
         }
     }))?;
-    (write_result.and_then(|()| finish_prefix(writer, header_count)))
+    (write_result.and_then(|()| pending_calls.run_call("write", || finish_prefix(writer, header_count))))
         .map_err(|error| LocalError(format!("cannot buffer the proof in the data directory: {error}")))
 }
 

@@ -10,6 +10,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
 use cistern_code::{Buffer, BufferPool, SpillStorage, SpilledPayload};
+use cistern_store::PendingCalls;
 use crc_fast::crc32_iscsi as compute_checksum;
 use parking_lot::Mutex;
 
@@ -22,6 +23,7 @@ pub(super) struct ScratchFile {
     file: OnceLock<File>,
     slot_bytes: u64,
     slots: Mutex<Slots>,
+    pending_calls: Arc<PendingCalls>,
 }
 
 #[derive(Default)]
@@ -38,9 +40,9 @@ struct Slot {
 }
 
 impl ScratchFile {
-    pub(super) fn new(directory: PathBuf, payload_bytes: usize) -> Self {
+    pub(super) fn new(directory: PathBuf, payload_bytes: usize, pending_calls: Arc<PendingCalls>) -> Self {
         let slot_bytes = payload_bytes.next_multiple_of(SLOT_ALIGNMENT_BYTES) as u64;
-        Self { directory, file: OnceLock::new(), slot_bytes, slots: Mutex::default() }
+        Self { directory, file: OnceLock::new(), slot_bytes, slots: Mutex::default(), pending_calls }
     }
 
     /// Checks that the disk has room for a file of `slot_count` payloads, so that no download starts in vain.
@@ -64,11 +66,11 @@ impl ScratchFile {
     }
 
     fn access_file(&self, access: impl FnOnce(&File) -> io::Result<()>) -> io::Result<()> {
-        let file = match self.file.get() {
+        let open_file = || match self.file.get() {
             Some(file) => Ok(file),
             None => tempfile::tempfile_in(&self.directory).map(|file| self.file.get_or_init(|| file)),
         };
-        file.and_then(access).map_err(|error| {
+        self.pending_calls.run_call("scratch file", || open_file().and_then(access)).map_err(|error| {
             let message = format!("cannot use the scratch file in {}: {error}", self.directory.display());
             io::Error::new(error.kind(), message)
         })
@@ -116,11 +118,17 @@ impl Drop for Slot {
 
 #[cfg(test)]
 mod tests {
+    use std::time::{Duration, Instant};
+
+    use cistern_ledger::reference::ChainBuilder;
+    use cistern_store::Store;
+
     use super::*;
 
     #[test]
     fn changed_or_truncated_file_is_an_error() {
-        let (scratch, pool) = (Arc::new(ScratchFile::new(std::env::temp_dir(), 5000)), BufferPool::new());
+        let (scratch, pool) =
+            (Arc::new(ScratchFile::new(std::env::temp_dir(), 5000, Arc::default())), BufferPool::new());
         let slots = [1, 2].map(|byte| scratch.clone().write_payload(&[byte; 5000]).unwrap());
         let file = scratch.file.get().unwrap();
         file.write_all_at(&[0], 10).unwrap();
@@ -131,8 +139,21 @@ mod tests {
     }
 
     #[test]
+    fn access_that_does_not_return_is_reported() {
+        let (directory, builder) =
+            (tempfile::tempdir().unwrap(), ChainBuilder::new(&Default::default()).unwrap());
+        let store = Store::open(&directory, builder.get_genesis()).unwrap();
+        let scratch = ScratchFile::new(directory.path().into(), 100, store.get_pending_calls().clone());
+        let find_report = |_: &File| {
+            let report = store.find_stalled_call(Instant::now() + Duration::from_secs(30));
+            report.map(drop).ok_or(io::Error::other("the pending call is not reported"))
+        };
+        scratch.access_file(find_report).unwrap();
+    }
+
+    #[test]
     fn slots_are_reused_and_missing_space_is_an_error() {
-        let scratch = Arc::new(ScratchFile::new(std::env::temp_dir(), 1 << 30));
+        let scratch = Arc::new(ScratchFile::new(std::env::temp_dir(), 1 << 30, Arc::default()));
         (0..3).for_each(|_| drop(scratch.clone().write_payload(&[1; 100]).unwrap()));
         assert_eq!(scratch.file.get().unwrap().metadata().unwrap().len(), 100);
         assert_eq!(scratch.check_space(1 << 30).unwrap_err().kind(), io::ErrorKind::StorageFull);

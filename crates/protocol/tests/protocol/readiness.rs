@@ -255,3 +255,11 @@ fn one_clock_does_not_outvote_two_silent_seeds() {
         assert!(is_ready_beside_unheard_seeds(&[Some(failure); 5]), "{failure:?}");
     }
 }
+
+/// These events are also those of a node whose other seeds have left, which must be ready.
+#[test]
+#[should_panic(expected = "known issue: slow_clock_false_ready")]
+fn one_clock_does_not_outvote_two_seeds_behind_a_partition() {
+    let is_ready = is_ready_beside_unheard_seeds(&[Some(DialFailure::ConnectTimeout); 2]);
+    assert!(!is_ready, "known issue: slow_clock_false_ready");
+}

@@ -11,6 +11,7 @@
 mod losses;
 mod record;
 mod salvage;
+mod verification;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -19,7 +20,9 @@ use std::sync::Arc;
 use cistern_code::certificates::{HeightMask, IntervalSummary};
 use cistern_ledger::Certificate;
 use parking_lot::Mutex;
+use rangemap::RangeSet;
 
+pub(crate) use self::losses::PresumedLoss;
 pub use self::record::IntervalRecord;
 use crate::directory::Directory;
 use crate::error::{Damage, Result, StoreError, catch_damage};
@@ -38,6 +41,9 @@ struct Summaries {
     entries: BTreeMap<u64, (u64, IntervalSummary)>,
     /// The heights that were ever held, for the intervals that lack some or whose summary is not saved.
     expected_heights: BTreeMap<u64, HeightMask>,
+    presumed_losses: BTreeMap<u64, PresumedLoss>,
+    /// The intervals whose file may have certificates of another branch.
+    unverified_intervals: RangeSet<u64>,
     changed_intervals: BTreeSet<u64>,
     /// The intervals with a preserved file that is not salvaged yet.
     damaged_intervals: BTreeSet<u64>,
@@ -53,6 +59,8 @@ pub(crate) struct CertificateFiles {
     write_lock: Mutex<()>,
     /// Held while a record that exceeds [`MAX_CONCURRENT_READ_BYTES`] is in memory for a few of its certificates.
     large_read_lock: Mutex<()>,
+    /// Held while the certificates of an unverified interval are in memory.
+    verification_lock: Mutex<()>,
     /// The records of the two newest intervals. Each is valid while its interval has the same summary.
     recent_records: Mutex<BTreeMap<u64, (IntervalSummary, Arc<IntervalRecord>)>>,
 }
@@ -71,8 +79,9 @@ impl CertificateFiles {
         let changed_intervals = entries.keys().copied().collect();
         let summaries =
             Mutex::new(Summaries { entries, expected_heights, changed_intervals, ..Summaries::default() });
-        let (write_lock, large_read_lock, recent_records) = Default::default();
-        let files = Self { directory, summaries, write_lock, large_read_lock, recent_records };
+        let (write_lock, large_read_lock, verification_lock, recent_records) = Default::default();
+        let files =
+            Self { directory, summaries, write_lock, large_read_lock, verification_lock, recent_records };
         files.read_unknown_files(damage);
         files
     }
@@ -239,6 +248,8 @@ impl CertificateFiles {
     fn reload_record(&self, interval: u64) -> Result<IntervalRecord> {
         match self.read_file(interval) {
             Err(StoreError::Damaged(damage)) if self.directory.is_writable() => {
+                // Headers may be appended while the file is unreadable.
+                self.summaries.lock().unverified_intervals.insert(interval..interval + 1);
                 let is_known = self.get_summary(interval) == IntervalSummary::default();
                 if damage.cause.is_permanent() {
                     self.summaries.lock().damaged_intervals.insert(interval);

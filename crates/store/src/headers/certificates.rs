@@ -1,9 +1,11 @@
 //! Optional certificates beside the header chain. The open segment holds those that arrived with its headers, and
 //! they move to their interval's file before the segment is written as complete.
 
+use std::collections::BTreeMap;
+
 use cistern_code::certificates::{IntervalSummary, get_interval};
 use cistern_code::{DEFAULT_CERTIFICATE_BUDGET, get_certificate_budget};
-use cistern_ledger::{ChainCursor, Header, VerifiedCertificate};
+use cistern_ledger::{Certificate, ChainCursor, Header, VerifiedCertificate};
 
 use super::HeaderStore;
 use super::segment::HeaderSegment;
@@ -20,7 +22,44 @@ impl HeaderStore {
         IntervalSummary { raw_heights: summary.raw_heights | heights, ..summary }
     }
 
+    /// Removes the certificates of `interval` that fail their headers, unless its file is known to have none.
+    pub fn verify_interval(&self, interval: u64) -> Result<()> {
+        self.certificates.verify_record(interval, |record| {
+            // Later certificates are verified when their headers are appended.
+            let (next_height, mut certificates) = (self.get_next_height(), record.certificates);
+            certificates.retain(|&height, _| height < next_height);
+            if !certificates.is_empty() {
+                let is_valid = self.load_verifier(interval)?;
+                certificates.retain(|&height, certificate| !is_valid(height, certificate.clone()));
+            }
+            Ok(certificates.into_keys().collect())
+        })
+    }
+
+    /// Returns a lower bound on the certificates that the damaged file of `interval` had. It needs a header after the
+    /// interval's checkpoint.
+    pub fn count_damaged_certificates(&self, interval: u64) -> Result<u32> {
+        Ok(self.certificates.count_former_heights(interval, self.load_verifier(interval)?))
+    }
+
+    /// Returns a function that tells whether a certificate is valid for a height of `interval`.
+    fn load_verifier(&self, interval: u64) -> Result<impl Fn(u64, Certificate) -> bool> {
+        let (ledger, segment) = (&*self.genesis.ledger, self.read_segment(interval + 1)?);
+        let (mut cursor, mut blocks) = (segment.get_start_cursor().clone(), BTreeMap::new());
+        for header in self.expand_segment(&segment)? {
+            let validators = cursor.validators.clone();
+            cursor.advance(ledger, &header);
+            blocks.insert(header.height, (validators, header));
+        }
+        Ok(move |height, certificate| {
+            blocks.get(&height).is_some_and(|(validators, header)| {
+                VerifiedCertificate::verify(ledger, validators, header, certificate).is_ok()
+            })
+        })
+    }
+
     pub fn read_interval(&self, interval: u64) -> Result<IntervalRecord> {
+        self.verify_interval(interval)?;
         let open_segment = self.state.read().open_segment.clone();
         let mut record = self.certificates.read_record(interval)?;
         record.certificates.extend(open_segment.list_optional_certificates(interval));
@@ -54,6 +93,7 @@ impl HeaderStore {
 
     /// Applies `update` durably, and returns whether it changed the record.
     pub fn update_interval(&self, interval: u64, update: impl FnOnce(&mut IntervalRecord)) -> Result<bool> {
+        self.verify_interval(interval)?;
         let mut result = Ok(());
         let has_changed = self.certificates.update_record(interval, |record| {
             if record.budget_bytes.is_none_or(|budget_bytes| budget_bytes == DEFAULT_CERTIFICATE_BUDGET)

@@ -210,11 +210,11 @@ impl HeaderStore {
         Ok(())
     }
 
-    /// Keeps a tip file that was missing at the open and has returned, if it ends after `next_height`. The next open
+    /// Keeps an intact tip file that the open could not use, if it ends after `next_height`. The next open
     /// replays it.
     fn preserve_longer_tip(&self, next_height: u64) -> Result<()> {
         let id = FileKind::HeaderTip.into();
-        if self.lost_tip_height == Some(0)
+        if self.lost_tip_height.is_some()
             && let Ok(Some(tip)) = catch_damage(self.directory.read_record::<HeaderTip>(&id))?
             && tip.open_segment.get_heights().end > next_height
         {

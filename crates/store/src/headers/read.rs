@@ -211,6 +211,7 @@ impl HeaderStore {
         let mut segment = self.read_segment_through(index, part.end)?;
         if get_segment_index(first_height) + 1 >= self.get_complete_segment_count()
             && *part != get_segment_heights(index..index + 1)
+            && catch_damage(self.verify_interval(get_interval(part.start)))?.is_ok()
             && let Ok(record) = catch_damage(self.certificates.read_recent_record(get_interval(part.start)))?
             && !record.certificates.is_empty()
         {

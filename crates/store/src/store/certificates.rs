@@ -18,6 +18,7 @@ impl Store {
         let mut certificates = BTreeMap::from_iter(self.headers.read_certificates(heights.clone())?);
         for interval in get_interval(heights.start)..heights.end.div_ceil(CHECKPOINT_INTERVAL) {
             self.salvage_certificates(interval)?;
+            self.headers.verify_interval(interval)?;
             certificates.extend(self.headers.certificates.read_certificates(interval, &heights)?);
         }
         Ok(certificates.into_iter().collect())
@@ -126,10 +127,10 @@ impl Store {
         self.headers.update_interval(interval, |record| record.prune_certificates(bundle)).map(drop)
     }
 
-    /// Also makes the headers of `bundle` durable, because a shard that outlives them cannot be verified again.
+    /// Also makes the headers and the last block id of `bundle` durable, because a shard cannot be verified again.
     fn verify_bundle(&self, bundle: &CertificateBundle) -> Result<()> {
         self.verify_certificates(&Vec::from_iter(bundle.certificates.clone()))?;
-        bundle.certificates.keys().next_back().map_or(Ok(()), |&height| self.headers.sync_through(height))
+        bundle.certificates.keys().next_back().map_or(Ok(()), |&height| self.sync_bundle_id(height))
     }
 
     /// Returns the headers that prove the block at `height`, for [`cistern_ledger::encode_proof_prefix`].

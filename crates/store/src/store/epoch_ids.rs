@@ -14,7 +14,7 @@ use cistern_code::EpochSummary;
 use cistern_ledger::BlockId;
 
 use super::Store;
-use crate::error::{Result, catch_damage, ignore_media_error};
+use crate::error::{Result, ignore_media_error};
 use crate::file_id::FileKind;
 use crate::format;
 
@@ -42,7 +42,17 @@ impl Store {
     /// Like [`sync_epoch`](Self::sync_epoch) for the sealed ones among `epochs`, apart from those with a slice.
     pub(super) fn sync_epochs(&self, epochs: Range<u64>) -> Result<()> {
         let epochs = epochs.start..epochs.end.min(self.get_epoch_count());
-        let epochs = Vec::from_iter(epochs.filter(|&epoch| !self.slices.is_held(epoch)));
+        self.sync_pages(&Vec::from_iter(epochs.filter(|&epoch| !self.slices.is_held(epoch))))
+    }
+
+    /// Records the ids for the slices of an earlier release, and replaces each damaged page.
+    pub(super) fn record_epoch_ids(&self) -> Result<()> {
+        self.directory.check_writable()?;
+        self.sync_pages(&Vec::from_iter(self.get_slice_epochs().into_iter().flatten()))
+    }
+
+    /// `epochs` are ascending.
+    fn sync_pages(&self, epochs: &[u64]) -> Result<()> {
         let mut pages = epochs.chunk_by(|left, right| left / PAGE_EPOCH_COUNT == right / PAGE_EPOCH_COUNT);
         pages.try_for_each(|epochs| self.sync_epoch(epochs[epochs.len() - 1]))
     }
@@ -79,8 +89,7 @@ impl Store {
     }
 
     fn read_epoch_ids(&self, page: u64) -> Result<Vec<BlockId>> {
-        let bytes = catch_damage(self.read_blob(&get_blob_name(page)))?.unwrap_or(None);
-        Ok(bytes.and_then(|bytes| format::parse_value(&bytes).ok()).unwrap_or_default())
+        self.read_blob_value(&get_blob_name(page))
     }
 }
 

@@ -5,6 +5,7 @@
 //! ```
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
@@ -15,6 +16,7 @@ use super::Store;
 use crate::error::{Result, catch_damage};
 use crate::format;
 use crate::node_state::get_blob_id;
+use crate::pending_calls::{PendingCall, PendingCalls};
 
 const LOST_TIP_BLOB: &str = "lost-tip";
 /// A file system call that takes this long is reported. It is the default command timeout of Linux's block layer.
@@ -31,7 +33,7 @@ pub struct StoreFault {
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct LostTip {
-    header_count: u64,
+    pub header_count: u64,
     cause: String,
 }
 
@@ -61,13 +63,20 @@ impl Store {
         })
     }
 
-    /// Describes the oldest read, write or sync that has not returned for 30 s at `now`.
+    /// Returns the record of pending calls, to which the node adds those for its own files.
+    pub fn get_pending_calls(&self) -> &Arc<PendingCalls> {
+        &self.directory.faults.pending_calls
+    }
+
+    /// Describes the oldest file system call that has not returned for 30 s at `now`.
     pub fn find_stalled_call(&self, now: Instant) -> Option<String> {
-        let (start_time, operation) = self.directory.faults.pending_calls.get_oldest_call()?;
-        let (root, elapsed) = (self.directory.root.display(), now.saturating_duration_since(start_time));
+        let PendingCall { start_time, operation, external_file } =
+            self.get_pending_calls().get_oldest_call()?;
+        let elapsed = now.saturating_duration_since(start_time);
         (elapsed >= STALL_TIMEOUT).then(|| {
+            let subject = external_file.map_or_else(|| self.directory.root.to_string_lossy(), Into::into);
             format!(
-                "the disk of {root} does not respond: one {operation} call has not returned for {} s",
+                "the disk of {subject} does not respond: one {operation} call has not returned for {} s",
                 elapsed.as_secs()
             )
         })
@@ -103,8 +112,9 @@ impl Store {
         self.record_lost_tip(header_count, "were stored in a directory that a mount or a rename has replaced")
     }
 
-    /// Only the tip file has the newest headers. If it is lost, durable segments and bodies still show how far the chain went.
-    pub(super) fn load_lost_tip(&self) -> Result<()> {
+    /// Only the tip file has the newest headers. If it is lost, durable segments and bodies still show how far the chain
+    /// went, as does the `synced_header_count` of the last sync.
+    pub(super) fn load_lost_tip(&self, synced_header_count: u64) -> Result<()> {
         if let Ok(Some(bytes)) = catch_damage(self.read_blob(LOST_TIP_BLOB))? {
             *self.lost_tip.lock() = format::parse_value(&bytes).unwrap_or_default();
         }
@@ -116,7 +126,7 @@ impl Store {
             let packed_count = packed_count.max(next_height);
             let body_count =
                 self.raw.read_durable_end_height(&(next_height..packed_count + CHECKPOINT_INTERVAL))?;
-            let header_count = header_count.max(packed_count).max(body_count);
+            let header_count = header_count.max(packed_count).max(body_count).max(synced_header_count);
             // A read-only store keeps the record in memory, and a full disk does so until the next sync.
             _ = self.record_lost_tip(header_count, "have damaged or missing headers");
         }

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use cistern_code::BufferPool;
+use cistern_code::certificates::{HeightMask, get_interval_heights};
 use cistern_ledger::{CHECKPOINT_INTERVAL, VerifiedBody, verify_batch};
 
 use super::Store;
@@ -12,7 +13,7 @@ use crate::options::{AccessMode, StoreOptions};
 
 impl Store {
     /// Durably adds the headers, raw certificates and raw bodies of `hidden` that this store lacks. It leaves `hidden`
-    /// unchanged, and skips its damaged data.
+    /// unchanged, and what it cannot copy counts as lost.
     pub fn copy_hidden_blocks(&self, hidden: &HiddenDirectory) -> Result<()> {
         let options =
             StoreOptions { mode: AccessMode::ReadOnly, slice_id: None, file_system: hidden.0.clone() };
@@ -21,6 +22,7 @@ impl Store {
             tracing::warn!("{damage}");
         }
         let end_height = self.get_next_height().min(source.get_next_height());
+        self.record_uncopied_data(&source, end_height);
         for interval in 0..end_height.div_ceil(CHECKPOINT_INTERVAL) {
             _ = catch_damage(self.copy_certificates(&source, interval, end_height))?;
         }
@@ -31,6 +33,33 @@ impl Store {
             }
         }
         self.sync()
+    }
+
+    /// Counts what only `source` has below `end_height` as lost, so that a copy that fails or is killed stays reported.
+    fn record_uncopied_data(&self, source: &Self, end_height: u64) {
+        for heights in source.get_raw_heights() {
+            self.raw.mark_lost(heights.start..heights.end.min(end_height));
+        }
+        let mut expected_heights = self.headers.certificates.get_expected_heights();
+        for interval in 0..end_height.div_ceil(CHECKPOINT_INTERVAL) {
+            let heights = self.find_uncopied_certificates(source, interval, end_height);
+            if !heights.is_empty() {
+                let expected = expected_heights.entry(interval).or_default();
+                *expected = *expected | heights;
+            }
+        }
+        self.headers.certificates.load_expected_heights(&expected_heights);
+        // The copy ends with another sync, which reports a lasting error.
+        _ = self.sync();
+    }
+
+    fn find_uncopied_certificates(&self, source: &Self, interval: u64, end_height: u64) -> HeightMask {
+        let summary = self.get_interval_summary(interval);
+        let later_heights = (end_height..get_interval_heights(interval).end).collect();
+        source.get_interval_summary(interval).raw_heights
+            - summary.raw_heights
+            - summary.coded_heights
+            - later_heights
     }
 
     fn copy_headers(&self, source: &Self) -> Result<()> {
@@ -50,14 +79,12 @@ impl Store {
     }
 
     fn copy_certificates(&self, source: &Self, interval: u64, end_height: u64) -> Result<()> {
-        let summary = self.get_interval_summary(interval);
-        let heights =
-            source.get_interval_summary(interval).raw_heights - summary.raw_heights - summary.coded_heights;
+        let heights = self.find_uncopied_certificates(source, interval, end_height);
         if heights.is_empty() {
             return Ok(());
         }
         let mut certificates = source.read_interval(interval)?.certificates;
-        certificates.retain(|&height, _| height < end_height && heights.contains(height));
+        certificates.retain(|&height, _| heights.contains(height));
         self.write_certificates(&self.verify_certificates(&Vec::from_iter(certificates))?).map(drop)
     }
 

@@ -4,11 +4,14 @@
 //! ```text
 //! blobs/holdings   | epochs with raw bodies | lost raw heights | (interval, heights with a certificate)* |
 //! holdings         a copy in another directory, for a fault that removes the record together with a file
+//! blobs/holding-details   | absent raw heights | (interval, presumed loss)* | verified intervals | header count |
+//!                         | raw heights | intervals with certificates |
 //! ```
 //!
-//! Crash behavior: a sync replaces the record last, and only if it has changed, which is once an epoch or interval.
+//! Crash behavior: a sync replaces these records last, and only those that have changed. The holdings change once an
+//! epoch or interval.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -16,25 +19,48 @@ use cistern_code::certificates::{HeightMask, IntervalSummary, get_interval, get_
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
-use super::Store;
+use super::{Store, insert_range, truncate_set};
+use crate::certificates::PresumedLoss;
 use crate::error::{Damage, LostData, Result, catch_damage, ignore_media_error};
 use crate::file_id::{FileId, FileKind};
 use crate::format::{self, FormatError};
 use crate::node_state::get_blob_id;
 
 const HOLDINGS_BLOB: &str = "holdings";
+const DETAILS_BLOB: &str = "holding-details";
 
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Holdings {
     raw_epochs: RangeSet<u64>,
     lost_raw_heights: RangeSet<u64>,
     certificate_heights: BTreeMap<u64, HeightMask>,
+    /// A separate record, because release 0.1.0 ignores holdings with further fields.
+    #[serde(skip)]
+    details: HoldingDetails,
+}
+
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+struct HoldingDetails {
+    /// The heights of `raw_epochs` that have a header, and whose body was never stored.
+    absent_raw_heights: RangeSet<u64>,
+    presumed_losses: BTreeMap<u64, PresumedLoss>,
+    /// The intervals whose raw certificates are known to match the stored headers.
+    verified_intervals: RangeSet<u64>,
+    /// Shows how far the chain went, if the tip is lost together with the newest bodies.
+    header_count: u64,
+    /// Shows the loss of a part of a log, such as one of its generations.
+    raw_heights: RangeSet<u64>,
+    /// The intervals whose file holds any height. It shows a loss also if the summaries are damaged.
+    certificate_intervals: RangeSet<u64>,
 }
 
 impl Store {
     /// Returns the raw bodies that damage has removed, unless they are stored again or their epoch is saved.
     pub fn get_lost_raw_heights(&self) -> RangeSet<u64> {
-        let mut heights = self.raw.get_lost_heights();
+        self.remove_saved_heights(self.raw.get_lost_heights())
+    }
+
+    fn remove_saved_heights(&self, mut heights: RangeSet<u64>) -> RangeSet<u64> {
         let get_first_height = |epoch| self.headers.get_epoch_heights(epoch).start;
         let saved_heights = self
             .get_saved_epochs()
@@ -113,25 +139,44 @@ impl Store {
     }
 
     pub(super) fn load_holdings(&self, is_raw_missing: bool) -> Result<()> {
-        self.load_recorded_holdings(is_raw_missing)?;
-        self.infer_lost_certificates()
+        let details: HoldingDetails = self.read_blob_value(DETAILS_BLOB)?;
+        self.load_lost_tip(details.header_count)?;
+        self.load_recorded_holdings(is_raw_missing, &details.absent_raw_heights)?;
+        self.headers.certificates.load_verified_intervals(&details.verified_intervals);
+        self.headers.certificates.add_presumed_losses(details.presumed_losses.clone());
+        // A saved epoch may have been pruned since the last sync.
+        let raw_heights = truncate_set(details.raw_heights.clone(), self.get_next_height());
+        self.remove_saved_heights(raw_heights).into_iter().for_each(|heights| self.raw.mark_lost(heights));
+        let certificate_intervals = details.certificate_intervals.clone();
+        self.holdings.lock().details = details;
+        self.infer_lost_certificates(certificate_intervals)
     }
 
     /// Nothing lists the heights of a damaged file that an earlier release wrote. If every block of an adjacent interval
-    /// is certified, all of its heights count as lost. On any other chain, no peer could ever end such a loss.
-    fn infer_lost_certificates(&self) -> Result<()> {
+    /// is certified, all of its heights count as lost. On any other chain no peer could end such a loss, so it ends
+    /// once as many certificates are held as the file is known to have had.
+    /// The same applies to each of `recorded_intervals` whose file was lost together with the summaries.
+    fn infer_lost_certificates(&self, recorded_intervals: RangeSet<u64>) -> Result<()> {
         let files = &self.headers.certificates;
         let (expected_heights, damaged_intervals) =
             (files.get_expected_heights(), files.list_damaged_intervals());
-        let mut lost_heights = BTreeMap::new();
-        for interval in self.directory.list_indices(FileKind::Certificates) {
+        let (mut lost_heights, mut presumed_losses) = (BTreeMap::new(), BTreeMap::new());
+        let mut intervals = BTreeSet::from_iter(self.directory.list_indices(FileKind::Certificates));
+        intervals.extend(recorded_intervals.into_iter().flatten());
+        for interval in intervals {
+            let id = FileId::new(FileKind::Certificates, interval);
             let is_unreadable =
-                self.directory.faults.contains_file(&FileId::new(FileKind::Certificates, interval));
+                self.directory.faults.contains_file(&id) || self.directory.get_file_length(&id).is_none();
             if !(is_unreadable || damaged_intervals.contains(&interval))
                 || expected_heights.contains_key(&interval)
                 || files.get_summary(interval) != IntervalSummary::default()
             {
                 continue;
+            }
+            if let Some(heights) = self.find_uncertified_heights(interval)?
+                && let Ok(min_count) = catch_damage(self.headers.count_damaged_certificates(interval))?
+            {
+                presumed_losses.insert(interval, PresumedLoss { heights, min_count });
             }
             for neighbor in interval.checked_sub(1).into_iter().chain([interval + 1]) {
                 if self.find_uncertified_heights(neighbor)?.is_some_and(|heights| heights.is_empty()) {
@@ -140,8 +185,9 @@ impl Store {
                 }
             }
         }
-        if !lost_heights.is_empty() {
+        if !lost_heights.is_empty() || !presumed_losses.is_empty() {
             files.load_expected_heights(&lost_heights);
+            files.add_presumed_losses(presumed_losses);
             // The salvage removes the evidence. A read-only store or a full disk keeps the result in memory.
             _ = self.sync();
         }
@@ -163,7 +209,7 @@ impl Store {
     }
 
     /// Without a record, nothing shows which bodies a missing subdirectory held, so `is_raw_missing` loses all.
-    fn load_recorded_holdings(&self, is_raw_missing: bool) -> Result<()> {
+    fn load_recorded_holdings(&self, is_raw_missing: bool, absent_heights: &RangeSet<u64>) -> Result<()> {
         let bytes = match catch_damage(self.read_blob(HOLDINGS_BLOB))?.unwrap_or(None) {
             None => catch_damage(self.read_holdings_copy())?.unwrap_or(None),
             bytes => bytes,
@@ -180,6 +226,7 @@ impl Store {
                 self.raw.mark_lost(heights);
             }
         }
+        self.raw.unmark_lost(absent_heights);
         holdings.lost_raw_heights.iter().try_for_each(|heights| self.raw.restore_losses(heights.clone()))?;
         self.headers.certificates.load_expected_heights(&holdings.certificate_heights);
         *self.holdings.lock() = holdings;
@@ -197,13 +244,29 @@ impl Store {
                     ..self.headers.find_epoch_index(heights.end - 1)? + 1,
             )
         };
-        let raw_epochs = RangeSet::from_iter(self.get_raw_heights().into_iter().filter_map(find_epochs));
+        let held_heights = self.get_raw_heights();
+        let raw_epochs = RangeSet::from_iter(held_heights.iter().cloned().filter_map(find_epochs));
         // The next open would hold a damaged body of a saved epoch again too.
         let logged_heights = RangeSet::from_iter(raw_epochs.iter().map(|epochs| {
             self.headers.get_epoch_heights(epochs.start).start
                 ..self.headers.get_epoch_heights(epochs.end - 1).end
         }));
+        let mut known_heights = &held_heights | &self.raw.get_lost_heights();
+        known_heights.insert(self.get_next_height()..u64::MAX);
+        // A body that was damaged together with its header is neither held nor listed as lost.
+        insert_range(&mut known_heights, 0..self.lost_tip.lock().header_count);
         Holdings {
+            details: HoldingDetails {
+                absent_raw_heights: logged_heights
+                    .iter()
+                    .flat_map(|heights| known_heights.gaps(heights))
+                    .collect(),
+                presumed_losses: self.headers.certificates.get_presumed_losses(),
+                verified_intervals: self.headers.certificates.get_verified_intervals(),
+                header_count: self.get_next_height(),
+                raw_heights: held_heights,
+                certificate_intervals: self.headers.certificates.get_held_intervals(),
+            },
             raw_epochs,
             lost_raw_heights: &self.get_lost_raw_heights()
                 | &(&self.raw.get_lost_heights() & &logged_heights),
@@ -214,20 +277,26 @@ impl Store {
     /// Writes `holdings` to each copy that lacks them. A media error must not fail the sync, and with every
     /// interval lost, the record can exceed the limit of [`write_blob`](Self::write_blob).
     pub(super) fn save_holdings(&self, holdings: Holdings, saved: &mut Holdings) -> Result<()> {
-        let (bytes, mut is_saved) = (Bytes::from(format::encode_value(&holdings)), true);
+        // The details come first, because the holdings end the inference of a presumed loss.
+        let mut is_saved =
+            self.save_record(&get_blob_id(DETAILS_BLOB)?, &holdings.details, &saved.details)?;
         for id in [get_blob_id(HOLDINGS_BLOB)?, FileKind::HoldingsCopy.into()] {
-            let is_current = match catch_damage(self.directory.read_record::<Bytes>(&id))? {
-                Ok(stored) => stored.map_or(holdings == Holdings::default(), |stored| stored == bytes),
-                Err(_) => false,
-            };
-            // Contents that differ from `saved` may be those of a write whose directory sync failed.
-            if !is_current || holdings != *saved {
-                is_saved &= ignore_media_error(self.directory.write_record(&id, &bytes))?.is_some();
-            }
+            is_saved &= self.save_record(&id, &holdings, saved)?;
         }
         if is_saved {
             *saved = holdings;
         }
         Ok(())
+    }
+
+    /// Returns whether the record `id` durably has `value`. A missing record stands for the default value.
+    fn save_record<T: Default + Serialize>(&self, id: &FileId, value: &T, saved_value: &T) -> Result<bool> {
+        let bytes = Bytes::from(format::encode_value(value));
+        let is_current = catch_damage(self.directory.read_record::<Bytes>(id))?.is_ok_and(|stored| {
+            stored.unwrap_or_else(|| format::encode_value(&T::default()).into()) == bytes
+        });
+        // Contents that differ from `saved_value` may be those of a write whose directory sync failed.
+        Ok(is_current && bytes == format::encode_value(saved_value)
+            || ignore_media_error(self.directory.write_record(id, &bytes))?.is_some())
     }
 }

@@ -1,6 +1,7 @@
 //! The public interface: opening, node state, sync and usage. Submodules have the calls for chain data.
 
 mod blocks;
+mod bundle_ids;
 mod certificates;
 mod drafts;
 mod droplets;
@@ -10,6 +11,7 @@ mod hidden;
 mod losses;
 mod manifests;
 mod recovery;
+mod refusals;
 
 use std::any::Any;
 use std::fmt;
@@ -22,14 +24,17 @@ use cistern_code::SliceId;
 use cistern_ledger::Genesis;
 use parking_lot::{Mutex, RwLock};
 use rangemap::RangeSet;
+use serde::de::DeserializeOwned;
 
 use self::faults::LostTip;
 pub use self::faults::StoreFault;
 use self::losses::Holdings;
 use self::manifests::ManifestFiles;
+use self::refusals::RefusedWrite;
 use crate::directory::Directory;
 use crate::error::{Damage, Result, StoreError, catch_damage};
 use crate::file_id::FileKind;
+use crate::format;
 use crate::headers::HeaderStore;
 use crate::node_state::NodeStateStore;
 use crate::options::{AccessMode, StoreOptions};
@@ -61,6 +66,8 @@ pub struct Store {
     slice_id_lock: RwLock<()>,
     /// Serializes the updates of the epoch ids.
     epoch_id_lock: Mutex<()>,
+    /// Serializes the updates of the bundle ids.
+    bundle_id_lock: Mutex<()>,
     startup_damage: Vec<Damage>,
     /// The result of the last check of the directory.
     directory_fault: Mutex<Option<StoreFault>>,
@@ -69,6 +76,7 @@ pub struct Store {
     replayed_header_count: AtomicU64,
     /// The height and the error of the last [`sync_header`](Self::sync_header) that failed.
     failed_sync: Mutex<Option<(u64, String)>>,
+    refused_write: Mutex<Option<RefusedWrite>>,
     /// As last saved. Its lock serializes syncs.
     holdings: Mutex<Holdings>,
     _directory_lock: Option<Box<dyn Any + Send + Sync>>,
@@ -163,18 +171,20 @@ impl Store {
             node_state,
             slice_id_lock: RwLock::default(),
             epoch_id_lock: Mutex::default(),
+            bundle_id_lock: Mutex::default(),
             startup_damage,
             directory_fault: Mutex::default(),
             lost_tip: Mutex::default(),
             replayed_header_count: AtomicU64::default(),
             failed_sync: Mutex::default(),
+            refused_write: Mutex::default(),
             holdings: Mutex::default(),
             _directory_lock: directory_lock,
         };
-        store.load_lost_tip()?;
         store.load_holdings(is_raw_missing)?;
-        // A store must open read-only and on a full disk too. A running node repeats this call.
+        // A store must open read-only and on a full disk too. A running node repeats this work.
         _ = store.recover_files();
+        _ = store.record_epoch_ids();
         Ok(store)
     }
 
@@ -288,6 +298,12 @@ impl Store {
     /// Returns the blob `name`, or `None` if there is none. A damaged blob is an error until it is replaced.
     pub fn read_blob(&self, name: &str) -> Result<Option<Vec<u8>>> {
         self.node_state.read_blob(name)
+    }
+
+    /// Returns the default value if the blob `name` is missing or damaged.
+    fn read_blob_value<T: Default + DeserializeOwned>(&self, name: &str) -> Result<T> {
+        let bytes = catch_damage(self.read_blob(name))?.unwrap_or(None);
+        Ok(bytes.and_then(|bytes| format::parse_value(&bytes).ok()).unwrap_or_default())
     }
 
     /// Returns the summed length of all files.

@@ -38,6 +38,16 @@ impl Store {
         self.check_directory()
     }
 
+    /// Creates a data directory at this store's path, if a mount without one covers it. The next start would do the same,
+    /// but only this process can still copy the hidden blocks to it.
+    pub fn initialize_covering_mount(&self) -> Result<()> {
+        let root = &self.directory.root;
+        if self.directory.file_system.is_covered_by_mount() && !Self::is_data_directory(root) {
+            Self::open(root, &self.genesis)?;
+        }
+        Ok(())
+    }
+
     fn check_path(&self) -> Result<()> {
         let (root, file_system) = (&self.directory.root, &self.directory.file_system);
         file_system.check_path().map_err(|error| {

@@ -132,3 +132,25 @@ fn shard_does_not_outlive_its_headers_after_a_kill() {
         assert_eq!(chain.open_store(&file_system).get_next_height(), 20);
     }
 }
+
+#[test]
+fn shards_beyond_a_lost_tip_are_kept_only_for_the_same_blocks() {
+    let (chain, mut fork) = (Chain::new(300, 1000), Chain::with_fork(300, 1000, 100));
+    let file_system = MemoryFileSystem::default();
+    let store = chain.open_with_headers(&file_system);
+    for heights in [1..50, 50..256] {
+        let records = chain.get_records(heights).iter();
+        let entries = records.map(|record| (record.header.height, record.certificate.clone().unwrap()));
+        store.prune_certificates(0, &CertificateBundle::encode(entries.collect())).unwrap();
+    }
+    drop(store);
+    file_system.delete_file("headers/tip");
+    file_system.delete_file("headers/0000000000.pack");
+    let store = chain.open_with_headers(&file_system.copy_after_kill());
+    assert!(store.read_interval(0).unwrap().shards.iter().any(|shard| shard.heights == (50..256).collect()));
+
+    fork.records[1..256].iter_mut().for_each(|record| record.certificate = None);
+    let store = fork.open_with_headers(&file_system);
+    assert_eq!(store.get_interval_summary(0).coded_heights, (1..50).collect());
+    assert_eq!(store.find_lost_certificate(0..u64::MAX), None);
+}

@@ -43,6 +43,13 @@ fn encoding_is_pinned() {
             assert_eq!(hex::encode(&payload[..11]), "490181028402000200feff");
             continue;
         }
+        if name == "blobs/holding-details" {
+            // A blob of 23 bytes: absent raw heights 516..517, no presumed losses, verified intervals 0..2, 519 headers,
+            // raw heights 514..516 and 517..519, and certificates in intervals 0..2.
+            let payload = parse_record(&data, &Preamble::parse(&data).unwrap()).unwrap();
+            assert_eq!(hex::encode(payload), "170184048504000100028704028204840485048704010002");
+            continue;
+        }
         if name.ends_with(".certificates") {
             // A shard with a random index follows the certificates, and `cistern-code` pins that.
             let payload = parse_record(&data, &Preamble::parse(&data).unwrap()).unwrap();

@@ -165,6 +165,21 @@ fn lost_tip_is_reported_although_no_scan_reaches_the_later_bodies() {
 }
 
 #[test]
+fn lost_tip_is_reported_although_the_log_of_its_bodies_is_lost_too() {
+    let chain = Chain::new(300, 257);
+    let file_system = write_chain(&chain);
+    file_system.edit_file("headers/tip", |data| data[100] ^= 1);
+    file_system.delete_file("raw/0000000001.log");
+    drop(chain.open_store(&file_system));
+    let store = chain.open_store(&file_system);
+    assert_eq!(get_unreadable_heights(&store), Some(257..u64::MAX));
+    store.append_headers(&chain.verify_headers(257..299)).unwrap();
+    assert_eq!(get_unreadable_heights(&store), Some(299..u64::MAX));
+    store.append_headers(&chain.verify_headers(299..300)).unwrap();
+    assert_eq!(get_unreadable_heights(&store), None);
+}
+
+#[test]
 fn lost_tip_is_reported_from_the_segments_beyond_a_damaged_one() {
     let (chain, file_system) = (Chain::new(600, 1000), MemoryFileSystem::default());
     drop(chain.open_with_headers(&file_system));
@@ -246,8 +261,8 @@ fn packed_headers_that_no_process_has_synced_need_a_sync_for_a_delivery() {
 }
 
 #[test]
-fn damaged_certificate_file_without_holdings_is_reported_if_every_block_is_certified() {
-    for (certificate_interval, is_reported) in [(1, true), (2, false)] {
+fn damaged_certificate_file_without_holdings_is_reported() {
+    for certificate_interval in [1, 2] {
         let chain = Chain::with_parameters(&build_parameters(1 << 20, 4), 600, 1, certificate_interval);
         let file_system = MemoryFileSystem::default();
         drop(chain.open_with_headers(&file_system));
@@ -256,7 +271,7 @@ fn damaged_certificate_file_without_holdings_is_reported_if_every_block_is_certi
         file_system.delete_file("holdings");
         let _killed = chain.open_store(&file_system);
         let store = chain.open_store(&file_system.copy_after_kill());
-        assert_eq!(store.find_lost_certificate(500..501).is_some(), is_reported);
+        assert_eq!(store.find_lost_certificate(500..501), Some(500));
         store.append_headers(&chain.verify_headers(257..513)).unwrap();
         assert_eq!(store.find_lost_certificate(0..u64::MAX), None);
     }
@@ -283,4 +298,107 @@ fn sync_confirms_a_tip_whose_directory_an_earlier_process_failed_to_sync() {
     file_system.set_faults(Faults::default());
     store.sync().unwrap();
     assert_eq!(chain.open_store(&file_system.copy_after_power_loss(0.0, 0)).get_next_height(), 5);
+}
+
+#[test]
+fn deleted_log_loses_only_the_bodies_that_it_held() {
+    let (chain, file_system) = (Chain::new(8, 10), MemoryFileSystem::default());
+    let store = chain.open_with_headers(&file_system);
+    for (heights, expected) in [(vec![1, 4], vec![1, 4]), (vec![2], vec![1, 2, 4])] {
+        chain.write_bodies(&store, heights);
+        store.sync().unwrap();
+        let file_system = file_system.copy_after_power_loss(0.0, 0);
+        file_system.delete_file(RAW_LOG);
+        for _ in 0..2 {
+            assert_eq!(list_lost_heights(&chain.open_store(&file_system)), expected);
+        }
+    }
+}
+
+#[test]
+fn integrity_check_of_a_writable_store_removes_damaged_blobs_and_keeps_unreadable_ones() {
+    let (chain, file_system) = (Chain::new(4, 4), MemoryFileSystem::default());
+    let store = chain.open_with_headers(&file_system);
+    store.write_slice(0, &chain.encode_slice(0)).unwrap();
+    ["address-book", "unreadable"].into_iter().for_each(|name| store.write_blob(name, b"1").unwrap());
+    for name in ["blobs/address-book", "blobs/epoch-ids-0"] {
+        file_system.edit_file(name, |data| *data.last_mut().unwrap() ^= 1);
+    }
+    file_system
+        .set_faults(Faults { inaccessible_name: Some("blobs/unreadable".into()), ..Default::default() });
+    assert_eq!(store.check_integrity().unwrap().damage.len(), 3);
+    file_system.set_faults(Faults::default());
+    assert_eq!(store.check_integrity().unwrap().damage, []);
+    assert_eq!(store.read_blob("unreadable").unwrap().unwrap(), b"1");
+}
+
+/// The first assertion shows why: a directory that never had the log has the same bytes.
+#[test]
+#[should_panic(expected = "known issue: lost_holdings_hides_loss")]
+fn lost_log_is_reported_although_every_record_of_it_is_lost_too() {
+    let chain = Chain::new(5, 10);
+    let intact = MemoryFileSystem::default();
+    drop(chain.open_with_headers(&intact));
+    let damaged = intact.copy_after_kill();
+    chain.write_bodies(&chain.open_store(&damaged), 0..5);
+    [RAW_LOG, "blobs/holdings", "holdings"].into_iter().for_each(|name| damaged.delete_file(name));
+    [&damaged, &intact].into_iter().for_each(|disk| disk.delete_file("blobs/holding-details"));
+    assert!(damaged.list_files() == intact.list_files());
+    let heights = list_lost_heights(&chain.open_store(&damaged));
+    assert_eq!(heights, [0, 1, 2, 3, 4], "known issue: lost_holdings_hides_loss");
+}
+
+/// These are the calls that precede the `next_height` of a POST of height 9.
+#[test]
+#[should_panic(expected = "known issue: unread_damage_skipped")]
+fn confirmation_of_a_block_finds_the_damage_of_an_earlier_body() {
+    let chain = Chain::new(10, 100);
+    let file_system = write_chain(&chain);
+    let store = chain.open_store(&file_system);
+    damage_body(&file_system, 3);
+    store.scrub_bodies(9..10, &BufferPool::new()).unwrap();
+    store.sync().and_then(|()| store.probe_directory()).unwrap();
+    assert_eq!(list_lost_heights(&store), [3], "known issue: unread_damage_skipped");
+}
+
+#[test]
+fn intact_tip_survives_damage_to_the_epoch_log_and_to_a_segment() {
+    let (chain, file_system) = (Chain::new(600, 2), MemoryFileSystem::default());
+    drop(chain.open_with_headers(&file_system));
+    ["headers/epochs", PACK].into_iter().for_each(|name| file_system.edit_file(name, |data| data[2000] ^= 1));
+    drop(chain.open_store(&file_system));
+    chain.open_store(&file_system).append_headers(&chain.verify_headers(0..257)).unwrap();
+    let store = chain.open_store(&file_system);
+    assert_eq!((store.get_next_height(), store.find_fault()), (600, None));
+    chain.assert_headers_match(&store);
+}
+
+#[test]
+fn deleted_certificate_file_is_reported_although_the_summaries_are_damaged() {
+    let chain = Chain::with_parameters(&build_parameters(1 << 20, 4), 66_000, 1, 128);
+    let file_system = MemoryFileSystem::default();
+    chain.open_with_headers(&file_system).sync().unwrap();
+    file_system.edit_file("headers/certificate-summaries", |data| data[100] ^= 1);
+    file_system.delete_file("headers/0000000000.certificates");
+    drop(chain.open_store(&file_system));
+    let store = chain.open_store(&file_system);
+    assert_eq!(store.find_lost_certificate(128..129), Some(128));
+    store.append_headers(&chain.verify_headers(0..257)).unwrap();
+    assert_eq!(store.find_lost_certificate(0..u64::MAX), None);
+}
+
+#[test]
+fn deleted_generation_of_a_log_is_reported() {
+    let (chain, file_system) = (Chain::new(4, 10), MemoryFileSystem::default());
+    let store = chain.open_with_headers(&file_system);
+    chain.write_bodies(&store, 0..2);
+    store.sync().unwrap();
+    let unsyncable_inode = Some(file_system.find_inode(RAW_LOG));
+    file_system.set_faults(Faults { unsyncable_inode, ..Default::default() });
+    chain.write_bodies(&store, 2..4);
+    store.sync().unwrap_err();
+    store.sync().unwrap();
+    let file_system = file_system.copy_after_power_loss(0.0, 0);
+    file_system.delete_file("raw/0000000000.log.1");
+    assert_eq!(list_lost_heights(&chain.open_store(&file_system)), [2, 3]);
 }

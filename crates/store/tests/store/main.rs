@@ -18,4 +18,5 @@ mod memory_file_system;
 mod mounts;
 mod records;
 mod slices;
+mod upgrades;
 mod workload;

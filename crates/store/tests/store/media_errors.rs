@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use cistern_code::BufferPool;
 use cistern_store::format::{FRAME_HEADER_BYTES, FrameHeader, Preamble};
-use cistern_store::{IntegrityReport, LostData, Store, StoreError};
+use cistern_store::{Store, StoreError};
 
 use crate::chain::{Chain, SLICE_ID, build_parameters};
 use crate::memory_file_system::{Faults, MemoryFileSystem};
@@ -40,15 +40,6 @@ fn describe_holdings(store: &Store) -> String {
     format!("{headers:?} {:?} {:?}", store.get_raw_heights(), store.get_slice_epochs())
 }
 
-/// Nothing shows that the unreadable log of epoch 258 never had height 516, so the store reports it until it is held.
-fn list_presumed_losses(name: &str, is_interrupted: bool) -> Vec<LostData> {
-    Vec::from_iter((is_interrupted && name == "raw/0000000258.log").then_some(LostData::Bodies(516..517)))
-}
-
-fn list_lost_data(report: &IntegrityReport) -> Vec<LostData> {
-    report.damage.iter().map(|damage| damage.lost.clone()).collect()
-}
-
 #[test]
 fn transient_error_on_any_file_loses_nothing() {
     let workload = Workload::new();
@@ -56,7 +47,6 @@ fn transient_error_on_any_file_loses_nothing() {
     let expected = workload.chain.open_store(&original.copy_after_kill());
     for (name, faults) in list_faults(&original) {
         let file_system = original.copy_after_kill();
-        let is_interrupted = faults.unreadable_range.as_ref().is_none_or(|fault| fault.1.start == 0);
         file_system.set_faults(faults);
         let store = workload.chain.open_store(&file_system);
         store.check_integrity().unwrap();
@@ -74,11 +64,7 @@ fn transient_error_on_any_file_loses_nothing() {
         let store = workload.chain.open_store(&file_system.copy_after_power_loss(0.0, 0));
         assert_eq!(describe_holdings(&store), describe_holdings(&expected), "{name}");
         assert_eq!(store.get_identity_key(), expected.get_identity_key(), "{name}");
-        assert_eq!(
-            list_lost_data(&store.check_integrity().unwrap()),
-            list_presumed_losses(&name, is_interrupted),
-            "{name}"
-        );
+        assert_eq!(store.check_integrity().unwrap().damage, [], "{name}");
     }
 }
 
@@ -89,7 +75,6 @@ fn permanent_read_error_on_any_file_is_repaired() {
     for (name, faults) in list_faults(&original).into_iter().filter(|case| case.1.unreadable_range.is_some())
     {
         let file_system = original.copy_after_kill();
-        let is_interrupted = faults.unreadable_range.as_ref().is_none_or(|fault| fault.1.start == 0);
         file_system.set_faults(faults);
         let store = workload.chain.open_store(&file_system);
         store.check_integrity().unwrap();
@@ -101,11 +86,7 @@ fn permanent_read_error_on_any_file_is_repaired() {
         drop(store);
         let store = workload.chain.open_store(&file_system);
         let report = store.check_integrity().unwrap();
-        assert_eq!(
-            (list_lost_data(&report), report.body_count, report.slice_count),
-            (list_presumed_losses(&name, is_interrupted), 4, 4),
-            "{name}"
-        );
+        assert_eq!((report.damage, report.body_count, report.slice_count), (vec![], 4, 4), "{name}");
         assert_eq!((store.get_identity_key(), describe_holdings(&store)), expected, "{name}");
     }
 }

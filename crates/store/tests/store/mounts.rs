@@ -171,6 +171,27 @@ fn blocks_of_a_hidden_directory_are_copied_unless_they_are_on_another_branch() {
 }
 
 #[test]
+fn hidden_blocks_whose_copy_fails_are_reported_as_lost() {
+    let (chain, parent) = (Chain::new(20, 100), tempfile::tempdir().unwrap());
+    let path = parent.path().join("data");
+    let store = open_store(&path, &chain, None);
+    chain.write_bodies(&store, 0..20);
+    store.sync().unwrap();
+    fs::rename(&path, parent.path().join("hidden")).unwrap();
+    let mounted = Store::open(&path, &chain.genesis).unwrap();
+    let Err(StoreError::DirectoryDetached { hidden: Some(hidden), .. }) = store.check_directory() else {
+        panic!("the mount is undetected");
+    };
+    let log_path = path.join("raw/0000000000.log");
+    fs::create_dir(&log_path).unwrap();
+    mounted.copy_hidden_blocks(&hidden).unwrap_err();
+    drop(mounted);
+    fs::remove_dir(log_path).unwrap();
+    let lost_heights = Store::open(&path, &chain.genesis).unwrap().get_lost_raw_heights();
+    assert!(lost_heights.into_iter().flatten().eq(0..20));
+}
+
+#[test]
 fn longer_tip_that_appears_after_the_start_is_not_destroyed() {
     let (chain, parent) = (Chain::new(300, 1000), tempfile::tempdir().unwrap());
     let [path, volume] = ["data", "volume"].map(|name| parent.path().join(name));

@@ -1,6 +1,7 @@
 //! The small files of a directory, on a disk that is full, fails or hangs.
 
 use std::os::unix::fs::{MetadataExt, chown};
+use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -74,8 +75,21 @@ fn reserve_makes_the_marks_of_a_prune_durable_on_a_full_disk() {
     // No other write may consume the reserve.
     store.mark_epochs_saved(1..2).unwrap_err();
     store.mark_epoch_for_pruning(0).unwrap();
-    store.mark_epoch_for_pruning(1).unwrap_err();
+    assert!(!file_system.list_files().contains_key("state.reserve"));
     assert_eq!(list_marks(&chain.open_store(&file_system.copy_after_power_loss(0.0, 0))), [[0], [0]]);
+}
+
+#[test]
+fn disk_that_was_full_before_a_reserve_existed_can_be_pruned() {
+    let (chain, file_system) = populate_directory();
+    file_system.set_faults(Faults { is_full: true, ..Default::default() });
+    let store = chain.open_store(&file_system);
+    // The record grows twice, and then shrinks.
+    for (epoch, expected) in [(0, vec![0]), (2, vec![0, 2]), (1, vec![0, 1, 2])] {
+        store.mark_epoch_for_pruning(epoch).and_then(|()| store.prune_epoch(epoch)).unwrap();
+        let reopened = chain.open_store(&file_system.copy_after_power_loss(0.0, 0));
+        assert_eq!(list_marks(&reopened), [expected.clone(), expected]);
+    }
 }
 
 #[test]
@@ -136,4 +150,58 @@ fn files_that_root_creates_belong_to_the_owner_of_the_directory() {
         let metadata = path.metadata().unwrap();
         assert_eq!((metadata.uid(), metadata.gid()), (OWNER_ID, OWNER_ID), "{}", path.display());
     }
+}
+
+#[test]
+fn open_rename_and_removal_that_do_not_return_are_reported() {
+    let (chain, file_system) = populate_directory();
+    let store = Arc::new(chain.open_store(&file_system));
+    let ((sender, receiver), weak_store) = (mpsc::channel(), Arc::downgrade(&store));
+    _ = file_system.on_operation.set(Box::new(move |operation| {
+        let later_time = Instant::now() + Duration::from_secs(30);
+        _ = sender
+            .send((operation, weak_store.upgrade().and_then(|store| store.find_stalled_call(later_time))));
+    }));
+    store.mark_epoch_for_pruning(0).and_then(|()| store.prune_epoch(0)).unwrap();
+    let mut unseen_operations = vec!["open", "rename", "remove"];
+    for (operation, report) in receiver.try_iter() {
+        assert!(
+            report.is_some_and(|report| report.contains(&format!("one {operation} call"))),
+            "{operation}"
+        );
+        unseen_operations.retain(|unseen| *unseen != operation);
+    }
+    assert!(unseen_operations.is_empty(), "{unseen_operations:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: prune_full_disk")]
+fn epoch_without_a_slice_can_be_pruned_on_a_full_disk() {
+    let (chain, file_system) = (Chain::new(2, 2), MemoryFileSystem::default());
+    let store = chain.open_with_headers(&file_system);
+    chain.write_bodies(&store, 0..2);
+    store.sync().and_then(|()| store.allocate_reserve()).unwrap();
+    file_system.set_faults(Faults { is_full: true, ..Default::default() });
+    let result = store.write_slice(0, &chain.encode_slice(0)).and_then(|()| store.prune_epoch(0));
+    result.expect("known issue: prune_full_disk");
+}
+
+#[test]
+fn refused_write_is_reported_until_the_disk_could_take_it() {
+    let is_reported = |store: &Store| {
+        store.recheck_refused_write();
+        store.find_refused_write().is_some()
+    };
+    let (chain, file_system) = populate_directory();
+    let (store, files) = (chain.open_store(&file_system), file_system.list_files());
+    file_system.set_faults(Faults { is_full: true, ..Default::default() });
+    store.record_refused_write("no space".into(), 0);
+    assert!(is_reported(&store));
+    file_system.set_faults(Faults::default());
+    assert!(!is_reported(&store) && file_system.list_files() == files);
+
+    let directory = tempfile::tempdir().unwrap();
+    let store = Store::open(&directory, &chain.genesis).unwrap();
+    store.record_refused_write("no space".into(), u64::MAX);
+    assert!(is_reported(&store));
 }

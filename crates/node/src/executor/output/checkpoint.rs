@@ -121,7 +121,8 @@ impl SyncState {
 
     fn save_checkpoint(&self, context: &Context) {
         let checkpoint = self.pending_checkpoint.lock().take().expect("each task has a pending checkpoint");
-        if let Err(error) = self.sync_file() {
+        let pending_calls = context.store.get_pending_calls();
+        if let Err(error) = pending_calls.run_external_call("the output file", "sync", || self.sync_file()) {
             context.report_fatal(error.to_string());
         } else if !*self.has_failed.lock() {
             let bytes = postcard::to_vec(&(&checkpoint, checkpoint.scrub_cursor, checkpoint.awaits_follower))

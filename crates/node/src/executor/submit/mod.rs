@@ -102,7 +102,7 @@ pub(super) fn submit_blocks(
         Ok(find_needed_height(context, offers, heights.end))
     };
     match result {
-        Ok(heights) => confirm_heights(heights),
+        Ok(heights) => confirm_heights(heights).inspect(|_| context.store.clear_refused_write()),
         Err(SubmitError::Gap { first_height, .. }) => {
             Err(SubmitError::Gap { first_height, next_height: confirm_heights(first_height..first_height)? })
         }

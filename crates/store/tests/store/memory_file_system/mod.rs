@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use cistern_store::file_system::{FileHandle, FileSystem, OpenMode};
 use parking_lot::{Mutex, MutexGuard, RwLock};
@@ -79,12 +79,16 @@ impl State {
     }
 }
 
+type OperationHook = Box<dyn Fn(&'static str) + Send + Sync>;
+
 /// Clones share one disk.
 #[derive(Clone, Default)]
 pub struct MemoryFileSystem {
     state: Arc<Mutex<State>>,
     /// While a test holds this for writing, every `fsync` blocks.
     pub sync_gate: Arc<RwLock<()>>,
+    /// Is called with the name of each open, rename and removal, before it takes effect.
+    pub on_operation: Arc<OnceLock<OperationHook>>,
 }
 
 impl MemoryFileSystem {
@@ -159,6 +163,7 @@ impl MemoryFileSystem {
 
 impl FileSystem for MemoryFileSystem {
     fn open_file(&self, path: &Path, mode: OpenMode) -> io::Result<Box<dyn FileHandle>> {
+        self.on_operation.get().inspect(|hook| hook("open"));
         let mut state = self.state.lock();
         state.check_access(path)?;
         if state.faults.lacks_descriptors {
@@ -190,6 +195,7 @@ impl FileSystem for MemoryFileSystem {
     }
 
     fn rename_file(&self, source: &Path, target: &Path) -> io::Result<()> {
+        self.on_operation.get().inspect(|hook| hook("rename"));
         let mut state = self.state.lock();
         state.begin_write()?;
         let entry = Entry::File(state.find_inode(source)?);
@@ -198,6 +204,7 @@ impl FileSystem for MemoryFileSystem {
     }
 
     fn remove_file(&self, path: &Path) -> io::Result<()> {
+        self.on_operation.get().inspect(|hook| hook("remove"));
         let mut state = self.state.lock();
         state.find_inode(path)?;
         state.begin_write()?;

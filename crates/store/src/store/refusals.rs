@@ -1,0 +1,49 @@
+//! Keeps the fault that made a request fail until it has ended. A ledger may wait minutes before it tries again.
+
+use super::Store;
+use crate::error::Result;
+use crate::node_state::get_blob_id;
+
+/// Only its temporary file is ever created.
+const PROBE_BLOB: &str = "write-probe";
+const PROBE_BYTES: usize = 4096;
+
+#[derive(Clone, PartialEq)]
+pub(super) struct RefusedWrite {
+    cause: String,
+    needed_bytes: u64,
+}
+
+impl Store {
+    /// Records that a request which needs `needed_bytes` of free space has failed because of this host.
+    pub fn record_refused_write(&self, cause: String, needed_bytes: u64) {
+        *self.refused_write.lock() = Some(RefusedWrite { cause, needed_bytes });
+    }
+
+    /// Returns the cause of the last refused request, unless that has ended.
+    pub fn find_refused_write(&self) -> Option<String> {
+        self.refused_write.lock().as_ref().map(|refusal| refusal.cause.clone())
+    }
+
+    /// Forgets the refused request, because a later one has succeeded.
+    pub fn clear_refused_write(&self) {
+        *self.refused_write.lock() = None;
+    }
+
+    /// Forgets the refused request once the disk has the space for it, and takes a small file.
+    pub fn recheck_refused_write(&self) {
+        let Some(refusal) = self.refused_write.lock().clone() else { return };
+        // Some FUSE file systems report no size.
+        let lacks_space = rustix::fs::statvfs(&self.directory.root).is_ok_and(|statistics| {
+            statistics.f_blocks > 0
+                && statistics.f_bavail.saturating_mul(statistics.f_frsize) < refusal.needed_bytes
+        });
+        if !lacks_space && self.write_probe().is_ok() {
+            self.refused_write.lock().take_if(|current| *current == refusal);
+        }
+    }
+
+    fn write_probe(&self) -> Result<()> {
+        self.directory.stage_file(&get_blob_id(PROBE_BLOB)?, &[&[0; PROBE_BYTES]]).map(drop)
+    }
+}

@@ -1,0 +1,178 @@
+//! Directories without the records that an earlier release did not write.
+
+use cistern_store::format::{FRAME_HEADER_BYTES, FormatError, PREAMBLE_BYTES};
+use cistern_store::{AccessMode, Store, StoreOptions};
+
+use crate::chain::{Chain, ROOT, build_options, build_parameters};
+use crate::memory_file_system::{Faults, MemoryFileSystem};
+
+const CERTIFICATE_FILE: &str = "headers/0000000000.certificates";
+const SLICE_FILE: &str = "slices/0000000001.slice";
+const PAYLOAD_OFFSET: usize = PREAMBLE_BYTES + FRAME_HEADER_BYTES;
+
+fn delete_new_records(file_system: &MemoryFileSystem) {
+    let names = file_system.list_files().into_keys();
+    names
+        .filter(|name| name.contains("holding") || name.contains("-ids-"))
+        .for_each(|name| file_system.delete_file(&name));
+}
+
+/// Returns a directory with the headers and certificates of `chain`, as commit 43f87ef leaves it.
+fn create_old_directory(chain: &Chain) -> MemoryFileSystem {
+    let file_system = MemoryFileSystem::default();
+    drop(chain.open_with_headers(&file_system));
+    delete_new_records(&file_system);
+    file_system
+}
+
+fn create_sparse_chain(certificate_interval: u64) -> Chain {
+    Chain::with_parameters(&build_parameters(1 << 20, 4), 300, 1, certificate_interval)
+}
+
+#[test]
+fn damaged_certificates_of_a_sparse_chain_are_lost_until_they_are_stored_again() {
+    let chain = create_sparse_chain(2);
+    let original = create_old_directory(&chain);
+    let edits: [fn(&mut Vec<u8>); 5] = [
+        |data| data.truncate(2000),
+        |data| data.clear(),
+        |data| data[..512].fill(0),
+        |data| data[PAYLOAD_OFFSET + 20] ^= 1,
+        |data| data[4000] ^= 1,
+    ];
+    for (index, edit) in edits.into_iter().enumerate() {
+        let file_system = original.copy_after_kill();
+        file_system.edit_file(CERTIFICATE_FILE, edit);
+        let _killed_store = chain.open_store(&file_system);
+        let file_system = file_system.copy_after_kill();
+        let store = chain.open_store(&file_system);
+        let held_heights = store.get_interval_summary(0).raw_heights;
+        let lost_heights =
+            Vec::from_iter((2..256).step_by(2).filter(|&height| !held_heights.contains(height)));
+        assert!(!lost_heights.is_empty(), "{index}");
+        for height in lost_heights {
+            assert_eq!(store.find_lost_certificate(height..height + 1), Some(height), "{index}");
+        }
+        store.append_headers(&chain.verify_headers(1..257)).unwrap();
+        assert_eq!(store.find_lost_certificate(0..u64::MAX), None, "{index}");
+        drop(store);
+        assert_eq!(chain.open_store(&file_system).find_lost_certificate(0..u64::MAX), None, "{index}");
+    }
+}
+
+#[test]
+fn presumed_loss_ends_once_the_ledger_has_supplied_its_heights() {
+    let chain = create_sparse_chain(2);
+    let file_system = create_old_directory(&chain);
+    file_system.edit_file(CERTIFICATE_FILE, Vec::clear);
+    let store = chain.open_store(&file_system);
+    store.forget_lost_certificates(0..100);
+    assert_eq!(store.find_lost_certificate(0..u64::MAX), Some(100));
+    store.forget_lost_certificates(100..256);
+    drop(store);
+    assert_eq!(chain.open_store(&file_system).find_lost_certificate(0..u64::MAX), None);
+}
+
+#[test]
+fn damage_that_spares_every_certificate_is_no_loss() {
+    let chain = create_sparse_chain(32);
+    let original = create_old_directory(&chain);
+    let last_offset = original.list_files()[CERTIFICATE_FILE].len() - 1;
+    for offset in [0, PAYLOAD_OFFSET - 1, PAYLOAD_OFFSET, last_offset] {
+        for bit_index in 0..8 {
+            let file_system = original.copy_after_kill();
+            file_system.edit_file(CERTIFICATE_FILE, |data| data[offset] ^= 1 << bit_index);
+            let height = chain.open_store(&file_system).find_lost_certificate(0..u64::MAX);
+            assert_eq!(height, None, "offset {offset}, bit {bit_index}");
+        }
+    }
+}
+
+#[test]
+fn unreadable_certificates_of_a_sparse_chain_are_lost_until_they_are_readable() {
+    let chain = create_sparse_chain(2);
+    let file_system = create_old_directory(&chain);
+    file_system.set_faults(Faults { inaccessible_name: Some(CERTIFICATE_FILE.into()), ..Default::default() });
+    let store = chain.open_store(&file_system);
+    assert_eq!(store.find_lost_certificate(2..3), Some(2));
+    file_system.set_faults(Faults::default());
+    store.recover_files().unwrap();
+    assert_eq!(store.find_lost_certificate(0..u64::MAX), None);
+}
+
+/// The first assertion shows why: an intact directory has the same bytes.
+#[test]
+#[should_panic(expected = "known issue: upgrade_hides_deleted_file")]
+fn certificate_file_that_is_deleted_without_holdings_is_reported() {
+    let (chain, mut sparse_chain) = (Chain::new(300, 1000), Chain::new(300, 1000));
+    sparse_chain.records[1..256].iter_mut().for_each(|record| record.certificate = None);
+    let (damaged, intact) = (create_old_directory(&chain), create_old_directory(&sparse_chain));
+    damaged.delete_file(CERTIFICATE_FILE);
+    let identity = intact.list_files().remove("identity.key").unwrap();
+    damaged.edit_file("identity.key", |data| *data = identity);
+    assert!(damaged.list_files() == intact.list_files());
+
+    let height = chain.open_store(&damaged).find_lost_certificate(0..u64::MAX);
+    assert_eq!(height, Some(1), "known issue: upgrade_hides_deleted_file");
+}
+
+#[test]
+fn certificates_that_an_earlier_release_kept_from_another_branch_are_not_returned() {
+    let (chain, fork) = (Chain::new(300, 1000), Chain::with_fork(300, 1000, 100));
+    let stale_file = create_old_directory(&chain).list_files().remove(CERTIFICATE_FILE).unwrap();
+    let original = create_old_directory(&fork);
+    original.edit_file(CERTIFICATE_FILE, |data| *data = stale_file);
+    let list_certificates = |end_height: u64| {
+        let records = fork.get_records(1..end_height).iter();
+        Vec::from_iter(records.map(|record| (record.header.height, record.certificate.clone().unwrap())))
+    };
+    let open_store = || fork.open_store(&original.copy_after_kill());
+    assert!(open_store().read_certificates(1..256).unwrap() == list_certificates(100));
+    let record = open_store().read_interval(0).unwrap();
+    assert!(!record.compute_summary().coded_heights.contains(100));
+    assert!(Vec::from_iter(record.certificates) == list_certificates(100));
+    let batch = open_store().read_header_batch(90..200).unwrap().unwrap();
+    assert!(batch.certificates.iter().all(|entry| list_certificates(300).contains(entry)));
+
+    let store = open_store();
+    store.append_headers(&fork.verify_headers(0..200)).unwrap();
+    assert!(store.read_certificates(1..256).unwrap() == list_certificates(200));
+    assert_eq!(store.find_lost_certificate(0..u64::MAX), None);
+
+    let options = StoreOptions { mode: AccessMode::ReadOnly, ..build_options(&original) };
+    let report = Store::open_with(ROOT, &fork.genesis, options).unwrap().check_integrity().unwrap();
+    assert_eq!(Vec::from_iter(report.damage.iter().map(|damage| damage.cause)), [FormatError::Unverifiable]);
+    // A process that has not read the file must not mark it as verified.
+    drop(fork.open_store(&original));
+    assert!(open_store().read_certificates(1..256).unwrap() == list_certificates(100));
+}
+
+#[test]
+#[should_panic(expected = "known issue: stale_slice_after_fork")]
+fn slice_that_an_earlier_release_kept_from_another_branch_is_not_held() {
+    let (chain, fork) = (Chain::new(20, 10), Chain::with_fork(20, 10, 15));
+    let stale_file = create_old_slices(&chain).list_files().remove(SLICE_FILE).unwrap();
+    let file_system = create_old_slices(&fork);
+    file_system.edit_file(SLICE_FILE, |data| *data = stale_file);
+    let store = fork.open_store(&file_system);
+    _ = store.scrub_epoch(1);
+    assert!(!store.get_slice_epochs().contains(&1), "known issue: stale_slice_after_fork");
+}
+
+fn create_old_slices(chain: &Chain) -> MemoryFileSystem {
+    let file_system = MemoryFileSystem::default();
+    let store = chain.open_with_headers(&file_system);
+    (0..2).for_each(|epoch| store.write_slice(epoch, &chain.encode_slice(epoch)).unwrap());
+    drop(store);
+    delete_new_records(&file_system);
+    file_system
+}
+
+#[test]
+fn first_open_ties_the_slices_of_an_earlier_release_to_their_blocks() {
+    let (chain, fork) = (Chain::new(20, 10), Chain::with_fork(20, 10, 15));
+    let file_system = create_old_slices(&chain);
+    drop(chain.open_store(&file_system));
+    file_system.delete_file("headers/tip");
+    assert!(fork.open_with_headers(&file_system).get_slice_epochs().into_iter().flatten().eq([0]));
+}
