@@ -131,7 +131,10 @@ pub(crate) fn handle_verdict(peer: &mut Peer, first_height: u64, result: &Result
             let start_height = if result.is_ok() { first_height + 1 } else { search.start_height };
             continue_search(peer, BranchSearch { start_height, ..search });
         }
-        (Ok(()), ForkCheck::Requested(height)) if height != first_height => {}
+        (_, ForkCheck::Requested(height)) if height != first_height => {}
+        (Err(JobError::Local(_)), ForkCheck::Requested(_)) => {
+            peer.fork_check = ForkCheck::Due(Duration::ZERO)
+        }
         (_, ForkCheck::Requested(_)) => peer.fork_check = ForkCheck::Answered,
         _ => {}
     }

@@ -264,3 +264,12 @@ fn first_tip_of_a_peer_with_an_overdue_request_is_compared() {
     pair.run_steps(report_conflict);
     assert!(pair.protocol.get_status(pair.now).is_comparing_branches);
 }
+
+#[test]
+fn local_fault_does_not_end_the_comparison_with_a_peer() {
+    let mut pair = Pair::new(0);
+    pair.run_steps(|_| Err(JobError::Local(LocalError("EMFILE".into()))));
+    assert!(pair.requested_heights.len() <= 2, "{:?}", pair.requested_heights);
+    (0..3).for_each(|_| pair.run_steps(report_conflict));
+    assert!(pair.is_halted);
+}
