@@ -11,10 +11,13 @@ ones were never exchanged.
 **Fix.** Each such request starts at a random page of about 2 MiB. A read or an adoption asks only for the heights that the node
 lacks raw.
 
-**Result.** With three variants, 15 nodes agree within 40 s, and 141 nodes on 6 cores within 5 minutes.
+**Second cause.** The nodes then agreed, but none of 141 pruned within 120 s. Serving took 79% of their CPU time, since each
+request for a shard read the whole file of 4.5 MB, so no survey got enough responses in time.
 
-**Still open.** In that larger run, only 1 of the 141 nodes pruned in the next 6 minutes, so
-`checks/regressions/leads/differing_certificates_never_pruned.py` still fails. The suspected cause is overload: a node reads the
-whole file of 4.5 MB for each request for a shard, so a survey gets too few responses in time. Nothing is lost meanwhile.
+**Second fix.** A node repeats its last response with the shards of a large file for 5 s, unless the interval's summary has
+changed. All 141 nodes then pruned within 120 s on 8 cores, in one run.
 
-**Test.** `differing_certificates_beyond_the_payload_limit_are_requested`.
+**Cost.** One response in memory. A shard that counts toward a proof may have been read up to 5 s earlier.
+
+**Tests.** `differing_certificates_beyond_the_payload_limit_are_requested`,
+`large_file_is_not_read_for_each_request_for_its_shards`, and `checks/regressions/differing_certificates_never_pruned.py`.
