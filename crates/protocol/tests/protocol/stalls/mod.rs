@@ -3,3 +3,4 @@
 mod harness;
 mod needs;
 mod rebuild;
+mod slice_copy;
