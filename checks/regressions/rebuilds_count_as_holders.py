@@ -14,7 +14,7 @@ from durability_support import (
     summarize_statuses,
     wait_for_nodes,
 )
-from harness import Chain, Node, Verdict, require_condition, run_long_check, use_tmpfs, wait_for_exit
+from harness import Chain, CustomCommandNode, Node, Verdict, require_condition, run_long_check, use_tmpfs, wait_for_exit
 
 NODE_COUNT = 60
 REBUILD_COUNT = 100 if IS_CONTROL else 185
@@ -26,7 +26,8 @@ OVERLAP_TIME_S = 60
 
 
 @use_tmpfs()
-def check_rebuilds_count_as_holders() -> Verdict:
+def check_rebuilds_count_as_holders(*rebuild_command: str) -> Verdict:
+    """`rebuild_command` replaces the tested binary in the concurrent commands."""
     chain = Chain(block_interval_ms=600_000, body_bytes=BODY_BYTES, epoch_bytes=EPOCH_BLOCK_COUNT * BODY_BYTES)
     chain.generate_history(EPOCH_COUNT * EPOCH_BLOCK_COUNT + 2)
     nodes = [Node(chain.genesis_path) for _ in range(NODE_COUNT)]
@@ -35,8 +36,9 @@ def check_rebuilds_count_as_holders() -> Verdict:
     nodes[0].load_blocks(chain, chain.heights[:-1])
     require_nodes(nodes, 90, slice_epoch_count=EPOCH_COUNT, unsaved_epoch_count=EPOCH_COUNT)
 
-    clients = [Node(chain.genesis_path, seed_addresses) for _ in range(REBUILD_COUNT)]
+    clients = [CustomCommandNode(chain.genesis_path, seed_addresses) for _ in range(REBUILD_COUNT)]
     for client in clients:
+        client.set_base_command(*rebuild_command)
         # Port 0 is the default of `rebuild`. The address gives each client its own subnet.
         client.listen_address = f"{client.api_host}:0"
         client.start_process("--until-height", chain.heights[-1], "--timeout-s", 200, subcommand="rebuild")

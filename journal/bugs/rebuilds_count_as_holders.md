@@ -7,13 +7,16 @@
   droplets and its certificate shards all counted toward a proof.
 - **Fix:** `rebuild` sets a bit in its hello that marks it as temporary. It still serves everything, but counts in no challenge,
   rebuild proof, audit, repair plan or proof of certificate shards. A liar gains nothing by the bit, since it could already announce
-  no slice. A second bit says that a peer obeys the first. `rebuild` announces no slice to a peer without it, which protects the
-  epochs of ddf3207 nodes.
+  no slice. A second bit says that a peer obeys the first. `rebuild` announces no slice to a peer without it, and refuses its
+  requests for certificate shards. That protects the epochs and certificates of ddf3207 nodes.
 - **Rejected:** announcing the slice to nobody would end the sharing of finished epochs among joiners. Refusing challenges is not
   enough, since a rebuild's droplets also make a proof.
-- **Cost:** ddf3207 nodes get no slice droplets from a `rebuild`. Where only commands brought a network to 200 slices, nodes and
+- **Cost:** ddf3207 nodes get no slice droplets or shards from a `rebuild`. Where only commands brought a network to 200 slices, nodes and
   commands now keep their history raw.
-- **What remains:** a `rebuild` of an earlier release looks like a node, and still counts. A ddf3207 node can still count the
-  certificate shards of a new `rebuild` that holds those blocks raw. Both end with the upgrade. Neither was run.
+- **Open, with no safe fix:** a `rebuild` of 0.1.0 starts the same node as `cistern node`, with the same hello, announcements and
+  responses. A new node can therefore only count both or neither. With neither, the first upgraded nodes of a healthy network would
+  stop pruning, raise the coverage alarm and fail `verify --archive` until most peers are upgraded. The loss takes a network that is
+  too small to save, and enough dialable commands in distinct subnets to make up the difference. It ends with their upgrade.
+  `checks/regressions/previous_rebuilds_count_as_holders.py` is an expected failure.
 - **Tests:** `durability/temporary_peers.rs` and `shards_of_temporary_peers_recover_a_bundle_but_do_not_save_it` in
   `cistern-protocol`, and `checks/regressions/rebuilds_count_as_holders.py`. The script also passed once with ddf3207 as the 60 nodes.

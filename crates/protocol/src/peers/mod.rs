@@ -269,6 +269,11 @@ impl Peering {
         self.connections.get(id).is_some_and(|connection| connection.capabilities & capability != 0)
     }
 
+    /// Whether this node is temporary, and the peer on connection `id` would still count its data toward "saved".
+    pub(crate) fn is_mistaken_for_holder(&self, id: ConnectionId) -> bool {
+        self.config.is_temporary && !self.has_capability(id, TEMPORARY_PEERS_CAPABILITY)
+    }
+
     pub(crate) fn is_banned(&self, key: PeerKey) -> bool {
         self.bans.contains(key)
     }

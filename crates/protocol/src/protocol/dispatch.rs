@@ -129,6 +129,13 @@ impl Protocol {
                 context.peering.handle_message(now, connection, message, &mut context.actions)
             }
             Control::Announce(announcement) => self.handle_announcement(connection, *announcement),
+            Control::Request { id, request: Request::CertificateShards { .. } }
+                if context.peering.is_mistaken_for_holder(connection) =>
+            {
+                context
+                    .actions
+                    .send_control(connection, Control::Refuse { id, refusal: Refusal::Unavailable })
+            }
             Control::Request { id, request } => {
                 self.rebuild.note_request(&request);
                 // After a seal every node dials hundreds of holders, which must not evict a joiner.

@@ -14,7 +14,6 @@ use crate::fetch::Peer;
 use crate::state::context::Context;
 use crate::wire::ids::ConnectionId;
 use crate::wire::message::{Announcement, Control, Load, MAX_ANNOUNCED_RANGES};
-use crate::wire::peering_message::TEMPORARY_PEERS_CAPABILITY;
 
 /// With a third of peers lying, all of this many are liars for one node in 500,000.
 const SUBSCRIPTION_COUNT: usize = 12;
@@ -192,9 +191,7 @@ impl Announcer {
             ..self.current.clone()
         };
         // An earlier release counts every announced slice toward "saved".
-        if context.config.peering.is_temporary
-            && !context.peering.has_capability(connection, TEMPORARY_PEERS_CAPABILITY)
-        {
+        if context.peering.is_mistaken_for_holder(connection) {
             announcement.slice_epochs.clear();
             announcement.repair_epochs.clear();
         }

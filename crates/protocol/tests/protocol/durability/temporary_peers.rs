@@ -74,3 +74,27 @@ fn an_audit_counts_no_temporary_peer() {
         );
     }
 }
+
+#[test]
+fn temporary_node_serves_certificate_shards_only_to_peers_that_support_the_flag() {
+    for (is_temporary, capabilities, is_refusal_expected) in
+        [(false, 0, false), (true, 0, true), (true, TEMPORARY_PEERS_CAPABILITY, false)]
+    {
+        let mut config = create_config();
+        config.peering.is_temporary = is_temporary;
+        let (mut protocol, now) =
+            (create_protocol(config, 1, create_inventory(0..1)), get_clocks(Duration::ZERO));
+        let mut events = list_handshake_events(true);
+        set_capabilities(&mut events, capabilities);
+        let request = Request::CertificateShards { intervals: 0..1, sample_offset: None };
+        events.push(receive_control(Control::Request { id: RequestId(1), request }));
+        events.into_iter().for_each(|event| protocol.handle_event(now, event));
+        let (mut is_refused, mut is_served) = (false, false);
+        while let Some(action) = protocol.poll_action(now) {
+            is_refused |=
+                matches!(action, Action::Send { message: Message::Control(Control::Refuse { .. }), .. });
+            is_served |= matches!(action, Action::Run(Job::Serve { .. }));
+        }
+        assert_eq!((is_refused, is_served), (is_refusal_expected, !is_refusal_expected));
+    }
+}
