@@ -8,7 +8,11 @@ An epoch that lacks one body is neither encoded nor pruned.
 **Fix.** The last bodies of such an epoch are fetched at once, outside the decode budget. If peers have pruned them and more
 than two partial epochs wait, those are rebuilt before older history.
 
-**Cost.** A joiner with an output downloads such an epoch again when the output reaches it.
+That fix had no bound. A joiner on overloaded cores completed epochs more slowly than they were sealed, and held parts of 9. A node
+now starts no further unsealed epoch while 4 partial ones wait for droplets that peers offer, unless a consumer waits for those blocks.
 
-**Tests.** `a_joiner_completes_and_prunes_the_epochs_that_are_sealed_during_its_rebuild`;
-`checks/regressions/joiner_raw_growth.py`.
+**Cost.** A joiner with an output downloads such an epoch again when the output reaches it. One that is 4 epochs behind relays no
+new bodies.
+
+**Tests.** `a_joiner_completes_and_prunes_the_epochs_that_are_sealed_during_its_rebuild`,
+`a_joiner_starts_no_unsealed_epoch_while_four_partial_ones_wait_for_droplets`; `checks/regressions/joiner_raw_growth.py`.

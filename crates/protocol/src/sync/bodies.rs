@@ -8,6 +8,7 @@ use cistern_code::Buffer;
 use super::assignment::Claims;
 use super::body_lengths::BodyLengths;
 use super::partial_bodies::PartialBodies;
+use super::raw_budget::may_fetch_unsealed;
 use crate::fetch::{PendingRequest, Priority, Requester};
 use crate::history::streams::Streams;
 use crate::state::context::Context;
@@ -97,6 +98,9 @@ impl BodyFetcher {
         if !context.take_poll(Requester::Bodies) {
             return;
         }
+        let is_tail_needed =
+            may_fetch_unsealed(context) || streams.iter_heights().any(|(_, heights)| heights.start >= start);
+        let end = if is_tail_needed { end } else { start };
         let is_awaited = streams
             .iter_heights()
             .any(|(_, heights)| (start..self.new_heights.start).contains(&heights.start));

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::needs::has_enough_droplets;
 use crate::fetch::Peer;
 use crate::saved_rule::Verdict;
 use crate::state::context::Context;
@@ -9,6 +10,19 @@ use crate::state::holders::{describe_claim, describe_record};
 
 /// A node that holds this many sealed epochs raw fetches no further one that the network may have saved.
 pub const MAX_RETAINED_EPOCH_COUNT: usize = 8;
+
+/// A joiner starts no further unsealed epoch while this many partly raw ones wait for their droplets.
+const MAX_PARTIAL_EPOCH_COUNT: usize = 4;
+
+/// Whether a joiner may store unsealed bodies that no consumer waits for. If it completes epochs more slowly than they
+/// are sealed, each would else leave a part on its disk.
+pub(super) fn may_fetch_unsealed(context: &Context) -> bool {
+    let local = &context.local;
+    let waiting_epochs = (local.iter_partial_raw_epochs())
+        .filter(|&epoch| !local.has_slice(epoch) && has_enough_droplets(context, epoch));
+    local.get_inventory().raw_heights.overlaps(&local.get_unsealed_sync_heights())
+        || waiting_epochs.take(MAX_PARTIAL_EPOCH_COUNT).count() < MAX_PARTIAL_EPOCH_COUNT
+}
 
 /// Whether the node may store bodies of `epoch` from peers, besides those of `fetched_epochs`.
 ///

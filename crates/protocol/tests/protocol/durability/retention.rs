@@ -221,6 +221,31 @@ fn a_joiner_completes_and_prunes_the_epochs_that_are_sealed_during_its_rebuild()
 }
 
 #[test]
+fn a_joiner_starts_no_unsealed_epoch_while_four_partial_ones_wait_for_droplets() {
+    // In the last case the holders are too few for droplets to be preferred.
+    for (partial_count, has_stream, holder_count, is_fetch_expected) in
+        [(4, false, 10, false), (3, false, 10, true), (4, true, 10, true), (4, false, 1, true)]
+    {
+        let raw_heights =
+            (0..partial_count).map(|epoch| epoch * BLOCKS_PER_EPOCH..epoch * BLOCKS_PER_EPOCH + 1);
+        let mut network =
+            Network::new(4, Inventory { raw_heights: raw_heights.collect(), ..Inventory::default() });
+        let (heights, tip) = (8..9, create_stored_state(9, Inventory::default()).tip);
+        network.events.push(Event::Outcome(Outcome::ChainChanged { tip, sealed: Vec::new() }));
+        network.events.extend(
+            has_stream.then(|| Event::StreamOpened { stream: StreamId(1), heights: heights.clone() }),
+        );
+        network.add_holders(0..holder_count, Late(Duration::from_secs(3))).edit_announcements(
+            |announcement| (announcement.tip, announcement.raw_heights) = (tip, create_set(heights.clone())),
+        );
+        let is_fetched = network.run_for(2).requests.contains(&Request::Bodies { heights: heights.clone() });
+        assert_eq!(is_fetched, is_fetch_expected, "{partial_count}, {has_stream}, {holder_count}");
+        network.answers_pings = true;
+        assert!(network.run_for(120).inventory.raw_heights.contains(&heights.start));
+    }
+}
+
+#[test]
 fn holders_that_withhold_the_epochs_that_they_offer_delay_readiness_for_a_bounded_time() {
     let mut network = Network::new(1, create_inventory(0..0));
     network.answers_pings = true;
@@ -289,4 +314,17 @@ fn a_node_that_has_its_slices_is_not_ready_before_it_has_reviewed_the_first_offe
         assert!(!status.ready || status.unsaved_epoch_count == 1, "{status:?}");
     }
     assert!(network.run_for(10).get_status().ready);
+}
+
+#[test]
+#[should_panic(expected = "known issue: unsaved epochs that a minority offers")]
+fn a_node_keeps_every_unsaved_epoch_although_false_claims_would_save_it() {
+    let mut network = Network::new(20, Inventory { slice_epochs: create_set(0..20), ..Inventory::default() });
+    network.answers_pings = true;
+    network.add_holders(0..4, Honest).add_raw_holders(4..5, Honest).add_holders(5..7, Busy);
+    for _ in 0..4 {
+        network.protocol.request_audit(None);
+        network.run_for(90);
+    }
+    assert_eq!(count_raw_epochs(&network), 20, "known issue: unsaved epochs that a minority offers");
 }
