@@ -21,3 +21,7 @@ unready.
 **A bug in the fix.** In fuzz seed 29, two withholding liars were most of a node's dialed holders, and kept it unready for good.
 Readiness now waits at most 120 s without a new body
 (`holders_that_withhold_the_epochs_that_they_offer_delay_readiness_for_a_bounded_time`).
+
+**A fast rolling reinstall** was suspected to remove every raw copy. In `checks/regressions/fast_rolling_reinstall.py` each reinstall
+starts the moment that the previous node is ready. In networks of 2, 3 and 6 nodes, with and without manifests, every node had all 18
+unsaved epochs raw in its first ready status.

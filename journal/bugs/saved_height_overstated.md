@@ -1,23 +1,16 @@
-# `saved_height` covers an epoch that is not saved (open; a safe fix is left to build)
+# `saved_height` covered an epoch that was not saved
 
 - **Found by:** a model that tested the system; it wrote none of the code.
 - **How it showed:** 70 of 210 holders had false droplets of one epoch only. A node that audited another epoch counted both as
-  saved, while `verify --archive` refused the archive.
-- **Cause:** an audit samples one epoch. `durability/coverage/mod.rs` then runs `Job::MarkSaved` for every epoch that the holders
-  that passed *announce*.
-- **Effect:** the mark deletes nothing, since each prune takes its own proof. But `durability/retention.rs` fetches no raw copy of a
-  marked epoch, so the node does not help to keep it.
-- **Test:** `checks/regressions/saved_height_overstated.py`, an expected failure.
-
-## The fix that is left to build
-
-No sample of one epoch shows anything about another, so the mark needs evidence from each epoch.
-
-1. Mark only the audited epoch. Keep the estimate for the alarm and for repair, and report it as a separate status field.
-2. Audit the lowest unmarked epoch next, in the background and under a rate limit. Random audits must go on, or holders could
-   keep only the epochs that are next.
-3. Let retention skip an estimated epoch only while most holders do not offer it raw.
-
-This marks fewer epochs and deletes nothing more. It was not tried. An audit downloads about a third of an epoch, so after an import
-or a slice join, `saved_height` would reach the tip only after a download of a third of history. Marks that earlier releases stored
-do not say whether they were estimates, and would have to be earned again.
+  saved, while `verify --archive` refused the archive. The node also fetched no raw copy of that epoch.
+- **Cause:** an audit samples one epoch, and then marked every epoch that the holders that passed *announce*.
+- **Fix:** an audit marks only its own epoch. The estimate for the others stays in memory. Early audits take the lowest estimated
+  epoch next, and periodic ones stay random. Retention skips an estimated epoch until its own audit fails, or one peer with an archive
+  could make a node download all history.
+- **Rejected:** auditing every epoch promptly. An audit downloads 0.4 epochs, so each joiner would download 5.6 TB of 14 TB.
+- **Cost:** after an import or a join, a node with up to 16 unproven epochs audits each of them, not one. It pauses for 8 times
+  an audit's duration in between; without that, 210 importers overloaded three cores. With more, only its periodic
+  audits mark further ones, so **`saved_height` stays null or far below the tip of a long history**. `coverage_margin` has the estimate, and
+  `verify --archive` the proof. Such a node repeats one early audit after each start. Marks that 0.1.0 stored do not say
+  whether they were estimates, and stay.
+- **Tests:** `durability/saved_height.rs` in `cistern-protocol`; `checks/regressions/saved_height_overstated.py`.

@@ -14,6 +14,7 @@
 //! | `peers` | Address book, dialing, bans and reachability |
 //! | `wire` | Ids, messages, frames, events and jobs |
 //! | `saved_rule` | The rule for "saved", which alone creates a [`SavedProof`] |
+//! | `loss_bound` | Whether holders with repeated ids survive any 40% loss |
 //! | `witnesses` | How peers are counted |
 //! | `address` | Scopes and subnets of IP addresses |
 //! | `memory` | Memory budgets |
@@ -22,6 +23,7 @@ mod address;
 mod durability;
 mod fetch;
 mod history;
+mod loss_bound;
 pub mod memory;
 pub mod peers;
 mod protocol;
@@ -34,11 +36,10 @@ mod witnesses;
 
 pub use durability::{ChallengeProgress, SUBNET_CAP_CAUSE, coverage};
 pub use history::slices::draw_slice_id;
+pub use loss_bound::{compute_required_exponent, get_max_miss_probability, is_loss_tolerated};
 pub use protocol::status::{HistoryVerification, Status};
 pub use protocol::{Protocol, SliceOffers};
-pub use saved_rule::{
-    Holder, Response, SavedProof, SavedRule, Tally, Verdict, count_required_slices, is_loss_tolerated,
-};
+pub use saved_rule::{Holder, Response, SavedProof, SavedRule, Tally, Verdict, count_required_slices};
 pub use state::certificates::CertificateStatus;
 pub use state::config::{Config, StoredState};
 pub use state::repair_lists::encode_repair_list;

@@ -7,6 +7,7 @@ use std::ops::{Add, Sub};
 use cistern_code::SliceId;
 use cistern_ledger::CodingParameters;
 
+use crate::loss_bound::is_loss_tolerated;
 use crate::witnesses::Quota;
 
 /// What a holder has shown, strongest first. One that lied or denied having its sample is no holder.
@@ -18,8 +19,8 @@ pub enum Response {
     Claimed,
     /// It has announced the epoch, and is busy, late or not known to be dialable. The cause may be local.
     Unresponsive,
-    /// This node has dialed it before, and is not connected to it now. It counts only toward
-    /// [`Tally::excess_count`], which dropping a connection must not lower.
+    /// This node has dialed it before, and is not connected to it now. It counts only in the distribution of
+    /// the ids, from which dropping a connection must not remove a duplicate.
     Reached,
 }
 
@@ -83,32 +84,6 @@ pub fn count_required_slices(coding: &CodingParameters, duplicate_count: u32) ->
     }
     let spare_id_count = coding.slice_count.saturating_sub(coding.min_saved_slices);
     coding.min_saved_slices + duplicate_count.min(coding.min_saved_slices / 2).min(spare_id_count)
-}
-
-/// Whether the slices that remain after any 40% of the holders have left are within the loss bound.
-/// `holder_counts` has the number of holders of each distinct id. `experiments/durability` checks the thresholds.
-pub fn is_loss_tolerated(coding: &CodingParameters, holder_counts: &[u32]) -> bool {
-    let (holder_count, min_count) = (
-        holder_counts.iter().map(|&count| u64::from(count)).sum::<u64>(),
-        u64::from(coding.min_saved_slices),
-    );
-    let lost_count = holder_count * 2 / 5;
-    let has_most_ids = 4 * holder_counts.len() as u64 >= 3 * u64::from(coding.slice_count);
-    // Assume that the holders of an id beyond `cap` all stay and are useless. The others are then at least as safe as
-    // `capped_count / cap` ids with `cap` holders each, of which `survivor_count / cap` remain.
-    (1..=holder_count / min_count.max(1)).any(|cap| {
-        let capped_count: u64 = holder_counts.iter().map(|&count| cap.min(count.into())).sum();
-        let (survivor_count, scaled_min_count) = (capped_count.saturating_sub(lost_count), min_count * cap);
-        let required_fifteenths =
-            (6 * scaled_min_count + 3 * capped_count).max(3 * scaled_min_count + 5 * capped_count);
-        // A third of liars could else stop the pruning of any network by taking one id. 3/8 allows for sampling error.
-        let is_excess_within_liars = has_most_ids
-            && capped_count >= 2 * scaled_min_count
-            && 8 * (holder_count - capped_count) <= 3 * holder_count;
-        // The bound for a `cap` above 1 is looser, which takes up to one more id for each 200.
-        15 * survivor_count >= required_fifteenths + 15 * (cap - 1) * min_count / 200
-            || is_excess_within_liars
-    })
 }
 
 impl Tally {
@@ -182,11 +157,13 @@ impl SavedRule {
 
     /// Counts `holders` within the caps.
     pub fn count_holders(&self, holders: &[Holder]) -> Tally {
-        self.list_contributions(holders).into_iter().fold(self.count_excess(holders), Tally::add)
+        let tally = self.list_contributions(holders).into_iter().fold(Tally::default(), Tally::add);
+        tally + self.count_excess(holders, tally.duplicate_count)
     }
 
-    /// The part of the tally of `holders` that no single one contributes.
-    pub(crate) fn count_excess(&self, holders: &[Holder]) -> Tally {
+    /// The part of the tally of `holders` that no single one contributes. Their contributions have
+    /// `contributed_duplicate_count` duplicates.
+    pub(crate) fn count_excess(&self, holders: &[Holder], contributed_duplicate_count: u32) -> Tally {
         let (coding, mut quota) = (&self.coding, Quota::new(self.max_holders_per_subnet));
         let covered_count = coding.min_saved_slices / 2;
         if coding.slice_count < coding.symbol_count.into() || holders.len() <= covered_count as usize {
@@ -200,10 +177,17 @@ impl SavedRule {
             *holder_counts.entry(holder.slice).or_default() += 1;
         }
         let holder_counts = Vec::from_iter(holder_counts.into_values());
-        let excess_count =
-            holder_counts.iter().map(|count| count - 1).sum::<u32>().saturating_sub(covered_count);
-        let is_tolerated = excess_count == 0 || is_loss_tolerated(coding, &holder_counts);
-        Tally { excess_count: if is_tolerated { 0 } else { excess_count }, ..Tally::default() }
+        let duplicate_count: u32 = holder_counts.iter().map(|count| count - 1).sum();
+        if duplicate_count <= contributed_duplicate_count.min(covered_count)
+            || is_loss_tolerated(coding, &holder_counts)
+        {
+            return Tally::default();
+        }
+        Tally {
+            duplicate_count: duplicate_count.saturating_sub(contributed_duplicate_count),
+            excess_count: duplicate_count.saturating_sub(covered_count),
+            ..Tally::default()
+        }
     }
 
     /// What each of `holders` adds to their tally. A stronger response takes precedence within a cap and a slice.

@@ -7,7 +7,8 @@
 
 use crate::logarithm::{Binomials, sum_logarithms};
 use cistern_code::DropletGraph;
-use cistern_ledger::{BlockId, ChainId};
+use cistern_ledger::{BlockId, ChainId, CodingParameters};
+use cistern_protocol::{compute_required_exponent, get_max_miss_probability};
 use rayon::prelude::*;
 
 /// 14 TB in epochs of 256 MiB, rounded up.
@@ -79,20 +80,14 @@ impl RankBound {
         sum_logarithms(counts.map(|count| self.count_missed_sets(slice_count, count)).collect::<Vec<_>>())
     }
 
-    /// The same for ids with up to `cap` holders each, of which there are `slice_count * cap` in all and
-    /// `survivor_count * cap` remain. It is the Chernoff bound, which is largest if every id has `cap` holders.
-    pub fn bound_capped_holders(&self, slice_count: f64, survivor_count: f64) -> f64 {
-        let fraction = survivor_count / slice_count;
-        // The survivors have at least this many distinct plain copies, and a missed set contains none of them.
-        let free_count = self.symbol_count - survivor_count as usize;
-        let count_sets = |weight: usize| {
+    /// The same for all holders that `is_loss_tolerated` accepts, however their ids are distributed.
+    pub fn bound_tolerated_holders(&self, coding: &CodingParameters) -> f64 {
+        self.sum_weights(|weight| {
             let probability = self.miss_probabilities[weight];
-            let divergence = fraction * (fraction / probability).ln()
-                + (1.0 - fraction) * ((1.0 - fraction) / (1.0 - probability)).ln();
-            let divergence = if probability < fraction { divergence } else { 0.0 };
-            self.binomials.get_log_coefficient(self.symbol_count, weight) - slice_count * divergence
-        };
-        EPOCH_COUNT.ln() + sum_logarithms((1..=free_count).map(count_sets))
+            let is_covered = probability <= get_max_miss_probability(coding);
+            let exponent = if is_covered { compute_required_exponent(coding, probability) } else { 0.0 };
+            self.binomials.get_log_coefficient(self.symbol_count, weight) - exponent
+        })
     }
 
     /// The same for 60% of slices of which up to `copy_multiplicity` have the same plain copy.

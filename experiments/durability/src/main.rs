@@ -8,7 +8,7 @@ mod logarithm;
 use bound::{PRODUCT_MIX, RankBound, SliceMix, count_survivors};
 use cistern_code::{DropletGraph, DropletId, LossSearch, PeelGraph, SliceId};
 use cistern_ledger::{BlockId, ChainId, CodingParameters};
-use cistern_protocol::{count_required_slices, is_loss_tolerated};
+use cistern_protocol::{Tally, count_required_slices, is_loss_tolerated};
 use clap::Parser;
 use codeword::Codewords;
 use draws::Draws;
@@ -110,9 +110,12 @@ fn print_nodes() {
     }
 }
 
-/// The bound at the fewest slices that are saved with `duplicate_count` duplicates, which all survive.
+/// The bound at the fewest slices that are saved with `duplicate_count` duplicates, which all survive, if
+/// `is_loss_tolerated` does not hold.
 fn bound_duplicates(bound: &RankBound, duplicate_count: usize) -> f64 {
-    let slice_count = get_required_count(duplicate_count);
+    let excess_count = duplicate_count.saturating_sub(SAVED_SLICE_COUNT / 2) as u32;
+    let tally = Tally { duplicate_count: duplicate_count as u32, excess_count, ..Tally::default() };
+    let slice_count = tally.get_required_count(&CodingParameters::default()) as usize;
     bound.bound_distinct_slices(slice_count, count_survivors(slice_count + duplicate_count) - duplicate_count)
 }
 
@@ -126,32 +129,27 @@ fn print_duplicates() {
             format_bound(bound_duplicates(&bound, count))
         );
     }
-    println!("\n| Ids | Holders of each | Most further holders of one id that are saved | Bound |");
-    for (id_count, holder_count) in list_uniform_networks() {
-        let (extra_count, log_probability) = bound_concentration(&bound, id_count, holder_count);
-        println!("| {id_count} | {holder_count} | {extra_count} | {} |", format_bound(log_probability));
+    let log_probability = bound.bound_tolerated_holders(&CodingParameters::default());
+    println!("\nAny distribution that is_loss_tolerated accepts: {}", format_bound(log_probability));
+    println!(
+        "\n| Nodes with random ids | Further holders of one id that are tolerated: least, median of 101 |"
+    );
+    for node_count in [400, 600, 1000, 1400, 2730, 26_667] {
+        let mut counts = Vec::from_iter((0..101).map(|seed| count_tolerated_copies(node_count, seed)));
+        counts.sort_unstable();
+        println!("| {node_count} | {}, {} |", counts[0], counts[counts.len() / 2]);
     }
 }
 
-fn list_uniform_networks() -> impl Iterator<Item = (usize, u32)> {
-    [300, 350, 400, 500, 600, 767, 768, 1024].into_iter().flat_map(|id_count| [(id_count, 1), (id_count, 4)])
-}
-
-/// Returns the most holders that one id can gain while the epoch is saved, and the bound with those.
-fn bound_concentration(bound: &RankBound, id_count: usize, holder_count: u32) -> (u32, f64) {
-    let is_saved = |extra_count: &u32| {
-        let mut holder_counts = vec![holder_count; id_count];
-        holder_counts[0] += extra_count;
+/// Returns the most holders that one id can gain beside `node_count` nodes with random ids.
+fn count_tolerated_copies(node_count: u32, seed: u64) -> usize {
+    let (mut rng, mut holder_counts) = (Xoshiro256PlusPlus::seed_from_u64(seed), [0; ID_COUNT]);
+    (0..node_count).for_each(|_| holder_counts[rng.random_range(0..ID_COUNT)] += 1);
+    Vec::from_iter(1..node_count).partition_point(|copy_count| {
+        let mut holder_counts = holder_counts;
+        holder_counts[0] += copy_count;
         is_loss_tolerated(&CodingParameters::default(), &holder_counts)
-    };
-    let extra_count = (0..).take_while(is_saved).last().expect("a uniform network of 300 ids is saved");
-    let total_count = id_count * holder_count as usize + extra_count as usize;
-    let survivor_count = count_survivors(total_count) - extra_count as usize;
-    let log_probability = match holder_count {
-        1 => bound.bound_distinct_slices(id_count, survivor_count),
-        _ => bound.bound_capped_holders(id_count as f64, survivor_count as f64 / f64::from(holder_count)),
-    };
-    (extra_count, log_probability)
+    })
 }
 
 fn print_mixes() {
@@ -294,11 +292,40 @@ mod tests {
     use super::*;
 
     #[test]
-    fn default_rule_holds_the_bound_with_any_number_of_holders_on_one_id_below_768_slices() {
+    fn every_tolerated_distribution_of_ids_holds_the_bound() {
+        for (symbol_count, min_saved_slices) in
+            [(801, 200), (1024, 200), (1025, 201), (2048, 400), (4096, 800)]
+        {
+            let coding = CodingParameters { symbol_count, min_saved_slices, ..CodingParameters::default() };
+            let log_probability = RankBound::new(symbol_count, PRODUCT_MIX).bound_tolerated_holders(&coding);
+            assert!(log_probability < MAX_FAILURE_PROBABILITY.ln(), "{symbol_count}: {log_probability}");
+        }
+    }
+
+    #[test]
+    fn exact_count_holds_the_bound_with_the_most_tolerated_holders_of_one_id() {
         let bound = RankBound::new(SYMBOL_COUNT, PRODUCT_MIX);
-        for (id_count, holder_count) in list_uniform_networks().filter(|&(id_count, _)| id_count < 768) {
-            let (_, log_probability) = bound_concentration(&bound, id_count, holder_count);
-            assert!(log_probability < MAX_FAILURE_PROBABILITY.ln(), "{id_count}, {holder_count}");
+        for id_count in [200, 250, 300, 350, 400, 500, 600, 767, 768, 1024] {
+            let is_tolerated = |copy_count: &usize| {
+                let mut holder_counts = vec![1; id_count];
+                holder_counts[0] += *copy_count as u32;
+                is_loss_tolerated(&CodingParameters::default(), &holder_counts)
+            };
+            let copy_count = (0..).take_while(is_tolerated).last().unwrap();
+            let survivor_count = count_survivors(id_count + copy_count) - copy_count;
+            let log_probability = bound.bound_distinct_slices(id_count, survivor_count);
+            assert!(log_probability < MAX_FAILURE_PROBABILITY.ln(), "{id_count}, {copy_count}");
+        }
+    }
+
+    #[test]
+    fn surcharge_for_excess_duplicates_holds_the_bound() {
+        let bound = RankBound::new(SYMBOL_COUNT, PRODUCT_MIX);
+        for duplicate_count in (101..=581).step_by(16) {
+            assert!(
+                bound_duplicates(&bound, duplicate_count) < MAX_FAILURE_PROBABILITY.ln(),
+                "{duplicate_count}"
+            );
         }
     }
 

@@ -117,7 +117,9 @@ impl Retention {
         let mut unproven_epochs = inventory.slice_epochs.clone();
         unproven_epochs.extend(local.get_missing_slices());
         let excluded_epochs = inventory.saved_epochs.union(local.get_complete_raw_epochs());
-        excluded_epochs.for_each(|epochs| unproven_epochs.remove(epochs));
+        // One peer with an archive could else make the node download every epoch that it has not audited.
+        let estimated_epochs = context.proofs.estimated_epochs.iter().cloned();
+        excluded_epochs.chain(estimated_epochs).for_each(|epochs| unproven_epochs.remove(epochs));
         self.is_limited_by_disk = false;
         if unproven_epochs.is_empty() {
             return self.clear_selection();

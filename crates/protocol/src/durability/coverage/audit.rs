@@ -14,7 +14,7 @@ use rand::seq::IteratorRandom;
 use rangemap::RangeSet;
 
 use super::estimate::{LiveHolder, Tallies};
-use super::policy::get_audit_target_count;
+use super::policy::{get_alarm_slice_count, get_audit_target_count, get_checked_holder_count};
 use super::report::{AuditResult, AuditSummary};
 use super::schedule::AuditKind;
 use crate::durability::overlaps::sum_overlaps;
@@ -51,6 +51,10 @@ const LIMIT_PER_TARGET_SLICE: usize = 4;
 const MAX_REQUESTS_PER_CANDIDATE: usize = 3;
 /// A holder is no longer asked after this many requests that were refused as busy or cancelled as late.
 const MAX_BUSY_COUNT: u8 = 4;
+/// An audit replaces its pending holders at most this often. Each time leaves 40% of the liars' connections or fewer.
+const MAX_REPLACEMENT_COUNT: u8 = 2;
+/// With fewer of its outbound connections in use, the node has room for further holders without a replacement.
+const MIN_CONNECTED_PERCENT: usize = 75;
 /// A background audit dials no holder for this long, in which the connected ones show whether the network is busy.
 const BACKGROUND_DIAL_DELAY: Duration = Duration::from_secs(1);
 
@@ -100,6 +104,9 @@ pub(super) struct Audit {
     /// The time from request to verdict of each correct droplet, in ascending order.
     sample_durations: Vec<Duration>,
     pub(super) started_at: Duration,
+    /// When the audit started, or last replaced its pending holders.
+    dialing_since: Duration,
+    replacement_count: u8,
     progress_at: Duration,
     /// When the candidates had last grown by `MIN_GROWTH_PERCENT`, and their number then.
     last_growth: (Duration, usize),
@@ -131,6 +138,8 @@ impl Audit {
             received_bytes: 0,
             sample_durations: Vec::new(),
             started_at: context.get_time(),
+            dialing_since: context.get_time(),
+            replacement_count: 0,
             progress_at: context.get_time(),
             last_growth: (context.get_time(), 0),
             is_selection_due: false,
@@ -393,7 +402,7 @@ impl Audit {
         let rule = context.config.get_saved_rule();
         let mut tallies = rule.list_contributions(&holders);
         holders.extend(iter_reached_holders(context, |key| self.keys.contains(key)));
-        tallies.push(rule.count_excess(&holders));
+        tallies.push(rule.count_excess(&holders, tallies.iter().map(|tally| tally.duplicate_count).sum()));
         let congested_terms =
             tallies.split_off(candidate_count).into_iter().map(|tally| (&all_epochs, tally));
         let terms = candidates.zip(tallies);
@@ -414,8 +423,48 @@ impl Audit {
         };
         let is_quiet = (is_exhausted || now >= self.progress_at + QUIET_TIME)
             && self.count_live_attempts(context, FINAL_TIMEOUT_COUNT) == 0
-            && (now >= self.started_at + MAX_DIAL_WAIT || !is_connecting());
+            && (now >= self.dialing_since + MAX_DIAL_WAIT || !is_connecting());
         self.has_reached_target || is_quiet || self.has_timed_out(context)
+    }
+
+    /// Continues a finished audit with other holders, and returns true, if those that gave no sample take the connections
+    /// that it needs. A third of late liars would else raise the alarm in a network of any size.
+    pub(super) fn replace_pending_holders(&mut self, context: &mut Context) -> bool {
+        let max_outbound_count =
+            get_checked_holder_count(&context.config.coding).min(context.config.peering.max_outbound_count);
+        if self.kind != AuditKind::Sampling
+            || self.is_background
+            || self.replacement_count == MAX_REPLACEMENT_COUNT
+            || self.has_timed_out(context)
+            || 100 * context.peering.get_outbound_count() < MIN_CONNECTED_PERCENT * max_outbound_count
+            || context.peering.iter_undialed_records().all(|record| self.keys.contains(&record.key))
+        {
+            return false;
+        }
+        let pending = self.candidates.iter().filter(|candidate| {
+            candidate.state != SampleState::Passed
+                && context.peers.get(candidate.connection).is_some_and(|peer| peer.info.is_outbound)
+        });
+        let connections = Vec::from_iter(pending.map(|candidate| candidate.connection));
+        let AuditSummary { live_slice_count, busy_holder_count, .. } = self.summarize(context).summary;
+        // Where most holders are busy, further dials would add to their load.
+        if connections.is_empty()
+            || !(busy_holder_count..get_alarm_slice_count(&context.config.coding)).contains(&live_slice_count)
+        {
+            return false;
+        }
+        for connection in connections {
+            context.peering.drop_peer(
+                context.now,
+                connection,
+                "gave an audit no sample",
+                &mut context.actions,
+            );
+        }
+        let now = context.get_time();
+        (self.dialing_since, self.progress_at, self.last_growth) = (now, now, (now, self.candidates.len()));
+        self.replacement_count += 1;
+        true
     }
 
     pub(super) fn has_timed_out(&self, context: &Context) -> bool {

@@ -166,7 +166,10 @@ impl Coverage {
         {
             audit.request_droplets(context, session);
         }
-        if (is_tick || audit.has_reached_target) && audit.is_finished(context) {
+        if (is_tick || audit.has_reached_target)
+            && audit.is_finished(context)
+            && !audit.replace_pending_holders(context)
+        {
             let result = audit.summarize(context);
             if let Some(audit) = self.take_audit(context) {
                 self.apply_result(context, result, &audit);
@@ -178,10 +181,13 @@ impl Coverage {
         if context.local.get_epoch_count() == 0 {
             return;
         }
-        let epoch = self.requested_audit.flatten().unwrap_or_else(|| self.draw_epoch(context));
-        let is_background = self.requested_audit.take().is_none()
+        let is_background = self.requested_audit.is_none()
             && kind == AuditKind::Sampling
             && !self.schedule.is_periodic_due(context.get_time());
+        // Periodic audits stay random, or holders could keep only the epoch that is next.
+        let epoch = (self.requested_audit.take().flatten())
+            .or_else(|| find_estimated_epoch(context).filter(|_| is_background))
+            .unwrap_or_else(|| self.draw_epoch(context));
         let Some(graph) = context.local.get_epoch(epoch).map(|summary| context.create_graph(summary)) else {
             return;
         };
@@ -225,7 +231,7 @@ impl Coverage {
         let select_verdict =
             |verdict| select_epochs(&result.tallies, |tally| tally.get_verdict(&coding) == verdict);
         let is_unknown = select_verdict(Verdict::Unknown).contains(&epoch);
-        self.schedule.has_enough_claims = is_unknown;
+        self.schedule.has_enough_claims = !select_verdict(Verdict::NotSaved).contains(&epoch);
         // A third of the peers cannot cause this, but a crowd of newcomers can, and repair would add to it.
         if is_unknown && busy_holder_count > live_slice_count {
             return tracing::info!(
@@ -238,9 +244,12 @@ impl Coverage {
             self.audited_epoch_count = epoch_count;
         }
         if kind == AuditKind::Sampling {
+            let alarm_count = get_alarm_slice_count(&coding);
+            let has_enough_claims = is_unknown
+                || result.tallies.get(&epoch).is_some_and(|tally| tally.claimed_count >= alarm_count);
             // A slow local link ends an audit before it has asked every holder.
             let has_shortfall =
-                is_unknown && live_slice_count < coding.min_saved_slices && !audit.has_timed_out(context);
+                has_enough_claims && live_slice_count < alarm_count && !audit.has_timed_out(context);
             self.schedule.record_shortfall(context, has_shortfall, audit);
         }
         let is_shortfall_persistent = self.schedule.is_shortfall_persistent(context.get_time());
@@ -258,10 +267,7 @@ impl Coverage {
         self.is_limited_by_subnet_cap = is_limited_by_subnet_cap(context, epoch);
         if kind == AuditKind::Sampling {
             tracing::info!(epoch, live_slice_count, "audited an epoch");
-            let unconfirmed_epochs: RangeSet<u64> = iter_unconfirmed_epochs(context).collect();
-            for epochs in &select_verdict(Verdict::Saved) & &unconfirmed_epochs {
-                context.actions.run_job(Job::MarkSaved(epochs));
-            }
+            self.record_saved_epochs(context, audit, select_verdict(Verdict::Saved));
             self.repairer.plan_repairs(context, &result, is_shortfall_persistent);
             self.result = Some(Arc::new(result));
         }
@@ -269,6 +275,18 @@ impl Coverage {
             Some(alarm) => tracing::warn!("coverage alarm: {alarm}"),
             None if had_alarm => tracing::info!("the coverage alarm has ended"),
             None => {}
+        }
+    }
+
+    /// Marks only the epoch of `audit`. Its samples show nothing about the other `saved_epochs`, which are estimates.
+    fn record_saved_epochs(&mut self, context: &mut Context, audit: &Audit, saved_epochs: RangeSet<u64>) {
+        let (audited_epochs, is_saved) = (audit.epoch..audit.epoch + 1, saved_epochs.contains(&audit.epoch));
+        context.proofs.estimated_epochs.extend(saved_epochs);
+        if !is_saved {
+            context.proofs.estimated_epochs.remove(audited_epochs);
+        } else if iter_unconfirmed_epochs(context).any(|epochs| epochs.contains(&audit.epoch)) {
+            self.schedule.record_confirmation(context, audit);
+            context.actions.run_job(Job::MarkSaved(audited_epochs));
         }
     }
 
@@ -314,6 +332,12 @@ impl Coverage {
     pub(crate) fn take_snapshot(&self, context: &Context, epochs: Range<u64>) -> CoverageSnapshot {
         CoverageSnapshot::new(context, self.get_status(context), self.result.clone(), epochs)
     }
+}
+
+/// The lowest unconfirmed epoch that an audit of another epoch has estimated to be saved.
+fn find_estimated_epoch(context: &Context) -> Option<u64> {
+    let unconfirmed_epochs = RangeSet::from_iter(iter_unconfirmed_epochs(context));
+    unconfirmed_epochs.intersection(&context.proofs.estimated_epochs).next().map(|epochs| epochs.start)
 }
 
 /// The least covered epoch of `tallies` that is not wholly raw here. A raw epoch is not at risk.

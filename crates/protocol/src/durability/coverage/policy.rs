@@ -33,7 +33,7 @@ pub(super) fn is_coverage_low(
 ) -> bool {
     tally.claimed_count < get_alarm_slice_count(coding)
         || tally.get_verdict(coding) == Verdict::NotSaved
-        || is_shortfall_persistent && tally.verified_count < coding.min_saved_slices
+        || is_shortfall_persistent && tally.verified_count < get_alarm_slice_count(coding)
 }
 
 /// The margin of `tally`, unless it is negative only for lack of answers.

@@ -26,9 +26,14 @@ const MIN_EARLY_DELAY: Duration = Duration::from_secs(5);
 /// Early audits are spread over the time that an epoch takes at this rate: 134 s by default. Each downloads 0.4
 /// epochs, so if every node starts at once, each uploads 6.4 Mbit/s for that time.
 const EARLY_SPREAD_BYTES_PER_S: f64 = 2e6;
-/// The spread grows by this factor with each audit that leaves an epoch unconfirmed, which bounds the audits that
+/// The spread grows by this factor with each audit that confirms no epoch, which bounds the audits that
 /// false claims can cause.
 const EARLY_BACKOFF_FACTOR: f64 = 4.0;
+/// An audit confirms only its own epoch. With more unconfirmed epochs than this, an estimate ends the early audits, or
+/// every joiner would download 40% of history for them.
+const MAX_EARLY_EPOCH_COUNT: u64 = 16;
+/// The audit of the next of those waits this many times the duration of the last, which grows with the holders' load.
+const CONFIRMATION_PAUSE_FACTOR: u32 = 8;
 /// A shortfall of verified slices raises the alarm once this many audits in a row have found it.
 const PERSISTENT_SHORTFALL_COUNT: u8 = 3;
 /// Those must span this long, since frequent audits can saturate slow uplinks themselves.
@@ -50,9 +55,9 @@ pub(super) struct AuditSchedule {
     pub(super) has_enough_claims: bool,
     periodic_at: Duration,
     early_at: Option<Duration>,
-    /// The audits that have ended since the node last had no unconfirmed epoch.
+    /// The audits that have ended since one last confirmed an epoch, or none was needed.
     attempt_count: u8,
-    /// The consecutive audits that verified fewer than `min_saved_slices`, although most holders answered.
+    /// The consecutive audits that verified fewer slices than the alarm's threshold, although most holders answered.
     /// It holds the start of the first, and their number.
     shortfall: Option<(Duration, u8)>,
     /// While the alarm is raised: the distinct slices that would end it.
@@ -82,7 +87,7 @@ impl AuditSchedule {
     /// Returns the audit that is due. The node must have all its slices and fetch no history.
     pub(super) fn poll_due(&mut self, context: &mut Context) -> Option<AuditKind> {
         let now = context.get_time();
-        if iter_unconfirmed_epochs(context).next().is_none() {
+        if !needs_early_audit(context) {
             (self.early_at, self.census_at, self.attempt_count) = (None, None, 0);
         } else {
             if self.early_at.is_none_or(|early_at| {
@@ -139,6 +144,12 @@ impl AuditSchedule {
         }
     }
 
+    /// Ends the backoff, since `audit` has confirmed a further epoch.
+    pub(super) fn record_confirmation(&mut self, context: &mut Context, audit: &Audit) {
+        let pause = CONFIRMATION_PAUSE_FACTOR * (context.get_time() - audit.started_at);
+        (self.early_at, self.attempt_count) = (Some(draw_early_time(context, 0) + pause), 0);
+    }
+
     pub(super) fn record_end(&mut self, kind: AuditKind, is_finished: bool) {
         self.census_at = is_finished.then_some(Duration::MAX);
         if kind == AuditKind::Census {
@@ -157,6 +168,15 @@ pub(super) fn iter_unconfirmed_epochs(context: &Context) -> impl Iterator<Item =
     let unsaved: RangeSet<u64> =
         inventory.slice_epochs.iter().flat_map(|epochs| inventory.saved_epochs.gaps(epochs)).collect();
     unsaved.into_iter().flat_map(|epochs| local.get_complete_raw_epochs().gaps(&epochs).collect::<Vec<_>>())
+}
+
+fn needs_early_audit(context: &Context) -> bool {
+    let unconfirmed_epochs = Vec::from_iter(iter_unconfirmed_epochs(context));
+    let epoch_count: u64 = unconfirmed_epochs.iter().map(|epochs| epochs.end - epochs.start).sum();
+    (1..=MAX_EARLY_EPOCH_COUNT).contains(&epoch_count)
+        || unconfirmed_epochs
+            .iter()
+            .any(|epochs| context.proofs.estimated_epochs.gaps(epochs).next().is_some())
 }
 
 /// Whether known peers claim enough distinct slices. In a smaller network an early audit would confirm nothing.

@@ -173,3 +173,58 @@ fn audits_that_a_slow_link_cannot_finish_raise_no_alarm() {
         assert_eq!(coverage.coverage_alarm, None);
     }
 }
+
+/// A node with one saved epoch, which audits only on request.
+fn create_auditor(min_saved_slices: u32) -> Network {
+    let inventory = Inventory { saved_epochs: create_set(0..1), ..create_inventory(0..0) };
+    let mut network = Network::with_config(1, inventory, |config| {
+        config.coding.min_saved_slices = min_saved_slices;
+        config.peering.idle_outbound_count = 2 * min_saved_slices as usize;
+        config.coverage.audit_interval = Duration::from_hours(1000);
+    });
+    network.answers_pings = true;
+    network
+}
+
+#[test]
+fn late_holders_do_not_hide_the_alarm_of_an_epoch_that_is_still_saved() {
+    for behavior in [Busy, Dripping] {
+        let mut network = create_auditor(MIN_SAVED_SLICES);
+        network.add_holders(0..7, Honest).add_holders(7..10, behavior);
+        for audit_count in 1..=3 {
+            network.protocol.request_audit(None);
+            let coverage = network.run_for(90).get_status().coverage;
+            assert_eq!(
+                (coverage.audit_count, coverage.live_slice_count, coverage.coverage_alarm.is_some()),
+                (audit_count, Some(7), audit_count == 3),
+                "{behavior:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn an_audit_replaces_late_holders_that_take_its_connections() {
+    let mut network = create_auditor(MIN_SAVED_SLICES);
+    network.add_holders(0..7, Honest).add_holders(7..12, Busy).add_records(20..40);
+    network.protocol.request_audit(None);
+    while network.run_for(1).disconnect_count < 5 {
+        assert_eq!(network.get_status().coverage.audit_count, 0);
+    }
+    let coverage = network.run_for(20).add_holders(20..25, Honest).run_for(10).get_status().coverage;
+    assert!(coverage.audit_count == 1 && coverage.live_slice_count >= Some(8), "{coverage:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: audits that time out raise no alarm")]
+fn late_holders_raise_the_alarm_on_a_link_that_cannot_finish_an_audit() {
+    let mut network = create_auditor(100);
+    network.add_holders(0..95, Slow).add_holders(95..140, Dripping);
+    for _ in 0..4 {
+        network.protocol.request_audit(None);
+        network.run_for(920);
+    }
+    let coverage = network.get_status().coverage;
+    assert_eq!(coverage.audit_count, 4);
+    assert!(coverage.coverage_alarm.is_some(), "known issue: audits that time out raise no alarm");
+}

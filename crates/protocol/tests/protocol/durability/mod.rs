@@ -7,4 +7,5 @@ mod postponement;
 mod pruning;
 mod retention;
 mod rule;
+mod saved_height;
 mod temporary_peers;

@@ -23,6 +23,8 @@ const SYMBOL_COUNT: u16 = 16;
 pub enum Behavior {
     Honest,
     Corrupt,
+    /// It refuses the droplets of this epoch, and answers the other requests.
+    WithholdsEpoch(u64),
     Busy,
     /// It refuses background requests as busy, and answers the others.
     Loaded,
@@ -268,7 +270,14 @@ impl Network {
             (Behavior::WithholdsBodies, Request::Bodies { .. }) => {
                 (STEP, create_refusal(Refusal::Unavailable))
             }
-            (Behavior::Honest | Behavior::Loaded | Behavior::WithholdsBodies, _) => (STEP, create_data(0)),
+            (
+                Behavior::WithholdsEpoch(withheld_epoch),
+                &Request::Droplet { epoch, .. } | &Request::DropletRange { epoch, .. },
+            ) if epoch == withheld_epoch => (STEP, create_refusal(Refusal::Unavailable)),
+            (
+                Behavior::Honest | Behavior::Loaded | Behavior::WithholdsBodies | Behavior::WithholdsEpoch(_),
+                _,
+            ) => (STEP, create_data(0)),
         };
         self.delayed_events.push((self.elapsed + delay, Event::Received { connection, message }));
         self.requests.push(request);

@@ -69,8 +69,8 @@ fn many_holders_of_one_id_require_enough_slices_for_the_worst_loss() {
             judge_groups(&groups)
         };
         assert_eq!(judge_network(305, 250), Verdict::NotSaved);
-        assert_eq!(judge_network(520, 250), Verdict::NotSaved);
-        assert_eq!(judge_network(525, 250), Verdict::Saved);
+        assert_eq!(judge_network(506, 250), Verdict::NotSaved);
+        assert_eq!(judge_network(507, 250), Verdict::Saved);
         assert_eq!(judge_network(1024, 700), Verdict::NotSaved);
     }
     assert_eq!(judge_groups(&[(0..199, Verified), (199..400, Reached)]), Verdict::NotSaved);
@@ -85,6 +85,46 @@ fn every_sample_of_a_large_network_with_random_ids_is_saved() {
         samples.into_iter().chain([(2000, 1000), (2730, 1365), (26_667, 13_333)])
     {
         for _ in 0..10 {
+            let slices = (0..random_count).map(|_| draw_slice_id(&coding, &mut rng));
+            let slices = slices.chain(std::iter::repeat_n(0, liar_count));
+            let groups = Vec::from_iter(slices.map(|slice| (slice..slice + 1, Verified)));
+            assert_eq!(judge_groups(&groups), Verdict::Saved, "{random_count}, {liar_count}");
+        }
+    }
+}
+
+/// Judges verified holders. A group is a number of ids and the number of holders that each of them has.
+fn judge_histogram(groups: &[(u32, usize)]) -> Verdict {
+    let (mut slices, mut claims) = (0..0, Vec::new());
+    for &(id_count, holder_count) in groups {
+        slices = slices.end..slices.end + id_count;
+        claims.extend(std::iter::repeat_n((slices.clone(), Verified), holder_count));
+    }
+    judge_groups(&claims)
+}
+
+#[test]
+fn skewed_holder_counts_are_not_saved_although_most_ids_are_held() {
+    assert_eq!(judge_histogram(&[(216, 3), (551, 1), (1, 723)]), Verdict::NotSaved);
+    assert_eq!(judge_histogram(&[(400, 20), (400, 1), (1, 5000)]), Verdict::NotSaved);
+    assert_eq!(judge_histogram(&[(1000, 9), (1, 5000)]), Verdict::Saved);
+}
+
+#[test]
+fn disconnected_duplicates_count_although_they_are_at_most_100() {
+    // The loss of 120 of these 300 holders leaves 80 ids, and a rebuild needs 86.
+    let mut groups = vec![(0..1, Reached); 100];
+    groups.push((0..200, Verified));
+    assert_eq!(judge_groups(&groups), Verdict::NotSaved);
+    groups.push((200..300, Verified));
+    assert_eq!(judge_groups(&groups), Verdict::Saved);
+}
+
+#[test]
+fn holders_of_one_id_stop_no_prune_while_the_loss_bound_holds() {
+    let (coding, mut rng) = (CodingParameters::default(), Xoshiro256PlusPlus::seed_from_u64(0));
+    for (random_count, liar_count) in [(400, 80), (600, 200), (1000, 450), (1400, 700)] {
+        for _ in 0..20 {
             let slices = (0..random_count).map(|_| draw_slice_id(&coding, &mut rng));
             let slices = slices.chain(std::iter::repeat_n(0, liar_count));
             let groups = Vec::from_iter(slices.map(|slice| (slice..slice + 1, Verified)));
