@@ -4,7 +4,8 @@
 - **How it showed:** the node reopened the mounted directory, and only reported the missing heights.
 - **Cause:** it dropped its last descriptor of the hidden directory.
 - **Fix:** `node` keeps that descriptor, and copies the headers, raw certificates and raw bodies that the mounted
-  directory lacks, each verified again. It checks the path once more when it stops. If the volume has no data directory,
+  directory lacks, each verified again, and the signatures of manifests.
+  It checks the path once more when it stops. If the volume has no data directory,
   a node that a ledger has posted to creates one. It tells a mount from an unmount or a rename by the descriptor's link in
   `/proc/self/fd`, which only a mount leaves unchanged. The systemd unit has `RequiresMountsFor=`.
 - **Rejected:** creating the directory on every node. One that holds no posted block would stop serving its slices, and

@@ -1,8 +1,8 @@
 //! Copies the blocks of a data directory that a late mount has hidden.
 
 use bytes::Bytes;
-use cistern_code::BufferPool;
 use cistern_code::certificates::{HeightMask, get_interval_heights};
+use cistern_code::{BufferPool, VerifiedManifest};
 use cistern_ledger::{CHECKPOINT_INTERVAL, VerifiedBody, verify_batch};
 
 use super::Store;
@@ -12,8 +12,8 @@ use crate::headers::segment::split_heights;
 use crate::options::{AccessMode, StoreOptions};
 
 impl Store {
-    /// Durably adds the headers, raw certificates and raw bodies of `hidden` that this store lacks. It leaves `hidden`
-    /// unchanged, and what it cannot copy counts as lost.
+    /// Durably adds the headers, raw certificates, raw bodies and manifests of `hidden` that this store lacks. It leaves
+    /// `hidden` unchanged, and each block that it cannot copy counts as lost.
     pub fn copy_hidden_blocks(&self, hidden: &HiddenDirectory) -> Result<()> {
         let options =
             StoreOptions { mode: AccessMode::ReadOnly, slice_id: None, file_system: hidden.0.clone() };
@@ -32,7 +32,36 @@ impl Store {
                 _ = catch_damage(self.copy_body(&source, height, &pool))?;
             }
         }
-        self.sync()
+        self.sync()?;
+        for epoch in (&source.get_manifest_epochs() | &source.get_draft_epochs()).into_iter().flatten() {
+            _ = catch_damage(self.copy_manifests(&source, epoch, end_height))?;
+        }
+        Ok(())
+    }
+
+    /// Adds the signatures that `source` has for `epoch` to the stored ones.
+    fn copy_manifests(&self, source: &Self, epoch: u64, end_height: u64) -> Result<()> {
+        let Some(summary) = self.get_epoch(epoch).filter(|_| !self.get_manifest_epochs().contains(&epoch))
+        else {
+            return Ok(());
+        };
+        let manifests = source.read_manifest(epoch)?.into_iter().chain(source.read_manifest_drafts(epoch)?);
+        let is_same_epoch = source.get_epoch(epoch) == Some(summary);
+        for mut manifest in
+            manifests.filter(|manifest| is_same_epoch && manifest.validator_height < end_height)
+        {
+            let mut drafts = self.read_manifest_drafts(epoch)?;
+            drafts.retain(|draft| draft.compute_commitment() == manifest.compute_commitment());
+            for signature in drafts.into_iter().flat_map(|draft| draft.signatures) {
+                manifest.add_signature(signature);
+            }
+            let validators = self.read_cursor(manifest.validator_height)?.validators;
+            match VerifiedManifest::verify(&self.genesis, summary, &validators, manifest.clone()) {
+                Ok(verified) => return self.write_manifest(&verified),
+                Err(_) => self.write_manifest_draft(epoch, &manifest)?,
+            }
+        }
+        Ok(())
     }
 
     /// Counts what only `source` has below `end_height` as lost, so that a copy that fails or is killed stays reported.

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use cistern_code::DropletId;
+use cistern_code::{DropletId, Manifest};
 use cistern_store::format::FormatError;
 use cistern_store::{Store, StoreError, StoreOptions};
 
@@ -152,6 +152,8 @@ fn blocks_of_a_hidden_directory_are_copied_unless_they_are_on_another_branch() {
         volume_chain.write_bodies(&open_store(&volume, &volume_chain, None), 0..10);
         let store = open_store(&path, &chain, None);
         chain.write_bodies(&store, 0..300);
+        let draft = Manifest { validator_height: 3, slice_hashes: vec![7; 32], signatures: Vec::new() };
+        store.write_manifest_draft(1, &draft).unwrap();
         store.sync().unwrap();
         fs::rename(&path, hidden).unwrap();
         fs::rename(volume, &path).unwrap();
@@ -166,6 +168,7 @@ fn blocks_of_a_hidden_directory_are_copied_unless_they_are_on_another_branch() {
         }
         result.unwrap();
         assert_eq!(mounted.read_certificates(0..300).unwrap().len(), 300);
+        assert_eq!(mounted.read_manifest_drafts(1).unwrap(), [draft]);
         assert_body_count(&chain, mounted, 300);
     }
 }
