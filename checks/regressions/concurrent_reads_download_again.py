@@ -1,4 +1,4 @@
-"""Concurrent reads of pruned blocks must not download each block many times (P39).
+"""Concurrent reads of pruned blocks must not download each block many times.
 
 32 clients each read one block of 2 MB from a node with `--memory-limit 256MiB`, as fast as they can.
 With CISTERN_CONTROL=1, they read one after another.

@@ -1,4 +1,4 @@
-"""After `clear-fork`, a later fork halts the node also if the peer's branch is the shorter one (P70).
+"""After `clear-fork`, a later fork halts the node also if the peer's branch is the shorter one.
 
 The peer halts first. With CISTERN_CONTROL=1 the node has cleared no earlier fork.
 """

@@ -1,4 +1,4 @@
-"""Ledgers that post at the same time, within the documented limits, must not be refused (P95, P122).
+"""Ledgers that post at the same time, within the documented limits, must not be refused.
 
 Each ledger posts a body of 10 MB to a node with `--api-request-limit 16MiB`, at a steady 2 MB/s, for 30 s.
 Trigger: three ledgers, whose bodies together are within "twice that". Control: the same with a limit of 32 MiB.

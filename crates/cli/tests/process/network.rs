@@ -119,7 +119,9 @@ fn newcomer_that_is_killed_100_times_outputs_the_exact_chain() {
         (0..100).map(|_| random.random_range(0..EPOCH_COUNT * EPOCH_BYTES)).collect();
     kill_offsets.sort_unstable();
 
-    let epoch_record_bytes = workspace.chain.encode_records(0..TestChain::EPOCH_BLOCK_COUNT).len() as u64;
+    let epoch_offsets: Vec<u64> = (0..=EPOCH_COUNT)
+        .map(|epoch| workspace.chain.encode_records(0..epoch * TestChain::EPOCH_BLOCK_COUNT).len() as u64)
+        .collect();
     let mut verified_bytes_at_kills = 0;
     for (kill_index, kill_offset) in kill_offsets.into_iter().enumerate() {
         let mut command = workspace.create_node_command(&format!("node {options}"));
@@ -139,7 +141,7 @@ fn newcomer_that_is_killed_100_times_outputs_the_exact_chain() {
             thread::sleep(Duration::from_micros(random.random_range(0..10_000)));
             assert_eq!(node.stop(Signal::KILL), None, "the node exited before kill {kill_index}");
             // An epoch that an earlier kill left partly written is decoded again from its start.
-            let epoch_offset = start_bytes - start_bytes % epoch_record_bytes;
+            let epoch_offset = *epoch_offsets.iter().rfind(|&&offset| offset <= start_bytes).unwrap();
             let lost_bytes = (epoch_offset + get_verified_bytes(&status)).saturating_sub(get_output_bytes());
             assert!(lost_bytes <= MAX_IN_FLIGHT_BYTES, "kill {kill_index} lost {lost_bytes} verified bytes");
             assert_eq!(status["banned_peer_count"], 0);
