@@ -12,3 +12,6 @@
 - **Left:** the estimate of the tail assumes blocks of similar size.
 - **Tests:** `browser_shows_true_figures_during_joins_and_faults`, in Chromium with scripted statuses.
   `browser_renders_the_state_of_the_node` expected the plain "Ready" over a tail alarm, and now expects the alarm.
+- **Checked on real joins,** once each, in Chromium at 375 px: a tail-only join of 40 s showed its time left within 1 s, a raw
+  join of 44 s within a factor of two, and a slice join of 46 s "unknown" throughout. No figure was cut off, and a node without
+  an alarm showed the plain "Ready".
