@@ -1,6 +1,7 @@
 # One host made nodes keep a shard that nobody could decode
 
-**Found by.** A model that tested the newest code on real processes. It was suspected from the code before.
+**Found by.** A model that tested the newest code on real processes. It was suspected from the code before. Its scripts pass on
+ddf3207, which followed no claim of a minority.
 
 **Symptom.** One host sent each of 8 nodes the 64 shards of a bundle with a valid certificate, and left. That block then gave
 503, and every rebuild exited 3, also after restarts.

@@ -99,6 +99,11 @@ impl CodedCertificates {
             || !self.offered_intervals.is_empty() && !self.minority_offers.has_attempt()
     }
 
+    /// Whether shards that a stream needs are arriving.
+    pub(super) fn is_receiving_shards(&self, now: Duration) -> bool {
+        self.surveys.get(&Goal::Read).is_some_and(|survey| survey.is_receiving(now))
+    }
+
     pub(super) fn get_cached_heights(&self, interval: u64) -> HeightMask {
         self.cached_intervals
             .iter()

@@ -290,7 +290,9 @@ impl Certificates {
         self.remove_unneeded_queries(context);
         self.request_handovers(context);
         let Self { coded, omissions, sync, needed_heights, wait_start_times, .. } = self;
-        omissions.poll(context, sync);
+        let shard_time = omissions.poll(context, sync, coded.is_receiving_shards(context.get_time()));
+        // Neither this time nor a suspension counts toward `DELIVERY_TIMEOUT`, which only exceeds the other budgets.
+        wait_start_times.values_mut().for_each(|started_at| *started_at += shard_time);
         wait_start_times.retain(|&(consumer, height), _| {
             omissions.queries.get(&(get_interval(height), consumer)).is_none_or(|query| !query.is_suspended)
         });

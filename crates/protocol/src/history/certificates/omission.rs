@@ -37,6 +37,8 @@ enum Budget {
     Subnet(Subnet),
     Minority,
     FurtherWitnesses,
+    /// It replaces the others while shards arrive, since none is verified before there are 64.
+    Shards,
 }
 
 impl Budget {
@@ -159,6 +161,7 @@ impl Omissions {
             Budget::Subnet(other) => other != subnet && !is_relayed,
             Budget::Minority => !is_minority,
             Budget::FurtherWitnesses => true,
+            Budget::Shards => false,
         };
         self.spent_times.retain(|budget, _| is_kept(budget));
         for (_, query) in self.queries.range_mut((interval, Consumer::Read)..) {
@@ -182,7 +185,13 @@ impl Omissions {
         [Budget::Subnet(subnet), Budget::Minority].iter().all(|budget| budget.has_time(&self.spent_times))
     }
 
-    pub(super) fn poll(&mut self, context: &Context, sync: &CertificateSync) {
+    /// Returns the time that it charged to the arrival of shards.
+    pub(super) fn poll(
+        &mut self,
+        context: &Context,
+        sync: &CertificateSync,
+        is_receiving_shards: bool,
+    ) -> Duration {
         let now = context.get_time();
         self.first_connected_at = context.peers.iter().next().map(|_| self.first_connected_at.unwrap_or(now));
         let elapsed = (now - std::mem::replace(&mut self.polled_at, now)).min(MAX_POLL_INTERVAL);
@@ -198,16 +207,21 @@ impl Omissions {
         }
         // A certificate that cannot be stored is no fault of its sender.
         let elapsed = if context.get_local_error(now).is_none() { elapsed } else { Duration::ZERO };
+        let awaits_shards = is_receiving_shards && Budget::Shards.has_time(&self.spent_times);
         let mut charged_budgets = BTreeSet::new();
         for key in keys {
-            let budgets = BTreeSet::from_iter(self.review_query(context, sync, key));
+            let budgets = self.review_query(context, sync, key).into_iter();
+            let budgets = BTreeSet::from_iter(
+                budgets.map(|budget| if awaits_shards { Budget::Shards } else { budget }),
+            );
             let query = self.queries.get_mut(&key).expect("`key` has a query");
             budgets.iter().for_each(|&budget| *query.spent_times.entry(budget).or_default() += elapsed);
             charged_budgets.extend(budgets);
         }
-        for budget in charged_budgets {
+        for &budget in &charged_budgets {
             *self.spent_times.entry(budget).or_default() += elapsed;
         }
+        if charged_budgets.contains(&Budget::Shards) { elapsed } else { Duration::ZERO }
     }
 
     /// Decides the query of `key` if it can, and returns the budgets that pay for the wait.

@@ -22,6 +22,8 @@ use crate::witnesses::{Quota, Votes};
 const BASE_SURVEY_BYTES: u64 = 18 << 20;
 /// The Merkle path of a shard, and its entry in a report.
 const SHARD_OVERHEAD_BYTES: usize = 512;
+/// The longest time between two responses of a survey that counts as receiving.
+const MAX_RESPONSE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The shards with one root.
 #[derive(Default)]
@@ -119,6 +121,7 @@ pub(super) struct Survey {
     pub(super) responses: BTreeMap<ConnectionId, SurveyResponse>,
     quota: Quota,
     pub(super) has_new_responses: bool,
+    started_at: Duration,
     /// When the survey started, or `quota` last admitted a peer.
     pub(super) progress_at: Duration,
 }
@@ -136,6 +139,7 @@ impl Survey {
             responses,
             quota,
             has_new_responses,
+            started_at: progress_at,
             progress_at,
         }
     }
@@ -224,9 +228,16 @@ impl Survey {
                     .peers
                     .get(source)
                     .is_some_and(|peer| peer.is_responsive(context.get_time()) && peer.has_credit())
-                && requests.all(|pending| pending.lateness == Lateness::OnTime)
+                && requests.all(|pending| pending.lateness == Lateness::OnTime && !pending.is_expired)
         });
         self.awaited_peers.is_empty()
+    }
+
+    /// Whether responses are due, and keep arriving from further address groups although the prompt ones are past.
+    pub(super) fn is_receiving(&self, now: Duration) -> bool {
+        !self.drawn_peers.is_empty()
+            && self.progress_at >= self.started_at + MAX_RESPONSE_INTERVAL
+            && now < self.progress_at + MAX_RESPONSE_INTERVAL
     }
 
     /// Asks the drawn peers. After a complete round, it draws up to `peer_count` further ones.

@@ -60,6 +60,8 @@ pub struct ScriptedPeer {
     pub is_inbound: bool,
     pub capabilities: u64,
     pub load: Load,
+    /// A response with shards takes this long, of which the first bytes arrive at once.
+    pub shard_latency: Duration,
 }
 
 impl ScriptedPeer {
@@ -305,6 +307,20 @@ impl Harness {
         if let Action::Request { connection, id, request: Request::Certificates { heights, .. }, .. } = action
             && self.start_transfer(connection, id, heights).is_some()
         {
+            return None;
+        }
+        if let Action::Request { connection, id, request: Request::CertificateShards { .. }, .. } = action
+            && let latency = self.peers[connection.0 as usize - 1].shard_latency
+            && !latency.is_zero()
+        {
+            let times = self.now..self.now + latency;
+            self.transfers.push(Transfer {
+                connection,
+                id,
+                byte_count: 200_000,
+                prompt_bytes: 20_000,
+                times,
+            });
             return None;
         }
         let get_peer = |connection: ConnectionId| &self.peers[connection.0 as usize - 1];

@@ -367,3 +367,38 @@ fn sole_holder_of_certificates_delays_a_stream_for_a_bounded_time() {
         assert!(!harness.run_for(SECOND / 10).deliveries.is_empty(), "known issue: omission_slow_holder");
     }
 }
+
+#[test]
+fn minority_of_shard_holders_is_awaited_for_a_bounded_time_while_its_shards_arrive() {
+    for (interval_ms, expects_certificate) in [(300, true), (900, false)] {
+        let mut holders = list_distinct_holders(&create_bundle(20, 0), 64);
+        for (holder, index) in holders.iter_mut().zip(1..) {
+            holder.shard_latency = Duration::from_millis(index * interval_ms);
+        }
+        let mut harness = start_read(&[holders, list_deniers(150)]);
+        harness.run_for(36 * SECOND);
+        assert!(harness.has_delivered && !harness.is_unavailable);
+        assert_eq!(harness.has_delivered_certificate, expects_certificate);
+    }
+}
+
+#[test]
+fn dripping_peer_with_a_slow_record_does_not_stall_a_survey() {
+    let bundle = create_bundle(20, 0);
+    let liar = ScriptedPeer {
+        shard_latency: 1000 * SECOND,
+        ..list_raw_holders(1, &Vec::from_iter(1..25), Trickling).remove(0)
+    };
+    let summary = IntervalSummary { coded_heights: bundle.get_heights(), ..Default::default() };
+    let mut holders = list_distinct_holders(&bundle, 70);
+    holders.iter_mut().for_each(|holder| holder.shard_latency = SECOND / 5);
+    let mut harness = Harness::new(summary, true, &[vec![liar], holders]);
+    harness.run_for(300 * SECOND);
+    // The expected time of a response grows with its intervals.
+    let summaries = (1..8).map(|interval| (interval, summary)).collect();
+    harness.events.push_back(create_outcome(CertificateOutcome::Changed(summaries)));
+    harness
+        .events
+        .push_back(Event::StreamOpened { stream: StreamId::OUTPUT, heights: READ_HEIGHT..u64::MAX });
+    assert!((0..200).any(|_| !harness.run_for(SECOND / 20).decoded_bundles.is_empty()));
+}

@@ -1,0 +1,12 @@
+# A stream omitted certificates while their shards were arriving
+
+- **Found by:** a model that tested the newest code on real processes.
+- **How it showed:** 77 of 227 peers had shards. A node on 1 Mbit/s ended a stream cleanly without 1,275 coded certificates.
+- **Cause:** the 10 s for a minority ran out during the first survey, since no shard is verified before there are 64.
+- **Fix:** while the responses of a slow survey keep arriving, the wait is charged to a separate budget of 25 s, which does not
+  count toward the 35 s of a read. A decoded bundle [restores all budgets](verified_before_shards.md).
+- **Rejected:** waiting for as long as shards arrive, which liars can forge without end.
+- **Cost:** liars in many subnets can delay a block without a certificate by 25 s more in ten minutes. A link that needs over
+  35 s for a minority's 64 shards still omits their certificates, like [a silent holder](omission_lasting_pause.md).
+- **Tests:** `minority_of_shard_holders_is_awaited_for_a_bounded_time_while_its_shards_arrive`,
+  `checks/regressions/shards_renew_no_wait.py`.
