@@ -97,7 +97,8 @@ def check_dripping_shards_read() -> Verdict:
     start_nodes(nodes, [node.listen_address for node in nodes[:3]], *NODE_ARGUMENTS)
     has_pruned = wait_for_nodes(nodes, lambda status: status["unsaved_certificate_bytes"] <= MAX_UNPRUNED_BYTES, 150)
     require_condition(has_pruned, f"{summarize_statuses(nodes, 'unsaved_certificate_bytes')}")
-    # The restart empties the caches of decoded certificates. The new port voids the stored addresses, which have no delay.
+    # The restart empties the caches of decoded certificates.
+    # The new port voids the stored addresses, which have no delay.
     for node in nodes:
         node.kill_process()
         node.listen_address = f"{node.api_host}:7412"

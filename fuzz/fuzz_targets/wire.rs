@@ -26,6 +26,7 @@ fn create_protocol(now: Now) -> Protocol {
         sync_heights: 0..u64::MAX,
         has_seeds: false,
         is_full_rebuild: false,
+        is_follower: false,
         allows_missing_certificates: false,
         split_alignment: Some(1024),
         read_budget_bytes: 1 << 20,

@@ -14,6 +14,9 @@ a shard in this way, until none could be decoded.
 it saved. Otherwise it stores the certificates raw, and prunes them by the usual rule. That stores nothing for a checkpoint or
 a handover.
 
+A model that tested this fix noticed that an attempt which stored raw certificates could count as failed, and delay the next.
+Attempts are now judged by the interval's weight (`attempt_that_stores_a_bundle_raw_does_not_delay_the_next_one`).
+
 **Rejected.** Decoding only with 64 subnets, which small networks lack.
 
 **Cost.** A node that adopts a bundle from a minority holds it raw until it is saved again. A directory that already has such

@@ -6,7 +6,11 @@
   first block without a certificate.
 - **Cause:** the protocol treats every node with an output as a full rebuild, for which unreached seeds are silent witnesses until
   the output is near a live tip.
-- **Fix:** for a node that keeps running, that also ends once the output is near the tip that was stored at the start.
+- **Fix:** that does not apply to a restarted `node`. With `--full-rebuild`, it ends once the output is near the tip that was
+  stored at the start.
+- **Failed attempt:** that second rule for every node, which stalled again after two quick restarts.
 - **Cost:** such a node waits only 25 s for those seeds.
 - **Tests:** `restarted_follower_outlives_most_of_its_seeds_unlike_a_rebuild`,
+  `follower_that_restarts_far_below_its_stored_tip_outlives_most_of_its_seeds`,
+  `checks/regressions/follower_restarted_twice_stalls.py`,
   `checks/regressions/follower_waits_for_retired_seeds.py`.

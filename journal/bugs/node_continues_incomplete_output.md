@@ -1,22 +1,26 @@
-# A node continued an incomplete file
+# A node continues an incomplete file (open)
 
 **Found by.** Admitted in the journal of an earlier round; a model wrote the script.
 
-**Symptom.** `node --output` continued a file that lacked 497 certificates of the network. `node --full-rebuild` had the
-opposite fault: it refused its own file at every start once any peer had supplied a certificate after its block.
+**Symptom.** `node --output` continued a file that lacked 497 certificates of the network.
 
-**Cause.** `--full-rebuild` decided whether a start compares the records with the certificates, whoever had written them.
+**Cause.** A record cannot gain a certificate in place, and only a full rebuild refuses a file that lacks one.
 
-**Fix.** `node` checks a file like `rebuild` when it first takes it over, with or without `--full-rebuild`, and exits 1 with
-the offset. The output checkpoint then records that a follower has accepted the file, so no restart depends on a late
-certificate. The mark follows the older fields, and a checkpoint without it counts as accepted, so an upgrade stops no node.
-A certificate that arrives after the node has written its record is logged as a warning.
+**What was done.** The node logs a warning with the first height whose certificate it holds, whenever that certificate arrives.
+That takes about 40 bytes for each interval with such a record. In an unchanged file, the warning waits for the scrub.
 
-**Rejected.** For that last case, each remedy is worse. Exiting or pausing the output lets one late certificate stop every
-follower. Truncating or inserting moves records that consumers have read, and one old certificate would rewrite 14 TB.
+**Attempts.**
 
-**Cost.** The first start on an existing file reads every record prefix, and waits for denials as `rebuild` does.
-`node --full-rebuild` no longer refuses a file that it has continued before; `rebuild` does.
+| Option | Result |
+| --- | --- |
+| Refuse the file when `node` first takes it over, and mark it as accepted in the output checkpoint | Built and undone. In the black-box check, a follower that had correctly written a block before its certificate was posted lost its data directory, and then exited 1 at every start. A node also never became ready on a complete file while most of its seeds were gone. |
+| Exit, or pause the output, whenever such a certificate arrives | Rejected. One late certificate would stop every follower. |
+| Truncate the file, or insert the certificate | Rejected. Records would move under their consumers, and one old certificate would rewrite 14 TB. |
 
-**Tests.** `node_refuses_an_incomplete_file_unless_it_has_continued_that_file_before`,
-`certificate_that_arrives_after_its_record_is_reported`, and `checks/regressions/node_continues_incomplete_output.py`.
+A file that was written too early and one that was written wrongly have the same bytes, so a refusal cannot spare the first.
+`node --full-rebuild` refuses both, so a service should drop that flag once its history is verified.
+
+**Tests.** `file_that_a_node_continues_has_every_certificate_of_the_network` is an expected failure.
+`existing_and_new_records_without_a_certificate_are_reported`, `certificate_that_arrives_after_its_record_is_reported` and
+`checks/regressions/node_continues_incomplete_output.py` cover the warning. The scripts `output_takeover_waits_for_retired_seeds`
+and `full_rebuild_continues_incomplete_output` failed with the attempt.

@@ -197,6 +197,7 @@ impl NodeConfig {
             coverage: self.coverage,
             has_seeds: !self.seeds.is_empty(),
             is_full_rebuild: self.is_full_rebuild || self.output.is_some(),
+            is_follower: !self.is_full_rebuild,
             allows_missing_certificates: self.allows_missing_certificates,
             random_seed: rand::random(),
         }

@@ -341,6 +341,7 @@ impl Node {
             sync_heights: 0..u64::MAX,
             has_seeds,
             is_full_rebuild: plan.is_rebuilding(),
+            is_follower: false,
             allows_missing_certificates: false,
             read_budget_bytes: budget.read_bytes,
             decode_budget_bytes: budget.decode_bytes,

@@ -83,6 +83,7 @@ impl OutputFixture {
         let (mut sink, needs) =
             open_output(&config, self.end_height, &self.chain.genesis, &self.harness.store)
                 .map_err(|error| error.to_string())?;
+        sink.set_startup_scrub_time(std::time::Duration::MAX);
         if self.requires_whole_scan {
             sink.require_whole_scan();
         }

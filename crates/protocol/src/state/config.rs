@@ -32,6 +32,8 @@ pub struct Config {
     pub has_seeds: bool,
     /// Whether the node verifies every body of history, even where it could copy its slice.
     pub is_full_rebuild: bool,
+    /// Whether the operator asked for no full rebuild, so that after a restart the output does not depend on the seeds.
+    pub is_follower: bool,
     /// Whether blocks are delivered without waiting for their optional certificates.
     pub allows_missing_certificates: bool,
     /// The memory for droplets and symbols. One epoch is always admitted, even if it is larger.

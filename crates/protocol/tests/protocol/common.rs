@@ -22,6 +22,7 @@ pub fn create_config() -> Config {
         sync_heights: 0..u64::MAX,
         has_seeds: true,
         is_full_rebuild: false,
+        is_follower: false,
         allows_missing_certificates: false,
         decode_budget_bytes: u64::MAX,
         split_alignment: Some(1024),

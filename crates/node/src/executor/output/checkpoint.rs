@@ -55,9 +55,6 @@ pub(super) struct Checkpoint {
     /// Where the scrub continues. It follows the other fields in the blob, where a migrated directory lacks it.
     #[serde(skip)]
     pub(super) scrub_cursor: Option<Position>,
-    /// True until a node that follows the tip has accepted the file. It follows `scrub_cursor`; earlier releases omit it.
-    #[serde(skip)]
-    pub(super) awaits_follower: bool,
 }
 
 impl Checkpoint {
@@ -65,12 +62,7 @@ impl Checkpoint {
     pub(super) fn load(store: &Store) -> Option<Self> {
         let bytes = store.read_blob(CHECKPOINT_BLOB).ok()??;
         let (checkpoint, remainder) = postcard::take_from_bytes(&bytes).ok()?;
-        let (scrub_cursor, remainder) = postcard::take_from_bytes(remainder).unwrap_or_default();
-        Some(Self {
-            scrub_cursor,
-            awaits_follower: postcard::from_bytes(remainder).unwrap_or(false),
-            ..checkpoint
-        })
+        Some(Self { scrub_cursor: postcard::from_bytes(remainder).unwrap_or(None), ..checkpoint })
     }
 }
 
@@ -125,7 +117,7 @@ impl SyncState {
         if let Err(error) = pending_calls.run_external_call("the output file", "sync", || self.sync_file()) {
             context.report_fatal(error.to_string());
         } else if !*self.has_failed.lock() {
-            let bytes = postcard::to_vec(&(&checkpoint, checkpoint.scrub_cursor, checkpoint.awaits_follower))
+            let bytes = postcard::to_vec(&(&checkpoint, checkpoint.scrub_cursor))
                 .expect("a Checkpoint has no unserializable field");
             let result = context.store.write_blob(CHECKPOINT_BLOB, &bytes);
             context.finish_background_task("saving the output checkpoint", result);

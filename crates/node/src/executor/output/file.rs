@@ -32,7 +32,6 @@ pub(super) struct FileSink {
     is_scanned: bool,
     scrubber: Scrubber,
     certificate_check: Option<CertificateCheck>,
-    is_follower: bool,
     /// Where a scan of one damaged region continues after that region.
     skip_target: Option<Position>,
     checkpointed_at: Instant,
@@ -66,10 +65,10 @@ impl FileSink {
         fadvise(&read_file, 0, None, Advice::DontNeed).map_err(io::Error::from)?;
         // A standard output that is an unlinked file has no canonical path.
         let canonical_path = path.canonicalize().unwrap_or_else(|_| path.into()).into_os_string();
+        sync_parent_directory(canonical_path.as_ref()).map_err(OutputFault::Sync)?;
         let saved = Checkpoint::load(store).filter(|saved| saved.canonical_path == canonical_path);
         let (version, file) = (FileVersion::read(&file)?, Arc::new(file));
         let is_own_file = saved.as_ref().is_some_and(|saved| saved.is_own_file);
-        let awaits_follower = saved.as_ref().is_none_or(|saved| !saved.is_own_file || saved.awaits_follower);
         let saved_height =
             saved.as_ref().filter(|_| is_own_file && version.length > 0).map(|saved| saved.first_height);
         let from_height = from_height.or(saved_height.filter(|&height| height < end_height)).unwrap_or(0);
@@ -107,7 +106,6 @@ impl FileSink {
             is_scanned: false,
             scrubber: Scrubber::new(first_record, scrub_cursor, position.offset),
             certificate_check: None,
-            is_follower: false,
             skip_target: None,
             checkpointed_at: Instant::now(),
             needs_rescan: false,
@@ -119,26 +117,21 @@ impl FileSink {
                 resume_position: position,
                 version,
                 scrub_cursor,
-                awaits_follower,
             },
         })
     }
 
-    pub(super) fn mark_follower(&mut self) {
-        self.is_follower = true;
-    }
-
     pub(super) fn require_certificates(&mut self) {
-        // A certificate may be posted after its block, which must not keep a follower from restarting.
-        if self.is_follower && !self.checkpoint.awaits_follower {
-            return;
-        }
         let position = Position { offset: 0, height: self.checkpoint.first_height };
         self.certificate_check = Some(CertificateCheck {
             position,
             unchanged_end_height: self.scanner.position.height,
             is_running: false,
         });
+    }
+
+    pub(super) fn set_startup_scrub_time(&mut self, time: Duration) {
+        self.scrubber.startup_time = time;
     }
 
     pub(super) fn require_whole_scan(&mut self) {
@@ -206,7 +199,6 @@ impl FileSink {
         }
         self.modify_file(Self::remove_torn_tail)?;
         (self.is_scanned, self.checkpoint.is_own_file) = (true, true);
-        self.checkpoint.awaits_follower &= !self.is_follower;
         self.queue_checkpoint(context);
         Ok(state)
     }
@@ -331,6 +323,15 @@ impl FileSink {
         let result = modify(self);
         self.checkpoint.version = FileVersion::read(&self.file)?;
         Ok(result?)
+    }
+}
+
+/// Makes the name of a new file durable, unless the user may not read its directory or the file system cannot sync one.
+fn sync_parent_directory(path: &Path) -> io::Result<()> {
+    use io::ErrorKind::{InvalidInput, PermissionDenied, Unsupported};
+    match File::open(path.parent().unwrap_or(path)).and_then(|directory| directory.sync_all()) {
+        Err(error) if matches!(error.kind(), PermissionDenied | InvalidInput | Unsupported) => Ok(()),
+        result => result,
     }
 }
 

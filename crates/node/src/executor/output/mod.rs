@@ -17,6 +17,7 @@ use std::os::fd::AsFd;
 use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use cistern_ledger::Genesis;
 use cistern_protocol::OutputNeeds;
@@ -183,13 +184,6 @@ impl Sink {
         Some(sink.from_height)
     }
 
-    /// Marks the node as one that keeps appending. Only the first such node to continue a file checks its certificates.
-    pub(crate) fn mark_follower(&mut self) {
-        if let SinkKind::File(_, sink) = &mut self.0 {
-            sink.mark_follower();
-        }
-    }
-
     /// Makes the scan of an output file refuse records that lack a certificate which the network keeps.
     pub(crate) fn require_certificates(&mut self) {
         if let SinkKind::File(_, sink) = &mut self.0 {
@@ -201,6 +195,13 @@ impl Sink {
     pub fn require_whole_scan(&mut self) {
         if let SinkKind::File(_, sink) = &mut self.0 {
             sink.require_whole_scan();
+        }
+    }
+
+    /// Replaces the time for which a start verifies an unchanged file, so that tests do not depend on the host's speed.
+    pub fn set_startup_scrub_time(&mut self, time: Duration) {
+        if let SinkKind::File(_, sink) = &mut self.0 {
+            sink.set_startup_scrub_time(time);
         }
     }
 

@@ -20,7 +20,7 @@ pub(super) struct Scrubber {
     first_record: Position,
     /// The start ends when either of these is used up.
     startup_bytes: u64,
-    startup_time: Duration,
+    pub(super) startup_time: Duration,
     paused_until: Instant,
 }
 

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use cistern_code::certificates::{HeightMask, get_interval};
+use cistern_code::certificates::get_interval;
 use rand::seq::IteratorRandom;
 use rangemap::RangeSet;
 
@@ -25,8 +25,8 @@ pub(super) struct MinorityOffers {
     /// One run of offered intervals for each subnet, so that many keys or claims get no more attempts, and the weight
     /// that the node had of its first interval.
     offers: BTreeMap<Subnet, (Range<u64>, u32)>,
-    /// The first interval of the current attempt, and the heights of which the node had a shard before it.
-    attempt: Option<(u64, HeightMask)>,
+    /// The first interval of the current attempt, and the weight that the node had of it before.
+    attempt: Option<(u64, u32)>,
     delay: Duration,
     retry_at: Duration,
 }
@@ -61,14 +61,13 @@ impl MinorityOffers {
         self.offers.retain(|_, (run, weight)| context.local.certificates.get_weight(run.start) == *weight);
         let subnet = *self.offers.keys().choose(&mut context.rng)?;
         let (intervals, _) = self.offers.remove(&subnet)?;
-        let summary = context.local.certificates.get_summary(intervals.start);
-        self.attempt = Some((intervals.start, summary.coded_heights));
+        self.attempt = Some((intervals.start, context.local.certificates.get_weight(intervals.start)));
         Some(intervals)
     }
 
     pub(super) fn end_attempt(&mut self, context: &Context) {
-        let Some((interval, coded_heights)) = self.attempt.take() else { return };
-        let has_adopted = context.local.certificates.get_summary(interval).coded_heights != coded_heights;
+        let Some((interval, weight)) = self.attempt.take() else { return };
+        let has_adopted = context.local.certificates.get_weight(interval) > weight;
         self.delay = if has_adopted {
             Duration::ZERO
         } else {

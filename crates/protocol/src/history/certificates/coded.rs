@@ -221,7 +221,8 @@ impl CodedCertificates {
                         is_offered && cached_heights.is_empty() || self.claimed_intervals.contains(&interval);
                     is_read && (is_claimed || !(summary.get_pruned_heights() - cached_heights).is_empty())
                 }
-                Goal::Adopt => is_offered && !is_read,
+                // A read follows an offer only until it has recovered something, and its stream may then pause.
+                Goal::Adopt => is_offered && (!is_read || !self.get_cached_heights(interval).is_empty()),
                 Goal::Prune => {
                     summary.excess_bytes > 0
                         && !is_read

@@ -285,7 +285,8 @@ impl Certificates {
         self.omissions.has_resumed |= !context.config.peering.is_temporary
             && initial_next_height > 0
             && output_heights.is_some_and(|heights| {
-                heights.start.saturating_add(MAX_FOLLOWING_LAG) >= initial_next_height
+                context.config.is_follower
+                    || heights.start.saturating_add(MAX_FOLLOWING_LAG) >= initial_next_height
             });
         self.remove_unneeded_queries(context);
         self.request_handovers(context);

@@ -249,6 +249,15 @@ fn restarted_follower_outlives_most_of_its_seeds_unlike_a_rebuild() {
 }
 
 #[test]
+fn follower_that_restarts_far_below_its_stored_tip_outlives_most_of_its_seeds() {
+    let config = Config { is_full_rebuild: true, is_follower: true, ..create_config() };
+    let mut harness = start_node(config, &[list_deniers(2)]).open_stream();
+    add_unreachable_seeds(&mut harness, 3, DialFailure::Rejected);
+    assert!(!harness.run_for(24 * SECOND).has_delivered);
+    assert!(harness.run_for(3 * SECOND).has_delivered);
+}
+
+#[test]
 fn slow_minority_holder_is_awaited_while_it_supplies_certificates() {
     for denier_count in [2, 20] {
         let mut harness =
@@ -368,18 +377,29 @@ fn sole_holder_of_certificates_delays_a_stream_for_a_bounded_time() {
     }
 }
 
+/// Runs a read for 36 s, while 64 of 214 peers each send a shard `interval_ms` after the last.
+fn read_staggered_shards(interval_ms: u64) -> Harness {
+    let mut holders = list_distinct_holders(&create_bundle(20, 0), 64);
+    for (holder, index) in holders.iter_mut().zip(1..) {
+        holder.shard_latency = Duration::from_millis(index * interval_ms);
+    }
+    let mut harness = start_read(&[holders, list_deniers(150)]);
+    harness.run_for(36 * SECOND);
+    harness
+}
+
 #[test]
 fn minority_of_shard_holders_is_awaited_for_a_bounded_time_while_its_shards_arrive() {
-    for (interval_ms, expects_certificate) in [(300, true), (900, false)] {
-        let mut holders = list_distinct_holders(&create_bundle(20, 0), 64);
-        for (holder, index) in holders.iter_mut().zip(1..) {
-            holder.shard_latency = Duration::from_millis(index * interval_ms);
-        }
-        let mut harness = start_read(&[holders, list_deniers(150)]);
-        harness.run_for(36 * SECOND);
-        assert!(harness.has_delivered && !harness.is_unavailable);
-        assert_eq!(harness.has_delivered_certificate, expects_certificate);
-    }
+    assert!(read_staggered_shards(300).has_delivered_certificate);
+    let harness = read_staggered_shards(900);
+    assert!(harness.has_delivered && !harness.is_unavailable);
+}
+
+#[test]
+#[should_panic(expected = "known issue: shards_renew_no_wait")]
+fn slowly_arriving_shards_of_a_minority_are_awaited() {
+    let harness = read_staggered_shards(900);
+    assert_eq!(harness.has_delivered, harness.has_delivered_certificate, "known issue: shards_renew_no_wait");
 }
 
 #[test]

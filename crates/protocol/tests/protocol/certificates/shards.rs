@@ -327,3 +327,38 @@ fn small_bundle_is_adopted_although_most_announcements_are_stale() {
     harness.events.extend((2..=100).map(|index| receive_announcement(index, stale_announcement.clone())));
     assert_eq!(harness.run_for(RUN_TIME / 4).decoded_bundles.first(), Some(&(bundle.get_root(), false)));
 }
+
+#[test]
+fn attempt_that_stores_a_bundle_raw_does_not_delay_the_next_one() {
+    let create_summary = |heights: &[u64]| IntervalSummary {
+        raw_heights: heights.iter().copied().collect(),
+        ..Default::default()
+    };
+    let peers = [list_distinct_holders(&create_bundle(20, 0), 10), vec![ScriptedPeer::default(); 20]];
+    let mut harness = Harness::new(create_summary(&[30]), false, &peers);
+    let request_count = harness.run_for(RUN_TIME / 4).shard_request_count;
+    harness
+        .events
+        .push_back(create_outcome(CertificateOutcome::Changed(vec![(0, create_summary(&[1, 30]))])));
+    assert!(harness.run_for(RUN_TIME / 4).shard_request_count > request_count);
+}
+
+#[test]
+fn paused_stream_does_not_hide_a_later_bundle_of_its_interval() {
+    let bundles = [create_bundle(10, 0), create_bundle(20, 0)];
+    let [summary, later_summary] = [0, 1]
+        .map(|index| IntervalSummary { coded_heights: bundles[index].get_heights(), ..Default::default() });
+    // The harness finishes no delivery.
+    let mut harness = Harness::new(summary, true, &[list_distinct_holders(&bundles[0], 70)]).open_stream();
+    assert!(harness.run_for(RUN_TIME / 4).has_delivered_certificate);
+
+    harness.peers = list_distinct_holders(&bundles[1], 70);
+    let announcement = Announcement {
+        slice_epochs: [0..300; 1].into(),
+        certificate_weight: later_summary.compute_weight(0).into(),
+        clock_unix_ms: 1,
+        ..Default::default()
+    };
+    harness.events.extend((1..=70).map(|index| receive_announcement(index, announcement.clone())));
+    assert!(harness.run_for(RUN_TIME / 4).decoded_bundles.contains(&(bundles[1].get_root(), false)));
+}
