@@ -6,9 +6,9 @@
   first block without a certificate.
 - **Cause:** the protocol treats every node with an output as a full rebuild, for which unreached seeds are silent witnesses until
   the output is near a live tip.
-- **Fix:** that does not apply to a restarted `node`. With `--full-rebuild`, it ends once the output is near the tip that was
-  stored at the start.
-- **Failed attempt:** that second rule for every node, which stalled again after two quick restarts.
+- **Fix:** that does not apply to a restarted `node` without `--full-rebuild`.
+- **Failed attempt:** ending it once the output is near the tip that was stored at the start. That stalled again after two quick
+  restarts, and made a restarted full rebuild omit certificates (`checks/regressions/restarted_full_rebuild_omits_certificates.py`).
 - **Cost:** such a node waits only 25 s for those seeds.
 - **Tests:** `restarted_follower_outlives_most_of_its_seeds_unlike_a_rebuild`,
   `follower_that_restarts_far_below_its_stored_tip_outlives_most_of_its_seeds`,

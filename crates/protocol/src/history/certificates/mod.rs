@@ -269,6 +269,7 @@ impl Certificates {
         is_review_due: bool,
     ) {
         let initial_next_height = *self.initial_next_height.get_or_insert(context.local.get_next_height());
+        self.omissions.has_resumed = context.config.is_follower && initial_next_height > 0;
         if is_review_due {
             context.requests.polls.schedule_poll(Requester::Certificates);
             self.catch_up.update(context, &self.sync, self.coded.is_adopting());
@@ -282,12 +283,6 @@ impl Certificates {
         let output_heights = self.needed_heights[Consumer::Output as usize].first();
         self.omissions.has_reached_tip |=
             output_heights.is_some_and(|heights| is_live(context, heights.start));
-        self.omissions.has_resumed |= !context.config.peering.is_temporary
-            && initial_next_height > 0
-            && output_heights.is_some_and(|heights| {
-                context.config.is_follower
-                    || heights.start.saturating_add(MAX_FOLLOWING_LAG) >= initial_next_height
-            });
         self.remove_unneeded_queries(context);
         self.request_handovers(context);
         let Self { coded, omissions, sync, needed_heights, wait_start_times, .. } = self;

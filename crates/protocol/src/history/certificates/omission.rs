@@ -107,7 +107,7 @@ pub(super) struct Omissions {
     pub(super) queries: BTreeMap<(u64, Consumer), Query>,
     /// Seeds may leave once the output has reached the tip, so only the queries before that await them.
     pub(super) has_reached_tip: bool,
-    /// Whether a node that keeps running was restarted, and is a follower or has delivered the tip that it had stored.
+    /// Whether the node is a follower that had headers at its start.
     pub(super) has_resumed: bool,
     /// The drawn claimants of a full rebuild. They may leave before its output reaches their certificates.
     rebuild_claimants: Claimants,

@@ -237,14 +237,13 @@ fn output_that_has_reached_the_tip_does_not_await_its_seeds() {
 
 #[test]
 fn restarted_follower_outlives_most_of_its_seeds_unlike_a_rebuild() {
-    for is_temporary in [false, true] {
+    for is_follower in [false, true] {
         // At this block interval, the stored tip is not live.
-        let mut config = Config { is_full_rebuild: true, block_interval_ms: 1, ..create_config() };
-        config.peering.is_temporary = is_temporary;
+        let config = Config { is_full_rebuild: true, is_follower, block_interval_ms: 1, ..create_config() };
         let mut harness = start_node(config, &[list_deniers(2)]);
         add_unreachable_seeds(&mut harness, 3, DialFailure::Rejected);
         assert!(!harness.open_read(StreamId::OUTPUT, 298).run_for(24 * SECOND).has_delivered);
-        assert_eq!(harness.run_for(3 * SECOND).has_delivered, !is_temporary);
+        assert_eq!(harness.run_for(3 * SECOND).has_delivered, is_follower);
     }
 }
 
