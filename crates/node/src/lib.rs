@@ -18,6 +18,7 @@ mod import;
 mod machine_memory;
 pub mod manifests;
 mod node;
+mod read_spool;
 mod seeds;
 mod single_read;
 mod transport;

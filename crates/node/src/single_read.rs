@@ -6,12 +6,14 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures_util::TryStreamExt;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use crate::block_stream::{BlockStream, BodyInfo, StreamError, StreamRequest};
 use crate::budget::Budget;
 use crate::driver::MAX_READ_COUNT;
 use crate::handle::NodeHandle;
+use crate::read_spool::{ReadSpool, SpooledPieces};
 
 /// Reads of one block reserve at most one part in this many of the memory limit. Fetched blocks are mostly in the
 /// cache of historic reads, which has a budget already.
@@ -40,6 +42,7 @@ pub(crate) struct ReadLimits {
     /// Separate budgets, so that a read from the disk never waits for one from peers.
     stored_budget: Budget,
     fetched_budget: Budget,
+    spool: Arc<ReadSpool>,
     /// The open reads of the library. Those of the API are bounded by its connections.
     library_slots: Arc<Semaphore>,
     /// Aborts the API's stalled streams when the limit on streams refuses one, or when a read waits for long.
@@ -53,6 +56,7 @@ impl ReadLimits {
         Self {
             stored_budget: create_budget(STORED_READ_MEMORY_DIVISOR, STORED_READ_COUNT),
             fetched_budget: create_budget(FETCHED_READ_MEMORY_DIVISOR, MAX_READ_COUNT - STORED_READ_COUNT),
+            spool: Arc::default(),
             library_slots: Arc::new(Semaphore::new(MAX_READ_COUNT)),
             stream_contention: Notify::new(),
         }
@@ -162,7 +166,7 @@ impl LoadedRecord {
     }
 
     /// If the client stalls or other reads need the memory, the record is dropped, and loaded again when the client
-    /// continues. It ends early if `sender` has no receiver.
+    /// continues. The rest of a fetched body waits on disk instead, if that works. It ends early if `sender` has no receiver.
     pub(crate) async fn send_body(
         mut self,
         sender: &mpsc::Sender<Bytes>,
@@ -183,12 +187,33 @@ impl LoadedRecord {
                     break;
                 }
             }
-            drop(self);
+            if let Some(pieces) = self.release_memory(sent_bytes).await {
+                send_spooled_pieces(pieces, sender, &on_progress, &mut sent_bytes).await;
+            }
             if sent_bytes == body_bytes || sender.reserve().await.is_err() {
                 return Ok(());
             }
             self = Self::load(node.clone(), height).await?;
         }
+    }
+
+    /// Drops the record. Returns its body from `offset` on, if that was fetched and the spool takes it.
+    async fn release_memory(self, offset: usize) -> Option<SpooledPieces> {
+        let (byte_count, end) = (self.body_bytes - offset, self.count_bytes());
+        if byte_count == 0 || self.fetch_time.is_none() {
+            return None;
+        }
+        let write_pieces = move || {
+            let pieces =
+                (end - byte_count..end).step_by(PIECE_BYTES).map(|start| self.copy_bytes(start, PIECE_BYTES));
+            self.node.read_limits.spool.clone().write_pieces(
+                &self.node.data_directory,
+                byte_count as u64,
+                pieces,
+            )
+        };
+        let result = spawn_blocking(write_pieces).await.ok()?;
+        result.inspect_err(|error| tracing::debug!(%error, "cannot spool a fetched body")).ok()
     }
 
     /// Sends the body from `offset` to `end_offset`, and advances `offset`, until the client stalls.
@@ -207,6 +232,22 @@ impl LoadedRecord {
             *offset += byte_count;
             on_progress();
         }
+    }
+}
+
+/// Sends `pieces` and advances `offset`, until they end, one is unreadable or `sender` has no receiver.
+async fn send_spooled_pieces(
+    mut pieces: SpooledPieces,
+    sender: &mpsc::Sender<Bytes>,
+    on_progress: impl Fn(),
+    offset: &mut usize,
+) {
+    while let Ok(slot) = sender.reserve().await
+        && let Ok((Some(Ok(piece)), rest)) = spawn_blocking(move || (pieces.next(), pieces)).await
+    {
+        (pieces, *offset) = (rest, *offset + piece.len());
+        slot.send(piece);
+        on_progress();
     }
 }
 
