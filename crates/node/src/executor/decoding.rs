@@ -69,12 +69,18 @@ pub(super) struct EpochDecoder {
 }
 
 impl EpochDecoder {
-    pub(super) fn open(context: &Context, epoch: u64, slice: Option<SliceId>) -> Result<Self, HostError> {
+    pub(super) fn open(
+        context: &Context,
+        epoch: u64,
+        slice: Option<SliceId>,
+        is_on_disk: bool,
+    ) -> Result<Self, HostError> {
         let layout = context.load_layout(epoch)?;
         let (symbol_count, symbol_bytes) =
             (usize::from(layout.get_symbol_count()), layout.get_symbol_bytes());
         let is_oversized = (symbol_count * symbol_bytes) as u64 > context.options.decode_budget_bytes;
-        let max_resident_count = if is_oversized { 0 } else { symbol_count + EXTRA_RESIDENT_COUNT };
+        let max_resident_count =
+            if is_oversized || is_on_disk { 0 } else { symbol_count + EXTRA_RESIDENT_COUNT };
         let scratch = Arc::new(ScratchFile::new(
             context.options.scratch_directory.clone(),
             symbol_bytes,
@@ -257,7 +263,8 @@ impl DecodedSymbols {
     /// Stores the bodies of the epoch that are not held raw.
     pub(super) fn store_missing_bodies(&self, context: &Context) -> Result<(), HostError> {
         for heights in context.store.get_raw_heights().gaps(&self.layout.get_heights()) {
-            for header in context.store.read_headers(heights)? {
+            for height in heights {
+                let header = self.layout.load_header(height)?;
                 let _permit = context.acquire_body_permit();
                 let bytes = Bytes::from_owner(self.copy_body(header.height, &context.pool)?);
                 let body = VerifiedBody::verify(&*context.genesis.ledger, &header, bytes);

@@ -50,7 +50,8 @@ impl Executor {
             Job::DiscardPieces(height) => self
                 .context
                 .spawn_task(&self.chain_worker, move |context| context.pieces.discard_pieces(height)),
-            Job::OpenDecoder { epoch, slice } => self.open_decoder(epoch, slice),
+            Job::OpenDecoder { epoch, slice } => self.open_decoder(epoch, slice, false),
+            Job::OpenDiskDecoder { epoch, slice } => self.open_decoder(epoch, slice, true),
             Job::Decode { epoch, droplet, source, payload } => {
                 self.spawn_decoder_job(epoch, move |context, decoders| {
                     let events = decoders
@@ -167,9 +168,9 @@ impl Executor {
         });
     }
 
-    fn open_decoder(&self, epoch: u64, slice: Option<SliceId>) {
+    fn open_decoder(&self, epoch: u64, slice: Option<SliceId>, is_on_disk: bool) {
         self.spawn_decoder_job(epoch, move |context, decoders| {
-            let result = EpochDecoder::open(context, epoch, slice).and_then(|mut decoder| {
+            let result = EpochDecoder::open(context, epoch, slice, is_on_disk).and_then(|mut decoder| {
                 decoder.add_raw_symbols(context, epoch)?;
                 Ok(decoders.entry(epoch).insert_entry(decoder).get().describe_state())
             });

@@ -41,6 +41,8 @@ pub(crate) struct Admission {
     pub(crate) read_ranges: Vec<Range<u64>>,
     /// Those of `whole_epochs` that only slow consumers claim. They yield to an audit or a repair.
     pub(crate) idle_epochs: Vec<u64>,
+    /// The one of `whole_epochs` that has no memory, and is decoded on disk instead.
+    pub(crate) disk_epoch: Option<u64>,
 }
 
 /// The work that takes memory from the epochs that nothing waits for.
@@ -100,7 +102,14 @@ pub(crate) fn admit_epochs(
                 && (rebuild.is_complete(window.next_epoch) || local.has_all_bodies(window.next_epoch))
         });
     let rebuilding_count = windows.iter().filter(|window| !window.whole_epochs.is_empty()).count();
-    let mut decoder_count = 0;
+    let (mut decoder_count, mut disk_epoch) = (0, None);
+    let is_output_epoch = |epoch| windows.iter().any(|window| window.is_output && window.next_epoch == epoch);
+    let has_failed_read = |epoch| {
+        !is_output_epoch(epoch)
+            && windows
+                .iter()
+                .any(|window| window.needs_rebuild && window.chunk.is_some() && window.next_epoch == epoch)
+    };
     for (claim, epoch) in claims {
         // The epochs that wait for a paused consumer must leave a decoder for each other consumer's next epoch.
         let needs_decoder =
@@ -134,12 +143,22 @@ pub(crate) fn admit_epochs(
         {
             continue;
         }
+        // The output may keep its memory for ever, while the epoch of another failed read frees its own.
+        let waits_for_output = || {
+            has_failed_read(epoch)
+                && whole_epochs.iter().copied().any(is_output_epoch)
+                && !whole_epochs.iter().copied().any(has_failed_read)
+        };
         if whole_epochs.is_empty() || free_bytes >= required_bytes {
-            idle_epochs.extend(is_idle.then_some(epoch));
             free_bytes = free_bytes.saturating_sub(epoch_bytes);
-            decoder_count += usize::from(needs_decoder);
-            whole_epochs.push(epoch);
+        } else if disk_epoch.is_none() && (rebuild.is_on_disk(epoch) || waits_for_output()) {
+            disk_epoch = Some(epoch);
+        } else {
+            continue;
         }
+        idle_epochs.extend(is_idle.then_some(epoch));
+        decoder_count += usize::from(needs_decoder);
+        whole_epochs.push(epoch);
     }
 
     let raw_heights = &local.get_inventory().raw_heights;
@@ -150,7 +169,7 @@ pub(crate) fn admit_epochs(
     let read_ranges = (windows.iter().filter(|window| !window.needs_rebuild && !is_served(window)))
         .filter_map(|window| window.chunk.clone().filter(|chunk| !raw_heights.contains(&chunk.start)))
         .collect();
-    Admission { whole_epochs, read_ranges, idle_epochs }
+    Admission { whole_epochs, read_ranges, idle_epochs, disk_epoch }
 }
 
 fn list_claims(window: &StreamWindow, rebuild: &Rebuild) -> impl Iterator<Item = (Claim, u64)> {

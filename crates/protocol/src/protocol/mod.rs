@@ -280,7 +280,7 @@ impl Protocol {
         if context.slice != slice {
             self.announcer.refresh(context);
         }
-        self.rebuild.poll(context, &self.needs.coded_epochs, &self.streams, is_tick);
+        self.rebuild.poll(context, &self.needs.coded_epochs, self.needs.disk_epoch, &self.streams, is_tick);
         self.bodies.poll_deferred(context);
         if !self.serving.has_bulk_backlog() {
             self.rebuild.offer_symbols(context);
@@ -355,6 +355,7 @@ impl Protocol {
             let has_memory = coded_index.is_some_and(|index| {
                 let epochs = needs.coded_epochs[..=index].iter().filter_map(|&epoch| local.get_epoch(epoch));
                 index == 0
+                    || rebuild.is_on_disk(epoch)
                     || epochs.map(|epoch| epoch.body_bytes).sum::<u64>() <= context.config.decode_budget_bytes
             });
             let is_raw = epoch == local.get_epoch_count()

@@ -36,6 +36,8 @@ const MAX_WAITING_PARTIAL_COUNT: usize = 2;
 pub(crate) struct Needs {
     pub(crate) coded_epochs: Vec<u64>,
     pub(crate) raw_epochs: Vec<u64>,
+    /// See [`Admission::disk_epoch`].
+    pub(crate) disk_epoch: Option<u64>,
     pub(crate) reads: ReadNeeds,
     /// Set by the caller before [`Self::update`].
     pub(crate) preemption: Preemption,
@@ -65,8 +67,9 @@ impl Needs {
         let store_epochs =
             iter_store_epochs(context, rebuild, deferred_epochs, &self.preemption.postponed_epochs)
                 .filter(|&epoch| !streams.is_epoch_unscanned(&context.local, epoch));
-        let Admission { whole_epochs, read_ranges, idle_epochs } =
+        let Admission { whole_epochs, read_ranges, idle_epochs, disk_epoch } =
             admit_epochs(context, streams, rebuild, slices, store_epochs, &self.preemption);
+        self.disk_epoch = disk_epoch;
         self.idle_epochs = idle_epochs.into_iter().map(|epoch| epoch..epoch + 1).collect();
         (self.coded_epochs, self.raw_epochs, self.reads.ranges) = (Vec::new(), Vec::new(), read_ranges);
         let is_raw_trusted = context.get_time() >= self.raw_distrusted_until;

@@ -71,6 +71,13 @@ pub enum Job {
         /// The slice to encode from the symbols as they are verified, if the node lacks it.
         slice: Option<SliceId>,
     },
+    /// Like [`Job::OpenDecoder`], but the decoder keeps its payloads in a scratch file even if the epoch is small.
+    OpenDiskDecoder {
+        /// The epoch's index.
+        epoch: u64,
+        /// As in [`Job::OpenDecoder`].
+        slice: Option<SliceId>,
+    },
     /// Give a droplet to an open decoder. Gives [`Outcome::Decoded`].
     Decode {
         /// The epoch's index.

@@ -68,7 +68,7 @@ impl Executor {
                 self.partial_bodies.remove(&height);
                 return None;
             }
-            Job::OpenDecoder { epoch, .. } => {
+            Job::OpenDecoder { epoch, .. } | Job::OpenDiskDecoder { epoch, .. } => {
                 let symbols = chain.get_epoch(epoch);
                 let result = disk.map(|()| {
                     let mut decoder =

@@ -121,7 +121,9 @@ fn estimate_cost(chain: &Chain, job: &Job) -> (Worker, u64) {
         | Job::StoreBodies { payload, .. }
         | Job::StorePiece { payload, .. } => (Worker::Chain, payload.len() as u64 / STORE_BYTES_PER_NS),
         Job::LoadBodyLengths(_) | Job::DiscardPieces(_) => (Worker::Chain, 0),
-        Job::OpenDecoder { .. } | Job::CloseDecoder(_) | Job::Read(_) => (Worker::Decode, 0),
+        Job::OpenDecoder { .. } | Job::OpenDiskDecoder { .. } | Job::CloseDecoder(_) | Job::Read(_) => {
+            (Worker::Decode, 0)
+        }
         Job::Decode { payload, .. } => (Worker::Decode, payload.len() as u64 / DECODE_BYTES_PER_NS),
         Job::Solve { .. } => (Worker::Decode, 10 * MILLISECOND_NS),
         Job::StoreSlice { origin: BlockOrigin::Decoder(_), .. }

@@ -14,7 +14,12 @@ const MAX_FAILURE_DELAY: Duration = Duration::from_secs(150);
 
 impl Rebuild {
     /// Closes the decoders that are not among `epochs`, that must start again, or that the first epoch displaces.
-    pub(super) fn close_unneeded_fetches(&mut self, context: &mut Context, epochs: &[u64]) {
+    pub(super) fn close_unneeded_fetches(
+        &mut self,
+        context: &mut Context,
+        epochs: &[u64],
+        disk_epoch: Option<u64>,
+    ) {
         // The status names the cause for the whole delay.
         self.failure.take_if(|_| context.get_time() >= self.retry_at);
         if let Some(error) = &self.failure {
@@ -26,8 +31,11 @@ impl Rebuild {
         }
         self.restarted.retain(|epoch, _| epochs.contains(epoch));
         let displaced_epoch = self.find_displaced_epoch(context, epochs);
-        let is_unneeded =
-            |fetch: &&EpochFetch| !epochs.contains(&fetch.epoch) || displaced_epoch == Some(fetch.epoch);
+        let is_unneeded = |fetch: &&EpochFetch| {
+            !epochs.contains(&fetch.epoch)
+                || displaced_epoch == Some(fetch.epoch)
+                || disk_epoch == Some(fetch.epoch) && !fetch.is_on_disk
+        };
         let unneeded = self.fetches.values().filter(|fetch| fetch.is_open).filter(is_unneeded);
         for epoch in unneeded.map(|fetch| fetch.epoch).collect::<Vec<_>>() {
             self.close_fetch(context, epoch);
@@ -48,7 +56,7 @@ impl Rebuild {
     pub(super) fn close_fetch(&mut self, context: &mut Context, epoch: u64) {
         let Some(fetch) = self.fetches.remove(&epoch) else { return };
         fetch.cancel_requests(context, |_| true);
-        self.closing.push((epoch, fetch.get_used_bytes()));
+        self.closing.push((epoch, fetch.get_resident_bytes()));
         context.actions.run_job(Job::CloseDecoder(epoch));
     }
 
@@ -75,7 +83,7 @@ impl Rebuild {
         let first_bytes = context.local.get_epoch(first_epoch)?.body_bytes;
         let share_bytes = context.config.decode_budget_bytes.saturating_sub(first_bytes);
         let holdings = later_epochs.iter().filter_map(|epoch| {
-            let fetch = self.fetches.get(epoch)?;
+            let fetch = self.fetches.get(epoch).filter(|fetch| !fetch.is_on_disk)?;
             let held_bytes = fetch.get_total_bytes() - fetch.get_missing_bytes();
             (held_bytes > 0).then_some((*epoch, held_bytes))
         });

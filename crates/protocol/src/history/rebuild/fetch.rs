@@ -61,6 +61,8 @@ pub(super) struct EpochFetch {
     pub(super) symbol_count: u16,
     /// Whether the executor has created the decoder.
     pub(super) is_open: bool,
+    /// Whether it was opened by [`Job::OpenDiskDecoder`].
+    pub(super) is_on_disk: bool,
     /// The slice that the decoder encodes as the symbols pass.
     pub(super) encoded_slice: Option<SliceId>,
     pub(super) plan: PeelPlan,
@@ -97,6 +99,7 @@ impl EpochFetch {
             symbol_bytes: summary.body_bytes.div_ceil(symbol_count.into()),
             symbol_count,
             is_open: false,
+            is_on_disk: false,
             encoded_slice: (!context.local.has_slice(summary.index)).then_some(context.slice),
             plan: PeelPlan::new(context.create_graph(&summary)),
             offers: Offers::default(),
@@ -134,6 +137,13 @@ impl EpochFetch {
     /// The memory that symbols and droplets take now, those requested included.
     pub(super) fn get_used_bytes(&self) -> u64 {
         self.get_total_bytes() - self.get_unknown_bytes() + self.symbol_bytes * self.attempts.len() as u64
+    }
+
+    /// The part of [`Self::get_used_bytes`] that counts against the decode budget.
+    pub(super) fn get_resident_bytes(&self) -> u64 {
+        let pending_bytes =
+            self.symbol_bytes * self.attempts.len().saturating_sub(self.retained_count) as u64;
+        if self.is_on_disk { pending_bytes } else { self.get_used_bytes() }
     }
 
     pub(super) fn get_retained_bytes(&self) -> u64 {

@@ -33,10 +33,18 @@ const MAX_REPLACED_LINK_SHARE: f64 = 0.02;
 const MAX_WAIT_S: f64 = 3.0;
 
 impl Rebuild {
-    /// Works on `epochs`, which are in order of priority, and closes all other decoders.
-    pub(crate) fn poll(&mut self, context: &mut Context, epochs: &[u64], streams: &Streams, is_tick: bool) {
-        self.close_unneeded_fetches(context, epochs);
-        let active_epochs = self.divide_memory(context, epochs, streams);
+    /// Works on `epochs`, which are in order of priority, and closes all other decoders. `disk_epoch` is the one of them
+    /// that has no memory.
+    pub(crate) fn poll(
+        &mut self,
+        context: &mut Context,
+        epochs: &[u64],
+        disk_epoch: Option<u64>,
+        streams: &Streams,
+        is_tick: bool,
+    ) {
+        self.close_unneeded_fetches(context, epochs, disk_epoch);
+        let active_epochs = self.divide_memory(context, epochs, disk_epoch, streams);
         let Some(first_epoch) = active_epochs.first() else { return };
         if is_tick {
             self.holders.droplet_bytes = self.fetches[first_epoch].symbol_bytes;
@@ -93,8 +101,14 @@ impl Rebuild {
     ///
     /// Each epoch reserves its whole size before a later one gets any, so the first can always finish once
     /// the closed decoders are freed.
-    fn divide_memory(&mut self, context: &mut Context, epochs: &[u64], streams: &Streams) -> Vec<u64> {
-        let mut committed_bytes: u64 = self.fetches.values().map(EpochFetch::get_used_bytes).sum();
+    fn divide_memory(
+        &mut self,
+        context: &mut Context,
+        epochs: &[u64],
+        disk_epoch: Option<u64>,
+        streams: &Streams,
+    ) -> Vec<u64> {
+        let mut committed_bytes: u64 = self.fetches.values().map(EpochFetch::get_resident_bytes).sum();
         committed_bytes += context.slice_backlog.count_bytes();
         committed_bytes += self.closing.iter().map(|(_, byte_count)| byte_count).sum::<u64>();
         let mut active_epochs = Vec::new();
@@ -111,28 +125,44 @@ impl Rebuild {
                     context.local.get_epoch(epoch).filter(|_| has_bodies).map_or(0, |epoch| epoch.body_bytes);
                 // The complete epochs may wait for another consumer, which need never read them.
                 let is_due = may_open || streams.is_epoch_next(&context.local, epoch);
-                let has_capacity = self.fetches.len() < MAX_OPEN_EPOCHS && free_bytes > initial_bytes;
+                let is_on_disk = disk_epoch == Some(epoch);
+                let has_capacity =
+                    self.fetches.len() < MAX_OPEN_EPOCHS && (is_on_disk || free_bytes > initial_bytes);
                 if is_store_ready && (is_unlimited || is_due && has_capacity) {
-                    self.open_fetch(context, epoch);
+                    self.open_fetch(context, epoch, is_on_disk);
                 }
                 may_open = false;
                 continue;
             };
             let used_bytes = fetch.get_used_bytes();
-            committed_bytes += fetch.get_total_bytes().saturating_sub(used_bytes);
+            if !fetch.is_on_disk {
+                committed_bytes += fetch.get_total_bytes().saturating_sub(used_bytes);
+            }
             may_open &= used_bytes > 0 || fetch.is_stalled;
             if fetch.is_open && !fetch.is_complete() {
-                fetch.allowance_bytes = if is_unlimited { u64::MAX } else { used_bytes + free_bytes };
+                fetch.allowance_bytes =
+                    if is_unlimited || fetch.is_on_disk { u64::MAX } else { used_bytes + free_bytes };
                 active_epochs.push(epoch);
             }
         }
         active_epochs
     }
 
-    fn open_fetch(&mut self, context: &mut Context, epoch: u64) {
+    /// Whether `epoch` is being decoded on disk because others have its memory.
+    pub(crate) fn is_on_disk(&self, epoch: u64) -> bool {
+        self.fetches.get(&epoch).is_some_and(|fetch| fetch.is_on_disk)
+    }
+
+    fn open_fetch(&mut self, context: &mut Context, epoch: u64, is_on_disk: bool) {
         let Some(&summary) = context.local.get_epoch(epoch) else { return };
-        let fetch = EpochFetch::new(context, summary);
-        context.actions.run_job(Job::OpenDecoder { epoch, slice: fetch.encoded_slice });
+        let fetch = EpochFetch { is_on_disk, ..EpochFetch::new(context, summary) };
+        let slice = fetch.encoded_slice;
+        let job = if is_on_disk {
+            Job::OpenDiskDecoder { epoch, slice }
+        } else {
+            Job::OpenDecoder { epoch, slice }
+        };
+        context.actions.run_job(job);
         self.fetches.insert(epoch, fetch);
     }
 }

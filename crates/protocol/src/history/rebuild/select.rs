@@ -77,6 +77,7 @@ impl EpochFetch {
             && context.decoding_count.saturating_sub(1) * self.symbol_bytes
                 < MAX_DECODING_BYTES.min(context.config.decode_budget_bytes / 4 + 1)
             && self.get_used_bytes() < self.allowance_bytes
+            && (!self.is_on_disk || self.get_resident_bytes() <= context.config.read_budget_bytes)
     }
 
     /// Takes the requests that would end after `late_s` out of the plan, and reconsiders every free peer.

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use cistern_protocol::*;
+use rangemap::RangeSet;
 
 use super::network::Behavior::*;
 use super::network::*;
@@ -42,11 +43,12 @@ fn each_stream_gets_its_epoch_beside_consumers_that_have_stopped_reading() {
     }
 }
 
-#[test]
-fn nearly_raw_epoch_is_completed_before_a_stream_reaches_it() {
+/// Returns the epochs with a slice, once a node has run beside a stream that waits 8 epochs before the last one.
+fn mint_last_slice_beside_stream(is_nearly_raw: bool) -> RangeSet<u64> {
     let last_epoch = EPOCH_COUNT - 1;
     let first_height = last_epoch * BLOCKS_PER_EPOCH;
-    let raw_heights = create_set(first_height..first_height + 1);
+    let raw_heights =
+        if is_nearly_raw { create_set(first_height..first_height + 1) } else { RangeSet::new() };
     let inventory = Inventory { raw_heights, ..create_saved_inventory(last_epoch) };
     let mut network = Network::with_config(EPOCH_COUNT, inventory, |config| {
         // One consumer reserves 8 MiB.
@@ -57,7 +59,19 @@ fn nearly_raw_epoch_is_completed_before_a_stream_reaches_it() {
     network
         .add_holders(0..10, Honest)
         .edit_announcements(|announcement| announcement.slice_epochs = create_set(last_epoch..EPOCH_COUNT));
-    assert_eq!(network.run_for(4).inventory.slice_epochs, create_set(0..EPOCH_COUNT));
+    network.run_for(4).inventory.slice_epochs.clone()
+}
+
+#[test]
+fn nearly_raw_epoch_is_completed_before_a_stream_reaches_it() {
+    assert_eq!(mint_last_slice_beside_stream(true), create_set(0..EPOCH_COUNT));
+}
+
+#[test]
+#[should_panic(expected = "known issue: the new epoch waits for the stream")]
+fn missing_epoch_is_fetched_before_a_stream_reaches_it() {
+    let epochs = mint_last_slice_beside_stream(false);
+    assert_eq!(epochs, create_set(0..EPOCH_COUNT), "known issue: the new epoch waits for the stream");
 }
 
 /// Streams `streamed_count` of the 32 large blocks that follow 4,000 small ones in an epoch. Returns the heights that
@@ -134,4 +148,76 @@ fn partial_read_of_large_blocks_is_not_sized_by_the_mean_block() {
 fn few_blocks_with_most_bytes_of_an_epoch_are_rebuilt() {
     let (deliveries, is_rebuilt) = stream_large_blocks(32);
     assert!(is_rebuilt && deliveries.len() <= 1, "{deliveries:?}, {is_rebuilt}");
+}
+
+/// Reads one block beside an output that has the memory of the only epoch that fits, and never finishes a delivery.
+/// No peer supplies a droplet, so the partial read fails. Returns the action that ends the read.
+fn read_beside_paused_output(is_decodable: bool) -> Option<Action> {
+    const SYMBOL_BYTES: u64 = 256 << 10;
+    let config = Config { decode_budget_bytes: 1024 * SYMBOL_BYTES, ..create_config() };
+    let mut stored = create_stored_state(101, create_saved_inventory(2));
+    stored.epochs.truncate(2);
+    stored.epochs[1].last_height = 100;
+    let map = SymbolMap { symbol_bytes: SYMBOL_BYTES, first_height: 1, block_symbols: vec![0..8; 100] };
+    let mut node = Protocol::new(get_clocks(Duration::ZERO), config, stored);
+    let mut events = vec![
+        Event::StreamOpened { stream: StreamId::OUTPUT, heights: 0..101 },
+        Event::StreamOpened { stream: StreamId(1), heights: 50..51 },
+    ];
+    for now in (0..Duration::from_secs(90).div_duration_f64(STEP) as u32).map(|step| get_clocks(STEP * step))
+    {
+        events.drain(..).for_each(|event| node.handle_event(now, event));
+        while let Some(action) = node.poll_action(now) {
+            let open_decoder = |epoch, is_complete| {
+                let known_symbols = (0..1024).filter(|_| is_complete).collect();
+                Outcome::DecoderOpened {
+                    epoch,
+                    result: Ok(OpenedDecoder { symbol_bytes: SYMBOL_BYTES, known_symbols }),
+                }
+            };
+            let outcome = match action {
+                Action::Run(Job::Deliver { stream: StreamId(1), .. }) | Action::ReportUnavailable { .. } => {
+                    return Some(action);
+                }
+                Action::Run(Job::OpenDecoder { epoch, .. }) => {
+                    assert_eq!(epoch, 0, "a second epoch exceeds the memory");
+                    Some(open_decoder(epoch, true))
+                }
+                Action::Run(Job::OpenDiskDecoder { epoch, .. }) => Some(open_decoder(epoch, is_decodable)),
+                Action::Run(Job::Solve { epoch, .. }) => {
+                    Some(Outcome::Solved { epoch, result: Ok(Default::default()) })
+                }
+                Action::Run(Job::Read(ReadJob::Open(epoch))) => {
+                    Some(Outcome::Read(ReadOutcome::Opened { epoch, result: Ok(map.clone()) }))
+                }
+                Action::Run(Job::Read(job)) => execute_read_job(job, SYMBOL_BYTES),
+                _ => None,
+            };
+            events.extend(outcome.map(Event::Outcome));
+        }
+    }
+    None
+}
+
+#[test]
+fn failed_read_beside_a_paused_output_is_decoded_on_disk_or_reported_unavailable() {
+    let action = read_beside_paused_output(true);
+    assert!(
+        matches!(action, Some(Action::Run(Job::Deliver { origin: BlockOrigin::Decoder(1), .. }))),
+        "{action:?}"
+    );
+    let action = read_beside_paused_output(false);
+    assert!(matches!(action, Some(Action::ReportUnavailable { height: 50, .. })), "{action:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a paused output delays audits")]
+fn paused_output_stops_no_audit_with_memory_for_one_epoch() {
+    let mut network = Network::with_config(EPOCH_COUNT, create_saved_inventory(EPOCH_COUNT), |config| {
+        config.decode_budget_bytes = config.coding.epoch_bytes;
+    });
+    open_stream(&mut network, StreamId::OUTPUT, 0);
+    network.add_holders(0..10, Honest).run_for(10).protocol.request_audit(None);
+    let coverage = network.run_for(9).get_status().coverage;
+    assert!(coverage.live_slice_count.is_some(), "known issue: a paused output delays audits");
 }
