@@ -12,3 +12,4 @@ an audit needs it.
 the decode budget is under two epochs.
 
 **Tests.** `a_consumer_that_has_stopped_reading_stops_no_audit`; `checks/regressions/audits_beside_stuck_stream.py`.
+`paused_output_stops_no_audit_with_memory_for_one_epoch` is an expected failure.

@@ -14,7 +14,9 @@
   the scrub.
 - **Left:** a node indexes up to 16 raw epochs at once, so several unsaved epochs of such blocks still exceed a low limit. That
   needs an index on the disk. `import`, `verify --archive` and `sign-manifests` still hold all headers of an epoch.
+  Opening or recovering a raw log keeps a whole scan. A joiner that fetches such an epoch raw took 136 MiB under a limit of 128, for a
+  cause that was not isolated.
 - **Tests:** `checks/regressions/small_block_memory.py`,
   `epoch_of_small_blocks_is_decoded_and_its_unreadable_headers_blame_no_source`,
   `layout_with_a_header_reader_has_the_same_symbols_and_reports_a_failed_or_false_read`.
-  `checks/regressions/small_block_import_memory.py` is an expected failure.
+  `checks/regressions/small_block_import_memory.py` and `small_block_join_memory.py` are expected failures.

@@ -12,3 +12,4 @@ epoch of which it lacked one body, and the stream's lookahead left no memory for
 **Cost.** With little memory, such an epoch may displace a stream's lookahead.
 
 **Tests.** `nearly_raw_epoch_is_completed_before_a_stream_reaches_it`, and `checks/regressions/stream_starves_new_block.py`.
+`missing_epoch_is_fetched_before_a_stream_reaches_it`, for an epoch with no raw body, is an expected failure.
