@@ -11,8 +11,8 @@
   typical speed and the load of the peers count each address group once.
 - **Failed attempts:** doubling the timeout after each draw was rejected: a liar that claims a block before it exists would
   raise it for the honest peers.
-- **Cost:** liars can still delay each need by a timeout for each draw that they win. Peers that drip more than 1 MB look
-  like a slow local link, and extend a timeout to 52 s.
+- **Cost:** liars can still delay each need by a timeout for each draw that they win. They could also
+  [extend that timeout](liars_extend_need_timeout.md).
 - **Simulated cost:** seconds to ready at p99, and the largest download ratio, with `--tick-ms 5` and each scenario's seed.
   The second figure includes all fixes of stalls by one host.
 

@@ -2,6 +2,7 @@
 
 mod claims;
 mod deadlines;
+mod link_state;
 mod needs;
 #[cfg(test)]
 mod needs_tests;
@@ -13,6 +14,7 @@ mod speed;
 mod tests;
 mod window;
 
+pub(crate) use link_state::MAX_TICK_GAP;
 pub(crate) use needs::{Engine, HEDGE_TIME_FRACTION, Need};
 pub(crate) use peer::{BranchSearch, ForkCheck, Peer, Peers};
 pub(crate) use pending::{Lateness, PendingRequest, Priority, Requester};

@@ -180,7 +180,7 @@ impl Engine<'_> {
 
     /// Returns a source that no estimate has chosen, if `need` has missed its deadline or its drawn source has failed.
     fn draw_source(&mut self, need: &Need, sources: &[ConnectionId]) -> Option<ConnectionId> {
-        let (now, now_s, typical) = (self.now, self.now.as_secs_f64(), self.peers.typical);
+        let (now, now_s, typical) = (self.now, self.now.as_secs_f64(), self.peers.corroborated);
         let record = self.requests.needs.get_mut(need.requester, &need.request)?;
         let (age_s, is_expired) = (now_s - record.started_at_s, record.is_expired);
         if !is_expired && age_s <= compute_timeout_s(typical, need.byte_count, 0.0) {
@@ -189,7 +189,7 @@ impl Engine<'_> {
         let (mut timeout_s, mut claimed_sources) = (0.0, Vec::new());
         for claim in self.requests.iter_need_claims(need.requester, &need.request) {
             // A response that is being verified needs no other.
-            timeout_s = self.requests.get(claim.id)?.get_timeout_s(typical).max(timeout_s);
+            timeout_s = self.requests.get(claim.id)?.get_draw_delay_s(typical, is_expired).max(timeout_s);
             claimed_sources.push(claim.connection);
         }
         // A source that is alone could otherwise set the deadline by answering slowly.

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use super::speed::{Speed, SpeedEstimate, compute_quantile};
 use crate::address::ClientGroup;
@@ -27,6 +28,8 @@ const RECORD_LIFETIME_LATENCIES: f64 = 8.0;
 const MAX_DEPARTED_COUNT: usize = 1024;
 /// The weight that the connections of one address group share in statistics over peers.
 const GROUP_WEIGHT: u64 = 1 << 20;
+/// One address group cannot set the median of this many.
+const MIN_MEASURED_GROUP_COUNT: usize = 3;
 
 /// The comparison of a peer's claimed tip with the local chain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -244,6 +247,8 @@ pub(crate) struct Peers {
     pub(crate) typical: Speed,
     /// The speed that a quarter of them exceed.
     pub(crate) fast: Speed,
+    /// `typical`, but no slower than [`Speed::INITIAL`] while one address group could set it.
+    pub(super) corroborated: Speed,
 }
 
 impl Default for Peers {
@@ -253,6 +258,7 @@ impl Default for Peers {
             departed: VecDeque::new(),
             typical: Speed::INITIAL,
             fast: Speed::INITIAL,
+            corroborated: Speed::INITIAL,
         }
     }
 }
@@ -346,6 +352,19 @@ impl Peers {
         let estimates = self.connected.values().map(|peer| (&peer.estimate, peer.weight));
         self.typical = compute_quantile(estimates.clone(), 0.5, self.typical);
         self.fast = compute_quantile(estimates, 0.25, self.fast);
+        let mut groups = SmallVec::<[ClientGroup; MIN_MEASURED_GROUP_COUNT]>::new();
+        let is_corroborated =
+            self.connected.values().filter(|peer| peer.estimate.has_service_sample()).any(|peer| {
+                if !groups.contains(&peer.group) {
+                    groups.push(peer.group);
+                }
+                groups.len() == MIN_MEASURED_GROUP_COUNT
+            });
+        self.corroborated = self.typical;
+        if !is_corroborated {
+            self.corroborated.seconds_per_byte =
+                self.typical.seconds_per_byte.min(Speed::INITIAL.seconds_per_byte);
+        }
         for peer in self.connected.values_mut() {
             if peer.failure_count > 0 || peer.speed.seconds_per_byte > self.typical.seconds_per_byte {
                 peer.expire_record(now_s);

@@ -19,6 +19,8 @@ const QUEUED_FRACTION: f64 = 0.8;
 const MAX_UNCANCELLED_BYTES: u64 = 64;
 /// A response that exceeds its estimated size extends its timeout up to this multiple of that size.
 const MAX_SIZE_FACTOR: u64 = 24;
+/// A started response cannot be cancelled, so a draw would duplicate one that ends within this multiple of its timeout.
+const GRACE_FACTOR: f64 = 2.0;
 
 /// The component that gets a request's response.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -79,6 +81,8 @@ pub(crate) struct PendingRequest {
     pub(super) excess_bytes: u64,
     /// The longest that the local link may have delayed the response.
     pub(super) max_queueing_s: f64,
+    /// The part of that which extends the timeout.
+    pub(super) timeout_queueing_s: f64,
     /// What the request counts as in the link's window.
     pub(super) load_bytes: f64,
     pub(super) sent_at_s: f64,
@@ -96,6 +100,11 @@ impl PendingRequest {
         (self.finish_at_s - now.as_secs_f64()).max(0.0)
     }
 
+    /// The expected time from the request to the end of its response.
+    pub(crate) fn estimate_duration_s(&self) -> f64 {
+        self.finish_at_s - self.sent_at_s
+    }
+
     /// Whether it is too late to cancel the response.
     pub(crate) fn has_started(&self) -> bool {
         self.received_bytes > 0
@@ -104,7 +113,19 @@ impl PendingRequest {
     /// The time in which typical peers deliver the response over the local link, with a wide margin.
     pub(super) fn get_timeout_s(&self, typical: Speed) -> f64 {
         let byte_count = self.received_bytes.clamp(self.byte_count, MAX_SIZE_FACTOR * self.byte_count);
-        compute_timeout_s(typical, byte_count, self.max_queueing_s)
+        compute_timeout_s(typical, byte_count, self.timeout_queueing_s)
+    }
+
+    /// The time between two draws of a source for the same need, or before the first unless `is_need_expired`.
+    pub(super) fn get_draw_delay_s(&self, typical: Speed, is_need_expired: bool) -> f64 {
+        let timeout_s = self.get_timeout_s(typical);
+        let is_ending = self.has_started() && self.estimate_duration_s() <= GRACE_FACTOR * timeout_s;
+        match is_need_expired {
+            // An oversized response extends its own timeout, and not that of each later draw.
+            true if self.is_expired => compute_timeout_s(typical, self.byte_count, self.timeout_queueing_s),
+            false if is_ending && self.received_bytes <= self.byte_count => GRACE_FACTOR * timeout_s,
+            _ => timeout_s,
+        }
     }
 
     /// Extrapolates the rate so far. The requests of `peer` are visited in the order in which it serves them.

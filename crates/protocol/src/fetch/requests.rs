@@ -7,6 +7,7 @@ use cistern_code::MAX_MANIFEST_BYTES;
 
 use super::claims::PollSchedule;
 use super::deadlines::{NeedRecords, compute_timeout_s};
+use super::link_state::LinkState;
 use super::needs::Need;
 use super::peer::{Peer, Peers};
 use super::pending::{Lateness, OVERDUE_FACTOR, PendingRequest, Priority, Requester, SILENCE_FACTOR};
@@ -37,6 +38,8 @@ const MAX_UNCOUNTED_EXCESS_BYTES: u64 = 4 << 10;
 /// While a rebuild waits this long for a droplet on a link that is half idle, one peer is probed in each interval.
 const MIN_PROBED_WAIT_S: f64 = 3.0;
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// A request that is older than this is slow, whatever the typical latency is.
+const SLOW_REQUEST_S: f64 = 10.0;
 
 fn get_lag_time_s(typical: Speed, byte_count: u64) -> f64 {
     LAG_FACTOR * typical.get_latency_s(byte_count) + LAG_MARGIN_S
@@ -45,6 +48,7 @@ fn get_lag_time_s(typical: Speed, byte_count: u64) -> f64 {
 #[derive(Debug)]
 pub(crate) struct Requests {
     window: LinkWindow,
+    pub(crate) link_state: LinkState,
     pub(super) pending: BTreeMap<RequestId, PendingRequest>,
     /// The answered requests whose response is being verified.
     pub(super) verifying: BTreeMap<RequestId, PendingRequest>,
@@ -71,6 +75,7 @@ impl Requests {
     pub(crate) fn new(now: Duration, droplet_bytes: u64, limits: PayloadLimits) -> Self {
         Self {
             window: LinkWindow::new(now, droplet_bytes),
+            link_state: LinkState::new(now),
             droplet_bytes,
             max_counted_s: f64::INFINITY,
             pending: BTreeMap::new(),
@@ -167,6 +172,7 @@ impl Requests {
             received_bytes: 0,
             excess_bytes: 0,
             max_queueing_s: 0.0,
+            timeout_queueing_s: 0.0,
             load_bytes: 0.0,
             sent_at_s: now_s,
             first_byte_at_s: now_s,
@@ -343,13 +349,14 @@ impl Requests {
     ) -> Vec<ConnectionId> {
         let (now_s, mut timed_out_connections) = (now.as_secs_f64(), Vec::new());
         peers.update_speeds(now_s);
-        let typical = peers.typical;
+        let (typical, corroborated) = (peers.typical, peers.corroborated);
         // A response may wait on the local link behind those that are arriving.
         let arriving = self.pending.values().filter(|pending| pending.has_started() && !pending.is_cancelled);
         let arriving_bytes: u64 = arriving.map(|pending| pending.byte_count).sum();
         let drain_s = self.window.estimate_queueing_s(arriving_bytes as f64);
         self.max_counted_s = LOAD_TIME_FACTOR * drain_s.max(typical.get_latency_s(self.droplet_bytes));
         (self.load_bytes, self.queueing_s) = (0.0, drain_s);
+        let is_link_idle = self.window.is_half_idle() && !self.link_state.is_congested(now);
         for pending in self.pending.values_mut() {
             let peer = peers.get_mut(pending.connection).expect("a peer's requests end when it leaves");
             pending.update_finish_time(now_s, peer);
@@ -358,7 +365,12 @@ impl Requests {
             let latency_s =
                 typical.get_latency_s(pending.byte_count).max(peer.speed.get_latency_s(pending.byte_count));
             pending.max_queueing_s = pending.max_queueing_s.max(drain_s);
-            pending.is_expired |= now_s > pending.sent_at_s + pending.get_timeout_s(typical);
+            // A few dripping responses give a long `drain_s` too, which must not keep a need from other sources.
+            let is_replaceable = pending.due_bytes.is_some();
+            pending.timeout_queueing_s =
+                if is_replaceable && is_link_idle { 0.0 } else { pending.max_queueing_s };
+            let timeout_s = pending.get_timeout_s(if is_replaceable { corroborated } else { typical });
+            pending.is_expired |= now_s > pending.sent_at_s + timeout_s;
             peer.has_expired_request |= pending.is_expired;
             if pending.due_bytes.is_some() && !pending.is_cancelled {
                 self.needs.renew(now_s, pending.requester, &pending.request);
@@ -405,7 +417,25 @@ impl Requests {
             round_trip_s: typical.round_trip_s,
         });
         timed_out_connections.extend(self.list_excess_abandoned_connections());
+        self.link_state.record_tick(
+            now,
+            !timed_out_connections.is_empty(),
+            self.are_most_groups_slow(now_s, peers),
+        );
         timed_out_connections
+    }
+
+    /// Whether most address groups of the outbound peers have a slow request.
+    fn are_most_groups_slow(&self, now_s: f64, peers: &Peers) -> bool {
+        let get_group = |peer: &Peer| peer.info.is_outbound.then_some(peer.group);
+        let slow_requests =
+            self.pending.values().filter(|pending| now_s > pending.sent_at_s + SLOW_REQUEST_S);
+        let slow_groups = BTreeSet::from_iter(
+            slow_requests.filter_map(|pending| get_group(peers.get(pending.connection)?)),
+        );
+        !slow_groups.is_empty()
+            && 2 * slow_groups.len()
+                > BTreeSet::from_iter(peers.iter().filter_map(|(_, peer)| get_group(peer))).len()
     }
 
     /// The time that the responses to `ids` take from the link. A slow response takes little.

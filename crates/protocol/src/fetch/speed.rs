@@ -74,6 +74,10 @@ impl SpeedEstimate {
         }
     }
 
+    pub(super) fn has_service_sample(&self) -> bool {
+        self.seconds_per_byte.or(self.expired_seconds_per_byte).is_some()
+    }
+
     pub(super) fn clear_service_time(&mut self) {
         self.expired_seconds_per_byte = self.seconds_per_byte.take().or(self.expired_seconds_per_byte);
     }

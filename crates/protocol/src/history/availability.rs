@@ -9,7 +9,7 @@ use std::time::Duration;
 use cistern_code::SLICE_DROPLET_COUNT;
 use rustc_hash::FxHashSet;
 
-use crate::fetch::{Peer, Requester};
+use crate::fetch::{MAX_TICK_GAP, Peer, Requester};
 use crate::state::context::Context;
 use crate::wire::message::MAX_NEW_BLOCK_COUNT;
 use crate::wire::piece::PieceMask;
@@ -18,6 +18,12 @@ use crate::wire::piece::PieceMask;
 pub(crate) const UNAVAILABLE_DELAY: Duration = Duration::from_secs(5);
 /// The same while potential sources remain. Liars can supply claims and addresses without limit.
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(60);
+/// The same on a congested link, where no response ends before most of the window has arrived: 18 minutes for
+/// 32 droplets of 256 KiB at 64 kbit/s.
+const CONGESTED_TIMEOUT: Duration = Duration::from_hours(1);
+/// A body is verified only when it is complete. This bounds the time for which its transfer defers the report to
+/// 9 minutes for 2 MB.
+const MAX_TRANSFER_SECONDS_PER_BYTE: f64 = 250e-6;
 
 /// What the node is doing to get one block.
 #[derive(Clone, Copy, Debug)]
@@ -30,9 +36,20 @@ pub(crate) enum FetchState {
     Offered { stall_time: Duration, timeout: Duration, verified_level: i64 },
     /// It has nothing to request, and has made no progress for at most `stall_time`.
     Stalled { stall_time: Duration, has_potential_source: bool },
+    /// Like `Stalled` with a potential source, while the link is congested.
+    Congested { stall_time: Duration },
 }
 
 impl FetchState {
+    /// The state of a block toward which nothing was verified for `stall_time`, and whose body is not offered.
+    pub(crate) fn new_stalled(context: &Context, stall_time: Duration, has_potential_source: bool) -> Self {
+        if has_potential_source && context.requests.link_state.is_congested(context.get_time()) {
+            Self::Congested { stall_time }
+        } else {
+            Self::Stalled { stall_time, has_potential_source }
+        }
+    }
+
     /// The state of an offered body, whose epoch has gained no symbol for `stall_time`.
     pub(crate) fn new_offered(
         context: &Context,
@@ -50,7 +67,17 @@ impl FetchState {
             context.requests.iter_claims(Requester::Bodies).map(|claim| claim.byte_count).max();
         let request_timeout =
             context.requests.get_progress_timeout(&context.peers, request_bytes.unwrap_or(0));
-        Self::Offered { stall_time, timeout: SEARCH_TIMEOUT + request_timeout, verified_level }
+        let transfers = context.requests.iter_claims(Requester::Bodies).filter(|claim| {
+            claim.has_started()
+                && claim.estimate_duration_s() <= MAX_TRANSFER_SECONDS_PER_BYTE * claim.byte_count as f64
+        });
+        let transfer_s = transfers.map(|claim| claim.estimate_duration_s()).fold(0.0, f64::max);
+        let timeout = if context.requests.link_state.is_congested(context.get_time()) {
+            CONGESTED_TIMEOUT
+        } else {
+            SEARCH_TIMEOUT + request_timeout.max(Duration::from_secs_f64(transfer_s))
+        };
+        Self::Offered { stall_time, timeout, verified_level }
     }
 }
 
@@ -62,8 +89,22 @@ struct Wait {
     /// When the state was last `Active`, or `verified_level` last rose.
     progress_at: Duration,
     verified_level: Option<i64>,
-    is_stalled: bool,
+    updated_at: Duration,
+    stall_time: Duration,
     is_unavailable: bool,
+}
+
+impl Wait {
+    /// Removes a pause of the process before `now` from every timer.
+    fn exclude_pause(mut self, now: Duration) -> Self {
+        let pause_time = (now - self.updated_at).saturating_sub(MAX_TICK_GAP);
+        if !pause_time.is_zero() {
+            self.started_at = self.updated_at - self.stall_time + pause_time;
+            self.last_potential_source_at += pause_time;
+            self.progress_at += pause_time;
+        }
+        self
+    }
 }
 
 /// Tracks the wait for the block at one cursor.
@@ -72,7 +113,7 @@ pub(crate) struct UnavailableWatch(Option<Wait>);
 
 impl UnavailableWatch {
     pub(crate) fn update(&mut self, now: Duration, height: u64, state: FetchState) {
-        let previous = self.0.filter(|wait| wait.height == height);
+        let previous = self.0.filter(|wait| wait.height == height).map(|wait| wait.exclude_pause(now));
         let (mut progress_at, mut last_level) =
             previous.map_or((now, None), |wait| (wait.progress_at, wait.verified_level));
         let (stall_time, has_potential_source) = match state {
@@ -89,30 +130,33 @@ impl UnavailableWatch {
                 (if stall_time >= timeout { stall_time } else { Duration::ZERO }, false)
             }
             FetchState::Stalled { stall_time, has_potential_source } => (stall_time, has_potential_source),
+            FetchState::Congested { stall_time } => (stall_time, true),
         };
+        let search_timeout =
+            if matches!(state, FetchState::Congested { .. }) { CONGESTED_TIMEOUT } else { SEARCH_TIMEOUT };
         let started_at = previous.map_or(now, |wait| wait.started_at);
         let last_potential_source_at =
             previous.filter(|_| !has_potential_source).map_or(now, |wait| wait.last_potential_source_at);
         let stall_time = stall_time.min(now - started_at);
-        let is_stalled = stall_time >= UNAVAILABLE_DELAY;
         let has_search_ended = previous.is_some_and(|wait| wait.is_unavailable)
             || now >= last_potential_source_at + UNAVAILABLE_DELAY
-            || stall_time >= SEARCH_TIMEOUT;
-        let is_unavailable = is_stalled && has_search_ended;
+            || stall_time >= search_timeout;
+        let is_unavailable = stall_time >= UNAVAILABLE_DELAY && has_search_ended;
         self.0 = Some(Wait {
             height,
             started_at,
             last_potential_source_at,
             progress_at,
             verified_level: last_level,
-            is_stalled,
+            updated_at: now,
+            stall_time,
             is_unavailable,
         });
     }
 
     /// Whether the connected peers have not supplied the block, so that the node must search for others.
     pub(crate) fn is_stalled(&self) -> bool {
-        self.0.is_some_and(|wait| wait.is_stalled)
+        self.0.is_some_and(|wait| wait.stall_time >= UNAVAILABLE_DELAY)
     }
 
     pub(crate) fn get_unavailable_height(&self) -> Option<u64> {
@@ -137,7 +181,9 @@ pub(crate) fn is_claimed(context: &Context, height: u64) -> bool {
 
 /// Whether the block at `height` is claimed, or the holdings of some known peer are still unknown.
 pub(crate) fn has_potential_source(context: &Context, height: u64) -> bool {
-    is_claimed(context, height) || has_unknown_peer(context)
+    is_claimed(context, height)
+        || has_unknown_peer(context)
+        || context.requests.link_state.is_reconnecting(context.get_time())
 }
 
 /// Whether a peer is yet to be dialed, or to announce its holdings.

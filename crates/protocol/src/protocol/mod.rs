@@ -384,10 +384,11 @@ impl Protocol {
                     height,
                     stall_time,
                 ),
-                Some(stall_time) => FetchState::Stalled {
-                    stall_time: stall_time.min(piece_age.unwrap_or(Duration::MAX)),
-                    has_potential_source: piece_age.is_some() || has_potential_source(context, height),
-                },
+                Some(stall_time) => FetchState::new_stalled(
+                    context,
+                    stall_time.min(piece_age.unwrap_or(Duration::MAX)),
+                    piece_age.is_some() || has_potential_source(context, height),
+                ),
             }
         };
         let height = self.context.local.get_first_missing_height();

@@ -46,6 +46,10 @@ pub(crate) struct Needs {
     /// The first epoch that is fetched only raw with its numbers of missing bodies and of pieces, and since when those hold.
     raw_progress: Option<((u64, u64, u32), Duration)>,
     raw_distrusted_until: Duration,
+    /// Since when the epoch of `raw_progress` has been the first.
+    raw_started_at: Duration,
+    /// Until this time, droplets are preferred as soon as they may suffice.
+    raw_slow_until: Duration,
 }
 
 impl Needs {
@@ -78,9 +82,15 @@ impl Needs {
             let local = &context.local;
             let is_prunable =
                 local.has_slice(epoch) && local.is_saved(epoch) && !streams.is_epoch_awaited(local, epoch);
+            // The decoder completes a partly raw epoch. Any other retained one would be downloaded twice.
+            let is_raw_too_slow = context.get_time() < self.raw_slow_until
+                && (!is_retained(epoch) || local.get_raw_epochs().contains(&epoch))
+                && !local.lacks_only_new_bodies(epoch)
+                && count_offered_droplets(context, epoch) >= context.config.coding.symbol_count.into();
             let is_raw_preferred = is_raw_trusted
                 && !rebuild.has_fetch(epoch)
                 && !is_prunable
+                && !is_raw_too_slow
                 && (is_raw_preferred(context, epoch) || is_retained(epoch) && is_offered_raw(context, epoch))
                 && may_fetch_raw(context, epoch, &self.raw_epochs);
             if !is_raw_preferred {
@@ -132,6 +142,13 @@ impl Needs {
             context.local.count_missing_bodies(epoch),
             bodies.count_pieces(context.local.get_heights(epoch)),
         );
+        if self.raw_progress.is_none_or(|((last_epoch, ..), _)| last_epoch != epoch) {
+            self.raw_started_at = now;
+        }
+        // One true body every few seconds is no stall, so the whole epoch has a deadline too.
+        if now > self.raw_started_at + RAW_STALL_TIME {
+            self.raw_slow_until = now + RAW_DISTRUST_TIME;
+        }
         let since =
             self.raw_progress.filter(|(last_state, _)| *last_state == state).map_or(now, |(_, since)| since);
         self.raw_progress = Some((state, since));
@@ -220,8 +237,12 @@ fn is_offered_raw(context: &Context, epoch: u64) -> bool {
 }
 
 pub(crate) fn has_enough_droplets(context: &Context, epoch: u64) -> bool {
+    count_offered_droplets(context, epoch) * 100
+        >= u64::from(context.config.coding.symbol_count) * PREFERRED_DROPLET_PERCENT
+}
+
+fn count_offered_droplets(context: &Context, epoch: u64) -> u64 {
     let holders = context.peers.iter().filter(|(_, peer)| peer.has_slice(epoch));
     let slices: FxHashSet<_> = holders.map(|(_, peer)| peer.announcement.slice).collect();
-    let droplet_count = slices.len() as u64 * u64::from(SLICE_DROPLET_COUNT);
-    droplet_count * 100 >= u64::from(context.config.coding.symbol_count) * PREFERRED_DROPLET_PERCENT
+    slices.len() as u64 * u64::from(SLICE_DROPLET_COUNT)
 }

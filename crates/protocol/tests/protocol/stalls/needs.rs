@@ -250,3 +250,118 @@ fn batch_that_drips_is_divided_among_peers_that_hold_a_part() {
     });
     assert_eq!(store.inventory.raw_heights.get(&0), Some(&(0..5)));
 }
+
+#[test]
+fn oversized_response_does_not_delay_the_later_draws() {
+    let stored = StoredState { tip: create_tip(0), ..StoredState::default() };
+    let mut network = Network::new(Config { block_interval_ms: 1, ..create_config() }, stored);
+    network.run_for(1.0, |_, _| {});
+    network.connect_peer(true, announce_chain(400, 0..0));
+    (0..HONEST_PEER_COUNT).for_each(|_| _ = network.connect_peer(false, announce_chain(400, 0..0)));
+    let mut draw_times = Vec::new();
+    network.run_for(40.0, |network, action| match action {
+        Action::Request { connection, id, .. } if is_liar(connection) => {
+            network.drip_response(connection, id, 400_000)
+        }
+        Action::Request { connection, id, .. } => {
+            draw_times.push(network.elapsed);
+            network.drip_response(connection, id, 20_000)
+        }
+        _ => {}
+    });
+    assert!(draw_times[1] - draw_times[0] < Duration::from_secs(4), "{draw_times:?}");
+}
+
+/// Sends each requested body of `body_bytes` evenly over `transfer_s`, and closes the connection after
+/// `connection_lifetime_s`. Returns the number of requests until the first body is stored or reported unavailable.
+fn send_body_slowly(
+    network: &mut Network,
+    body_bytes: u64,
+    transfer_s: u64,
+    connection_lifetime_s: u64,
+) -> u32 {
+    let (mut store, mut request_count) = (Store::default(), 0);
+    let mut holder = network.connect_peer(true, announce_chain(0, 0..1));
+    while store.inventory.raw_heights.is_empty() && network.get_unavailable_height().is_none() {
+        assert!(network.elapsed < Duration::from_mins(10));
+        network.run_for(1.0, |network, action| match action {
+            Action::Run(Job::LoadBodyLengths(_)) => network
+                .send_outcome(Outcome::BodyLengthsLoaded { first_height: 0, result: Ok(vec![body_bytes]) }),
+            Action::Request { connection, id, .. } => {
+                request_count += 1;
+                for step in 1..10 * transfer_s {
+                    let received_bytes = body_bytes * step / (10 * transfer_s);
+                    network.schedule_event(
+                        Duration::from_millis(100 * step),
+                        Event::DataProgress { connection, id, received_bytes },
+                    );
+                }
+                let message = Message::Data { id, payload: vec![0; body_bytes as usize].into() };
+                network
+                    .schedule_event(Duration::from_secs(transfer_s), Event::Received { connection, message });
+            }
+            action => store.handle_action(network, action),
+        });
+        if network.elapsed.as_secs().is_multiple_of(connection_lifetime_s) {
+            network.close_connection(holder);
+            holder = network.connect_peer(true, announce_chain(0, 0..1));
+        }
+    }
+    request_count
+}
+
+fn create_flat_hash_follower() -> Network {
+    let stored = StoredState { tip: create_tip(0), ..StoredState::default() };
+    Network::new(Config { split_alignment: None, ..create_config() }, stored)
+}
+
+#[test]
+fn whole_body_that_arrives_at_64_kbit_s_is_not_unavailable() {
+    let mut network = create_flat_hash_follower();
+    send_body_slowly(&mut network, 2_000_000, 250, u64::MAX);
+    assert_eq!(network.get_unavailable_height(), None);
+}
+
+#[test]
+fn unfinished_whole_bodies_delay_the_report_for_a_bounded_time() {
+    for (transfer_s, connection_lifetime_s, max_report_s) in [(250, 240, 370), (1000, u64::MAX, 120)] {
+        let mut network = create_flat_hash_follower();
+        send_body_slowly(&mut network, 2_000_000, transfer_s, connection_lifetime_s);
+        assert_eq!(network.get_unavailable_height(), Some(0));
+        assert!(network.elapsed.as_secs() < max_report_s, "{:?}", network.elapsed);
+    }
+}
+
+#[test]
+fn response_that_ends_soon_after_its_timeout_is_not_duplicated() {
+    // The timeout is 4.4 s.
+    for (transfer_s, is_duplicated) in [(6, false), (12, true)] {
+        let mut network = create_flat_hash_follower();
+        network.connect_peer(false, announce_chain(0, 0..1));
+        assert_eq!(send_body_slowly(&mut network, BODY_BYTES, transfer_s, u64::MAX) > 1, is_duplicated);
+    }
+}
+
+#[test]
+fn one_true_body_every_4_s_does_not_keep_an_epoch_from_sufficient_droplets() {
+    let mut stored = StoredState { slice: Some(500), ..create_stored_state(1, Inventory::default()) };
+    (stored.epochs[0].last_height, stored.tip) = (1023, create_tip(1023));
+    let mut network = Network::new(Config { is_full_rebuild: true, ..create_config() }, stored);
+    network.connect_peer(true, announce_chain(1023, 0..1024));
+    for slice in 0..125 {
+        let slice_epochs = std::iter::once(0..1).collect();
+        network.connect_peer(false, Announcement { slice, slice_epochs, ..Announcement::default() });
+    }
+    let (mut store, mut is_decoding) = (Store::default(), false);
+    network.run_for(10.0, |network, action| match action {
+        Action::Run(Job::OpenDecoder { .. }) => is_decoding = true,
+        Action::Request { connection, id, request: Request::Bodies { .. }, .. } => {
+            network.drip_response(connection, id, 1);
+            let message = Message::Data { id, payload: vec![0; BODY_BYTES as usize].into() };
+            network.schedule_event(Duration::from_secs(4), Event::Received { connection, message })
+        }
+        action => store.handle_action(network, action),
+    });
+    assert!(!store.inventory.raw_heights.is_empty());
+    assert!(is_decoding);
+}

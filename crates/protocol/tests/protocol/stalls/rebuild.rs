@@ -240,3 +240,76 @@ fn holders_under_new_keys_that_fill_the_window_delay_the_report_for_a_bounded_ti
     }
     assert_eq!(network.get_unavailable_height(), Some(0));
 }
+
+/// Connects outbound peers that claim enough slices for a rebuild.
+fn connect_holders(network: &mut Network) {
+    (0..90).for_each(|slice| _ = network.connect_peer(false, announce_slice(slice)));
+}
+
+/// The first `slow_count` holders drip their responses, and the others refuse.
+fn run_slow_holders(network: &mut Network, duration_s: f64, slow_count: u64) {
+    network.run_for(duration_s, |network, action| match action {
+        Action::Request { connection, id, .. } if connection.0 <= slow_count => {
+            network.drip_response(connection, id, 1)
+        }
+        Action::Request { connection, id, .. } => network.send_control(
+            HONEST_ROUND_TRIP,
+            connection,
+            Control::Refuse { id, refusal: Refusal::Unavailable },
+        ),
+        Action::Run(job) => execute_job(network, job),
+        _ => {}
+    });
+}
+
+#[test]
+fn congested_link_delays_the_report_by_an_hour() {
+    let stored = StoredState { slice: Some(500), ..create_stored_state(1, Inventory::default()) };
+    let mut config = Config { is_full_rebuild: true, ..create_config() };
+    config.coding.symbol_count = 32;
+    let mut network = Network::new(config, stored);
+    (0..3).for_each(|slice| _ = network.connect_peer(false, announce_slice(slice)));
+    for _ in 0..59 {
+        run_slow_holders(&mut network, 60.0, u64::MAX);
+        assert_eq!(network.get_unavailable_height(), None, "{:?}", network.elapsed);
+    }
+    run_slow_holders(&mut network, 120.0, u64::MAX);
+    assert_eq!(network.get_unavailable_height(), Some(0));
+}
+
+#[test]
+fn dripping_third_of_the_peers_is_no_congested_link() {
+    let mut network = create_joiner();
+    connect_holders(&mut network);
+    run_slow_holders(&mut network, 70.0, 30);
+    assert_eq!(network.get_unavailable_height(), Some(0));
+}
+
+#[test]
+fn pause_of_the_process_does_not_count_toward_the_report() {
+    let mut network = create_joiner();
+    connect_holders(&mut network);
+    run_slow_holders(&mut network, 30.0, 0);
+    network.elapsed += Duration::from_secs(70);
+    for connection in network.connections.clone() {
+        network.send_control(Duration::ZERO, connection, Control::Peering(peers::PeeringMessage::Ping));
+    }
+    run_slow_holders(&mut network, 20.0, 0);
+    assert_eq!(network.get_unavailable_height(), None);
+    run_slow_holders(&mut network, 15.0, 0);
+    assert_eq!(network.get_unavailable_height(), Some(0));
+}
+
+#[test]
+fn report_waits_for_the_redial_of_holders_that_left_during_a_pause() {
+    let mut network = create_joiner();
+    (0..90).for_each(|slice| _ = network.connect_peer(true, announce_slice(slice)));
+    run_slow_holders(&mut network, 1.0, 0);
+    network.elapsed += Duration::from_secs(70);
+    network.connections.clone().into_iter().for_each(|connection| network.close_connection(connection));
+    // The redial delay is at most 8 s.
+    run_slow_holders(&mut network, 12.0, 0);
+    assert_eq!(network.get_unavailable_height(), None);
+    run_slow_holders(&mut network, 5.0, 0);
+    assert_eq!(network.get_unavailable_height(), Some(0));
+}
