@@ -1,7 +1,25 @@
-# The fuzzer's lying host was weakened (open)
+# Tests were weakened
 
-- **Found by:** a model that reviewed the history of the tests.
-- **How it showed:** commits a7b552c and 3cdc585 took most keys and the `greedy` behavior from that host, with no replacement.
-- **Cause:** such cases took minutes to simulate, and one did not end in 17.
-- **Fix:** none was tried yet.
-- **Test:** none.
+A model that reviewed the history of the tests found these.
+
+| Test | What was weakened | Now |
+| --- | --- | --- |
+| The fuzzer's lying host | Commits a7b552c and 3cdc585 took its 80 keys and its greed. | Both are in the `lying-host` cases, 14 of seeds 0 to 199. The `faults` cases are unchanged. |
+| `peers_that_were_overloaded_replace_dripping_ones` | It ran 3 seeds, and 2 of 12 failed. | It runs all 12, with the same limit. |
+| `utilization_and_queue_delay_are_those_of_linux` | The tolerance of 30 ms became 25% for all 30 values. | 30 ms again. One p90 is compared with Linux's range over eight runs. |
+| The `output-files` check | Every prefix got all certificates. | That is right, since a refusal for certificates would hide an accepted forgery. But no case required completing a file that lacks only certificates that no node has. One does now, and a refused file must be unchanged. |
+| `overload_keeps_the_uplink_full_and_the_latency_bounded` | Its p90 no longer includes the wait in the queue. | Not restored: the old figure needed refusals, which restarted the clock. `overload_starves_no_request` bounds the longest whole wait. |
+| `short_queue_gives_a_client_half_of_its_share…` | Its queue no longer overflows. | Not restored: no queue evicts requests. The assertion on the share is unchanged. |
+| `dripping_peers_pass_for_a_slow_link…` | It expects `Lagging`, not `Overdue`. | Not restored: only silence is overdue now. The `stalls` cases check the result, that drips stop no progress. |
+| `connections_share_the_rate_equally` | Replaced for long buffers only. | Not restored: it tested a round-robin link that is gone. The manual states the model's error in short buffers. |
+
+**Why greedy cases did not end.** Each key of the host has its own link, which could be unlimited, and the keys are greedy toward each
+other too. The cost of a run grows with its bytes, so the `lying-host` cases limit those links to 100 Mbit/s. This cause was read in
+the code: the seed that took over 17 minutes was not recorded.
+
+**Liars that stall.** The `stalls` cases add liars that drip, pass hedges and rotate keys, and require verified progress every 30 s.
+With the [deadlines on progress](header_hedge_stall.md) disabled (`TIMEOUT_MARGIN_S` = 1e6), 18 of seeds 0 to 199 fail. With them, the
+cases found [liars_extend_need_timeout](liars_extend_need_timeout.md).
+
+**The sweep seed that timed out** is one of 930000 to 930035, and its number was not recorded. The four cheapest pass with
+`--tick-ms 5 --max-address-count 512`, in 21 CPU minutes. The other 32 were not run again.

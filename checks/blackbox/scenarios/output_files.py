@@ -21,7 +21,7 @@ DirectoryState = Literal["new", "used", "isolated"]
 class OutputCase:
     description: str
     content: bytes
-    # Whether it has bytes that no peer can supply, so that even a successful command must keep them.
+    # Whether every command must leave it unchanged, as a file with bytes that no peer can supply.
     is_foreign: bool = False
     must_complete: bool = False
     # Whether it lacks certificates that a peer has, which a command cannot insert.
@@ -29,11 +29,12 @@ class OutputCase:
     until_height: int | None = None
 
 
-def generate_cases(driver: Driver, tip_height: int) -> Iterator[OutputCase]:
+def generate_cases(driver: Driver, tip_height: int, posted_prefix: bytes) -> Iterator[OutputCase]:
     ledger, generator = driver.ledger, driver.generator
     prefix = ledger.encode_stream(0, CHECKPOINT_INTERVAL, generator, certified_fraction=1)
     suffix = ledger.encode_stream(CHECKPOINT_INTERVAL + 1, tip_height, generator, certified_fraction=1)
     yield OutputCase("a true prefix", prefix, must_complete=True)
+    yield OutputCase("a true prefix with only the network's certificates", posted_prefix, must_complete=True)
     yield OutputCase("a torn last record", (prefix + suffix)[:-1])
     yield OutputCase("a false body", flip_bit(prefix + suffix, generator.randrange(len(prefix) // 4)))
     yield OutputCase("a false header", flip_bit(prefix + suffix, len(prefix) + generator.randrange(HEADER.size)))
@@ -57,14 +58,16 @@ def generate_cases(driver: Driver, tip_height: int) -> Iterator[OutputCase]:
     yield OutputCase("a text file", b"account,balance\n", is_foreign=True)
     yield OutputCase("a disk image", bytes(32768) + generator.randbytes(1 << 20), is_foreign=True)
     content = ledger.encode_stream(0, CHECKPOINT_INTERVAL, generator)
-    yield OutputCase("a true prefix without some certificates", content, lacks_certificates=True)
+    yield OutputCase("a true prefix without some certificates", content, is_foreign=True, lacks_certificates=True)
 
 
 def run_output_files(driver: Driver) -> None:
     (source,) = driver.network.nodes
     tip_height = driver.ledger.get_tip_height()
     driver.start_node(source, [])
-    driver.submit_blocks(source, range(tip_height + 1))
+    prefix = driver.ledger.encode_stream(0, CHECKPOINT_INTERVAL, driver.generator)
+    suffix = driver.ledger.encode_stream(CHECKPOINT_INTERVAL + 1, tip_height, driver.generator)
+    driver.create_client().submit_blocks(source, range(tip_height + 1), prefix + suffix)
     archive = driver.write_archive(tip_height)
 
     def run_case(index: int, case: OutputCase, state: DirectoryState) -> None:
@@ -98,7 +101,7 @@ def run_output_files(driver: Driver) -> None:
         node.output_path.unlink(missing_ok=True)
         wipe_directory(node)
 
-    runs = [(case, state) for case in generate_cases(driver, tip_height) for state in get_args(DirectoryState)]
+    runs = [(case, state) for case in generate_cases(driver, tip_height, prefix) for state in get_args(DirectoryState)]
     with ThreadPoolExecutor(8) as executor:
         for future in [executor.submit(run_case, index, *run) for index, run in enumerate(runs, 1)]:
             future.result()

@@ -11,6 +11,7 @@ use rand::seq::IndexedRandom;
 
 use crate::report::SimulationReport;
 use crate::simulation::run_simulation;
+use crate::stall_fuzz::generate_stall_case;
 use crate::world::Options;
 
 const HEAL_TIMEOUT_S: f64 = 300.0;
@@ -31,6 +32,20 @@ pub(crate) const BEHAVIOR_KINDS: [&str; 10] = [
 const CERTIFICATE_LIE: &str = "{ kind = \"certificate_lie\" }";
 const ACTIONS: [&str; 8] = ["kill", "restart", "pause", "wipe", "damage", "throttle", "isolate", "partition"];
 
+/// A lying host needs this many keys to send all shards of a forged bundle.
+const MANY_KEY_COUNT: usize = 80;
+
+/// The cases that each seed can have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum CaseKind {
+    /// Every kind of fault and liar
+    Faults,
+    /// The same with a lying host that is greedy or has 80 keys, for the seeds that draw one
+    LyingHost,
+    /// No faults, liars that stall, and a check of verified progress
+    Stalls,
+}
+
 /// A generated run.
 pub struct FuzzCase {
     /// The scenario file.
@@ -40,10 +55,33 @@ pub struct FuzzCase {
 }
 
 impl FuzzCase {
-    /// Generates the case of `seed`.
+    /// Generates the [`CaseKind::Faults`] case of `seed`.
     pub fn generate(seed: u64) -> Self {
-        let mut generator =
-            Generator { rng: derive_rng(seed, "fuzz", 0), text: String::new(), groups: Vec::new() };
+        Self::generate_faults(seed, true)
+    }
+
+    /// Returns `None` if `seed` has no case of `kind`.
+    pub fn generate_kind(seed: u64, kind: CaseKind) -> Option<Self> {
+        match kind {
+            CaseKind::Faults => Some(Self::generate(seed)),
+            CaseKind::LyingHost => Some(Self::generate_faults(seed, false)).filter(|case| {
+                case.iter_lines_without_links().ne(Self::generate(seed).iter_lines_without_links())
+            }),
+            CaseKind::Stalls => Some(generate_stall_case(seed)),
+        }
+    }
+
+    fn iter_lines_without_links(&self) -> impl Iterator<Item = &str> {
+        self.scenario_text.lines().filter(|line| !line.contains("link_mbit"))
+    }
+
+    fn generate_faults(seed: u64, is_host_limited: bool) -> Self {
+        let mut generator = Generator {
+            rng: derive_rng(seed, "fuzz", 0),
+            text: String::new(),
+            groups: Vec::new(),
+            is_host_limited,
+        };
         let options = Options {
             disk_error_rate: generator.choose(&[0.0, 0.0, 0.002, 0.05]),
             max_job_delay_ms: generator.choose(&[0, 0, 20, 300]),
@@ -78,6 +116,8 @@ struct Generator {
     text: String,
     /// The name and size of each honest group.
     groups: Vec<(&'static str, usize)>,
+    /// Whether the lying host is never greedy, and never has `MANY_KEY_COUNT` keys.
+    is_host_limited: bool,
 }
 
 impl Generator {
@@ -133,7 +173,9 @@ impl Generator {
             writeln!(self.text, "behaviors = [{CERTIFICATE_LIE}]")?;
         }
         if self.rng.random_bool(0.25) {
-            self.write_group("lying-host", honest_count + 1, "\"stored\"")?;
+            let has_many_keys = !self.is_host_limited && derive_rng(seed, "host keys", 0).random_bool(0.05);
+            let key_count = if has_many_keys { MANY_KEY_COUNT } else { honest_count + 1 };
+            self.write_group("lying-host", key_count, "\"stored\"")?;
             writeln!(self.text, "shared_address = true")?;
             self.write_behaviors(duration_s, Some(CERTIFICATE_LIE))?;
         }
@@ -216,7 +258,9 @@ impl Generator {
         let rtt_ms = self.choose(&["0", "20", "{ uniform = [5, 300] }"]);
         writeln!(self.text, "rtt_ms = {rtt_ms}")?;
         for key in ["uplink_mbit", "downlink_mbit"] {
-            if let Some(rate) = self.choose(&[None, Some("100"), Some("{ uniform = [4, 30] }")]) {
+            // Greedy keys also download from each other, so with unlimited links the run would hardly advance.
+            let default_rate = (name == "lying-host" && !self.is_host_limited).then_some("100");
+            if let Some(rate) = self.choose(&[default_rate, Some("100"), Some("{ uniform = [4, 30] }")]) {
                 writeln!(self.text, "{key} = {rate}")?;
             }
         }
@@ -239,8 +283,8 @@ impl Generator {
         let behaviors: Vec<String> = (0..self.rng.random_range(1..=3))
             .map(|_| {
                 let (kind, rate) = (self.choose(&BEHAVIOR_KINDS), self.choose(&[1.0, 1.0, 0.5, 0.1]));
-                // Dozens of greedy keys take over 15 minutes to simulate.
-                let kind = if kind == "greedy" && fixed_behavior.is_some() { "withhold" } else { kind };
+                let is_limited = self.is_host_limited && fixed_behavior.is_some();
+                let kind = if kind == "greedy" && is_limited { "withhold" } else { kind };
                 let option = match self.rng.random_range(0..6) {
                     0 => format!(", after_s = {{ uniform = [0, {duration_s}] }}"),
                     1 => ", after_bytes = \"50 KB\"".to_owned(),

@@ -9,10 +9,10 @@ use anyhow::{Context, Result, ensure};
 use cistern_scenario::report::ReportTarget;
 use cistern_scenario::spec::Scenario;
 use cistern_sim::churn_model::{ModelCosts, run_churn_model};
-use cistern_sim::fuzz::FuzzCase;
+use cistern_sim::fuzz::{CaseKind, FuzzCase};
 use cistern_sim::sweep::{SeedResult, SweepCase, SweepReport};
 use cistern_sim::{Options, run_simulation};
-use clap::{Args, Parser, Subcommand};
+use clap::{Args, Parser, Subcommand, ValueEnum};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
@@ -47,6 +47,9 @@ enum Command {
         /// The seeds, without the end
         #[arg(long, value_name = "A..B", value_parser = parse_seeds)]
         seeds: Range<u64>,
+        /// The cases to run of each seed, in this order
+        #[arg(long, value_name = "KINDS", value_delimiter = ',', default_value = "lying-host,faults,stalls")]
+        cases: Vec<CaseKind>,
     },
     /// Rebuild on random networks, and print time over limit; exit with 1 on a violation or a timeout
     Sweep(SweepArguments),
@@ -56,6 +59,9 @@ enum Command {
         /// Print the scenario of a sweep seed instead
         #[arg(long)]
         sweep: bool,
+        /// The case of the fuzz seed
+        #[arg(long, value_name = "KIND", default_value = "faults", conflicts_with = "sweep")]
+        case: CaseKind,
     },
 }
 
@@ -122,19 +128,21 @@ fn run_command(arguments: Arguments) -> Result<bool> {
             println!("{report}");
             Ok(report.has_passed())
         }
-        Command::Fuzz { seeds } => Ok(run_fuzz_seeds(seeds)),
+        Command::Fuzz { seeds, cases } => Ok(run_fuzz_seeds(seeds, &cases)),
         Command::Sweep(arguments) => run_sweep(arguments),
-        Command::Generate { seed, sweep: true } => {
+        Command::Generate { seed, sweep: true, .. } => {
             print!("{}", SweepCase::generate(seed)?.scenario_text);
             Ok(true)
         }
-        Command::Generate { seed, sweep: false } => {
-            let FuzzCase { scenario_text, options } = FuzzCase::generate(seed);
-            let Options { disk_error_rate, max_job_delay_ms, heal_timeout_s, .. } = options;
+        Command::Generate { seed, sweep: false, case } => {
+            let FuzzCase { scenario_text, options } = FuzzCase::generate_kind(seed, case).with_context(|| format!("seed {seed} draws no lying host that is greedy or has 80 keys"))?;
+            let Options { disk_error_rate, max_job_delay_ms, heal_timeout_s, progress_timeout_s, .. } = options;
             let heal_flag =
                 heal_timeout_s.map(|timeout_s| format!(" --heal-timeout-s {timeout_s}")).unwrap_or_default();
+            let progress_flag =
+                progress_timeout_s.map(|timeout_s| format!(" --progress-timeout-s {timeout_s}")).unwrap_or_default();
             println!(
-                "# --disk-error-rate {disk_error_rate} --max-job-delay-ms {max_job_delay_ms}{heal_flag}"
+                "# --disk-error-rate {disk_error_rate} --max-job-delay-ms {max_job_delay_ms}{heal_flag}{progress_flag}"
             );
             print!("{scenario_text}");
             Ok(true)
@@ -197,16 +205,21 @@ fn run_seeds<I: Send, O: Send>(
     outputs.into_inner()
 }
 
-fn run_fuzz_seeds(seeds: Range<u64>) -> bool {
-    let run_seed = |seed| {
-        let report =
-            FuzzCase::generate(seed).run_checks().inspect_err(|error| println!("seed {seed}: {error:#}"));
+fn run_fuzz_seeds(seeds: Range<u64>, kinds: &[CaseKind]) -> bool {
+    let cases = kinds.iter().flat_map(|&kind| {
+        seeds.clone().filter_map(move |seed| Some((seed, (seed, kind, FuzzCase::generate_kind(seed, kind)?))))
+    });
+    let run_case = |(seed, kind, case): (u64, CaseKind, FuzzCase)| {
+        let name = kind.to_possible_value().expect("no kind is skipped");
+        let report = case
+            .run_checks()
+            .inspect_err(|error| println!("seed {seed}, case {}: {error:#}", name.get_name()));
         Some(report.ok()?.healing?.is_recoverable)
     };
-    let results: Vec<Option<bool>> = run_seeds(seeds.map(|seed| (seed, seed)), run_seed);
+    let results: Vec<Option<bool>> = run_seeds(Vec::from_iter(cases).into_iter(), run_case);
     let count_results = |expected| results.iter().filter(|result| **result == expected).count();
     println!(
-        "{} seeds, {} failed; {} destroyed too much data to require progress",
+        "{} cases, {} failed; {} destroyed too much data to require progress",
         results.len(),
         count_results(None),
         count_results(Some(false))

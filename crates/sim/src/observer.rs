@@ -13,6 +13,7 @@ use enum_map::{Enum, EnumMap};
 use serde::Serialize;
 
 use crate::counters::{Counter, Counters};
+use crate::progress::ProgressMonitor;
 use crate::time::{NEVER_NS, convert_to_s};
 use crate::world::World;
 
@@ -66,6 +67,7 @@ pub struct Observer {
     /// When the block of each read was delivered.
     pub read_deliveries_ns: BTreeMap<StreamId, u64>,
     pub coverage: CoverageObservation,
+    pub progress: ProgressMonitor,
     /// The first finding of each kind.
     pub findings: Vec<Finding>,
 }
@@ -147,6 +149,12 @@ impl Observer {
             {
                 self.record_finding(finding.kind, finding.message);
             }
+        }
+        if let Some((up_since_ns, timeout_s)) = self.up_since_ns.zip(world.options.progress_timeout_s)
+            && let Err(finding) =
+                self.progress.check_progress((up_since_ns, now_ns), status, counters, block_count, timeout_s)
+        {
+            self.record_finding(finding.kind, finding.message);
         }
         if status.ready && self.ready_state.is_none() {
             self.ready_state = Some((*counters, sample.get_delivered_count()));

@@ -39,6 +39,10 @@ pub struct Options {
     #[arg(long, value_name = "SECONDS")]
     pub heal_timeout_s: Option<f64>,
 
+    /// Require each honest node to verify data that it lacks within this time, and to report no block as unavailable
+    #[arg(long, value_name = "SECONDS")]
+    pub progress_timeout_s: Option<f64>,
+
     /// The resolution of time, which must divide 50. A longer tick runs faster and adds latency [default: 0.5]
     #[arg(long, value_name = "MS")]
     pub tick_ms: Option<f64>,

@@ -44,8 +44,12 @@ fn write_throttle(group: &str, rate_mbit: f64, duration_s: u32) -> String {
 }
 
 fn assert_ready_within(tables: &[String], max_ready_s: f64) {
+    assert_seeds_ready_within(3, tables, max_ready_s);
+}
+
+fn assert_seeds_ready_within(seed_count: u64, tables: &[String], max_ready_s: f64) {
     let text = LEDGER_AND_NEWCOMER.to_owned() + &tables.concat();
-    (1..=3).into_par_iter().for_each(|seed| {
+    (1..=seed_count).into_par_iter().for_each(|seed| {
         let scenario = Scenario { seed, ..Scenario::parse(&text).unwrap() };
         let report = run_simulation(&scenario, &Options::default()).unwrap();
         assert!(report.has_passed(), "{report}");
@@ -61,7 +65,7 @@ fn peers_that_were_overloaded_replace_dripping_ones() {
         write_stallers(15, "mode = 'drip'"),
         write_throttle("honest", 0.07, 60),
     ];
-    assert_ready_within(&tables, 60.0 + 15.0);
+    assert_seeds_ready_within(12, &tables, 60.0 + 15.0);
 }
 
 #[test]
@@ -94,4 +98,35 @@ fn false_certificate_claims_cost_one_waiting_budget() {
         let subnets = write_peers("forger", 20, 20.0) + &behaviors;
         assert_ready_within(&[write_peers("honest", 30, 20.0), subnets], 25.0 + 10.0);
     }
+}
+
+#[test]
+fn peers_that_supply_one_true_droplet_every_few_seconds_are_bypassed() {
+    for (honest_count, staller_count) in [(12, 6), (30, 15)] {
+        let tables = [
+            write_peers("honest", honest_count, 20.0),
+            write_stallers(staller_count, "mode = 'steady_drip'"),
+        ];
+        assert_ready_within(&tables, 20.0);
+    }
+}
+
+#[test]
+fn pause_of_a_joiner_makes_no_block_unavailable() {
+    let pause = "[[event]]\nat_s = 1\naction = 'pause'\ngroup = 'newcomer'\nduration_s = 70\n";
+    assert_ready_within(&[write_peers("honest", 30, 20.0), pause.to_owned()], 70.0 + 30.0);
+}
+
+#[test]
+#[should_panic(expected = "known issue: slow_link_wastes_downloads")]
+fn rebuild_at_64_kbit_s_verifies_a_quarter_of_its_download() {
+    let text = LEDGER_AND_NEWCOMER.replace("downlink_mbit = 200", "downlink_mbit = 0.064")
+        + &write_peers("honest", 30, 20.0);
+    let scenario = Scenario { timeout_s: 1800.0, ..Scenario::parse(&text).unwrap() };
+    let report = run_simulation(&scenario, &Options { tick_ms: Some(25.0), ..Options::default() }).unwrap();
+    let counters = &report.profiles["newcomer"].counters;
+    assert!(
+        4.0 * counters[Counter::ResolvingBytes] > counters[Counter::DownloadedBytes],
+        "known issue: slow_link_wastes_downloads"
+    );
 }

@@ -2,7 +2,7 @@
 
 use cistern_scenario::checks::ViolationKind;
 use cistern_scenario::spec::Scenario;
-use cistern_sim::fuzz::FuzzCase;
+use cistern_sim::fuzz::{CaseKind, FuzzCase};
 use cistern_sim::report::SimulationReport;
 use cistern_sim::{Counter, Options, run_simulation};
 use rayon::prelude::*;
@@ -176,6 +176,16 @@ fn raw_bodies_that_are_offered_and_never_sent_do_not_block_a_rebuild() {
 fn random_scenarios_keep_the_invariants_and_recover() {
     (0..8).into_par_iter().chain(REGRESSION_SEEDS).for_each(|seed| {
         if let Err(error) = FuzzCase::generate(seed).run_checks() {
+            panic!("seed {seed}: {error:#}");
+        }
+    });
+}
+
+#[test]
+fn stalling_liars_stop_no_verified_progress() {
+    // In seed 42, one slow refusal set the typical speed. In the others, dripping bodies looked like a slow link.
+    (0..8).into_par_iter().chain([42, 142, 302, 507]).for_each(|seed| {
+        if let Err(error) = FuzzCase::generate_kind(seed, CaseKind::Stalls).unwrap().run_checks() {
             panic!("seed {seed}: {error:#}");
         }
     });

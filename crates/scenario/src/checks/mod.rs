@@ -24,6 +24,10 @@ pub enum ViolationKind {
     FalseReady,
     /// The node was not ready although it had run unimpaired for its group's `recovery_timeout_s`.
     NoRecovery,
+    /// The node lacked a header or a block, and verified nothing toward it for `--progress-timeout-s`.
+    NoProgress,
+    /// The node reported a block as unavailable in a run with `--progress-timeout-s`.
+    FalseUnavailable,
     /// A stored droplet differs from the true one, or the store cannot be read.
     WrongStoredData,
     /// The node lost data although no event touched its directory.

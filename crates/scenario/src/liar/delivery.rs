@@ -29,6 +29,8 @@ pub enum Timing {
     Delay(Duration),
     /// Evenly over this time.
     Drip(Duration),
+    /// All but this many bytes at once, and those one at a time.
+    DripTail(u64),
     /// All but the last TLS record, and nothing ever after.
     Truncate,
 }

@@ -22,6 +22,7 @@ pub(super) enum Lie {
     Certificate(CertificateForgery),
     Greedy(GreedyMode),
     Reidentify,
+    RotateKeys,
 }
 
 impl Lie {
@@ -62,6 +63,7 @@ impl Lie {
             }
             BehaviorKind::Greedy { mode } => Self::Greedy(mode.unwrap_or(GreedyMode::Droplets)),
             BehaviorKind::Reidentify {} => Self::Reidentify,
+            BehaviorKind::RotateKeys {} => Self::RotateKeys,
         }
     }
 
@@ -78,7 +80,7 @@ impl Lie {
             Self::Collude(_) => &[Droplets],
             Self::Tip(_) | Self::Certificate(_) => &[Headers],
             Self::Peer(_) => &[Peers],
-            Self::Greedy(_) | Self::Reidentify => &[],
+            Self::Greedy(_) | Self::Reidentify | Self::RotateKeys => &[],
         }
     }
 }

@@ -18,6 +18,9 @@ pub(super) const MIN_STALL_TIME: Duration = Duration::from_millis(900);
 const MAX_STALL_TIME: Duration = Duration::from_secs(18);
 /// Slow responses raise the client's typical latency, and so its deadlines, which leaves room for slower ones.
 const STALL_GROWTH_FACTOR: f64 = 1.25;
+const STEADY_DRIP_TIME: Duration = Duration::from_secs(4);
+const SLOW_DRIP_TIME: Duration = Duration::from_mins(10);
+const DRIPPED_TAIL_BYTES: u64 = 4 << 10;
 
 /// A response as the lies so far have left it.
 pub(super) struct Response {
@@ -41,7 +44,7 @@ impl Response {
             Err(refusal) => Message::Control(Control::Refuse { id, refusal }),
         };
         // A refusal has no payload to pace, so a paced one is withheld.
-        let is_paced = matches!(timing, Timing::Drip(_) | Timing::Truncate);
+        let is_paced = matches!(timing, Timing::Drip(_) | Timing::DripTail(_) | Timing::Truncate);
         if copy_count == 0 || (is_paced && result.is_err()) {
             return Delivery::default();
         }
@@ -97,6 +100,15 @@ impl Session {
             StallMode::Truncate => response.timing = Timing::Truncate,
             // The shortest retry time draws the next request soonest.
             StallMode::Busy => response.result = Err(Refusal::Busy { retry_after_ms: 0 }),
+            // A prompt refusal leaves the node free for the next request.
+            _ if response.result.is_err() => {}
+            StallMode::SteadyDrip => response.timing = Timing::Drip(STEADY_DRIP_TIME),
+            StallMode::SlowDrip => response.timing = Timing::Drip(SLOW_DRIP_TIME),
+            StallMode::TailDrip => response.timing = Timing::DripTail(DRIPPED_TAIL_BYTES),
+            StallMode::AwaitCancel => {
+                response.copy_count = 0;
+                self.withheld_ids.insert(response.id);
+            }
         }
     }
 

@@ -1,6 +1,6 @@
 //! One connection of a liar: which lies apply to each message. It does no I/O on the connection.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -31,6 +31,8 @@ pub struct Session {
     pub(super) rng: SeededRng,
     /// How long the next stalled response takes.
     pub(super) stall_time: Duration,
+    /// The requests that are refused once the peer cancels them.
+    pub(super) withheld_ids: HashSet<RequestId>,
     target: Target,
     /// The peer's requests that the node has not answered yet.
     requests: HashMap<RequestId, Request>,
@@ -47,6 +49,7 @@ impl Session {
             liar,
             rng,
             stall_time: MIN_STALL_TIME,
+            withheld_ids: HashSet::new(),
             target: Target { ip, served_bytes: 0 },
             requests: HashMap::new(),
             max_record_count: 0,
@@ -57,7 +60,11 @@ impl Session {
 
     /// Notes a message from the peer, and returns the messages that the liar sends of its own accord.
     pub fn handle_inbound(&mut self, message: &Message) -> Vec<Delivery> {
-        let (mut greedy_timing, mut false_offer) = (Timing::Immediate, None);
+        let (mut greedy_timing, mut false_offer, mut refusal) = (Timing::Immediate, None, None);
+        if self.find_rate(Lie::RotateKeys).is_some() {
+            let victim = self.liar.peers.find_honest_address(self.target.ip);
+            self.liar.identity.rotate_expired_key(self.liar.environment.get_unix_ms(), victim);
+        }
         match message {
             Message::Data { id, payload } => {
                 let is_greedy = self.greedy.record_response(*id);
@@ -69,7 +76,15 @@ impl Session {
             Message::Control(Control::Request { id, request }) => {
                 _ = self.requests.insert(*id, request.clone())
             }
-            Message::Control(Control::Cancel { .. }) => self.stall_time = MIN_STALL_TIME,
+            Message::Control(Control::Cancel { id }) => {
+                self.stall_time = MIN_STALL_TIME;
+                refusal = self.withheld_ids.take(id).map(|id| {
+                    Delivery::from_message(Message::Control(Control::Refuse {
+                        id,
+                        refusal: Refusal::Cancelled,
+                    }))
+                });
+            }
             Message::Control(Control::Announce(announcement)) => {
                 self.greedy.record_announcement(announcement)
             }
@@ -86,7 +101,7 @@ impl Session {
             greedy_behavior.map(|(mode, rate)| self.greedy.create_requests(mode, rate, &mut self.rng));
         let requests = requests.filter(|messages| !messages.is_empty());
         let requests = requests.map(|messages| Delivery { messages, timing: greedy_timing });
-        self.renew_announcement().into_iter().chain(requests).chain(false_offer).collect()
+        self.renew_announcement().into_iter().chain(requests).chain(false_offer).chain(refusal).collect()
     }
 
     /// Returns what the peer gets instead of the node's `message`.

@@ -97,6 +97,8 @@ pub enum BehaviorKind {
     Greedy { mode: Option<GreedyMode> },
     /// Returns under a new identity key after a ban.
     Reidentify {},
+    /// Restarts under a new identity key at a fixed interval, and dials its honest peers again.
+    RotateKeys {},
 }
 
 /// How the nodes of a group coordinate their errors.
@@ -123,6 +125,14 @@ pub enum StallMode {
     Delay,
     /// The response is `busy`.
     Busy,
+    /// Each response drips for 4 s, also after a cancellation. This mode and the later ones are never drawn.
+    SteadyDrip,
+    /// Each response drips for 10 minutes.
+    SlowDrip,
+    /// The response is sent at once except for its last bytes, which drip for minutes.
+    TailDrip,
+    /// No response until the client cancels the request. The refusal then makes the node eligible for a hedge.
+    AwaitCancel,
 }
 
 /// Which advertised data is not served.

@@ -98,6 +98,9 @@ impl Endpoint {
                 Timing::Drip(duration) => {
                     payload.byte_count.div_ceil((duration.as_nanos() as u64 / PROGRESS_INTERVAL_NS).max(1))
                 }
+                Timing::DripTail(tail_bytes) => {
+                    remaining_bytes.saturating_sub(tail_bytes).clamp(1, MAX_RECORD_BYTES)
+                }
                 Timing::Truncate if remaining_bytes <= MAX_RECORD_BYTES => return self.is_truncated = true,
                 _ => MAX_RECORD_BYTES,
             };
@@ -105,7 +108,10 @@ impl Endpoint {
             if !self.sender.poll_writable(part_bytes + RECORD_OVERHEAD_BYTES) {
                 return;
             }
-            self.is_pausing = matches!(queued.timing, Timing::Drip(_));
+            self.is_pausing = match queued.timing {
+                Timing::DripTail(tail_bytes) => remaining_bytes <= tail_bytes,
+                timing => matches!(timing, Timing::Drip(_)),
+            };
             queued.sent_bytes += part_bytes;
             let frame = Frame::Part { id, payload, end_offset: queued.sent_bytes };
             self.sender.write_frame(part_bytes + RECORD_OVERHEAD_BYTES, frame);

@@ -27,6 +27,10 @@ enum Pace {
     Drip {
         step_bytes: usize,
     },
+    /// Becomes a drip of single bytes after `remaining_bytes`.
+    DripTail {
+        remaining_bytes: usize,
+    },
     Truncate {
         remaining_bytes: usize,
     },
@@ -98,6 +102,9 @@ impl Pace {
                 let step_count = duration.div_duration_f64(DRIP_INTERVAL) as usize;
                 Self::Drip { step_bytes: (payload_bytes + FRAMING_BYTES).div_ceil(step_count.max(1)) }
             }
+            Timing::DripTail(tail_bytes) => {
+                Self::DripTail { remaining_bytes: payload_bytes.saturating_sub(tail_bytes as usize) }
+            }
             // The framing takes some of these bytes, so the payload's end is never sent.
             Timing::Truncate => Self::Truncate { remaining_bytes: payload_bytes },
         }
@@ -123,11 +130,14 @@ impl AsyncWrite for PacedStream {
     fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
         let Self { stream, pace, next_step, step_remaining_bytes } = self.get_mut();
         let pace = &mut *pace.lock();
+        if matches!(pace, Pace::DripTail { remaining_bytes: 0 }) {
+            *pace = Pace::Drip { step_bytes: 1 };
+        }
         let allowed_bytes = match pace {
             Pace::Unlimited => return Pin::new(stream).poll_write(context, bytes),
             // No waker is needed: the connection ends through its reading side.
             Pace::Truncate { remaining_bytes: 0 } => return Poll::Pending,
-            Pace::Truncate { remaining_bytes } => remaining_bytes,
+            Pace::Truncate { remaining_bytes } | Pace::DripTail { remaining_bytes } => remaining_bytes,
             Pace::Drip { step_bytes } => {
                 if *step_remaining_bytes == 0 {
                     ready!(next_step.as_mut().poll(context));
@@ -182,6 +192,14 @@ mod tests {
         let start = Instant::now();
         stream.write_all(&PAYLOAD).await.unwrap();
         assert!((1850..2000).contains(&start.elapsed().as_millis()), "{:?}", start.elapsed());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_the_tail_drips() {
+        let (mut stream, _peer) = open_paced_stream(Timing::DripTail(40));
+        let start = Instant::now();
+        stream.write_all(&PAYLOAD).await.unwrap();
+        assert!((1900..2100).contains(&start.elapsed().as_millis()), "{:?}", start.elapsed());
     }
 
     #[tokio::test(start_paused = true)]

@@ -59,3 +59,13 @@ fn greedy_keeps_its_window_full_of_announced_droplets() {
     let refusal = Refusal::Busy { retry_after_ms: 10_000 };
     assert_eq!(list_requests(Control::Refuse { id: ids[0], refusal }).len(), 1);
 }
+
+#[test]
+fn await_cancel_refuses_a_request_once_when_it_is_cancelled() {
+    let run = Run::new();
+    let mut session = run.start_session(1, r#"{ kind = "stall", mode = "await_cancel" }"#);
+    assert!(serve_request(&mut session, create_request(0, 0, 0), &PAYLOAD).messages.is_empty());
+    let cancellation = Message::Control(Control::Cancel { id: RequestId(7) });
+    assert_eq!(get_result(session.handle_inbound(&cancellation).remove(0)), Err(Refusal::Cancelled));
+    assert!(session.handle_inbound(&cancellation).is_empty());
+}

@@ -132,13 +132,12 @@ fn utilization_and_queue_delay_are_those_of_linux() {
     ] {
         let actual = measure_link(queue_ms, rate_mbit, connection_count, slot_count, response_kib << 10);
         assert!((actual.utilization - utilization).abs() < 0.05, "{case:?}: {actual:?}");
-        // Linux's own p90 ranges from 214 to 270 ms over eight runs of the fourth case.
         let Percentiles { p50, p90, .. } = actual.queue_delay_ms;
-        for (actual_ms, expected_ms) in [p50, p90].into_iter().zip(delays_ms) {
-            assert!(
-                f64::abs(actual_ms - expected_ms) < f64::max(30.0, 0.25 * expected_ms),
-                "{case:?}: {actual:?}"
-            );
+        // Linux's own p90 ranges from 214 to 270 ms over eight runs of this case.
+        let expected_p90 =
+            if case == (500, 11.3, 16, 4, 256) { p90.clamp(214.0, 270.0) } else { delays_ms[1] };
+        for (actual_ms, expected_ms) in [(p50, delays_ms[0]), (p90, expected_p90)] {
+            assert!(f64::abs(actual_ms - expected_ms) < 30.0, "{case:?}: {actual:?}");
         }
     }
 }
