@@ -102,10 +102,14 @@ fn peer_on_a_cleared_branch_claims_no_certificate() {
         clock_unix_ms: 1,
         ..Default::default()
     };
-    harness.events.push_back(receive_announcement(1, announcement));
+    harness.events.push_back(receive_announcement(1, announcement.clone()));
     harness.run_for(SECOND);
     let result = Err(JobError::ClearedConflict { probe_height: None });
     harness.events.push_back(Event::Outcome(Outcome::HeadersAppended { source: ConnectionId(1), result }));
+    // A higher weight voids the index that the peer has sent, and it is asked for no other.
+    harness
+        .events
+        .push_back(receive_announcement(1, Announcement { certificate_weight: 1 << 41, ..announcement }));
     harness.run_for(30 * SECOND);
     assert!(harness.open_read(StreamId(1), READ_HEIGHT).run_for(SECOND).has_delivered);
 }
