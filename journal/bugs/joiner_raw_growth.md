@@ -10,6 +10,7 @@ than two partial epochs wait, those are rebuilt before older history.
 
 That fix had no bound. A joiner on overloaded cores completed epochs more slowly than they were sealed, and held parts of 9. A node
 now starts no further unsealed epoch while 4 partial ones wait for droplets that peers offer, unless a consumer waits for those blocks.
+The epoch that it had begun and one that awaits its proof come on top: the script ended with parts of 6.
 
 **Cost.** A joiner with an output downloads such an epoch again when the output reaches it. One that is 4 epochs behind relays no
 new bodies.

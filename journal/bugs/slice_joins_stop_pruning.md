@@ -15,3 +15,8 @@ q², where q is the share of unheld ids. Each slice join first fetches about 400
 
 **Tests.** `a_joiner_mints_an_unheld_id_in_a_small_network`, `an_id_with_no_holder_is_minted_in_a_large_network`;
 `checks/regressions/slice_joins_stop_pruning.py`.
+
+**Open.** A model that replaced nodes in waves of 40 saw 203 nodes fall to 196 and to 185 ids, which is what random ids give. The epoch
+survived a 40% loss in the second run, but has no bound there. The records of departed nodes make the network look large, and concurrent
+joiners cannot see each other's final draw. No fix was tried: each slice join would have to dial about 400 addresses first.
+`a_joiner_mints_an_unheld_id_in_a_small_network_with_fast_turnover` is an expected failure.

@@ -18,6 +18,8 @@ struct Lies {
     makes_up_holders: bool,
     /// It reports holders of the ids below this one, whose dials stay in progress. They are no lie.
     reported_id_count: u32,
+    /// The holders of the last this many of those ids have left, and dials to them fail.
+    departed_id_count: u32,
 }
 
 /// What the joiner did until it started to rebuild its one epoch.
@@ -30,8 +32,13 @@ struct Trace {
 }
 
 /// More distinct ids than a joiner avoids.
-const LARGE_NETWORK: Lies =
-    Lies { claims_manifest: false, claims_slice: false, makes_up_holders: false, reported_id_count: 400 };
+const LARGE_NETWORK: Lies = Lies {
+    claims_manifest: false,
+    claims_slice: false,
+    makes_up_holders: false,
+    reported_id_count: 400,
+    departed_id_count: 0,
+};
 
 fn create_joiner(has_manifest: bool, seed: u8) -> Protocol {
     let manifest_epochs = has_manifest.then_some(0..1).into_iter().collect();
@@ -56,6 +63,8 @@ fn create_record(slice: SliceId) -> PeerRecord {
 fn run_seeded_joiner(has_manifest: bool, lies: Lies, seed: u8) -> Trace {
     let (mut joiner, mut trace, mut made_up_count) = (create_joiner(has_manifest, seed), Trace::default(), 0);
     let mut unreported_slices = 0..lies.reported_id_count;
+    let departed_slices = lies.reported_id_count - lies.departed_id_count..lies.reported_id_count;
+    let departed_addresses = BTreeSet::from_iter(departed_slices.map(|slice| create_record(slice).address));
     let mut events = list_handshake_events(false);
     loop {
         let now = get_clocks(trace.elapsed);
@@ -79,7 +88,8 @@ fn run_seeded_joiner(has_manifest: bool, lies: Lies, seed: u8) -> Trace {
                     );
                     return trace;
                 }
-                Action::Dial(address) if address.ip() != get_address(0).ip() => {}
+                Action::Dial(address)
+                    if address.ip() != get_address(0).ip() && !departed_addresses.contains(&address) => {}
                 Action::Dial(address) => events.push(Event::DialFailed {
                     address,
                     kind: DialFailure::Rejected,
@@ -160,4 +170,14 @@ fn made_up_holders_do_not_drive_a_joiner_from_its_id() {
     assert_eq!(run_joiner(true, Lies { makes_up_holders: true, ..LARGE_NETWORK }).slices.len(), 1);
     let trace = run_joiner(true, Lies { makes_up_holders: true, ..Lies::default() });
     assert_eq!(trace.slices, run_joiner(true, Lies::default()).slices);
+}
+
+#[test]
+#[should_panic(expected = "known issue: records of departed nodes hide that ids are scarce")]
+fn a_joiner_mints_an_unheld_id_in_a_small_network_with_fast_turnover() {
+    let lies = Lies { reported_id_count: 400, departed_id_count: 200, ..Lies::default() };
+    for seed in 0..40 {
+        let trace = run_seeded_joiner(true, lies, seed);
+        assert!(trace.final_slice >= 200, "known issue: records of departed nodes hide that ids are scarce");
+    }
 }
