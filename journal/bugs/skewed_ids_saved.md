@@ -35,8 +35,8 @@ two further ones. `surcharge_for_excess_duplicates_holds_the_bound` checks that 
 
 ## What it assumes
 
-The counts include the peers that the node has dialed and not challenged, since it connects to only 400 at once. Such a peer that
-lacks the epoch counts toward the 40%, like a liar.
+The counts include the [announced holders](reached_peers_hide_duplicates.md) that the node has dialed and not challenged, since it
+connects to only 400 at once. One that lacks the epoch counts toward the 40%, like a liar.
 
 ## Cost
 

@@ -58,6 +58,8 @@ pub(super) struct Entry {
     pub ban_count: u8,
     /// That of the last outbound connection, so that an introducer cannot reset it by disconnecting.
     pub introduction_backoff: RequestBackoff,
+    /// By its owner's last announcement, that peer is a holder of the epochs below this one. It is not saved.
+    pub held_epoch_end: u64,
     banned_at: Duration,
     failed_at: Duration,
     first_failed_at: Duration,
@@ -78,6 +80,7 @@ impl Entry {
             failure_count: 0,
             ban_count: 0,
             introduction_backoff: RequestBackoff::default(),
+            held_epoch_end: 0,
             banned_at: Duration::ZERO,
             failed_at: Duration::ZERO,
             first_failed_at: Duration::ZERO,

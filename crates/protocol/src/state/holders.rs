@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use cistern_code::{DropletId, SLICE_DROPLET_COUNT};
 
 use super::context::Context;
+use super::local::LocalChain;
 use crate::fetch::Peer;
 use crate::saved_rule::{Holder, Response, SavedRule, Verdict};
 use crate::wire::ids::{ConnectionId, PeerKey};
@@ -62,12 +63,31 @@ impl CongestedHolders {
     }
 }
 
-/// The former peers that `is_listed` does not accept.
+/// The end of the epochs for which `peer` counts as a holder once it is disconnected.
+pub(crate) fn find_held_epoch_end(local: &LocalChain, peer: &Peer) -> u64 {
+    let Announcement { slice_epochs, raw_heights, .. } = &peer.announcement;
+    let end = slice_epochs.last().map_or(0, |epochs| epochs.end);
+    if peer.is_temporary {
+        0
+    } else if peer.is_syncing() {
+        // A joiner has the newest epochs before the older ones.
+        slice_epochs.get(&0).map_or(0, |epochs| epochs.end)
+    } else if end > 0 && end >= local.get_epoch_count() || raw_heights.contains(&local.get_heights(end).start)
+    {
+        // It follows the chain, and so encodes the later epochs too.
+        u64::MAX
+    } else {
+        end
+    }
+}
+
+/// The former peers that are holders of `epoch`, and that `is_listed` does not accept.
 pub(crate) fn iter_reached_holders(
     context: &Context,
+    epoch: u64,
     is_listed: impl Fn(&PeerKey) -> bool,
 ) -> impl Iterator<Item = Holder> {
-    let records = context.peering.iter_reached_records().filter(move |record| !is_listed(&record.key));
+    let records = context.peering.iter_reached_records(epoch).filter(move |record| !is_listed(&record.key));
     records.map(|record| Holder { response: Response::Reached, ..describe_record(record) })
 }
 
@@ -86,7 +106,7 @@ pub(crate) fn list_holders(context: &Context, epoch: u64, verified: &VerifiedHol
         unbanned.map(|(_, holder)| Holder { response: Response::Verified, ..*holder }).chain(claims),
     );
     if holders.len() >= context.config.coding.min_saved_slices as usize {
-        holders.extend(iter_reached_holders(context, |key| verified.contains_key(key)));
+        holders.extend(iter_reached_holders(context, epoch, |key| verified.contains_key(key)));
     }
     holders
 }

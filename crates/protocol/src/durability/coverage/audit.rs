@@ -401,7 +401,7 @@ impl Audit {
         holders.extend(self.congested_holders.list_holders(context));
         let rule = context.config.get_saved_rule();
         let mut tallies = rule.list_contributions(&holders);
-        holders.extend(iter_reached_holders(context, |key| self.keys.contains(key)));
+        holders.extend(iter_reached_holders(context, self.epoch, |key| self.keys.contains(key)));
         tallies.push(rule.count_excess(&holders, tallies.iter().map(|tally| tally.duplicate_count).sum()));
         let congested_terms =
             tallies.split_off(candidate_count).into_iter().map(|tally| (&all_epochs, tally));

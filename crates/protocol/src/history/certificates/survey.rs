@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use cistern_code::certificates::{BundleRoot, CertificateShard, DATA_SHARD_COUNT, HeightMask};
+use cistern_code::certificates::{
+    BundleRoot, CertificateShard, DATA_SHARD_COUNT, HeightMask, get_interval_heights,
+};
 
 use super::{create_need, draw_peers, is_witness};
 use crate::address::Subnet;
@@ -87,7 +89,8 @@ pub(super) fn are_holders_sufficient(
         .iter()
         .filter(|peer| !peer.is_temporary)
         .map(|peer| Holder { response: Response::Verified, ..describe_claim(context, peer) });
-    let holders = Vec::from_iter(holders.chain(iter_reached_holders(context, |_| false)));
+    let epoch = context.local.find_epoch(get_interval_heights(interval).start);
+    let holders = Vec::from_iter(holders.chain(iter_reached_holders(context, epoch, |_| false)));
     let tally = context.config.get_saved_rule().count_holders(&holders);
     votes.is_majority() && tally.get_verdict(&context.config.coding) == Verdict::Saved
 }

@@ -5,6 +5,7 @@ mod consumers;
 mod network;
 mod postponement;
 mod pruning;
+mod reached_peers;
 mod retention;
 mod rule;
 mod saved_height;
