@@ -7,4 +7,5 @@
 - **Fix:** the address book notes which epochs each peer last announced, and only holders of the epoch count. A temporary peer holds
   none. One that followed the chain also counts for later epochs, or a node beside liars would have to dial 2,000 peers for each.
 - **Cost:** 8 bytes an address. The note is not saved, so a restarted node beside a third of liars on one id dials those peers again.
-- **Test:** `disconnected_peers_outweigh_duplicates_only_if_they_are_holders`.
+- **Tests:** `disconnected_peers_outweigh_duplicates_only_if_they_are_holders`; `checks/regressions/rebuilds_dilute_duplicates.py`,
+  which showed it on processes with `--min-saved-slices 10`. The counts above were computed.
