@@ -23,7 +23,7 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(50);
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What a closing connection reads under a download limit. It covers the peer's close_notify.
-const MAX_LIMITED_DISCARD_BYTES: u64 = 128;
+const MAX_LIMITED_DISCARD_BYTES: usize = 128;
 
 pub(super) struct Connection {
     id: ConnectionId,
@@ -110,8 +110,7 @@ impl Connection {
         }
         let final_records = self.writer.seal_final_records(shared)?;
         let (mut stream, counters) = (self.stream, shared.counters.clone());
-        let max_discarded_bytes =
-            if shared.download_limit.is_limited() { MAX_LIMITED_DISCARD_BYTES } else { u64::MAX };
+        let max_discarded_bytes = shared.download_limit.reserve_bytes(MAX_LIMITED_DISCARD_BYTES);
         let linger = async move {
             stream.write_all(&final_records).await?;
             counters.add_uploaded(final_records.len());

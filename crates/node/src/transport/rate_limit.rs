@@ -39,15 +39,27 @@ impl RateLimit {
         Self { bytes_per_s, paid_at: None, waiters: Vec::new(), debt_pause: Pause::default() }
     }
 
-    pub(super) fn is_limited(&self) -> bool {
-        self.bytes_per_s.is_some()
+    /// Charges `byte_count` in advance, and returns the bytes that may be read: 0 in debt, and any number without a limit.
+    pub(super) fn reserve_bytes(&mut self, byte_count: usize) -> u64 {
+        if self.bytes_per_s.is_none() {
+            return u64::MAX;
+        }
+        if self.find_excess_debt_end().is_some() {
+            return 0;
+        }
+        self.charge(byte_count, &mut Pause::default());
+        byte_count as u64
+    }
+
+    /// Returns `paid_at` if the debt exceeds `MAX_DEBT_DURATION`.
+    fn find_excess_debt_end(&self) -> Option<Instant> {
+        self.paid_at.filter(|&paid_at| paid_at > Instant::now() + MAX_DEBT_DURATION)
     }
 
     /// Returns `Pending` while the debt exceeds `MAX_DEBT_DURATION`. [`wake_waiters`](Self::wake_waiters) wakes the caller.
     pub(super) fn poll_credit(&mut self, context: &mut Context<'_>) -> Poll<()> {
         if self.waiters.is_empty() {
-            let Some(paid_at) = self.paid_at.filter(|&paid_at| paid_at > Instant::now() + MAX_DEBT_DURATION)
-            else {
+            let Some(paid_at) = self.find_excess_debt_end() else {
                 return Poll::Ready(());
             };
             self.debt_pause.extend_until(paid_at - MAX_DEBT_DURATION + BURST_DURATION);
