@@ -4,7 +4,8 @@
 - **How it showed:** a newcomer beside 210 honest holders set `unavailable_height` after 75 to 105 s, behind `tc` and under
   `--download-limit`.
 - **Cause:** the window holds at least 32 droplets. They share the link, so none is verified for minutes.
-- **Fix:** the link counts as congested while most address groups of the outbound peers have a request that is older than 10 s,
+- **Fix:** the link counts as congested while most address groups of the outbound peers, and over a third of all, have a request
+  that is older than 10 s,
   and for a minute afterwards (`fetch/link_state.rs`). A claimed block is then reported after an hour, not after 60 s. A third of
   liars cannot cause that state.
 - **Cost:** if most outbound peers drip, as a sole lying seed can, the report takes an hour.

@@ -425,17 +425,21 @@ impl Requests {
         timed_out_connections
     }
 
-    /// Whether most address groups of the outbound peers have a slow request.
+    /// Whether most address groups of the outbound peers, and over a third of all groups, have a slow request.
     fn are_most_groups_slow(&self, now_s: f64, peers: &Peers) -> bool {
-        let get_group = |peer: &Peer| peer.info.is_outbound.then_some(peer.group);
-        let slow_requests =
-            self.pending.values().filter(|pending| now_s > pending.sent_at_s + SLOW_REQUEST_S);
-        let slow_groups = BTreeSet::from_iter(
-            slow_requests.filter_map(|pending| get_group(peers.get(pending.connection)?)),
-        );
-        !slow_groups.is_empty()
-            && 2 * slow_groups.len()
-                > BTreeSet::from_iter(peers.iter().filter_map(|(_, peer)| get_group(peer))).len()
+        let exceeds_share = |divisor: usize, is_counted: fn(&Peer) -> bool| {
+            let get_group = |peer: &Peer| is_counted(peer).then_some(peer.group);
+            let slow_requests =
+                self.pending.values().filter(|pending| now_s > pending.sent_at_s + SLOW_REQUEST_S);
+            let slow_groups = BTreeSet::from_iter(
+                slow_requests.filter_map(|pending| get_group(peers.get(pending.connection)?)),
+            );
+            !slow_groups.is_empty()
+                && divisor * slow_groups.len()
+                    > BTreeSet::from_iter(peers.iter().filter_map(|(_, peer)| get_group(peer))).len()
+        };
+        // A liar can be the only outbound peer of a seed, whose honest peers have all dialed it.
+        exceeds_share(2, |peer| peer.info.is_outbound) && exceeds_share(3, |_| true)
     }
 
     /// The time that the responses to `ids` take from the link. A slow response takes little.

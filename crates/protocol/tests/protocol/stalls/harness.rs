@@ -40,6 +40,15 @@ impl Network {
 
     /// Each honest peer has its own address, and all liars have the same.
     pub fn connect_peer(&mut self, is_liar: bool, announcement: Announcement) -> ConnectionId {
+        self.open_connection(is_liar, !is_liar, announcement)
+    }
+
+    pub(super) fn open_connection(
+        &mut self,
+        is_liar: bool,
+        is_outbound: bool,
+        announcement: Announcement,
+    ) -> ConnectionId {
         let id = self.next_ids[usize::from(is_liar)];
         self.next_ids[usize::from(is_liar)] += 1;
         let (connection, mut key) = (ConnectionId(id), PeerKey([7; 32]));
@@ -48,10 +57,7 @@ impl Network {
         let Some(Event::Received { message, .. }) = list_handshake_events(false).pop() else {
             panic!("the handshake ends with a message")
         };
-        self.schedule_event(
-            Duration::ZERO,
-            Event::Connected { connection, key, address, is_outbound: !is_liar },
-        );
+        self.schedule_event(Duration::ZERO, Event::Connected { connection, key, address, is_outbound });
         let delay = if is_liar { Duration::ZERO } else { HONEST_ROUND_TRIP };
         self.schedule_event(delay, Event::Received { connection, message });
         let announcement = Box::new(Announcement { clock_unix_ms: 1, ..announcement });

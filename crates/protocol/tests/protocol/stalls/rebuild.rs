@@ -286,6 +286,14 @@ fn dripping_third_of_the_peers_is_no_congested_link() {
 }
 
 #[test]
+fn sole_outbound_peer_that_drips_is_no_congested_link() {
+    let mut network = create_joiner();
+    (0..90).for_each(|slice| _ = network.open_connection(false, slice == 0, announce_slice(slice)));
+    run_slow_holders(&mut network, 70.0, 1);
+    assert_eq!(network.get_unavailable_height(), Some(0));
+}
+
+#[test]
 fn pause_of_the_process_does_not_count_toward_the_report() {
     let mut network = create_joiner();
     connect_holders(&mut network);
