@@ -6,13 +6,14 @@
 - **Fix:** `node` keeps that descriptor, and copies the headers, raw certificates and raw bodies that the mounted
   directory lacks, each verified again, and the signatures of manifests.
   It checks the path once more when it stops. If the volume has no data directory,
-  a node that a ledger has posted to creates one. It tells a mount from an unmount or a rename by the descriptor's link in
+  a node that holds all its data raw creates one. It tells a mount from an unmount or a rename by the descriptor's link in
   `/proc/self/fd`, which only a mount leaves unchanged. The systemd unit has `RequiresMountsFor=`.
-- **Rejected:** creating the directory on every node. One that holds no posted block would stop serving its slices, and
+- **Rejected:** creating the directory on every node. One with pruned or imported epochs would stop serving its slices, and
   its `local_error` would end.
 - **Cost:** the node is down during the copy. On an empty volume it gets a new identity and slice id, as its next start would.
 - **Left:** blocks stay hidden if the node has stopped before the mount, is killed before the copy ends, or cannot write to the volume.
-- **Why no fix exists:** only a process that has the hidden directory open can read it.
+  They also do if the volume is empty and the node has pruned or imported epochs; copying slices was not tried.
+- **Why no fix exists after a stop:** only a process that has the hidden directory open can read it.
   1. The first process sees an empty path, exactly as in a first start on a host without a volume. That start must accept blocks.
   2. It can leave no record for the second process. It may write only to its data directory, which the mount hides.
   3. The second process sees the volume, exactly as in a run without the first process. Looking below a mount takes a

@@ -113,11 +113,8 @@ pub(super) fn run_maintenance(context: &Arc<Context>, stop_signal: &Receiver<()>
     }
 }
 
-/// Only a node that a ledger feeds moves to an empty volume. Any other keeps serving its slices, and reports the fault.
 fn initialize_covering_mount(context: &Context) {
-    if context.has_submissions.load(Ordering::Relaxed)
-        && let Err(error) = context.store.initialize_covering_mount()
-    {
+    if let Err(error) = context.store.initialize_covering_mount() {
         tracing::warn!("a mount hides confirmed blocks, and they cannot be copied to it: {error}");
     }
 }

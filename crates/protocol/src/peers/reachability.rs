@@ -252,9 +252,11 @@ impl Peering {
         }
         let mut outbound =
             self.connections.iter_joined().filter(|(_, connection)| connection.info.is_outbound);
-        // A seed may have only inbound peers.
-        let asks_inbound = state.unconfirmed_port.is_some()
-            && !outbound.clone().any(|(_, connection)| state.is_record_observed(connection));
+        // A seed may have only inbound peers, and a sole outbound peer may lie.
+        let asks_inbound = state.unconfirmed_port.as_ref().is_some_and(|port| {
+            port.failed_dial_back_count > 0
+                || !outbound.clone().any(|(_, connection)| state.is_record_observed(connection))
+        });
         let observers = (self.connections.iter_joined())
             .filter(|(_, connection)| {
                 (connection.info.is_outbound || asks_inbound) && state.is_record_observed(connection)

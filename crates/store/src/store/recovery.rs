@@ -39,13 +39,25 @@ impl Store {
     }
 
     /// Creates a data directory at this store's path, if a mount without one covers it. The next start would do the same,
-    /// but only this process can still copy the hidden blocks to it.
+    /// but only this process can still copy the hidden blocks to it. Slices and shards are not copied, so a store that
+    /// could not encode them again keeps serving them, and reports the fault.
     pub fn initialize_covering_mount(&self) -> Result<()> {
         let root = &self.directory.root;
-        if self.directory.file_system.is_covered_by_mount() && !Self::is_data_directory(root) {
+        if self.directory.file_system.is_covered_by_mount()
+            && !Self::is_data_directory(root)
+            && self.is_all_data_raw()
+        {
             Self::open(root, &self.genesis)?;
         }
         Ok(())
+    }
+
+    fn is_all_data_raw(&self) -> bool {
+        let raw_heights = self.get_raw_heights();
+        let is_raw = |epoch| raw_heights.gaps(&self.headers.get_epoch_heights(epoch)).next().is_none();
+        self.get_slice_epochs().into_iter().flatten().all(is_raw)
+            && (self.directory.list_indices(FileKind::Certificates).into_iter())
+                .all(|interval| self.get_interval_summary(interval).get_pruned_heights().is_empty())
     }
 
     fn check_path(&self) -> Result<()> {

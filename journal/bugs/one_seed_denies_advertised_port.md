@@ -1,0 +1,8 @@
+# One peer made a correct `--advertise` undialable
+
+- **Found by:** a model that tested the fixes of the store.
+- **How it showed:** `is_dialable` stayed false although three peers had dialed the node.
+- **Cause:** the fix in `stale_advertise_is_dialable.md` asked only the node's sole outbound peer, whose dial-backs failed.
+- **Fix:** after one failure, the node also asks inbound peers.
+- **Cost:** none.
+- **Test:** `checks/regressions/one_seed_denies_advertised_port.py`.
