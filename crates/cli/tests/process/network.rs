@@ -148,7 +148,10 @@ fn newcomer_that_is_killed_100_times_outputs_the_exact_chain() {
             // An epoch that an earlier kill left partly written, or without its slice, is decoded again whole.
             let kept_bytes = epoch_offsets[start_epoch] - missing_slice_count * EPOCH_BYTES;
             let lost_bytes = (kept_bytes + get_verified_bytes(&status)).saturating_sub(get_output_bytes());
-            assert!(lost_bytes <= MAX_IN_FLIGHT_BYTES, "kill {kill_index} lost {lost_bytes} verified bytes");
+            assert!(
+                lost_bytes <= MAX_IN_FLIGHT_BYTES,
+                "kill {kill_index} lost {lost_bytes} verified bytes; missing_slice_count was {missing_slice_count}"
+            );
             assert_eq!(status["banned_peer_count"], 0);
             verified_bytes_at_kills += get_verified_bytes(&status);
         }
