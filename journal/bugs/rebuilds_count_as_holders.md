@@ -20,3 +20,7 @@
   `checks/regressions/previous_rebuilds_count_as_holders.py` is an expected failure.
 - **Tests:** `durability/temporary_peers.rs` and `shards_of_temporary_peers_recover_a_bundle_but_do_not_save_it` in
   `cistern-protocol`, and `checks/regressions/rebuilds_count_as_holders.py`. The script also passed once with ddf3207 as the 60 nodes.
+
+## Review by a second model
+
+A safe fix exists and is untried: counting no 0.1.0 peer. It would cost pruning, alarms and archive verification in a mixed network.

@@ -31,3 +31,7 @@ Neither of the first two was built.
   it falsely and do not answer look like honest ones in a stampede. With no limit, one peer with an archive would fill the disks of a
   saved network in each stampede. The minority itself keeps its copies, since it gets no proof.
 - **Disk space.** A node cannot keep what does not fit, and raises `tail_alarm`.
+
+## Review by a second model
+
+The argument for `import` shows an impossibility only below about 115 nodes. Above that it shows a cost, so a fix is left to try.
