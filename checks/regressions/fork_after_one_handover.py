@@ -72,7 +72,7 @@ def check_fork_after_one_handover() -> Verdict:
         require_condition(response.status_code == 200, f"POST /v1/blocks returned {response}")
     nodes[1].stop_process()
     nodes[1].seed_addresses = [nodes[0].listen_address]
-    nodes[1].start_process().require_status()
+    nodes[1].start_process()
 
     is_halted = wait_until(lambda: not nodes[1].is_running(), HALT_TIMEOUT_S)
     require_condition(is_halted or not nodes[0].has_status(downloaded_bytes=0), "the nodes did not connect")

@@ -17,8 +17,8 @@ no period for which retired validators stay accountable. Halting if many peers a
 and the two nodes of the script have one peer each. A fix needs a ledger whose keys cannot sign after their retirement,
 or which defines such a period.
 
-Recording the evidence without a halt is safe, but was not built, since both branches would still be served. The node sees only
-the other branch's newest header, whose validators it does not know, so it would first have to bisect with every liar before a ban.
+**What was done.** The [search for the first differing header](fork_after_one_handover.md) finds V's certificate, and the node
+verifies it against its own validators at that height. It logs an error and writes `fork-evidence.retired`, but still serves its branch.
 
 **Tests.** `checks/regressions/fork_after_handover.py` fails as expected.
 `retired_validators_cannot_halt_a_node_that_lost_a_segment` asserts the opposite case.

@@ -4,6 +4,7 @@
 //! fork-evidence.reserve        disk space for the evidence, allocated at each start
 //! fork-evidence                text; while this name exists, the directory is halted
 //! fork-evidence.<unix ms>      cleared evidence; the branch that it names halts the directory no more
+//! fork-evidence.retired        text; the first fork that retired validators certified, which halts nothing
 //! ```
 //!
 //! Crash behavior: the reserve is renamed before it is written, so a full disk or a crash can lose the text,
@@ -15,7 +16,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use cistern_ledger::{BlockId, CHECKPOINT_INTERVAL, ChainError, HeaderBatch, Ledger};
+use cistern_ledger::{BlockId, CHECKPOINT_INTERVAL, ChainError, Header, HeaderBatch, Ledger, ValidatorState};
 use cistern_protocol::peers::ForkEvidence;
 use cistern_store::file_system::inherit_owner;
 use cistern_store::{Store, StoreError};
@@ -28,6 +29,7 @@ use crate::node::NodeError;
 
 const EVIDENCE_FILE_NAME: &str = "fork-evidence";
 const RESERVE_FILE_NAME: &str = "fork-evidence.reserve";
+const RETIRED_FILE_NAME: &str = "fork-evidence.retired";
 /// Enough for two certificates of 150 validators.
 const RESERVE_BYTES: usize = 32 << 10;
 
@@ -57,6 +59,8 @@ pub struct Fork {
     pub(crate) conflict: ChainError,
     /// Whether the validators of the held tip certified the received headers. Retired keys may have leaked.
     pub(crate) is_certified: bool,
+    /// Whether earlier validators of the held chain certified them instead, at a height of their term.
+    pub(crate) has_retired_certifiers: bool,
     pub(crate) branch: Branch,
     /// The held headers from the conflict to the next certificate, for the peers of the other branch.
     pub(crate) held_headers: Option<ForkEvidence>,
@@ -74,32 +78,51 @@ impl Fork {
         let parent = batch.first_height.checked_sub(1).map(|height| (height, batch.parent_id));
         let received_ids =
             Vec::from_iter(parent.into_iter().chain(headers.iter().map(|header| (header.height, header.id))));
-        let (height, held_id, received_id) =
-            received_ids.iter().rev().find_map(|&(height, received_id)| {
-                let held_id = match store.find_epoch(height) {
-                    Some(epoch) if epoch.last_height == height => epoch.last_block_id,
-                    // An id commits to all ancestors, and damage ends at a checkpoint.
-                    _ if height == last_height
-                        || height.checked_add(1) == intact_next_height
-                        || height.is_multiple_of(CHECKPOINT_INTERVAL) =>
-                    {
-                        read_held_id(store, height)?
-                    }
-                    _ => return None,
-                };
-                (held_id != received_id).then_some((height, held_id, received_id))
-            })?;
-        let (certified_height, certificate) = batch.certificates.iter().find(|entry| entry.0 >= height)?;
-        let header = headers.iter().find(|header| header.height == *certified_height)?;
+        let last_conflict = received_ids.iter().rev().find_map(|&(height, received_id)| {
+            let held_id = match store.find_epoch(height) {
+                Some(epoch) if epoch.last_height == height => epoch.last_block_id,
+                // An id commits to all ancestors, and damage ends at a checkpoint.
+                _ if height == last_height
+                    || height.checked_add(1) == intact_next_height
+                    || height.is_multiple_of(CHECKPOINT_INTERVAL) =>
+                {
+                    read_held_id(store, height)?
+                }
+                _ => return None,
+            };
+            (held_id != received_id).then_some((height, held_id, received_id))
+        })?;
+        let find_certificate = |height| batch.certificates.iter().find(|entry| entry.0 >= height);
+        let is_certified_by = |validators: &ValidatorState, height| {
+            find_certificate(height).is_some_and(|(height, certificate)| {
+                let header = headers.iter().find(|header| header.height == *height);
+                header
+                    .is_some_and(|header| ledger.verify_certificate(validators, header, certificate).is_ok())
+            })
+        };
+        let mut is_certified = is_certified_by(&tip_cursor.validators, last_conflict.0);
+        let (mut conflict, mut has_retired_certifiers) = (last_conflict, false);
+        // The branches share their validators only up to the first certificate after they part.
+        if !is_certified
+            && allows_handovers(ledger)
+            && let Some(first_conflict @ (height, ..)) = find_first_conflict(store, &headers)
+        {
+            is_certified = is_certified_by(&tip_cursor.validators, height);
+            has_retired_certifiers = !is_certified
+                && store.read_cursor(height).is_ok_and(|cursor| is_certified_by(&cursor.validators, height));
+            conflict = first_conflict;
+        }
+        let (height, held_id, received_id) = conflict;
+        let (certified_height, _) = find_certificate(height)?;
         let held_batch = store.read_header_batch(height..height + 1).ok().flatten();
         let batches = held_batch.iter().map(|batch| ("held", batch)).chain([("received", batch)]);
-        let is_certified = ledger.verify_certificate(&tip_cursor.validators, header, certificate).is_ok();
         // The headers after that certificate are unproven.
         let certified_ids =
             &received_ids[..received_ids.partition_point(|entry| entry.0 <= *certified_height)];
         Some(Self {
             conflict: ChainError::Conflict { height, held_id, received_id },
             is_certified,
+            has_retired_certifiers,
             branch: if is_certified { classify_branch(store, certified_ids) } else { Branch::New },
             held_headers: held_batch.as_ref().and_then(|batch| {
                 Some(ForkEvidence {
@@ -131,6 +154,37 @@ impl Fork {
             }
         }
     }
+
+    /// Reports a fork with [`Self::has_retired_certifiers`]. Leaked keys can sign any number, so only one is stored.
+    pub(crate) fn record_retired_evidence(&self, store: &Store) {
+        let (conflict, path) = (&self.conflict, store.get_directory_path().join(RETIRED_FILE_NAME));
+        tracing::error!(
+            "{conflict}; their validators have retired, so the node does not halt: either they forked the chain or \
+             their keys have leaked; the evidence of the first such fork is in {}",
+            path.display()
+        );
+        if !path.metadata().is_ok_and(|metadata| metadata.len() > 0)
+            && let Err(error) = fs::write(&path, format!("{conflict}\n{}", self.evidence))
+        {
+            tracing::error!("cannot write {}: {error}; fork evidence:\n{}", path.display(), self.evidence);
+        }
+    }
+}
+
+/// Whether the validators of `ledger` can change.
+pub(crate) fn allows_handovers(ledger: &dyn Ledger) -> bool {
+    ledger.get_initial_validators() != ValidatorState::default()
+}
+
+/// Returns the height, the held id and the received id of the first of the consecutive `headers` that differs.
+fn find_first_conflict(store: &Store, headers: &[Header]) -> Option<(u64, BlockId, BlockId)> {
+    let headers = &headers[..headers.partition_point(|header| header.height < store.get_next_height())];
+    let find_conflict = |header: &Header| {
+        let held_id = read_held_id(store, header.height).filter(|held_id| *held_id != header.id)?;
+        Some((header.height, held_id, header.id))
+    };
+    // An id commits to all ancestors, so each header after a differing one differs too.
+    find_conflict(headers.get(headers.partition_point(|header| find_conflict(header).is_none()))?)
 }
 
 /// Fails if `data_directory` holds evidence that no operator has cleared, readable or not.

@@ -8,12 +8,13 @@ use cistern_code::Buffer;
 use cistern_ledger::{
     BlockId, BodyError, ChainError, HeaderBatch, VerifiedBody, VerifiedHeaders, verify_batch,
 };
+use cistern_protocol::peers::ForkEvidence;
 use cistern_protocol::{JobError, LocalError, MAX_HEADERS_PER_REQUEST};
 use cistern_store::StoreError;
 
 use super::Report;
 use super::context::Context;
-use crate::fork::{Branch, Fork, appends_abandoned_block};
+use crate::fork::{Branch, Fork, allows_handovers, appends_abandoned_block};
 
 /// Why blocks were not stored.
 #[derive(Debug, thiserror::Error)]
@@ -26,6 +27,8 @@ pub(super) enum BlockError {
     Contradicted(ChainError),
     #[error("the headers conflict with the held chain, which `cistern clear-fork` has kept")]
     ClearedFork { probe_height: Option<u64> },
+    #[error("{reason}")]
+    UncertifiedFork { reason: String, held_headers: Option<Box<ForkEvidence>> },
     #[error("the verified pieces of a body changed in memory: {0}")]
     Misassembled(BodyError),
     #[error(transparent)]
@@ -42,6 +45,9 @@ impl From<BlockError> for JobError {
         match error {
             BlockError::Chain(ChainError::Conflict { .. }) => Self::Conflict(message),
             BlockError::ClearedFork { probe_height } => Self::ClearedConflict { probe_height },
+            BlockError::UncertifiedFork { reason, held_headers } => {
+                Self::UncertifiedConflict { reason, held_headers }
+            }
             BlockError::Chain(error) if error.is_proven_lie() => Self::Lie(message),
             BlockError::Malformed(_) | BlockError::Body(_) => Self::Lie(message),
             _ => Self::Local(LocalError(message)),
@@ -80,10 +86,21 @@ pub(super) fn verify_headers(
     // The cursor before a damaged header knows neither the later headers nor the current validators.
     let is_restoring = cursor.next_height < context.store.get_next_height();
     let is_conflict = matches!(result, Err(ChainError::Conflict { .. }));
-    let fork = (is_restoring || is_conflict).then(|| Fork::find(ledger, &context.store, batch)).flatten();
+    // A branch that has handed over has validators which `cursor` does not know.
+    let may_have_handed_over =
+        allows_handovers(ledger) && matches!(result, Err(ChainError::InvalidCertificate { .. }));
+    let fork = (is_restoring || is_conflict || may_have_handed_over)
+        .then(|| Fork::find(ledger, &context.store, batch))
+        .flatten();
     if follows_pending && (fork.is_some() || result.is_err()) {
         context.pending_headers.clear();
     }
+    let describe_difference = || {
+        format!(
+            "heights {:?} differ from the held chain, and the current validators did not certify them",
+            batch.get_heights()
+        )
+    };
     match (fork, result) {
         (Some(Fork { branch: Branch::Cleared, conflict, .. }), _) => {
             tracing::info!("ignored a branch that was cleared: {conflict}");
@@ -96,6 +113,13 @@ pub(super) fn verify_headers(
             context.send_report(Report::Halted(fork.record_evidence(&context.store), fork.held_headers));
             Err(fork.conflict.into())
         }
+        (Some(fork), _) if allows_handovers(ledger) => {
+            if fork.has_retired_certifiers {
+                fork.record_retired_evidence(&context.store);
+            }
+            let held_headers = fork.held_headers.filter(|_| fork.has_retired_certifiers).map(Box::new);
+            Err(BlockError::UncertifiedFork { reason: describe_difference(), held_headers })
+        }
         (None, Ok(headers)) if is_restoring => context
             .pending_headers
             .confirm_headers(ledger, &context.store, headers)?
@@ -103,10 +127,7 @@ pub(super) fn verify_headers(
         // Either this sender or an earlier one lied.
         (None, Err(error)) if follows_pending => Err(BlockError::Contradicted(error)),
         (None, result) if !is_conflict => Ok(result?),
-        _ => Err(BlockError::Malformed(format!(
-            "heights {:?} differ from the held chain, and the current validators did not certify them",
-            batch.get_heights()
-        ))),
+        _ => Err(BlockError::Malformed(describe_difference())),
     }
 }
 

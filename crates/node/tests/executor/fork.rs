@@ -1,4 +1,4 @@
-//! Forks that reach a node with damaged headers.
+//! Forks that reach a node with damaged headers, or whose validators have handed over.
 
 use std::num::NonZeroU64;
 use std::ops::Range;
@@ -15,7 +15,11 @@ use crate::harness::Harness;
 
 /// The validators change every 300 blocks, and the bodies differ from `fork_height` on.
 fn generate_chain(fork_height: u64) -> Chain {
-    let interval = NonZeroU64::new(300).unwrap();
+    generate_rotating_chain(fork_height, 300)
+}
+
+fn generate_rotating_chain(fork_height: u64, term_block_count: u64) -> Chain {
+    let interval = NonZeroU64::new(term_block_count).unwrap();
     let mut builder = rotating::ChainBuilder::new(&ChainParameters::default(), interval).unwrap();
     let genesis = builder.get_genesis().clone();
     let append_block = |height| {
@@ -43,11 +47,63 @@ fn retired_validators_cannot_halt_a_node_that_lost_a_segment() {
     let chain = generate_chain(u64::MAX);
     for (fork_height, heights) in [(50, 0..100), (200, 257..513), (280, 257..513), (280, 257..600)] {
         let (mut harness, result) = offer_fork(&chain, fork_height, heights.clone());
-        assert!(matches!(result, Err(JobError::Lie(_))), "heights {heights:?}: {result:?}");
+        assert!(
+            matches!(result, Err(JobError::UncertifiedConflict { .. })),
+            "heights {heights:?}: {result:?}"
+        );
         assert_eq!(harness.fatal_errors, [""; 0]);
         harness.append_headers(257, chain.encode_headers(257..513)).unwrap();
         assert_eq!(harness.next_height, BLOCK_COUNT);
     }
+}
+
+/// Returns a node whose chain ends at height 199, before the first handover.
+fn start_node_before_handover() -> Harness {
+    let chain = generate_chain(u64::MAX);
+    let mut harness = Harness::new(&chain.genesis);
+    harness.append_headers(0, chain.encode_headers(0..200)).unwrap();
+    harness
+}
+
+/// The first handover is at height 99 and not at 299, so the branch has other validators at height 199.
+fn generate_early_handover_branch() -> Chain {
+    generate_rotating_chain(50, 100)
+}
+
+#[test]
+fn current_validators_halt_a_node_although_their_branch_then_hands_over() {
+    let branch = generate_early_handover_branch();
+    let mut harness = start_node_before_handover();
+    let result = harness.append_headers(199, branch.encode_headers(199..200));
+    assert!(matches!(result, Err(JobError::UncertifiedConflict { held_headers: None, .. })), "{result:?}");
+    assert_eq!(harness.fatal_errors, [""; 0]);
+    let result = harness.append_headers(0, branch.encode_headers(0..400));
+    assert!(matches!(result, Err(JobError::Conflict(_))), "{result:?}");
+
+    let result = start_node_before_handover().submit_blocks(branch.encode_stream(0..400));
+    assert!(
+        matches!(&result, Err(SubmitError::Conflict(cause)) if cause.contains("height 50")),
+        "{result:?}"
+    );
+}
+
+#[test]
+fn fork_of_retired_validators_is_recorded_and_its_held_headers_halt_the_other_branch() {
+    let branch = generate_early_handover_branch();
+    let mut harness = Harness::with_headers(&branch);
+    let result = harness.append_headers(0, generate_chain(u64::MAX).encode_headers(0..200));
+    let Err(JobError::UncertifiedConflict { held_headers: Some(evidence), .. }) = result else {
+        panic!("expected the held headers, got {result:?}");
+    };
+    cistern_node::internal::check_not_halted(harness.directory.path()).unwrap();
+    let text = std::fs::read_to_string(harness.directory.path().join("fork-evidence.retired")).unwrap();
+    assert!(
+        ["at height 50", "\nheld 99 ", "\nreceived 99 "].iter().all(|part| text.contains(part)),
+        "{text}"
+    );
+
+    let result = start_node_before_handover().append_headers(evidence.first_height, evidence.payload);
+    assert!(matches!(result, Err(JobError::Conflict(_))), "{result:?}");
 }
 
 #[test]

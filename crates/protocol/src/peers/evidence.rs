@@ -12,19 +12,24 @@ const MAX_WAITING_COUNT: usize = 16;
 impl Peering {
     /// Sets the evidence of this node's halt, which each later peer gets after its hello.
     pub(crate) fn set_own_evidence(&mut self, evidence: &ForkEvidence) {
-        self.own_evidence =
-            Some(evidence.clone()).filter(|evidence| evidence.payload.len() <= MAX_EVIDENCE_BYTES);
+        self.own_evidence = Some(evidence.clone());
     }
 
     pub(crate) fn send_own_evidence(&self, id: ConnectionId, actions: &mut Actions) {
-        if let Some(evidence) = &self.own_evidence
+        if let Some(evidence) = &self.own_evidence {
+            self.send_evidence(id, evidence, actions);
+        }
+    }
+
+    pub(crate) fn send_evidence(&self, id: ConnectionId, evidence: &ForkEvidence, actions: &mut Actions) {
+        if evidence.payload.len() <= MAX_EVIDENCE_BYTES
             && self.connections.get(id).is_some_and(|connection| connection.accepts_fork_evidence)
         {
             send_message(actions, id, PeeringMessage::ForkEvidence(Box::new(evidence.clone())));
         }
     }
 
-    /// Whether the peer has sent evidence, and thus says that it has halted.
+    /// Whether the peer has sent evidence, and thus says that it has halted or bans this node.
     pub(crate) fn is_peer_halted(&self, id: ConnectionId) -> bool {
         self.connections.get(id).is_some_and(|connection| connection.has_sent_fork_evidence)
     }

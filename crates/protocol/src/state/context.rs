@@ -139,7 +139,9 @@ impl Context {
     /// Acts on a response that was not stored, and returns when to request its data again.
     pub(crate) fn handle_job_error(&mut self, source: ConnectionId, error: JobError) -> Duration {
         match error {
-            JobError::Lie(reason) => self.ban_sender(source, reason),
+            JobError::Lie(reason) | JobError::UncertifiedConflict { reason, .. } => {
+                self.ban_sender(source, reason)
+            }
             JobError::Conflict(reason) => self.actions.push(Action::Halt(reason)),
             JobError::ClearedConflict { .. } => {}
             JobError::Local(error) => return self.record_local_error(error),

@@ -2,6 +2,7 @@
 //!
 //! A claimed tip proves nothing, so one that differs from the held header is only a reason to request its header.
 //! So is false data: an honest peer on another branch sends that too, and a ban would discard the evidence.
+//! A branch that has handed over has unknown validators, so it is searched for its first differing header before a ban.
 
 use std::time::Duration;
 
@@ -14,7 +15,7 @@ use crate::wire::peering_message::ForkEvidence;
 
 /// The least time between two reads of the store for one peer.
 const COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
-/// The longest that a liar can delay its ban by withholding a header.
+/// The longest that a liar can delay its ban by withholding one header.
 const BAN_TIMEOUT: Duration = Duration::from_secs(10);
 /// The assumed size of a certified header, used only for timing.
 const ESTIMATED_RESPONSE_BYTES: u64 = 64;
@@ -24,7 +25,7 @@ pub(crate) fn check_tip(context: &mut Context, connection: ConnectionId) {
     let (now, Some(peer)) = (context.now.monotonic, context.peers.get_mut(connection)) else { return };
     let is_answered = peer.fork_check == ForkCheck::Answered;
     if let Some((_, reason)) = peer.pending_ban.take_if(|ban| is_answered || now >= ban.0) {
-        peer.fork_check = ForkCheck::Answered;
+        end_check(peer);
         context.ban_sender(connection, reason);
     } else if peer.fork_check == ForkCheck::Conflicting && context.peering.is_peer_halted(connection) {
         context.peering.drop_peer(
@@ -115,22 +116,50 @@ pub(crate) fn handle_left(context: &mut Context, connection: ConnectionId) {
     check_tip(context, connection);
 }
 
-/// Takes the verdict on any headers from `peer`, which were requested from `first_height` on.
-pub(crate) fn handle_verdict(peer: &mut Peer, first_height: u64, result: &Result<(), JobError>) {
+/// Takes the verdict on any headers from `source`, which were requested from `first_height` on.
+pub(crate) fn handle_verdict(
+    context: &mut Context,
+    source: ConnectionId,
+    first_height: u64,
+    result: &Result<(), JobError>,
+) {
+    let Some(peer) = context.peers.get_mut(source) else { return };
+    advance_check(peer, context.now.monotonic, first_height, result);
+    if let Err(JobError::UncertifiedConflict { held_headers: Some(evidence), .. }) = result {
+        // The retired validators may be the current ones of the peer, whose own search the ban interrupts.
+        context.peering.send_evidence(source, evidence, &mut context.actions);
+    }
+    check_tip(context, source);
+}
+
+fn advance_check(peer: &mut Peer, now: Duration, first_height: u64, result: &Result<(), JobError>) {
+    let start_height = peer.branch_search.map_or(0, |search| search.start_height);
     match (result, peer.fork_check) {
         (Err(JobError::Conflict(_) | JobError::ClearedConflict { probe_height: None }), _)
         | (_, ForkCheck::Conflicting) => mark_conflicting(peer),
-        (Err(JobError::Lie(_)), _) => (peer.fork_check, peer.branch_search) = (ForkCheck::Answered, None),
+        (Err(JobError::Lie(_) | JobError::UncertifiedConflict { held_headers: Some(_), .. }), _) => {
+            end_check(peer)
+        }
         (_, check) if peer.branch_search.is_some() && check != ForkCheck::Requested(first_height) => {}
         (&Err(JobError::ClearedConflict { probe_height: Some(probe_height) }), _) => {
-            let start_height = peer.branch_search.map_or(0, |search| search.start_height);
+            peer.pending_ban = None;
             continue_search(peer, BranchSearch { start_height, end_height: first_height, probe_height });
         }
-        (_, _) if let Some(search) = peer.branch_search => {
-            // After a local fault the same height is requested again.
-            let start_height = if result.is_ok() { first_height + 1 } else { search.start_height };
-            continue_search(peer, BranchSearch { start_height, ..search });
+        (Err(JobError::UncertifiedConflict { reason, .. }), _) => {
+            peer.pending_ban = Some((now + BAN_TIMEOUT, reason.clone()));
+            continue_search(
+                peer,
+                BranchSearch { start_height, end_height: first_height, probe_height: first_height },
+            );
         }
+        (Ok(()), _) if let Some(search) = peer.branch_search => {
+            if let Some((deadline, _)) = &mut peer.pending_ban {
+                *deadline = now + BAN_TIMEOUT;
+            }
+            continue_search(peer, BranchSearch { start_height: first_height + 1, ..search });
+        }
+        // After a local fault the same height is requested again.
+        (_, _) if let Some(search) = peer.branch_search => continue_search(peer, search),
         (_, ForkCheck::Requested(height)) if height != first_height => {}
         (Err(JobError::Local(_)), ForkCheck::Requested(_)) => {
             peer.fork_check = ForkCheck::Due(Duration::ZERO)
@@ -140,22 +169,25 @@ pub(crate) fn handle_verdict(peer: &mut Peer, first_height: u64, result: &Result
     }
 }
 
+fn end_check(peer: &mut Peer) {
+    (peer.fork_check, peer.branch_search) = (ForkCheck::Answered, None);
+}
+
 fn mark_conflicting(peer: &mut Peer) {
     (peer.fork_check, peer.pending_ban, peer.branch_search) = (ForkCheck::Conflicting, None, None);
 }
 
 /// Takes the middle of the remaining heights unless `probe_height` is among them. None remain only if the peer has
-/// contradicted itself.
+/// contradicted itself, or if no validators of the held chain certified its branch.
 fn continue_search(peer: &mut Peer, mut search: BranchSearch) {
     let heights = search.start_height..search.end_height;
     if heights.is_empty() {
-        return mark_conflicting(peer);
+        return if peer.pending_ban.is_some() { end_check(peer) } else { mark_conflicting(peer) };
     }
     if !heights.contains(&search.probe_height) {
         search.probe_height = heights.start.midpoint(heights.end);
     }
-    (peer.fork_check, peer.pending_ban, peer.branch_search) =
-        (ForkCheck::Due(Duration::ZERO), None, Some(search));
+    (peer.fork_check, peer.branch_search) = (ForkCheck::Due(Duration::ZERO), Some(search));
 }
 
 /// Returns whether a fork may explain the false data of `connection`. [`check_tip`] then bans it if none does.

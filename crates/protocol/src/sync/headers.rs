@@ -112,10 +112,7 @@ impl HeaderSync {
         result: Result<(), JobError>,
     ) -> bool {
         let (heights, payload_bytes) = self.appending.take().expect("each AppendHeaders job has one outcome");
-        if let Some(peer) = context.peers.get_mut(source) {
-            forks::handle_verdict(peer, heights.start, &result);
-            forks::check_tip(context, source);
-        }
+        forks::handle_verdict(context, source, heights.start, &result);
         match result {
             Ok(()) => {
                 let verified_count = context.local.get_next_height().saturating_sub(heights.start);

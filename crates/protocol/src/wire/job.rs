@@ -16,6 +16,7 @@ use super::certificate_job::{CertificateJob, CertificateOutcome};
 use super::ids::{ConnectionId, RequestId, StreamId};
 use super::manifest_job::{ManifestJob, ManifestOutcome};
 use super::message::{Refusal, Request, Tip};
+use super::peering_message::ForkEvidence;
 use super::piece::PieceMask;
 use super::read_job::{ReadJob, ReadOutcome};
 use crate::saved_rule::SavedProof;
@@ -294,6 +295,14 @@ pub enum JobError {
     ClearedConflict {
         /// An earlier height at which the sender's header tells the branches apart; `None` if it is that branch.
         probe_height: Option<u64>,
+    },
+    /// The response differs from the held chain, and the current validators did not certify it. That is a lie, unless
+    /// they certified an earlier header of the sender's branch, which then handed over.
+    UncertifiedConflict {
+        /// Why the sender is banned if no such header is found.
+        reason: String,
+        /// The held headers at the conflict, if their validators certified the response too and have retired since.
+        held_headers: Option<Box<ForkEvidence>>,
     },
     /// The response may be correct.
     Local(LocalError),

@@ -125,6 +125,70 @@ fn report_undecided_branch() -> Result<(), JobError> {
     Err(JobError::ClearedConflict { probe_height: Some(CLEARED_HEIGHT) })
 }
 
+fn report_uncertified_branch(held_headers: Option<ForkEvidence>) -> Result<(), JobError> {
+    Err(JobError::UncertifiedConflict {
+        reason: "unknown validators".into(),
+        held_headers: held_headers.map(Box::new),
+    })
+}
+
+/// The verdict at `height` on a branch that hands over in its first block, for which it is `fork_result`.
+fn judge_branch(height: u64, fork_height: u64, fork_result: Result<(), JobError>) -> Result<(), JobError> {
+    match height.cmp(&fork_height) {
+        std::cmp::Ordering::Less => Ok(()),
+        std::cmp::Ordering::Equal => fork_result,
+        std::cmp::Ordering::Greater => report_uncertified_branch(None),
+    }
+}
+
+#[test]
+fn search_finds_each_fork_before_a_handover() {
+    for fork_height in 0..190 {
+        let mut pair = Pair::new(0);
+        pair.run_steps(|height| judge_branch(height, fork_height, report_conflict(height)));
+        assert!(
+            pair.is_halted && pair.count_banned_peers() == 0,
+            "{fork_height}: {:?}",
+            pair.requested_heights
+        );
+    }
+}
+
+#[test]
+fn search_that_finds_no_certified_fork_ends_in_a_ban() {
+    for fork_height in 0..190 {
+        let mut pair = Pair::new(0);
+        pair.run_steps(|height| judge_branch(height, fork_height, report_uncertified_branch(None)));
+        assert!(!pair.is_halted && pair.count_banned_peers() == 1, "{fork_height}");
+        assert!(pair.requested_heights.len() <= 9, "{:?}", pair.requested_heights);
+    }
+}
+
+#[test]
+fn peer_that_withholds_a_header_of_the_search_or_leaves_is_banned() {
+    for (disconnects, expected_delay_s) in [(false, 10), (true, 0)] {
+        let mut pair = Pair { answers_requests: false, ..Pair::new(FORK_EVIDENCE_CAPABILITY) };
+        pair.receive_evidence(190);
+        pair.run_steps(|_| report_uncertified_branch(None));
+        if disconnects {
+            pair.protocol.handle_event(pair.now, Event::Disconnected(LIAR));
+        }
+        for _ in 0..expected_delay_s {
+            assert_eq!(pair.count_banned_peers(), 0);
+            pair.run_steps(|_| report_uncertified_branch(None));
+        }
+        assert!(!pair.is_halted && pair.count_banned_peers() == 1, "{disconnects}");
+    }
+}
+
+#[test]
+fn peer_of_retired_validators_gets_the_held_headers_before_its_ban() {
+    let mut pair = Pair::new(FORK_EVIDENCE_CAPABILITY);
+    pair.run_steps(|height| judge_branch(height, 50, report_uncertified_branch(Some(create_evidence(50)))));
+    assert_eq!(pair.sent_evidence, [create_evidence(50)]);
+    assert!(!pair.is_halted && pair.count_banned_peers() == 1);
+}
+
 #[test]
 fn evidence_halts_a_node_whose_request_has_no_response() {
     let mut pair = Pair { answers_requests: false, ..Pair::new(FORK_EVIDENCE_CAPABILITY) };

@@ -55,7 +55,12 @@ impl From<BlockError> for SubmitError {
             }
             BlockError::Chain(ChainError::UncertifiedEnd { height }) => Self::Uncertified { height },
             error => match (error.to_string(), JobError::from(error)) {
-                (cause, JobError::Lie(_) | JobError::ClearedConflict { .. }) => Self::Invalid(cause),
+                (
+                    cause,
+                    JobError::Lie(_)
+                    | JobError::ClearedConflict { .. }
+                    | JobError::UncertifiedConflict { .. },
+                ) => Self::Invalid(cause),
                 (cause, JobError::Conflict(_)) => Self::Conflict(cause),
                 (_, JobError::Local(cause)) => Self::Local(cause),
             },
