@@ -14,8 +14,7 @@ shortens that. The wait does not count toward the 35 s after which a read fails,
 **Rejected.** Closing a backlog only once 40% of the peers are settled. The flag names no height, so a ledger that keeps
 posting batches would keep every node `Syncing`, and the network would have no witness.
 
-**Cost.** With three or more peers, the blocks of a new batch that really have no certificate wait 25 s, and so do reads of
-older such blocks in its first interval. Certified blocks,
+**Cost.** With three or more peers, the blocks of a new batch that really have no certificate wait 25 s. Certified blocks,
 small batches and joins wait no longer than before.
 
 **Left.** A node that connects while the certificates spread cannot tell that the batch is new, and a liar can strip them from

@@ -131,9 +131,9 @@ fn verify_response(
         Request::CertificateIndex { intervals } => {
             CertificateResponse::Index(parse_items(payload, intervals)?)
         }
-        Request::Certificates { interval, .. } => {
-            CertificateResponse::Stored { has_changed: store_certificates(store, interval, payload)? }
-        }
+        Request::Certificates { interval, heights } => CertificateResponse::Stored {
+            has_changed: store_certificates(store, interval, heights, payload)?,
+        },
         Request::CertificateShards { intervals, sample_offset } => {
             let responses = intervals.clone().zip(parse_items(payload, intervals)?);
             let reports =
@@ -249,10 +249,18 @@ fn find_sample_height(interval: u64, sample_offset: Option<u8>, raw_heights: Hei
     raw_heights.find_next_height(get_interval_heights(interval).start.saturating_add(sample_offset?.into()))
 }
 
-fn store_certificates(store: &Store, interval: u64, payload: &[u8]) -> Result<bool, JobError> {
+fn store_certificates(
+    store: &Store,
+    interval: u64,
+    requested_heights: HeightMask,
+    payload: &[u8],
+) -> Result<bool, JobError> {
     let mut certificates = BTreeMap::from_iter(parse_items(payload, get_interval_heights(interval))?);
     // The peer may be ahead of this node.
     certificates.retain(|&height, _| get_interval(height) == interval && height < store.get_next_height());
+    // A peer must not undo a prune.
+    let ignored_heights = store.get_interval_summary(interval).get_pruned_heights() - requested_heights;
+    certificates.retain(|&height, _| !ignored_heights.contains(height));
     let verified = store.verify_certificates(&Vec::from_iter(certificates));
     verified.and_then(|verified| store.write_certificates(&verified)).map_err(classify_error)
 }
@@ -312,12 +320,12 @@ fn classify_error(error: StoreError) -> JobError {
 
 #[cfg(test)]
 mod tests {
-    use cistern_ledger::{ChainCursor, ChainParameters, reference, verify_records};
+    use cistern_ledger::{ChainCursor, ChainParameters, Genesis, reference, verify_records};
 
     use super::*;
 
-    #[test]
-    fn certificates_that_outlived_their_headers_are_not_served() {
+    /// Returns a store with 10 unsynced headers, and the certificate of height 5, which it lacks.
+    fn create_store() -> (tempfile::TempDir, Genesis, Store, Certificate) {
         let mut builder = reference::ChainBuilder::new(&ChainParameters::default()).unwrap();
         let records = Vec::from_iter(
             (0..10).map(|height| builder.append_block(height * 5000, vec![0].into(), height == 9)),
@@ -327,11 +335,33 @@ mod tests {
         store
             .append_headers(&verify_records(ledger, &ChainCursor::new(ledger), &records, |_| None).unwrap())
             .unwrap();
-        let verified = store.verify_certificates(&[(5, builder.certify_header(&records[5].header))]).unwrap();
+        (directory, genesis.clone(), store, builder.certify_header(&records[5].header))
+    }
+
+    #[test]
+    fn pruned_certificate_is_stored_again_only_on_request() {
+        let (_directory, _, store, certificate) = create_store();
+        store.prune_certificates(0, &CertificateBundle::encode([(5, certificate.clone())].into())).unwrap();
+        for (requested_height, is_expected) in [(6, false), (5, true)] {
+            let request =
+                Request::Certificates { interval: 0, heights: HeightMask::from_iter([requested_height]) };
+            let response = verify_response(&store, &request, &encode_item(&(5u64, &certificate)));
+            assert!(
+                matches!(response, Ok(CertificateResponse::Stored { has_changed }) if has_changed == is_expected),
+                "height {requested_height}: {response:?}"
+            );
+            assert_eq!(store.get_interval_summary(0).raw_heights.contains(5), is_expected);
+        }
+    }
+
+    #[test]
+    fn certificates_that_outlived_their_headers_are_not_served() {
+        let (directory, genesis, store, certificate) = create_store();
+        let verified = store.verify_certificates(&[(5, certificate)]).unwrap();
         store.write_certificates(&verified).unwrap();
 
         // The headers are not synced, so this is the store after a kill.
-        let store = Store::open_read_only(&directory, genesis).unwrap();
+        let store = Store::open_read_only(&directory, &genesis).unwrap();
         assert_eq!((store.get_next_height(), store.read_interval(0).unwrap().certificates.len()), (1, 1));
         assert!(encode_certificates(&store, 0, !HeightMask::default()).unwrap().is_empty());
         let response: ShardResponse =

@@ -11,6 +11,7 @@ use rand::RngExt;
 use rangemap::RangeSet;
 
 use super::adoption::MinorityOffers;
+use super::offers::SubnetOffers;
 use super::survey::{ShardGroup, Survey, are_holders_sufficient, poll_witnesses};
 use super::sync::claims_more;
 use super::{check_dialability, create_need, draw_peers, run_job};
@@ -53,6 +54,7 @@ pub(super) struct CodedCertificates {
     pub(super) read_intervals: RangeSet<u64>,
     /// The intervals in which a peer claims coded heights that this node lacks.
     pub(super) offered_intervals: RangeSet<u64>,
+    subnet_offers: SubnetOffers,
     minority_offers: MinorityOffers,
     /// Those of such claims for which a delivery waits.
     pub(super) claimed_intervals: BTreeSet<u64>,
@@ -89,8 +91,14 @@ impl CodedCertificates {
     ) {
         if let Some(subnet) = context.peers.find_sender(source).map(|info| info.subnet) {
             self.minority_offers.add_offer(context, subnet, &intervals);
+            self.subnet_offers.add_offer(context, subnet, &intervals);
         }
         self.offered_intervals.extend(intervals);
+    }
+
+    pub(super) fn remove_offers(&mut self, interval: u64) {
+        self.offered_intervals.remove(interval..interval + 1);
+        self.subnet_offers.remove_interval(interval);
     }
 
     /// Whether the node has yet to adopt shards of a claim that is likely true.
@@ -138,7 +146,7 @@ impl CodedCertificates {
         let byte_count = cached_entry.map_or(0, |entry| entry.2)
             + certificates.values().map(|certificate| certificate.0.len()).sum::<usize>();
         self.max_interval_bytes = self.max_interval_bytes.max(byte_count);
-        self.offered_intervals.remove(interval..interval + 1);
+        self.remove_offers(interval);
         self.cached_intervals.retain(|entry| entry.0 != interval);
         self.cached_intervals.push_back((interval, heights, byte_count));
         run_job(context, CertificateJob::Cache { interval, certificates });
@@ -161,6 +169,9 @@ impl CodedCertificates {
         for goal in GOALS {
             if let Some(failed) = self.review_survey(context, goal).filter(|_| goal != Goal::Archive) {
                 self.merge_raw_certificates(context, goal, &failed);
+                if goal == Goal::Adopt {
+                    self.subnet_offers.handle_failure(failed.intervals.start);
+                }
                 if goal != Goal::Prune && self.offered_intervals.contains(&failed.intervals.start) {
                     self.minority_offers.end_attempt(context);
                     self.review_offers(context);
@@ -247,6 +258,18 @@ impl CodedCertificates {
             .find(|&interval| self.is_needed(context, goal, interval))
     }
 
+    /// An attempt for a minority has one subnet's offer already.
+    fn take_offered_interval(&mut self, context: &mut Context, goal: Goal) -> Option<u64> {
+        if goal != Goal::Adopt || self.minority_offers.has_attempt() {
+            return None;
+        }
+        let mut offers = std::mem::take(&mut self.subnet_offers);
+        let interval =
+            offers.take_interval(context, |context, interval| self.is_needed(context, goal, interval));
+        self.subnet_offers = offers;
+        interval
+    }
+
     fn request_shards(&mut self, context: &mut Context, goal: Goal) {
         if !self.surveys.contains_key(&goal)
             && let Some(start) =
@@ -256,6 +279,7 @@ impl CodedCertificates {
             if goal == Goal::Prune && !prepare_proof(context, start) {
                 return;
             }
+            let start = self.take_offered_interval(context, goal).unwrap_or(start);
             let intervals = start..start + MAX_INTERVALS_PER_SURVEY;
             let end = start
                 + intervals.take_while(|&interval| self.is_needed(context, goal, interval)).count() as u64;

@@ -8,6 +8,7 @@ mod backlog;
 mod catch_up;
 mod coded;
 mod new_batches;
+mod offers;
 mod omission;
 mod omitted;
 mod requests;
@@ -170,7 +171,7 @@ impl Certificates {
                     }
                     self.omitted.check_interval(context, interval);
                     self.sync.remove_met_claims(interval, context.local.certificates.get_weight(interval));
-                    self.coded.offered_intervals.remove(interval..interval + 1);
+                    self.coded.remove_offers(interval);
                 }
             }
             CertificateOutcome::Handovers { interval, heights } => {

@@ -71,6 +71,13 @@ impl NewBatches {
     }
 
     pub(super) fn overlaps_heights(&self, heights: Range<u64>) -> bool {
-        self.batches.iter().any(|(batch, _)| batch.start < heights.end && heights.start < batch.end)
+        self.find_first_height(heights).is_some()
+    }
+
+    /// Returns the first of `heights` that is in a batch.
+    pub(super) fn find_first_height(&self, heights: Range<u64>) -> Option<u64> {
+        let batches =
+            self.batches.iter().filter(|(batch, _)| batch.start < heights.end && heights.start < batch.end);
+        batches.map(|(batch, _)| batch.start.max(heights.start)).min()
     }
 }

@@ -142,7 +142,13 @@ impl Omissions {
             self.review_query(context, sync, key);
             context.requests.polls.schedule_poll(Requester::Certificates);
         }
-        self.queries.get(&key).filter(|query| query.is_denied).map_or(0, |query| query.end_height)
+        let query = &self.queries[&key];
+        if query.is_suspended {
+            // The denial stands for the heights below the batch.
+            let heights = get_interval_heights(interval).start..query.end_height;
+            return sync.new_batches.find_first_height(heights).unwrap_or(0);
+        }
+        if query.is_denied { query.end_height } else { 0 }
     }
 
     /// Takes an awaited certificate of `interval`, which `subnet` was asked for at `requested_at`. It overrules the
@@ -166,7 +172,7 @@ impl Omissions {
         self.spent_times.retain(|budget, _| is_kept(budget));
         for (_, query) in self.queries.range_mut((interval, Consumer::Read)..) {
             query.spent_times.retain(|budget, _| is_kept(budget));
-            query.is_denied = false;
+            (query.is_denied, query.is_suspended) = (false, false);
         }
     }
 

@@ -62,6 +62,8 @@ pub struct ScriptedPeer {
     pub load: Load,
     /// A response with shards takes this long, of which the first bytes arrive at once.
     pub shard_latency: Duration,
+    /// Its index, in place of its `report`.
+    pub index_claims: Option<Vec<IntervalClaim>>,
 }
 
 impl ScriptedPeer {
@@ -118,6 +120,8 @@ pub struct Harness {
     /// The index of every peer, in place of its `report`. No peer supplies a certificate after the first interval.
     pub index_claims: Option<Vec<IntervalClaim>>,
     pub requested_intervals: Vec<u64>,
+    /// The first interval of each request for shards.
+    pub surveyed_intervals: Vec<u64>,
     pub has_delivered: bool,
     pub has_delivered_certificate: bool,
     pub is_unavailable: bool,
@@ -182,6 +186,7 @@ impl Harness {
             announcements: Vec::new(),
             index_claims: None,
             requested_intervals: Vec::new(),
+            surveyed_intervals: Vec::new(),
             has_delivered: false,
             has_delivered_certificate: false,
             is_unavailable: false,
@@ -265,8 +270,10 @@ impl Harness {
             self.requested_heights.push(*heights);
         }
         match *request {
-            Request::CertificateIndex { .. } if self.index_claims.is_some() => {
-                CertificateResponse::Index(self.index_claims.clone().unwrap())
+            Request::CertificateIndex { .. }
+                if let Some(claims) = peer.index_claims.as_ref().or(self.index_claims.as_ref()) =>
+            {
+                CertificateResponse::Index(claims.clone())
             }
             Request::Certificates { interval: interval @ 1.., .. } => {
                 self.requested_intervals.push(interval);
@@ -277,12 +284,13 @@ impl Harness {
                 has_raw: !claimed.raw_heights.is_empty(),
                 has_pruned: !claimed.get_pruned_heights().is_empty(),
             }]),
-            Request::CertificateShards { sample_offset, .. } => {
+            Request::CertificateShards { ref intervals, sample_offset } => {
                 assert!(
                     sample_offset <= Some(22),
                     "the sample at {sample_offset:?} is past every tested archive"
                 );
                 self.shard_request_count += 1;
+                self.surveyed_intervals.push(intervals.start);
                 CertificateResponse::Shards(vec![peer.report])
             }
             _ if peer.behavior == Behavior::Empty => CertificateResponse::Stored { has_changed: false },

@@ -83,6 +83,13 @@ fn settled_peers_do_not_end_the_wait_for_the_certificates_of_a_new_batch() {
 }
 
 #[test]
+fn new_batch_delays_no_older_block_of_its_first_interval() {
+    let mut harness = start_backlog_read(Load::Idle);
+    harness.open_read(StreamId(2), 299).open_read(StreamId(3), 300);
+    assert_eq!(harness.run_for(2 * SECOND).deliveries, [(StreamId(2), Vec::new())]);
+}
+
+#[test]
 fn only_certificates_of_its_heights_extend_the_wait_for_a_new_batch() {
     for (interval, heights, expected_delay_s) in
         [(0, vec![1, 2, 3], 5), (1, vec![350], 25), (2, vec![600], 5)]
