@@ -19,9 +19,13 @@ such as a seed, asks an inbound one.
 **Rejected.** Dialing back a named address lets a peer aim dials at a third party.
 
 **Cost.** A host whose outbound address differs from a correct `--advertise` reports false until some peer dials its
-record. Nodes of 0.1.0 ignore the request of a node that they have dialed, so a seed with only such peers does not notice a wrong
-port. One peer's false claim of success also hides it. Three false denials in a row after a start make `is_dialable` false
+record. Nodes of 0.1.0 ignore the request of a node that they have dialed.
+One peer's false claim of success hides a wrong port. Three false denials in a row after a start make `is_dialable` false
 until an honest peer is asked; the record stays advertised.
+
+**Left.** The wrong port of a seed whose peers all run 0.1.0. They send nothing that depends on the port, so the only other report is
+"unknown", also for every correct `--advertise`. The expected failure is
+`wrong_advertised_port_of_a_seed_is_not_dialable_although_its_peers_ignore_dial_backs`.
 
 **Tests.** `wrong_advertised_address_is_not_dialable` and
 `wrong_advertised_port_is_not_dialable_although_peers_dial_the_real_one` in `peers/tests/reachability.rs`, and

@@ -171,7 +171,12 @@ impl Reachability {
             return;
         }
         if is_reached {
-            self.unconfirmed_port = None;
+            // A peer that is connected to the advertised address answers without a new connection.
+            if let Some(port) = self.unconfirmed_port.take()
+                && let Some(inbound_time) = port.ip_confirmed_until.checked_sub(DIALABLE_LIFETIME)
+            {
+                self.note_inbound(inbound_time);
+            }
         } else {
             self.unconfirmed_port.iter_mut().for_each(|port| port.failed_dial_back_count += 1);
             self.record_failure();

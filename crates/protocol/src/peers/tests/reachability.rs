@@ -91,6 +91,41 @@ fn advertised_port_that_opens_late_is_dialable_soon_after_the_first_inbound_conn
 }
 
 #[test]
+fn advertised_port_that_the_only_outbound_peer_cannot_dial_is_dialable_once_other_peers_dial_it() {
+    let mut network = create_network(1);
+    let index = add_node(&mut network, |config| config.advertise = Some(create_address(1)));
+    // The dial-backs of the seed go to a closed port.
+    network.nodes[index].rewrite = Some(Box::new(|message| {
+        if let PeeringMessage::DialBack(port) = message {
+            *port = 7001;
+        }
+    }));
+    network.run_for_s(60);
+    assert_eq!(get_status(&network, index).is_dialable, Some(false));
+    network.nodes[index].rewrite = None;
+    network.stop_node(0);
+    (0..3).for_each(|_| _ = network.add_node(&[index]));
+    network.run_for_s(45);
+    assert_eq!(get_status(&network, index).is_dialable, Some(true));
+}
+
+#[test]
+#[should_panic(expected = "known issue: stale_advertise_is_dialable")]
+fn wrong_advertised_port_of_a_seed_is_not_dialable_although_its_peers_ignore_dial_backs() {
+    let mut network = Network::default();
+    add_node(&mut network, |config| config.advertise = Some(SocketAddr::new(create_address(0).ip(), 7001)));
+    // Release 0.1.0 ignores a request on its outbound connection, as every release ignores this message.
+    network.nodes[0].rewrite = Some(Box::new(|message| {
+        if let PeeringMessage::DialBack(_) = message {
+            *message = PeeringMessage::DialBackResult(false);
+        }
+    }));
+    (0..3).for_each(|_| _ = network.add_node(&[0]));
+    network.run_for_s(200);
+    assert_ne!(get_status(&network, 0).is_dialable, Some(true), "known issue: stale_advertise_is_dialable");
+}
+
+#[test]
 fn connection_to_the_local_address_does_not_make_the_public_one_dialable() {
     let mut network = create_network(4);
     let index = add_node(&mut network, listen_on_wildcard);
