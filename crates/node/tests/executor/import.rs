@@ -5,6 +5,8 @@ use std::ops::Range;
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
+use std::sync::mpsc;
+use std::time::Duration;
 use std::{fs, thread};
 
 use cistern_code::BufferPool;
@@ -177,11 +179,12 @@ fn fifo_is_imported_from_disk_from_memory_and_from_both() {
         let path = importer.input_directory.path().join("fifo");
         mkfifoat(CWD, &path, Mode::RUSR | Mode::WUSR).unwrap();
         let stream = importer.chain.encode_stream(0..BLOCK_COUNT);
-        let result = thread::scope(|scope| {
-            scope.spawn(|| fs::write(&path, &stream[..stream.len() - 1]).unwrap());
-            importer.import_paths(vec![path.clone()])
-        });
+        // The writer blocks for good if the import fails before it opens the FIFO, so it is joined last.
+        let writer_path = path.clone();
+        let writer = thread::spawn(move || fs::write(writer_path, &stream[..stream.len() - 1]));
+        let result = importer.import_paths(vec![path]);
         assert!(matches!(result, Err(ImportError::Record { height: Some(999), .. })), "{result:?}");
+        writer.join().unwrap().unwrap();
         importer.assert_holds_prefix(990, &[]);
     }
 }
@@ -375,19 +378,21 @@ fn stop_flag_ends_an_import_from_an_open_pipe_with_its_blocks_synced() {
     mkfifoat(CWD, &path, Mode::RUSR | Mode::WUSR).unwrap();
     let (config, is_set) = (importer.create_config(vec![path.clone()]), stop_flag.0.clone());
     let stream = importer.chain.encode_stream(0..769);
-    let result = thread::scope(|scope| {
-        // The thread's result keeps the pipe open.
-        let writer = scope.spawn(|| {
-            let mut pipe = fs::File::options().write(true).open(&path).unwrap();
-            pipe.write_all(&stream).map(|()| pipe)
-        });
-        // The headers of the second epoch are stored only with the last record, which is a checkpoint.
-        let result = import_blocks_until(config, stop_flag, |progress| {
-            is_set.store(progress.encoded_epoch_count == 2, Ordering::SeqCst)
-        });
-        writer.join().unwrap().unwrap();
-        result
+    let (exit_sender, exit_receiver) = mpsc::channel();
+    // The writer blocks for good if the import fails before it opens the FIFO, so it is joined last.
+    let writer = thread::spawn(move || {
+        let mut pipe = fs::File::options().write(true).open(path).unwrap();
+        pipe.write_all(&stream).unwrap();
+        exit_receiver
+            .recv_timeout(Duration::from_secs(120))
+            .expect("the import must end while the pipe is open")
+    });
+    // The headers of the second epoch are stored only with the last record, which is a checkpoint.
+    let result = import_blocks_until(config, stop_flag, |progress| {
+        is_set.store(progress.encoded_epoch_count == 2, Ordering::SeqCst)
     });
     assert!(matches!(result, Err(ImportError::Interrupted)), "{result:?}");
+    _ = exit_sender.send(());
+    writer.join().unwrap();
     importer.assert_holds_prefix(769, &[]);
 }
