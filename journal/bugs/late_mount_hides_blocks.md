@@ -6,15 +6,14 @@
 - **Fix:** `node` keeps that descriptor, and copies the headers, raw certificates and raw bodies that the mounted
   directory lacks, each verified again, and the signatures of manifests.
   It checks the path once more when it stops. If the volume has no data directory,
-  a node that holds all its data raw creates one. It tells a mount from an unmount or a rename by the descriptor's link in
+  the node creates one (`empty_mount_hides_pruned_node.md`). It tells a mount from an unmount or a rename by the descriptor's link in
   `/proc/self/fd`, which only a mount leaves unchanged. The systemd unit has `RequiresMountsFor=`.
-- **Rejected:** creating the directory on every node. One with pruned or imported epochs would stop serving its slices, and
-  its `local_error` would end.
-- **Cost:** the node is down during the copy. On an empty volume it gets a new identity and slice id, as its next start would.
-- **Left:** blocks stay hidden if the node has stopped before the mount, is killed before the copy ends, or cannot write to the volume.
-  They also do if the volume is empty and the node has pruned or imported epochs; copying slices was not tried.
+- **Cost:** the node is down during the copy. On an empty volume it gets a new identity, as its next start would.
+- **Left:** blocks stay hidden if the node has stopped before the mount. They also do if it is killed before the copy ends, or if the
+  volume is read-only or too small: the only process that can read them then has no durable storage for them.
 - **Why no fix exists after a stop:** only a process that has the hidden directory open can read it.
   1. The first process sees an empty path, exactly as in a first start on a host without a volume. That start must accept blocks.
+     Only `/etc/fstab` or a mount unit could announce the volume, and `RequiresMountsFor=` covers those.
   2. It can leave no record for the second process. It may write only to its data directory, which the mount hides.
   3. The second process sees the volume, exactly as in a run without the first process. Looking below a mount takes a
      non-recursive bind mount of its parent, and so `CAP_SYS_ADMIN`, which the service lacks.

@@ -10,7 +10,8 @@
   copy-on-write file system may refuse the overwrite.
 - **Left:** an epoch whose slice is not stored needs space for it. That stalls a node only if it can prune no other epoch.
 - **Rejected:** deleting raw bodies before the slice is durable, which the guarantees forbid. A reserve of one slice, which
-  exceeds the storage cap's allowance of 1 MiB on a young chain.
+  exceeds the storage cap's allowance of 1 MiB on a young chain. The slice must be durable beside the whole raw epoch, so a disk
+  without room for both has no safe order of writes. `local_error` names the failed write.
 - **Tests:** the expected failure `epoch_without_a_slice_can_be_pruned_on_a_full_disk`,
   `disk_that_was_full_before_a_reserve_existed_can_be_pruned`,
   `reserve_makes_the_marks_of_a_prune_durable_on_a_full_disk`, `raw_epochs_are_pruned_on_a_full_disk`,

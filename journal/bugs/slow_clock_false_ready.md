@@ -16,6 +16,7 @@
 - **Why no fix exists:** compare two runs. In the first, the time is T, the node and its one peer have correct clocks and the tip, and
   two seeds are switched off. In the second, the time is T plus 10 minutes, both clocks are 10 minutes slow, and a partition drops
   the two seeds' packets. The node reads the same clock and gets the same packets in both. It must be ready in the first, or
-  one reachable seed would not suffice and a small network would never be ready after its seeds have left.
+  one reachable seed would not suffice and a small network would never be ready after its seeds have left. Giving that up would not
+  suffice either: with the slow peer as the only seed, the two runs are equal without any silent one. Only a trusted clock tells them apart.
 - **Tests:** the expected failure `one_clock_does_not_outvote_two_seeds_behind_a_partition`,
   `one_clock_does_not_outvote_two_silent_seeds`, `checks/regressions/slow_clock_false_ready.py`.

@@ -8,6 +8,8 @@
 //!
 //! A copied droplet becomes a [`VerifiedDroplet`] only along [`VerifiedManifest`] → [`SliceVerifier`].
 
+use std::ops::Deref;
+
 use cistern_ledger::{Genesis, QuorumError, ValidatorSignature, ValidatorState};
 use serde::{Deserialize, Serialize};
 
@@ -127,6 +129,11 @@ impl Manifest {
             .ok_or(ManifestError::InvalidLength { byte_count, expected_count })
     }
 
+    /// Returns whether this manifest has the hash of `slice` of `epoch`, given the result of [`hash_droplets`].
+    pub fn has_slice_hash(&self, epoch: &EpochSummary, slice: SliceId, droplet_hashes: &[u8]) -> bool {
+        self.slice_hashes.as_chunks().0.get(slice as usize) == Some(&hash_slice(epoch, slice, droplet_hashes))
+    }
+
     /// Adds `signature` in index order, and returns false if its validator has signed already.
     pub fn add_signature(&mut self, signature: ValidatorSignature) -> bool {
         let search =
@@ -172,9 +179,8 @@ impl VerifiedManifest {
         slice: SliceId,
         droplet_hashes: &[u8],
     ) -> Result<SliceVerifier, ManifestError> {
-        let expected = self.manifest.slice_hashes.as_chunks().0.get(slice as usize);
         match droplet_hashes.try_into() {
-            Ok(hashes) if expected == Some(&hash_slice(&self.epoch, slice, droplet_hashes)) => {
+            Ok(hashes) if self.manifest.has_slice_hash(&self.epoch, slice, droplet_hashes) => {
                 Ok(SliceVerifier { slice, droplet_hashes: hashes })
             }
             _ => Err(ManifestError::FalseHashes { slice }),
@@ -203,7 +209,7 @@ impl SliceVerifier {
 }
 
 /// Returns the concatenated hashes of `droplets`, which are one slice in slot order.
-pub fn hash_droplets(droplets: &[VerifiedDroplet]) -> Vec<u8> {
+pub fn hash_droplets(droplets: &[impl Deref<Target = [u8]>]) -> Vec<u8> {
     droplets.iter().flat_map(|droplet| *blake3::hash(droplet).as_bytes()).collect()
 }
 

@@ -99,11 +99,11 @@ impl Directory {
             }
             let mut temporary_paths = Vec::new();
             let result = self.file_system.list_directory(&path, &mut |name, length| {
-                let final_name = name.strip_suffix(TEMPORARY_SUFFIX);
-                match FileId::parse(subdirectory, final_name.unwrap_or(name)) {
-                    Some(_) if final_name.is_some() => temporary_paths.push(path.join(name)),
-                    Some(id) => self.record_length(&id, Some(length)),
-                    None => {}
+                let parse_name = |name| FileId::parse(subdirectory, name);
+                if let Some(id) = parse_name(name) {
+                    self.record_length(&id, Some(length));
+                } else if name.strip_suffix(TEMPORARY_SUFFIX).and_then(parse_name).is_some() {
+                    temporary_paths.push(path.join(name));
                 }
             });
             if ignore_media_error(ignore_not_found(result).map_err(map_io_error("list", &path)))?.is_none() {
@@ -279,6 +279,11 @@ impl Directory {
         }
     }
 
+    /// Returns whether the file system at the path of the directory is known to have less than `byte_count` bytes free.
+    pub fn lacks_space(&self, byte_count: u64) -> bool {
+        self.file_system.read_available_bytes(&self.root).is_some_and(|free_bytes| free_bytes < byte_count)
+    }
+
     /// Writes and syncs the next contents of `id` under a temporary name. Callers serialize per file.
     pub fn stage_file<'a>(&'a self, id: &'a FileId, parts: &[&[u8]]) -> Result<StagedFile<'a>> {
         let mut path = self.get_path(id).into_os_string();
@@ -451,6 +456,16 @@ pub(crate) struct StagedFile<'a> {
 }
 
 impl StagedFile<'_> {
+    /// Extends the file to `byte_count` bytes of allocated disk space, which is not 0.
+    pub fn allocate_space(&mut self, byte_count: u64) -> Result<()> {
+        let path = self.path.clone().expect("only a commit clears the path");
+        let handle = self.directory.file_system.open_file(&path, OpenMode::ReadWrite);
+        let file = self.directory.wrap_handle(handle.map_err(map_io_error("open", &path))?, self.id, path);
+        file.allocate_space(byte_count)?;
+        self.length = file.get_length()?;
+        Ok(())
+    }
+
     /// Renames the file to its final name. The rename is durable once the subdirectory is synced.
     pub fn commit(mut self) -> Result<()> {
         let source = self.path.as_ref().expect("only a commit clears the path");

@@ -62,6 +62,10 @@ impl File {
         self.run_write("truncate", || self.handle.set_length(length))
     }
 
+    pub fn allocate_space(&self, byte_count: u64) -> Result<()> {
+        self.run_write("allocate", || self.handle.allocate_space(byte_count))
+    }
+
     pub fn deallocate_range(&self, offset: u64, byte_count: u64) -> Result<()> {
         let deallocate = || self.handle.deallocate_range(offset, byte_count);
         let result = self.faults.pending_calls.run_call("deallocate", deallocate);

@@ -7,6 +7,7 @@
 //! state.reserve              disk space for a replacement of `state`         zeros
 //! holdings                   a copy of `blobs/holdings`                      record
 //! blobs/<name>               the node's own state, such as the address book  record
+//! blobs/no-rollback.tmp      a marker that release 0.1.0 removes             empty
 //! headers/<pack>.pack        closed header segments                          frame log
 //! headers/epochs             epoch summaries                                 frame log
 //! headers/tip                the open header segment                         record
@@ -49,10 +50,11 @@ pub(crate) enum FileKind {
     PartialSegment = 15,
     HoldingsCopy = 16,
     StateReserve = 17,
+    RollbackMarker = 18,
 }
 
 impl FileKind {
-    pub const ALL: [Self; 18] = [
+    pub const ALL: [Self; 19] = [
         Self::Format,
         Self::Identity,
         Self::State,
@@ -71,6 +73,7 @@ impl FileKind {
         Self::PartialSegment,
         Self::HoldingsCopy,
         Self::StateReserve,
+        Self::RollbackMarker,
     ];
 
     /// The records that identify a directory. Every release accepts any of them in place of a lost `format`, so
@@ -98,6 +101,7 @@ impl FileKind {
             Self::PartialSegment => ("headers", ".partial"),
             Self::HoldingsCopy => ("", "holdings"),
             Self::StateReserve => ("", "state.reserve"),
+            Self::RollbackMarker => ("blobs", "no-rollback.tmp"),
         }
     }
 
@@ -153,7 +157,8 @@ impl FileId {
             return (id.get_file_name() == name).then_some(id);
         }
         if subdirectory == FileKind::Blob.get_subdirectory() {
-            return Self::from_blob_name(name);
+            let marker_id = Self::from(FileKind::RollbackMarker);
+            return if name == marker_id.name { Some(marker_id) } else { Self::from_blob_name(name) };
         }
         let index = name.split_once('.').and_then(|(stem, _)| stem.parse().ok()).unwrap_or(0);
         let kinds = FileKind::ALL.into_iter().filter(|kind| kind.get_subdirectory() == subdirectory);

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use rustix::fs::{
     Advice, AtFlags, CWD, Dir, FallocateFlags, Mode, OFlags, fadvise, fallocate, fstat, mkdirat, openat,
-    renameat, statat, unlinkat,
+    renameat, statat, statvfs, unlinkat,
 };
 use rustix::io::{Errno, ReadWriteFlags, preadv2};
 
@@ -57,6 +57,10 @@ pub trait FileSystem: Send + Sync {
     fn is_covered_by_mount(&self) -> bool {
         false
     }
+    /// Returns the free bytes of the file system that `path` is or would be created on now, if they are known.
+    fn read_available_bytes(&self, _path: &Path) -> Option<u64> {
+        None
+    }
     /// Returns whether `path` is known not to exist.
     fn is_missing(&self, _path: &Path) -> bool {
         false
@@ -81,6 +85,8 @@ pub trait FileHandle: Send + Sync {
     fn get_device_and_inode(&self) -> io::Result<(u64, u64)>;
     /// Truncates the file to `length` bytes.
     fn set_length(&self, length: u64) -> io::Result<()>;
+    /// Allocates disk space for the first `byte_count` bytes, if the file system can. `byte_count` is not 0.
+    fn allocate_space(&self, byte_count: u64) -> io::Result<()>;
     /// Frees the space of `byte_count` bytes from `offset`, which then read as zeros, if the file system can.
     fn deallocate_range(&self, offset: u64, byte_count: u64) -> io::Result<()>;
     /// Makes the contents and the length durable. After a failure, as on Linux, earlier writes may
@@ -254,6 +260,13 @@ impl FileSystem for OsFileSystem {
                 .is_ok_and(|metadata| (metadata.dev(), metadata.ino()) == pinned.device_and_inode)
     }
 
+    fn read_available_bytes(&self, path: &Path) -> Option<u64> {
+        let path = std::path::absolute(path).ok()?;
+        let statistics = statvfs(path.ancestors().find(|path| path.exists())?).ok()?;
+        // Some FUSE file systems report no size.
+        (statistics.f_blocks > 0).then(|| statistics.f_bavail.saturating_mul(statistics.f_frsize))
+    }
+
     fn is_missing(&self, path: &Path) -> bool {
         let (directory, path) = self.resolve_path(path);
         statat(directory, path, AtFlags::SYMLINK_NOFOLLOW).is_err_and(|error| error == Errno::NOENT)
@@ -305,14 +318,23 @@ impl FileHandle for File {
         self.set_len(length)
     }
 
+    fn allocate_space(&self, byte_count: u64) -> io::Result<()> {
+        ignore_unsupported(fallocate(self, FallocateFlags::empty(), 0, byte_count))
+    }
+
     fn deallocate_range(&self, offset: u64, byte_count: u64) -> io::Result<()> {
-        match fallocate(self, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, offset, byte_count) {
-            Err(Errno::OPNOTSUPP | Errno::NOSYS) => Ok(()),
-            result => Ok(result?),
-        }
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        ignore_unsupported(fallocate(self, flags, offset, byte_count))
     }
 
     fn sync_data(&self) -> io::Result<()> {
         File::sync_data(self)
+    }
+}
+
+fn ignore_unsupported(result: Result<(), Errno>) -> io::Result<()> {
+    match result {
+        Err(Errno::OPNOTSUPP | Errno::NOSYS) => Ok(()),
+        result => Ok(result?),
     }
 }

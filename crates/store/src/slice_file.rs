@@ -137,6 +137,14 @@ impl SliceFile {
         (is_read && self.check_chunks(droplet_index, 0, &buffer).is_ok()).then_some(buffer)
     }
 
+    /// Reads the droplets in the order of the index.
+    pub fn read_droplets(&self) -> Result<Vec<Buffer>> {
+        let pool = BufferPool::for_single_buffer();
+        (0..self.index.droplet_ids.len())
+            .map(|index| self.read_range(index, 0..self.index.droplet_bytes, &pool))
+            .collect()
+    }
+
     pub fn check_droplets(&self) -> Result<()> {
         let pool = BufferPool::for_single_buffer();
         (0..self.index.droplet_ids.len())

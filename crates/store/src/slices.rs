@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cistern_code::{SliceId, VerifiedDroplet};
+use cistern_code::{DropletId, SliceId, VerifiedDroplet};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use rangemap::RangeSet;
 
@@ -147,11 +147,30 @@ impl SliceStore {
         droplets: &[VerifiedDroplet],
         attachment: &[u8],
     ) -> Result<()> {
+        let droplets: Vec<_> = droplets.iter().map(|droplet| (droplet.get_id(), &droplet[..])).collect();
+        self.write_droplets(epoch, slice_id, &droplets, attachment)
+    }
+
+    /// Copies the file of `epoch` from `source`, and returns whether that holds one.
+    pub fn copy_file(&self, source: &Self, epoch: u64) -> Result<bool> {
+        let contents = source.read_file(epoch, |file| Ok((file.index.clone(), file.read_droplets()?)))?;
+        let Some((index, payloads)) = contents else { return Ok(false) };
+        let payloads = payloads.iter().map(|payload| &payload[..]);
+        let droplets = Vec::from_iter(index.droplet_ids.into_iter().zip(payloads));
+        self.write_droplets(epoch, index.slice_id, &droplets, &index.attachment).map(|()| true)
+    }
+
+    fn write_droplets(
+        &self,
+        epoch: u64,
+        slice_id: SliceId,
+        droplets: &[(DropletId, &[u8])],
+        attachment: &[u8],
+    ) -> Result<()> {
         check_size("the attachment", attachment.len() as u64, MAX_ATTACHMENT_BYTES)?;
         let _guard = self.lock_epoch(epoch);
         let id = FileId::new(self.kind, epoch);
-        let droplets: Vec<_> = droplets.iter().map(|droplet| (droplet.get_id(), &droplet[..])).collect();
-        let index = SliceIndex::new(epoch, slice_id, &droplets, Bytes::copy_from_slice(attachment))?;
+        let index = SliceIndex::new(epoch, slice_id, droplets, Bytes::copy_from_slice(attachment))?;
         let record = format::encode_record(&self.directory.get_preamble(&id), &format::encode_value(&index));
         let parts: Vec<&[u8]> =
             [&record[..]].into_iter().chain(droplets.iter().map(|droplet| droplet.1)).collect();

@@ -17,10 +17,14 @@ impl Store {
     /// from their start.
     pub fn append_headers(&self, headers: &VerifiedHeaders) -> Result<Vec<EpochSummary>> {
         self.directory.check_writable()?;
+        let next_height = self.get_next_height();
         let epochs = self.headers.append_headers(headers, |epochs| {
             self.remove_stale_shards(headers.get_headers())?;
             self.remove_stale_epochs(epochs)
         })?;
+        if next_height < self.get_recorded_end_height() {
+            self.compare_recent_ids();
+        }
         // The headers are stored, so this must not fail the call. The next one tries again.
         if let Err(error) = self.raw.verify_surviving_bodies() {
             tracing::warn!("{error}");

@@ -63,7 +63,7 @@ impl Store {
     }
 }
 
-fn find_last_height(interval: u64, heights: HeightMask) -> Option<u64> {
+pub(super) fn find_last_height(interval: u64, heights: HeightMask) -> Option<u64> {
     get_interval_heights(interval).rfind(|&height| heights.contains(height))
 }
 

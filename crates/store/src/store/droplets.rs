@@ -81,7 +81,8 @@ impl Store {
     /// Like [`read_droplet`](Self::read_droplet), but never waits for the disk and changes nothing. It also
     /// returns `None` if the droplet is not in memory or is damaged.
     pub fn read_cached_droplet(&self, epoch: u64, droplet: DropletId, pool: &BufferPool) -> Option<Buffer> {
-        self.select_files(droplet).get_open_file(epoch)?.read_cached_droplet(droplet, pool)
+        let file = self.select_files(droplet).get_open_file(epoch);
+        file.filter(|_| !self.has_unverified_manifest(epoch))?.read_cached_droplet(droplet, pool)
     }
 
     /// Like [`read_droplet`](Self::read_droplet), for a byte range that lies within the droplet.
@@ -105,6 +106,7 @@ impl Store {
 
     /// Returns the attachment of a held slice, which is empty if none was given.
     pub fn read_attachment(&self, epoch: u64) -> Result<Option<Bytes>> {
+        self.verify_held_manifest(epoch);
         self.slices.read_file(epoch, |file| Ok(file.index.attachment.clone()))
     }
 
@@ -133,6 +135,7 @@ impl Store {
         pool: &BufferPool,
         get_range: impl Fn(&SliceFile) -> Range<usize>,
     ) -> Result<Option<Buffer>> {
+        self.verify_held_manifest(epoch);
         let payload = self.select_files(droplet).read_file(epoch, |file| {
             let index = file.index.droplet_ids.iter().position(|&id| id == droplet);
             index.map(|index| file.read_range(index, get_range(file), pool)).transpose()

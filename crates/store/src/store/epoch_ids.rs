@@ -75,7 +75,7 @@ impl Store {
         Ok(())
     }
 
-    fn remove_epoch_data(&self, epoch: u64) -> Result<()> {
+    pub(super) fn remove_epoch_data(&self, epoch: u64) -> Result<()> {
         tracing::warn!(epoch, "removing the slice, manifest and marks that were stored for another branch");
         self.node_state.update_state(|state| {
             state.saved_epochs.remove(epoch..epoch + 1);

@@ -4,16 +4,19 @@ use bytes::Bytes;
 use cistern_code::certificates::{HeightMask, get_interval_heights};
 use cistern_code::{BufferPool, VerifiedManifest};
 use cistern_ledger::{CHECKPOINT_INTERVAL, VerifiedBody, verify_batch};
+use rangemap::RangeSet;
 
 use super::Store;
+use super::bundle_ids::find_last_height;
+use crate::certificates::IntervalRecord;
 use crate::error::{HiddenDirectory, Result, StoreError, catch_damage};
 use crate::format::FormatError;
 use crate::headers::segment::split_heights;
 use crate::options::{AccessMode, StoreOptions};
 
 impl Store {
-    /// Durably adds the headers, raw certificates, raw bodies and manifests of `hidden` that this store lacks. It leaves
-    /// `hidden` unchanged, and each block that it cannot copy counts as lost.
+    /// Durably adds the headers, certificates, raw bodies and manifests of `hidden` that this store lacks, and its slices
+    /// if both have the same slice id. It leaves `hidden` unchanged, and each block that it cannot copy counts as lost.
     pub fn copy_hidden_blocks(&self, hidden: &HiddenDirectory) -> Result<()> {
         let options =
             StoreOptions { mode: AccessMode::ReadOnly, slice_id: None, file_system: hidden.0.clone() };
@@ -22,7 +25,8 @@ impl Store {
             tracing::warn!("{damage}");
         }
         let end_height = self.get_next_height().min(source.get_next_height());
-        self.record_uncopied_data(&source, end_height);
+        let slice_epochs = self.list_uncopied_slices(&source);
+        let coded_heights = self.record_uncopied_data(&source, end_height, &slice_epochs);
         for interval in 0..end_height.div_ceil(CHECKPOINT_INTERVAL) {
             _ = catch_damage(self.copy_certificates(&source, interval, end_height))?;
         }
@@ -36,7 +40,42 @@ impl Store {
         for epoch in (&source.get_manifest_epochs() | &source.get_draft_epochs()).into_iter().flatten() {
             _ = catch_damage(self.copy_manifests(&source, epoch, end_height))?;
         }
-        Ok(())
+        self.copy_slices(&source, &slice_epochs, &coded_heights)?;
+        self.sync()
+    }
+
+    fn list_uncopied_slices(&self, source: &Self) -> RangeSet<u64> {
+        let is_same_id = source.get_slice_id() == self.get_slice_id();
+        let epochs = source.get_slice_epochs().into_iter().flatten().filter(|&epoch| {
+            is_same_id && !self.slices.is_held(epoch) && source.get_epoch(epoch) == self.get_epoch(epoch)
+        });
+        epochs.map(|epoch| epoch..epoch + 1).collect()
+    }
+
+    /// Copies the slices, repair droplets and marks of `epochs`. Each slice ends the loss of its `coded_heights`.
+    fn copy_slices(
+        &self,
+        source: &Self,
+        epochs: &RangeSet<u64>,
+        coded_heights: &RangeSet<u64>,
+    ) -> Result<()> {
+        source
+            .get_verified_epochs()
+            .intersection(epochs)
+            .try_for_each(|epochs| self.mark_epochs_verified(epochs))?;
+        let (raw_heights, mut saved_epochs) = (self.get_raw_heights(), &source.get_saved_epochs() & epochs);
+        for epoch in epochs.iter().cloned().flatten() {
+            let heights = self.headers.get_epoch_heights(epoch);
+            if raw_heights.overlaps(&heights) {
+                saved_epochs.remove(epoch..epoch + 1);
+            }
+            self.sync_epoch(epoch)?;
+            if catch_damage(self.slices.copy_file(&source.slices, epoch))? == Ok(true) {
+                self.raw.unmark_lost(&(coded_heights & &RangeSet::from_iter([heights])));
+                _ = catch_damage(self.repairs.copy_file(&source.repairs, epoch))?;
+            }
+        }
+        saved_epochs.into_iter().try_for_each(|epochs| self.mark_epochs_saved(epochs))
     }
 
     /// Adds the signatures that `source` has for `epoch` to the stored ones.
@@ -65,10 +104,22 @@ impl Store {
     }
 
     /// Counts what only `source` has below `end_height` as lost, so that a copy that fails or is killed stays reported.
-    fn record_uncopied_data(&self, source: &Self, end_height: u64) {
-        for heights in source.get_raw_heights() {
+    /// Returns the heights that count as lost only for their slice in `slice_epochs`.
+    fn record_uncopied_data(
+        &self,
+        source: &Self,
+        end_height: u64,
+        slice_epochs: &RangeSet<u64>,
+    ) -> RangeSet<u64> {
+        for heights in &source.get_raw_heights() | &source.get_lost_raw_heights() {
             self.raw.mark_lost(heights.start..heights.end.min(end_height));
         }
+        let lost_heights = self.raw.get_lost_heights();
+        let mut coded_heights = RangeSet::new();
+        for epoch in slice_epochs.iter().cloned().flatten() {
+            coded_heights.extend(lost_heights.gaps(&self.headers.get_epoch_heights(epoch)));
+        }
+        coded_heights.iter().for_each(|heights| self.raw.mark_lost(heights.clone()));
         let mut expected_heights = self.headers.certificates.get_expected_heights();
         for interval in 0..end_height.div_ceil(CHECKPOINT_INTERVAL) {
             let heights = self.find_uncopied_certificates(source, interval, end_height);
@@ -80,12 +131,14 @@ impl Store {
         self.headers.certificates.load_expected_heights(&expected_heights);
         // The copy ends with another sync, which reports a lasting error.
         _ = self.sync();
+        coded_heights
     }
 
     fn find_uncopied_certificates(&self, source: &Self, interval: u64, end_height: u64) -> HeightMask {
         let summary = self.get_interval_summary(interval);
         let later_heights = (end_height..get_interval_heights(interval).end).collect();
-        source.get_interval_summary(interval).raw_heights
+        let source_summary = source.get_interval_summary(interval);
+        (source_summary.raw_heights | source_summary.coded_heights)
             - summary.raw_heights
             - summary.coded_heights
             - later_heights
@@ -112,9 +165,19 @@ impl Store {
         if heights.is_empty() {
             return Ok(());
         }
-        let mut certificates = source.read_interval(interval)?.certificates;
+        let IntervalRecord { mut certificates, shards, .. } = source.read_interval(interval)?;
         certificates.retain(|&height, _| heights.contains(height));
-        self.write_certificates(&self.verify_certificates(&Vec::from_iter(certificates))?).map(drop)
+        self.write_certificates(&self.verify_certificates(&Vec::from_iter(certificates))?)?;
+        let coded_heights = self.find_uncopied_certificates(source, interval, end_height);
+        for shard in shards.into_iter().filter(|shard| shard.heights - coded_heights != shard.heights) {
+            if let Some(height) =
+                find_last_height(interval, shard.heights).filter(|&height| height < end_height)
+            {
+                self.sync_bundle_id(height)?;
+                self.headers.update_interval(interval, |record| record.shards.push(shard))?;
+            }
+        }
+        Ok(())
     }
 
     fn copy_body(&self, source: &Self, height: u64, pool: &BufferPool) -> Result<()> {

@@ -5,8 +5,11 @@
 //! blobs/holdings   | epochs with raw bodies | lost raw heights | (interval, heights with a certificate)* |
 //! holdings         a copy in another directory, for a fault that removes the record together with a file
 //! blobs/holding-details   | absent raw heights | (interval, presumed loss)* | verified intervals | header count |
-//!                         | raw heights | intervals with certificates |
+//!                         | raw heights | intervals with certificates | recent block ids |
+//! blobs/no-rollback.tmp   empty; it exists while the details are current
 //! ```
+//!
+//! Release 0.1.0 changes a directory without updating the details. It removes the marker first, as a temporary file.
 //!
 //! Crash behavior: a sync replaces these records last, and only those that have changed. The holdings change once an
 //! epoch or interval.
@@ -19,6 +22,7 @@ use cistern_code::certificates::{HeightMask, IntervalSummary, get_interval, get_
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
+use super::recent_ids::RecentIds;
 use super::{Store, insert_range, truncate_set};
 use crate::certificates::PresumedLoss;
 use crate::error::{Damage, LostData, Result, catch_damage, ignore_media_error};
@@ -52,6 +56,14 @@ struct HoldingDetails {
     raw_heights: RangeSet<u64>,
     /// The intervals whose file holds any height. It shows a loss also if the summaries are damaged.
     certificate_intervals: RangeSet<u64>,
+    recent_ids: RecentIds,
+}
+
+impl HoldingDetails {
+    /// Drops each field that could hide a loss if it is out of date.
+    fn clear_exemptions(&mut self) {
+        (self.absent_raw_heights, self.verified_intervals, self.recent_ids) = Default::default();
+    }
 }
 
 impl Store {
@@ -139,7 +151,10 @@ impl Store {
     }
 
     pub(super) fn load_holdings(&self, is_raw_missing: bool) -> Result<()> {
-        let details: HoldingDetails = self.read_blob_value(DETAILS_BLOB)?;
+        let mut details: HoldingDetails = self.read_blob_value(DETAILS_BLOB)?;
+        if !self.has_rollback_marker() {
+            details.clear_exemptions();
+        }
         self.load_lost_tip(details.header_count)?;
         self.load_recorded_holdings(is_raw_missing, &details.absent_raw_heights)?;
         self.headers.certificates.load_verified_intervals(&details.verified_intervals);
@@ -148,8 +163,15 @@ impl Store {
         let raw_heights = truncate_set(details.raw_heights.clone(), self.get_next_height());
         self.remove_saved_heights(raw_heights).into_iter().for_each(|heights| self.raw.mark_lost(heights));
         let certificate_intervals = details.certificate_intervals.clone();
+        *self.recent_ids.lock() = details.recent_ids.clone();
         self.holdings.lock().details = details;
-        self.infer_lost_certificates(certificate_intervals)
+        self.infer_lost_certificates(certificate_intervals)?;
+        self.compare_recent_ids();
+        Ok(())
+    }
+
+    fn has_rollback_marker(&self) -> bool {
+        self.directory.has_files(&[FileKind::RollbackMarker])
     }
 
     /// Nothing lists the heights of a damaged file that an earlier release wrote. If every block of an adjacent interval
@@ -266,6 +288,7 @@ impl Store {
                 header_count: self.get_next_height(),
                 raw_heights: held_heights,
                 certificate_intervals: self.headers.certificates.get_held_intervals(),
+                recent_ids: self.recent_ids.lock().clone(),
             },
             raw_epochs,
             lost_raw_heights: &self.get_lost_raw_heights()
@@ -280,6 +303,11 @@ impl Store {
         // The details come first, because the holdings end the inference of a presumed loss.
         let mut is_saved =
             self.save_record(&get_blob_id(DETAILS_BLOB)?, &holdings.details, &saved.details)?;
+        if is_saved && holdings.details != HoldingDetails::default() && !self.has_rollback_marker() {
+            // A missing marker can only overstate a loss.
+            let result = self.directory.create_file(&FileKind::RollbackMarker.into());
+            _ = result.and_then(|_| self.directory.sync_subdirectory(FileKind::RollbackMarker));
+        }
         for id in [get_blob_id(HOLDINGS_BLOB)?, FileKind::HoldingsCopy.into()] {
             is_saved &= self.save_record(&id, &holdings, saved)?;
         }

@@ -6,14 +6,15 @@
 //!
 //! Crash behavior: each file is replaced atomically. A draft that outlives its manifest's write is ignored.
 
-use cistern_code::{Manifest, VerifiedManifest};
+use cistern_code::{EpochSummary, Manifest, VerifiedManifest, hash_droplets};
 use parking_lot::{Mutex, RwLock};
 use rangemap::RangeSet;
 
 use super::{Store, truncate_set};
 use crate::directory::Directory;
-use crate::error::{Result, StoreError};
+use crate::error::{Result, StoreError, catch_damage};
 use crate::file_id::{FileId, FileKind};
+use crate::format::FormatError;
 
 /// The files of one kind.
 pub(super) struct ManifestFiles {
@@ -73,12 +74,62 @@ impl Store {
     pub fn write_manifest(&self, manifest: &VerifiedManifest) -> Result<()> {
         self.sync_epochs(manifest.get_epoch()..manifest.get_epoch() + 1)?;
         self.manifests.write_file(&self.directory, manifest.get_epoch(), manifest.get_manifest())?;
+        self.verified_manifest_epochs.lock().insert(manifest.get_epoch()..manifest.get_epoch() + 1);
         self.drafts.remove_file(&self.directory, manifest.get_epoch())
     }
 
-    /// Returns the checksummed manifest of `epoch`, or `None` if it is not held.
+    /// Returns the checksummed manifest of `epoch`, or `None` if it is not held. The first read verifies it against the
+    /// stored headers, because release 0.1.0 kept manifests when another branch of a fork replaced their headers.
     pub fn read_manifest(&self, epoch: u64) -> Result<Option<Manifest>> {
-        self.manifests.read_file(&self.directory, epoch)
+        let manifest = self.manifests.read_file(&self.directory, epoch)?;
+        if let Some((manifest, summary)) = manifest.as_ref().zip(self.get_epoch(epoch))
+            && self.has_unverified_manifest(epoch)
+            && manifest.validator_height < self.get_next_height()
+            && let Ok(cursor) = catch_damage(self.read_cursor(manifest.validator_height))?
+        {
+            if VerifiedManifest::verify(&self.genesis, summary, &cursor.validators, manifest.clone()).is_err()
+            {
+                self.remove_stale_manifest(&summary, manifest)?;
+                let id = FileId::new(FileKind::Manifest, epoch);
+                return Err(self.directory.describe_damage(&id, FormatError::Unverifiable));
+            }
+            self.verified_manifest_epochs.lock().insert(epoch..epoch + 1);
+        }
+        Ok(manifest)
+    }
+
+    pub(super) fn has_unverified_manifest(&self, epoch: u64) -> bool {
+        let is_held = self.manifests.held_epochs.read().contains(&epoch);
+        is_held && !self.verified_manifest_epochs.lock().contains(&epoch)
+    }
+
+    /// Removes the slice of `epoch` before its first read, if its manifest shows that it is of another branch.
+    pub(super) fn verify_held_manifest(&self, epoch: u64) {
+        if self.has_unverified_manifest(epoch)
+            && let Err(error) = self.read_manifest(epoch)
+        {
+            tracing::warn!("{error}");
+        }
+    }
+
+    /// Removes a `manifest` of another branch. Its slice hashes are keyed by the last block id, so a match shows that
+    /// only its signers differ, and that the slice is right. Otherwise the slice and the marks are removed too.
+    ///
+    /// A manifest that verifies never removes a slice: one false manifest would destroy an epoch on every node.
+    fn remove_stale_manifest(&self, summary: &EpochSummary, manifest: &Manifest) -> Result<()> {
+        if !self.directory.is_writable() {
+            return Ok(());
+        }
+        let epoch = summary.index;
+        let is_same_epoch = self.slices.read_file(epoch, |file| {
+            Ok(manifest.has_slice_hash(summary, file.index.slice_id, &hash_droplets(&file.read_droplets()?)))
+        })?;
+        match is_same_epoch {
+            Some(true) => self.manifests.remove_file(&self.directory, epoch),
+            // An unreadable slice is judged once it is readable.
+            None if self.directory.get_file_length(&FileId::new(FileKind::Slice, epoch)).is_some() => Ok(()),
+            _ => self.remove_epoch_data(epoch),
+        }
     }
 
     /// Returns the epochs whose manifest is held.

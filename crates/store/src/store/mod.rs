@@ -10,6 +10,7 @@ mod faults;
 mod hidden;
 mod losses;
 mod manifests;
+mod recent_ids;
 mod recovery;
 mod refusals;
 
@@ -30,6 +31,7 @@ use self::faults::LostTip;
 pub use self::faults::StoreFault;
 use self::losses::Holdings;
 use self::manifests::ManifestFiles;
+use self::recent_ids::RecentIds;
 use self::refusals::RefusedWrite;
 use crate::directory::Directory;
 use crate::error::{Damage, Result, StoreError, catch_damage};
@@ -61,6 +63,8 @@ pub struct Store {
     pub(crate) repairs: SliceStore,
     manifests: ManifestFiles,
     drafts: ManifestFiles,
+    /// The epochs whose manifest this process has verified against the stored headers.
+    verified_manifest_epochs: Mutex<RangeSet<u64>>,
     pub(crate) node_state: Arc<NodeStateStore>,
     /// Shared by slice writes, exclusive for a change of the slice id.
     slice_id_lock: RwLock<()>,
@@ -79,6 +83,7 @@ pub struct Store {
     refused_write: Mutex<Option<RefusedWrite>>,
     /// As last saved. Its lock serializes syncs.
     holdings: Mutex<Holdings>,
+    recent_ids: Mutex<RecentIds>,
     _directory_lock: Option<Box<dyn Any + Send + Sync>>,
 }
 
@@ -169,6 +174,7 @@ impl Store {
             raw,
             slices,
             node_state,
+            verified_manifest_epochs: Mutex::default(),
             slice_id_lock: RwLock::default(),
             epoch_id_lock: Mutex::default(),
             bundle_id_lock: Mutex::default(),
@@ -179,6 +185,7 @@ impl Store {
             failed_sync: Mutex::default(),
             refused_write: Mutex::default(),
             holdings: Mutex::default(),
+            recent_ids: Mutex::default(),
             _directory_lock: directory_lock,
         };
         store.load_holdings(is_raw_missing)?;
@@ -205,6 +212,7 @@ impl Store {
     pub fn sync(&self) -> Result<()> {
         self.directory.check_writable()?;
         let mut saved_holdings = self.holdings.lock();
+        self.update_recent_ids();
         // Taken first, so that everything that it lists is durable before it is.
         let holdings = self.collect_holdings();
         self.headers.sync()?;

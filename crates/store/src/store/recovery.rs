@@ -6,6 +6,7 @@ use std::path::Path;
 use super::{Store, StoreFault};
 use crate::error::{HiddenDirectory, Result, StoreError, catch_damage, map_io_error};
 use crate::file_id::{FileId, FileKind};
+use crate::options::StoreOptions;
 
 impl Store {
     /// Returns whether `directory` is an accessible data directory, and not, for example, an empty mount point.
@@ -39,17 +40,22 @@ impl Store {
     }
 
     /// Creates a data directory at this store's path, if a mount without one covers it. The next start would do the same,
-    /// but only this process can still copy the hidden blocks to it. Slices and shards are not copied, so a store that
-    /// could not encode them again keeps serving them, and reports the fault.
+    /// but only this process can still copy the hidden blocks to it. A store that has pruned data, and cannot
+    /// copy all of it, keeps serving it and reports the fault.
     pub fn initialize_covering_mount(&self) -> Result<()> {
         let root = &self.directory.root;
         if self.directory.file_system.is_covered_by_mount()
             && !Self::is_data_directory(root)
-            && self.is_all_data_raw()
+            && (self.is_all_data_raw() || self.can_copy_all_data())
         {
-            Self::open(root, &self.genesis)?;
+            let options = StoreOptions { slice_id: Some(self.get_slice_id()), ..Default::default() };
+            Self::open_with(root, &self.genesis, options)?;
         }
         Ok(())
+    }
+
+    fn can_copy_all_data(&self) -> bool {
+        self.get_damaged_header_heights().is_empty() && !self.directory.lacks_space(self.get_stored_bytes())
     }
 
     fn is_all_data_raw(&self) -> bool {

@@ -30,20 +30,18 @@ impl Store {
         *self.refused_write.lock() = None;
     }
 
-    /// Forgets the refused request once the disk has the space for it, and takes a small file.
+    /// Forgets the refused request once the disk takes a small write, and allocates the space for the request.
     pub fn recheck_refused_write(&self) {
         let Some(refusal) = self.refused_write.lock().clone() else { return };
-        // Some FUSE file systems report no size.
-        let lacks_space = rustix::fs::statvfs(&self.directory.root).is_ok_and(|statistics| {
-            statistics.f_blocks > 0
-                && statistics.f_bavail.saturating_mul(statistics.f_frsize) < refusal.needed_bytes
-        });
-        if !lacks_space && self.write_probe().is_ok() {
+        if !self.directory.lacks_space(refusal.needed_bytes) && self.write_probe(refusal.needed_bytes).is_ok()
+        {
             self.refused_write.lock().take_if(|current| *current == refusal);
         }
     }
 
-    fn write_probe(&self) -> Result<()> {
-        self.directory.stage_file(&get_blob_id(PROBE_BLOB)?, &[&[0; PROBE_BYTES]]).map(drop)
+    /// Only an allocation shows a quota or a limit on file size.
+    fn write_probe(&self, needed_bytes: u64) -> Result<()> {
+        let id = get_blob_id(PROBE_BLOB)?;
+        self.directory.stage_file(&id, &[&[0; PROBE_BYTES]])?.allocate_space(needed_bytes.max(1))
     }
 }

@@ -154,3 +154,48 @@ fn shards_beyond_a_lost_tip_are_kept_only_for_the_same_blocks() {
     assert_eq!(store.get_interval_summary(0).coded_heights, (1..50).collect());
     assert_eq!(store.find_lost_certificate(0..u64::MAX), None);
 }
+
+/// Returns a store that has lost `headers/` with the certificates of `block_count` blocks, and has then followed a branch
+/// that forks at `fork_height`. That branch supplies no optional certificate from `first_missing_height` on.
+fn follow_sparse_fork(
+    block_count: u64,
+    fork_height: u64,
+    first_missing_height: u64,
+) -> (Chain, MemoryFileSystem, Store) {
+    let (chain, file_system) = (Chain::new(block_count, 10_000), MemoryFileSystem::default());
+    let store = chain.open_store(&file_system);
+    for heights in [0..block_count - 100, block_count - 100..block_count] {
+        store.append_headers(&chain.verify_headers(heights)).and_then(|_| store.sync()).unwrap();
+    }
+    drop(store);
+    let names = file_system.list_files().into_keys().filter(|name| name.starts_with("headers/"));
+    names.for_each(|name| file_system.delete_file(&name));
+    drop(chain.open_store(&file_system));
+    let mut fork = Chain::with_fork(block_count, 10_000, fork_height);
+    for height in (first_missing_height..block_count - 1).filter(|height| !height.is_multiple_of(256)) {
+        fork.records[height as usize].certificate = None;
+    }
+    let store = fork.open_with_headers(&file_system);
+    (fork, file_system, store)
+}
+
+#[test]
+fn certificates_of_an_abandoned_branch_are_not_lost_and_earlier_ones_are() {
+    for (block_count, fork_height) in [(300, 200), (1300, 276)] {
+        let (fork, file_system, store) = follow_sparse_fork(block_count, fork_height, fork_height - 1);
+        store.sync_header(block_count - 1).unwrap();
+        let killed = fork.open_store(&file_system.copy_after_kill());
+        store.sync().unwrap();
+        for store in [store, killed, fork.open_store(&file_system.copy_after_kill())] {
+            assert_eq!(store.find_lost_certificate(0..u64::MAX), Some(fork_height - 1));
+            assert_eq!(store.find_lost_certificate(fork_height..u64::MAX), None);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: abandoned_certificates_stay_lost")]
+fn certificates_of_a_long_abandoned_branch_are_not_lost() {
+    let height = follow_sparse_fork(1300, 275, 275).2.find_lost_certificate(0..u64::MAX);
+    assert_eq!(height, None, "known issue: abandoned_certificates_stay_lost");
+}

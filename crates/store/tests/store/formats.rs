@@ -43,11 +43,18 @@ fn encoding_is_pinned() {
             assert_eq!(hex::encode(&payload[..11]), "490181028402000200feff");
             continue;
         }
+        if name == "blobs/no-rollback.tmp" {
+            assert!(data.is_empty());
+            continue;
+        }
         if name == "blobs/holding-details" {
-            // A blob of 23 bytes: absent raw heights 516..517, no presumed losses, verified intervals 0..2, 519 headers,
-            // raw heights 514..516 and 517..519, and certificates in intervals 0..2.
+            // A blob of 2,102 bytes: absent raw heights 516..517, no presumed losses, verified intervals 0..2, 519 headers,
+            // raw heights 514..516 and 517..519, certificates in intervals 0..2, and 519 id prefixes from height 0.
             let payload = parse_record(&data, &Preamble::parse(&data).unwrap()).unwrap();
-            assert_eq!(hex::encode(payload), "170184048504000100028704028204840485048704010002");
+            let prefixes = workload.chain.get_records(0..519).iter().map(|record| &record.header.id.0[..4]);
+            let prefixes = String::from_iter(prefixes.map(hex::encode));
+            let expected = format!("b6100184048504000100028704028204840485048704010002008704{prefixes}");
+            assert_eq!(hex::encode(payload), expected);
             continue;
         }
         if name.ends_with(".certificates") {

@@ -332,17 +332,19 @@ fn integrity_check_of_a_writable_store_removes_damaged_blobs_and_keeps_unreadabl
     assert_eq!(store.read_blob("unreadable").unwrap().unwrap(), b"1");
 }
 
-/// The first assertion shows why: a directory that never had the log has the same bytes.
+/// The first assertion shows why: a node that was killed after it synced only the headers leaves the same bytes.
 #[test]
 #[should_panic(expected = "known issue: lost_holdings_hides_loss")]
 fn lost_log_is_reported_although_every_record_of_it_is_lost_too() {
     let chain = Chain::new(5, 10);
-    let intact = MemoryFileSystem::default();
-    drop(chain.open_with_headers(&intact));
+    let original = MemoryFileSystem::default();
+    let killed_store = chain.open_with_headers(&original);
+    killed_store.sync_header(4).unwrap();
+    let intact = original.copy_after_kill();
     let damaged = intact.copy_after_kill();
     chain.write_bodies(&chain.open_store(&damaged), 0..5);
-    [RAW_LOG, "blobs/holdings", "holdings"].into_iter().for_each(|name| damaged.delete_file(name));
-    [&damaged, &intact].into_iter().for_each(|disk| disk.delete_file("blobs/holding-details"));
+    let names = damaged.list_files().into_keys().filter(|name| name.starts_with("blobs/"));
+    names.chain([RAW_LOG.into(), "holdings".into()]).for_each(|name| damaged.delete_file(&name));
     assert!(damaged.list_files() == intact.list_files());
     let heights = list_lost_heights(&chain.open_store(&damaged));
     assert_eq!(heights, [0, 1, 2, 3, 4], "known issue: lost_holdings_hides_loss");

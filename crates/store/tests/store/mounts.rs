@@ -3,12 +3,14 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use cistern_code::certificates::CertificateBundle;
 use cistern_code::{DropletId, Manifest};
 use cistern_store::format::FormatError;
-use cistern_store::{Store, StoreError, StoreOptions};
+use cistern_store::{HiddenDirectory, Store, StoreError, StoreOptions};
 
-use crate::chain::Chain;
+use crate::chain::{Chain, SLICE_ID, assert_droplets_match, build_options};
 use crate::directories::read_tree;
+use crate::memory_file_system::{Faults, MemoryFileSystem};
 
 fn write_slices(store: &Store, chain: &Chain, epochs: impl IntoIterator<Item = u64>) {
     for epoch in epochs {
@@ -207,4 +209,73 @@ fn longer_tip_that_appears_after_the_start_is_not_destroyed() {
     let store = Store::open(&path, &chain.genesis).unwrap();
     assert_eq!(store.get_next_height(), 300);
     chain.assert_headers_match(&store);
+}
+
+/// Returns a store under an empty volume with `available_bytes`. It has the slices of epochs 0 and 1, of which the first
+/// is saved, a shard for the certificates of heights 1..50, and the bodies of heights 200..300.
+fn cover_pruned_store(chain: &Chain, path: &Path, available_bytes: u64) -> Store {
+    let file_system = MemoryFileSystem::default();
+    let store = Store::open_with(path, &chain.genesis, build_options(&file_system)).unwrap();
+    store.append_headers(&chain.verify_headers(0..300)).unwrap();
+    write_slices(&store, chain, 0..2);
+    store.mark_epochs_verified(0..2).and_then(|()| store.mark_epochs_saved(0..1)).unwrap();
+    let records = chain.get_records(1..50).iter();
+    let entries = records.map(|record| (record.header.height, record.certificate.clone().unwrap()));
+    store.prune_certificates(0, &CertificateBundle::encode(entries.collect())).unwrap();
+    chain.write_bodies(&store, 200..300);
+    store.sync().unwrap();
+    let available_bytes = Some(available_bytes);
+    file_system.set_faults(Faults { is_covered_by_mount: true, available_bytes, ..Default::default() });
+    store.initialize_covering_mount().unwrap();
+    store
+}
+
+fn get_hidden_directory(store: &Store) -> HiddenDirectory {
+    match store.check_directory() {
+        Err(StoreError::DirectoryDetached { hidden: Some(hidden), .. }) => hidden,
+        result => panic!("expected a detached directory, got {result:?}"),
+    }
+}
+
+#[test]
+fn store_with_pruned_epochs_moves_to_an_empty_volume_with_its_slices_and_shards() {
+    let (chain, volume) = (Chain::new(300, 100), tempfile::tempdir().unwrap());
+    let store = cover_pruned_store(&chain, volume.path(), u64::MAX);
+    let hidden = get_hidden_directory(&store);
+    Store::open(&volume, &chain.genesis).unwrap().copy_hidden_blocks(&hidden).unwrap();
+
+    let mounted = Store::open(&volume, &chain.genesis).unwrap();
+    assert_eq!((mounted.get_slice_id(), mounted.get_slice_epochs()), (SLICE_ID, store.get_slice_epochs()));
+    (0..2).for_each(|epoch| assert_droplets_match(&mounted, epoch, &chain.encode_slice(epoch)));
+    assert_eq!(mounted.get_saved_epochs(), store.get_saved_epochs());
+    assert_eq!(mounted.get_verified_epochs(), store.get_verified_epochs());
+    let find_shard = |store: &Store| {
+        store.read_interval(0).unwrap().shards.into_iter().find(|shard| shard.heights.contains(1))
+    };
+    assert!(find_shard(&mounted) == Some(find_shard(&store).unwrap()));
+    let report = mounted.check_integrity().unwrap();
+    assert_eq!((report.body_count, report.damage), (100, vec![]));
+}
+
+#[test]
+fn store_with_pruned_epochs_keeps_its_slices_under_a_volume_that_is_too_small() {
+    let (chain, volume) = (Chain::new(300, 100), tempfile::tempdir().unwrap());
+    let store = cover_pruned_store(&chain, volume.path(), 4096);
+    assert!(matches!(store.check_directory(), Err(StoreError::Io { .. })) && store.find_fault().is_some());
+    assert_droplets_match(&store, 1, &chain.encode_slice(1));
+    assert_eq!(fs::read_dir(&volume).unwrap().count(), 0);
+}
+
+#[test]
+fn hidden_slice_whose_copy_fails_is_reported_as_lost() {
+    let (chain, volume) = (Chain::new(300, 100), tempfile::tempdir().unwrap());
+    let hidden = get_hidden_directory(&cover_pruned_store(&chain, volume.path(), u64::MAX));
+    let mounted = Store::open(&volume, &chain.genesis).unwrap();
+    let slice_path = volume.path().join("slices/0000000001.slice");
+    fs::create_dir(&slice_path).unwrap();
+    mounted.copy_hidden_blocks(&hidden).unwrap_err();
+    drop(mounted);
+    fs::remove_dir(slice_path).unwrap();
+    let lost_heights = Store::open(&volume, &chain.genesis).unwrap().get_lost_raw_heights();
+    assert!(lost_heights.into_iter().flatten().eq(100..200));
 }

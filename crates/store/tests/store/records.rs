@@ -205,3 +205,15 @@ fn refused_write_is_reported_until_the_disk_could_take_it() {
     store.record_refused_write("no space".into(), u64::MAX);
     assert!(is_reported(&store));
 }
+
+#[test]
+fn refused_write_is_reported_while_a_quota_admits_only_small_files() {
+    let (chain, file_system) = populate_directory();
+    let store = chain.open_store(&file_system);
+    store.record_refused_write("quota exceeded".into(), 2 << 20);
+    for (quota_bytes, is_reported) in [(1 << 20, true), (2 << 20, false)] {
+        file_system.set_faults(Faults { quota_bytes: Some(quota_bytes), ..Default::default() });
+        store.recheck_refused_write();
+        assert_eq!(store.find_refused_write().is_some(), is_reported, "quota of {quota_bytes} bytes");
+    }
+}

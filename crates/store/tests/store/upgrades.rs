@@ -1,19 +1,25 @@
 //! Directories without the records that an earlier release did not write.
 
-use cistern_store::format::{FRAME_HEADER_BYTES, FormatError, PREAMBLE_BYTES};
+use cistern_code::{
+    BufferPool, DropletId, Manifest, SLICE_HASH_BYTES, VerifiedDroplet, VerifiedManifest, hash_droplets,
+};
+use cistern_ledger::reference::ChainBuilder;
+use cistern_store::format::{FRAME_HEADER_BYTES, FormatError, PREAMBLE_BYTES, Preamble, encode_record};
 use cistern_store::{AccessMode, Store, StoreOptions};
 
-use crate::chain::{Chain, ROOT, build_options, build_parameters};
+use crate::chain::{Chain, ROOT, SLICE_ID, assert_droplets_match, build_options, build_parameters};
 use crate::memory_file_system::{Faults, MemoryFileSystem};
 
 const CERTIFICATE_FILE: &str = "headers/0000000000.certificates";
 const SLICE_FILE: &str = "slices/0000000001.slice";
+const MANIFEST_FILE: &str = "slices/0000000001.manifest";
+const DETAILS_FILE: &str = "blobs/holding-details";
 const PAYLOAD_OFFSET: usize = PREAMBLE_BYTES + FRAME_HEADER_BYTES;
 
 fn delete_new_records(file_system: &MemoryFileSystem) {
     let names = file_system.list_files().into_keys();
     names
-        .filter(|name| name.contains("holding") || name.contains("-ids-"))
+        .filter(|name| name.contains("holding") || name.contains("-ids-") || name.ends_with(".tmp"))
         .for_each(|name| file_system.delete_file(&name));
 }
 
@@ -175,4 +181,126 @@ fn first_open_ties_the_slices_of_an_earlier_release_to_their_blocks() {
     drop(chain.open_store(&file_system));
     file_system.delete_file("headers/tip");
     assert!(fork.open_with_headers(&file_system).get_slice_epochs().into_iter().flatten().eq([0]));
+}
+
+/// Returns a certified manifest of epoch 1 of `chain`, with the hash of `droplets` for each slice id.
+fn sign_epoch(chain: &Chain, droplets: &[VerifiedDroplet]) -> VerifiedManifest {
+    let (genesis, summary) = (&chain.genesis, chain.epochs[1]);
+    // Follows `docs/slice-join.md`.
+    let mut hasher = blake3::Hasher::new_keyed(&summary.last_block_id.0);
+    let hash = hasher.update(&SLICE_ID.to_le_bytes()).update(&hash_droplets(droplets)).finalize();
+    let slice_hashes = hash.as_bytes()[..SLICE_HASH_BYTES].repeat(genesis.coding.slice_count as usize);
+    let mut manifest = Manifest { validator_height: 19, slice_hashes, signatures: Vec::new() };
+    let digest = manifest.compute_commitment().compute_digest(genesis, &summary).unwrap();
+    let builder = ChainBuilder::new(&build_parameters(1000, 4)).unwrap();
+    manifest.add_signature(builder.get_keys()[0].sign_manifest(genesis.ledger.get_chain_id(), 0, &digest));
+    VerifiedManifest::verify(genesis, summary, &chain.compute_cursor(19).validators, manifest).unwrap()
+}
+
+/// Like [`create_old_slices`], with `manifest`, and with both epochs marked as saved.
+fn create_old_manifest(chain: &Chain, manifest: &VerifiedManifest) -> MemoryFileSystem {
+    let file_system = create_old_slices(chain);
+    let store = chain.open_store(&file_system);
+    store.write_manifest(manifest).and_then(|()| store.mark_epochs_saved(0..2)).unwrap();
+    drop(store);
+    delete_new_records(&file_system);
+    file_system
+}
+
+#[test]
+fn slice_that_an_earlier_release_kept_with_its_manifest_from_another_branch_is_not_served() {
+    let (chain, fork) = (Chain::new(20, 10), Chain::with_fork(20, 10, 15));
+    let mut stale_files =
+        create_old_manifest(&chain, &sign_epoch(&chain, &chain.encode_slice(1))).list_files();
+    let original = create_old_manifest(&fork, &sign_epoch(&fork, &fork.encode_slice(1)));
+    for name in [SLICE_FILE, MANIFEST_FILE] {
+        original.edit_file(name, |data| *data = stale_files.remove(name).unwrap());
+    }
+    let options = StoreOptions { mode: AccessMode::ReadOnly, ..build_options(&original) };
+    let report = Store::open_with(ROOT, &fork.genesis, options).unwrap().check_integrity().unwrap();
+    assert_eq!(Vec::from_iter(report.damage.iter().map(|damage| damage.cause)), [FormatError::Unverifiable]);
+
+    const DROPLET: DropletId = DropletId { slice: SLICE_ID, slot: 0 };
+    let reads: [fn(&Store) -> bool; 4] = [
+        |store| store.read_droplet(1, DROPLET, &BufferPool::new()).unwrap().is_some(),
+        |store| store.read_attachment(1).unwrap().is_some(),
+        |store| store.read_manifest(1).is_ok(),
+        |store| store.scrub_epoch(1).is_ok(),
+    ];
+    for (index, is_served) in reads.into_iter().enumerate() {
+        let store = fork.open_store(&original.copy_after_kill());
+        assert!(store.scrub_slice(1).unwrap());
+        assert!(store.read_cached_droplet(1, DROPLET, &BufferPool::new()).is_none());
+        assert!(!is_served(&store), "read {index}");
+        let sets = [store.get_slice_epochs(), store.get_saved_epochs(), store.get_manifest_epochs()];
+        assert_eq!(sets.map(|epochs| epochs.contains(&1)), [false; 3], "read {index}");
+        assert_droplets_match(&store, 0, &fork.encode_slice(0));
+    }
+}
+
+#[test]
+fn slice_is_kept_beside_a_false_manifest_and_beside_one_of_other_signers() {
+    let chain = Chain::new(20, 10);
+    let file_system = create_old_manifest(&chain, &sign_epoch(&chain, &chain.encode_slice(0)));
+    assert_droplets_match(&chain.open_store(&file_system), 1, &chain.encode_slice(1));
+
+    let mut manifest = sign_epoch(&chain, &chain.encode_slice(1)).get_manifest().clone();
+    manifest.signatures[0].signature = vec![0; 64].into();
+    let payload = postcard::to_vec(&manifest).unwrap();
+    file_system
+        .edit_file(MANIFEST_FILE, |data| *data = encode_record(&Preamble::parse(data).unwrap(), &payload));
+    let store = chain.open_store(&file_system);
+    assert_droplets_match(&store, 1, &chain.encode_slice(1));
+    assert!(store.get_manifest_epochs().is_empty() && store.get_saved_epochs().contains(&1));
+}
+
+/// Applies `update` as release 0.1.0 would, which removes the temporary files and leaves the details unchanged.
+fn update_during_rollback(chain: &Chain, file_system: &MemoryFileSystem, update: impl FnOnce(&Store)) {
+    let details = file_system.list_files().remove(DETAILS_FILE).unwrap();
+    update(&chain.open_store(file_system));
+    file_system.edit_file(DETAILS_FILE, |data| *data = details);
+    let names = file_system.list_files().into_keys();
+    names.filter(|name| name.ends_with(".tmp")).for_each(|name| file_system.delete_file(&name));
+}
+
+#[test]
+fn bodies_that_were_stored_during_a_rollback_are_lost_with_their_log() {
+    let (chain, file_system) = (Chain::new(8, 10), MemoryFileSystem::default());
+    chain.write_bodies(&chain.open_with_headers(&file_system), 0..2);
+    update_during_rollback(&chain, &file_system, |store| chain.write_bodies(store, 2..6));
+    let list_lost_heights = |file_system: &MemoryFileSystem| {
+        file_system.delete_file("raw/0000000000.log");
+        Vec::from_iter(chain.open_store(file_system).get_lost_raw_heights().into_iter().flatten())
+    };
+    // Nothing shows which bodies the earlier release has stored, until the new one has synced once.
+    assert_eq!(list_lost_heights(&file_system.copy_after_kill()), Vec::from_iter(0..8));
+    drop(chain.open_store(&file_system));
+    assert_eq!(list_lost_heights(&file_system), Vec::from_iter(0..6));
+}
+
+#[test]
+fn certificates_that_were_kept_from_another_branch_during_a_rollback_are_not_returned() {
+    let (chain, fork) = (Chain::new(300, 1000), Chain::with_fork(300, 1000, 100));
+    let stale_file = create_old_directory(&chain).list_files().remove(CERTIFICATE_FILE).unwrap();
+    let file_system = MemoryFileSystem::default();
+    drop(fork.open_with_headers(&file_system));
+    update_during_rollback(&fork, &file_system, |_| {});
+    file_system.edit_file(CERTIFICATE_FILE, |data| *data = stale_file);
+    assert_eq!(fork.open_store(&file_system).read_certificates(1..256).unwrap().len(), 99);
+}
+
+/// The first assertion shows why: a directory that had only the supplied certificate has the same bytes.
+#[test]
+#[should_panic(expected = "known issue: upgrade_hides_deleted_file")]
+fn emptied_certificate_file_without_holdings_is_reported_until_all_certificates_return() {
+    let (chain, mut sparse_chain) = (create_sparse_chain(2), create_sparse_chain(2));
+    sparse_chain.records[3..256].iter_mut().for_each(|record| record.certificate = None);
+    let (dense, sparse) = (create_old_directory(&chain), create_old_directory(&sparse_chain));
+    for name in [CERTIFICATE_FILE, "identity.key"] {
+        [&dense, &sparse].into_iter().for_each(|disk| disk.edit_file(name, Vec::clear));
+    }
+    assert!(dense.list_files() == sparse.list_files());
+
+    let height = sparse_chain.open_with_headers(&dense).find_lost_certificate(4..5);
+    assert_eq!(height, Some(4), "known issue: upgrade_hides_deleted_file");
 }

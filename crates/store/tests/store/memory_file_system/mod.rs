@@ -40,6 +40,12 @@ pub struct Faults {
     pub is_full: bool,
     /// Whether a listing reports each length as 0, as it does after a failed `stat`.
     pub hides_lengths: bool,
+    /// Whether a mount hides the directory. Its path then names the file system of the operating system.
+    pub is_covered_by_mount: bool,
+    /// The free space that the file system at the path of the directory reports.
+    pub available_bytes: Option<u64>,
+    /// The largest allocation that does not fail with `EDQUOT`.
+    pub quota_bytes: Option<u64>,
 }
 
 #[derive(Default)]
@@ -249,6 +255,18 @@ impl FileSystem for MemoryFileSystem {
         Ok(self)
     }
 
+    fn check_path(&self) -> io::Result<()> {
+        if self.is_covered_by_mount() { Err(io::ErrorKind::NotFound.into()) } else { Ok(()) }
+    }
+
+    fn is_covered_by_mount(&self) -> bool {
+        self.state.lock().faults.is_covered_by_mount
+    }
+
+    fn read_available_bytes(&self, _: &Path) -> Option<u64> {
+        self.state.lock().faults.available_bytes
+    }
+
     fn check_device(&self) -> io::Result<()> {
         inject_media_error(self.state.lock().faults.is_device_absent)
     }
@@ -299,6 +317,11 @@ impl FileHandle for MemoryFile {
         state.begin_write()?;
         state.disk.inodes[self.inode].apply_change(Change::SetLength(length as usize));
         Ok(())
+    }
+
+    fn allocate_space(&self, byte_count: u64) -> io::Result<()> {
+        let quota_bytes = self.file_system.state.lock().faults.quota_bytes.unwrap_or(u64::MAX);
+        if byte_count > quota_bytes { Err(io::ErrorKind::QuotaExceeded.into()) } else { Ok(()) }
     }
 
     fn deallocate_range(&self, offset: u64, byte_count: u64) -> io::Result<()> {
