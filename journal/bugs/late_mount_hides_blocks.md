@@ -3,7 +3,7 @@
 - **Found by:** the authors, who listed it as a known limit.
 - **How it showed:** the node reopened the mounted directory, and only reported the missing heights.
 - **Cause:** it dropped its last descriptor of the hidden directory.
-- **Fix:** `node` keeps that descriptor, and copies the headers, raw certificates and raw bodies that the mounted
+- **Fix:** the node keeps that descriptor, and copies the headers, raw certificates and raw bodies that the mounted
   directory lacks, each verified again, and the signatures of manifests.
   It checks the path once more when it stops. If the volume has no data directory,
   the node creates one (`empty_mount_hides_pruned_node.md`). It tells a mount from an unmount or a rename by the descriptor's link in

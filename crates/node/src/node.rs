@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use cistern_code::{BufferPool, CodingError};
 use cistern_protocol::{Event, Outcome, Protocol, StreamId};
-use cistern_store::StoreError;
+use cistern_store::{Store, StoreError};
 use tokio::sync::mpsc;
 use tokio::task::{JoinError, JoinHandle, coop, spawn_blocking};
 
@@ -70,8 +70,7 @@ impl Node {
         let on_start = hooks.on_start.clone();
         let components = spawn_blocking(move || create_components(config, hooks)).await??;
         let handle = components.handle.clone();
-        // The driver bounds its own batches. tokio's budget would make a ready socket look full.
-        let task = tokio::spawn(coop::unconstrained(Driver::new(components).run()));
+        let task = tokio::spawn(run_node(components));
         if let Some(on_start) = on_start {
             on_start(handle.clone());
         }
@@ -94,6 +93,27 @@ impl Drop for Node {
     fn drop(&mut self) {
         self.handle.shutdown();
     }
+}
+
+/// Runs the node. If a mount has hidden its directory, it then copies the blocks, which no later process can reach.
+async fn run_node(components: Components) -> Result<(), NodeError> {
+    let genesis = components.handle.genesis.clone();
+    // The driver bounds its own batches. tokio's budget would make a ready socket look full.
+    let result = coop::unconstrained(Driver::new(components).run()).await;
+    if let Err(NodeError::Store(StoreError::DirectoryDetached {
+        directory,
+        durable_header_count,
+        hidden: Some(hidden),
+    })) = &result
+    {
+        let (directory, header_count, hidden) = (directory.clone(), *durable_header_count, hidden.clone());
+        let restore_blocks =
+            move || Store::restore_hidden_blocks(&directory, &genesis, header_count, Some(&hidden));
+        if let Err(error) = spawn_blocking(restore_blocks).await? {
+            tracing::warn!("cannot open the directory that has replaced the data directory: {error}");
+        }
+    }
+    result
 }
 
 /// Blocks on the disk. The output is opened last, so a node that cannot start leaves it unchanged.

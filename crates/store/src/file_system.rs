@@ -6,8 +6,9 @@ use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::os::unix::fs::{FileExt, MetadataExt, fchown};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
+use parking_lot::Mutex;
 use rustix::fs::{
     Advice, AtFlags, CWD, Dir, FallocateFlags, Mode, OFlags, fadvise, fallocate, fstat, mkdirat, openat,
     renameat, statat, statvfs, unlinkat,
@@ -49,7 +50,8 @@ pub trait FileSystem: Send + Sync {
     /// Returns a file system that resolves the paths below `path` in the directory that `path` names now,
     /// whatever is mounted, unmounted or renamed later.
     fn pin_directory(self: Arc<Self>, path: &Path) -> io::Result<Arc<dyn FileSystem>>;
-    /// Fails with [`io::ErrorKind::NotFound`] if the pinned directory is no longer at its path.
+    /// Fails with [`io::ErrorKind::NotFound`] if the pinned directory is no longer at its path, or a mount hides one of
+    /// its subdirectories. All paths then resolve in the hidden directories.
     fn check_path(&self) -> io::Result<()> {
         Ok(())
     }
@@ -98,6 +100,10 @@ pub trait FileHandle: Send + Sync {
 #[derive(Debug, Default)]
 pub struct OsFileSystem {
     pinned: Option<PinnedDirectory>,
+    /// The subdirectories that a mount could hide. Paths do not resolve in them until one does.
+    subdirectories: Mutex<Vec<PinnedDirectory>>,
+    /// The former `subdirectories`, once a mount has hidden any of them.
+    hidden_subdirectories: OnceLock<Arc<Vec<PinnedDirectory>>>,
 }
 
 #[derive(Debug)]
@@ -107,6 +113,25 @@ struct PinnedDirectory {
     device_and_inode: (u64, u64),
     /// The result of [`read_kernel_path`] when it was pinned.
     kernel_path: Option<PathBuf>,
+}
+
+impl PinnedDirectory {
+    fn new(path: &Path, descriptor: File) -> io::Result<Self> {
+        let device_and_inode = descriptor.get_device_and_inode()?;
+        let kernel_path = read_kernel_path(&descriptor);
+        Ok(Self { path: path.to_owned(), descriptor, device_and_inode, kernel_path })
+    }
+
+    /// Returns whether the directory is known not to have been renamed, removed or unmounted.
+    fn is_in_place(&self) -> bool {
+        self.kernel_path.is_some() && read_kernel_path(&self.descriptor) == self.kernel_path
+    }
+
+    /// Returns the descriptor and the relative path, if `path` lies in this directory.
+    fn resolve_path<'a>(&'a self, path: &'a Path) -> Option<(BorrowedFd<'a>, &'a Path)> {
+        let suffix = path.strip_prefix(&self.path).ok()?;
+        Some((self.descriptor.as_fd(), if suffix.as_os_str().is_empty() { Path::new(".") } else { suffix }))
+    }
 }
 
 /// A rename, a removal and a lazy unmount change this path. A mount over the directory does not.
@@ -130,12 +155,36 @@ pub fn inherit_owner(file: &File, directory: &File) -> io::Result<()> {
 impl OsFileSystem {
     /// Returns the directory and the path to pass to an `*at` system call.
     fn resolve_path<'a>(&'a self, path: &'a Path) -> (BorrowedFd<'a>, &'a Path) {
-        let Some(pinned) = &self.pinned else { return (CWD, path) };
-        match path.strip_prefix(&pinned.path) {
-            Ok(suffix) if suffix.as_os_str().is_empty() => (pinned.descriptor.as_fd(), Path::new(".")),
-            Ok(suffix) => (pinned.descriptor.as_fd(), suffix),
-            Err(_) => (CWD, path),
+        let subdirectories = self.hidden_subdirectories.get().into_iter().flat_map(|hidden| hidden.iter());
+        subdirectories.chain(&self.pinned).find_map(|pinned| pinned.resolve_path(path)).unwrap_or((CWD, path))
+    }
+
+    /// Keeps the subdirectory `path` open, unless it is on another device, which must remain free to be unmounted.
+    fn pin_subdirectory(&self, root: &PinnedDirectory, path: &Path) -> io::Result<()> {
+        let pinned = PinnedDirectory::new(path, self.open_path(path, OFlags::DIRECTORY)?)?;
+        if pinned.device_and_inode.0 == root.device_and_inode.0
+            && pinned.device_and_inode != root.device_and_inode
+        {
+            let mut subdirectories = self.subdirectories.lock();
+            subdirectories.retain(|other| other.path != path);
+            subdirectories.push(pinned);
         }
+        Ok(())
+    }
+
+    /// Returns whether a mount has hidden a subdirectory. From then on, paths resolve in the pinned subdirectories.
+    fn detect_hidden_subdirectory(&self) -> bool {
+        let is_hidden = |pinned: &PinnedDirectory| {
+            fs::metadata(&pinned.path)
+                .is_ok_and(|metadata| (metadata.dev(), metadata.ino()) != pinned.device_and_inode)
+                && pinned.is_in_place()
+        };
+        let mut subdirectories = self.subdirectories.lock();
+        if subdirectories.iter().any(is_hidden) {
+            subdirectories.retain(PinnedDirectory::is_in_place);
+            self.hidden_subdirectories.get_or_init(|| Arc::new(std::mem::take(&mut subdirectories)));
+        }
+        self.hidden_subdirectories.get().is_some()
     }
 
     fn open_path(&self, path: &Path, flags: OFlags) -> io::Result<File> {
@@ -175,15 +224,16 @@ impl FileSystem for OsFileSystem {
     }
 
     fn create_directory(&self, path: &Path) -> io::Result<()> {
-        if self.pinned.is_none() {
-            return fs::create_dir_all(path);
-        }
+        let Some(root) = &self.pinned else { return fs::create_dir_all(path) };
         let (directory, relative_path) = self.resolve_path(path);
         match mkdirat(directory, relative_path, Mode::from_raw_mode(0o777)) {
-            Ok(()) => self.open_new_path(path, OFlags::DIRECTORY).map(drop),
-            Err(Errno::EXIST) => Ok(()),
-            Err(error) => Err(error.into()),
+            Ok(()) => _ = self.open_new_path(path, OFlags::DIRECTORY)?,
+            Err(Errno::EXIST) => {}
+            Err(error) => return Err(error.into()),
         }
+        // Without the descriptor, the files under a later mount count as lost.
+        _ = self.pin_subdirectory(root, path);
+        Ok(())
     }
 
     fn list_directory(&self, path: &Path, on_entry: &mut dyn FnMut(&str, u64)) -> io::Result<()> {
@@ -228,16 +278,10 @@ impl FileSystem for OsFileSystem {
     }
 
     fn pin_directory(self: Arc<Self>, path: &Path) -> io::Result<Arc<dyn FileSystem>> {
-        let descriptor = self.open_path(path, OFlags::DIRECTORY)?;
-        let device_and_inode = descriptor.metadata().map(|metadata| (metadata.dev(), metadata.ino()))?;
-        let kernel_path = read_kernel_path(&descriptor);
         Ok(Arc::new(Self {
-            pinned: Some(PinnedDirectory {
-                path: path.to_owned(),
-                descriptor,
-                device_and_inode,
-                kernel_path,
-            }),
+            pinned: Some(PinnedDirectory::new(path, self.open_path(path, OFlags::DIRECTORY)?)?),
+            subdirectories: Mutex::default(),
+            hidden_subdirectories: self.hidden_subdirectories.clone(),
         }))
     }
 
@@ -248,6 +292,9 @@ impl FileSystem for OsFileSystem {
         if (metadata.dev(), metadata.ino()) != pinned.device_and_inode {
             return Err(io::Error::new(io::ErrorKind::NotFound, "the path now names another directory"));
         }
+        if self.detect_hidden_subdirectory() {
+            return Err(io::Error::new(io::ErrorKind::NotFound, "a mount hides a subdirectory"));
+        }
         Ok(())
     }
 
@@ -255,7 +302,7 @@ impl FileSystem for OsFileSystem {
         let Some(pinned) = &self.pinned else { return false };
         let Some(path) = &pinned.kernel_path else { return false };
         // If only a symbolic link has changed, the kernel's path still names the directory.
-        read_kernel_path(&pinned.descriptor).as_ref() == Some(path)
+        pinned.is_in_place()
             && !fs::metadata(path)
                 .is_ok_and(|metadata| (metadata.dev(), metadata.ino()) == pinned.device_and_inode)
     }

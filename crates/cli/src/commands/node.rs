@@ -36,13 +36,8 @@ pub(crate) fn run_node(mut options: NodeOptions, hooks: NodeHooks) -> Result<()>
                 break;
             }
         }
-        if Store::is_data_directory(data_directory) {
-            let store = Store::open(data_directory, genesis)?;
-            store.record_hidden_directory(durable_header_count)?;
-            if let Some(Err(error)) = hidden.as_ref().map(|hidden| store.copy_hidden_blocks(hidden)) {
-                tracing::warn!("cannot copy the blocks of the replaced directory: {error}");
-            }
-        }
+        // The node has done this too, unless the directory has returned since it stopped.
+        Store::restore_hidden_blocks(data_directory, genesis, durable_header_count, hidden.as_ref())?;
         // A reopened node would repeat blocks within one output stream.
         if output.is_some() {
             return Err(error);

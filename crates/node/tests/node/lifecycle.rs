@@ -54,6 +54,22 @@ async fn node_restarts_in_process_with_its_blocks_under_its_own_or_a_new_key() {
 }
 
 #[tokio::test]
+async fn node_copies_its_blocks_to_a_directory_that_has_replaced_its_own() {
+    let network = Network::new();
+    let [path, volume] = [1, 2].map(|index| network.create_config(index, &[]).data_directory);
+    stop_node(network.start_node(2, &[]).await).await;
+    let node = network.start_node(1, &[]).await;
+    network.submit_records(&node, 0..20).await;
+    std::fs::rename(&path, network.directory.path().join("hidden")).unwrap();
+    std::fs::rename(volume, &path).unwrap();
+    assert!(matches!(node.wait().await, Err(NodeError::Store(_))));
+
+    let node = network.start_node(1, &[]).await;
+    let stream = node.get_handle().open_stream(0, Some(19), false).await.unwrap();
+    network.assert_records(&read_stream(stream).await.unwrap(), 0..20);
+}
+
+#[tokio::test]
 async fn stream_ends_at_its_last_height_or_at_the_tip() {
     let network = Network::new();
     let node = network.start_node(1, &[]).await;

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use cistern_code::certificates::{HeightMask, get_interval, get_interval_heights};
 use cistern_ledger::{BlockId, Header};
 
-use super::Store;
+use super::{Store, read_blob_value};
 use crate::error::{Result, catch_damage, ignore_media_error};
 use crate::format;
 
@@ -25,7 +25,7 @@ impl Store {
         self.headers.sync_through(height)?;
         let (name, id) = (get_blob_name(height), self.headers.read_cached_id(height)?);
         let _guard = self.bundle_id_lock.lock();
-        let mut ids: BTreeMap<u64, BlockId> = self.read_blob_value(&name)?;
+        let mut ids: BTreeMap<u64, BlockId> = read_blob_value(&self.directory, &name)?;
         if ids.insert(height, id) == Some(id) {
             return Ok(());
         }
@@ -43,7 +43,8 @@ impl Store {
             if pruned_heights.is_empty() {
                 continue;
             }
-            let ids: BTreeMap<u64, BlockId> = self.read_blob_value(&get_blob_name(run[0].height))?;
+            let ids: BTreeMap<u64, BlockId> =
+                read_blob_value(&self.directory, &get_blob_name(run[0].height))?;
             for &Header { height, id, .. } in
                 run.iter().filter(|header| pruned_heights.contains(header.height))
             {

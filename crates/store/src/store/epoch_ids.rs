@@ -13,7 +13,7 @@ use std::ops::Range;
 use cistern_code::EpochSummary;
 use cistern_ledger::BlockId;
 
-use super::Store;
+use super::{Store, read_blob_value};
 use crate::error::{Result, ignore_media_error};
 use crate::file_id::FileKind;
 use crate::format;
@@ -89,7 +89,7 @@ impl Store {
     }
 
     fn read_epoch_ids(&self, page: u64) -> Result<Vec<BlockId>> {
-        self.read_blob_value(&get_blob_name(page))
+        read_blob_value(&self.directory, &get_blob_name(page))
     }
 }
 

@@ -113,11 +113,12 @@ impl Store {
     }
 
     /// Only the tip file has the newest headers. If it is lost, durable segments and bodies still show how far the chain
-    /// went, as does the `synced_header_count` of the last sync.
+    /// went, as does the `synced_header_count` of the last sync. That also shows an intact tip to be an older one.
     pub(super) fn load_lost_tip(&self, synced_header_count: u64) -> Result<()> {
         if let Ok(Some(bytes)) = catch_damage(self.read_blob(LOST_TIP_BLOB))? {
             *self.lost_tip.lock() = format::parse_value(&bytes).unwrap_or_default();
         }
+        let mut durable_count = synced_header_count;
         if let Some(header_count) = self.headers.lost_tip_height {
             let next_height = self.get_next_height();
             let packed_count = self.headers.read_packed_end_height()?;
@@ -126,14 +127,14 @@ impl Store {
             let packed_count = packed_count.max(next_height);
             let body_count =
                 self.raw.read_durable_end_height(&(next_height..packed_count + CHECKPOINT_INTERVAL))?;
-            let header_count = header_count.max(packed_count).max(body_count).max(synced_header_count);
-            // A read-only store keeps the record in memory, and a full disk does so until the next sync.
-            _ = self.record_lost_tip(header_count, "have damaged or missing headers");
+            durable_count = durable_count.max(header_count).max(packed_count).max(body_count);
         }
+        // A read-only store keeps the record in memory, and a full disk does so until the next sync.
+        _ = self.record_lost_tip(durable_count, "have damaged or missing headers");
         Ok(())
     }
 
-    fn record_lost_tip(&self, header_count: u64, cause: &str) -> Result<()> {
+    pub(super) fn record_lost_tip(&self, header_count: u64, cause: &str) -> Result<()> {
         if header_count <= self.get_next_height().max(self.lost_tip.lock().header_count) {
             return Ok(());
         }

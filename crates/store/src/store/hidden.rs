@@ -1,9 +1,11 @@
 //! Copies the blocks of a data directory that a late mount has hidden.
 
+use std::path::Path;
+
 use bytes::Bytes;
 use cistern_code::certificates::{HeightMask, get_interval_heights};
 use cistern_code::{BufferPool, VerifiedManifest};
-use cistern_ledger::{CHECKPOINT_INTERVAL, VerifiedBody, verify_batch};
+use cistern_ledger::{CHECKPOINT_INTERVAL, Genesis, VerifiedBody, verify_batch};
 use rangemap::RangeSet;
 
 use super::Store;
@@ -15,12 +17,31 @@ use crate::headers::segment::split_heights;
 use crate::options::{AccessMode, StoreOptions};
 
 impl Store {
+    /// Handles [`StoreError::DirectoryDetached`] once its store is dropped. If `directory` is a data directory now, this
+    /// records the `durable_header_count` that it should have, and copies what it can of the blocks of `hidden`.
+    pub fn restore_hidden_blocks(
+        directory: &Path,
+        genesis: &Genesis,
+        durable_header_count: u64,
+        hidden: Option<&HiddenDirectory>,
+    ) -> Result<()> {
+        if Self::is_data_directory(directory) {
+            let store = Self::open(directory, genesis)?;
+            store.record_hidden_directory(durable_header_count)?;
+            if let Some(Err(error)) = hidden.map(|hidden| store.copy_hidden_blocks(hidden)) {
+                tracing::warn!("cannot copy the blocks of the replaced directory: {error}");
+            }
+        }
+        Ok(())
+    }
+
     /// Durably adds the headers, certificates, raw bodies and manifests of `hidden` that this store lacks, and its slices
     /// if both have the same slice id. It leaves `hidden` unchanged, and each block that it cannot copy counts as lost.
     pub fn copy_hidden_blocks(&self, hidden: &HiddenDirectory) -> Result<()> {
         let options =
             StoreOptions { mode: AccessMode::ReadOnly, slice_id: None, file_system: hidden.0.clone() };
         let source = Self::open_with(&self.directory.root, &self.genesis, options)?;
+        self.record_previous_losses(&source);
         if let Err(damage) = catch_damage(self.copy_headers(&source))? {
             tracing::warn!("{damage}");
         }
@@ -42,6 +63,29 @@ impl Store {
         }
         self.copy_slices(&source, &slice_epochs, &coded_heights)?;
         self.sync()
+    }
+
+    /// Takes over the lost tip and the lost certificates that `source` reports. The next sync makes them durable.
+    fn record_previous_losses(&self, source: &Self) {
+        if let Some(heights) = source.find_lost_tip_heights() {
+            _ = self.record_lost_tip(heights.end, "had damaged or missing headers in the replaced directory");
+        }
+        let (files, source_files) = (&self.headers.certificates, &source.headers.certificates);
+        let source_heights = source_files.get_expected_heights().into_iter();
+        self.add_expected_certificates(source_heights.map(|(interval, heights)| {
+            let summary = source_files.get_summary(interval);
+            (interval, heights - summary.raw_heights - summary.coded_heights)
+        }));
+        files.add_presumed_losses(source_files.get_presumed_losses());
+    }
+
+    fn add_expected_certificates(&self, intervals: impl Iterator<Item = (u64, HeightMask)>) {
+        let mut expected_heights = self.headers.certificates.get_expected_heights();
+        for (interval, heights) in intervals.filter(|entry| !entry.1.is_empty()) {
+            let expected = expected_heights.entry(interval).or_default();
+            *expected = *expected | heights;
+        }
+        self.headers.certificates.load_expected_heights(&expected_heights);
     }
 
     fn list_uncopied_slices(&self, source: &Self) -> RangeSet<u64> {
@@ -120,15 +164,10 @@ impl Store {
             coded_heights.extend(lost_heights.gaps(&self.headers.get_epoch_heights(epoch)));
         }
         coded_heights.iter().for_each(|heights| self.raw.mark_lost(heights.clone()));
-        let mut expected_heights = self.headers.certificates.get_expected_heights();
-        for interval in 0..end_height.div_ceil(CHECKPOINT_INTERVAL) {
-            let heights = self.find_uncopied_certificates(source, interval, end_height);
-            if !heights.is_empty() {
-                let expected = expected_heights.entry(interval).or_default();
-                *expected = *expected | heights;
-            }
-        }
-        self.headers.certificates.load_expected_heights(&expected_heights);
+        self.add_expected_certificates(
+            (0..end_height.div_ceil(CHECKPOINT_INTERVAL))
+                .map(|interval| (interval, self.find_uncopied_certificates(source, interval, end_height))),
+        );
         // The copy ends with another sync, which reports a lasting error.
         _ = self.sync();
         coded_heights

@@ -23,8 +23,9 @@ use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 use super::recent_ids::RecentIds;
-use super::{Store, insert_range, truncate_set};
+use super::{Store, insert_range, read_blob_value, truncate_set};
 use crate::certificates::PresumedLoss;
+use crate::directory::Directory;
 use crate::error::{Damage, LostData, Result, catch_damage, ignore_media_error};
 use crate::file_id::{FileId, FileKind};
 use crate::format::{self, FormatError};
@@ -44,7 +45,7 @@ pub(super) struct Holdings {
 }
 
 #[derive(Default, PartialEq, Serialize, Deserialize)]
-struct HoldingDetails {
+pub(super) struct HoldingDetails {
     /// The heights of `raw_epochs` that have a header, and whose body was never stored.
     absent_raw_heights: RangeSet<u64>,
     presumed_losses: BTreeMap<u64, PresumedLoss>,
@@ -60,6 +61,10 @@ struct HoldingDetails {
 }
 
 impl HoldingDetails {
+    pub(super) fn read(directory: &Directory) -> Result<Self> {
+        read_blob_value(directory, DETAILS_BLOB)
+    }
+
     /// Drops each field that could hide a loss if it is out of date.
     fn clear_exemptions(&mut self) {
         (self.absent_raw_heights, self.verified_intervals, self.recent_ids) = Default::default();
@@ -150,8 +155,7 @@ impl Store {
         self.headers.certificates.forget_missing_heights(heights);
     }
 
-    pub(super) fn load_holdings(&self, is_raw_missing: bool) -> Result<()> {
-        let mut details: HoldingDetails = self.read_blob_value(DETAILS_BLOB)?;
+    pub(super) fn load_holdings(&self, mut details: HoldingDetails, is_raw_missing: bool) -> Result<()> {
         if !self.has_rollback_marker() {
             details.clear_exemptions();
         }

@@ -21,6 +21,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
+use bytes::Bytes;
 use cistern_code::SliceId;
 use cistern_ledger::Genesis;
 use parking_lot::{Mutex, RwLock};
@@ -29,7 +30,7 @@ use serde::de::DeserializeOwned;
 
 use self::faults::LostTip;
 pub use self::faults::StoreFault;
-use self::losses::Holdings;
+use self::losses::{HoldingDetails, Holdings};
 use self::manifests::ManifestFiles;
 use self::recent_ids::RecentIds;
 use self::refusals::RefusedWrite;
@@ -38,7 +39,7 @@ use crate::error::{Damage, Result, StoreError, catch_damage};
 use crate::file_id::FileKind;
 use crate::format;
 use crate::headers::HeaderStore;
-use crate::node_state::NodeStateStore;
+use crate::node_state::{NodeStateStore, get_blob_id};
 use crate::options::{AccessMode, StoreOptions};
 use crate::ownership;
 use crate::raw::RawStore;
@@ -123,6 +124,8 @@ impl Store {
         let mut startup_damage = Vec::from_iter(ownership::claim_directory(&directory, genesis)?);
         let is_raw_missing = directory.is_subdirectory_missing(FileKind::RawLog);
         let unlisted_subdirectories = directory.scan_files()?;
+        // Read before the tip, which a running node advances while a read-only store opens.
+        let details = HoldingDetails::read(&directory)?;
         let headers = Arc::new(HeaderStore::open(directory.clone(), genesis, &mut startup_damage)?);
         let last_interval = cistern_code::certificates::get_interval(headers.get_next_height());
         let max_index = last_interval.max(headers.inspect_epochs(<[_]>::len) as u64);
@@ -188,7 +191,7 @@ impl Store {
             recent_ids: Mutex::default(),
             _directory_lock: directory_lock,
         };
-        store.load_holdings(is_raw_missing)?;
+        store.load_holdings(details, is_raw_missing)?;
         // A store must open read-only and on a full disk too. A running node repeats this work.
         _ = store.recover_files();
         _ = store.record_epoch_ids();
@@ -308,12 +311,6 @@ impl Store {
         self.node_state.read_blob(name)
     }
 
-    /// Returns the default value if the blob `name` is missing or damaged.
-    fn read_blob_value<T: Default + DeserializeOwned>(&self, name: &str) -> Result<T> {
-        let bytes = catch_damage(self.read_blob(name))?.unwrap_or(None);
-        Ok(bytes.and_then(|bytes| format::parse_value(&bytes).ok()).unwrap_or_default())
-    }
-
     /// Returns the summed length of all files.
     pub fn get_stored_bytes(&self) -> u64 {
         self.directory.get_total_bytes(&FileKind::ALL)
@@ -345,6 +342,12 @@ impl fmt::Debug for Store {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.debug_struct("Store").field("directory", &self.directory.root).finish_non_exhaustive()
     }
+}
+
+/// Returns the default value if the blob `name` is missing or damaged.
+fn read_blob_value<T: Default + DeserializeOwned>(directory: &Directory, name: &str) -> Result<T> {
+    let bytes = catch_damage(directory.read_record::<Bytes>(&get_blob_id(name)?))?.unwrap_or(None);
+    Ok(bytes.and_then(|bytes| format::parse_value(&bytes).ok()).unwrap_or_default())
 }
 
 fn check_slice_id(genesis: &Genesis, requested: SliceId) -> Result<()> {

@@ -404,3 +404,16 @@ fn deleted_generation_of_a_log_is_reported() {
     file_system.delete_file("raw/0000000000.log.1");
     assert_eq!(list_lost_heights(&chain.open_store(&file_system)), [2, 3]);
 }
+
+#[test]
+fn intact_tip_that_is_older_than_the_last_sync_is_reported() {
+    let (chain, file_system) = (Chain::new(20, 1000), MemoryFileSystem::default());
+    chain.open_store(&file_system).append_headers(&chain.verify_headers(0..10)).unwrap();
+    let old_tip = file_system.list_files().remove("headers/tip").unwrap();
+    drop(chain.open_with_headers(&file_system));
+    file_system.edit_file("headers/tip", |data| *data = old_tip);
+    for _ in 0..2 {
+        assert_eq!(get_unreadable_heights(&chain.open_store(&file_system)), Some(10..u64::MAX));
+    }
+    assert_eq!(get_unreadable_heights(&chain.open_with_headers(&file_system)), None);
+}

@@ -1,6 +1,8 @@
 //! A path that stops naming the open directory. A rename has the same effect on it as a mount or an unmount.
 
 use std::fs;
+use std::ops::Range;
+use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 
 use cistern_code::certificates::CertificateBundle;
@@ -278,4 +280,62 @@ fn hidden_slice_whose_copy_fails_is_reported_as_lost() {
     fs::remove_dir(slice_path).unwrap();
     let lost_heights = Store::open(&volume, &chain.genesis).unwrap().get_lost_raw_heights();
     assert!(lost_heights.into_iter().flatten().eq(100..200));
+}
+
+/// A new target of a symbolic link has the effect of a mount: the previous subdirectory keeps its own path.
+#[test]
+fn files_of_a_hidden_subdirectory_are_copied_to_the_mounted_one() {
+    let chain = Chain::new(600, 20);
+    for name in ["headers", "raw", "slices", "blobs"] {
+        let parent = tempfile::tempdir().unwrap();
+        let [path, volume, hidden] = ["data", "volume", "hidden"].map(|name| parent.path().join(name));
+        let store_blocks = |store: &Store, heights: Range<u64>| {
+            store.append_headers(&chain.verify_headers(heights.clone())).unwrap();
+            chain.write_bodies(store, heights.clone());
+            write_slices(store, &chain, heights.start / 20..heights.end / 20);
+            store.sync().unwrap();
+        };
+        store_blocks(&Store::open(&path, &chain.genesis).unwrap(), 0..30);
+        fs::rename(path.join(name), &volume).unwrap();
+        fs::create_dir(&hidden).and_then(|()| symlink(&hidden, path.join(name))).unwrap();
+        let store = Store::open(&path, &chain.genesis).unwrap();
+        store_blocks(&store, store.get_next_height()..590);
+        store.check_directory().unwrap();
+        // The last sync must not write a tip to the volume, which lacks the segments.
+        store.append_headers(&chain.verify_headers(590..600)).unwrap();
+
+        fs::remove_file(path.join(name)).and_then(|()| symlink(&volume, path.join(name))).unwrap();
+        let hidden = get_hidden_directory(&store);
+        drop(store);
+        Store::restore_hidden_blocks(&path, &chain.genesis, 590, Some(&hidden)).unwrap();
+        let store = Store::open(&path, &chain.genesis).unwrap();
+        let report = store.check_integrity().unwrap();
+        let counts = (report.header_count, report.body_count, report.slice_count);
+        assert_eq!((counts, report.damage), ((600, 590, 29), vec![]), "{name}");
+        assert_eq!(store.read_certificates(0..600).unwrap().len(), 600, "{name}");
+    }
+}
+
+#[test]
+fn losses_of_a_hidden_directory_stay_reported() {
+    let chain = Chain::new(300, 100);
+    for name in ["headers/tip", "headers/0000000000.certificates", "raw/0000000001.log"] {
+        let parent = tempfile::tempdir().unwrap();
+        let path = parent.path().join("data");
+        let list_losses = |store: &Store| {
+            let unreadable_heights = store.find_fault().map(|fault| fault.unreadable_heights);
+            (unreadable_heights, store.find_lost_certificate(0..u64::MAX), store.get_lost_raw_heights())
+        };
+        chain.write_bodies(&open_store(&path, &chain, None), 0..300);
+        fs::remove_file(path.join(name)).unwrap();
+        let store = Store::open(&path, &chain.genesis).unwrap();
+        let expected = list_losses(&store);
+        assert_ne!(expected, Default::default(), "{name}");
+        fs::rename(&path, parent.path().join("hidden")).unwrap();
+        drop(Store::open(&path, &chain.genesis).unwrap());
+        let hidden = get_hidden_directory(&store);
+        drop(store);
+        Store::restore_hidden_blocks(&path, &chain.genesis, 0, Some(&hidden)).unwrap();
+        assert_eq!(list_losses(&Store::open(&path, &chain.genesis).unwrap()), expected, "{name}");
+    }
 }
