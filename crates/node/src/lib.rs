@@ -38,6 +38,7 @@ pub use node::{Node, NodeError};
 #[doc(hidden)]
 pub mod internal {
     pub use crate::archive_check::{ArchiveCheckConfig, ArchiveVerdict, check_archive};
+    pub use crate::directory::restore_hidden_blocks;
     pub use crate::epoch_collector::{EpochCollector, RawEpoch};
     pub use crate::executor::{
         Executor, ExecutorOptions, Report, create_channel_sink, load_stored_state, open_output,

@@ -6,13 +6,13 @@ use std::sync::Arc;
 
 use cistern_code::{BufferPool, CodingError};
 use cistern_protocol::{Event, Outcome, Protocol, StreamId};
-use cistern_store::{Store, StoreError};
+use cistern_store::StoreError;
 use tokio::sync::mpsc;
 use tokio::task::{JoinError, JoinHandle, coop, spawn_blocking};
 
 use crate::clock::read_clocks;
 use crate::config::NodeConfig;
-use crate::directory::open_directory;
+use crate::directory::{open_directory, restore_hidden_blocks};
 use crate::driver::{Components, Driver};
 use crate::executor::{Executor, ExecutorOptions, OutputError, load_stored_state, open_output};
 use crate::fork::ForkError;
@@ -107,10 +107,13 @@ async fn run_node(components: Components) -> Result<(), NodeError> {
     })) = &result
     {
         let (directory, header_count, hidden) = (directory.clone(), *durable_header_count, hidden.clone());
-        let restore_blocks =
-            move || Store::restore_hidden_blocks(&directory, &genesis, header_count, Some(&hidden));
-        if let Err(error) = spawn_blocking(restore_blocks).await? {
-            tracing::warn!("cannot open the directory that has replaced the data directory: {error}");
+        let restore_blocks = move || restore_hidden_blocks(&directory, &genesis, header_count, Some(&hidden));
+        match spawn_blocking(restore_blocks).await? {
+            Err(error @ NodeError::Fork(_)) => return Err(error),
+            Err(error) => {
+                tracing::warn!("cannot use the directory that has replaced the data directory: {error}")
+            }
+            Ok(()) => {}
         }
     }
     result

@@ -4,8 +4,9 @@ use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use cistern_node::internal::restore_hidden_blocks;
 use cistern_node::{NodeConfig, NodeError, NodeHandle, NodeHooks};
-use cistern_store::{Store, StoreError};
+use cistern_store::StoreError;
 
 use crate::options::{DEFAULT_LISTEN_ADDRESS, NodeOptions};
 use crate::runner::NodeRunner;
@@ -37,7 +38,7 @@ pub(crate) fn run_node(mut options: NodeOptions, hooks: NodeHooks) -> Result<()>
             }
         }
         // The node has done this too, unless the directory has returned since it stopped.
-        Store::restore_hidden_blocks(data_directory, genesis, durable_header_count, hidden.as_ref())?;
+        restore_hidden_blocks(data_directory, genesis, durable_header_count, hidden.as_ref())?;
         // A reopened node would repeat blocks within one output stream.
         if output.is_some() {
             return Err(error);

@@ -3,7 +3,7 @@
 use std::fs::File;
 
 use cistern_node::{
-    Node, NodeConfig, NodeError, NodeHooks, NodeStopped, OutputConfig, OutputTarget, StreamError,
+    ForkError, Node, NodeConfig, NodeError, NodeHooks, NodeStopped, OutputConfig, OutputTarget, StreamError,
 };
 use rustix::fs::{CWD, Mode, mkfifoat};
 
@@ -67,6 +67,27 @@ async fn node_copies_its_blocks_to_a_directory_that_has_replaced_its_own() {
     let node = network.start_node(1, &[]).await;
     let stream = node.get_handle().open_stream(0, Some(19), false).await.unwrap();
     network.assert_records(&read_stream(stream).await.unwrap(), 0..20);
+}
+
+#[tokio::test]
+async fn node_halts_a_directory_that_has_replaced_its_own_and_holds_another_branch() {
+    // The validators are the same, and the timestamps differ.
+    let network = Network::new();
+    tokio::time::sleep(std::time::Duration::from_millis(2)).await;
+    let other_branch = Network::new();
+    let [path, volume] =
+        [&network, &other_branch].map(|network| network.create_config(1, &[]).data_directory);
+    let other_node = other_branch.start_node(1, &[]).await;
+    other_branch.submit_records(&other_node, 0..20).await;
+    stop_node(other_node).await;
+    let node = network.start_node(1, &[]).await;
+    network.submit_records(&node, 0..20).await;
+    std::fs::rename(&path, network.directory.path().join("hidden")).unwrap();
+    std::fs::rename(volume, &path).unwrap();
+    assert!(matches!(node.wait().await, Err(NodeError::Fork(ForkError::Recorded { .. }))));
+
+    let result = Node::start(network.create_config(1, &[]), NodeHooks::default()).await;
+    assert!(matches!(result, Err(NodeError::Fork(ForkError::Uncleared { .. }))));
 }
 
 #[tokio::test]

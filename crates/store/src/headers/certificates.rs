@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use cistern_code::certificates::{IntervalSummary, get_interval};
+use cistern_code::certificates::{HeightMask, IntervalSummary, get_interval};
 use cistern_code::{DEFAULT_CERTIFICATE_BUDGET, get_certificate_budget};
 use cistern_ledger::{Certificate, ChainCursor, Header, VerifiedCertificate};
 
@@ -20,6 +20,13 @@ impl HeaderStore {
         let heights = open_segment.list_optional_certificates(interval).map(|entry| entry.0).collect();
         let summary = self.certificates.get_summary(interval);
         IntervalSummary { raw_heights: summary.raw_heights | heights, ..summary }
+    }
+
+    /// Returns the interval of the open segment, and the heights of the optional certificates that it holds.
+    pub fn get_open_certificate_heights(&self) -> (u64, HeightMask) {
+        let open_segment = self.state.read().open_segment.clone();
+        let interval = get_interval(open_segment.get_heights().start);
+        (interval, open_segment.list_optional_certificates(interval).map(|entry| entry.0).collect())
     }
 
     /// Removes the certificates of `interval` that fail their headers, unless its file is known to have none.

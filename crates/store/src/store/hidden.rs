@@ -1,11 +1,9 @@
 //! Copies the blocks of a data directory that a late mount has hidden.
 
-use std::path::Path;
-
 use bytes::Bytes;
 use cistern_code::certificates::{HeightMask, get_interval_heights};
 use cistern_code::{BufferPool, VerifiedManifest};
-use cistern_ledger::{CHECKPOINT_INTERVAL, Genesis, VerifiedBody, verify_batch};
+use cistern_ledger::{CHECKPOINT_INTERVAL, HeaderBatch, VerifiedBody, verify_batch};
 use rangemap::RangeSet;
 
 use super::Store;
@@ -17,30 +15,12 @@ use crate::headers::segment::split_heights;
 use crate::options::{AccessMode, StoreOptions};
 
 impl Store {
-    /// Handles [`StoreError::DirectoryDetached`] once its store is dropped. If `directory` is a data directory now, this
-    /// records the `durable_header_count` that it should have, and copies what it can of the blocks of `hidden`.
-    pub fn restore_hidden_blocks(
-        directory: &Path,
-        genesis: &Genesis,
-        durable_header_count: u64,
-        hidden: Option<&HiddenDirectory>,
-    ) -> Result<()> {
-        if Self::is_data_directory(directory) {
-            let store = Self::open(directory, genesis)?;
-            store.record_hidden_directory(durable_header_count)?;
-            if let Some(Err(error)) = hidden.map(|hidden| store.copy_hidden_blocks(hidden)) {
-                tracing::warn!("cannot copy the blocks of the replaced directory: {error}");
-            }
-        }
-        Ok(())
-    }
-
     /// Durably adds the headers, certificates, raw bodies and manifests of `hidden` that this store lacks, and its slices
     /// if both have the same slice id. It leaves `hidden` unchanged, and each block that it cannot copy counts as lost.
     pub fn copy_hidden_blocks(&self, hidden: &HiddenDirectory) -> Result<()> {
-        let options =
-            StoreOptions { mode: AccessMode::ReadOnly, slice_id: None, file_system: hidden.0.clone() };
-        let source = Self::open_with(&self.directory.root, &self.genesis, options)?;
+        let source = self.open_hidden_store(hidden)?;
+        // Damaged headers at the end of the overlap must not stop the copy, which verifies all that it adds.
+        _ = catch_damage(self.check_same_branch(&source))?;
         self.record_previous_losses(&source);
         if let Err(damage) = catch_damage(self.copy_headers(&source))? {
             tracing::warn!("{damage}");
@@ -65,6 +45,31 @@ impl Store {
         self.sync()
     }
 
+    /// Returns the headers of `hidden` from the first one that differs from this store's through the next certificate.
+    /// `conflict_height` is that of the [`StoreError::HeaderConflict`] of a copy.
+    pub fn read_hidden_branch(
+        &self,
+        hidden: &HiddenDirectory,
+        conflict_height: u64,
+    ) -> Result<Option<HeaderBatch>> {
+        let source = self.open_hidden_store(hidden)?;
+        let (mut low_height, mut height) = (0, conflict_height);
+        while low_height < height {
+            let middle = low_height.midpoint(height);
+            match (self.read_block_id(middle), source.read_block_id(middle)) {
+                (Ok(stored), Ok(offered)) if stored != offered => height = middle,
+                _ => low_height = middle + 1,
+            }
+        }
+        source.read_header_batch(height..height + 1)
+    }
+
+    fn open_hidden_store(&self, hidden: &HiddenDirectory) -> Result<Self> {
+        let options =
+            StoreOptions { mode: AccessMode::ReadOnly, slice_id: None, file_system: hidden.0.clone() };
+        Self::open_with(&self.directory.root, &self.genesis, options)
+    }
+
     /// Takes over the lost tip and the lost certificates that `source` reports. The next sync makes them durable.
     fn record_previous_losses(&self, source: &Self) {
         if let Some(heights) = source.find_lost_tip_heights() {
@@ -77,15 +82,6 @@ impl Store {
             (interval, heights - summary.raw_heights - summary.coded_heights)
         }));
         files.add_presumed_losses(source_files.get_presumed_losses());
-    }
-
-    fn add_expected_certificates(&self, intervals: impl Iterator<Item = (u64, HeightMask)>) {
-        let mut expected_heights = self.headers.certificates.get_expected_heights();
-        for (interval, heights) in intervals.filter(|entry| !entry.1.is_empty()) {
-            let expected = expected_heights.entry(interval).or_default();
-            *expected = *expected | heights;
-        }
-        self.headers.certificates.load_expected_heights(&expected_heights);
     }
 
     fn list_uncopied_slices(&self, source: &Self) -> RangeSet<u64> {
@@ -183,13 +179,17 @@ impl Store {
             - later_heights
     }
 
-    fn copy_headers(&self, source: &Self) -> Result<()> {
+    fn check_same_branch(&self, source: &Self) -> Result<()> {
         if let Some(height) = self.get_next_height().min(source.get_next_height()).checked_sub(1)
             && let Some((stored, offered)) = self.read_block_id(height)?.zip(source.read_block_id(height)?)
             && stored != offered
         {
             return Err(StoreError::HeaderConflict { height, stored, offered });
         }
+        Ok(())
+    }
+
+    fn copy_headers(&self, source: &Self) -> Result<()> {
         for (index, _) in split_heights(self.get_next_height()..source.get_next_height()) {
             let batch = source.headers.read_segment(index)?.to_batch();
             let headers = verify_batch(&*self.genesis.ledger, &self.get_cursor(), &batch, |_| None)

@@ -6,6 +6,7 @@
 //! holdings         a copy in another directory, for a fault that removes the record together with a file
 //! blobs/holding-details   | absent raw heights | (interval, presumed loss)* | verified intervals | header count |
 //!                         | raw heights | intervals with certificates | recent block ids |
+//!                         | (interval, heights with a certificate in the tip) |
 //! blobs/no-rollback.tmp   empty; it exists while the details are current
 //! ```
 //!
@@ -58,6 +59,8 @@ pub(super) struct HoldingDetails {
     /// The intervals whose file holds any height. It shows a loss also if the summaries are damaged.
     certificate_intervals: RangeSet<u64>,
     recent_ids: RecentIds,
+    /// The interval and the heights of the optional certificates that only the tip file has.
+    tip_certificates: (u64, HeightMask),
 }
 
 impl HoldingDetails {
@@ -167,11 +170,27 @@ impl Store {
         let raw_heights = truncate_set(details.raw_heights.clone(), self.get_next_height());
         self.remove_saved_heights(raw_heights).into_iter().for_each(|heights| self.raw.mark_lost(heights));
         let certificate_intervals = details.certificate_intervals.clone();
+        let (interval, tip_heights) = details.tip_certificates;
         *self.recent_ids.lock() = details.recent_ids.clone();
         self.holdings.lock().details = details;
+        let summary = self.get_interval_summary(interval);
+        self.add_expected_certificates([(
+            interval,
+            tip_heights - summary.raw_heights - summary.coded_heights,
+        )]);
         self.infer_lost_certificates(certificate_intervals)?;
         self.compare_recent_ids();
         Ok(())
+    }
+
+    /// Counts the certificates of the given heights as lost while they are not held.
+    pub(super) fn add_expected_certificates(&self, intervals: impl IntoIterator<Item = (u64, HeightMask)>) {
+        let mut expected_heights = self.headers.certificates.get_expected_heights();
+        for (interval, heights) in intervals.into_iter().filter(|entry| !entry.1.is_empty()) {
+            let expected = expected_heights.entry(interval).or_default();
+            *expected = *expected | heights;
+        }
+        self.headers.certificates.load_expected_heights(&expected_heights);
     }
 
     fn has_rollback_marker(&self) -> bool {
@@ -293,6 +312,7 @@ impl Store {
                 raw_heights: held_heights,
                 certificate_intervals: self.headers.certificates.get_held_intervals(),
                 recent_ids: self.recent_ids.lock().clone(),
+                tip_certificates: self.headers.get_open_certificate_heights(),
             },
             raw_epochs,
             lost_raw_heights: &self.get_lost_raw_heights()

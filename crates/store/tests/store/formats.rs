@@ -48,12 +48,16 @@ fn encoding_is_pinned() {
             continue;
         }
         if name == "blobs/holding-details" {
-            // A blob of 2,102 bytes: absent raw heights 516..517, no presumed losses, verified intervals 0..2, 519 headers,
+            // A blob of 2,135 bytes: absent raw heights 516..517, no presumed losses, verified intervals 0..2, 519 headers,
             // raw heights 514..516 and 517..519, certificates in intervals 0..2, and 519 id prefixes from height 0.
+            // The tip has the certificates of heights 513..519, in interval 2.
             let payload = parse_record(&data, &Preamble::parse(&data).unwrap()).unwrap();
             let prefixes = workload.chain.get_records(0..519).iter().map(|record| &record.header.id.0[..4]);
             let prefixes = String::from_iter(prefixes.map(hex::encode));
-            let expected = format!("b6100184048504000100028704028204840485048704010002008704{prefixes}");
+            let expected = format!(
+                "d7100184048504000100028704028204840485048704010002008704{prefixes}027e{}",
+                "00".repeat(31)
+            );
             assert_eq!(hex::encode(payload), expected);
             continue;
         }

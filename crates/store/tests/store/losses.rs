@@ -417,3 +417,18 @@ fn intact_tip_that_is_older_than_the_last_sync_is_reported() {
     }
     assert_eq!(get_unreadable_heights(&chain.open_with_headers(&file_system)), None);
 }
+
+#[test]
+fn certificates_of_a_lost_tip_stay_lost_after_its_headers_return_without_them() {
+    let (chain, mut sparse_chain) = (Chain::new(300, 1000), Chain::new(300, 1000));
+    sparse_chain.records[257..299].iter_mut().for_each(|record| record.certificate = None);
+    let file_system = write_chain(&chain);
+    file_system.edit_file("headers/tip", |data| data[100] ^= 1);
+    drop(chain.open_store(&file_system));
+    for _ in 0..2 {
+        let store = sparse_chain.open_with_headers(&file_system);
+        assert_eq!((store.find_fault(), store.find_lost_certificate(0..u64::MAX)), (None, Some(257)));
+    }
+    assert_eq!(chain.open_with_headers(&file_system).find_lost_certificate(0..u64::MAX), None);
+    assert_eq!(chain.open_store(&file_system).find_lost_certificate(0..u64::MAX), None);
+}

@@ -168,6 +168,7 @@ fn blocks_of_a_hidden_directory_are_copied_unless_they_are_on_another_branch() {
         let result = mounted.copy_hidden_blocks(&hidden);
         if fork_height == 5 {
             assert!(matches!(result, Err(StoreError::HeaderConflict { height: 9, .. })));
+            assert_eq!(mounted.read_hidden_branch(&hidden, 9).unwrap().unwrap().get_heights(), 5..6);
             continue;
         }
         result.unwrap();
@@ -307,7 +308,7 @@ fn files_of_a_hidden_subdirectory_are_copied_to_the_mounted_one() {
         fs::remove_file(path.join(name)).and_then(|()| symlink(&volume, path.join(name))).unwrap();
         let hidden = get_hidden_directory(&store);
         drop(store);
-        Store::restore_hidden_blocks(&path, &chain.genesis, 590, Some(&hidden)).unwrap();
+        Store::open(&path, &chain.genesis).unwrap().copy_hidden_blocks(&hidden).unwrap();
         let store = Store::open(&path, &chain.genesis).unwrap();
         let report = store.check_integrity().unwrap();
         let counts = (report.header_count, report.body_count, report.slice_count);
@@ -335,7 +336,7 @@ fn losses_of_a_hidden_directory_stay_reported() {
         drop(Store::open(&path, &chain.genesis).unwrap());
         let hidden = get_hidden_directory(&store);
         drop(store);
-        Store::restore_hidden_blocks(&path, &chain.genesis, 0, Some(&hidden)).unwrap();
+        Store::open(&path, &chain.genesis).unwrap().copy_hidden_blocks(&hidden).unwrap();
         assert_eq!(list_losses(&Store::open(&path, &chain.genesis).unwrap()), expected, "{name}");
     }
 }
