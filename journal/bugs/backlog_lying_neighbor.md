@@ -18,8 +18,13 @@ posting batches would keep every node `Syncing`, and the network would have no w
 small batches and joins wait no longer than before.
 
 **Left.** A node that connects while the certificates spread cannot tell that the batch is new, and a liar can strip them from
-20 headers at a time. Covering either would delay every join, or every live block without a certificate, by 25 s. Both are cases
-of [a certificate whose holders the node does not hear](omission_lasting_pause.md).
+20 headers at a time. In both cases the node's peers are honest, have the blocks and deny the certificates, exactly as if the ledger had
+posted none. Only time tells the two apart, and no bound holds for the time that a certificate takes to spread:
+these are cases of [a certificate whose holders the node does not hear](omission_lasting_pause.md).
+
+**Failed attempt.** The wait was applied to every batch of two or more headers. On a chain with a block each second and a certificate on
+every fourth, a follower of four honest peers then stayed 29 blocks behind, and was ready in 0 of 15 samples; without it, 1 block and
+15 of 15. A shorter wait that fits into the 20 blocks of readiness would delay every such block, and still omit what spreads more slowly.
 
 **Tests.** The two tests about a new batch in `certificates/spreading.rs`, and
 `checks/regressions/backlog_lying_neighbor.py`. Two tests there asserted that a settled peer ends a follower's wait. One now

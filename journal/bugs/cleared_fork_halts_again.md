@@ -22,7 +22,9 @@ deleted.
 
 **Why both stay.** The evidence has one block of the abandoned branch, often from a single header. A header below it belongs
 to that branch or to a third one, and only the headers in between, which the node never had, tell which. Halting on it would
-let any peer with the abandoned branch halt the node once for each height. Likewise, posted records above it belong to that
+let any peer with the abandoned branch halt the node once for each height. Bisecting first would reduce that to one more halt for each
+cleared fork, which is still the bug above. Delaying the first halt until a search has found the branch's first block would leave a node
+serving beside a proven fork, for as long as the peer withholds it. Likewise, posted records above it belong to that
 branch or to a new fork. Refusing them without a halt would hide every later fork that a ledger posts. Answering 409 with the
 recorded height was considered too: after a repeat of held blocks `next_height` is the tip again, so a new fork would loop
 and never halt.

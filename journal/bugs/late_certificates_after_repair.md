@@ -15,7 +15,11 @@ repair droplets. The excess is at most the 3 repair droplets of an epoch, about 
 | Reserve space for a certificate of every block | Built and undone. A chain of 100 KB blocks with few certificates had room for no repair droplet, even if no certificate ever follows. `repair_droplets_fill_the_storage_cap_and_never_exceed_it` fails. |
 | Delete the repair droplets | Rejected. They exist because the epoch has few slices, and one import reaches all nodes at once. An epoch with 69 to 85 slices would be lost. |
 | Code the certificates on the repairing node | Rejected. No other node has that bundle, so it is never saved. |
+| Delete them once a new audit finds the epoch saved | Not built. It would add a way to delete, and not help below 200 slices, where the script shows the bug. |
 
-The first two trade history for disk space. What is left to try is to delete an epoch's repair droplets once a new audit of
-that epoch finds enough slices. That would not help below 200 slices, where `checks/regressions/late_certificates_after_repair.py`
-shows the bug.
+**Why it stays.** The slice, the headers, the repair droplets and the certificates together exceed the cap, so one of them must be
+absent. When it repairs, a node cannot know whether certificates will follow. It must therefore repair less on every chain whose
+certificates could fill the space, or later drop droplets or certificates. Each choice can lose history, which ranks above 0.3% of disk space.
+The cap is not raised: this stays a broken promise.
+
+**Test.** `checks/regressions/late_certificates_after_repair.py` is an expected failure.

@@ -12,6 +12,9 @@ certificates and a seed that refuses connections, but those certificates never e
 two seeds hold is the only difference that matters, and neither node can observe it. A rule must therefore fail one case.
 Refusing would make intact blocks on the node's own disk unreadable for as long as a seed is gone, which may be for good.
 
+**Failed attempt.** A read was made to wait for a peer, as the output does. This script passed, and `uncertified_block_waits` failed
+with 503 for a block that the node's own ledger had posted.
+
 **Rejected.** Refusing only while no peer has been heard since the start passes both scripts, since only one of them restarts
 its node. It then fails the other case after a restart. A bounded wait delays every such read, and still omits after a longer outage.
 

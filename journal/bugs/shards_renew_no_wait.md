@@ -8,5 +8,9 @@
 - **Rejected:** waiting for as long as shards arrive, which liars can forge without end.
 - **Cost:** liars in many subnets can delay a block without a certificate by 25 s more in ten minutes. A link that needs over
   35 s for a minority's 64 shards still omits their certificates, like [a silent holder](omission_lasting_pause.md).
+- **Why that stays:** a shard cannot be verified before 64 of its root have arrived. Up to 63 liars, a third of 189 subnets, can
+  send forged ones at any pace and then stop, and the node sees the same as from honest holders over a slow link. It must deliver a block
+  that has no certificate after some time beside those liars, so it omits the certificate on a link that needs longer. Answering 503
+  instead would give the liars a veto over every such block. `slowly_arriving_shards_of_a_minority_are_awaited` is an expected failure.
 - **Tests:** `minority_of_shard_holders_is_awaited_for_a_bounded_time_while_its_shards_arrive`,
   `checks/regressions/shards_renew_no_wait.py`.

@@ -23,6 +23,16 @@ fn coding_takes_a_small_multiple_of_the_bundle() {
     // The first call builds the tables of the coding library.
     encode_and_decode(1);
     let initial_bytes = read_peak_resident_bytes();
+
+    // Small allocations that outlive an encoding must not keep the next one from reusing its memory.
+    let encode_shard = |index| {
+        let bundle = CertificateBundle::encode([(1, Certificate(vec![0; 8].into()))].into());
+        (bundle.create_shard(index), [24, 40, 56, 72].map(|length| vec![1u8; length]))
+    };
+    let shards = Vec::from_iter((0..200).map(encode_shard));
+    let added_bytes = read_peak_resident_bytes() - initial_bytes;
+    assert!(added_bytes < 6 << 20, "{added_bytes} bytes for {} small shards", shards.len());
+
     encode_and_decode(BUNDLE_BYTES / 256);
 
     // A false bundle of 800,000 empty certificates.

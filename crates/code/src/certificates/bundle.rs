@@ -14,6 +14,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use cistern_ledger::{CHECKPOINT_INTERVAL, Certificate};
+use parking_lot::Mutex;
 use reed_solomon_simd::{ReedSolomonDecoder, ReedSolomonEncoder};
 use serde::{Deserialize, Serialize};
 
@@ -106,10 +107,15 @@ impl CertificateBundle {
 
     /// `bytes` is the padded encoding of `certificates`.
     fn build_tree(certificates: BTreeMap<u64, Certificate>, bytes: Bytes) -> Self {
-        let mut hashers = vec![blake3::Hasher::new(); SHARD_COUNT];
+        /// These 2 MB are over-aligned, and glibc rarely reuses a freed block for an aligned one of the same size.
+        static SPARE_HASHERS: Mutex<Vec<blake3::Hasher>> = Mutex::new(Vec::new());
+        let mut hashers = std::mem::take(&mut *SPARE_HASHERS.lock());
+        hashers.clear();
+        hashers.resize(SHARD_COUNT, blake3::Hasher::new());
         encode_stripes(&bytes, |index, stripe| _ = hashers[index].update(stripe));
         let mut tree = vec![[0; 32]; SHARD_COUNT];
         tree.extend(hashers.iter().map(|hasher| <[u8; 32]>::from(hasher.finalize())));
+        *SPARE_HASHERS.lock() = hashers;
         for node in (1..SHARD_COUNT).rev() {
             tree[node] = hash_pair(&tree[2 * node], &tree[2 * node + 1]);
         }

@@ -68,6 +68,22 @@ impl Context {
         self.report_outcome(Outcome::Certificate(CertificateOutcome::Handovers { interval, heights }));
     }
 
+    /// Reports the intervals that have changed. `has_lost` is the last reported state of the losses.
+    pub(super) fn publish_certificates(&self, has_lost: &mut bool) {
+        let report_outcome = |outcome| self.report_outcome(Outcome::Certificate(outcome));
+        let summaries = self.store.take_changed_intervals();
+        let had_lost = std::mem::replace(has_lost, self.find_lost_certificate(0..u64::MAX).is_some());
+        if *has_lost && !had_lost {
+            report_outcome(CertificateOutcome::LossChanged { has_lost: true });
+        }
+        if !summaries.is_empty() {
+            report_outcome(CertificateOutcome::Changed(summaries));
+        }
+        if had_lost && !*has_lost {
+            report_outcome(CertificateOutcome::LossChanged { has_lost: false });
+        }
+    }
+
     /// Reports the ascending `heights` of records in the node's own output that have no certificate.
     pub(super) fn report_uncertified_records(&self, heights: Vec<u64>) {
         if !heights.is_empty() {
@@ -78,6 +94,10 @@ impl Context {
     /// Returns the first of `heights` that is not delivered until its lost certificate is restored.
     pub(super) fn find_lost_certificate(&self, heights: Range<u64>) -> Option<u64> {
         self.store.find_lost_certificate(heights).filter(|_| !self.options.allows_missing_certificates)
+    }
+
+    fn find_lost_interval(&self, first_interval: u64) -> Option<(u64, HeightMask)> {
+        self.store.find_lost_interval(first_interval).filter(|_| !self.options.allows_missing_certificates)
     }
 
     /// Returns the stored and the recovered certificates of `heights`.
@@ -144,10 +164,16 @@ fn verify_response(
     })
 }
 
-pub(super) fn encode_index(store: &Store, intervals: Range<u64>) -> Buffer {
-    let mut payload = Vec::new();
+/// Lost certificates stay claimed, since a peer would take their absence for a denial.
+pub(super) fn encode_index(context: &Context, intervals: Range<u64>) -> Buffer {
+    let (store, mut payload) = (&context.store, Vec::new());
+    let mut next_loss = context.find_lost_interval(intervals.start);
     for interval in intervals.start..intervals.end.min(get_interval(store.get_next_height()) + 1) {
-        let summary = store.get_interval_summary(interval);
+        let mut summary = store.get_interval_summary(interval);
+        if let Some((_, lost_heights)) = next_loss.filter(|loss| loss.0 == interval) {
+            summary.raw_heights = summary.raw_heights | lost_heights;
+            next_loss = context.find_lost_interval(interval + 1);
+        }
         let claim = IntervalClaim {
             weight: summary.compute_weight(interval),
             has_raw: !summary.raw_heights.is_empty(),
@@ -158,11 +184,24 @@ pub(super) fn encode_index(store: &Store, intervals: Range<u64>) -> Buffer {
     payload.into()
 }
 
-pub(super) fn encode_certificates(
-    store: &Store,
+/// An empty response denies `heights`, so there is none if one of them is lost.
+pub(super) fn serve_certificates(
+    context: &Context,
     interval: u64,
     heights: HeightMask,
-) -> Result<Buffer, StoreError> {
+) -> Result<Option<Buffer>, StoreError> {
+    let is_lost = || {
+        context
+            .find_lost_interval(interval)
+            .is_some_and(|loss| loss.0 == interval && heights - loss.1 != heights)
+    };
+    // The loss may begin or end during the read.
+    let was_lost = is_lost();
+    let payload = encode_certificates(&context.store, interval, heights)?;
+    Ok(Some(payload).filter(|payload| !payload.is_empty() || !was_lost && !is_lost()))
+}
+
+fn encode_certificates(store: &Store, interval: u64, heights: HeightMask) -> Result<Buffer, StoreError> {
     let mut payload = Vec::new();
     // A certificate that has outlived its header may be of another branch.
     let next_height = store.get_next_height();

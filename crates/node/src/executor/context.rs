@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 
 use cistern_code::{Buffer, BufferPool, DropletId, EpochLayout, LayoutError, MissingSymbolsError};
 use cistern_ledger::{Certificate, ChainCursor, Genesis};
-use cistern_protocol::{CertificateOutcome, Inventory, LocalError, Outcome, StoredState, Tip};
+use cistern_protocol::{Inventory, LocalError, Outcome, StoredState, Tip};
 use cistern_store::{Store, StoreError};
 use parking_lot::{Mutex, MutexGuard};
 
@@ -60,6 +60,7 @@ struct Published {
     next_height: u64,
     epoch_count: u64,
     inventory: Inventory,
+    has_lost_certificates: bool,
 }
 
 pub(super) struct Context {
@@ -109,6 +110,7 @@ impl Context {
             next_height: store.get_next_height(),
             epoch_count: store.get_epoch_count(),
             inventory: get_inventory(&store),
+            has_lost_certificates: false,
         });
         Self {
             genesis,
@@ -192,10 +194,7 @@ impl Context {
         let mut published = self.published.lock();
         // Read first, so that no tip is published before its certificates.
         let mut next_height = self.get_intact_next_height();
-        let summaries = self.store.take_changed_intervals();
-        if !summaries.is_empty() {
-            self.report_outcome(Outcome::Certificate(CertificateOutcome::Changed(summaries)));
-        }
+        self.publish_certificates(&mut published.has_lost_certificates);
         if let Some(cursor) = self.pending_headers.get_end_cursor(next_height) {
             next_height = cursor.next_height;
             if next_height != published.next_height {

@@ -9,8 +9,8 @@ use std::time::Duration;
 use cistern_code::certificates::{CertificateBundle, CertificateShard, HeightMask};
 use cistern_ledger::{Certificate, ChainParameters, Genesis, HeaderBatch, Record, reference};
 use cistern_protocol::{
-    CertificateJob, CertificateOutcome, CertificateResponse, IntervalReport, Job, JobError, Outcome, Request,
-    ShardSet,
+    CertificateJob, CertificateOutcome, CertificateResponse, IntervalClaim, IntervalReport, Job, JobError,
+    Outcome, Request, ShardSet,
 };
 
 use crate::harness::{Harness, SOURCE};
@@ -200,4 +200,38 @@ fn large_file_is_not_read_for_each_request_for_its_shards() {
         }
         assert!(open_count.load(Ordering::SeqCst) < REQUEST_COUNT);
     }
+}
+
+#[test]
+fn lost_certificates_stay_claimed_until_they_are_restored() {
+    let chain = CertifiedChain::new();
+    let mut harness = chain.start_harness(600);
+    chain.add_certificates(&harness, 1..256);
+    let read_claim = |harness: &mut Harness| {
+        let payload = harness.serve_request(Request::CertificateIndex { intervals: 0..1 }).unwrap();
+        postcard::from_bytes::<IntervalClaim>(&payload).unwrap()
+    };
+    let expected = read_claim(&mut harness);
+
+    std::fs::write(harness.directory.path().join("headers/0000000000.certificates"), "damaged").unwrap();
+    _ = harness.serve_request(Request::Certificates { interval: 0, heights: !HeightMask::default() });
+    assert_eq!(harness.store.find_lost_certificate(0..600), Some(1));
+    assert_eq!((read_claim(&mut harness), harness.has_lost_certificates), (expected, true));
+    for (height, is_refused) in [(1, true), (0, false)] {
+        let request = Request::Certificates { interval: 0, heights: HeightMask::from_iter([height]) };
+        assert_eq!(harness.serve_request(request).is_err(), is_refused, "height {height}");
+    }
+
+    let payload = chain
+        .list_certificates(1..256)
+        .iter()
+        .flat_map(|entry| postcard::to_vec(entry).unwrap())
+        .collect::<Vec<_>>();
+    let request = Request::Certificates { interval: 0, heights: !HeightMask::default() };
+    harness.run_job(Job::Certificate(CertificateJob::Verify {
+        source: SOURCE,
+        request,
+        payload: payload.into(),
+    }));
+    assert_eq!((read_claim(&mut harness), harness.has_lost_certificates), (expected, false));
 }

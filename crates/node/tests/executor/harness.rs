@@ -91,6 +91,7 @@ pub struct Harness {
     /// What peers offer at the next submission.
     pub offers: SliceOffers,
     pub output_needs: Option<OutputNeeds>,
+    pub has_lost_certificates: bool,
     /// The reported records of the output that have no certificate.
     pub uncertified_heights: Vec<u64>,
     pub fatal_errors: Vec<String>,
@@ -123,6 +124,7 @@ impl Harness {
             inventory,
             offers,
             output_needs: None,
+            has_lost_certificates: false,
             uncertified_heights: Vec::new(),
             fatal_errors,
             directory,
@@ -174,6 +176,9 @@ impl Harness {
                 self.epochs.extend(sealed);
             }
             Report::Outcome(Outcome::Certificate(CertificateOutcome::Changed(_))) => {}
+            Report::Outcome(Outcome::Certificate(CertificateOutcome::LossChanged { has_lost })) => {
+                self.has_lost_certificates = has_lost
+            }
             Report::Outcome(Outcome::Certificate(CertificateOutcome::Omitted(heights))) => {
                 self.uncertified_heights.extend(heights)
             }

@@ -27,6 +27,8 @@ pub(crate) struct LocalCertificates {
     intervals: Vec<(IntervalSummary, u32)>,
     pub(crate) excess_intervals: RangeSet<u64>,
     pub(crate) total_weight: u64,
+    /// Whether the store lacks certificates that it once held.
+    pub(crate) has_lost: bool,
     /// The last values of `total_weight` since a certificate was lost, newest first.
     past_weights: VecDeque<u64>,
     pub(crate) status: CertificateStatus,
@@ -39,6 +41,12 @@ impl LocalCertificates {
 
     pub(crate) fn get_weight(&self, interval: u64) -> u32 {
         self.intervals.get(interval as usize).map_or(0, |entry| entry.1)
+    }
+
+    /// A peer takes a weight that it has had for a denial. After a loss, any other weight makes it request the index,
+    /// in which the lost certificates stay claimed.
+    pub(crate) fn get_announced_weight(&self) -> u64 {
+        self.total_weight + u64::from(self.has_lost)
     }
 
     /// Whether the node has every certificate of a peer that announced `total_weight`.

@@ -68,7 +68,7 @@ impl Announcer {
             raw_heights: limit_ranges(&inventory.raw_heights),
             manifest_epochs: limit_ranges(&inventory.manifest_epochs),
             repair_epochs: merge_excess_ranges(&inventory.repair_epochs),
-            certificate_weight: context.local.certificates.total_weight,
+            certificate_weight: context.local.certificates.get_announced_weight(),
             load: self.current.load,
             ..Announcement::default()
         };
@@ -93,7 +93,7 @@ impl Announcer {
     /// Takes a change of the certificates alone. It waits for a tick, so that a new header's certificate is announced
     /// with that header.
     pub(crate) fn refresh_certificates(&mut self, context: &Context) {
-        if self.current.certificate_weight != context.local.certificates.total_weight {
+        if self.current.certificate_weight != context.local.certificates.get_announced_weight() {
             self.refresh(context);
         }
     }

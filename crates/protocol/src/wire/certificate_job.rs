@@ -88,6 +88,9 @@ pub enum CertificateResponse {
 pub enum CertificateOutcome {
     /// The store holds this of these intervals now. It arrives unasked, and at the start for all intervals.
     Changed(Vec<(u64, IntervalSummary)>),
+    /// Whether the store lacks certificates that it once held. It arrives unasked, before the `Changed` of a loss and
+    /// after that of its end.
+    LossChanged { has_lost: bool },
     /// The handovers whose headers are readable.
     Handovers { interval: u64, heights: HeightMask },
     /// The records of these ascending heights in the node's own output have no certificate. It arrives unasked, before

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use cistern_code::DEFAULT_CERTIFICATE_BUDGET;
-use cistern_code::certificates::{CertificateBundle, IntervalSummary, get_interval, get_interval_heights};
+use cistern_code::certificates::{
+    CertificateBundle, HeightMask, IntervalSummary, get_interval, get_interval_heights,
+};
 use cistern_ledger::{CHECKPOINT_INTERVAL, Certificate, Header, VerifiedCertificate};
 
 use super::Store;
@@ -73,6 +75,13 @@ impl Store {
     /// Returns which optional certificates of `interval` are held.
     pub fn get_interval_summary(&self, interval: u64) -> IntervalSummary {
         self.headers.get_interval_summary(interval)
+    }
+
+    /// Returns the first interval from `first_interval` on that has [lost](Self::find_lost_certificate) certificates,
+    /// and the heights that its file lacks.
+    pub fn find_lost_interval(&self, first_interval: u64) -> Option<(u64, HeightMask)> {
+        let height = self.find_lost_certificate(get_interval_heights(first_interval).start..u64::MAX)?;
+        self.headers.certificates.find_missing_heights(get_interval(height))
     }
 
     /// Returns the intervals that may have changed since the last call, or all at the first call.

@@ -2,6 +2,7 @@
 //!
 //! The majority of the witnesses decides. A minority only extends a bounded wait, by supplying certificates.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use cistern_code::certificates::IntervalSummary;
@@ -9,14 +10,21 @@ use cistern_code::certificates::IntervalSummary;
 use super::omission::WAIT_BUDGET;
 use super::sync::{CertificateSync, claims_more};
 use super::{MAX_FOLLOWING_LAG, is_witness, list_voters};
+use crate::address::Subnet;
 use crate::fetch::Peer;
+use crate::peers::PeerInfo;
 use crate::state::context::Context;
 use crate::witnesses::Votes;
+
+/// Over 60% of the connections of a rebuild.
+const MAX_REMEMBERED_WITNESS_COUNT: usize = 256;
 
 #[derive(Debug, Default)]
 pub(super) struct CatchUp {
     /// Whether most witnesses claim certificates that the node lacks.
     is_behind: bool,
+    /// A dialed witness of each subnet since `is_behind` was set, and its last announced weight.
+    dialed_witnesses: BTreeMap<Subnet, (PeerInfo, u64)>,
     /// Whether the node is adopting shards, which extends `claim_deadline` like a supplied certificate.
     is_adopting: bool,
     /// Any peer's claim counts until this time. It is `None` until the node has had a witness.
@@ -54,14 +62,42 @@ impl CatchUp {
         self.is_behind = is_majority(&|peer| claims_more(context, peer))
             && (self.is_behind
                 || now < self.start_deadline
-                || now < supply_deadline
-                    && is_majority(&|peer| peer.announcement.certificate_weight > max_weight));
+                || (now < supply_deadline || is_adopting)
+                    && is_majority(&|peer| peer.announcement.certificate_weight > max_weight))
+            || self.is_behind && self.is_behind_departed_witnesses(context, &witnesses);
+        self.remember_witnesses(context, &witnesses);
         self.claim_deadline = Some(match self.claim_deadline.filter(|_| !self.is_behind) {
             None => now + WAIT_BUDGET,
             Some(deadline) if now < deadline && is_adopting => now + WAIT_BUDGET,
             Some(deadline) if now < deadline => deadline.max(supply_deadline),
             Some(deadline) => deadline,
         });
+    }
+
+    /// Whether most witnesses claim more if those that left vote too. Deniers do as well, or liars would accumulate.
+    fn is_behind_departed_witnesses(&self, context: &Context, witnesses: &[&Peer]) -> bool {
+        let keys = BTreeSet::from_iter(context.peers.iter().map(|(_, peer)| peer.info.key));
+        let departed_answers = (self.dialed_witnesses.values())
+            .filter(|(info, _)| !keys.contains(&info.key) && !context.peering.is_banned(info.key))
+            .map(|(info, weight)| (info.address.ip(), *weight > context.local.certificates.total_weight));
+        let answers = witnesses.iter().map(|peer| (peer.info.address.ip(), claims_more(context, peer)));
+        Votes::count_answers(context.config.max_holders_per_subnet, answers.chain(departed_answers))
+            .is_majority()
+    }
+
+    fn remember_witnesses(&mut self, context: &Context, witnesses: &[&Peer]) {
+        if !self.is_behind {
+            return self.dialed_witnesses.clear();
+        }
+        for (_, peer) in context.peers.iter().filter(|(_, peer)| peer.info.is_outbound) {
+            self.dialed_witnesses.remove(&peer.info.subnet);
+        }
+        for peer in witnesses.iter().filter(|peer| peer.info.is_outbound) {
+            if self.dialed_witnesses.len() < MAX_REMEMBERED_WITNESS_COUNT {
+                self.dialed_witnesses
+                    .insert(peer.info.subnet, (peer.info.clone(), peer.announcement.certificate_weight));
+            }
+        }
     }
 
     /// Whether the node must not count as a witness. Bare claims and a minority's certificates never cause that.

@@ -160,7 +160,7 @@ impl Certificates {
                         (summary.raw_heights | summary.coded_heights) - held.raw_heights - held.coded_heights;
                     self.sync.new_batches.add_certificates(context.get_time(), interval, added_heights);
                     if self.coded.busy_intervals.contains(&interval)
-                        && self.has_needed_height(interval, added_heights)
+                        && self.find_needed_height(interval, added_heights).is_some()
                     {
                         self.restore_shard_holder_budgets(context, interval);
                     }
@@ -174,6 +174,7 @@ impl Certificates {
                     self.coded.remove_offers(interval);
                 }
             }
+            CertificateOutcome::LossChanged { has_lost } => context.local.certificates.has_lost = has_lost,
             CertificateOutcome::Handovers { interval, heights } => {
                 self.handovers.entry(interval).and_modify(|entry| entry.0 = entry.0 | heights);
             }
@@ -203,9 +204,9 @@ impl Certificates {
         }
     }
 
-    fn has_needed_height(&self, interval: u64, heights: HeightMask) -> bool {
+    fn find_needed_height(&self, interval: u64, heights: HeightMask) -> Option<u64> {
         get_interval_heights(interval)
-            .any(|height| heights.contains(height) && is_needed(&self.needed_heights, height))
+            .find(|&height| heights.contains(height) && is_needed(&self.needed_heights, height))
     }
 
     /// Outvoted claimants have supplied a new bundle of `interval`, so their further claims of shards are awaited anew.
@@ -216,7 +217,11 @@ impl Certificates {
                 .iter_coded_claimants(interval..u64::MAX)
                 .filter_map(|source| context.peers.get(source))
             {
-                self.omissions.restore_budget(peer.info.subnet, interval, context.get_time());
+                self.omissions.restore_budget(
+                    peer.info.subnet,
+                    get_interval_heights(interval).start,
+                    context.get_time(),
+                );
             }
         }
     }
@@ -245,10 +250,10 @@ impl Certificates {
                 let supply =
                     self.sync.handle_stored(context, source, (interval, heights), byte_count, has_changed);
                 if let Some((requested_at, added_heights)) = supply
-                    && self.has_needed_height(interval, added_heights)
+                    && let Some(height) = self.find_needed_height(interval, added_heights)
                     && let Some(info) = context.peers.find_sender(source)
                 {
-                    self.omissions.restore_budget(info.subnet, interval, requested_at);
+                    self.omissions.restore_budget(info.subnet, height, requested_at);
                     self.wait_start_times.retain(|&(_, height), _| get_interval(height) < interval);
                 }
                 if has_changed {

@@ -6,7 +6,7 @@ use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use cistern_code::certificates::get_interval_heights;
+use cistern_code::certificates::{get_interval, get_interval_heights};
 
 use super::sync::{Answer, CertificateSync, claims_more};
 use super::{is_witness, shares_branch};
@@ -151,18 +151,18 @@ impl Omissions {
         if query.is_denied { query.end_height } else { 0 }
     }
 
-    /// Takes an awaited certificate of `interval`, which `subnet` was asked for at `requested_at`. It overrules the
-    /// denials from that interval on, since a peer supplies intervals in order, and restores the sender's waiting time.
-    pub(super) fn restore_budget(&mut self, subnet: Subnet, interval: u64, requested_at: Duration) {
+    /// Takes an awaited certificate of `height`, which `subnet` was asked for at `requested_at`. It overrules the
+    /// denials from its interval on, since a peer supplies intervals in order, and restores the sender's waiting time.
+    pub(super) fn restore_budget(&mut self, subnet: Subnet, height: u64, requested_at: Duration) {
+        let interval = get_interval(height);
+        // Nobody has denied the certificate of a block that is newer than the query.
+        let queries =
+            self.queries.iter().filter(|(key, query)| key.0 == interval && height < query.end_height);
         // The supplies of the majority must not pay for the claims of liars.
-        let is_minority = self.queries.iter().any(|(key, query)| {
-            key.0 == interval && query.conclusive_since.is_some_and(|time| time <= requested_at)
-        });
+        let is_minority =
+            queries.clone().any(|(_, query)| query.conclusive_since.is_some_and(|time| time <= requested_at));
         // A witness that had denied it has it from another node, which may be any of the claimants.
-        let is_relayed = self
-            .queries
-            .iter()
-            .any(|(key, query)| key.0 == interval && query.denier_subnets.contains(&subnet));
+        let is_relayed = queries.clone().any(|(_, query)| query.denier_subnets.contains(&subnet));
         let is_kept = |budget: &Budget| match *budget {
             Budget::Subnet(other) => other != subnet && !is_relayed,
             Budget::Minority => !is_minority,

@@ -19,6 +19,53 @@ fn history_is_not_verified_while_most_witnesses_hold_further_certificates() {
 }
 
 #[test]
+fn claimants_that_leave_count_until_they_are_outvoted_or_met() {
+    for adds_deniers in [false, true] {
+        let mut harness = start_node(create_config(), &[list_full_holders(3, Busy), list_deniers(3)]);
+        // Two events precede those of the six peers. The last two peers connect later.
+        let late_events = harness.events.split_off(harness.events.len() - 2 * (harness.events.len() - 2) / 6);
+        harness.run_for(30 * SECOND);
+        harness.events.extend((1..=3).map(|index| Event::Disconnected(ConnectionId(index))));
+        assert!(!harness.run_for(90 * SECOND).get_status().history_verified);
+        if adds_deniers {
+            harness.events.extend(late_events);
+        } else {
+            let summary = IntervalSummary { raw_heights: (1..256).collect(), ..Default::default() };
+            harness.events.push_back(create_outcome(CertificateOutcome::Changed(vec![(0, summary)])));
+        }
+        assert!(harness.run_for(26 * SECOND).get_status().history_verified, "{adds_deniers}");
+    }
+}
+
+#[test]
+fn history_is_incomplete_again_once_most_witnesses_hold_a_further_bundle() {
+    let mut harness = start_node(create_config(), &[list_deniers(3)]);
+    assert!(harness.run_for(30 * SECOND).get_status().history_verified);
+    let bundle = create_bundle(200, 0);
+    harness.peers = list_distinct_holders(&bundle, 3);
+    let summary = IntervalSummary { coded_heights: bundle.get_heights(), ..Default::default() };
+    let announcement = Announcement {
+        slice_epochs: [0..300; 1].into(),
+        certificate_weight: summary.compute_weight(0).into(),
+        clock_unix_ms: 1,
+        ..Default::default()
+    };
+    harness.events.extend((1..=3).map(|index| receive_announcement(index, announcement.clone())));
+    assert!(!harness.run_for(5 * SECOND).get_status().history_verified);
+}
+
+#[test]
+fn node_that_lost_certificates_announces_more_than_it_holds() {
+    let mut harness = start_node(create_config(), &[list_deniers(1)]);
+    let held_weight = harness.run_for(SECOND).announcements.last().unwrap().certificate_weight;
+    for has_lost in [true, false] {
+        harness.events.push_back(create_outcome(CertificateOutcome::LossChanged { has_lost }));
+        let announcement = harness.run_for(15 * SECOND).announcements.last().unwrap();
+        assert_eq!(announcement.certificate_weight, held_weight + u64::from(has_lost));
+    }
+}
+
+#[test]
 fn history_is_not_verified_while_a_minority_supplies_certificates() {
     let mut harness = start_node(create_config(), &[list_deniers(3), list_full_holders(1, Slow)]);
     for _ in 0..400 {

@@ -146,6 +146,32 @@ fn certificates_that_a_former_denier_relays_renew_the_wait_for_their_holder() {
 }
 
 #[test]
+fn certificates_of_later_blocks_do_not_renew_the_wait_for_a_false_claim() {
+    let change_tip = |height| {
+        let tip = Some(Tip { height, id: BLOCK_ID, timestamp_ms: 0 });
+        Event::Outcome(Outcome::ChainChanged { tip, sealed: Vec::new() })
+    };
+    for denier_count in [3, 20] {
+        let mut harness =
+            start_node(create_config(), &[list_deniers(denier_count), list_full_holders(1, Refusing)]);
+        harness
+            .events
+            .extend([change_tip(19), Event::StreamOpened { stream: StreamId::OUTPUT, heights: 3..256 }]);
+        assert!(!harness.run_for(2 * SECOND).has_delivered);
+        harness.events.push_back(change_tip(119));
+        let (tip, mut heights) = (Tip { height: 119, id: BLOCK_ID, timestamp_ms: 0 }, vec![1, 2]);
+        for height in 100..108 {
+            heights.push(height);
+            harness.peers[0] = list_raw_holders(1, &heights, Honest).remove(0);
+            harness.events.push_back(receive_announcement(1, create_announcement(tip, &heights, Load::Idle)));
+            harness.run_for(5 * SECOND);
+        }
+        assert_eq!(harness.get_status().certificates.raw_certificate_count, 10);
+        assert!(harness.has_delivered, "{denier_count} deniers");
+    }
+}
+
+#[test]
 fn every_claim_of_a_long_index_gets_a_request() {
     const INTERVAL_COUNT: u64 = 700;
     const SURPLUS_INTERVAL: u64 = 690;
