@@ -6,7 +6,7 @@ use super::needs::has_enough_droplets;
 use crate::fetch::Peer;
 use crate::saved_rule::Verdict;
 use crate::state::context::Context;
-use crate::state::holders::{describe_claim, describe_record};
+use crate::state::holders::{describe_claim, describe_record, has_too_few_claims};
 
 /// A node that holds this many sealed epochs raw fetches no further one that the network may have saved.
 pub const MAX_RETAINED_EPOCH_COUNT: usize = 8;
@@ -16,10 +16,13 @@ const MAX_PARTIAL_EPOCH_COUNT: usize = 4;
 
 /// Whether a joiner may store unsealed bodies that no consumer waits for. If it completes epochs more slowly than they
 /// are sealed, each would else leave a part on its disk.
+///
+/// An epoch counts only if its claims may save it within the subnet caps, since one host can claim any number of slices.
 pub(super) fn may_fetch_unsealed(context: &Context) -> bool {
     let local = &context.local;
     let waiting_epochs = (local.iter_partial_raw_epochs())
-        .filter(|&epoch| !local.has_slice(epoch) && has_enough_droplets(context, epoch));
+        .filter(|&epoch| !local.has_slice(epoch) && has_enough_droplets(context, epoch))
+        .filter(|&epoch| !has_too_few_claims(context, epoch, context.config.max_holders_per_subnet));
     local.get_inventory().raw_heights.overlaps(&local.get_unsealed_sync_heights())
         || waiting_epochs.take(MAX_PARTIAL_EPOCH_COUNT).count() < MAX_PARTIAL_EPOCH_COUNT
 }

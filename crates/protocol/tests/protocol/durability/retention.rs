@@ -246,6 +246,24 @@ fn a_joiner_starts_no_unsealed_epoch_while_four_partial_ones_wait_for_droplets()
 }
 
 #[test]
+fn slice_claims_of_one_host_do_not_keep_a_joiner_from_new_bodies() {
+    let raw_heights = (0..4).map(|epoch| epoch * BLOCKS_PER_EPOCH..epoch * BLOCKS_PER_EPOCH + 1);
+    let mut network =
+        Network::new(4, Inventory { raw_heights: raw_heights.collect(), ..Inventory::default() });
+    let (heights, tip) = (8..9, create_stored_state(9, Inventory::default()).tip);
+    network.answers_pings = true;
+    network.events.push(Event::Outcome(Outcome::ChainChanged { tip, sealed: Vec::new() }));
+    network.add_holders(0..1, Honest).edit_announcements(|announcement| {
+        *announcement =
+            Announcement { tip, raw_heights: create_set(heights.clone()), ..Announcement::default() }
+    });
+    for slice in 1..=10 {
+        network.add_peer(slice, Busy, Some([127, 9, 9, 1].into()), false, false);
+    }
+    assert!(network.run_for(120).inventory.raw_heights.contains(&heights.start));
+}
+
+#[test]
 fn holders_that_withhold_the_epochs_that_they_offer_delay_readiness_for_a_bounded_time() {
     let mut network = Network::new(1, create_inventory(0..0));
     network.answers_pings = true;
