@@ -9,10 +9,8 @@
   result wherever the file ends at an epoch.
 - **Rejected:** the offset modulo the size of epoch 0 (acc27e5). Epochs differ in their certificates, so the bound was up to
   1.4 KB looser, and a tear in an epoch's last bytes still counted twice.
-- **Found later:** it failed in 1 of 10 runs on a loaded machine, with 19.4 MB. A kill also loses the slices that wait for the
-  disk, and their epochs are decoded again. With each sync delayed by 25 ms the figure reached 1.74 epochs, above the decode budget
-  of 1.49. That this caused the 19.4 MB is not proven. The test now subtracts those epochs, and bounds them by the backlog's 16.
-- **Cost:** in a run that starts with missing slices, the bound is one epoch looser for each.
+- **Cost:** none.
+- **Found later:** another failure of the test was a [bug of the product](kill_loses_slice_of_output_epoch.md).
 - **Left:** by reading, the store may fetch later epochs while the output awaits a repair, and the output then fetches them
   again. A change that holds those epochs back was tried, and is not included, since it has no test yet.
 - **Tests:** the same test.

@@ -106,7 +106,6 @@ fn imported_chain_is_rebuilt_and_is_unavailable_while_too_few_holders_are_up() {
 fn newcomer_that_is_killed_100_times_outputs_the_exact_chain() {
     const EPOCH_COUNT: u64 = 24;
     const MAX_IN_FLIGHT_BYTES: u64 = 2 * EPOCH_BYTES;
-    const MAX_BACKLOG_SLICE_COUNT: u64 = 16;
     let (workspace, block_count) = import_chain(EPOCH_COUNT, HOLDER_COUNT);
     let holders = start_holders(&workspace, 0..HOLDER_COUNT, None);
     let options = format!(
@@ -129,8 +128,8 @@ fn newcomer_that_is_killed_100_times_outputs_the_exact_chain() {
         let start_bytes = get_output_bytes();
         let start_epoch = epoch_offsets.iter().rposition(|&offset| offset <= start_bytes).unwrap();
         let has_slice = |epoch| workspace.get_path(&format!("data/slices/{epoch:010}.slice")).exists();
-        let missing_slice_count = (0..start_epoch).filter(|&epoch| !has_slice(epoch)).count() as u64;
-        assert!(missing_slice_count <= MAX_BACKLOG_SLICE_COUNT, "{missing_slice_count} slices were lost");
+        let lost_epoch = (0..start_epoch).find(|&epoch| !has_slice(epoch));
+        assert_eq!(lost_epoch, None, "an epoch of the output has no slice before kill {kill_index}");
         if kill_index % 5 == 0 {
             // These kills fall into the opening of the store and the resumption of the output.
             let mut child = command.stderr(std::process::Stdio::null()).spawn().unwrap();
@@ -145,13 +144,10 @@ fn newcomer_that_is_killed_100_times_outputs_the_exact_chain() {
             });
             thread::sleep(Duration::from_micros(random.random_range(0..10_000)));
             assert_eq!(node.stop(Signal::KILL), None, "the node exited before kill {kill_index}");
-            // An epoch that an earlier kill left partly written, or without its slice, is decoded again whole.
-            let kept_bytes = epoch_offsets[start_epoch] - missing_slice_count * EPOCH_BYTES;
-            let lost_bytes = (kept_bytes + get_verified_bytes(&status)).saturating_sub(get_output_bytes());
-            assert!(
-                lost_bytes <= MAX_IN_FLIGHT_BYTES,
-                "kill {kill_index} lost {lost_bytes} verified bytes; missing_slice_count was {missing_slice_count}"
-            );
+            // An epoch that an earlier kill left partly written is decoded again from its start.
+            let lost_bytes =
+                (epoch_offsets[start_epoch] + get_verified_bytes(&status)).saturating_sub(get_output_bytes());
+            assert!(lost_bytes <= MAX_IN_FLIGHT_BYTES, "kill {kill_index} lost {lost_bytes} verified bytes");
             assert_eq!(status["banned_peer_count"], 0);
             verified_bytes_at_kills += get_verified_bytes(&status);
         }

@@ -73,6 +73,11 @@ impl SliceKeeper {
         self.storing_epochs.iter().copied().filter(|&epoch| !context.slice_backlog.contains(epoch))
     }
 
+    /// Whether the slice of `epoch` is yet to be written, and writes succeed.
+    pub(crate) fn is_write_expected(&self, context: &Context, epoch: u64) -> bool {
+        !self.has_write_failed && !context.local.has_slice(epoch)
+    }
+
     pub(crate) fn handle_stored(
         &mut self,
         context: &mut Context,

@@ -8,6 +8,7 @@ use super::availability::{FetchState, UnavailableWatch};
 use super::certificates::{CertificateWait, Certificates, Consumer};
 use super::reads::Reads;
 use super::rebuild::{MAX_OPEN_EPOCHS, Rebuild};
+use super::slices::SliceKeeper;
 use crate::state::context::Context;
 use crate::state::local::LocalChain;
 use crate::wire::event::Action;
@@ -270,6 +271,7 @@ impl Streams {
         context: &mut Context,
         rebuild: &Rebuild,
         reads: &Reads,
+        slices: &SliceKeeper,
         certificates: &mut Certificates,
     ) {
         certificates.is_scanning = self.0.values().any(|stream| !stream.scan_heights.is_empty());
@@ -302,6 +304,10 @@ impl Streams {
             let (heights, origin) = if heights.is_empty() {
                 continue;
             } else if rebuild.is_complete(epoch) {
+                // A restart continues the output, and would download the epoch again for its slice alone.
+                if id == StreamId::OUTPUT && slices.is_write_expected(context, epoch) {
+                    continue;
+                }
                 (heights, BlockOrigin::Decoder(epoch))
             } else if let Some(raw_heights) = local.get_inventory().raw_heights.get(&start) {
                 (start..heights.end.min(raw_heights.end), BlockOrigin::Raw)

@@ -271,7 +271,13 @@ impl Protocol {
             self.coverage.repairer.handle_failed_peel(context, epoch);
             self.are_needs_outdated = true;
         }
-        self.streams.deliver_blocks(context, &self.rebuild, &self.reads, &mut self.certificates);
+        self.streams.deliver_blocks(
+            context,
+            &self.rebuild,
+            &self.reads,
+            &self.slices,
+            &mut self.certificates,
+        );
         self.certificates.poll(context, self.streams.iter_heights(), false);
         let is_joining = self.manifests.join.owns_slice_id(context);
         self.slices.poll(context, &self.rebuild, is_joining);

@@ -9,13 +9,25 @@ use cistern_protocol::*;
 const EPOCH_COUNT: u64 = 40;
 const EPOCH_BYTES: u64 = 256 << 20;
 
-/// Returns the decoder jobs of a node with an output, whose decoders are complete as soon as they open. Only
-/// the writes of `written_epochs` finish.
+/// Returns the epochs whose decoders a node without an output opens and closes. Only the writes of `written_epochs` finish.
 fn list_decoder_jobs(
     budget_bytes: u64,
     slice: Option<u32>,
     written_epochs: Range<u64>,
 ) -> (Vec<u64>, Vec<u64>) {
+    let finish_write = |epoch| written_epochs.contains(&epoch).then_some(Ok(()));
+    let (opened_epochs, closed_epochs, _) = run_rebuild(budget_bytes, slice, false, finish_write);
+    (opened_epochs, closed_epochs)
+}
+
+/// Runs a node whose decoders are complete as soon as they open. A write for which `finish_write` returns `None` stays
+/// pending. Returns the opened epochs, the closed epochs, and the number of blocks in the output.
+fn run_rebuild(
+    budget_bytes: u64,
+    slice: Option<u32>,
+    has_output: bool,
+    finish_write: impl Fn(u64) -> Option<Result<(), LocalError>>,
+) -> (Vec<u64>, Vec<u64>, u64) {
     let config = Config {
         is_full_rebuild: true,
         has_seeds: false,
@@ -25,7 +37,10 @@ fn list_decoder_jobs(
     let symbol_count = config.coding.symbol_count;
     let stored = StoredState { slice, ..create_stored_state(EPOCH_COUNT, Inventory::default()) };
     let mut node = Protocol::new(get_clocks(Duration::ZERO), config, stored);
-    let mut events = vec![Event::StreamOpened { stream: StreamId::OUTPUT, heights: 0..EPOCH_COUNT }];
+    let mut events = Vec::from_iter(
+        has_output.then_some(Event::StreamOpened { stream: StreamId::OUTPUT, heights: 0..EPOCH_COUNT }),
+    );
+    let mut output_count = 0;
     let (mut inventory, mut opened_epochs, mut closed_epochs) =
         (Inventory::default(), Vec::new(), Vec::new());
     for now in (0..400).map(|step| get_clocks(STEP * step)) {
@@ -44,20 +59,40 @@ fn list_decoder_jobs(
                     report(Outcome::DecoderClosed(epoch));
                 }
                 Action::Run(Job::Deliver { stream, heights, .. }) => {
+                    output_count = heights.end;
                     report(Outcome::Delivered { stream, next_height: heights.end, result: Ok(()) });
                 }
-                Action::Run(Job::StoreSlice { epoch, .. }) if written_epochs.contains(&epoch) => {
-                    inventory.slice_epochs.insert(epoch..epoch + 1);
-                    inventory.verified_epochs.insert(epoch..epoch + 1);
-                    report(Outcome::InventoryChanged(inventory.clone()));
-                    report(Outcome::SliceStored { epoch, result: Ok(()) });
+                Action::Run(Job::StoreSlice { epoch, .. }) => {
+                    let Some(result) = finish_write(epoch) else { continue };
+                    if result.is_ok() {
+                        inventory.slice_epochs.insert(epoch..epoch + 1);
+                        inventory.verified_epochs.insert(epoch..epoch + 1);
+                        report(Outcome::InventoryChanged(inventory.clone()));
+                    }
+                    report(Outcome::SliceStored { epoch, result });
                 }
                 Action::ReportUnavailable { height, .. } => panic!("height {height} is reported unavailable"),
                 _ => {}
             }
         }
     }
-    (opened_epochs, closed_epochs)
+    (opened_epochs, closed_epochs, output_count)
+}
+
+#[test]
+fn output_does_not_pass_an_epoch_whose_slice_a_crash_would_lose() {
+    for (slice, pending_epoch) in [(None, 0), (Some(0), 0), (Some(0), 5), (Some(0), EPOCH_COUNT)] {
+        let (opened_epochs, _, output_count) =
+            run_rebuild(3 * EPOCH_BYTES, slice, true, |epoch| (epoch != pending_epoch).then_some(Ok(())));
+        assert_eq!(output_count, pending_epoch);
+        assert_eq!(opened_epochs, Vec::from_iter(0..opened_epochs.len() as u64));
+    }
+}
+
+#[test]
+fn output_continues_while_the_writes_of_slices_fail() {
+    let fail_write = |_| Some(Err(LocalError("disk error".into())));
+    assert_eq!(run_rebuild(3 * EPOCH_BYTES, Some(0), true, fail_write).2, EPOCH_COUNT);
 }
 
 #[test]
