@@ -7,9 +7,11 @@
 **Cause.** The store waits for a stream that is about to rebuild the same epoch, to avoid a second download. It also did so for an
 epoch of which it lacked one body, and the stream's lookahead left no memory for it.
 
-**Fix.** The store does not wait with an epoch that is mostly raw.
+**Fix.** The store does not wait with an epoch that is mostly raw. With any other, it waits for a stream only while that is
+fewer epochs away than remain up to the tip. So it never waits with the newest epoch, and a joiner still shares its download.
 
-**Cost.** With little memory, such an epoch may displace a stream's lookahead.
+**Cost.** With little memory, such an epoch may displace a stream's lookahead. A stream that is *n* epochs behind the store may
+download the last *n* again, up to 15.
 
 **Tests.** `nearly_raw_epoch_is_completed_before_a_stream_reaches_it`, and `checks/regressions/stream_starves_new_block.py`.
-`missing_epoch_is_fetched_before_a_stream_reaches_it`, for an epoch with no raw body, is an expected failure.
+`missing_epoch_is_fetched_before_a_stream_reaches_it` covers an epoch with no raw body.

@@ -69,10 +69,11 @@ pub(crate) fn admit_epochs(
     let windows: Vec<StreamWindow> =
         streams.iter_windows(local).filter(|window| !is_postponed(window)).collect();
     // The store waits for a consumer that is about to need the same epoch, or the epoch would be fetched twice.
+    // A stream may delay it by at most the number of epochs up to the tip, which are all that it could fetch twice.
     let is_streamed_soon = |epoch| {
-        windows
-            .iter()
-            .any(|window| (window.is_output || !window.is_slow) && window.whole_epochs.contains(&epoch))
+        windows.iter().filter(|window| window.whole_epochs.contains(&epoch)).any(|window| {
+            window.is_output || !window.is_slow && epoch - window.next_epoch < local.get_epoch_count() - epoch
+        })
     };
     let store_claims = store_epochs.enumerate().map(|(index, epoch)| {
         // No consumer repeats the download of an epoch that is nearly raw, and the node's readiness waits for it.

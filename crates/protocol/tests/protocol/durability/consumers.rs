@@ -68,10 +68,8 @@ fn nearly_raw_epoch_is_completed_before_a_stream_reaches_it() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the new epoch waits for the stream")]
 fn missing_epoch_is_fetched_before_a_stream_reaches_it() {
-    let epochs = mint_last_slice_beside_stream(false);
-    assert_eq!(epochs, create_set(0..EPOCH_COUNT), "known issue: the new epoch waits for the stream");
+    assert_eq!(mint_last_slice_beside_stream(false), create_set(0..EPOCH_COUNT));
 }
 
 /// Streams `streamed_count` of the 32 large blocks that follow 4,000 small ones in an epoch. Returns the heights that
