@@ -10,9 +10,12 @@ observed.
 **Fix.** If only such peers report, the node advertises the local address of its route to a seed, provided that it has
 the peer's scope.
 
-**Cost.** A node behind NAT has no such address. It reports `is_dialable: false`, and its log names `--advertise`.
-That cannot be fixed: only its router and the proxy see its public address, and neither speaks the protocol. It breaks no
-promise, since the node still gets addresses from the seed, and the first peer without a proxy tells it its own.
+A proxy with a public address needed [another fix](public_proxy_isolates_nodes.md).
+
+**Left.** A node behind NAT has no such address. It reports `is_dialable: false`, and its log names `--advertise`. One public
+node in the network is enough: three nodes with forwarded ports learned their addresses from it, and found each other. If all are
+behind NAT, each is isolated once the seed leaves, although one seed should suffice. Only their routers and the proxy see their
+public addresses, so a fix needs a protocol that one of those speaks, such as UPnP or the PROXY protocol.
 
 **Tests.** `nodes_of_a_proxied_seed_advertise_their_source_address` in `peers/tests/reachability.rs`, and
-`checks/regressions/proxied_seed_isolates_nodes.py`.
+`checks/regressions/proxied_seed_isolates_nodes.py`. `proxied_seed_nat_nodes.py` is an expected failure.

@@ -176,8 +176,9 @@ impl Peering {
         }
         self.unresolved_seeds = resolution.unresolved_seeds;
         if !resolution.addresses.is_empty() {
+            self.reachability.is_update_due |= self.reachability.get_address().is_none()
+                || self.reachability.source_ips != resolution.source_ips;
             self.reachability.source_ips = resolution.source_ips;
-            self.reachability.is_update_due |= self.reachability.get_address().is_none();
             self.book.set_seeds(resolution.addresses.into_iter().map(canonicalize_address).collect());
             self.dual_stack_seeds = resolution.dual_stack_seeds;
             self.last_seed_error.take_if(|(address, _)| !self.book.get_seeds().contains(address));

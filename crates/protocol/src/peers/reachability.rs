@@ -41,7 +41,7 @@ pub(super) struct Reachability {
     /// Whether the record is advertised even though dial-backs fail.
     is_advertising_forced: bool,
     record: Option<PeerRecord>,
-    /// The local addresses of this host's routes to the seeds. They apply if no peer observes a usable address.
+    /// The local addresses of this host's routes to the seeds. They apply if peers may observe only a proxy.
     pub source_ips: Vec<IpAddr>,
     /// Whether the record may be out of date.
     pub is_update_due: bool,
@@ -113,6 +113,12 @@ impl Reachability {
         self.get_address().is_some_and(|address| {
             address.is_ipv4() == ip.is_ipv4() && Scope::from_ip(ip) >= Scope::from_ip(address.ip())
         })
+    }
+
+    /// Whether the record has the address of a local interface, which a peer behind a proxy does not observe.
+    fn has_source_address(&self) -> bool {
+        self.fixed_address.is_none()
+            && self.get_address().is_some_and(|address| self.source_ips.contains(&address.ip()))
     }
 
     /// Like `is_dialable`, but already false once a second dial-back has been due with no inbound connection.
@@ -279,6 +285,7 @@ impl Peering {
                 port.retry_at = now + REACHABILITY_CHECK_INTERVAL + MIN_DIAL_BACK_INTERVAL;
             }
         } else if !is_ip_confirmed
+            && !state.has_source_address()
             && outbound.any(|(_, connection)| {
                 state.record.is_none()
                     || (state.is_in_record_network(connection) && !is_behind_proxy(connection))
@@ -349,7 +356,17 @@ impl Peering {
             let mut source_ips = self.reachability.source_ips.iter().copied();
             source_ips.find(|ip| is_accepted(ip) && Scope::from_ip(*ip) == scope)
         };
-        elected.map(|(ip, _)| ip).or(current_ip).or_else(find_source_ip)
+        // A proxy may have a public address too, so one subnet does not overrule a public address of this host.
+        let source_ips = &self.reachability.source_ips;
+        let elected_ip = elected.map(|(ip, voters)| {
+            let is_public = |ip| Scope::from_ip(ip) == Some(Scope::Public);
+            let is_doubtful = voters.len() == 1 && is_public(ip) && !source_ips.contains(&ip);
+            let is_preferred = |source_ip: &IpAddr| {
+                is_doubtful && is_public(*source_ip) && source_ip.is_ipv4() == ip.is_ipv4()
+            };
+            source_ips.iter().copied().find(is_preferred).unwrap_or(ip)
+        });
+        elected_ip.or(current_ip).or_else(find_source_ip)
     }
 }
 

@@ -166,6 +166,27 @@ fn nodes_of_a_proxied_seed_advertise_their_source_address() {
 }
 
 #[test]
+fn nodes_advertise_their_source_address_if_the_proxy_of_their_seed_has_a_public_one() {
+    for proxy_index in [0, 1000] {
+        let mut network = create_network(1);
+        network.nodes[0].rewrite = Some(Box::new(move |message| {
+            if let PeeringMessage::Hello(hello) = message {
+                hello.observed_ip = create_address(proxy_index).ip();
+            }
+        }));
+        for index in 1..=3 {
+            add_node(&mut network, listen_on_wildcard);
+            network.run_for_s(100);
+            let status = get_status(&network, index);
+            assert_eq!(
+                (status.connected_peer_count, status.advertised_address),
+                (index, Some(create_address(index)))
+            );
+        }
+    }
+}
+
+#[test]
 fn public_peer_gets_no_private_record() {
     let mut network = create_network(1);
     let index = add_node(&mut network, |config| config.listen = PRIVATE_ADDRESS.parse().ok());
