@@ -21,5 +21,13 @@ the code: the seed that took over 17 minutes was not recorded.
 With the [deadlines on progress](header_hedge_stall.md) disabled (`TIMEOUT_MARGIN_S` = 1e6), 18 of seeds 0 to 199 fail. With them, the
 cases found [liars_extend_need_timeout](liars_extend_need_timeout.md).
 
-**The sweep seed that timed out** is one of 930000 to 930035, and its number was not recorded. The four cheapest pass with
-`--tick-ms 5 --max-address-count 512`, in 21 CPU minutes. The other 32 were not run again.
+**The sweep seed that timed out** is one of 930000 to 930035, and its number was not recorded. With `--tick-ms 25
+--max-address-count 512`, seven of the smallest ended on 71e0663, and two of them time out. Neither stalls. The timeout is five limits,
+and the limit assumes that joiners share one copy of history perfectly, which they do not.
+
+| Seed | Joiners | Limit, s | Timeout, s | Time for the holders alone, s | At the timeout |
+| --- | --- | --- | --- | --- | --- |
+| 930018 | 13 | 73 | 384 | 763 | The holders' uplinks are 96% busy, and every joiner verifies 2 to 8 MB/s. ddf3207 times out too. |
+| 930024 | 5 | 54 | 304 | 304 | Four joiners are ready, and the fifth has 86% of the blocks. |
+
+Two more seeds did not end in 20 minutes, and the other 27 were not run to their end.
