@@ -49,7 +49,7 @@ A fixed margin of 56 MiB stood for the program and for four queues of 16 to 32 M
 
 | Cause | Fix |
 | --- | --- |
-| An epoch that is decoded on disk had no bound on its requests | Requested bytes are bounded. That also bounds what the kernel can receive, with no `SO_RCVBUF`, which would slow long paths. |
+| An epoch that is decoded on disk had no bound on its requests | Requested bytes are bounded. The kernel's [receive buffers](bugs/peer_socket_buffers.md) follow them. |
 | A cancelled response counted its received bytes, but held its whole buffer | It counts in full. |
 | Free pages stayed resident in slabs of another size or partition | The pool releases them when it grows past its share. |
 | Up to nine threads each read a whole body, and a client could ask for one | Threads take turns with large bodies, which are served only in pieces. |

@@ -18,6 +18,7 @@ use cistern_code::BufferPool;
 use cistern_node::internal::{
     ConnectionHook, RemoteEndpoint, SocketLimits, Transport, TransportConfig, WrappedConnection,
 };
+use cistern_protocol::memory::SocketBufferLimits;
 use cistern_protocol::{Control, Event, Message, Request, RequestId};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::io::AsyncWrite;
@@ -76,6 +77,7 @@ fn bind_transport(pool: BufferPool, connection_hook: Option<Arc<dyn ConnectionHo
         listen: (Ipv4Addr::LOCALHOST, 0).into(),
         secret_key: rand::random(),
         socket_limits: SocketLimits::acquire(),
+        buffer_limits: SocketBufferLimits::new(1 << 30, 2000),
         upload_limit: None,
         download_limit: None,
         connection_hook,

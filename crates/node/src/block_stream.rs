@@ -14,7 +14,7 @@ use crate::executor::BlockReceiver;
 use crate::handle::{Command, NodeStopped};
 
 /// Why a block stream did not start, or ended early.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StreamError {
     /// The stream does not follow the tip, and its first block has no certified header yet.
     #[error("height {height} is above the known tip; the next height is {next_height}")]
@@ -29,6 +29,14 @@ pub enum StreamError {
     Unavailable {
         /// The first block that is missing.
         height: u64,
+    },
+    /// A lasting fault of this host, such as a full disk, keeps the node from fetching or delivering a block.
+    #[error("a fault of this host withholds the block at height {height}: {cause}")]
+    LocalFault {
+        /// The first block that is missing.
+        height: u64,
+        /// The fault, as in the status's `local_error`.
+        cause: String,
     },
     /// The node has as many open streams, or reads of one block, as it admits.
     #[error("the limit of {max_count} open {kind} is reached; try again later")]

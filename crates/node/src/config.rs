@@ -169,6 +169,7 @@ impl NodeConfig {
             listen,
             secret_key,
             socket_limits,
+            buffer_limits: self.get_memory_budget().buffer_limits,
             upload_limit,
             download_limit,
             connection_hook,

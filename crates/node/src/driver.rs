@@ -262,6 +262,7 @@ impl Driver {
                 Action::Send { connection, message } => transport.send_message(connection, message),
                 Action::Request { connection, id, request, max_payload_bytes } => {
                     transport.send_request(connection, id, request, max_payload_bytes);
+                    transport.add_reservation(connection, id, self.node.protocol.get_reserved_bytes(id));
                 }
                 Action::Run(job) if self.halt.is_some() && !matches!(job, Job::Serve { .. }) => {}
                 Action::Halt(_) if self.halt.is_some() => {}
@@ -270,6 +271,9 @@ impl Driver {
                 Action::Run(job) => self.node.executor.run_job(job),
                 Action::ReportUnavailable { stream, height } => {
                     self.close_stream(stream, Err(StreamError::Unavailable { height }));
+                }
+                Action::ReportLocalFault { stream, height, error } => {
+                    self.close_stream(stream, Err(StreamError::LocalFault { height, cause: error.0 }));
                 }
                 Action::Halt(cause) => return ControlFlow::Break(Err(NodeError::Fatal(cause))),
             }

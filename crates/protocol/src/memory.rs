@@ -8,6 +8,9 @@ pub const DEFAULT_MEMORY_LIMIT_BYTES: u64 = 1 << 30;
 /// The least memory limit on any network.
 pub const MIN_MEMORY_LIMIT_BYTES: u64 = 64 << 20;
 
+/// The least receive buffer of a connection.
+pub const MIN_IDLE_RECEIVE_BYTES: u64 = 8 << 10;
+
 /// The most decoders that a rebuild has open.
 pub(crate) const MAX_OPEN_EPOCHS: usize = 16;
 
@@ -56,6 +59,36 @@ impl PayloadLimits {
     }
 }
 
+/// The bounds on the bytes that wait in peer sockets, or for them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SocketBufferLimits {
+    /// The receive buffer of a connection on which no response is expected.
+    pub idle_receive_bytes: u64,
+    /// What all connections together get for responses, beyond the memory that their requests have reserved.
+    pub spare_receive_bytes: u64,
+    /// The sockets that wait to be accepted.
+    pub backlog_count: u32,
+    /// The kernel takes no more from the node while a socket has this much unsent. A payload thus counts as sent at
+    /// about the link's pace, and a control frame waits behind little data.
+    pub unsent_bytes: u32,
+    /// The control frames of all connections that their sockets have not taken.
+    pub queued_control_bytes: u64,
+}
+
+impl SocketBufferLimits {
+    /// Divides `socket_bytes` among `connection_count` connections.
+    pub fn new(socket_bytes: u64, connection_count: u64) -> Self {
+        Self {
+            idle_receive_bytes: (socket_bytes / 2 / connection_count).clamp(MIN_IDLE_RECEIVE_BYTES, 64 << 10),
+            spare_receive_bytes: socket_bytes / 4,
+            // A mass join waits there while handshakes are at their cap.
+            backlog_count: (socket_bytes / MIN_IDLE_RECEIVE_BYTES).clamp(256, 4096) as u32,
+            unsent_bytes: (socket_bytes / 256).clamp(16 << 10, 64 << 10) as u32,
+            queued_control_bytes: (socket_bytes / 4).max(4 << 20),
+        }
+    }
+}
+
 /// The parts of one memory limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct MemoryBudget {
@@ -65,6 +98,8 @@ pub struct MemoryBudget {
     pub read_bytes: u64,
     /// Payloads in transit.
     pub payload_limits: PayloadLimits,
+    /// The buffers of peer sockets.
+    pub buffer_limits: SocketBufferLimits,
     /// The size of the buffer pool and of unread responses above which the pool keeps no unused page.
     pub pool_bytes: u64,
     /// Inbound and outbound connections together.
@@ -97,6 +132,7 @@ impl MemoryBudget {
                 requested_bytes: decode_bytes + read_bytes + body_bytes,
                 ..payload_limits
             },
+            buffer_limits: SocketBufferLimits::new(socket_bytes, connection_count),
             pool_bytes: decode_bytes + reserved_bytes + rounding_bytes + socket_bytes / 2,
             connection_count: connection_count as usize,
         }

@@ -279,7 +279,9 @@ impl Node {
                     }
                     Action::Run(job) => process.executor.queue_job(&world.chain, now_ns, max_delay_ns, job),
                     // The node's own output waits for an unavailable block.
-                    Action::ReportUnavailable { .. } => context.counters[Counter::UnavailableBlockCount] += 1,
+                    Action::ReportUnavailable { .. } | Action::ReportLocalFault { .. } => {
+                        context.counters[Counter::UnavailableBlockCount] += 1
+                    }
                     Action::Halt(cause) => observer.record_finding(ViolationKind::UnexpectedExit, cause),
                 }
             }

@@ -35,6 +35,9 @@ const MEMORY_LIMIT_BYTES_PER_CONNECTION: u64 = 400 << 10;
 /// The kernel takes no more of a response while this much is unsent. It would otherwise hold up to 4 MB for each client
 /// that does not read.
 const MAX_UNSENT_BYTES: u32 = 32 << 10;
+/// The receive buffers of all connections have one part in this many of the memory limit. The kernel would otherwise
+/// grow each to several MB, which an upload fills while it waits for space.
+const RECEIVE_MEMORY_DIVISOR: u64 = 16;
 /// One connection in this many is never used for reading blocks.
 const RESERVED_DIVISOR: usize = 8;
 /// A connection is replaced only after it has been inactive for this long.
@@ -114,6 +117,11 @@ pub(super) async fn serve_connections(
         .min(memory_limit_bytes / MEMORY_LIMIT_BYTES_PER_CONNECTION)
         .clamp(2, MAX_CONNECTION_COUNT as u64) as usize;
     let reader_slots = Arc::new(Semaphore::new(max_count - max_count.div_ceil(RESERVED_DIVISOR)));
+    // Connections inherit the size, which the kernel doubles.
+    let buffer_bytes = (memory_limit_bytes / RECEIVE_MEMORY_DIVISOR / max_count as u64).min(8 << 20);
+    if let Err(error) = SockRef::from(&listener).set_recv_buffer_size(buffer_bytes as usize / 2) {
+        tracing::debug!(%error, "cannot set SO_RCVBUF on the API's listener");
+    }
     let mut tasks = JoinSet::new();
     let mut connections: Vec<(Connection, AbortHandle)> = Vec::new();
     loop {

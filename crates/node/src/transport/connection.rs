@@ -5,12 +5,14 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use cistern_code::BufferPool;
-use cistern_protocol::{ConnectionId, Event, Message, RequestId};
+use cistern_protocol::peers::PeeringMessage;
+use cistern_protocol::{ConnectionId, Control, Event, Message, RequestId};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, timeout};
 
 use super::interceptor::Interceptor;
-use super::reader::Reader;
+use super::reader::{Reader, get_socket};
+use super::receive_buffer::ReceiveBuffer;
 use super::tls::Session;
 use super::writer::{Completion, Writer};
 use super::{ConnectionError, SharedIo};
@@ -29,6 +31,7 @@ pub(super) struct Connection {
     id: ConnectionId,
     stream: Box<dyn ByteStream>,
     reader: Reader,
+    receive_buffer: ReceiveBuffer,
     writer: Writer,
     interceptor: Option<Interceptor>,
     /// Gives the connection a turn.
@@ -45,6 +48,7 @@ impl Connection {
         wrapped: WrappedConnection,
         session: Session,
         pool: BufferPool,
+        receive_buffer: ReceiveBuffer,
         waker: Waker,
     ) -> Self {
         waker.wake_by_ref();
@@ -52,6 +56,7 @@ impl Connection {
             id,
             stream: wrapped.stream,
             reader: Reader::new(session.receive_key, session.received_bytes, pool),
+            receive_buffer,
             writer: Writer::new(session.send_key),
             interceptor: wrapped.message_hook.map(|hook| Interceptor::new(hook, session.peer)),
             waker,
@@ -65,7 +70,17 @@ impl Connection {
         self.reader.decoder.expect_response(id, max_payload_bytes);
     }
 
+    pub(super) fn add_reservation(&mut self, id: RequestId, byte_count: u64) {
+        self.receive_buffer.reservations.push((id, byte_count));
+    }
+
+    pub(super) fn count_control_bytes(&self) -> u64 {
+        self.writer.count_control_bytes() as u64
+    }
+
     pub(super) fn queue_message(&mut self, message: Message) -> Result<(), ConnectionError> {
+        self.receive_buffer.expects_records |=
+            matches!(message, Message::Control(Control::Peering(PeeringMessage::Query { .. })));
         if let Some(interceptor) = &mut self.interceptor {
             interceptor.intercept_outbound(message);
             return Ok(());
@@ -109,9 +124,11 @@ impl Connection {
             interceptor.run_hook(context, &mut self.writer, &mut self.reader.decoder, drop)?;
         }
         let final_records = self.writer.seal_final_records(shared)?;
-        let (mut stream, counters) = (self.stream, shared.counters.clone());
+        let (mut stream, receive_buffer) = (self.stream, self.receive_buffer);
+        let counters = shared.counters.clone();
         let max_discarded_bytes = shared.download_limit.reserve_bytes(MAX_LIMITED_DISCARD_BYTES);
         let linger = async move {
+            let _receive_buffer = receive_buffer;
             stream.write_all(&final_records).await?;
             counters.add_uploaded(final_records.len());
             stream.shutdown().await?;
@@ -137,6 +154,8 @@ impl Connection {
     ) -> Result<usize, ConnectionError> {
         let context = &mut Context::from_waker(&self.waker);
         let handle_message = |message| {
+            self.receive_buffer.expects_records &=
+                !matches!(message, Message::Control(Control::Peering(PeeringMessage::Records { .. })));
             if self.interceptor.as_mut().is_none_or(|interceptor| interceptor.observe_inbound(&message)) {
                 events.push(Event::Received { connection: self.id, message });
             }
@@ -181,6 +200,12 @@ impl Connection {
                 &mut self.reader.decoder,
                 &mut handle_completion,
             )?;
+        }
+        match get_socket(&*self.stream) {
+            Some(socket) => {
+                self.receive_buffer.resize_buffer(socket, &shared.receive_budget, &self.reader.decoder)?
+            }
+            None => self.receive_buffer.reservations.clear(),
         }
         match self.writer.poll_write(context, &mut *self.stream, shared, handle_completion)? {
             Poll::Ready(written_bytes @ 1..) => {

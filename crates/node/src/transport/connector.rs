@@ -15,6 +15,7 @@ use tokio::time::{Instant, timeout};
 use super::counters::TrafficCounters;
 use super::descriptors::SocketLimits;
 use super::rate_limit::Pause;
+use super::receive_buffer::lock_buffer;
 use super::tls::{Session, TlsEndpoint};
 use super::{TransportConfig, socket};
 use crate::hooks::{ConnectionHook, RemoteEndpoint, WrappedConnection};
@@ -46,6 +47,7 @@ pub(super) struct Attempt {
 /// What each handshake task needs.
 struct Handshaker {
     tls: TlsEndpoint,
+    max_unsent_bytes: u32,
     hook: Option<Arc<dyn ConnectionHook>>,
     counters: Arc<TrafficCounters>,
 }
@@ -56,10 +58,14 @@ impl Handshaker {
         stream: TcpStream,
         remote: RemoteEndpoint,
     ) -> io::Result<(WrappedConnection, Session)> {
-        socket::configure_stream(&stream)?;
+        socket::configure_stream(&stream, self.max_unsent_bytes)?;
         let mut wrapped = match &self.hook {
             Some(hook) => hook.wrap_connection(stream, remote)?,
-            None => WrappedConnection { stream: Box::new(stream), message_hook: None },
+            // The transport cannot resize the buffer of a socket that a hook has wrapped.
+            None => {
+                lock_buffer(&stream);
+                WrappedConnection { stream: Box::new(stream), message_hook: None }
+            }
         };
         let handshake = self.tls.run_handshake(&mut *wrapped.stream, remote, &self.counters);
         let session = run_with_timeout("TLS handshake", HANDSHAKE_TIMEOUT, handshake).await?;
@@ -92,13 +98,18 @@ pub(super) struct Connector {
 
 impl Connector {
     pub(super) fn bind(config: &TransportConfig, counters: Arc<TrafficCounters>) -> io::Result<Self> {
-        let listener = socket::bind_listener(config.listen)?;
+        let listener = socket::bind_listener(config.listen, config.buffer_limits.backlog_count)?;
         let tls = TlsEndpoint::new(&config.secret_key).map_err(io::Error::other)?;
         Ok(Self {
             listen_address: listener.local_addr()?,
             listener,
             limits: config.socket_limits,
-            handshaker: Arc::new(Handshaker { tls, hook: config.connection_hook.clone(), counters }),
+            handshaker: Arc::new(Handshaker {
+                tls,
+                max_unsent_bytes: config.buffer_limits.unsent_bytes,
+                hook: config.connection_hook.clone(),
+                counters,
+            }),
             attempts: JoinSet::new(),
             inbound: VecDeque::new(),
             eviction_pause: Pause::default(),

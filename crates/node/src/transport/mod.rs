@@ -13,12 +13,14 @@ mod interceptor;
 mod rate_limit;
 mod reader;
 mod ready_queue;
+mod receive_buffer;
 mod record;
 mod socket;
 mod tls;
 mod wake_threshold;
 mod writer;
 
+use std::collections::BinaryHeap;
 use std::io;
 use std::net::SocketAddr;
 use std::num::NonZeroU64;
@@ -26,6 +28,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use cistern_code::BufferPool;
+use cistern_protocol::memory::SocketBufferLimits;
 use cistern_protocol::wire::WireError;
 use cistern_protocol::{ConnectionId, Control, DialFailure, Event, Message, OpenMethod, Request, RequestId};
 use memmap2::MmapMut;
@@ -39,6 +42,7 @@ pub use self::descriptors::SocketLimits;
 pub use self::interceptor::MessageSender;
 use self::rate_limit::RateLimit;
 use self::ready_queue::ReadyQueue;
+use self::receive_buffer::ReceiveBudget;
 use self::record::RecordError;
 pub use self::tls::TlsEndpoint;
 use self::writer::MAX_QUEUED_CONTROL_BYTES;
@@ -61,6 +65,8 @@ pub struct TransportConfig {
     pub secret_key: [u8; 32],
     /// The caps on open sockets.
     pub socket_limits: SocketLimits,
+    /// The bounds on the bytes that wait in sockets, or for them.
+    pub buffer_limits: SocketBufferLimits,
     /// The bound on bytes written per second.
     pub upload_limit: Option<NonZeroU64>,
     /// The bound on bytes read per second.
@@ -76,6 +82,12 @@ enum ConnectionError {
     Closed,
     #[error("the peer left more than {MAX_QUEUED_CONTROL_BYTES} bytes of control frames unread")]
     NotReading,
+    #[error("unread control frames exceed {0} bytes in total, and this peer has left the most")]
+    LongestQueue(u64),
+    #[error(
+        "the peer has sent {0} bytes beyond its receive buffer, and the memory for such bytes is used up"
+    )]
+    UnrequestedBytes(u64),
     #[error(transparent)]
     Io(#[from] io::Error),
     #[error(transparent)]
@@ -91,6 +103,7 @@ struct SharedIo {
     ciphertext: MmapMut,
     upload_limit: RateLimit,
     download_limit: RateLimit,
+    receive_budget: ReceiveBudget,
     counters: Arc<TrafficCounters>,
 }
 
@@ -103,6 +116,9 @@ pub struct Transport {
     /// The connections that were given messages since the last poll. They write before any turn, so that a
     /// request does not wait for a round of reads.
     unflushed: Vec<ConnectionId>,
+    /// At least the control frames of all connections that are not written yet.
+    queued_control_bytes: u64,
+    max_queued_control_bytes: u64,
     events: Vec<Event>,
     shared: SharedIo,
     pool: BufferPool,
@@ -119,11 +135,14 @@ impl Transport {
             closing: JoinSet::new(),
             ready: Arc::default(),
             unflushed: Vec::new(),
+            queued_control_bytes: 0,
+            max_queued_control_bytes: config.buffer_limits.queued_control_bytes,
             events: Vec::new(),
             shared: SharedIo {
                 ciphertext: MmapMut::map_anon(writer::MAX_WRITE_BYTES)?,
                 upload_limit: RateLimit::new(config.upload_limit),
                 download_limit: RateLimit::new(config.download_limit),
+                receive_budget: ReceiveBudget::new(config.buffer_limits),
                 counters,
             },
             pool,
@@ -141,6 +160,14 @@ impl Transport {
         &self.shared.counters
     }
 
+    /// Lets the receive buffer hold `byte_count` of the response to a request that was just sent, since the caller has
+    /// reserved that much memory for it.
+    pub fn add_reservation(&mut self, id: ConnectionId, request_id: RequestId, byte_count: u64) {
+        if let Some(connection) = self.connections.get_mut(&id) {
+            connection.add_reservation(request_id, byte_count);
+        }
+    }
+
     /// Connects to `address`. [`Event::Connected`] or [`Event::DialFailed`] follows.
     pub fn dial(&mut self, address: SocketAddr) {
         self.connector.dial(address, None, self.get_socket_count());
@@ -154,8 +181,12 @@ impl Transport {
     /// Queues `message`, unless the connection has ended. [`Event::DataSent`] follows for data.
     pub fn send_message(&mut self, id: ConnectionId, message: Message) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
+        let previous_bytes = connection.count_control_bytes();
         match connection.queue_message(message) {
-            Ok(()) => self.unflushed.push(id),
+            Ok(()) => {
+                self.queued_control_bytes += connection.count_control_bytes() - previous_bytes;
+                self.unflushed.push(id);
+            }
             Err(error) => self.abort_connection(id, &error),
         }
     }
@@ -190,6 +221,7 @@ impl Transport {
     /// since that is when the runtime learns which sockets are ready.
     pub fn poll_events(&mut self, context: &mut Context<'_>) -> Poll<Vec<Event>> {
         self.flush_queues();
+        self.limit_control_queues();
         self.run_turns();
         self.shared.download_limit.wake_waiters(context);
         while let Poll::Ready(Some(_)) = self.closing.poll_join_next(context) {}
@@ -222,6 +254,23 @@ impl Transport {
             {
                 self.abort_connection(id, &error);
             }
+        }
+    }
+
+    /// Disconnects the peers that leave the most control frames unread, until half of the limit is free.
+    fn limit_control_queues(&mut self) {
+        let max_bytes = self.max_queued_control_bytes;
+        if self.queued_control_bytes <= max_bytes {
+            return;
+        }
+        let queues = self.connections.iter().map(|(&id, connection)| (connection.count_control_bytes(), id));
+        let mut queues = BinaryHeap::from_iter(queues.filter(|queue| queue.0 > 0));
+        self.queued_control_bytes = queues.iter().map(|queue| queue.0).sum();
+        while self.queued_control_bytes > max_bytes / 2
+            && let Some((byte_count, id)) = queues.pop()
+        {
+            self.queued_control_bytes -= byte_count;
+            self.abort_connection(id, &ConnectionError::LongestQueue(max_bytes / 2));
         }
     }
 
@@ -259,7 +308,10 @@ impl Transport {
                     false => Event::Connected { connection: id, key: session.peer, address, is_outbound },
                 });
                 let waker = self.ready.create_waker(id);
-                self.connections.insert(id, Connection::new(id, wrapped, session, self.pool.clone(), waker));
+                let receive_buffer = self.shared.receive_budget.create_buffer();
+                let connection =
+                    Connection::new(id, wrapped, session, self.pool.clone(), receive_buffer, waker);
+                self.connections.insert(id, connection);
             }
             Err(error) if is_introduced => tracing::debug!(%address, "introduced peer not reached: {error}"),
             Err(error) if is_outbound => {

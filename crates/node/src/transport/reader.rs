@@ -116,6 +116,6 @@ impl Reader {
 }
 
 /// Returns `None` if a hook wrapped the socket, since the wrapper may hold bytes that the kernel does not see.
-fn get_socket(stream: &dyn ByteStream) -> Option<&TcpStream> {
+pub(super) fn get_socket(stream: &dyn ByteStream) -> Option<&TcpStream> {
     (stream as &dyn Any).downcast_ref()
 }

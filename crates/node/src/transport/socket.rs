@@ -9,18 +9,13 @@ use libc::c_int;
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
-/// Holds the connections of a mass join while handshakes are at their cap. The kernel may lower it.
-const LISTEN_BACKLOG: u32 = 4096;
-
-/// The kernel takes no more from the node while this much is unsent. A payload thus counts as sent at about
-/// the link's pace, and a control frame waits behind little data.
-const MAX_UNSENT_BYTES: u32 = 64 << 10;
+use super::receive_buffer::prepare_buffer;
 
 /// The kernel ends a connection whose peer acknowledges or accepts nothing for this long.
 const SEND_STALL_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Listens on `address`. An unspecified IPv6 address also accepts IPv4.
-pub(super) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+pub(super) fn bind_listener(address: SocketAddr, backlog_count: u32) -> io::Result<TcpListener> {
     let socket = create_socket(address)?;
     // A restarted node must not wait for its old connections to leave TIME_WAIT.
     socket.set_reuseaddr(true)?;
@@ -28,7 +23,7 @@ pub(super) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
         SockRef::from(&socket).set_only_v6(false)?;
     }
     socket.bind(address)?;
-    let listener = socket.listen(LISTEN_BACKLOG)?;
+    let listener = socket.listen(backlog_count)?;
     // A simultaneous open shares the port. The option is set after `bind`, so a second node on the port still fails.
     SockRef::from(&listener).set_reuse_port(true)?;
     Ok(listener)
@@ -79,15 +74,17 @@ pub(super) fn set_integer_option(
     if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
-pub(super) fn configure_stream(stream: &TcpStream) -> io::Result<()> {
+pub(super) fn configure_stream(stream: &TcpStream, max_unsent_bytes: u32) -> io::Result<()> {
     let socket = SockRef::from(stream);
     socket.set_tcp_nodelay(true)?;
-    socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
+    socket.set_tcp_notsent_lowat(max_unsent_bytes)?;
     socket.set_tcp_user_timeout(Some(SEND_STALL_TIMEOUT))
 }
 
 fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
-    if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    prepare_buffer(&socket);
+    Ok(socket)
 }
 
 #[cfg(test)]
@@ -96,13 +93,13 @@ mod tests {
 
     #[tokio::test]
     async fn listening_port_is_shared_with_a_simultaneous_open_but_not_with_a_second_listener() {
-        let [local, remote] = [(); 2].map(|()| bind_listener(([127, 0, 0, 2], 0).into()).unwrap());
+        let [local, remote] = [(); 2].map(|()| bind_listener(([127, 0, 0, 2], 0).into(), 8).unwrap());
         let listen_address = local.local_addr().unwrap();
         let _stream = connect(remote.local_addr().unwrap(), listen_address, true).await.unwrap();
         assert_eq!(remote.accept().await.unwrap().1, listen_address);
-        assert_eq!(bind_listener(listen_address).unwrap_err().kind(), io::ErrorKind::AddrInUse);
+        assert_eq!(bind_listener(listen_address, 8).unwrap_err().kind(), io::ErrorKind::AddrInUse);
         drop(local);
-        bind_listener(listen_address).unwrap();
+        bind_listener(listen_address, 8).unwrap();
     }
 
     #[test]

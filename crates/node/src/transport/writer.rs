@@ -50,6 +50,8 @@ pub(super) struct Writer {
     payloads: VecDeque<QueuedPayload>,
     /// Records that the stream has not accepted yet. It has no allocation while it is empty.
     unwritten: VecDeque<u8>,
+    /// The size of the control frames in the batch that `unwritten` is the rest of.
+    unwritten_control_bytes: usize,
     /// The completions of the messages that end in `unwritten`.
     unwritten_completions: Vec<Completion>,
     /// The completions of the messages in `frames`.
@@ -67,6 +69,7 @@ impl Writer {
             frames: Vec::new(),
             payloads: VecDeque::new(),
             unwritten: VecDeque::new(),
+            unwritten_control_bytes: 0,
             unwritten_completions: Vec::new(),
             frame_completions: Vec::new(),
             part_bytes: INITIAL_PART_BYTES,
@@ -94,6 +97,11 @@ impl Writer {
             }
         }
         Ok(())
+    }
+
+    /// Returns the memory of the control frames that the stream has not accepted.
+    pub(super) fn count_control_bytes(&self) -> usize {
+        self.frames.len() + self.unwritten_control_bytes.min(self.unwritten.capacity())
     }
 
     /// The payload that is being written, and about how many of its bytes the stream has accepted.
@@ -148,6 +156,7 @@ impl Writer {
         shared: &mut SharedIo,
     ) -> Result<usize, ConnectionError> {
         let mut frames = std::mem::take(&mut self.frames);
+        self.unwritten_control_bytes = frames.len();
         self.unwritten_completions.append(&mut self.frame_completions);
         let mut part: &[u8] = &[];
         let mut is_last_part = false;

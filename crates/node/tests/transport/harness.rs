@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use cistern_code::{Buffer, BufferPool};
 use cistern_node::internal::{SocketLimits, TlsEndpoint, Transport, TransportConfig};
+use cistern_protocol::memory::SocketBufferLimits;
 use cistern_protocol::{ConnectionId, Control, Event, Message, Request, RequestId, wire};
 use rustls::pki_types::ServerName;
 use tokio::net::TcpStream;
@@ -30,6 +31,7 @@ pub fn create_config(key_byte: u8) -> TransportConfig {
         listen: (Ipv4Addr::new(127, 0, 0, key_byte), 0).into(),
         secret_key: [key_byte; 32],
         socket_limits: SocketLimits::from_descriptor_limit(1024),
+        buffer_limits: SocketBufferLimits::new(40 << 20, 2000),
         upload_limit: None,
         download_limit: None,
         connection_hook: None,

@@ -114,6 +114,22 @@ async fn peer_that_never_reads_is_disconnected() {
 }
 
 #[tokio::test]
+async fn peers_that_never_read_share_one_limit_on_queued_control_frames() {
+    let mut config = create_config(2);
+    config.buffer_limits.queued_control_bytes = 100_000;
+    let mut node = Endpoint::bind(&config);
+    let _peers = [node.connect_raw_peer().await, node.connect_raw_peer().await];
+    // Of one large write, a new socket takes at most its initial send buffer.
+    for _ in 0..25 {
+        let message = Control::Peering(PeeringMessage::Goodbye("x".repeat(10_000)));
+        node.transport.send_message(CONNECTION, Message::Control(message));
+    }
+    node.transport.send_message(ConnectionId(1), create_cancel(1));
+    node.run_ready_batch().await;
+    assert!(matches!(node.events.make_contiguous(), [Event::Disconnected(CONNECTION)]), "{:?}", node.events);
+}
+
+#[tokio::test]
 async fn control_flood_does_not_starve_another_connection() {
     const FLOOD_FRAME_COUNT: usize = 1_000_000;
     let mut node = Endpoint::bind(&create_config(2));

@@ -3,6 +3,7 @@
 pub(crate) mod admission;
 pub(crate) mod availability;
 pub(crate) mod certificates;
+mod fault_watch;
 pub(crate) mod manifests;
 pub(crate) mod reads;
 pub(crate) mod rebuild;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use super::availability::{FetchState, UnavailableWatch};
 use super::certificates::{CertificateWait, Certificates, Consumer};
+use super::fault_watch::FaultWatch;
 use super::reads::Reads;
 use super::rebuild::{MAX_OPEN_EPOCHS, Rebuild};
 use super::slices::SliceKeeper;
@@ -59,6 +60,7 @@ struct Stream {
     retry_at: Duration,
     watch: UnavailableWatch,
     reported_height: Option<u64>,
+    fault_watch: FaultWatch,
 }
 
 impl Stream {
@@ -257,10 +259,13 @@ impl Streams {
         let Some(stream) = self.0.get_mut(&id) else { return };
         let was_pruned = stream.delivery.take().is_some_and(|(_, origin)| origin == BlockOrigin::Raw)
             && !context.local.get_inventory().raw_heights.contains(&next_height);
-        stream.heights.start = next_height;
+        if std::mem::replace(&mut stream.heights.start, next_height) != next_height {
+            stream.fault_watch = FaultWatch::default();
+        }
         if let Err(error) = result
             && !was_pruned
         {
+            stream.fault_watch.record_failure(context.get_time(), &error);
             stream.retry_at = context.record_local_error(error);
         }
     }
@@ -324,6 +329,36 @@ impl Streams {
             stream.delivery = Some((context.get_time(), origin));
             let certified_heights = certificates.list_certified_heights(context, heights.clone());
             context.actions.run_job(Job::Deliver { stream: id, heights, origin, certified_heights });
+        }
+    }
+
+    /// Reports each stream whose next block a lasting fault of this host withholds. The node's own output waits.
+    pub(crate) fn report_local_faults(
+        &mut self,
+        context: &mut Context,
+        rebuild: &mut Rebuild,
+        reads: &mut Reads,
+    ) {
+        let now = context.get_time();
+        let failures = Vec::from_iter(rebuild.epoch_failures.drain(..).chain(reads.epoch_failures.drain(..)));
+        for (&id, stream) in self.0.iter_mut().filter(|entry| *entry.0 != StreamId::OUTPUT) {
+            let (local, height) = (&context.local, stream.heights.start);
+            let epoch = local.find_epoch(height);
+            let is_waiting =
+                stream.delivery.is_none() && height < stream.heights.end.min(local.get_next_height());
+            for (_, error) in failures.iter().filter(|failure| is_waiting && failure.0 == epoch) {
+                stream.fault_watch.record_failure(now, error);
+            }
+            let is_rebuilt = rebuild.has_fetch(epoch)
+                && !rebuild.is_complete(epoch)
+                && rebuild.get_stall_time(now, epoch).is_none();
+            let is_read = stream.unreadable_epoch != Some(epoch) && reads.has_fetch(epoch);
+            let is_idle = is_waiting && !is_rebuilt && !is_read;
+            stream.fault_watch.update_idle_time(now, context.get_local_error(now).filter(|_| is_idle));
+            if let Some(error) = stream.fault_watch.error.take() {
+                stream.fault_watch = FaultWatch::default();
+                context.actions.push(Action::ReportLocalFault { stream: id, height, error });
+            }
         }
     }
 

@@ -40,7 +40,7 @@ use crate::sync::needs::Needs;
 use crate::sync::readiness::Readiness;
 use crate::sync::{BodyFetcher, Claims, LoadMonitor};
 use crate::wire::event::{Action, Actions};
-use crate::wire::ids::Now;
+use crate::wire::ids::{Now, RequestId};
 use crate::wire::message::Load;
 
 /// The time between deadline checks is half a typical latency, within these bounds.
@@ -178,6 +178,11 @@ impl Protocol {
         self.context.requests.unstarted_bytes
     }
 
+    /// The memory that the pending request `id` has reserved for its response. It may be an estimate of that size.
+    pub fn get_reserved_bytes(&self, id: RequestId) -> u64 {
+        self.context.requests.get(id).map_or(0, |pending| pending.byte_count)
+    }
+
     fn get_next_tick(&self) -> Duration {
         let is_joining = !self.manifests.join.get_deferred_epochs().is_empty();
         if self.context.requests.is_empty()
@@ -296,6 +301,7 @@ impl Protocol {
         self.announcer.poll(context);
         if is_review_due {
             self.watch_unavailable_blocks();
+            self.streams.report_local_faults(&mut self.context, &mut self.rebuild, &mut self.reads);
             self.refuse_unrepairable_output();
             let need = self.get_peer_need();
             let is_discovery_limited =

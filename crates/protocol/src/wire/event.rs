@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 
 use super::ids::{ConnectionId, PeerKey, RequestId, StreamId};
-use super::job::{Job, Outcome};
+use super::job::{Job, LocalError, Outcome};
 use super::message::{Control, Message, Request};
 use super::seeds::SeedResolution;
 
@@ -165,6 +165,15 @@ pub enum Action {
         stream: StreamId,
         /// The first block that it cannot get.
         height: u64,
+    },
+    /// A lasting fault of this host withholds the next block of a stream other than the node's own output.
+    ReportLocalFault {
+        /// The consumer that waits.
+        stream: StreamId,
+        /// The first block that it cannot get.
+        height: u64,
+        /// The fault.
+        error: LocalError,
     },
     /// Stop the node with this error: two certified headers conflict.
     Halt(String),

@@ -113,7 +113,7 @@ struct PartialPayload {
 /// at most one incomplete control frame.
 pub struct FrameDecoder {
     pool: BufferPool,
-    /// The payload limit of each request that has no response yet. It is never iterated.
+    /// The payload limit of each request that has no response yet. Its order is never used.
     outstanding: FxHashMap<RequestId, u64>,
     /// The start of a frame that the input ended in. It never holds payload bytes.
     partial_frame: Vec<u8>,
@@ -144,6 +144,11 @@ impl FrameDecoder {
     /// Returns how many bytes of the payload in transit have not arrived, or 0 if there is none.
     pub fn get_missing_payload_bytes(&self) -> usize {
         self.payload.as_ref().map_or(0, |payload| payload.buffer.len() - payload.received_bytes)
+    }
+
+    /// Returns the summed payload limits of the outstanding requests.
+    pub fn count_outstanding_bytes(&self) -> u64 {
+        self.outstanding.values().copied().fold(0, u64::saturating_add)
     }
 
     /// Returns how many of the next bytes of the stream belong to a data part.

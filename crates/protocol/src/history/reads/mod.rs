@@ -46,6 +46,8 @@ pub(crate) struct Reads {
     /// The bytes requested in the epoch of a repair, until the repair takes them.
     pub(crate) repair_bytes: u64,
     pub(crate) is_active: bool,
+    /// The epochs in which a job has failed, until the streams take them.
+    pub(crate) epoch_failures: Vec<(u64, LocalError)>,
 }
 
 impl Reads {
@@ -55,6 +57,10 @@ impl Reads {
         let chunk = session.map.limit_heights(heights, CHUNK_BYTES);
         let is_cached = session.map.iter_symbols(&chunk).all(|symbol| session.symbols.contains_key(&symbol));
         is_cached.then_some(chunk)
+    }
+
+    pub(crate) fn has_fetch(&self, epoch: u64) -> bool {
+        self.sessions.get(&epoch).is_some_and(|session| session.fetch.is_some())
     }
 
     /// Ends a request, with `payload` if it was answered.
@@ -77,7 +83,7 @@ impl Reads {
                             .insert(epoch, PeelSession::new(epoch, context.create_graph(summary), map));
                     }
                     (Ok(_), None) => context.actions.run_job(Job::Read(ReadJob::Close(epoch))),
-                    (Err(error), _) => context.pause_requester(Requester::Reads, error),
+                    (Err(error), _) => self.handle_failure(context, epoch, error),
                 }
             }
             ReadOutcome::Resolved { step, result } => self.handle_resolved(context, step, result),
@@ -99,10 +105,15 @@ impl Reads {
             (Ok(false), Some(source)) => context.ban_droplet_sender(source, epoch, droplet),
             (Ok(false), None) => {
                 let error = LocalError(format!("the stored droplet ({droplet}) of epoch {epoch} is false"));
-                context.pause_requester(Requester::Reads, error);
+                self.handle_failure(context, epoch, error);
             }
-            (Err(error), _) => context.pause_requester(Requester::Reads, error),
+            (Err(error), _) => self.handle_failure(context, epoch, error),
         }
+    }
+
+    fn handle_failure(&mut self, context: &mut Context, epoch: u64, error: LocalError) {
+        self.epoch_failures.push((epoch, error.clone()));
+        context.pause_requester(Requester::Reads, error);
     }
 
     /// Fetches the symbols of `needs`. Returns the epochs in which that has failed.

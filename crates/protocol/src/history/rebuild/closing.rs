@@ -64,6 +64,7 @@ impl Rebuild {
     pub(crate) fn handle_decoder_failure(&mut self, context: &mut Context, epoch: u64, error: LocalError) {
         let retry_at = context.record_local_error(error.clone());
         if self.get_open_fetch(epoch).is_some() {
+            self.epoch_failures.push((epoch, error.clone()));
             (self.retry_at, self.failure) = (retry_at + self.failure_delay, Some(error));
             self.failure_delay = (self.failure_delay * 2 + Duration::from_secs(1)).min(MAX_FAILURE_DELAY);
             self.close_fetch(context, epoch);

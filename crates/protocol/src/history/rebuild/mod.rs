@@ -33,6 +33,8 @@ use crate::wire::message::Request;
 pub(crate) struct Rebuild {
     /// Whether the last pass left room in the link's window, the decoders' queue and memory.
     pub(crate) is_peer_limited: bool,
+    /// The epochs whose decoders have failed, until the streams take them.
+    pub(crate) epoch_failures: Vec<(u64, LocalError)>,
     fetches: BTreeMap<u64, EpochFetch>,
     /// The epochs whose decoders the executor has yet to close, with the memory of each.
     closing: Vec<(u64, u64)>,
@@ -152,6 +154,7 @@ impl Rebuild {
             (Ok(_), None) => {}
             (Err(error), _) => {
                 self.fetches.remove(&epoch);
+                self.epoch_failures.push((epoch, error.clone()));
                 self.retry_at = context.record_local_error(error);
             }
         }

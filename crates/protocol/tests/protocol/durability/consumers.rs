@@ -219,3 +219,69 @@ fn paused_output_stops_no_audit_with_memory_for_one_epoch() {
     let coverage = network.run_for(9).get_status().coverage;
     assert!(coverage.live_slice_count.is_some(), "known issue: a paused output delays audits");
 }
+
+/// Streams epoch 0 of a node without peers, whose `run_job` returns the outcomes. Returns the time and the action that
+/// ends the wait for the first block.
+fn stream_during_fault(
+    mut run_job: impl FnMut(Duration, Option<Job>) -> Option<Outcome>,
+) -> Option<(Duration, Action)> {
+    let stored = create_stored_state(2, create_saved_inventory(2));
+    let mut node = Protocol::new(get_clocks(Duration::ZERO), create_config(), stored);
+    let mut events = vec![Event::StreamOpened { stream: StreamId(1), heights: 0..1 }];
+    for time in (0..Duration::from_secs(90).div_duration_f64(STEP) as u32).map(|step| STEP * step) {
+        events.extend(run_job(time, None).map(Event::Outcome));
+        events.drain(..).for_each(|event| node.handle_event(get_clocks(time), event));
+        while let Some(action) = node.poll_action(get_clocks(time)) {
+            match action {
+                Action::Run(Job::Deliver { .. }) | Action::ReportLocalFault { .. } => {
+                    return Some((time, action));
+                }
+                Action::Run(job) => events.extend(run_job(time, Some(job)).map(Event::Outcome)),
+                _ => {}
+            }
+        }
+    }
+    None
+}
+
+fn create_disk_error() -> LocalError {
+    LocalError("the disk is full".into())
+}
+
+/// Fails the decoders that open before `fault_end`. Later ones know `known_count` symbols.
+fn open_decoder(time: Duration, job: Job, fault_end: Duration, known_count: u16) -> Option<Outcome> {
+    let Job::OpenDecoder { epoch, .. } = job else { return None };
+    let decoder = OpenedDecoder { symbol_bytes: 256 << 10, known_symbols: (0..known_count).collect() };
+    let result = if time < fault_end { Err(create_disk_error()) } else { Ok(decoder) };
+    Some(Outcome::DecoderOpened { epoch, result })
+}
+
+fn assert_fault_is_reported(result: Option<(Duration, Action)>, expected_times_s: Range<u64>) {
+    let Some((time, Action::ReportLocalFault { height: 0, error, .. })) = result else {
+        panic!("{result:?}")
+    };
+    assert_eq!(error, create_disk_error());
+    assert!(expected_times_s.contains(&time.as_secs()), "{time:?}");
+}
+
+#[test]
+fn stream_ends_with_the_cause_if_its_decoder_keeps_failing() {
+    let result = stream_during_fault(|time, job| open_decoder(time, job?, Duration::MAX, 0));
+    assert_fault_is_reported(result, 10..15);
+}
+
+#[test]
+fn stream_outlasts_a_short_failure_of_its_decoder() {
+    let result = stream_during_fault(|time, job| open_decoder(time, job?, Duration::from_secs(5), 1024));
+    assert!(matches!(result, Some((_, Action::Run(Job::Deliver { .. })))), "{result:?}");
+}
+
+#[test]
+fn stream_without_a_source_ends_during_a_fault_of_another_job() {
+    let result = stream_during_fault(|time, job| match job {
+        Some(Job::Solve { epoch, .. }) => Some(Outcome::Solved { epoch, result: Ok(Default::default()) }),
+        Some(job) => open_decoder(time, job, Duration::ZERO, 0),
+        None => Some(Outcome::LocalFault(create_disk_error())),
+    });
+    assert_fault_is_reported(result, 60..75);
+}

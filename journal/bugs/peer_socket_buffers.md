@@ -1,0 +1,43 @@
+# Peers could fill the receive buffers beyond the memory limit
+
+- **Found by:** a model that compared the documents. Another one measured it.
+- **How it showed:** 200 peers sent valid control frames faster than the node reads them. Its sockets held 238 to 300 MiB under a
+  limit of 64.
+- **Cause:** the kernel grew each receive buffer by itself. One fixed `SO_RCVBUF` had been rejected as too slow for long paths.
+- **Fix:** the size follows what the node has requested (`transport/receive_buffer.rs`). The same flood fills 2 MiB.
+
+| Socket | Receive buffer |
+| --- | --- |
+| In the listen backlog or the TLS handshake | 4 KiB. The backlog has 256 to 4,096 sockets, by the limit. |
+| Idle | 8 to 64 KiB, by the limit |
+| With requests outstanding | That plus the memory that the protocol has reserved for their responses, up to 8 MiB |
+
+  Responses of unknown size, such as headers, share a further quarter of the sockets' memory. A buffer that shrinks keeps its
+  content, so such excess has another quarter, and a peer that exceeds it is disconnected.
+
+- **Failed attempt:** all sockets shared one budget, first come first served. A few requests with a limit of 4 MiB took it, and
+  droplets got less than their size. TCP never retracts a window, so the kernel dropped them, and partial reads fell back to
+  rebuilding whole epochs in 5 of 7 runs of `slow_reads_download_again`. With reservations, 6 of 6 passed without a drop.
+- **Kernel behavior,** read in the source of Linux:
+  - `SO_RCVBUF` locks the size against `tcp_rcv_space_adjust`, `tcp_clamp_window` and `tcp_set_rcvlowat`.
+  - `tcp_try_rmem_schedule` drops what arrives at a full buffer, even within a window that was advertised earlier. One packet
+    can exceed the size.
+  - A size that is locked during TCP's handshake also fixes the window scale (`tcp_openreq_init_rwin`). So the node unlocks it
+    with `SO_BUF_LOCK` until then.
+  - `tcp_init_buffer_space` clamps the window to the first size, so each resize sets `TCP_WINDOW_CLAMP`.
+- **Cost:** single runs of a rebuild from one peer, a development build against the earlier release build:
+
+| Path | Before | After |
+| --- | --- | --- |
+| Loopback, 200 MB | 0.7 s | 0.9 s |
+| 50 ms round trip, 100 MB, limit 1 GiB | 3.4 s | 4.7 s |
+| The same, limit 64 MiB | 3.8 s | 4.2 s |
+
+  `net.core.rmem_max` was 4 MiB there. It caps each buffer at twice its value, so a host with 208 KiB gets at most 8 MB/s from one
+  peer at 50 ms. Segments have at most 2 KiB, also on links with jumbo frames.
+- **Left:** without `SO_BUF_LOCK`, a socket in the listen backlog has the kernel's default buffer. A socket that `cistern-testnet`
+  shapes is not limited. The parts are bounded one by one, and at 64 MiB their maxima add up to more than the sockets' share
+  of 4 MiB: the idle buffers of all 661 connections alone to 5 MiB. A started response can also be in the kernel while its buffer
+  is allocated. No test floods a node during a rebuild.
+- **Tests:** `reserved_response_always_has_room_and_others_share_the_spare_bytes`,
+  `content_of_a_buffer_that_shrinks_is_charged_until_it_is_read`, `checks/regressions/peer_socket_buffers.py`.
