@@ -12,11 +12,11 @@
   the genesis file has no least block size. Closing large logs early would make each switch between epochs scan a million frames.
 - **Cost:** such an epoch's headers are read and hashed again for each pass. A log with a repeated key is scanned once more by
   the scrub.
-- **Left:** a node indexes up to 16 raw epochs at once, so several unsaved epochs of such blocks still exceed a low limit. That
-  needs an index on the disk. `import`, `verify --archive` and `sign-manifests` still hold all headers of an epoch.
-  Opening or recovering a raw log keeps a whole scan. A joiner that fetches such an epoch raw took 136 MiB under a limit of 128, for a
-  cause that was not isolated.
+- **Related:** [imports](small_block_import_memory.md) and [joins](small_block_join_memory.md) needed other fixes.
+- **Left:** a node indexes up to 16 raw epochs at once, so one such epoch exceeds a limit of 64 MiB (95 MiB), and several exceed
+  higher ones. `import` indexes the unsealed tail likewise (69 MiB). That needs an index on the disk. Opening or recovering a raw log
+  keeps a whole scan, and `sign-manifests` holds a whole epoch.
 - **Tests:** `checks/regressions/small_block_memory.py`,
   `epoch_of_small_blocks_is_decoded_and_its_unreadable_headers_blame_no_source`,
   `layout_with_a_header_reader_has_the_same_symbols_and_reports_a_failed_or_false_read`.
-  `checks/regressions/small_block_import_memory.py` and `small_block_join_memory.py` are expected failures.
+  `checks/regressions/small_block_index_memory.py` is an expected failure.

@@ -19,6 +19,7 @@ use tokio::time::sleep;
 
 use crate::clock::read_clocks;
 use crate::config::NodeConfig;
+use crate::executor::layout::read_layout;
 use crate::executor::slices::compare_samples;
 use crate::import::{ArchiveReader, BlockRun, ImportError, ImportInput, Spool};
 use crate::node::NodeError;
@@ -85,7 +86,7 @@ pub fn check_archive(
 ) -> Result<ArchiveVerdict, ArchiveCheckError> {
     let ArchiveCheckConfig { node, inputs, stall_timeout } = config;
     node.validate()?;
-    let store = Store::open(&node.data_directory, &node.genesis).map_err(NodeError::from)?;
+    let store = Arc::new(Store::open(&node.data_directory, &node.genesis).map_err(NodeError::from)?);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
     let runtime = runtime.map_err(ArchiveCheckError::Runtime)?;
     let mut challenger = runtime.block_on(async { Challenger::new(&node) })?;
@@ -98,9 +99,8 @@ pub fn check_archive(
         let Some(epoch) = run.epoch.filter(|epoch| epoch.get_heights() == run.get_heights()) else {
             continue;
         };
-        let headers = store.read_headers(epoch.get_heights()).map_err(ImportError::from)?;
-        let layout = Arc::new(EpochLayout::new(&node.genesis, headers).map_err(ImportError::from)?);
-        let challenge = challenger.challenge_epoch(epoch.index, &run, &layout, stall_timeout);
+        let layout = read_layout::<ImportError>(&node.genesis, &store, epoch.get_heights())?;
+        let challenge = challenger.challenge_epoch(epoch.index, &run, &store, &layout, stall_timeout);
         if let Some(progress) = runtime.block_on(challenge)? {
             let seed_error = challenger.protocol.get_status(read_clocks(0)).peering.last_seed_error;
             return Ok(ArchiveVerdict::Unsaved { epoch, progress, seed_error });
@@ -144,6 +144,7 @@ impl<'a> Challenger<'a> {
         &mut self,
         epoch: u64,
         run: &BlockRun,
+        store: &Store,
         layout: &Arc<EpochLayout>,
         stall_timeout: Duration,
     ) -> Result<Option<ChallengeProgress>, ImportError> {
@@ -157,7 +158,7 @@ impl<'a> Challenger<'a> {
                         Outcome::SymbolSizeLoaded { epoch, result: Ok(layout.get_symbol_bytes() as u64) }
                     }
                     Some(Job::CheckSamples { samples, .. }) => {
-                        let bodies = run.read_bodies(&self.config.genesis, &self.pool);
+                        let bodies = run.read_bodies(&self.config.genesis, store, &self.pool);
                         let bodies = bodies.map(|body| body.map(VerifiedBody::into_bytes));
                         let result = Ok(compare_samples(layout.clone(), &samples, bodies)?);
                         Outcome::SamplesChecked { epoch, result }
@@ -205,8 +206,8 @@ impl<'a> Challenger<'a> {
                 self.transport.send_request(connection, id, request, max_payload_bytes);
             }
             Action::Run(job) => return Some(job),
-            // Both concern headers and streams, of which a challenger has none.
-            Action::ReportUnavailable { .. } | Action::Halt(_) => {}
+            // These concern headers and streams, of which a challenger has none.
+            Action::ReportUnavailable { .. } | Action::ReportLocalFault { .. } | Action::Halt(_) => {}
         }
         None
     }

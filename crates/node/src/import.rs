@@ -9,6 +9,7 @@ mod archive;
 mod group;
 mod input;
 mod pipe;
+mod record_range;
 mod restoration;
 mod spool;
 mod stop;
@@ -18,6 +19,7 @@ use std::io;
 use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::thread::{self, available_parallelism};
 
 use cistern_code::{CodingError, LayoutError, SLICE_DROPLET_COUNT, SliceId, validate_coding};
@@ -33,6 +35,7 @@ pub use self::spool::Spool;
 pub use self::stop::StopFlag;
 use self::writer::RunWriter;
 use crate::directory::open_directory;
+use crate::executor::layout::MAX_RESIDENT_HEADER_COUNT;
 use crate::fork::{Fork, ForkError};
 
 /// Each thread holds one body and one slice in memory. More than this outrun any disk that holds an archive.
@@ -165,7 +168,7 @@ pub fn import_blocks_until(
     // This also finds a misspelled file name before the directory is created.
     let lengths: Vec<Option<u64>> = inputs.iter().map(ImportInput::read_length).collect::<Result<_, _>>()?;
     let progress = ImportProgress { total_bytes: lengths.into_iter().sum(), ..Default::default() };
-    let store = open_directory::<ImportError>(&data_directory, &genesis, slice_id)?;
+    let store = Arc::new(open_directory::<ImportError>(&data_directory, &genesis, slice_id)?);
 
     let (thread_count, spool_bytes) = divide_memory(&genesis, memory_limit_bytes);
     let spool = Spool::new(data_directory, spool_bytes);
@@ -222,10 +225,14 @@ fn write_runs(
     let take_run = || {
         let mut runs = runs.lock();
         let has_failed = !errors.lock().is_empty();
-        if has_failed { None } else { runs.next() }
+        let (index, run) = if has_failed { None } else { runs.next() }?;
+        // A run and its layout take memory for each block, so no other is read while one of many blocks is written.
+        let is_long =
+            run.as_ref().is_ok_and(|run| run.get_heights().count() as u64 > MAX_RESIDENT_HEADER_COUNT);
+        Some((index, run, is_long.then_some(runs)))
     };
     let run_worker = || {
-        while let Some((index, run)) = take_run() {
+        while let Some((index, run, _reader_guard)) = take_run() {
             if let Err(error) = run.and_then(|run| writer.write_run(run)) {
                 errors.lock().push((index, error));
             }

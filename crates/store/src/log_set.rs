@@ -52,6 +52,11 @@ impl LogSet {
         self.dirty_logs.lock().len() >= self.capacity
     }
 
+    pub fn count_unsynced_frames(&self, index: u64) -> usize {
+        let log = self.dirty_logs.lock().get(&index).cloned();
+        log.map_or(0, |log| log.count_unsynced_frames())
+    }
+
     pub fn list_dirty_indices(&self) -> Vec<u64> {
         self.dirty_logs.lock().keys().copied().collect()
     }

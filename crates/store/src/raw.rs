@@ -31,6 +31,8 @@ use crate::headers::HeaderStore;
 use crate::log_set::LogSet;
 
 const MAX_OPEN_LOGS: usize = 16;
+/// A log keeps a second index entry for each unsynced frame. A default epoch of 16 KB blocks has fewer.
+const MAX_UNSYNCED_FRAME_COUNT: usize = 20_000;
 
 pub(crate) struct RawStore {
     directory: Arc<Directory>,
@@ -93,7 +95,7 @@ impl RawStore {
     }
 
     pub fn write_body(&self, epoch: u64, body: &VerifiedBody) -> Result<()> {
-        if self.logs.needs_sync() {
+        if self.logs.needs_sync() || self.logs.count_unsynced_frames(epoch) >= MAX_UNSYNCED_FRAME_COUNT {
             self.sync()?;
         }
         let _guard = self.removal_lock.read();

@@ -12,6 +12,7 @@ use cistern_store::{Store, StoreError};
 use parking_lot::{Mutex, MutexGuard};
 
 use super::delivery::Stream;
+use super::layout::read_layout;
 use super::pieces::PieceCache;
 use super::restoration::PendingHeaders;
 use super::serve::CachedShardResponse;
@@ -23,9 +24,6 @@ pub(super) const ADDRESS_BOOK_BLOB: &str = "address-book";
 
 /// Workers take turns with whole bodies if a block can exceed one part in this many of the decode budget.
 const CONCURRENT_BODY_DIVISOR: u64 = 256;
-
-/// The layout of an epoch with more blocks reads its headers on demand. A default epoch of 16 KB blocks has fewer.
-const MAX_RESIDENT_HEADER_COUNT: u64 = 20_000;
 
 /// A failure that blames no peer.
 #[derive(Debug, thiserror::Error)]
@@ -232,19 +230,7 @@ impl Context {
     pub(super) fn load_layout(&self, epoch: u64) -> Result<Arc<EpochLayout>, HostError> {
         let unsealed = || StoreError::UnsealedEpoch { epoch, epoch_count: self.store.get_epoch_count() };
         let heights = self.store.get_epoch(epoch).ok_or_else(unsealed)?.get_heights();
-        if heights.end - heights.start <= MAX_RESIDENT_HEADER_COUNT {
-            return Ok(Arc::new(EpochLayout::new(&self.genesis, self.store.read_headers(heights)?)?));
-        }
-        // A layout must not keep the store, and so the lock of its directory, after the node has stopped.
-        let store = Arc::downgrade(&self.store);
-        let read_headers = move |heights| {
-            store
-                .upgrade()
-                .ok_or("the store is closed")?
-                .read_headers(heights)
-                .map_err(|error| error.to_string())
-        };
-        Ok(Arc::new(EpochLayout::with_header_reader(&self.genesis, heights, Box::new(read_headers))?))
+        read_layout(&self.genesis, &self.store, heights)
     }
 
     /// Waits for the memory that the budget reserves for processing one body, unless blocks are small.

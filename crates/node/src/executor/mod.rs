@@ -22,6 +22,7 @@ mod copies;
 mod decoding;
 mod delivery;
 mod dispatch;
+pub(crate) mod layout;
 mod maintenance;
 mod manifests;
 mod output;

@@ -16,6 +16,7 @@ use rayon::prelude::*;
 
 use super::group::RecordGroup;
 use super::input::{BodyReader, InputScanner, RecordLocation};
+use super::record_range::RecordRange;
 use super::restoration::restore_headers;
 use super::{ImportError, ImportInput, RecordFault, Spool, StopFlag, catch_damage};
 use crate::executor::slices::encode_bodies;
@@ -50,29 +51,42 @@ pub struct BlockRun {
     /// `None` for the unsealed tail.
     pub epoch: Option<EpochSummary>,
     /// Not empty.
-    blocks: Vec<LocatedBlock>,
+    ranges: Vec<RecordRange>,
 }
 
 impl BlockRun {
     /// Returns the heights of the blocks, which are all of the epoch's unless the inputs start or end in it.
     pub fn get_heights(&self) -> Range<u64> {
-        let first_height = self.blocks[0].header.height;
-        first_height..first_height + self.blocks.len() as u64
+        self.ranges[0].first_height..self.ranges[self.ranges.len() - 1].get_end_height()
     }
 
     /// Returns the length of the records in their inputs.
     pub fn count_record_bytes(&self) -> u64 {
-        self.blocks.iter().map(|block| block.location.record_bytes).sum()
+        self.ranges.iter().map(RecordRange::count_record_bytes).sum()
     }
 
-    /// Reads and verifies the bodies one at a time.
+    fn iter_locations(&self) -> impl Iterator<Item = RecordLocation> {
+        self.ranges.iter().flat_map(RecordRange::iter_locations)
+    }
+
+    /// Reads the bodies one at a time, and verifies them against the headers in `store`. Stop at the first error.
     pub fn read_bodies(
         &self,
         genesis: &Genesis,
+        store: &Store,
         pool: &BufferPool,
     ) -> impl Iterator<Item = Result<VerifiedBody, ImportError>> {
-        let mut reader = BodyReader::default();
-        self.blocks.iter().map(move |block| block.read_body(genesis, &mut reader, pool))
+        let (heights, mut reader) = (self.get_heights(), BodyReader::default());
+        let (end_height, mut headers) = (heights.end, Vec::new().into_iter());
+        heights.zip(self.iter_locations()).map(move |(height, location)| {
+            if headers.len() == 0 {
+                // The store reads the headers up to a checkpoint as one unit.
+                let page_end = end_height.min(height.next_multiple_of(CHECKPOINT_INTERVAL) + 1);
+                headers = store.read_headers(height..page_end)?.into_iter();
+            }
+            let header = headers.next().expect("the store returns one header for each height");
+            LocatedBlock { header, location }.read_body(genesis, &mut reader, pool)
+        })
     }
 
     /// Verifies every body of the epoch of `layout` and encodes `droplets` from them. `read_other_body`
@@ -85,16 +99,18 @@ impl BlockRun {
         mut read_other_body: impl FnMut(u64) -> Result<Buffer, ImportError>,
     ) -> Result<Vec<VerifiedDroplet>, ImportError> {
         let (heights, mut reader, mut last_block) = (self.get_heights(), BodyReader::default(), None);
+        let mut locations = self.iter_locations();
+        // Each height is read once, in ascending order.
         let result = encode_bodies(layout, droplets, pool, |height| {
-            last_block = heights.contains(&height).then(|| &self.blocks[(height - heights.start) as usize]);
-            last_block.map_or_else(
+            last_block = heights.contains(&height).then(|| Some((height, locations.next()?))).flatten();
+            last_block.as_ref().map_or_else(
                 || read_other_body(height).map(Bytes::from_owner),
-                |block| reader.read_body(&block.location, pool),
+                |(_, location)| reader.read_body(location, pool),
             )
         });
         match (result, last_block) {
-            (Err(ImportError::Layout(LayoutError::Body(cause))), Some(block)) => {
-                Err(block.location.describe_fault(block.header.height, cause))
+            (Err(ImportError::Layout(LayoutError::Body(cause))), Some((height, location))) => {
+                Err(location.describe_fault(height, cause))
             }
             (result, _) => result,
         }
@@ -116,7 +132,8 @@ pub struct ArchiveReader<'a> {
     /// The blocks after the store's newest header.
     uncertified: Vec<LocatedBlock>,
     /// The blocks that are not yielded yet.
-    certified: VecDeque<LocatedBlock>,
+    certified: VecDeque<RecordRange>,
+    certified_count: u64,
     /// The heights of all blocks that entered `certified`.
     accepted_heights: RangeSet<u64>,
     /// Consecutive headers from the store, to compare repeated records with.
@@ -146,6 +163,7 @@ impl<'a> ArchiveReader<'a> {
             verifier: ChainVerifier::new(store.get_cursor()),
             uncertified: Vec::new(),
             certified: VecDeque::new(),
+            certified_count: 0,
             accepted_heights: RangeSet::new(),
             stored_headers: Vec::new(),
             repeated_certificates: Default::default(),
@@ -367,23 +385,36 @@ impl<'a> ArchiveReader<'a> {
             return self.verify_body(&block);
         }
         self.accepted_heights.insert(height..height + 1);
-        self.certified.push_back(block);
+        self.certified_count += 1;
+        if !self.certified.back_mut().is_some_and(|range| range.try_append(height, &block.location)) {
+            self.certified.push_back(RecordRange::new(height, block.location));
+        }
         Ok(())
     }
 
     /// Removes the first run, if no later record can extend it.
     fn take_run(&mut self) -> Option<BlockRun> {
-        let (first_height, last_height) =
-            (self.certified.front()?.header.height, self.certified.back()?.header.height);
+        let (first_height, certified_end) =
+            (self.certified.front()?.first_height, self.certified.back()?.get_end_height());
         let epoch = self.store.find_epoch(first_height);
         let end_height = epoch.map_or(u64::MAX, |epoch| epoch.last_height + 1);
-        let is_consecutive = last_height + 1 == first_height + self.certified.len() as u64;
-        if is_consecutive && last_height + 1 < end_height && self.end.is_none() {
+        let is_consecutive = certified_end == first_height + self.certified_count;
+        if is_consecutive && certified_end < end_height && self.end.is_none() {
             return None;
         }
-        let blocks = self.certified.iter().zip(first_height..end_height);
-        let block_count = blocks.take_while(|(block, height)| block.header.height == *height).count();
-        Some(BlockRun { epoch, blocks: self.certified.drain(..block_count).collect() })
+        let (mut ranges, mut height) = (Vec::new(), first_height);
+        while height < end_height
+            && let Some(mut range) = self.certified.pop_front_if(|range| range.first_height == height)
+        {
+            if range.get_end_height() > end_height {
+                self.certified
+                    .push_front(range.split_off(end_height).expect("the range contains end_height"));
+            }
+            height = range.get_end_height();
+            ranges.push(range);
+        }
+        self.certified_count -= height - first_height;
+        Some(BlockRun { epoch, ranges })
     }
 }
 

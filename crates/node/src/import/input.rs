@@ -66,14 +66,14 @@ fn open_without_waiting(path: &Path) -> io::Result<File> {
 }
 
 /// Where a record is. It holds no descriptor of an input file, because an epoch may span thousands of them.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct RecordLocation {
-    input: Arc<ImportInput>,
-    offset: u64,
+    pub(super) input: Arc<ImportInput>,
+    pub(super) offset: u64,
     pub(super) record_bytes: u64,
-    body_length: u64,
+    pub(super) body_length: u64,
     /// The body's copy, if the input can be read only once.
-    spooled_body: Option<SpooledBody>,
+    pub(super) spooled_body: Option<SpooledBody>,
 }
 
 impl RecordLocation {

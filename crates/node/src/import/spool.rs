@@ -13,6 +13,9 @@ use cistern_code::{Buffer, BufferPool};
 /// A spool file is replaced at this size, so that its space is freed once its blocks are stored.
 const SPOOL_FILE_BYTES: u64 = 128 << 20;
 
+/// What a resident body takes besides its bytes: its owner and its location.
+const RESIDENT_BODY_OVERHEAD_BYTES: u64 = 384;
+
 /// Holds bodies in memory up to a budget, and beyond it in unnamed files.
 pub struct Spool {
     directory: PathBuf,
@@ -24,7 +27,7 @@ pub struct Spool {
 }
 
 /// Its memory or disk space is freed when it is dropped.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) enum SpooledBody {
     Memory(Bytes),
     File { file: Arc<File>, offset: u64, byte_count: usize },
@@ -45,7 +48,7 @@ impl Spool {
     pub(super) fn add_body(&mut self, reader: &mut impl Read, byte_count: usize) -> io::Result<SpooledBody> {
         let mut buffer = self.pool.take(byte_count);
         reader.read_exact(&mut buffer)?;
-        let capacity = BufferPool::get_capacity(byte_count) as u64;
+        let capacity = count_resident_bytes(byte_count);
         // Other threads only add to `free_bytes`.
         if capacity <= self.free_bytes.load(Ordering::Relaxed) {
             self.free_bytes.fetch_sub(capacity, Ordering::Relaxed);
@@ -62,7 +65,23 @@ impl Spool {
     }
 }
 
+fn count_resident_bytes(body_bytes: usize) -> u64 {
+    BufferPool::get_capacity(body_bytes) as u64 + RESIDENT_BODY_OVERHEAD_BYTES
+}
+
 impl SpooledBody {
+    /// Whether `other` starts `distance` bytes after the start of this body, in the same file.
+    pub(super) fn is_followed_by(&self, other: &Self, distance: u64) -> bool {
+        matches!((self, other), (Self::File { file, offset, .. }, Self::File { file: other_file, offset: other_offset, .. })
+            if Arc::ptr_eq(file, other_file) && offset + distance == *other_offset)
+    }
+
+    /// Returns the body that starts `distance` bytes after the start of this one, if this one is in a file.
+    pub(super) fn locate_later_body(&self, distance: u64, byte_count: usize) -> Option<Self> {
+        let Self::File { file, offset, .. } = self else { return None };
+        Some(Self::File { file: file.clone(), offset: offset + distance, byte_count })
+    }
+
     pub(super) fn read_bytes(&self, pool: &BufferPool) -> io::Result<Bytes> {
         match self {
             Self::Memory(bytes) => Ok(bytes.clone()),
@@ -90,6 +109,6 @@ impl AsRef<[u8]> for ResidentBody {
 
 impl Drop for ResidentBody {
     fn drop(&mut self) {
-        self.free_bytes.fetch_add(BufferPool::get_capacity(self.buffer.len()) as u64, Ordering::Relaxed);
+        self.free_bytes.fetch_add(count_resident_bytes(self.buffer.len()), Ordering::Relaxed);
     }
 }

@@ -4,17 +4,18 @@
 
 use std::sync::Arc;
 
-use cistern_code::{BufferPool, DropletId, EpochLayout, EpochSummary, LayoutError, VerifiedDroplet};
+use cistern_code::{BufferPool, DropletId, EpochSummary, LayoutError, VerifiedDroplet};
 use cistern_ledger::Genesis;
 use cistern_store::Store;
 use parking_lot::Mutex;
 
 use super::{BlockRun, ImportError, ImportProgress, catch_damage};
+use crate::executor::layout::read_layout;
 use crate::executor::slices::store_slice;
 
 pub(super) struct RunWriter<'a, OnProgress> {
     genesis: &'a Genesis,
-    store: &'a Store,
+    store: &'a Arc<Store>,
     pool: BufferPool,
     /// Serializes the runs that are part of an epoch, so that the last part finds all others stored.
     partial_run_lock: Mutex<()>,
@@ -24,7 +25,7 @@ pub(super) struct RunWriter<'a, OnProgress> {
 impl<'a, OnProgress: FnMut(&ImportProgress)> RunWriter<'a, OnProgress> {
     pub(super) fn new(
         genesis: &'a Genesis,
-        store: &'a Store,
+        store: &'a Arc<Store>,
         progress: ImportProgress,
         on_progress: OnProgress,
     ) -> Self {
@@ -54,7 +55,7 @@ impl<'a, OnProgress: FnMut(&ImportProgress)> RunWriter<'a, OnProgress> {
         let has_slice =
             catch_damage(epoch.map_or(Ok(false), |epoch| self.store.scrub_slice(epoch.index)))? == Some(true);
         if has_slice && !is_held_raw {
-            run.read_bodies(self.genesis, &self.pool).try_for_each(|body| body.map(drop))?;
+            run.read_bodies(self.genesis, self.store, &self.pool).try_for_each(|body| body.map(drop))?;
         }
         let droplets = if has_slice { None } else { self.encode_or_store_raw(&run)? };
         // Its spooled bodies must not wait for the `fsync` below.
@@ -93,7 +94,7 @@ impl<'a, OnProgress: FnMut(&ImportProgress)> RunWriter<'a, OnProgress> {
         run: &BlockRun,
         epoch: &EpochSummary,
     ) -> Result<Vec<VerifiedDroplet>, ImportError> {
-        let layout = Arc::new(EpochLayout::new(self.genesis, self.store.read_headers(epoch.get_heights())?)?);
+        let layout = read_layout::<ImportError>(self.genesis, self.store, epoch.get_heights())?;
         let slice = self.store.get_slice_id();
         run.encode_droplets(layout, DropletId::list_slice(slice), &self.pool, |height| {
             Ok(self.store.read_body(height, &self.pool)?.ok_or(LayoutError::MissingBody { height })?)
@@ -103,7 +104,7 @@ impl<'a, OnProgress: FnMut(&ImportProgress)> RunWriter<'a, OnProgress> {
     fn store_raw_bodies(&self, run: &BlockRun) -> Result<(), ImportError> {
         self.store.scrub_bodies(run.get_heights(), &self.pool)?;
         let raw_heights = self.store.get_raw_heights();
-        run.read_bodies(self.genesis, &self.pool).try_for_each(|body| {
+        run.read_bodies(self.genesis, self.store, &self.pool).try_for_each(|body| {
             let body = body?;
             if !raw_heights.contains(&body.get_height()) {
                 self.store.write_body(&body)?;

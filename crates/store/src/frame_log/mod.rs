@@ -142,6 +142,10 @@ impl FrameLog {
         self.is_dirty.load(Ordering::SeqCst)
     }
 
+    pub fn count_unsynced_frames(&self) -> usize {
+        self.writer.lock().unsynced_frames.len()
+    }
+
     /// Reads a payload into the buffer that `allocate` returns for its length. An absent frame is damage,
     /// since callers read only what they stored. A damaged frame leaves the index.
     pub fn read_frame<B>(&self, key: u64, allocate: impl FnOnce(usize) -> B) -> Result<B>
@@ -233,7 +237,7 @@ impl FrameLog {
         write_file_header(&file, &self.preamble, writer.length)?;
         file.sync_data()?;
         writer.synced_length = writer.length;
-        writer.unsynced_frames.clear();
+        writer.unsynced_frames = Vec::new();
         (writer.needs_rewrite, writer.needs_directory_sync, writer.is_new) = (false, false, false);
         self.is_dirty.store(false, Ordering::SeqCst);
         Ok(())

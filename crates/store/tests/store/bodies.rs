@@ -106,6 +106,17 @@ fn sync_does_not_confirm_bodies_in_a_deleted_file() {
 }
 
 #[test]
+fn log_of_many_small_bodies_keeps_a_bounded_number_unsynced() {
+    let chain = Chain::with_parameters(&build_parameters(1 << 30, 4), 20_100, 1, 256);
+    let file_system = MemoryFileSystem::default();
+    let store = chain.open_with_headers(&file_system);
+    store.sync().unwrap();
+    chain.write_bodies(&store, 0..20_100);
+    let store = chain.open_store(&file_system.copy_after_power_loss(0.0, 0));
+    assert!(store.get_raw_heights().into_iter().flatten().eq(0..20_000));
+}
+
+#[test]
 fn thousands_of_raw_epochs_need_few_descriptors_and_no_scan() {
     let chain = Chain::new(4000, 2);
     let file_system = MemoryFileSystem::default();
