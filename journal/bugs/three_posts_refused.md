@@ -1,4 +1,4 @@
-# Three uploads within the limit were refused (partly fixed)
+# Three uploads within the limit were refused
 
 - **Found by:** a model that tested the fix of [`concurrent_posts_refused`](concurrent_posts_refused.md).
 - **How it showed:** three ledgers each posted 10 MB at 2 MB/s under a limit of 16 MiB, so 30 MB of the 32 MiB for all
@@ -9,7 +9,6 @@
   all finish afterwards, by their declared lengths. A declared length still reserves nothing.
 - **Not chosen:** lending the unused overflow can deadlock the bodies that borrow it.
 - **Cost:** none.
-- **Left:** a chunked body has no length, so it counts as one of `--api-request-limit` until it ends. A lower guess could deadlock.
-  `checks/regressions/three_chunked_posts_refused.py` is an expected failure.
+- **Related:** [chunked bodies](three_chunked_posts_refused.md) needed another fix.
 - **Tests:** `bodies_whose_lengths_fit_together_never_wait`, `grant_that_could_deadlock_waits_until_another_body_ends`,
   `checks/regressions/three_posts_refused.py`.

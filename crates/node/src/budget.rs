@@ -34,6 +34,10 @@ impl Budget {
         self.waiters.subscribe()
     }
 
+    pub(crate) fn count_waiters(&self) -> usize {
+        self.waiters.receiver_count()
+    }
+
     /// Waits for `byte_count` bytes, or for the whole budget if that is less.
     pub(crate) async fn reserve_bytes(&self, byte_count: u64) -> OwnedSemaphorePermit {
         let unit_count = byte_count.div_ceil(self.unit_bytes).clamp(1, self.unit_count.into());
@@ -45,7 +49,7 @@ impl Budget {
     /// then release its reservation.
     pub(crate) async fn wait_for_contention(&self, min_hold_time: Duration) {
         sleep(min_hold_time).await;
-        while self.waiters.receiver_count() == 0 {
+        while self.count_waiters() == 0 {
             sleep(CONTENTION_POLL_INTERVAL).await;
         }
     }

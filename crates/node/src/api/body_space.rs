@@ -1,13 +1,17 @@
 //! The disk space of request bodies. It is granted by the banker's algorithm, so partial bodies cannot deadlock, and
 //! bodies whose declared lengths fit together never wait for it.
+//!
+//! The body of a slow client is preemptible: it claims only the bytes that it holds, and is refused once the space is
+//! full. So no body is refused while all that have arrived fit together.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, OwnedSemaphorePermit};
+use tokio::time::sleep;
 
 use crate::budget::Budget;
 
@@ -15,11 +19,12 @@ const MAX_FILE_COUNT: u32 = 64;
 
 pub(super) struct BodySpace {
     total_bytes: u64,
-    /// One unit for each file. Its waiters include the bodies that wait for bytes.
+    /// One unit for each file. Its waiters include the bodies that wait because the space is full.
     files: Budget,
     claims: Mutex<FxHashMap<u64, Claim>>,
     next_id: AtomicU64,
-    claim_reduced: Notify,
+    /// Notified when a claim is reduced, and when a body starts to wait for a full space.
+    state_changed: Notify,
 }
 
 #[derive(Clone, Copy)]
@@ -28,11 +33,20 @@ struct Claim {
     max_bytes: u64,
 }
 
+#[derive(PartialEq, Eq)]
+enum Denial {
+    /// The bytes do not fit beside those that are held.
+    Full,
+    /// They fit, but the bodies could then deadlock.
+    Unsafe,
+}
+
 /// The space of one body, until it is dropped.
 pub(super) struct BodyReservation {
     space: Arc<BodySpace>,
     id: u64,
     max_bytes: u64,
+    is_preemptible: AtomicBool,
     _file: OwnedSemaphorePermit,
 }
 
@@ -43,7 +57,7 @@ impl BodySpace {
             files: Budget::new(MAX_FILE_COUNT.into(), MAX_FILE_COUNT),
             claims: Mutex::default(),
             next_id: AtomicU64::default(),
-            claim_reduced: Notify::new(),
+            state_changed: Notify::new(),
         }
     }
 
@@ -51,59 +65,84 @@ impl BodySpace {
     pub(super) async fn reserve_file(self: &Arc<Self>, max_bytes: u64) -> BodyReservation {
         let file = self.files.reserve_bytes(1).await;
         let id = self.next_id.fetch_add(1, Ordering::Relaxed);
-        BodyReservation { space: self.clone(), id, max_bytes, _file: file }
+        BodyReservation {
+            space: self.clone(),
+            id,
+            max_bytes,
+            is_preemptible: AtomicBool::default(),
+            _file: file,
+        }
     }
 
-    /// See [`Budget::wait_for_contention`].
-    pub(super) async fn wait_for_contention(&self, min_hold_time: Duration) {
-        self.files.wait_for_contention(min_hold_time).await;
-    }
-
-    /// Sets the claim of `id` and returns true, if all bodies can then still finish in some order.
-    fn try_set_claim(&self, id: u64, claim: Claim) -> bool {
+    /// Sets the claim of `id`, if all bodies can then still finish in some order.
+    fn try_set_claim(&self, id: u64, claim: Claim) -> Result<(), Denial> {
         let mut claims = self.claims.lock();
         let other_claims = claims.iter().filter(|entry| *entry.0 != id).map(|entry| *entry.1);
         let mut ordered_claims = Vec::from_iter(other_claims.chain([claim]));
+        if ordered_claims.iter().map(|claim| claim.held_bytes).sum::<u64>() > self.total_bytes {
+            return Err(Denial::Full);
+        }
         ordered_claims.sort_unstable_by_key(|claim| claim.max_bytes - claim.held_bytes);
         // Each body must fit whole beside the bytes that are held by those that finish after it.
         let mut later_bytes = 0;
         for claim in ordered_claims.iter().rev() {
             if claim.max_bytes > self.total_bytes - later_bytes {
-                return false;
+                return Err(Denial::Unsafe);
             }
             later_bytes += claim.held_bytes;
         }
         claims.insert(id, claim);
-        true
+        Ok(())
     }
 }
 
 impl BodyReservation {
-    /// Waits until the reservation covers `byte_count`, which is at most its `max_bytes`.
-    pub(super) async fn reserve_bytes(&self, byte_count: u64) {
-        let claim = Claim { held_bytes: byte_count, max_bytes: self.max_bytes };
+    /// Waits until the reservation covers `byte_count`, which is at most its `max_bytes`. Returns false if it is
+    /// preemptible, the space is full, and another body waits too.
+    pub(super) async fn reserve_bytes(&self, byte_count: u64) -> bool {
+        let (space, is_preemptible) = (&self.space, self.is_preemptible.load(Ordering::Relaxed));
+        let max_bytes = if is_preemptible { byte_count } else { self.max_bytes };
         let mut waiter = None;
         loop {
-            let claim_reduced = self.space.claim_reduced.notified();
-            if self.space.try_set_claim(self.id, claim) {
-                return;
+            let state_changed = space.state_changed.notified();
+            let Err(denial) = space.try_set_claim(self.id, Claim { held_bytes: byte_count, max_bytes })
+            else {
+                return true;
+            };
+            if denial == Denial::Unsafe {
+                waiter = None;
+            } else if is_preemptible && space.files.count_waiters() > usize::from(waiter.is_some()) {
+                return false;
+            } else if waiter.is_none() {
+                waiter = Some(space.files.register_waiter());
+                space.state_changed.notify_waiters();
             }
-            waiter.get_or_insert_with(|| self.space.files.register_waiter());
-            claim_reduced.await;
+            state_changed.await;
         }
+    }
+
+    /// Makes the body preemptible after `min_hold_time`, and returns once another body needs its space.
+    pub(super) async fn wait_for_preemption(&self, min_hold_time: Duration) {
+        if !min_hold_time.is_zero() {
+            sleep(min_hold_time).await;
+        }
+        if !self.is_preemptible.swap(true, Ordering::Relaxed) {
+            self.release_unused_claim();
+        }
+        self.space.files.wait_for_contention(Duration::ZERO).await;
     }
 
     /// Gives up the bytes that are not reserved yet, at the end of a body without a declared length.
     pub(super) fn release_unused_claim(&self) {
         self.space.claims.lock().entry(self.id).and_modify(|claim| claim.max_bytes = claim.held_bytes);
-        self.space.claim_reduced.notify_waiters();
+        self.space.state_changed.notify_waiters();
     }
 }
 
 impl Drop for BodyReservation {
     fn drop(&mut self) {
         self.space.claims.lock().remove(&self.id);
-        self.space.claim_reduced.notify_waiters();
+        self.space.state_changed.notify_waiters();
     }
 }
 
@@ -121,7 +160,7 @@ mod tests {
     }
 
     fn is_granted(reservation: &BodyReservation, byte_count: u64) -> bool {
-        reservation.reserve_bytes(byte_count).now_or_never().is_some()
+        reservation.reserve_bytes(byte_count).now_or_never() == Some(true)
     }
 
     #[test]
@@ -145,5 +184,37 @@ mod tests {
         assert!(grant.as_mut().now_or_never().is_none());
         drop(first);
         assert!(grant.now_or_never().is_some());
+    }
+
+    fn is_preempted(reservation: &BodyReservation) -> bool {
+        let has_waiter = reservation.space.files.count_waiters() > 0;
+        _ = reservation.wait_for_preemption(Duration::ZERO).now_or_never();
+        has_waiter
+    }
+
+    #[tokio::test]
+    async fn slow_bodies_of_unknown_length_that_fit_together_are_not_preempted() {
+        let [first, second, third] = reserve_files([16; 3]);
+        assert!(is_granted(&first, 10) && is_granted(&second, 10));
+        let mut grant = pin!(third.reserve_bytes(12));
+        assert!(grant.as_mut().now_or_never().is_none());
+        assert!(!is_preempted(&first));
+        assert_eq!(grant.now_or_never(), Some(true));
+    }
+
+    #[tokio::test]
+    async fn preemptible_body_is_refused_instead_of_a_deadlock() {
+        let [slow, first, second] = reserve_files([16; 3]);
+        assert!(!is_preempted(&slow));
+        assert!(is_granted(&slow, 12) && is_granted(&first, 10) && is_granted(&second, 10));
+        let mut fast_grant = pin!(first.reserve_bytes(11));
+        {
+            let mut slow_grant = pin!(slow.reserve_bytes(13));
+            assert!(slow_grant.as_mut().now_or_never().is_none());
+            assert!(fast_grant.as_mut().now_or_never().is_none());
+            assert_eq!(slow_grant.now_or_never(), Some(false));
+        }
+        drop(slow);
+        assert_eq!(fast_grant.now_or_never(), Some(true));
     }
 }

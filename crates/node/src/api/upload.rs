@@ -9,6 +9,7 @@ use axum::http::StatusCode;
 use cistern_protocol::LocalError;
 use cistern_store::PendingCalls;
 use crc_fast::{CrcAlgorithm, Digest};
+use futures_util::future::OptionFuture;
 use futures_util::stream::Fuse;
 use futures_util::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
@@ -29,7 +30,7 @@ const CHECKSUM_ALGORITHM: CrcAlgorithm = CrcAlgorithm::Crc32Iscsi;
 const WRITE_BYTES: usize = 128 << 10;
 /// One upload at a time makes larger writes.
 const LARGE_WRITE_BYTES: usize = 1 << 20;
-/// While another body waits for space, one that has held some and waited for its client this long is refused.
+/// While the space is full and another body waits, one that has waited for its client this long is refused.
 const MIN_HOLD_TIME: Duration = Duration::from_secs(2);
 
 pub(super) struct BodyReceiver {
@@ -154,17 +155,21 @@ impl BodyReceiver {
     /// error is the client's, and the inner one is this host's.
     async fn write_file(&self, reader: &mut BodyReader<'_>) -> Result<io::Result<ReceivedBody>, ApiError> {
         let mut file = tempfile::spooled_tempfile_in(BUFFER_BYTES, &self.node.data_directory);
-        let (mut reservation, mut client_time) = (None, Duration::ZERO);
+        let (mut reservation, mut client_time) = (None::<BodyReservation>, Duration::ZERO);
+        let create_refusal = || Ok(Err(io::Error::other("other requests need the space; try again later")));
         let mut digest = Digest::new(CHECKSUM_ALGORITHM);
         let large_buffer = self.large_buffer.try_acquire();
         let write_bytes = if large_buffer.is_ok() { LARGE_WRITE_BYTES } else { WRITE_BYTES };
         loop {
             let (has_space, start_time) = (reservation.is_some(), Instant::now());
+            let preemption = OptionFuture::from(
+                reservation
+                    .as_ref()
+                    .map(|body| body.wait_for_preemption(MIN_HOLD_TIME.saturating_sub(client_time))),
+            );
             let buffer = tokio::select! {
                 buffer = reader.read_buffer(if has_space { write_bytes } else { BUFFER_BYTES }) => buffer?,
-                () = self.space.wait_for_contention(MIN_HOLD_TIME.saturating_sub(client_time)), if has_space => {
-                    return Ok(Err(io::Error::other("other requests need the space; try again later")));
-                }
+                Some(()) = preemption => return create_refusal(),
             };
             client_time += start_time.elapsed();
             if buffer.is_empty() {
@@ -176,7 +181,9 @@ impl BodyReceiver {
                     Some(current) => current,
                     None => self.space.reserve_file(reader.max_bytes).await,
                 };
-                reservation.insert(current).reserve_bytes(reader.byte_count).await;
+                if !reservation.insert(current).reserve_bytes(reader.byte_count).await {
+                    return create_refusal();
+                }
             }
             digest.update(&buffer);
             file = match run_file_operation(&self.node.pending_calls, move || {
