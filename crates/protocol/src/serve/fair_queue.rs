@@ -8,7 +8,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::class::{Class, ClassifiedRequest, FlowId};
 use crate::wire::ids::{ConnectionId, RequestId};
@@ -102,11 +102,23 @@ impl FairQueue {
     /// Removes the first request of a queue, and charges its flow.
     pub(super) fn pop(&mut self, key: QueueKey) -> Option<ClassifiedRequest> {
         let request = self.remove_at(key, 0)?;
-        let cost = request.byte_count as f64 / request.weight;
+        let cost = request.byte_count as f64 / request.weight * self.count_sharing_groups(&request) as f64;
         // A flow that has waited for its own client keeps no more credit than an idle one.
         let tag = (self.get_tag(request.get_flow()) + cost).max(self.virtual_time - MAX_CREDIT_BYTES);
         self.tags.insert(request.get_flow(), tag);
         Some(request)
+    }
+
+    /// Returns the groups that divide one share of bulk responses with that of `request`: the waiting addresses of a private
+    /// subnet, while another subnet waits.
+    fn count_sharing_groups(&self, request: &ClassifiedRequest) -> usize {
+        let subnet = request.get_subnet();
+        let heads = self.queues.values().map(|queue| &queue[0]).filter(|head| head.class == request.class);
+        if request.class != Class::Bulk || heads.clone().all(|head| head.get_subnet() == subnet) {
+            return 1;
+        }
+        let groups = heads.filter(|head| head.get_subnet() == subnet).map(|head| head.group);
+        FxHashSet::from_iter(groups.chain([request.group])).len()
     }
 
     /// Corrects the charge for a request whose size was estimated at `estimated_bytes`.

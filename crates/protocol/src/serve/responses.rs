@@ -241,7 +241,8 @@ impl Responses {
 
     /// Returns a test of whether a connection's socket needs the response to a request.
     ///
-    /// TCP shares the link by connection, so the connections of one group take turns at history.
+    /// TCP shares the link by connection, so the connections of one group take turns at history. So do the groups of a
+    /// private subnet, but only beside a response to another subnet that is not stalled by its own client.
     pub(super) fn create_eligibility_test(
         &self,
         now: Duration,
@@ -254,8 +255,21 @@ impl Responses {
             }
         }
         let duration = self.typical_duration.unwrap_or(INITIAL_DURATION);
+        // The unsent responses of each subnet that has a recent one.
+        let mut subnet_counts = FxHashMap::<_, u32>::default();
+        for Response { classified, started_at, is_sent, .. } in self.entries.values() {
+            if classified.class == Class::Bulk && now < *started_at + STALL_FACTOR * duration {
+                *subnet_counts.entry(classified.get_subnet()).or_default() += u32::from(!is_sent);
+            }
+        }
         move |connection, request| {
-            let count = counts.get(&(connection, request.class)).copied().unwrap_or(0);
+            let mut count = counts.get(&(connection, request.class)).copied().unwrap_or(0);
+            if request.class == Class::Bulk
+                && matches!(request.group, ClientGroup::Host(_))
+                && subnet_counts.len() > 1
+            {
+                count = count.max(subnet_counts.get(&request.get_subnet()).copied().unwrap_or(0));
+            }
             count < MAX_READ_AHEAD_COUNT
                 && count * duration < READ_AHEAD
                 && senders.get(&request.get_flow()).is_none_or(|&sender| sender == connection)

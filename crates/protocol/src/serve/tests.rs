@@ -333,17 +333,31 @@ fn public_subnet_with_many_connections_gets_one_share() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: 16 addresses")]
 fn local_subnet_gets_one_share() {
     let public_clients =
         (1..=3).map(|subnet| TestClient { public_subnet: Some(subnet), ..create_client(4, 1e12) });
     let mut clients = Vec::from_iter(public_clients.chain((0..16).map(|_| create_client(4, 1e12))));
     run_server(12.5e6, &mut clients, Duration::from_millis(2), 5000);
     let share = count_received_bytes(&clients[3..]) / count_received_bytes(&clients);
+    assert!((0.2..0.4).contains(&share), "16 addresses of one of 4 subnets got a share of {share}");
+    let counts = Vec::from_iter(clients[3..].iter().map(|client| client.latencies.len()));
     assert!(
-        (0.2..0.4).contains(&share),
-        "known issue: 16 addresses of one of 4 subnets got a share of {share}"
+        counts.iter().max().unwrap() - counts.iter().min().unwrap() <= 4,
+        "responses by address: {counts:?}"
     );
+}
+
+#[test]
+fn slow_client_of_another_subnet_does_not_limit_a_local_subnet_to_one_downlink() {
+    const DOWNLINK_BYTES_PER_S: f64 = 2.5e6;
+    for outside_bytes_per_s in [0.0, 2e4] {
+        let outside_client = TestClient { public_subnet: Some(1), ..create_client(4, outside_bytes_per_s) };
+        let local_clients = (0..8).map(|_| create_client(4, DOWNLINK_BYTES_PER_S));
+        let mut clients = Vec::from_iter(local_clients.chain([outside_client]));
+        run_server(125e6, &mut clients, Duration::from_millis(2), 10_000);
+        let utilization = count_received_bytes(&clients[..8]) / (8.0 * 20.0 * DOWNLINK_BYTES_PER_S);
+        assert!(utilization > 0.8, "beside {outside_bytes_per_s} B/s, the downlinks carried {utilization}");
+    }
 }
 
 /// Starts a first response, and queues `requests` of the given clients behind it. Returns their indices in the order served.
