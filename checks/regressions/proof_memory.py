@@ -18,13 +18,18 @@ BODY_BYTES = 16_000
 MEMORY_LIMIT_MIB = 64
 
 
-def check_proof_memory() -> Verdict:
+def create_rotating_chain(handover_count: int) -> VariableChain:
     chain = VariableChain(ledger="rotating", max_block_bytes=BODY_BYTES, validator_count=VALIDATOR_COUNT)
-    start_time_ms = chain.compute_start_time_ms(HANDOVER_COUNT)
-    for generation in range(1, HANDOVER_COUNT + 1):
+    start_time_ms = chain.compute_start_time_ms(handover_count)
+    for generation in range(1, handover_count + 1):
         next_keys = [*chain.validator_keys[1:], *create_validator_keys(generation, 1)]
         chain.append_block(BODY_BYTES, start_time_ms, next_keys=next_keys)
         chain.blocks[-1].certificate = chain.sign_block(chain.blocks[-1], range(VALIDATOR_COUNT))
+    return chain
+
+
+def check_proof_memory() -> Verdict:
+    chain = create_rotating_chain(HANDOVER_COUNT)
     node = Node(chain.genesis_path).start_process("--memory-limit", f"{MEMORY_LIMIT_MIB}MiB").require_status()
     chain.post_records(node, chain.heights)
     path = f"/v1/blocks/{1 if IS_CONTROL else chain.heights[-1]}/proof"
@@ -44,4 +49,5 @@ def check_proof_memory() -> Verdict:
     return Verdict(peak_mib <= MEMORY_LIMIT_MIB, f"{peak_mib=}, {MEMORY_LIMIT_MIB=}, (status, length)={results}")
 
 
-run_long_check(check_proof_memory)
+if __name__ == "__main__":
+    run_long_check(check_proof_memory)

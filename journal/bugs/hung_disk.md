@@ -9,4 +9,5 @@
 - **Cost:** two lock operations for each such call. A disk that is only slow is named too, if one call or one batch of the output
   takes 30 s.
 - **Tests:** `sync_that_does_not_return_is_reported_until_it_does`, `open_rename_and_removal_that_do_not_return_are_reported`,
-  `access_that_does_not_return_is_reported`, `checks/regressions/hung_disk.py`, `checks/regressions/hung_output_disk.py`.
+  `access_that_does_not_return_is_reported`, `checks/regressions/hung_disk.py`, `checks/regressions/hung_output_disk.py`,
+  `checks/regressions/hung_temporary_file.py`.
