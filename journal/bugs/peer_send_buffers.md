@@ -4,7 +4,7 @@
 - **How it showed:** 250 peers requested bodies, sent echoes and read nothing. The node had 60 MiB resident and 49 MiB in its
   sockets, under a limit of 64.
 - **Cause:** each connection could queue 256 KiB of control frames, and leave 64 KiB unsent in the kernel, whatever the limit.
-- **Fix:** the same case takes 34 and 8 MiB.
+- **Fix:** the same case takes 33 and 9 MiB.
   - The queued control frames of all connections have a quarter of the sockets' share, and at least 4 MiB. Above half of that,
     the node may disconnect the peers with the longest queues.
   - `TCP_NOTSENT_LOWAT` falls to 16 KiB under a low limit.

@@ -29,9 +29,9 @@
 
 | Path | Before | After |
 | --- | --- | --- |
-| Loopback, 200 MB | 0.7 s | 0.9 s |
-| 50 ms round trip, 100 MB, limit 1 GiB | 3.4 s | 4.7 s |
-| The same, limit 64 MiB | 3.8 s | 4.2 s |
+| Loopback, 200 MB | 0.7 s | 1.2 s |
+| 50 ms round trip, 100 MB, limit 1 GiB | 3.4 s | 4.5 s |
+| The same, limit 64 MiB | 3.8 s | 6.0 s |
 
   `net.core.rmem_max` was 4 MiB there. It caps each buffer at twice its value, so a host with 208 KiB gets at most 8 MB/s from one
   peer at 50 ms. Segments have at most 2 KiB, also on links with jumbo frames.
