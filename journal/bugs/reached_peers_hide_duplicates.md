@@ -6,6 +6,8 @@
 - **Cause:** every disconnected peer that a dial had reached counted in the distribution of the ids.
 - **Fix:** the address book notes which epochs each peer last announced, and only holders of the epoch count. A temporary peer holds
   none. One that followed the chain also counts for later epochs, or a node beside liars would have to dial 2,000 peers for each.
-- **Cost:** 8 bytes an address. The note is not saved, so a restarted node beside a third of liars on one id dials those peers again.
-- **Tests:** `disconnected_peers_outweigh_duplicates_only_if_they_are_holders`; `checks/regressions/rebuilds_dilute_duplicates.py`,
-  which showed it on processes with `--min-saved-slices 10`. The counts above were computed.
+- **Cost:** the note is not saved, so a restarted node beside a third of liars on one id dials those peers again.
+- **Bugs in the fix:** it [forgot duplicates at a restart](restart_forgets_duplicates.md), and counted
+  [holders that had left](departed_holders_dilute_duplicates.md).
+- **Tests:** `disconnected_peers_outweigh_duplicates_only_if_they_are_holders`. It also
+  [showed on processes](rebuilds_dilute_duplicates.md). The counts above were computed.

@@ -13,14 +13,6 @@
   enough, since a rebuild's droplets also make a proof.
 - **Cost:** ddf3207 nodes get no slice droplets or shards from a `rebuild`. Where only commands brought a network to 200 slices, nodes and
   commands now keep their history raw.
-- **Open, with no safe fix:** a `rebuild` of 0.1.0 starts the same node as `cistern node`, with the same hello, announcements and
-  responses. A new node can therefore only count both or neither. With neither, the first upgraded nodes of a healthy network would
-  stop pruning, raise the coverage alarm and fail `verify --archive` until most peers are upgraded. The loss takes a network that is
-  too small to save, and enough dialable commands in distinct subnets to make up the difference. It ends with their upgrade.
-  `checks/regressions/previous_rebuilds_count_as_holders.py` is an expected failure.
+- **Commands of 0.1.0** set no bit, and have [a rule of their own](previous_rebuilds_count_as_holders.md).
 - **Tests:** `durability/temporary_peers.rs` and `shards_of_temporary_peers_recover_a_bundle_but_do_not_save_it` in
   `cistern-protocol`, and `checks/regressions/rebuilds_count_as_holders.py`. The script also passed once with ddf3207 as the 60 nodes.
-
-## Review by a second model
-
-A safe fix exists and is untried: counting no 0.1.0 peer. It would cost pruning, alarms and archive verification in a mixed network.

@@ -36,7 +36,8 @@ two further ones. `surcharge_for_excess_duplicates_holds_the_bound` checks that 
 ## What it assumes
 
 The counts include the [announced holders](reached_peers_hide_duplicates.md) that the node has dialed and not challenged, since it
-connects to only 400 at once. One that lacks the epoch counts toward the 40%, like a liar.
+connects to only 400 at once. One that lacks the epoch, or has [left within the hour](departed_holders_dilute_duplicates.md), counts toward
+the 40%, like a liar.
 
 ## Cost
 

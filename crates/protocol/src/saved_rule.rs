@@ -10,6 +10,9 @@ use cistern_ledger::CodingParameters;
 use crate::loss_bound::is_loss_tolerated;
 use crate::witnesses::Quota;
 
+/// Random ids rarely give one id more holders than twice the mean plus this many.
+const HOLDER_COUNT_MARGIN: u32 = 4;
+
 /// What a holder has shown, strongest first. One that lied or denied having its sample is no holder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Response {
@@ -22,6 +25,9 @@ pub enum Response {
     /// This node has dialed it before, and is not connected to it now. It counts only in the distribution of
     /// the ids, from which dropping a connection must not remove a duplicate.
     Reached,
+    /// This node has dialed it, and does not know whether it is a holder now. It may count as a duplicate, and never
+    /// outweighs one.
+    Unconfirmed,
 }
 
 /// A peer that announces a slice of an epoch.
@@ -172,17 +178,31 @@ impl SavedRule {
         let mut responsive =
             Vec::from_iter(holders.iter().filter(|holder| holder.response != Response::Unresponsive));
         responsive.sort_by_key(|holder| holder.response);
-        let mut holder_counts = BTreeMap::<SliceId, u32>::new();
+        // For each id: its confirmed holders, and all of them.
+        let mut id_counts = BTreeMap::<SliceId, (u32, u32)>::new();
         for holder in responsive.into_iter().filter(|holder| quota.admit_peer(holder.ip)) {
-            *holder_counts.entry(holder.slice).or_default() += 1;
+            let (confirmed_count, total_count) = id_counts.entry(holder.slice).or_default();
+            *confirmed_count += u32::from(holder.response != Response::Unconfirmed);
+            *total_count += 1;
         }
-        let holder_counts = Vec::from_iter(holder_counts.into_values());
-        let duplicate_count: u32 = holder_counts.iter().map(|count| count - 1).sum();
-        if duplicate_count <= contributed_duplicate_count.min(covered_count)
-            || is_loss_tolerated(coding, &holder_counts)
-        {
+        let holder_count: u32 = id_counts.values().map(|&(_, total_count)| total_count).sum();
+        let max_random_count = 2 * holder_count / coding.slice_count + HOLDER_COUNT_MARGIN;
+        let count_untolerated_duplicates = |max_ignored_count: u32| {
+            let holder_counts = Vec::from_iter(id_counts.values().map(|&(confirmed_count, total_count)| {
+                if total_count > max_ignored_count { total_count } else { confirmed_count }
+            }));
+            let duplicate_count: u32 = holder_counts.iter().map(|count| count.saturating_sub(1)).sum();
+            (duplicate_count > contributed_duplicate_count.min(covered_count)
+                && !is_loss_tolerated(coding, &holder_counts))
+            .then_some(duplicate_count)
+        };
+        // The rule must hold if all unconfirmed peers are holders, if only those of overrepresented ids are, and if
+        // none is.
+        let Some(duplicate_count) =
+            [0, max_random_count, u32::MAX].into_iter().filter_map(count_untolerated_duplicates).max()
+        else {
             return Tally::default();
-        }
+        };
         Tally {
             duplicate_count: duplicate_count.saturating_sub(contributed_duplicate_count),
             excess_count: duplicate_count.saturating_sub(covered_count),
@@ -205,7 +225,7 @@ impl SavedRule {
         remaining.sort_by_key(|(holder, _)| holder.response);
         for (holder, contribution) in remaining {
             if contribution.verified_count == 0
-                && holder.response != Response::Reached
+                && holder.response < Response::Reached
                 && quota.admit_peer(holder.ip)
             {
                 if slices.insert(holder.slice) {

@@ -12,12 +12,13 @@ use rand::RngExt;
 use rand::seq::IteratorRandom;
 
 use super::coverage::get_checked_holder_count;
-use crate::fetch::{Need, PendingRequest, Priority, Requester};
+use crate::fetch::{Need, Peer, PendingRequest, Priority, Requester};
 use crate::history::rebuild::Rebuild;
 use crate::saved_rule::{Holder, Tally, Verdict};
 use crate::state::context::Context;
 use crate::state::holders::{
-    VerifiedHolders, describe_claim, is_dialable, is_limited_by_subnet_cap, list_holders, record_holders,
+    VerifiedHolders, describe_claim, is_dialable, is_limited_by_subnet_cap, is_permanent, list_holders,
+    record_holders,
 };
 use crate::wire::ids::{ConnectionId, PeerKey};
 use crate::wire::job::{BlockOrigin, Job, LocalError, Sample};
@@ -52,6 +53,8 @@ pub struct ChallengeProgress {
     pub required_slice_count: u32,
     /// Whether only `max_holders_per_subnet` keeps the claims from sufficing.
     pub is_limited_by_subnet_cap: bool,
+    /// Whether the claims suffice, and some are of peers of release 0.1.0 whose `PROBATION_TIME` has not ended.
+    pub is_awaiting_probation: bool,
 }
 
 #[derive(Debug)]
@@ -104,13 +107,18 @@ impl Saver {
     }
 
     pub(crate) fn get_progress(&self, context: &Context) -> ChallengeProgress {
-        let tally = self.find_unsaved_epoch(context).map(|epoch| self.count_holders(context, epoch));
-        let tally = tally.unwrap_or_default();
+        let epoch = self.find_unsaved_epoch(context);
+        let tally = epoch.map(|epoch| self.count_holders(context, epoch)).unwrap_or_default();
+        let is_on_probation = |peer| {
+            epoch.is_some_and(|epoch| Peer::has_durable_slice(peer, epoch)) && !is_permanent(context, peer)
+        };
         ChallengeProgress {
             claimed_slice_count: tally.claimed_count,
             confirmed_slice_count: tally.verified_count,
             required_slice_count: tally.get_required_count(&context.config.coding),
             is_limited_by_subnet_cap: self.is_limited_by_subnet_cap,
+            is_awaiting_probation: tally.get_verdict(&context.config.coding) == Verdict::Unknown
+                && context.peers.iter().any(|(_, peer)| is_on_probation(peer)),
         }
     }
 
@@ -264,8 +272,11 @@ impl Saver {
             self.is_limited_by_subnet_cap = (has_all_connections(context)
                 || context.peering.iter_undialed_records().next().is_none())
                 && is_limited_by_subnet_cap(context, epoch);
-            if tally.excess_count > 0 && context.peering.has_untried_address() {
-                return replace_random_holders(context);
+            if tally.excess_count > 0 {
+                context.peering.dial_unconfirmed_holders(context.now, epoch);
+                if context.peering.has_untried_address() {
+                    return replace_random_holders(context);
+                }
             }
             return replace_uncounted_holders(context, epoch);
         }
@@ -331,6 +342,7 @@ impl Challenge {
         let claimants: Vec<_> = (context.peers.iter())
             .filter(|(source, peer)| {
                 peer.has_durable_slice(epoch)
+                    && is_permanent(context, peer)
                     && !self.responders.contains_key(source)
                     && !self.confirmed.contains_key(&peer.info.key)
             })

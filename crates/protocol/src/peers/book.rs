@@ -176,6 +176,7 @@ impl AddressBook {
         let source = if is_reached { Source::Reached } else { source };
         let entry = self.entries.entry(address).or_insert_with(|| Entry::new(None, Source::Inbound));
         self.is_dirty |= entry.source != source || entry.record.as_deref() != record;
+        entry.last_holdings.take_if(|_| entry.record.as_deref() != record);
         entry.record = record.cloned().map(Arc::new);
         entry.source = source;
         entry.is_authentic = true;
@@ -219,7 +220,7 @@ impl AddressBook {
                         {
                             entry.failure_count = 0;
                         }
-                        entry.record = Some(record);
+                        (entry.record, entry.last_holdings) = (Some(record), None);
                         entry.is_authentic = true;
                     }
                 }

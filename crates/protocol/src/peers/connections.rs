@@ -9,6 +9,7 @@ use rand::Rng;
 use super::config::PeeringConfig;
 use super::entry::Source;
 use super::exchange::QueryState;
+use super::holdings::Holdings;
 use super::introductions::IntroductionState;
 use super::{PeerInfo, Random};
 use crate::address::Subnet;
@@ -42,6 +43,8 @@ pub(super) struct Connection {
     pub useful_sequence: u64,
     /// The capability bits of the peer's hello.
     pub capabilities: u64,
+    /// `None` before the peer's first announcement.
+    pub holdings: Option<Holdings>,
     pub accepts_fork_evidence: bool,
     pub has_sent_fork_evidence: bool,
     pub queries: QueryState,
@@ -81,6 +84,7 @@ impl Connection {
             next_reachability_check_at: now,
             useful_sequence: 0,
             capabilities: 0,
+            holdings: None,
             accepts_fork_evidence: false,
             has_sent_fork_evidence: false,
             queries: QueryState::new(now),

@@ -7,6 +7,7 @@ use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
 use super::Random;
+use super::holdings::Holdings;
 use super::introductions::RequestBackoff;
 use crate::address::Subnet;
 use crate::wire::event::DialFailure;
@@ -58,8 +59,8 @@ pub(super) struct Entry {
     pub ban_count: u8,
     /// That of the last outbound connection, so that an introducer cannot reset it by disconnecting.
     pub introduction_backoff: RequestBackoff,
-    /// By its owner's last announcement, that peer is a holder of the epochs below this one. It is not saved.
-    pub held_epoch_end: u64,
+    /// Those of the last connection to the owner of `record`, and when that was last active. They are not saved.
+    pub last_holdings: Option<Box<(Holdings, Duration)>>,
     banned_at: Duration,
     failed_at: Duration,
     first_failed_at: Duration,
@@ -80,7 +81,7 @@ impl Entry {
             failure_count: 0,
             ban_count: 0,
             introduction_backoff: RequestBackoff::default(),
-            held_epoch_end: 0,
+            last_holdings: None,
             banned_at: Duration::ZERO,
             failed_at: Duration::ZERO,
             first_failed_at: Duration::ZERO,

@@ -279,6 +279,11 @@ impl Peering {
             if is_outbound && connection.is_joined {
                 entry.introduction_backoff = connection.introductions.backoff;
             }
+            if let Some(holdings) = connection.holdings
+                && entry.record.as_deref() == connection.record.as_ref()
+            {
+                entry.last_holdings = Some(Box::new((holdings, connection.last_activity_at)));
+            }
         }
         if let Some(reason) = reason {
             tracing::debug!(%key, %address, reason, "closed a connection");

@@ -9,7 +9,7 @@ use cistern_code::SliceId;
 use super::Peering;
 use super::entry::{Entry, Source};
 use crate::wire::event::{Actions, DialFailure};
-use crate::wire::ids::{ConnectionId, Now, PeerKey};
+use crate::wire::ids::{Now, PeerKey};
 use crate::wire::record::PeerRecord;
 
 /// How long surplus connections stay after a dial on demand, since the next read may need the same holders.
@@ -59,25 +59,6 @@ impl Peering {
     pub(crate) fn iter_undialed_records(&self) -> impl Iterator<Item = &PeerRecord> {
         self.iter_records(|entry| entry.failure_count == 0)
             .filter(|record| self.connections.find_joined(record.key).is_none())
-    }
-
-    /// Records that the peer on connection `id` is a holder of the epochs below `epoch_end`, also after it disconnects.
-    pub(crate) fn record_held_epochs(&mut self, id: ConnectionId, epoch_end: u64) {
-        if let Some(connection) = self.connections.get(id)
-            && let Some(entry) =
-                connection.get_listen_address().and_then(|address| self.book.get_mut(address))
-            && entry.record.as_ref().is_none_or(|record| record.key == connection.info.key)
-        {
-            entry.held_epoch_end = epoch_end;
-        }
-    }
-
-    /// The holders of `epoch` that are not connected, and that the last dial reached.
-    pub(crate) fn iter_reached_records(&self, epoch: u64) -> impl Iterator<Item = &PeerRecord> {
-        self.iter_records(move |entry| {
-            entry.source == Source::Reached && entry.failure_count == 0 && epoch < entry.held_epoch_end
-        })
-        .filter(|record| self.connections.find_joined(record.key).is_none())
     }
 
     /// The known peers that are not dialable, where a saturated link at either end may be the cause.

@@ -13,6 +13,7 @@ mod evidence;
 mod exchange;
 mod handshake;
 mod holders;
+mod holdings;
 mod introductions;
 mod maintenance;
 mod reachability;
@@ -31,6 +32,8 @@ use cistern_code::SliceId;
 use rand::{RngExt, SeedableRng};
 
 pub use config::PeeringConfig;
+pub use holdings::PROBATION_TIME;
+pub(crate) use holdings::{ReachedPeer, SliceProgress};
 pub(crate) use search::{HolderSearch, SearchState};
 pub use status::{PeerReport, PeeringStatus};
 
@@ -116,6 +119,8 @@ pub(crate) struct Peering {
     /// A moving average over outbound handshakes.
     typical_rtt: Option<Duration>,
     useful_sequence: u64,
+    /// When unconfirmed holders may be dialed next.
+    next_confirmation_at: Duration,
     changes: VecDeque<PeerChange>,
     own_evidence: Option<ForkEvidence>,
     /// In the order of the first heights.
@@ -153,6 +158,7 @@ impl Peering {
             maintenance: Maintenance::new(now.monotonic),
             typical_rtt: None,
             useful_sequence: 0,
+            next_confirmation_at: now.monotonic,
             changes: VecDeque::new(),
             own_evidence: None,
             received_evidence: VecDeque::new(),

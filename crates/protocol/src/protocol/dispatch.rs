@@ -7,7 +7,7 @@ use crate::fetch::{PendingRequest, Requester};
 use crate::history::certificates::Certificates;
 use crate::peers::PeerChange;
 use crate::state::forks;
-use crate::state::holders::find_held_epoch_end;
+use crate::state::holders::record_holdings;
 use crate::state::repair_lists::store_repair_list;
 use crate::sync::BodyFetcher;
 use crate::wire::event::Event;
@@ -199,7 +199,7 @@ impl Protocol {
         }
         peer.piece_offers.remove_complete(&announcement.raw_heights);
         peer.announcement = announcement;
-        context.peering.record_held_epochs(connection, find_held_epoch_end(&context.local, peer));
+        record_holdings(context, connection);
         self.announcer.handle_announcement(context, connection);
         forks::check_tip(context, connection);
         context.requests.polls.schedule_all_polls();

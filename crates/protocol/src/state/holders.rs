@@ -7,6 +7,7 @@ use cistern_code::{DropletId, SLICE_DROPLET_COUNT};
 use super::context::Context;
 use super::local::LocalChain;
 use crate::fetch::Peer;
+use crate::peers::{ReachedPeer, SliceProgress};
 use crate::saved_rule::{Holder, Response, SavedRule, Verdict};
 use crate::wire::ids::{ConnectionId, PeerKey};
 use crate::wire::job::Job;
@@ -63,13 +64,35 @@ impl CongestedHolders {
     }
 }
 
+/// Whether `peer` may count toward a deletion: it is known to be a node, and no `rebuild` of any release.
+pub(crate) fn is_permanent(context: &Context, peer: &Peer) -> bool {
+    context.peering.is_permanent(context.now, peer.info.key)
+}
+
+/// Takes the announcement that has arrived on `connection`.
+pub(crate) fn record_holdings(context: &mut Context, connection: ConnectionId) {
+    let Some(peer) = context.peers.get(connection) else { return };
+    let (epoch_end, progress) =
+        (find_held_epoch_end(&context.local, peer), get_slice_progress(&context.local, peer));
+    context.peering.record_holdings(context.now, connection, epoch_end, progress);
+}
+
+fn get_slice_progress(local: &LocalChain, peer: &Peer) -> SliceProgress {
+    let Announcement { slice_epochs, raw_heights, .. } = &peer.announcement;
+    // Without headers, only a gap below its tail shows that a peer fetches history raw.
+    let is_fetching = peer.is_syncing() || local.get_tip().is_none() && raw_heights.len() > 1;
+    match slice_epochs.get(&0).filter(|_| !is_fetching) {
+        Some(epochs) if epochs.end >= local.get_epoch_count() => SliceProgress::Complete,
+        Some(epochs) if epochs.end + 1 == local.get_epoch_count() => SliceProgress::LacksNewestEpoch,
+        _ => SliceProgress::Incomplete,
+    }
+}
+
 /// The end of the epochs for which `peer` counts as a holder once it is disconnected.
-pub(crate) fn find_held_epoch_end(local: &LocalChain, peer: &Peer) -> u64 {
+fn find_held_epoch_end(local: &LocalChain, peer: &Peer) -> u64 {
     let Announcement { slice_epochs, raw_heights, .. } = &peer.announcement;
     let end = slice_epochs.last().map_or(0, |epochs| epochs.end);
-    if peer.is_temporary {
-        0
-    } else if peer.is_syncing() {
+    if peer.is_syncing() {
         // A joiner has the newest epochs before the older ones.
         slice_epochs.get(&0).map_or(0, |epochs| epochs.end)
     } else if end > 0 && end >= local.get_epoch_count() || raw_heights.contains(&local.get_heights(end).start)
@@ -81,14 +104,32 @@ pub(crate) fn find_held_epoch_end(local: &LocalChain, peer: &Peer) -> u64 {
     }
 }
 
-/// The former peers that are holders of `epoch`, and that `is_listed` does not accept.
+/// The former peers that are or may be holders of `epoch`, and that `is_listed` does not accept.
 pub(crate) fn iter_reached_holders(
     context: &Context,
     epoch: u64,
     is_listed: impl Fn(&PeerKey) -> bool,
 ) -> impl Iterator<Item = Holder> {
-    let records = context.peering.iter_reached_records(epoch).filter(move |record| !is_listed(&record.key));
-    records.map(|record| Holder { response: Response::Reached, ..describe_record(record) })
+    let peers = context.peering.iter_reached_peers(context.now, epoch);
+    (peers.filter(move |peer| !is_listed(&peer.record.key)))
+        .map(|peer| describe_reached_peer(&peer, peer.is_confirmed))
+}
+
+/// The holder that a former peer is if `is_holder`, and else may be.
+pub(crate) fn describe_reached_peer(peer: &ReachedPeer, is_holder: bool) -> Holder {
+    let response = if is_holder { Response::Reached } else { Response::Unconfirmed };
+    Holder { response, ..describe_record(peer.record) }
+}
+
+/// What the claim of `peer` counts as for a deletion. One that may be a `rebuild` can only add a duplicate.
+fn iter_claims(context: &Context, peer: &Peer) -> impl Iterator<Item = Holder> {
+    let holder = describe_claim(context, peer);
+    let responses: &[Response] = match holder.response {
+        Response::Claimed if is_permanent(context, peer) => &[Response::Claimed],
+        Response::Claimed => &[Response::Unresponsive, Response::Unconfirmed],
+        _ => &[Response::Unresponsive],
+    };
+    responses.iter().map(move |&response| Holder { response, ..holder })
 }
 
 /// Lists those of `verified` that are not banned, the other connected peers that announce `epoch`, and, if those may
@@ -100,7 +141,7 @@ pub(crate) fn list_holders(context: &Context, epoch: u64, verified: &VerifiedHol
                 && !peer.info.is_introduced
                 && !verified.contains_key(&peer.info.key)
         })
-        .map(|(_, peer)| describe_claim(context, peer));
+        .flat_map(|(_, peer)| iter_claims(context, peer));
     let unbanned = verified.iter().filter(|(key, _)| !context.peering.is_banned(**key));
     let mut holders = Vec::from_iter(
         unbanned.map(|(_, holder)| Holder { response: Response::Verified, ..*holder }).chain(claims),
@@ -144,8 +185,10 @@ pub(crate) fn record_rebuild(context: &mut Context, epoch: u64, sources: &[(Conn
     // One stored symbol would pass as the plain copy, or as a repair droplet, which its holder chooses.
     let samples = sources.iter().filter(|(_, droplet)| (1..SLICE_DROPLET_COUNT).contains(&droplet.slot));
     let verified = samples.filter_map(|&(connection, droplet)| {
-        let peer =
-            context.peers.get(connection).filter(|peer| is_dialable(context, peer) && !peer.is_temporary)?;
+        let peer = context
+            .peers
+            .get(connection)
+            .filter(|peer| is_dialable(context, peer) && is_permanent(context, peer))?;
         (peer.announcement.slice == droplet.slice).then(|| (peer.info.key, describe_claim(context, peer)))
     });
     record_holders(context, epoch, &verified.collect());

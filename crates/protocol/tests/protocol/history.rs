@@ -27,6 +27,7 @@ fn run_node(
     mut respond: impl FnMut(Action) -> Option<Event>,
 ) {
     let mut events = list_handshake_events(true);
+    set_capabilities(&mut events, peers::TEMPORARY_PEERS_CAPABILITY);
     events.push(receive_control(Control::Announce(Box::new(announcement))));
     for elapsed in (0..).map(|step| STEP * step).take_while(|elapsed| *elapsed < duration) {
         let now = get_clocks(elapsed);

@@ -22,7 +22,7 @@ use crate::fetch::{Lateness, Need, PendingRequest, Priority, Requester};
 use crate::history::reads::PeelSession;
 use crate::saved_rule::{Holder, Response, Verdict};
 use crate::state::context::Context;
-use crate::state::holders::{CongestedHolders, describe_claim, is_dialable, iter_reached_holders};
+use crate::state::holders::{CongestedHolders, describe_claim, describe_reached_peer, is_dialable};
 use crate::wire::ids::{ConnectionId, PeerKey, RequestId};
 use crate::wire::message::Request;
 use crate::wire::read_job::ReadStep;
@@ -401,7 +401,12 @@ impl Audit {
         holders.extend(self.congested_holders.list_holders(context));
         let rule = context.config.get_saved_rule();
         let mut tallies = rule.list_contributions(&holders);
-        holders.extend(iter_reached_holders(context, self.epoch, |key| self.keys.contains(key)));
+        // An audit deletes nothing and confirms no former peer, so an expired announcement must not raise the alarm.
+        let reached_peers = context.peering.iter_reached_peers(context.now, self.epoch);
+        holders.extend(
+            (reached_peers.filter(|peer| !self.keys.contains(&peer.record.key)))
+                .map(|peer| describe_reached_peer(&peer, peer.is_announced)),
+        );
         tallies.push(rule.count_excess(&holders, tallies.iter().map(|tally| tally.duplicate_count).sum()));
         let congested_terms =
             tallies.split_off(candidate_count).into_iter().map(|tally| (&all_epochs, tally));

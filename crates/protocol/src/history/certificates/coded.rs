@@ -12,7 +12,7 @@ use rangemap::RangeSet;
 
 use super::adoption::MinorityOffers;
 use super::offers::SubnetOffers;
-use super::survey::{ShardGroup, Survey, are_holders_sufficient, poll_witnesses};
+use super::survey::{ShardGroup, Survey, are_holders_sufficient, count_holders, poll_witnesses};
 use super::sync::claims_more;
 use super::{check_dialability, create_need, draw_peers, run_job};
 use crate::fetch::Requester;
@@ -424,5 +424,13 @@ fn draw_requested_heights(context: &mut Context, goal: Goal, interval: u64) -> H
 /// Returns whether the peers could prove a bundle saved.
 fn prepare_proof(context: &mut Context, interval: u64) -> bool {
     check_dialability(context);
-    are_holders_sufficient(context, interval, |_| true)
+    if are_holders_sufficient(context, interval, |_| true) {
+        return true;
+    }
+    let (witnesses, _) = poll_witnesses(context, interval, |_, _| true);
+    if count_holders(context, interval, &witnesses).excess_count > 0 {
+        let epoch = context.local.find_epoch(get_interval_heights(interval).start);
+        context.peering.dial_unconfirmed_holders(context.now, epoch);
+    }
+    false
 }

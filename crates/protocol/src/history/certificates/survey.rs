@@ -12,9 +12,9 @@ use cistern_code::certificates::{
 use super::{create_need, draw_peers, is_witness};
 use crate::address::Subnet;
 use crate::fetch::{Lateness, Peer, Requester};
-use crate::saved_rule::{Holder, Response, Verdict};
+use crate::saved_rule::{Holder, Response, Tally, Verdict};
 use crate::state::context::Context;
-use crate::state::holders::{describe_claim, is_dialable, iter_reached_holders};
+use crate::state::holders::{describe_claim, is_dialable, is_permanent, iter_reached_holders};
 use crate::wire::certificate_job::{IntervalReport, ShardSet};
 use crate::wire::ids::ConnectionId;
 use crate::wire::message::Request;
@@ -85,20 +85,25 @@ pub(super) fn are_holders_sufficient(
     is_holder: impl Fn(ConnectionId) -> bool,
 ) -> bool {
     let (holders, votes) = poll_witnesses(context, interval, |connection, _| is_holder(connection));
-    let holders = holders
-        .iter()
-        .filter(|peer| !peer.is_temporary)
-        .map(|peer| Holder { response: Response::Verified, ..describe_claim(context, peer) });
+    votes.is_majority()
+        && count_holders(context, interval, &holders).get_verdict(&context.config.coding) == Verdict::Saved
+}
+
+/// The tally of `interval` if each of `peers` holds it.
+pub(super) fn count_holders(context: &Context, interval: u64, peers: &[&Peer]) -> Tally {
+    let holders = peers.iter().filter(|peer| !peer.is_temporary).map(|peer| {
+        let response = if is_permanent(context, peer) { Response::Verified } else { Response::Unconfirmed };
+        Holder { response, ..describe_claim(context, peer) }
+    });
     let epoch = context.local.find_epoch(get_interval_heights(interval).start);
     let holders = Vec::from_iter(holders.chain(iter_reached_holders(context, epoch, |_| false)));
-    let tally = context.config.get_saved_rule().count_holders(&holders);
-    votes.is_majority() && tally.get_verdict(&context.config.coding) == Verdict::Saved
+    context.config.get_saved_rule().count_holders(&holders)
 }
 
 #[derive(Debug)]
 pub(super) struct SurveyResponse {
     reports: Vec<IntervalReport>,
-    /// Whether the survey's quota admitted the sender, which was then connected and not temporary.
+    /// Whether the survey's quota admitted the sender, which was then connected and known to be a node.
     is_counted: bool,
     subnet: Subnet,
     /// The memory that the shards take.
@@ -159,7 +164,8 @@ impl Survey {
             && let Some(info) = context.peers.find_sender(source)
         {
             let is_admitted = self.quota.admit_peer(info.address.ip());
-            let is_counted = is_admitted && context.peers.get(source).is_some_and(|peer| !peer.is_temporary);
+            let is_counted =
+                is_admitted && context.peers.get(source).is_some_and(|peer| is_permanent(context, peer));
             let mut response =
                 SurveyResponse { reports: reports.to_vec(), is_counted, subnet: info.subnet, byte_count: 0 };
             response.update_byte_count();

@@ -59,6 +59,8 @@ pub struct ScriptedPeer {
     pub shared_subnet: Option<u8>,
     pub is_inbound: bool,
     pub capabilities: u64,
+    /// Whether its hello lacks `TEMPORARY_PEERS_CAPABILITY`.
+    pub is_previous_release: bool,
     pub load: Load,
     /// A response with shards takes this long, of which the first bytes arrive at once.
     pub shard_latency: Duration,
@@ -161,7 +163,9 @@ impl Harness {
                     peer.shared_subnet.map_or([127, 1, index, 1], |subnet| [127, 2, subnet, 1]).into(),
                 );
             }
-            crate::common::set_capabilities(&mut handshake_events, peer.capabilities);
+            let release_capabilities =
+                if peer.is_previous_release { 0 } else { peers::TEMPORARY_PEERS_CAPABILITY };
+            crate::common::set_capabilities(&mut handshake_events, peer.capabilities | release_capabilities);
             events.extend(handshake_events);
             events.push_back(receive_announcement(index, announcement));
         }

@@ -43,6 +43,9 @@ fn shards_of_temporary_peers_recover_a_bundle_but_do_not_save_it() {
     };
     assert_eq!(Harness::new(summary, false, &[holders.clone()]).run_for(RUN_TIME).decoded_bundles, []);
 
+    (holders[0].capabilities, holders[0].is_previous_release) = (0, true);
+    assert_eq!(Harness::new(summary, false, &[holders.clone()]).run_for(RUN_TIME).decoded_bundles, []);
+
     holders.iter_mut().for_each(|holder| holder.capabilities = TEMPORARY_PEER_FLAG);
     let summary = IntervalSummary { coded_heights: bundle.get_heights(), ..Default::default() };
     assert!(Harness::new(summary, true, &[holders]).open_stream().run_for(RUN_TIME).has_delivered);

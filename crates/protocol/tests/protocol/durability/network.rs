@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use cistern_code::{DecodeEvent, DropletGraph, SolveResult, SymbolIndex};
-use cistern_protocol::peers::{PeerRecord, PeeringMessage};
+use cistern_protocol::peers::{PeerRecord, PeeringMessage, TEMPORARY_PEERS_CAPABILITY};
 use cistern_protocol::*;
 use ed25519_dalek::SigningKey;
 use rangemap::RangeSet;
@@ -60,6 +60,9 @@ pub struct Network {
     pub dial_failure: Option<DialFailure>,
     /// The answer to the next query for addresses.
     records: Vec<PeerRecord>,
+    config: Config,
+    /// The chain at the start, and the address book that was saved last.
+    stored: StoredState,
     epoch_count: u64,
     elapsed: Duration,
     delayed_events: Vec<(Duration, Event)>,
@@ -97,7 +100,9 @@ impl Network {
             epoch.body_bytes = config.coding.epoch_bytes;
         }
         Self {
-            protocol: Protocol::new(get_clocks(Duration::ZERO), config, stored),
+            protocol: Protocol::new(get_clocks(Duration::ZERO), config.clone(), stored.clone()),
+            config,
+            stored,
             inventory,
             behaviors: BTreeMap::new(),
             requests: Vec::new(),
@@ -118,6 +123,15 @@ impl Network {
         }
     }
 
+    /// Stops the node in an orderly way, and starts it without a connection.
+    pub fn restart_node(&mut self) -> &mut Self {
+        self.protocol.take_unsaved_address_book().map(|job| self.execute_job(job));
+        let stored = StoredState { inventory: self.inventory.clone(), ..self.stored.clone() };
+        self.protocol = Protocol::new(get_clocks(self.elapsed), self.config.clone(), stored);
+        (self.events, self.delayed_events) = Default::default();
+        self
+    }
+
     /// Connects a holder of `slice` of all epochs. With no `ip` it has a loopback subnet of its own.
     pub fn add_peer(
         &mut self,
@@ -130,6 +144,7 @@ impl Network {
         let index = self.behaviors.len() as u8 + 1;
         let (connection, mut events) =
             (ConnectionId(index.into()), list_peer_handshake_events(index, is_outbound));
+        set_capabilities(&mut events, TEMPORARY_PEERS_CAPABILITY);
         if let Event::Connected { address, .. } = &mut events[0] {
             address.set_ip(ip.unwrap_or([127, 1, index, 1].into()));
         }
@@ -291,6 +306,10 @@ impl Network {
                 let verdicts = samples.iter().map(|sample| (sample.source, sample.payload[0] == 0));
                 let outcome = Outcome::SamplesChecked { epoch, result: Ok(verdicts.collect()) };
                 self.delayed_events.push((self.elapsed + self.check_delay, Event::Outcome(outcome)));
+                return None;
+            }
+            Job::SaveAddressBook(address_book) => {
+                self.stored.address_book = address_book;
                 return None;
             }
             Job::MarkSaved(epochs) => {

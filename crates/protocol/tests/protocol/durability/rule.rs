@@ -121,6 +121,59 @@ fn disconnected_duplicates_count_although_they_are_at_most_100() {
 }
 
 #[test]
+fn unconfirmed_peers_count_as_duplicates_and_outweigh_none() {
+    let judge_network = |duplicate_response, other_response| {
+        let mut groups = vec![(0..1, duplicate_response); 250];
+        groups.extend([(0..305, Verified), (305..1000, other_response)]);
+        judge_groups(&groups)
+    };
+    for duplicate_response in [Verified, Reached, Unconfirmed] {
+        assert_eq!(judge_network(duplicate_response, Reached), Verdict::Saved);
+        assert_eq!(judge_network(duplicate_response, Unconfirmed), Verdict::NotSaved);
+    }
+    // No id is overrepresented, and the worst loss leaves 80.
+    assert_eq!(
+        judge_groups(&[(0..200, Verified), (0..50, Unconfirmed), (0..50, Unconfirmed)]),
+        Verdict::NotSaved
+    );
+}
+
+#[test]
+fn unconfirmed_peers_with_random_ids_stop_no_prune() {
+    let (coding, mut rng) = (CodingParameters::default(), Xoshiro256PlusPlus::seed_from_u64(0));
+    for unconfirmed_count in [100, 500, 2160, 3696] {
+        for _ in 0..50 {
+            let responses = [(Verified, 400), (Unconfirmed, unconfirmed_count)];
+            let responses =
+                responses.into_iter().flat_map(|(response, count)| std::iter::repeat_n(response, count));
+            let groups = Vec::from_iter(responses.map(|response| {
+                let slice = draw_slice_id(&coding, &mut rng);
+                (slice..slice + 1, response)
+            }));
+            assert_eq!(judge_groups(&groups), Verdict::Saved, "{unconfirmed_count}");
+        }
+    }
+}
+
+/// A false claimant is one of the 40%. The adversary spends the rest of them on honest holders of distinct ids.
+#[test]
+fn false_claims_that_outweigh_duplicates_leave_120_honest_slices() {
+    let mut saved_count = 0;
+    for (duplicate_count, liar_count) in
+        (1..8).flat_map(|row| (0..70).map(move |column| (50 * row, 10 * column)))
+    {
+        let mut groups = vec![(0..1, Verified); duplicate_count as usize];
+        groups.extend([(0..305, Verified), (305..305 + liar_count, Claimed)]);
+        let faulty_count = (305 + duplicate_count + liar_count) * 2 / 5;
+        if liar_count <= faulty_count && judge_groups(&groups) == Verdict::Saved {
+            assert!(305 - (faulty_count - liar_count) >= 120, "{duplicate_count}, {liar_count}");
+            saved_count += 1;
+        }
+    }
+    assert!(saved_count > 50, "{saved_count}");
+}
+
+#[test]
 fn holders_of_one_id_stop_no_prune_while_the_loss_bound_holds() {
     let (coding, mut rng) = (CodingParameters::default(), Xoshiro256PlusPlus::seed_from_u64(0));
     for (random_count, liar_count) in [(400, 80), (600, 200), (1000, 450), (1400, 700)] {

@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
-use cistern_protocol::peers::{PeeringMessage, TEMPORARY_PEER_FLAG, TEMPORARY_PEERS_CAPABILITY};
+use cistern_protocol::peers::{
+    PROBATION_TIME, PeeringMessage, TEMPORARY_PEER_FLAG, TEMPORARY_PEERS_CAPABILITY,
+};
 use cistern_protocol::*;
 
 use super::network::Behavior::Honest;
 use super::network::*;
+use super::reached_peers::add_advertised_peer;
 use crate::common::*;
 
 #[test]
@@ -21,7 +24,9 @@ fn temporary_peers_neither_cause_nor_prevent_a_prune() {
 
 #[test]
 fn droplets_of_temporary_peers_rebuild_an_epoch_but_do_not_save_it() {
-    for (capabilities, expected_saved_epochs) in [(0, 0..1), (TEMPORARY_PEER_FLAG, 0..0)] {
+    for (capabilities, expected_saved_epochs) in
+        [(TEMPORARY_PEERS_CAPABILITY, 0..1), (0, 0..0), (TEMPORARY_PEER_FLAG, 0..0)]
+    {
         let mut network =
             Network::with_config(1, Inventory::default(), |config| config.coding.min_saved_slices = 2);
         set_capabilities(&mut network.add_holders(0..6, Honest).events, capabilities);
@@ -97,4 +102,72 @@ fn temporary_node_serves_certificate_shards_only_to_peers_that_support_the_flag(
         }
         assert_eq!((is_refused, is_served), (is_refusal_expected, !is_refusal_expected));
     }
+}
+
+/// A node that has epoch 0 raw and the slices of 3 epochs, and 6 holders of release 0.1.0.
+fn create_previous_release_network() -> (Network, Vec<ConnectionId>) {
+    let mut network = Network::new(3, Inventory { slice_epochs: create_set(0..3), ..create_inventory(0..2) });
+    network.answers_pings = true;
+    let connections = add_previous_release_peers(&mut network);
+    (network, connections)
+}
+
+fn add_previous_release_peers(network: &mut Network) -> Vec<ConnectionId> {
+    let connections = Vec::from_iter((0..6).map(|slice| add_advertised_peer(network, 100 + slice, slice)));
+    set_capabilities(&mut network.events, 0);
+    connections
+}
+
+#[test]
+fn peers_of_the_previous_release_cause_a_prune_only_once_they_outlive_a_rebuild() {
+    for (slice_epochs, load, expected_epochs) in [
+        (0..3, Load::default(), vec![0]),
+        (0..3, Load::Syncing, vec![]),
+        (0..2, Load::default(), vec![]),
+        (0..1, Load::default(), vec![]),
+    ] {
+        let (mut network, _) = create_previous_release_network();
+        network.edit_announcements(|announcement| {
+            (announcement.slice_epochs, announcement.load) = (create_set(slice_epochs.clone()), load)
+        });
+        assert_eq!(network.run_steps(PROBATION_TIME).pruned_epochs, []);
+        assert_eq!(network.run_for(5).pruned_epochs, expected_epochs, "{slice_epochs:?}, {load:?}");
+    }
+}
+
+#[test]
+fn probation_of_a_peer_continues_across_connections_but_not_across_its_restart() {
+    for (sequence, expected_epochs) in [(0, vec![0]), (1, vec![])] {
+        let (mut network, connections) = create_previous_release_network();
+        network.events.extend(connections.into_iter().map(Event::Disconnected));
+        network.run_steps(PROBATION_TIME);
+        add_previous_release_peers(&mut network);
+        for event in &mut network.events {
+            if let Event::Received { message: Message::Control(Control::Peering(message)), .. } = event
+                && let PeeringMessage::Hello(hello) = message
+            {
+                hello.record.as_mut().unwrap().sequence = sequence;
+            }
+        }
+        assert_eq!(network.run_for(5).pruned_epochs, expected_epochs, "{sequence}");
+    }
+}
+
+#[test]
+fn duplicates_of_the_previous_release_count_at_once() {
+    let mut network = Network::new(1, create_inventory(0..2));
+    (0..8).for_each(|_| _ = network.add_peer(0, Honest, None, true, false));
+    set_capabilities(&mut network.events, 0);
+    assert_eq!(network.add_holders(0..9, Honest).run_for(5).pruned_epochs, []);
+}
+
+#[test]
+fn an_archive_check_reports_that_it_awaits_a_probation() {
+    let mut network = Network::new(3, Inventory::default());
+    network.answers_pings = true;
+    network.protocol.challenge_archived_epoch(0);
+    add_previous_release_peers(&mut network);
+    assert!(network.run_steps(PROBATION_TIME).protocol.get_challenge_progress().is_awaiting_probation);
+    assert!(network.inventory.saved_epochs.is_empty());
+    assert_eq!(network.run_for(5).inventory.saved_epochs, create_set(0..1));
 }

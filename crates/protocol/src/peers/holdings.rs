@@ -1,0 +1,141 @@
+//! What each peer last announced of its slices, and whether it is a node or a command that will exit.
+
+use std::time::Duration;
+
+use rand::seq::IteratorRandom;
+
+use super::Peering;
+use super::entry::{Entry, Source};
+use crate::wire::ids::{ConnectionId, Now, PeerKey};
+use crate::wire::peering_message::{TEMPORARY_PEER_FLAG, TEMPORARY_PEERS_CAPABILITY};
+use crate::wire::record::PeerRecord;
+
+/// How long a peer of release 0.1.0 must have had all its slices before it counts toward a deletion.
+///
+/// Its hello does not tell a node from a `rebuild`. That command exits 10 s after it is complete, or after 10 minutes
+/// without progress.
+pub const PROBATION_TIME: Duration = Duration::from_mins(11);
+
+/// A disconnected holder may have left the network, so its announcement supports a deletion only for this long.
+const HOLDINGS_LIFETIME: Duration = Duration::from_hours(1);
+
+/// At most `CONFIRMATION_DIAL_COUNT` unconfirmed holders are dialed in each `CONFIRMATION_INTERVAL`.
+const CONFIRMATION_DIAL_COUNT: usize = 4;
+const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(250);
+
+/// How many of the sealed epochs a peer announces its slice of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum SliceProgress {
+    Incomplete,
+    /// Every node does so briefly after a seal.
+    LacksNewestEpoch,
+    Complete,
+}
+
+/// The summary of a peer's announcements since this node started.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Holdings {
+    /// The peer is a holder of the epochs below this one.
+    epoch_end: u64,
+    is_temporary: bool,
+    /// From when the peer is known to be a node, if it still runs then.
+    permanent_from: Option<Duration>,
+}
+
+impl Holdings {
+    fn is_permanent(&self, time: Duration) -> bool {
+        self.permanent_from.is_some_and(|permanent_from| time >= permanent_from)
+    }
+}
+
+/// A peer that the last dial reached, and that has no connection with an announcement.
+pub(crate) struct ReachedPeer<'a> {
+    pub record: &'a PeerRecord,
+    /// Whether it has announced the epoch, or followed the chain, since this node started.
+    pub is_announced: bool,
+    /// Whether it did so as a node, and within `HOLDINGS_LIFETIME`.
+    pub is_confirmed: bool,
+}
+
+impl Peering {
+    /// Records that the peer on connection `id` is a holder of the epochs below `epoch_end`.
+    pub(crate) fn record_holdings(
+        &mut self,
+        now: Now,
+        id: ConnectionId,
+        epoch_end: u64,
+        progress: SliceProgress,
+    ) {
+        let Some(connection) = self.connections.get_mut(id) else { return };
+        // A restart changes the record, and may run another command.
+        let entry =
+            (connection.get_listen_address().and_then(|address| self.book.get(address))).filter(|entry| {
+                connection.record.is_some() && entry.record.as_deref() == connection.record.as_ref()
+            });
+        let previous = connection.holdings.or_else(|| Some(entry?.last_holdings.as_ref()?.0));
+        let previous_time = previous.and_then(|holdings| holdings.permanent_from);
+        let is_temporary = connection.capabilities & TEMPORARY_PEER_FLAG != 0;
+        let permanent_from = match progress {
+            _ if is_temporary => None,
+            _ if connection.capabilities & TEMPORARY_PEERS_CAPABILITY != 0 => Some(Duration::ZERO),
+            SliceProgress::Incomplete => None,
+            SliceProgress::LacksNewestEpoch => previous_time,
+            SliceProgress::Complete => previous_time.or(Some(now.monotonic + PROBATION_TIME)),
+        };
+        connection.holdings = Some(Holdings { epoch_end, is_temporary, permanent_from });
+    }
+
+    /// Whether `key` is connected, and known to be no command that exits by design.
+    pub(crate) fn is_permanent(&self, now: Now, key: PeerKey) -> bool {
+        let holdings = self.connections.find_joined(key).and_then(|(_, connection)| connection.holdings);
+        holdings.is_some_and(|holdings| holdings.is_permanent(now.monotonic))
+    }
+
+    /// The peers that are or may be holders of `epoch`, and that no announcement on a connection describes.
+    pub(crate) fn iter_reached_peers(&self, now: Now, epoch: u64) -> impl Iterator<Item = ReachedPeer<'_>> {
+        self.book.iter().filter_map(move |(address, entry)| {
+            self.describe_reached_peer(now.monotonic, entry, epoch).filter(|_| self.book.is_allowed(address))
+        })
+    }
+
+    /// Dials a few of those that are not confirmed. Each then announces its holdings, or no longer counts.
+    pub(crate) fn dial_unconfirmed_holders(&mut self, now: Now, epoch: u64) {
+        if now.monotonic < self.next_confirmation_at {
+            return;
+        }
+        self.next_confirmation_at = now.monotonic + CONFIRMATION_INTERVAL;
+        let addresses = (self.iter_reached_peers(now, epoch))
+            .filter(|peer| !peer.is_confirmed && self.connections.find_joined(peer.record.key).is_none())
+            .map(|peer| peer.record.address)
+            .filter(|&address| {
+                self.book.get(address).is_some_and(|entry| entry.get_next_dial_time(false) <= now.monotonic)
+            });
+        for address in Vec::from_iter(addresses).into_iter().sample(&mut self.random, CONFIRMATION_DIAL_COUNT)
+        {
+            self.dialer.queue_dial(address, CONFIRMATION_DIAL_COUNT);
+        }
+    }
+
+    fn describe_reached_peer<'a>(
+        &self,
+        now: Duration,
+        entry: &'a Entry,
+        epoch: u64,
+    ) -> Option<ReachedPeer<'a>> {
+        let record = entry.record.as_deref()?;
+        if entry.source != Source::Reached
+            || entry.failure_count > 0
+            || entry.ban_count > 0
+            || self.connections.find_joined(record.key).is_some_and(|(_, found)| found.holdings.is_some())
+        {
+            return None;
+        }
+        let Some(&(holdings, seen_at)) = entry.last_holdings.as_deref() else {
+            return Some(ReachedPeer { record, is_announced: false, is_confirmed: false });
+        };
+        let is_announced = epoch < holdings.epoch_end;
+        let is_confirmed =
+            is_announced && holdings.is_permanent(seen_at) && now < seen_at + HOLDINGS_LIFETIME;
+        (!holdings.is_temporary).then_some(ReachedPeer { record, is_announced, is_confirmed })
+    }
+}
