@@ -4,6 +4,7 @@
 
 mod challenge;
 pub mod coverage;
+mod former_offers;
 mod overlaps;
 mod postponement;
 mod pruning;

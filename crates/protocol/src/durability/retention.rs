@@ -11,6 +11,7 @@ use rand::RngExt;
 use rand::seq::SliceRandom;
 use rangemap::RangeSet;
 
+use super::former_offers::FormerOffers;
 use super::overlaps::{select_epochs, sum_overlaps};
 use crate::address::Subnet;
 use crate::fetch::Peer;
@@ -41,6 +42,7 @@ pub(crate) struct Retention {
     majority_epochs: RangeSet<u64>,
     /// `majority_epochs`, and those whose majority is one subnet while other peers are being dialed.
     awaited_epochs: RangeSet<u64>,
+    former_offers: FormerOffers,
     /// The number of missing bodies of `awaited_epochs`, and since when it holds.
     progress: Option<(u64, Duration)>,
     /// `unsaved_epochs` are fetched from this one on, so that nodes with small disks keep different ones.
@@ -179,21 +181,27 @@ impl Retention {
         unproven_epochs: &RangeSet<u64>,
     ) {
         let local = &context.local;
+        if self.has_joined {
+            self.former_offers = FormerOffers::default();
+        }
+        self.former_offers.remove_pruned_epochs(context);
+        let former_epochs = self.former_offers.iter_offers().flat_map(|(_, epochs)| epochs.iter().cloned());
         let offered_epochs = context
             .peers
             .iter()
             .flat_map(|(_, peer)| local.iter_contained_epochs(&peer.announcement.raw_heights));
-        let offered_epochs = &RangeSet::from_iter(offered_epochs) & unproven_epochs;
+        let offered_epochs = &RangeSet::from_iter(offered_epochs.chain(former_epochs)) & unproven_epochs;
         if offered_epochs.is_empty() {
             return self.clear_selection();
         }
         // Liars choose to connect, so inbound peers make a majority only on a node that has dialed none.
         let has_outbound_peer = context.peering.get_outbound_count() > 0;
-        let (dialed_epochs, shared_epochs) = find_majority_epochs(context, |peer| {
-            !peer.info.is_introduced && (peer.info.is_outbound || !has_outbound_peer)
-        });
+        let is_witness =
+            |peer: &Peer| !peer.info.is_introduced && (peer.info.is_outbound || !has_outbound_peer);
+        let (dialed_epochs, shared_epochs) = find_majority_epochs(context, &self.former_offers, is_witness);
         // One subnet may just have answered first, or be the only holder that this node has dialed.
-        let (connected_epochs, _) = find_majority_epochs(context, |peer| !peer.info.is_introduced);
+        let (connected_epochs, _) =
+            find_majority_epochs(context, &self.former_offers, |peer| !peer.info.is_introduced);
         let mut single_epochs = &(&dialed_epochs & &connected_epochs) & &offered_epochs;
         // Nor does it count while the claims would save the epoch.
         let max_holder_count = context.config.max_holders_per_subnet;
@@ -204,6 +212,10 @@ impl Retention {
             single_epochs.clear();
         }
         self.awaited_epochs = &(&shared_epochs & &offered_epochs) | &single_epochs;
+        if !self.has_joined {
+            // Inbound peers must not leave votes that count once the node has dialed others.
+            self.former_offers.record_offers(context, &self.awaited_epochs, |peer| peer.info.is_outbound);
+        }
         let has_seen_network = !has_unknown_peer(context)
             && self
                 .discovery_ended_at
@@ -298,6 +310,7 @@ impl Retention {
 /// The epochs that most of the subnets that hold them keep raw, and those of them that several subnets do.
 fn find_majority_epochs(
     context: &Context,
+    former_offers: &FormerOffers,
     is_witness: impl Fn(&Peer) -> bool,
 ) -> (RangeSet<u64>, RangeSet<u64>) {
     // A suspect counts, since a slow local link makes every holder one.
@@ -310,6 +323,11 @@ fn find_majority_epochs(
     for (_, peer) in context.peers.iter().filter(|(_, peer)| is_witness(peer)) {
         let (_, held_epochs) = holdings.entry(peer.info.subnet).or_default();
         held_epochs.extend(peer.announcement.slice_epochs.iter().cloned());
+    }
+    for (subnet, epochs) in former_offers.iter_offers() {
+        let (raw_epochs, held_epochs) = holdings.entry(*subnet).or_default();
+        raw_epochs.extend(epochs.iter().cloned());
+        held_epochs.extend(epochs.iter().cloned());
     }
     let votes = holdings.values().flat_map(|(raw_epochs, held_epochs)| [(raw_epochs, 2), (held_epochs, -1)]);
     let majority_epochs =

@@ -2,6 +2,7 @@
 
 mod alarms;
 mod consumers;
+mod former_offers;
 mod network;
 mod postponement;
 mod pruning;
