@@ -8,5 +8,5 @@
   proceeds as after a mount of the whole directory: it stops, copies what the mounted directory lacks, and starts again.
 - **Rejected:** copying each open log that its path no longer has. That misses closed logs, slices and certificates.
 - **Cost:** four descriptors, and four `stat` calls in each check of the directory. The node is down during the copy, and `rebuild` or a node
-  with `--output` exits 1. A subdirectory that is on another device at the start is not kept open, so that it can be unmounted.
+  with `--output` exits 1. A subdirectory on another device is not kept open, so that it can be unmounted.
 - **Tests:** `files_of_a_hidden_subdirectory_are_copied_to_the_mounted_one`, `checks/regressions/late_raw_new_epoch_lost.py`.

@@ -15,7 +15,7 @@ use rustix::fs::{
 };
 use rustix::io::{Errno, ReadWriteFlags, preadv2};
 
-use crate::file_id::{FileId, FileKind};
+use crate::file_id::{FileId, FileKind, SUBDIRECTORIES};
 
 /// How [`FileSystem::open_file`] opens a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -159,30 +159,32 @@ impl OsFileSystem {
         subdirectories.chain(&self.pinned).find_map(|pinned| pinned.resolve_path(path)).unwrap_or((CWD, path))
     }
 
-    /// Keeps the subdirectory `path` open, unless it is on another device, which must remain free to be unmounted.
-    fn pin_subdirectory(&self, root: &PinnedDirectory, path: &Path) -> io::Result<()> {
-        let pinned = PinnedDirectory::new(path, self.open_path(path, OFlags::DIRECTORY)?)?;
-        if pinned.device_and_inode.0 == root.device_and_inode.0
-            && pinned.device_and_inode != root.device_and_inode
-        {
-            let mut subdirectories = self.subdirectories.lock();
-            subdirectories.retain(|other| other.path != path);
-            subdirectories.push(pinned);
-        }
-        Ok(())
-    }
-
     /// Returns whether a mount has hidden a subdirectory. From then on, paths resolve in the pinned subdirectories.
-    fn detect_hidden_subdirectory(&self) -> bool {
-        let is_hidden = |pinned: &PinnedDirectory| {
-            fs::metadata(&pinned.path)
-                .is_ok_and(|metadata| (metadata.dev(), metadata.ino()) != pinned.device_and_inode)
-                && pinned.is_in_place()
-        };
+    ///
+    /// Until then it pins each subdirectory that is new, as a mount point is after an unmount. One on another device must
+    /// remain free to be unmounted.
+    fn detect_hidden_subdirectory(&self, root: &PinnedDirectory) -> bool {
         let mut subdirectories = self.subdirectories.lock();
-        if subdirectories.iter().any(is_hidden) {
-            subdirectories.retain(PinnedDirectory::is_in_place);
-            self.hidden_subdirectories.get_or_init(|| Arc::new(std::mem::take(&mut subdirectories)));
+        for path in SUBDIRECTORIES.map(|name| root.path.join(name)) {
+            let Ok(metadata) = fs::metadata(&path) else { continue };
+            let previous = subdirectories.iter().find(|pinned| pinned.path == path);
+            if self.hidden_subdirectories.get().is_some()
+                || previous.is_some_and(|pinned| pinned.device_and_inode == (metadata.dev(), metadata.ino()))
+            {
+                continue;
+            }
+            if previous.is_some_and(PinnedDirectory::is_in_place) {
+                subdirectories.retain(PinnedDirectory::is_in_place);
+                self.hidden_subdirectories.get_or_init(|| Arc::new(std::mem::take(&mut subdirectories)));
+                break;
+            }
+            subdirectories.retain(|pinned| pinned.path != path);
+            if metadata.dev() == root.device_and_inode.0 {
+                // Without the descriptor, the files under a later mount count as lost.
+                let descriptor = self.open_path(&path, OFlags::DIRECTORY);
+                subdirectories
+                    .extend(descriptor.and_then(|descriptor| PinnedDirectory::new(&path, descriptor)));
+            }
         }
         self.hidden_subdirectories.get().is_some()
     }
@@ -231,8 +233,8 @@ impl FileSystem for OsFileSystem {
             Err(Errno::EXIST) => {}
             Err(error) => return Err(error.into()),
         }
-        // Without the descriptor, the files under a later mount count as lost.
-        _ = self.pin_subdirectory(root, path);
+        // This pins the subdirectory. The next check of the path reports a hidden one.
+        self.detect_hidden_subdirectory(root);
         Ok(())
     }
 
@@ -292,7 +294,7 @@ impl FileSystem for OsFileSystem {
         if (metadata.dev(), metadata.ino()) != pinned.device_and_inode {
             return Err(io::Error::new(io::ErrorKind::NotFound, "the path now names another directory"));
         }
-        if self.detect_hidden_subdirectory() {
+        if self.detect_hidden_subdirectory(pinned) {
             return Err(io::Error::new(io::ErrorKind::NotFound, "a mount hides a subdirectory"));
         }
         Ok(())

@@ -50,7 +50,7 @@ pub(super) fn run_maintenance(context: &Arc<Context>, stop_signal: &Receiver<()>
     let (mut recover_at, mut healthy_at) = (Instant::now(), Instant::now());
     let mut unchecked_heights = (0..context.store.get_next_height()).step_by(HEADERS_PER_TICK as usize);
     while stop_signal.recv_timeout(TICK_INTERVAL) == Err(RecvTimeoutError::Timeout) {
-        initialize_covering_mount(context);
+        initialize_covering_mount(context, false);
         let is_recovery_due = Instant::now() >= recover_at;
         let result =
             if is_recovery_due { context.store.probe_directory() } else { context.store.check_directory() };
@@ -105,7 +105,7 @@ pub(super) fn run_maintenance(context: &Arc<Context>, stop_signal: &Receiver<()>
         }
     }
     // No later process can reach a directory that a mount has hidden since the last tick.
-    initialize_covering_mount(context);
+    initialize_covering_mount(context, true);
     if let Err(error @ StoreError::DirectoryDetached { hidden: Some(_), .. }) =
         context.store.check_directory()
     {
@@ -113,8 +113,8 @@ pub(super) fn run_maintenance(context: &Arc<Context>, stop_signal: &Receiver<()>
     }
 }
 
-fn initialize_covering_mount(context: &Context) {
-    if let Err(error) = context.store.initialize_covering_mount() {
+fn initialize_covering_mount(context: &Context, is_stopping: bool) {
+    if let Err(error) = context.store.initialize_covering_mount(is_stopping) {
         tracing::warn!("a mount hides confirmed blocks, and they cannot be copied to it: {error}");
     }
 }

@@ -41,12 +41,12 @@ impl Store {
 
     /// Creates a data directory at this store's path, if a mount without one covers it. The next start would do the same,
     /// but only this process can still copy the hidden blocks to it. A store that has pruned data, and cannot
-    /// copy all of it, keeps serving it and reports the fault.
-    pub fn initialize_covering_mount(&self) -> Result<()> {
+    /// copy all of it, keeps serving it and reports the fault until `is_stopping`.
+    pub fn initialize_covering_mount(&self, is_stopping: bool) -> Result<()> {
         let root = &self.directory.root;
         if self.directory.file_system.is_covered_by_mount()
             && !Self::is_data_directory(root)
-            && (self.is_all_data_raw() || self.can_copy_all_data())
+            && (is_stopping || self.is_all_data_raw() || self.can_copy_all_data())
         {
             let options = StoreOptions { slice_id: Some(self.get_slice_id()), ..Default::default() };
             Self::open_with(root, &self.genesis, options)?;

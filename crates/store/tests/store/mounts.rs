@@ -229,7 +229,7 @@ fn cover_pruned_store(chain: &Chain, path: &Path, available_bytes: u64) -> Store
     store.sync().unwrap();
     let available_bytes = Some(available_bytes);
     file_system.set_faults(Faults { is_covered_by_mount: true, available_bytes, ..Default::default() });
-    store.initialize_covering_mount().unwrap();
+    store.initialize_covering_mount(false).unwrap();
     store
 }
 
@@ -267,6 +267,16 @@ fn store_with_pruned_epochs_keeps_its_slices_under_a_volume_that_is_too_small() 
     assert!(matches!(store.check_directory(), Err(StoreError::Io { .. })) && store.find_fault().is_some());
     assert_droplets_match(&store, 1, &chain.encode_slice(1));
     assert_eq!(fs::read_dir(&volume).unwrap().count(), 0);
+}
+
+#[test]
+fn stopping_store_with_pruned_epochs_moves_to_a_volume_that_is_too_small() {
+    let (chain, volume) = (Chain::new(300, 100), tempfile::tempdir().unwrap());
+    let store = cover_pruned_store(&chain, volume.path(), 4096);
+    store.initialize_covering_mount(true).unwrap();
+    let (hidden, mounted) = (get_hidden_directory(&store), Store::open(&volume, &chain.genesis).unwrap());
+    mounted.copy_hidden_blocks(&hidden).unwrap();
+    assert_eq!(mounted.get_raw_heights(), store.get_raw_heights());
 }
 
 #[test]
@@ -339,4 +349,26 @@ fn losses_of_a_hidden_directory_stay_reported() {
         Store::open(&path, &chain.genesis).unwrap().copy_hidden_blocks(&hidden).unwrap();
         assert_eq!(list_losses(&Store::open(&path, &chain.genesis).unwrap()), expected, "{name}");
     }
+}
+
+/// A rename has the effect of an unmount, and a new target of the symbolic link that of a mount.
+#[test]
+fn bodies_that_are_stored_while_a_subdirectory_is_unmounted_are_copied_when_it_returns() {
+    let (chain, parent) = (Chain::new(20, 10), tempfile::tempdir().unwrap());
+    let [path, volume, mount_point] = ["data", "volume", "mount"].map(|name| parent.path().join(name));
+    let store = open_store(&path, &chain, None);
+    chain.write_bodies(&store, 0..10);
+    store.sync().unwrap();
+    fs::rename(path.join("raw"), &volume).unwrap();
+    fs::create_dir(&mount_point).and_then(|()| symlink(&mount_point, path.join("raw"))).unwrap();
+    store.check_directory().unwrap();
+    chain.write_bodies(&store, 10..20);
+    store.sync().unwrap();
+
+    fs::remove_file(path.join("raw")).and_then(|()| symlink(&volume, path.join("raw"))).unwrap();
+    let hidden = get_hidden_directory(&store);
+    drop(store);
+    let store = Store::open(&path, &chain.genesis).unwrap();
+    store.copy_hidden_blocks(&hidden).unwrap();
+    assert_body_count(&chain, store, 20);
 }
