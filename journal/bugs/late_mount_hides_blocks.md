@@ -10,7 +10,8 @@
   `/proc/self/fd`, which only a mount leaves unchanged. The systemd unit has `RequiresMountsFor=`.
 - **Cost:** the node is down during the copy. On an empty volume it gets a new identity, as its next start would.
 - **Left:** blocks stay hidden if the node has stopped before the mount. They also do if it is killed before the copy ends, or if the
-  volume is read-only or too small for them: the only process that can read them then has no durable storage for them.
+  volume is read-only or too small for them: the only process that can read them then has no durable storage for them. After a failed
+  copy they are reported as lost. Repeating the copy once space is freed was not tried: it needs the hidden directory open in the new run.
 - **Why no fix exists after a stop:** only a process that has the hidden directory open can read it.
   1. The first process sees an empty path, exactly as in a first start on a host without a volume. That start must accept blocks.
      Only `/etc/fstab` or a mount unit could announce the volume, and `RequiresMountsFor=` covers those.

@@ -23,10 +23,10 @@ record. Nodes of 0.1.0 ignore the request of a node that they have dialed.
 One peer's false claim of success hides a wrong port. Three false denials in a row after a start make `is_dialable` false
 until an honest peer is asked; the record stays advertised.
 
-**Left.** The wrong port of a seed whose peers all run 0.1.0. They send nothing that depends on the port, so the only other report is
-"unknown", also for every correct `--advertise`. The expected failure is
-`wrong_advertised_port_of_a_seed_is_not_dialable_although_its_peers_ignore_dial_backs`.
+A seed whose peers all run 0.1.0 gets no answer, and reported a wrong port as dialable. While a dial-back to an unconfirmed port has no
+answer, the status is now null, also for a correct port.
 
-**Tests.** `wrong_advertised_address_is_not_dialable` and
+**Tests.** `wrong_advertised_address_is_not_dialable`,
+`wrong_advertised_port_of_a_seed_is_not_dialable_although_its_peers_ignore_dial_backs` and
 `wrong_advertised_port_is_not_dialable_although_peers_dial_the_real_one` in `peers/tests/reachability.rs`, and
 `checks/regressions/stale_advertise_is_dialable.py`.

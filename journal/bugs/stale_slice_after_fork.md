@@ -15,10 +15,11 @@
   epoch that a process serves.
 - **Left:** a slice without a manifest of its own branch, or a shard of certificates, whose id was never recorded before its headers were
   lost, or was lost with them. It takes a certified fork too. Peers verify what they get, so it costs a ban and never a false block.
-- **Why no safe fix is left:** such a file names no block. A droplet is the XOR of symbols that the node has pruned, and
+- **Why no local fix is left:** such a file names no block. A droplet is the XOR of symbols that the node has pruned, and
   the headers hold only hashes of single symbols. A shard is one of the 64 that a check needs.
   - A manifest of the new branch contradicts a stale slice exactly as a false manifest contradicts a true one. Removing or withholding the
-    slice would let one false manifest, also of retired validators, take an epoch from every node at once.
+    slice would let one false manifest, also of retired validators, take an epoch from every node at once. A node could instead rebuild
+    that epoch from its peers, and compare. That was not tried; false manifests would then make every node download all history.
   - Otherwise every upgraded node would have to download all history, or delete slices that are almost surely right and that the
     network has counted.
 - **Tests:** the expected failure `slice_that_an_earlier_release_kept_from_another_branch_is_not_held`,

@@ -20,6 +20,9 @@ pub(crate) fn open_directory<E: From<StoreError> + From<ForkError>>(
 ) -> Result<Store, E> {
     let store = Store::open_with(path, genesis, StoreOptions { slice_id, ..Default::default() })?;
     fork::prepare_directory::<E>(&store)?;
+    if let Err(error) = store.remove_replaced_epochs() {
+        tracing::warn!("cannot remove the slices of another branch: {error}");
+    }
     let unrecorded_id = if store.has_slice_files() {
         // The id is final, but `verify` would report a damaged record forever.
         let result = store.read_blob(ASSIGNED_SLICE_ID_BLOB);

@@ -456,12 +456,12 @@ pub(crate) struct StagedFile<'a> {
 }
 
 impl StagedFile<'_> {
-    /// Extends the file to `byte_count` bytes of allocated disk space, which is not 0.
-    pub fn allocate_space(&mut self, byte_count: u64) -> Result<()> {
+    /// Allocates disk space for `byte_count` bytes from `offset`. `byte_count` is not 0.
+    pub fn allocate_range(&mut self, offset: u64, byte_count: u64) -> Result<()> {
         let path = self.path.clone().expect("only a commit clears the path");
         let handle = self.directory.file_system.open_file(&path, OpenMode::ReadWrite);
         let file = self.directory.wrap_handle(handle.map_err(map_io_error("open", &path))?, self.id, path);
-        file.allocate_space(byte_count)?;
+        file.allocate_range(offset, byte_count)?;
         self.length = file.get_length()?;
         Ok(())
     }

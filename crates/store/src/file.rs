@@ -62,8 +62,8 @@ impl File {
         self.run_write("truncate", || self.handle.set_length(length))
     }
 
-    pub fn allocate_space(&self, byte_count: u64) -> Result<()> {
-        self.run_write("allocate", || self.handle.allocate_space(byte_count))
+    pub fn allocate_range(&self, offset: u64, byte_count: u64) -> Result<()> {
+        self.run_write("allocate", || self.handle.allocate_range(offset, byte_count))
     }
 
     pub fn deallocate_range(&self, offset: u64, byte_count: u64) -> Result<()> {

@@ -87,8 +87,8 @@ pub trait FileHandle: Send + Sync {
     fn get_device_and_inode(&self) -> io::Result<(u64, u64)>;
     /// Truncates the file to `length` bytes.
     fn set_length(&self, length: u64) -> io::Result<()>;
-    /// Allocates disk space for the first `byte_count` bytes, if the file system can. `byte_count` is not 0.
-    fn allocate_space(&self, byte_count: u64) -> io::Result<()>;
+    /// Allocates disk space for `byte_count` bytes from `offset`, if the file system can. `byte_count` is not 0.
+    fn allocate_range(&self, offset: u64, byte_count: u64) -> io::Result<()>;
     /// Frees the space of `byte_count` bytes from `offset`, which then read as zeros, if the file system can.
     fn deallocate_range(&self, offset: u64, byte_count: u64) -> io::Result<()>;
     /// Makes the contents and the length durable. After a failure, as on Linux, earlier writes may
@@ -367,8 +367,8 @@ impl FileHandle for File {
         self.set_len(length)
     }
 
-    fn allocate_space(&self, byte_count: u64) -> io::Result<()> {
-        ignore_unsupported(fallocate(self, FallocateFlags::empty(), 0, byte_count))
+    fn allocate_range(&self, offset: u64, byte_count: u64) -> io::Result<()> {
+        ignore_unsupported(fallocate(self, FallocateFlags::empty(), offset, byte_count))
     }
 
     fn deallocate_range(&self, offset: u64, byte_count: u64) -> io::Result<()> {

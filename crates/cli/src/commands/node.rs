@@ -24,9 +24,8 @@ pub(crate) fn run_node(mut options: NodeOptions, hooks: NodeHooks) -> Result<()>
     let runner =
         NodeRunner { config, hooks, api_address: options.api, api_config: options.create_api_config() };
     while let Err(error) = runner.clone().run_until(log_health) {
-        let Some(&NodeError::Store(StoreError::DirectoryDetached {
-            durable_header_count, ref hidden, ..
-        })) = error.downcast_ref()
+        let Some(&NodeError::Store(StoreError::DirectoryDetached { durable_header_count, .. })) =
+            error.downcast_ref()
         else {
             return Err(error);
         };
@@ -37,8 +36,8 @@ pub(crate) fn run_node(mut options: NodeOptions, hooks: NodeHooks) -> Result<()>
                 break;
             }
         }
-        // The node has done this too, unless the directory has returned since it stopped.
-        restore_hidden_blocks(data_directory, genesis, durable_header_count, hidden.as_ref())?;
+        // The node has copied any hidden blocks. After a failure of the device, only their count is known.
+        restore_hidden_blocks(data_directory, genesis, durable_header_count, None)?;
         // A reopened node would repeat blocks within one output stream.
         if output.is_some() {
             return Err(error);

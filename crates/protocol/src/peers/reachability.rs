@@ -121,6 +121,13 @@ impl Reachability {
             && self.get_address().is_some_and(|address| self.source_ips.contains(&address.ip()))
     }
 
+    /// Like `is_dialable`, but unknown while a dial-back to an unconfirmed port has no answer. Release 0.1.0 never answers
+    /// one on its outbound connection.
+    pub(super) fn get_reported_dialability(&self) -> Option<bool> {
+        let is_port_untested = self.unconfirmed_port.is_some() && !self.dial_back_peers.is_empty();
+        self.is_dialable.filter(|&is_dialable| !(is_dialable && is_port_untested))
+    }
+
     /// Like `is_dialable`, but already false once a second dial-back has been due with no inbound connection.
     pub(super) fn estimate_dialability(&self) -> Option<bool> {
         self.is_dialable.or((self.dial_back_interval > 2 * MIN_DIAL_BACK_INTERVAL).then_some(false))

@@ -58,7 +58,7 @@ impl Peering {
             banned_peers,
             dropped_peers: self.dropped_peers.iter().cloned().collect(),
             advertised_address: self.reachability.get_record().map(|record| record.address),
-            is_dialable: self.reachability.is_dialable,
+            is_dialable: self.reachability.get_reported_dialability(),
             last_seed_error: (self.unresolved_seeds.first().map(ToString::to_string)).or_else(|| {
                 self.last_seed_error.as_ref().map(|(address, cause)| format!("{address}: {cause}"))
             }),

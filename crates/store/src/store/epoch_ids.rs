@@ -45,10 +45,23 @@ impl Store {
         self.sync_pages(&Vec::from_iter(epochs.filter(|&epoch| !self.slices.is_held(epoch))))
     }
 
-    /// Records the ids for the slices of an earlier release, and replaces each damaged page.
+    /// Records the ids for the slices of an earlier release, and replaces each damaged page. It keeps the ids that
+    /// [`remove_replaced_epochs`](Self::remove_replaced_epochs) needs.
     pub(super) fn record_epoch_ids(&self) -> Result<()> {
         self.directory.check_writable()?;
+        if !self.list_stale_epochs(&self.get_epochs())?.is_empty() {
+            return Ok(());
+        }
         self.sync_pages(&Vec::from_iter(self.get_slice_epochs().into_iter().flatten()))
+    }
+
+    /// Removes the slices, manifests and marks of the epochs whose headers were replaced by those of another branch
+    /// while no store was open, as by a mount. An open does not, so that a halted directory keeps both branches.
+    pub fn remove_replaced_epochs(&self) -> Result<()> {
+        self.directory.check_writable()?;
+        let epochs = self.list_stale_epochs(&self.get_epochs())?;
+        epochs.iter().try_for_each(|&epoch| self.remove_epoch_data(epoch))?;
+        self.sync_pages(&epochs)
     }
 
     /// `epochs` are ascending.
@@ -59,20 +72,22 @@ impl Store {
 
     /// Removes what is stored of each of `epochs` that was once sealed by another block.
     pub(super) fn remove_stale_epochs(&self, epochs: &[EpochSummary]) -> Result<()> {
+        self.list_stale_epochs(epochs)?.into_iter().try_for_each(|epoch| self.remove_epoch_data(epoch))
+    }
+
+    fn list_stale_epochs(&self, epochs: &[EpochSummary]) -> Result<Vec<u64>> {
+        let mut stale_epochs = Vec::new();
         for epochs in
             epochs.chunk_by(|left, right| left.index / PAGE_EPOCH_COUNT == right.index / PAGE_EPOCH_COUNT)
         {
             let ids = self.read_epoch_ids(epochs[0].index / PAGE_EPOCH_COUNT)?;
-            for epoch in epochs {
-                if ids
-                    .get((epoch.index % PAGE_EPOCH_COUNT) as usize)
+            let is_stale = |epoch: &&EpochSummary| {
+                ids.get((epoch.index % PAGE_EPOCH_COUNT) as usize)
                     .is_some_and(|&id| id != epoch.last_block_id)
-                {
-                    self.remove_epoch_data(epoch.index)?;
-                }
-            }
+            };
+            stale_epochs.extend(epochs.iter().filter(is_stale).map(|epoch| epoch.index));
         }
-        Ok(())
+        Ok(stale_epochs)
     }
 
     pub(super) fn remove_epoch_data(&self, epoch: u64) -> Result<()> {

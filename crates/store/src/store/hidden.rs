@@ -1,5 +1,7 @@
 //! Copies the blocks of a data directory that a late mount has hidden.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use cistern_code::certificates::{HeightMask, get_interval_heights};
 use cistern_code::{BufferPool, VerifiedManifest};
@@ -15,25 +17,28 @@ use crate::headers::segment::split_heights;
 use crate::options::{AccessMode, StoreOptions};
 
 impl Store {
-    /// Durably adds the headers, certificates, raw bodies and manifests of `hidden` that this store lacks, and its slices
-    /// if both have the same slice id. It leaves `hidden` unchanged, and each block that it cannot copy counts as lost.
+    /// Durably adds the headers, certificates, raw bodies and manifests of `hidden` that this store lacks or has damaged,
+    /// and its slices if both have the same slice id. It leaves `hidden` unchanged, and each block that it cannot copy
+    /// counts as lost.
     pub fn copy_hidden_blocks(&self, hidden: &HiddenDirectory) -> Result<()> {
         let source = self.open_hidden_store(hidden)?;
         // Damaged headers at the end of the overlap must not stop the copy, which verifies all that it adds.
         _ = catch_damage(self.check_same_branch(&source))?;
         self.record_previous_losses(&source);
-        if let Err(damage) = catch_damage(self.copy_headers(&source))? {
-            tracing::warn!("{damage}");
-        }
+        self.copy_headers(&source)?;
         let end_height = self.get_next_height().min(source.get_next_height());
         let slice_epochs = self.list_uncopied_slices(&source);
         let coded_heights = self.record_uncopied_data(&source, end_height, &slice_epochs);
         for interval in 0..end_height.div_ceil(CHECKPOINT_INTERVAL) {
             _ = catch_damage(self.copy_certificates(&source, interval, end_height))?;
         }
-        let (held_heights, pool) = (self.get_raw_heights(), BufferPool::for_single_buffer());
+        let pool = BufferPool::for_single_buffer();
         for heights in source.get_raw_heights() {
-            for height in held_heights.gaps(&heights).flatten().take_while(|&height| height < end_height) {
+            // A body that this store lists may be damaged.
+            _ = catch_damage(self.scrub_bodies(heights.start..heights.end.min(end_height), &pool))?;
+            for height in
+                self.get_raw_heights().gaps(&heights).flatten().take_while(|&height| height < end_height)
+            {
                 _ = catch_damage(self.copy_body(&source, height, &pool))?;
             }
         }
@@ -189,17 +194,34 @@ impl Store {
         Ok(())
     }
 
+    /// Restores the segments that are damaged in this store, and appends the later ones.
     fn copy_headers(&self, source: &Self) -> Result<()> {
-        for (index, _) in split_heights(self.get_next_height()..source.get_next_height()) {
-            let batch = source.headers.read_segment(index)?.to_batch();
-            let headers = verify_batch(&*self.genesis.ledger, &self.get_cursor(), &batch, |_| None)
-                .map_err(|_| source.headers.describe_damage(index, FormatError::Unverifiable))?;
-            self.append_headers(&headers)?;
+        for (index, heights) in split_heights(0..source.get_next_height()) {
+            if heights.start > self.get_next_height() {
+                break;
+            }
+            if let Err(damage) = catch_damage(self.copy_segment(source, index, heights))? {
+                tracing::warn!("{damage}");
+            }
         }
         Ok(())
     }
 
+    fn copy_segment(&self, source: &Self, index: u64, heights: Range<u64>) -> Result<()> {
+        let cursor = match catch_damage(self.headers.read_segment(index))? {
+            Err(_) => self.read_cursor(heights.start)?,
+            Ok(_) if heights.end > self.get_next_height() => self.get_cursor(),
+            Ok(_) => return Ok(()),
+        };
+        let batch = source.headers.read_segment(index)?.to_batch();
+        let headers = verify_batch(&*self.genesis.ledger, &cursor, &batch, |_| None)
+            .map_err(|_| source.headers.describe_damage(index, FormatError::Unverifiable))?;
+        self.append_headers(&headers).map(drop)
+    }
+
     fn copy_certificates(&self, source: &Self, interval: u64, end_height: u64) -> Result<()> {
+        // This finds the damage of a file that the summaries list.
+        _ = catch_damage(self.read_interval(interval))?;
         let heights = self.find_uncopied_certificates(source, interval, end_height);
         if heights.is_empty() {
             return Ok(());

@@ -2,10 +2,13 @@
 
 use super::Store;
 use crate::error::Result;
+use crate::file_id::{FileId, FileKind};
 use crate::node_state::get_blob_id;
 
 /// Only its temporary file is ever created.
 const PROBE_BLOB: &str = "write-probe";
+/// Names the probes of the other subdirectories. No epoch or segment has it.
+const PROBE_INDEX: u64 = u64::MAX - 1;
 const PROBE_BYTES: usize = 4096;
 
 #[derive(Clone, PartialEq)]
@@ -15,7 +18,7 @@ pub(super) struct RefusedWrite {
 }
 
 impl Store {
-    /// Records that a request which needs `needed_bytes` of free space has failed because of this host.
+    /// Records that a request which needs `needed_bytes` of free space, half of it for its bodies, has failed because of this host.
     pub fn record_refused_write(&self, cause: String, needed_bytes: u64) {
         *self.refused_write.lock() = Some(RefusedWrite { cause, needed_bytes });
     }
@@ -39,9 +42,20 @@ impl Store {
         }
     }
 
-    /// Only an allocation shows a quota or a limit on file size.
+    /// Only an allocation shows a quota or a limit on file size. Each subdirectory may be a volume of its own, and the
+    /// bodies follow those of the newest log.
     fn write_probe(&self, needed_bytes: u64) -> Result<()> {
-        let id = get_blob_id(PROBE_BLOB)?;
-        self.directory.stage_file(&id, &[&[0; PROBE_BYTES]])?.allocate_space(needed_bytes.max(1))
+        let last_epoch = self.directory.list_indices(FileKind::RawLog).pop();
+        let log_bytes = last_epoch
+            .and_then(|epoch| self.directory.get_file_length(&FileId::new(FileKind::RawLog, epoch)));
+        let probes = [
+            (get_blob_id(PROBE_BLOB)?, 0, needed_bytes),
+            (FileId::new(FileKind::RawMarker, PROBE_INDEX), log_bytes.unwrap_or(0), needed_bytes / 2),
+            (FileId::new(FileKind::PartialSegment, PROBE_INDEX), 0, 0),
+            (FileId::new(FileKind::ManifestDraft, PROBE_INDEX), 0, 0),
+        ];
+        probes.iter().try_for_each(|(id, offset, byte_count)| {
+            self.directory.stage_file(id, &[&[0; PROBE_BYTES]])?.allocate_range(*offset, *byte_count.max(&1))
+        })
     }
 }

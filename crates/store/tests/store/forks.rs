@@ -199,3 +199,21 @@ fn certificates_of_a_long_abandoned_branch_are_not_lost() {
     let height = follow_sparse_fork(1300, 275, 275).2.find_lost_certificate(0..u64::MAX);
     assert_eq!(height, None, "known issue: abandoned_certificates_stay_lost");
 }
+
+#[test]
+fn slices_whose_headers_were_replaced_in_a_closed_store_are_removed_on_request() {
+    let (chain, fork) = (Chain::new(20, 10), Chain::with_fork(20, 10, 15));
+    let (file_system, fork_file_system) = (MemoryFileSystem::default(), MemoryFileSystem::default());
+    let store = chain.open_with_headers(&file_system);
+    (0..2).for_each(|epoch| store.write_slice(epoch, &chain.encode_slice(epoch)).unwrap());
+    drop((store, fork.open_with_headers(&fork_file_system)));
+    let fork_tip = fork_file_system.list_files().remove("headers/tip").unwrap();
+    file_system.edit_file("headers/tip", |data| *data = fork_tip);
+    assert!(fork.open_store(&file_system).get_slice_epochs().contains(&1));
+
+    let store = fork.open_store(&file_system);
+    store.remove_replaced_epochs().unwrap();
+    assert!(store.get_slice_epochs().into_iter().flatten().eq([0]));
+    store.write_slice(1, &fork.encode_slice(1)).and_then(|()| store.remove_replaced_epochs()).unwrap();
+    assert_droplets_match(&store, 1, &fork.encode_slice(1));
+}

@@ -372,3 +372,30 @@ fn bodies_that_are_stored_while_a_subdirectory_is_unmounted_are_copied_when_it_r
     store.copy_hidden_blocks(&hidden).unwrap();
     assert_body_count(&chain, store, 20);
 }
+
+#[test]
+fn hidden_blocks_replace_the_damaged_ones_of_the_mounted_directory() {
+    let chain = Chain::new(900, 1000);
+    for name in ["headers/0000000000.pack", "headers/0000000000.certificates", "raw/0000000000.log"] {
+        let parent = tempfile::tempdir().unwrap();
+        let [path, volume] = ["data", "volume"].map(|name| parent.path().join(name));
+        let volume_store = Store::open(&volume, &chain.genesis).unwrap();
+        volume_store.append_headers(&chain.verify_headers(0..600)).unwrap();
+        chain.write_bodies(&volume_store, 0..600);
+        drop(volume_store);
+        let mut bytes = fs::read(volume.join(name)).unwrap();
+        bytes[2000] ^= 1;
+        fs::write(volume.join(name), bytes).unwrap();
+        let store = open_store(&path, &chain, None);
+        chain.write_bodies(&store, 0..900);
+        fs::rename(&path, parent.path().join("hidden")).and_then(|()| fs::rename(volume, &path)).unwrap();
+        let hidden = get_hidden_directory(&store);
+        drop(store);
+        Store::open(&path, &chain.genesis).unwrap().copy_hidden_blocks(&hidden).unwrap();
+
+        let store = Store::open(&path, &chain.genesis).unwrap();
+        let report = store.check_integrity().unwrap();
+        assert_eq!((report.header_count, report.body_count, report.damage), (900, 900, vec![]), "{name}");
+        assert_eq!(store.read_certificates(0..900).unwrap().len(), 900, "{name}");
+    }
+}

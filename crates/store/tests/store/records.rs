@@ -217,3 +217,16 @@ fn refused_write_is_reported_while_a_quota_admits_only_small_files() {
         assert_eq!(store.find_refused_write().is_some(), is_reported, "quota of {quota_bytes} bytes");
     }
 }
+
+#[test]
+fn refused_write_is_reported_while_the_raw_log_cannot_grow() {
+    let (chain, file_system) = (Chain::new(20, 100), MemoryFileSystem::default());
+    let store = chain.open_with_headers(&file_system);
+    chain.write_bodies(&store, 0..20);
+    store.record_refused_write("file too large".into(), 200);
+    for (quota_bytes, is_reported) in [(2000, true), (3000, false)] {
+        file_system.set_faults(Faults { quota_bytes: Some(quota_bytes), ..Default::default() });
+        store.recheck_refused_write();
+        assert_eq!(store.find_refused_write().is_some(), is_reported, "limit of {quota_bytes} bytes");
+    }
+}

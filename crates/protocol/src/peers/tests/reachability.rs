@@ -110,7 +110,6 @@ fn advertised_port_that_the_only_outbound_peer_cannot_dial_is_dialable_once_othe
 }
 
 #[test]
-#[should_panic(expected = "known issue: stale_advertise_is_dialable")]
 fn wrong_advertised_port_of_a_seed_is_not_dialable_although_its_peers_ignore_dial_backs() {
     let mut network = Network::default();
     add_node(&mut network, |config| config.advertise = Some(SocketAddr::new(create_address(0).ip(), 7001)));
@@ -122,7 +121,7 @@ fn wrong_advertised_port_of_a_seed_is_not_dialable_although_its_peers_ignore_dia
     }));
     (0..3).for_each(|_| _ = network.add_node(&[0]));
     network.run_for_s(200);
-    assert_ne!(get_status(&network, 0).is_dialable, Some(true), "known issue: stale_advertise_is_dialable");
+    assert_eq!(get_status(&network, 0).is_dialable, None);
 }
 
 #[test]

@@ -44,7 +44,7 @@ pub struct Faults {
     pub is_covered_by_mount: bool,
     /// The free space that the file system at the path of the directory reports.
     pub available_bytes: Option<u64>,
-    /// The largest allocation that does not fail with `EDQUOT`.
+    /// The largest end of an allocation that does not fail with `EDQUOT`.
     pub quota_bytes: Option<u64>,
 }
 
@@ -319,9 +319,9 @@ impl FileHandle for MemoryFile {
         Ok(())
     }
 
-    fn allocate_space(&self, byte_count: u64) -> io::Result<()> {
+    fn allocate_range(&self, offset: u64, byte_count: u64) -> io::Result<()> {
         let quota_bytes = self.file_system.state.lock().faults.quota_bytes.unwrap_or(u64::MAX);
-        if byte_count > quota_bytes { Err(io::ErrorKind::QuotaExceeded.into()) } else { Ok(()) }
+        if offset + byte_count > quota_bytes { Err(io::ErrorKind::QuotaExceeded.into()) } else { Ok(()) }
     }
 
     fn deallocate_range(&self, offset: u64, byte_count: u64) -> io::Result<()> {
