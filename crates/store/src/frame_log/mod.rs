@@ -129,6 +129,10 @@ impl FrameLog {
         self.frames.read().get(key).is_some()
     }
 
+    pub fn get_payload_bytes(&self, key: u64) -> Option<u64> {
+        self.frames.read().get(key).map(|location| location.header.payload_bytes.into())
+    }
+
     pub fn get_keys(&self) -> RangeSet<u64> {
         self.frames
             .read()

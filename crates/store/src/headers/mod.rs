@@ -60,6 +60,8 @@ pub(crate) struct HeaderStore {
     pending_record: Mutex<Option<(FileId, Bytes)>>,
     /// The headers of one segment, by height.
     cached_headers: Mutex<BTreeMap<u64, Header>>,
+    /// Held while a reader has a large segment in memory.
+    large_segment_lock: Mutex<()>,
     append_lock: Mutex<()>,
     /// The number of durable epoch pages. Its lock serializes syncs and the writes of partial segments.
     durable_page_count: Mutex<u64>,
@@ -83,6 +85,7 @@ impl HeaderStore {
             durable_segment: Mutex::default(),
             pending_record: Mutex::default(),
             cached_headers: Mutex::default(),
+            large_segment_lock: Mutex::default(),
             append_lock: Mutex::default(),
             durable_page_count: Mutex::default(),
             durable_height: AtomicU64::default(),

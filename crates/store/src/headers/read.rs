@@ -6,12 +6,16 @@ use std::sync::Arc;
 use cistern_code::EpochSummary;
 use cistern_code::certificates::get_interval;
 use cistern_ledger::{BlockId, Certificate, ChainCursor, Header, HeaderBatch};
+use parking_lot::MutexGuard;
 use rangemap::RangeSet;
 
 use super::segment::{HeaderSegment, get_segment_heights, get_segment_index, split_heights};
 use super::{HeaderStore, PACK_SEGMENT_COUNT};
 use crate::error::{Result, StoreError, catch_damage};
 use crate::file_id::FileKind;
+
+/// A segment exceeds this only with many handovers.
+const MAX_CONCURRENT_SEGMENT_BYTES: u64 = 256 << 10;
 
 impl HeaderStore {
     pub fn get_cursor(&self) -> ChainCursor {
@@ -78,10 +82,22 @@ impl HeaderStore {
             .map_or_else(|| self.read_segment(index), Ok)
     }
 
+    /// Makes the readers of large segments take turns. A node has a thread for each of up to 256 reads and streams.
+    fn lock_large_segment(&self, index: u64) -> Option<MutexGuard<'_, ()>> {
+        let open_segment = self.state.read().open_segment.clone();
+        let byte_count = if index == open_segment.get_index() {
+            open_segment.count_header_bytes()
+        } else {
+            self.packs.get_log(index / PACK_SEGMENT_COUNT).ok()?.get_payload_bytes(index)?
+        };
+        (byte_count > MAX_CONCURRENT_SEGMENT_BYTES).then(|| self.large_segment_lock.lock())
+    }
+
     pub fn read_headers(&self, heights: Range<u64>) -> Result<Vec<Header>> {
         self.check_heights(&heights)?;
         let mut headers = Vec::with_capacity(heights.end.saturating_sub(heights.start) as usize);
         for (index, part) in split_heights(heights) {
+            let _guard = self.lock_large_segment(index);
             let expanded = self.expand_segment(&*self.read_segment_through(index, part.end)?)?;
             headers.extend(expanded.into_iter().filter(|header| part.contains(&header.height)));
         }
@@ -92,6 +108,7 @@ impl HeaderStore {
         self.check_heights(&heights)?;
         let mut certificates = Vec::new();
         for (index, part) in split_heights(heights) {
+            let _guard = self.lock_large_segment(index);
             certificates.extend(self.read_segment_through(index, part.end)?.list_certificates(part));
         }
         Ok(certificates)
@@ -107,6 +124,7 @@ impl HeaderStore {
             return Ok(tip_cursor);
         }
         self.check_heights(&(height..next_height))?;
+        let _guard = self.lock_large_segment(get_segment_index(height));
         let segment = self.read_segment_through(get_segment_index(height), next_height)?;
         let mut cursor = segment.get_start_cursor().clone();
         for header in self.expand_segment(&segment)?.iter().take_while(|header| header.height <= height) {

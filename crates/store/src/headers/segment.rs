@@ -83,6 +83,10 @@ impl HeaderSegment {
         self.start_cursor.next_height..self.start_cursor.next_height.saturating_add(self.header_count.into())
     }
 
+    pub(crate) fn count_header_bytes(&self) -> u64 {
+        self.compact_headers.len() as u64
+    }
+
     pub(crate) fn is_complete(&self) -> bool {
         self.get_heights() == get_segment_heights(self.get_index()..self.get_index() + 1)
     }
