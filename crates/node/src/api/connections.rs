@@ -3,7 +3,7 @@
 
 use std::convert::Infallible;
 use std::future::poll_fn;
-use std::os::fd::{AsRawFd, RawFd};
+use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Poll;
@@ -26,6 +26,8 @@ use tokio::time::{sleep, timeout};
 use super::BUFFER_BYTES;
 use super::error::ApiError;
 use super::socket::{HalfClosableSocket, drain_socket, read_send_stall_time};
+use super::upload_buffer::{UploadBudget, UploadBuffer};
+use crate::transport::receive_buffer::{apply_buffer_size, prepare_buffer};
 
 const MAX_CONNECTION_COUNT: usize = 320;
 /// Connections take at most one in this many of the process's file descriptors.
@@ -35,9 +37,6 @@ const MEMORY_LIMIT_BYTES_PER_CONNECTION: u64 = 400 << 10;
 /// The kernel takes no more of a response while this much is unsent. It would otherwise hold up to 4 MB for each client
 /// that does not read.
 const MAX_UNSENT_BYTES: u32 = 32 << 10;
-/// The receive buffers of all connections have one part in this many of the memory limit. The kernel would otherwise
-/// grow each to several MB, which an upload fills while it waits for space.
-const RECEIVE_MEMORY_DIVISOR: u64 = 16;
 /// One connection in this many is never used for reading blocks.
 const RESERVED_DIVISOR: usize = 8;
 /// A connection is replaced only after it has been inactive for this long.
@@ -54,6 +53,7 @@ pub(super) struct Connection {
     descriptor: RawFd,
     /// Shared by all connections.
     reader_slots: Arc<Semaphore>,
+    upload_budget: UploadBudget,
 }
 
 struct Activity {
@@ -94,6 +94,16 @@ impl Connection {
         read_send_stall_time(self.descriptor).ok()?
     }
 
+    /// For the handler of a request, while it receives the body.
+    #[expect(
+        unsafe_code,
+        reason = "the server owns the socket, and a duplicate would take another descriptor"
+    )]
+    pub(super) fn start_upload(&self) -> UploadBuffer<'_> {
+        // SAFETY: `serve_connection` closes the socket only after it has dropped the future of the handler.
+        self.upload_budget.start_upload(unsafe { BorrowedFd::borrow_raw(self.descriptor) })
+    }
+
     fn get_inactive_time(&self) -> Duration {
         let activity = self.activity.lock();
         if activity.guard_count == 0 { activity.last_active_at.elapsed() } else { Duration::ZERO }
@@ -117,11 +127,8 @@ pub(super) async fn serve_connections(
         .min(memory_limit_bytes / MEMORY_LIMIT_BYTES_PER_CONNECTION)
         .clamp(2, MAX_CONNECTION_COUNT as u64) as usize;
     let reader_slots = Arc::new(Semaphore::new(max_count - max_count.div_ceil(RESERVED_DIVISOR)));
-    // Connections inherit the size, which the kernel doubles.
-    let buffer_bytes = (memory_limit_bytes / RECEIVE_MEMORY_DIVISOR / max_count as u64).min(8 << 20);
-    if let Err(error) = SockRef::from(&listener).set_recv_buffer_size(buffer_bytes as usize / 2) {
-        tracing::debug!(%error, "cannot set SO_RCVBUF on the API's listener");
-    }
+    let upload_budget = UploadBudget::new(memory_limit_bytes, max_count);
+    prepare_buffer(&listener);
     let mut tasks = JoinSet::new();
     let mut connections: Vec<(Connection, AbortHandle)> = Vec::new();
     loop {
@@ -146,8 +153,12 @@ pub(super) async fn serve_connections(
             _ = timeout(RETRY_DELAY, tasks.join_next()).await;
         }
         let activity = Arc::new(Mutex::new(Activity { last_active_at: Instant::now(), guard_count: 0 }));
-        let connection =
-            Connection { activity, descriptor: stream.as_raw_fd(), reader_slots: reader_slots.clone() };
+        let connection = Connection {
+            activity,
+            descriptor: stream.as_raw_fd(),
+            reader_slots: reader_slots.clone(),
+            upload_budget: upload_budget.clone(),
+        };
         connections
             .push((connection.clone(), tasks.spawn(serve_connection(stream, connection, router.clone()))));
     }
@@ -161,6 +172,7 @@ async fn serve_connection(mut stream: TcpStream, connection: Connection, router:
     if let Err(error) = SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES) {
         tracing::debug!(%error, "cannot set TCP_NOTSENT_LOWAT on an API connection");
     }
+    apply_buffer_size(&stream, connection.upload_budget.idle_bytes);
     let router = TowerToHyperService::new(router);
     let is_end_deferred = Arc::new(AtomicBool::new(false));
     let socket = HalfClosableSocket { stream: &mut stream, is_end_deferred: is_end_deferred.clone() };

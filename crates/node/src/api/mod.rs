@@ -14,6 +14,7 @@ mod socket;
 mod status;
 mod submit;
 mod upload;
+mod upload_buffer;
 
 use std::convert::Infallible;
 use std::io;

@@ -160,7 +160,10 @@ impl BodyReceiver {
         let mut digest = Digest::new(CHECKSUM_ALGORITHM);
         let large_buffer = self.large_buffer.try_acquire();
         let write_bytes = if large_buffer.is_ok() { LARGE_WRITE_BYTES } else { WRITE_BYTES };
+        let connection = reader.connection;
+        let mut receive_buffer = connection.start_upload();
         loop {
+            receive_buffer.resize_buffer();
             let (has_space, start_time) = (reservation.is_some(), Instant::now());
             let preemption = OptionFuture::from(
                 reservation

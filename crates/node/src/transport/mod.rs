@@ -13,7 +13,7 @@ mod interceptor;
 mod rate_limit;
 mod reader;
 mod ready_queue;
-mod receive_buffer;
+pub(crate) mod receive_buffer;
 mod record;
 mod socket;
 mod tls;

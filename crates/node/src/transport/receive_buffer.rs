@@ -18,11 +18,13 @@ use super::socket::set_integer_option;
 /// The buffer of a socket that is not accepted yet, or whose handshake has not completed.
 const HANDSHAKE_BUFFER_BYTES: u64 = 4 << 10;
 /// The most that one socket gets for responses.
-const MAX_GRANTED_BYTES: u64 = 8 << 20;
+pub(crate) const MAX_GRANTED_BYTES: u64 = 8 << 20;
 /// The most that a socket gets beyond its reservations for responses whose size is not known yet.
 const MAX_UNRESERVED_BYTES: u64 = 128 << 10;
 /// A response takes one part in this many more than its payload, for TLS records and the kernel's packet structures.
 const OVERHEAD_DIVISOR: u64 = 8;
+/// The flag of `SO_BUF_LOCK` in `linux/socket.h`.
+const SOCK_RCVBUF_LOCK: u64 = 2;
 /// A sender waits for its probe timer if the window is smaller than a segment, which has 64 KiB on loopback.
 const MAX_SEGMENT_BYTES: u32 = MIN_IDLE_RECEIVE_BYTES as u32 / 4;
 
@@ -41,30 +43,39 @@ impl ReceiveBudget {
     }
 
     pub(super) fn create_buffer(&self) -> ReceiveBuffer {
-        let create_charge =
-            |total_bytes: &Arc<_>| Charge { byte_count: 0, total_bytes: Arc::clone(total_bytes) };
         ReceiveBuffer {
             size_bytes: 0,
             reservations: Vec::new(),
             expects_records: false,
-            spare: create_charge(&self.spare_bytes),
-            excess: create_charge(&self.excess_bytes),
+            spare: Charge::new(&self.spare_bytes),
+            excess: Charge::new(&self.excess_bytes),
         }
     }
 }
 
 /// One socket's part of a total, until it is dropped.
-struct Charge {
+pub(crate) struct Charge {
     byte_count: u64,
     total_bytes: Arc<AtomicU64>,
 }
 
 impl Charge {
+    pub(crate) fn new(total_bytes: &Arc<AtomicU64>) -> Self {
+        Self { byte_count: 0, total_bytes: Arc::clone(total_bytes) }
+    }
+
+    pub(crate) fn get_total(&self) -> u64 {
+        self.total_bytes.load(Ordering::Relaxed)
+    }
+
     /// Sets the charge to `byte_count`, or to the most that keeps the total within `max_total_bytes`, and returns it.
-    fn set_bytes(&mut self, byte_count: u64, max_total_bytes: u64) -> u64 {
-        let other_bytes = self.total_bytes.fetch_sub(self.byte_count, Ordering::Relaxed) - self.byte_count;
-        self.byte_count = byte_count.min(max_total_bytes.saturating_sub(other_bytes));
-        self.total_bytes.fetch_add(self.byte_count, Ordering::Relaxed);
+    pub(crate) fn set_bytes(&mut self, byte_count: u64, max_total_bytes: u64) -> u64 {
+        let previous_bytes = self.byte_count;
+        _ = self.total_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, |total_bytes| {
+            let other_bytes = total_bytes - previous_bytes;
+            self.byte_count = byte_count.min(max_total_bytes.saturating_sub(other_bytes));
+            Some(other_bytes + self.byte_count)
+        });
         self.byte_count
     }
 }
@@ -111,10 +122,7 @@ impl ReceiveBuffer {
         let size_bytes = idle_receive_bytes + granted_bytes + granted_bytes / OVERHEAD_DIVISOR;
         let previous_bytes = std::mem::replace(&mut self.size_bytes, size_bytes);
         if size_bytes != previous_bytes {
-            log_failure(set_buffer_size(&socket, size_bytes));
-            // The kernel derives the clamp from the size at the handshake, and does not raise it with a locked size.
-            let clamp_bytes = MAX_GRANTED_BYTES as libc::c_int;
-            log_failure(set_integer_option(&socket, libc::IPPROTO_TCP, libc::TCP_WINDOW_CLAMP, clamp_bytes));
+            apply_buffer_size(&socket, size_bytes);
         }
         if size_bytes < previous_bytes || self.excess.byte_count > 0 {
             let excess_bytes = ioctl_fionread(&socket).unwrap_or(0).saturating_sub(size_bytes);
@@ -130,7 +138,7 @@ impl ReceiveBuffer {
 ///
 /// The size must not be locked during TCP's handshake, which would choose a window scale that no larger buffer can use.
 /// An old kernel cannot unlock it, so the first call fails there, and the socket keeps the default size.
-pub(super) fn prepare_buffer(socket: impl AsFd) {
+pub(crate) fn prepare_buffer(socket: impl AsFd) {
     let unlock_size = || set_integer_option(&socket, libc::SOL_SOCKET, libc::SO_BUF_LOCK, 0);
     log_failure(SockRef::from(&socket).set_tcp_mss(MAX_SEGMENT_BYTES));
     log_failure(
@@ -143,6 +151,38 @@ pub(super) fn prepare_buffer(socket: impl AsFd) {
 /// Keeps the kernel from enlarging the buffer of a connected socket during the TLS handshake.
 pub(super) fn lock_buffer(socket: impl AsFd) {
     log_failure(set_buffer_size(socket, HANDSHAKE_BUFFER_BYTES));
+}
+
+/// Sets and locks the size of a connected socket's buffer, and lets the window follow it.
+pub(crate) fn apply_buffer_size(socket: impl AsFd, byte_count: u64) {
+    log_failure(set_buffer_size(&socket, byte_count).and_then(|()| grow_capped_buffer(&socket, byte_count)));
+    // The kernel derives the clamp from the size at the handshake, and does not raise it with a locked size.
+    let clamp_bytes = MAX_GRANTED_BYTES as libc::c_int;
+    log_failure(set_integer_option(&socket, libc::IPPROTO_TCP, libc::TCP_WINDOW_CLAMP, clamp_bytes));
+}
+
+/// Grows a buffer that `net.core.rmem_max` has kept below `byte_count`, within the kernel's bound on automatic growth.
+///
+/// `tcp_set_rcvlowat` enlarges an unlocked buffer to hold `SO_RCVLOWAT` bytes, by a ratio that the first call measures.
+/// The option ends at 1, which only wakes the node earlier than a `WakeThreshold` would.
+fn grow_capped_buffer(socket: impl AsFd, byte_count: u64) -> io::Result<()> {
+    let get_size = || SockRef::from(&socket).recv_buffer_size().map(|size| size as u64);
+    let set_option =
+        |name, value: u64| set_integer_option(&socket, libc::SOL_SOCKET, name, value as libc::c_int);
+    let capped_bytes = get_size()?;
+    if capped_bytes >= byte_count - byte_count % 2 {
+        return Ok(());
+    }
+    set_option(libc::SO_BUF_LOCK, 0)?;
+    let result =
+        set_option(libc::SO_RCVLOWAT, capped_bytes).and_then(|()| get_size()).and_then(|probed_bytes| {
+            if probed_bytes > byte_count {
+                set_buffer_size(&socket, byte_count)
+            } else {
+                set_option(libc::SO_RCVLOWAT, byte_count * capped_bytes / probed_bytes)
+            }
+        });
+    set_option(libc::SO_BUF_LOCK, SOCK_RCVBUF_LOCK).and(set_option(libc::SO_RCVLOWAT, 1)).and(result)
 }
 
 /// Sets and locks the size. The kernel doubles the value of `SO_RCVBUF`, after it has applied `net.core.rmem_max`.
@@ -209,6 +249,15 @@ mod tests {
         drop(first);
         assert_eq!(resize(&mut second, &decoder), 90 << 10);
         assert_eq!(resize(&mut second, &create_decoder(None)), 0);
+    }
+
+    #[tokio::test]
+    async fn capped_buffer_grows_to_the_requested_size() {
+        let (socket, _peer) = connect_sockets().await;
+        set_buffer_size(&socket, 64 << 10).unwrap();
+        grow_capped_buffer(&socket, 1 << 20).unwrap();
+        let size_bytes = get_buffer_size(&socket);
+        assert!(((1 << 20) - 1024..=(1 << 20) + 1024).contains(&size_bytes), "{size_bytes}");
     }
 
     #[tokio::test]
