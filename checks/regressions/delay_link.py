@@ -1,4 +1,4 @@
-"""A link with a fixed round-trip time between two network namespaces, built from TUN devices. Requires root and `cc`."""
+"""A link with a fixed round-trip time between two network namespaces, from TUN devices. Requires root and `cc`."""
 
 import subprocess
 from pathlib import Path
@@ -66,7 +66,10 @@ def create_remote_host(round_trip_ms: int, loss_per_thousand: int = 0) -> Namesp
     require_condition(relay.stdout.readline(), "the relay created no TUN devices")
     local, remote = get_backbone(), Namespace()
     local.run_commands(f"ip link set delay1 netns {remote.process_id}")
-    for host, device, own_prefix, other_prefix in ((local, "delay0", "10.50", "10.60"), (remote, "delay1", "10.60", "10.50")):
+    for host, device, own_prefix, other_prefix in (
+        (local, "delay0", "10.50", "10.60"),
+        (remote, "delay1", "10.60", "10.50"),
+    ):
         host.run_commands(
             f"ip address add {own_prefix}.0.1/32 dev {device}",
             f"ip link set {device} txqueuelen 20000 up",

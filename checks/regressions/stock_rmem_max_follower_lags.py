@@ -1,7 +1,7 @@
 """A follower must keep up with its seed over a link that has the capacity, also with the stock `net.core.rmem_max`.
 
-The chain has one block of 2 MB each 500 ms, and the round trip is 200 ms. A namespace cannot set `net.core.rmem_max`, so a
-preloaded library caps the follower's `SO_RCVBUF` as the kernel would. The control has no such cap. Requires `cc`.
+The chain has one block of 2 MB each 500 ms, and the round trip is 200 ms. A namespace cannot set `net.core.rmem_max`,
+so a preloaded library caps the follower's `SO_RCVBUF` likewise. The control has no such cap. Requires `cc`.
 """
 
 import time

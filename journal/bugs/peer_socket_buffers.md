@@ -33,8 +33,8 @@
 | 50 ms round trip, 100 MB, limit 1 GiB | 3.4 s | 4.5 s |
 | The same, limit 64 MiB | 3.8 s | 6.0 s |
 
-  `net.core.rmem_max` was 4 MiB there. It caps each buffer at twice its value, so a host with 208 KiB gets at most 8 MB/s from one
-  peer at 50 ms. Segments have at most 2 KiB, also on links with jumbo frames.
+  `net.core.rmem_max` was 4 MiB there, and a lower one [needed another fix](stock_rmem_max_follower_lags.md).
+  Segments have at most 2 KiB, also on links with jumbo frames.
 - **Left:** without `SO_BUF_LOCK`, a socket in the listen backlog has the kernel's default buffer. A socket that `cistern-testnet`
   shapes is not limited. The parts are bounded one by one, and at 64 MiB their maxima add up to more than the sockets' share
   of 4 MiB: the idle buffers of all 661 connections alone to 5 MiB. A started response can also be in the kernel while its buffer
