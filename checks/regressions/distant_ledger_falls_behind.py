@@ -6,7 +6,7 @@ In the control the node has `--memory-limit 1GiB`.
 
 import time
 
-from delay_link import LOCAL_IP_ADDRESS, create_remote_host
+from delay_link_support import LOCAL_IP_ADDRESS, create_remote_host
 from harness import Chain, Node, Verdict, run_check, use_tmpfs
 from network_support import IS_CONTROL
 

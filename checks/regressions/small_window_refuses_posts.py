@@ -7,7 +7,7 @@ Four clients each post 16 MB at once over an otherwise idle link with a round tr
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from delay_link import LOCAL_IP_ADDRESS, create_remote_host
+from delay_link_support import LOCAL_IP_ADDRESS, create_remote_host
 from harness import Chain, Node, Verdict, run_check, use_tmpfs
 from network_support import IS_CONTROL
 

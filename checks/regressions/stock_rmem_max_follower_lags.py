@@ -7,7 +7,7 @@ so a preloaded library caps the follower's `SO_RCVBUF` likewise. The control has
 import time
 from pathlib import Path
 
-from delay_link import LOCAL_IP_ADDRESS, REMOTE_IP_ADDRESS, create_remote_host
+from delay_link_support import LOCAL_IP_ADDRESS, REMOTE_IP_ADDRESS, create_remote_host
 from harness import Chain, Node, Verdict, require_condition, run_check, run_tool, use_tmpfs
 from network_support import IS_CONTROL, HostNode, Producer
 

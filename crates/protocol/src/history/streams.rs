@@ -354,6 +354,9 @@ impl Streams {
                 && rebuild.get_stall_time(now, epoch).is_none();
             let is_read = stream.unreadable_epoch != Some(epoch) && reads.has_fetch(epoch);
             let is_idle = is_waiting && !is_rebuilt && !is_read;
+            if is_idle && epoch < local.get_epoch_count() {
+                rebuild.limit_retry_delay(now);
+            }
             stream.fault_watch.update_idle_time(now, context.get_local_error(now).filter(|_| is_idle));
             if let Some(error) = stream.fault_watch.error.take() {
                 stream.fault_watch = FaultWatch::default();

@@ -109,12 +109,12 @@ impl FairQueue {
         Some(request)
     }
 
-    /// Returns the groups that divide one share of bulk responses with that of `request`: the waiting addresses of a private
+    /// Returns the groups that divide one share of history with that of `request`: the waiting addresses of a private
     /// subnet, while another subnet waits.
     fn count_sharing_groups(&self, request: &ClassifiedRequest) -> usize {
         let subnet = request.get_subnet();
         let heads = self.queues.values().map(|queue| &queue[0]).filter(|head| head.class == request.class);
-        if request.class != Class::Bulk || heads.clone().all(|head| head.get_subnet() == subnet) {
+        if request.class == Class::Relay || heads.clone().all(|head| head.get_subnet() == subnet) {
             return 1;
         }
         let groups = heads.filter(|head| head.get_subnet() == subnet).map(|head| head.group);

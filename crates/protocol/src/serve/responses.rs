@@ -255,20 +255,21 @@ impl Responses {
             }
         }
         let duration = self.typical_duration.unwrap_or(INITIAL_DURATION);
-        // The unsent responses of each subnet that has a recent one.
-        let mut subnet_counts = FxHashMap::<_, u32>::default();
+        // For each class of history, the unsent responses of each subnet that has a recent one.
+        let mut subnet_counts = FxHashMap::<_, FxHashMap<_, u32>>::default();
         for Response { classified, started_at, is_sent, .. } in self.entries.values() {
-            if classified.class == Class::Bulk && now < *started_at + STALL_FACTOR * duration {
-                *subnet_counts.entry(classified.get_subnet()).or_default() += u32::from(!is_sent);
+            if classified.class != Class::Relay && now < *started_at + STALL_FACTOR * duration {
+                let class_counts = subnet_counts.entry(classified.class).or_default();
+                *class_counts.entry(classified.get_subnet()).or_default() += u32::from(!is_sent);
             }
         }
         move |connection, request| {
             let mut count = counts.get(&(connection, request.class)).copied().unwrap_or(0);
-            if request.class == Class::Bulk
-                && matches!(request.group, ClientGroup::Host(_))
-                && subnet_counts.len() > 1
+            if matches!(request.group, ClientGroup::Host(_))
+                && let Some(class_counts) =
+                    subnet_counts.get(&request.class).filter(|subnets| subnets.len() > 1)
             {
-                count = count.max(subnet_counts.get(&request.get_subnet()).copied().unwrap_or(0));
+                count = count.max(class_counts.get(&request.get_subnet()).copied().unwrap_or(0));
             }
             count < MAX_READ_AHEAD_COUNT
                 && count * duration < READ_AHEAD

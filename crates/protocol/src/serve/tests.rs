@@ -41,6 +41,8 @@ struct TestClient {
     window: usize,
     downlink_bytes_per_s: f64,
     ignores_busy: bool,
+    /// `None` for droplets. Each response has the size of a droplet.
+    request: Option<Request>,
     /// `None` for a loopback client.
     public_subnet: Option<u16>,
     retry_at: Duration,
@@ -113,7 +115,8 @@ fn run_server(uplink_bytes_per_s: f64, clients: &mut [TestClient], step: Duratio
                     let address = SocketAddr::from(([0x2001, 0xdb8, subnet, 0, 0, 0, 0, 1], 1));
                     PeerInfo { address, subnet: Subnet::from_ip(address.ip()), ..PEER }
                 });
-                server.handle_request(now, (connection, &peer), RequestId(next_id), DROPLET, &mut actions);
+                let request = client.request.clone().unwrap_or(DROPLET);
+                server.handle_request(now, (connection, &peer), RequestId(next_id), request, &mut actions);
             }
         }
         poll_server(&mut server, now, clients.len() as u64, &mut actions);
@@ -345,6 +348,20 @@ fn local_subnet_gets_one_share() {
         counts.iter().max().unwrap() - counts.iter().min().unwrap() <= 4,
         "responses by address: {counts:?}"
     );
+}
+
+#[test]
+fn local_subnet_gets_one_share_of_old_headers() {
+    let request = Some(Request::Headers { heights: 0..MAX_HEADERS_PER_REQUEST });
+    let subnets = [Some(1), Some(2), Some(3)].into_iter().chain([None; 16]);
+    let mut clients = Vec::from_iter(subnets.map(|public_subnet| TestClient {
+        public_subnet,
+        request: request.clone(),
+        ..create_client(4, 1e12)
+    }));
+    run_server(12.5e6, &mut clients, Duration::from_millis(2), 5000);
+    let share = count_received_bytes(&clients[3..]) / count_received_bytes(&clients);
+    assert!((0.2..0.4).contains(&share), "16 addresses of one of 4 subnets got a share of {share}");
 }
 
 #[test]

@@ -11,6 +11,8 @@ use crate::wire::job::{Job, LocalError};
 const TOLERANCE_DIVISOR: u64 = 32;
 /// A failed decoder wastes its download, so the delay before the next one doubles up to this limit.
 const MAX_FAILURE_DELAY: Duration = Duration::from_secs(150);
+/// The limit while a stream other than the output waits. That stream ends after a few further failures.
+const MAX_AWAITED_FAILURE_DELAY: Duration = Duration::from_secs(10);
 
 impl Rebuild {
     /// Closes the decoders that are not among `epochs`, that must start again, or that the first epoch displaces.
@@ -69,6 +71,11 @@ impl Rebuild {
             self.failure_delay = (self.failure_delay * 2 + Duration::from_secs(1)).min(MAX_FAILURE_DELAY);
             self.close_fetch(context, epoch);
         }
+    }
+
+    /// Shortens the delay after a failed decoder for a stream that waits. The fault may have ended.
+    pub(crate) fn limit_retry_delay(&mut self, now: Duration) {
+        self.retry_at = self.retry_at.min(now + MAX_AWAITED_FAILURE_DELAY);
     }
 
     pub(crate) fn handle_closed(&mut self, epoch: u64) {
