@@ -97,3 +97,10 @@ At 9c8b573 it required a p90 of 0.7 s from a request to its response, with 400 r
 It passed because refused requests restarted their clock. By Little's law, a server that refuses none takes 8.4 s. Three tests replace it:
 a started response ends within 0.7 s, no request waits 0.7 s longer than Little's law demands, and a client below its share gets its
 response within 0.7 s of its request.
+
+## Margin of the uplink check
+
+`checks/run uplink` once gave a utilization of 0.853 against its minimum of 0.9. Five later runs gave 0.934 to 0.952, two of them
+beside eight busy loops on their two cores. In those that were sampled, the modem's queue was empty in about one sample in 15, and
+rarely drained too slowly while it held bytes. So the usual loss comes from the slots, and contention for the CPU does not explain
+the low run. Its cause is unknown.

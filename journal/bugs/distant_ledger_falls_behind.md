@@ -6,4 +6,6 @@
 - **Fix:** the uploads in progress divide another 1/16 of the limit, at most a quarter of that each (`api/upload_buffer.rs`). The
   block takes 1.3 s.
 - **Cost:** TCP segments of the API have at most 2 KiB, since a buffer shrinks again after its upload.
+- **Left:** by reading, four stalled uploads keep that budget until their timeout, or for as long as they trickle. Another upload
+  then has only the idle buffer.
 - **Test:** `checks/regressions/distant_ledger_falls_behind.py`.
