@@ -7,16 +7,10 @@ and a 40% loss destroyed a saved epoch.
 
 **Fix.** There is no redraw. A joiner that knows at most 320 of 1,024 ids after discovery takes an unheld one, from
 candidates that no peer sees. Made-up records can only make it keep its uniform id, or avoid under a third of the ids.
-Records of departed nodes count until a dial fails, so under fast turnover the draw is uniform: the script ended with 252
-ids.
+Records of departed nodes [no longer count](turnover_hides_scarce_ids.md).
 
 **Cost.** A join into a small network downloads all history, 85 times a slice. In a larger one a share q of the joins do, not
 q², where q is the share of unheld ids. Each slice join first fetches about 400 addresses.
 
 **Tests.** `a_joiner_mints_an_unheld_id_in_a_small_network`, `an_id_with_no_holder_is_minted_in_a_large_network`;
 `checks/regressions/slice_joins_stop_pruning.py`.
-
-**Open.** A model that replaced nodes in waves of 40 saw 203 nodes fall to 196 and to 185 ids, which is what random ids give. The epoch
-survived a 40% loss in the second run, but has no bound there. The records of departed nodes make the network look large, and concurrent
-joiners cannot see each other's final draw. No fix was tried: each slice join would have to dial about 400 addresses first.
-`a_joiner_mints_an_unheld_id_in_a_small_network_with_fast_turnover` is an expected failure.

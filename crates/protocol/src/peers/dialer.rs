@@ -60,6 +60,9 @@ pub(super) struct Dialer {
     pub next_rotation_at: Duration,
     seed_wait_until: Option<Duration>,
     window_until: Duration,
+    /// The dials to addresses that only a peer had reported, and those of them that connected.
+    pub gossip_dial_count: usize,
+    pub gossip_success_count: usize,
 }
 
 impl Dialer {
@@ -73,6 +76,8 @@ impl Dialer {
             next_rotation_at: now + IDLE_ROTATION_INTERVAL / 2,
             seed_wait_until: None,
             window_until: now,
+            gossip_dial_count: 0,
+            gossip_success_count: 0,
         }
     }
 
@@ -144,7 +149,11 @@ impl Peering {
 
     /// Whether a dial or an outbound handshake is in progress and not overdue.
     pub(crate) fn is_dialing(&self, now: Duration) -> bool {
-        self.iter_attempt_times().any(|started_at| now < started_at + self.get_slow_dial_delay())
+        self.count_prompt_attempts(now) > 0
+    }
+
+    pub(super) fn count_prompt_attempts(&self, now: Duration) -> usize {
+        self.iter_attempt_times().filter(|&started_at| now < started_at + self.get_slow_dial_delay()).count()
     }
 
     /// Whether an outbound handshake, or a dial that is not a retry after a failure, is in progress.
@@ -199,9 +208,7 @@ impl Peering {
         if missing_count == 0 {
             return;
         }
-        let slow_dial_delay = self.get_slow_dial_delay();
-        let prompt_count =
-            self.iter_attempt_times().filter(|started_at| now < *started_at + slow_dial_delay).count();
+        let prompt_count = self.count_prompt_attempts(now);
         if self.iter_attempt_times().count() >= prompt_count + MIN_DIAL_WINDOW {
             self.dialer.window_until = now + DIAL_WINDOW_TIME;
         }
@@ -264,6 +271,7 @@ impl Peering {
             entry.is_attempted = true;
             entry.source
         });
+        self.dialer.gossip_dial_count += usize::from(source.is_gossip());
         self.dialer.queued_dials.remove(&address);
         self.dialer.pending.insert(address, (now, source));
         actions.push(Action::Dial(address));

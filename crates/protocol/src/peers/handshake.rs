@@ -52,6 +52,7 @@ impl Peering {
             (!is_outbound).then(|| self.introductions.finish_attempt(now, key, address)).flatten();
         if is_outbound {
             source = self.dialer.finish_dial(address).unwrap_or(source);
+            self.dialer.gossip_success_count += usize::from(source.is_gossip());
             self.finish_dial_back(address, Some(key));
         } else if let Some((existing_id, existing)) =
             self.connections.find_joined(key).filter(|_| introducer.is_none())

@@ -1,10 +1,11 @@
 //! Dials on demand to the holders of particular slices.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use cistern_code::SliceId;
+use rand::seq::IteratorRandom;
 
 use super::Peering;
 use super::entry::{Entry, Source};
@@ -19,6 +20,10 @@ const SATURATION_WINDOW: Duration = Duration::from_secs(120);
 const SATURATED_RTT: Duration = Duration::from_millis(1500);
 /// A host whose handshakes have failed for this long is taken to be hung.
 const MAX_CONGESTION_TIME: Duration = Duration::from_mins(10);
+/// The dials in progress, other than slow ones, of a node that tries every address.
+const MAX_PROBE_COUNT: usize = 32;
+/// The share of reached peers includes this many assumed failures, since the first few dials are a small sample.
+const PRIOR_FAILURE_COUNT: usize = 3;
 
 /// An address whose record claims a slice. The claim is unchecked.
 #[derive(Clone, Copy, Debug)]
@@ -36,13 +41,17 @@ impl Peering {
     pub(crate) fn iter_known_holders(&self, now: Now) -> impl Iterator<Item = KnownHolder> {
         let (now, slow_dial_delay) = (now.monotonic, self.get_slow_dial_delay());
         let start_times: BTreeMap<_, _> = self.iter_used_addresses().collect();
+        let is_announced = |key| {
+            self.connections.find_joined(key).is_some_and(|(_, connection)| connection.holdings.is_some())
+        };
         self.book.iter().filter_map(move |(address, entry)| {
             let record = entry.record.as_ref()?;
             let is_usable = entry.get_next_dial_time(false) <= now
                 && self.book.is_allowed(address)
                 && !self.bans.contains(record.key);
             let dialed_at = start_times.get(&address).copied();
-            let is_slow = dialed_at.is_some_and(|dialed_at| now >= dialed_at + slow_dial_delay);
+            let is_slow = dialed_at.is_some_and(|dialed_at| now >= dialed_at + slow_dial_delay)
+                && !is_announced(record.key);
             is_usable.then(|| KnownHolder {
                 address,
                 key: record.key,
@@ -53,6 +62,31 @@ impl Peering {
                 is_dialing: dialed_at.is_some(),
             })
         })
+    }
+
+    /// Estimates the distinct ids of the known peers that still run, from the share of the dials to reported addresses
+    /// that succeeded. Seeds and inbound peers are no sample of those.
+    pub(crate) fn estimate_live_slice_count(&self) -> usize {
+        let count_slices = |is_selected: fn(&Entry) -> bool| {
+            BTreeSet::from_iter(self.iter_records(is_selected).map(|record| record.slice)).len()
+        };
+        let estimate = count_slices(|_| true) * self.dialer.gossip_success_count
+            / (self.dialer.gossip_dial_count + PRIOR_FAILURE_COUNT);
+        estimate.max(count_slices(|entry| entry.source == Source::Reached && entry.failure_count == 0))
+    }
+
+    /// Dials some of the addresses that were never tried.
+    pub(crate) fn dial_untried_addresses(&mut self, now: Now, actions: &mut Actions) {
+        let dial_count = MAX_PROBE_COUNT
+            .saturating_sub(self.count_prompt_attempts(now.monotonic))
+            .min(self.count_free_descriptors());
+        let untried =
+            self.book.iter().filter(|(address, entry)| !entry.is_attempted && self.book.is_allowed(*address));
+        for address in untried.map(|(address, _)| address).sample(&mut self.random, dial_count) {
+            if self.book.authenticate(address) {
+                self.start_dial(now.monotonic, address, actions);
+            }
+        }
     }
 
     /// The known peers that are not connected, although no dial to them has failed. A dial may be slow or deferred.
@@ -147,10 +181,13 @@ impl Peering {
         }
     }
 
-    /// The address and start time of each dial in progress and of each connection.
+    /// The listening address and start time of each dial in progress and of each connection.
     fn iter_used_addresses(&self) -> impl Iterator<Item = (SocketAddr, Duration)> {
         let dials = self.dialer.pending.iter().map(|(&address, &(started_at, _))| (address, started_at));
         let connections = self.connections.iter().filter(|(_, connection)| !connection.info.is_introduced);
-        dials.chain(connections.map(|(_, connection)| (connection.info.address, connection.opened_at)))
+        dials.chain(
+            connections
+                .filter_map(|(_, connection)| Some((connection.get_listen_address()?, connection.opened_at))),
+        )
     }
 }

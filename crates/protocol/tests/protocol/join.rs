@@ -1,11 +1,11 @@
 //! What one lying peer can and cannot make a slice joiner do.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::common::*;
 use cistern_code::SliceId;
-use cistern_protocol::peers::{PeerRecord, PeeringMessage};
+use cistern_protocol::peers::{Hello, PROTOCOL_VERSIONS, PeerRecord, PeeringMessage};
 use cistern_protocol::*;
 use ed25519_dalek::SigningKey;
 
@@ -16,10 +16,12 @@ struct Lies {
     claims_slice: bool,
     /// It answers each query for holders with a new record.
     makes_up_holders: bool,
-    /// It reports holders of the ids below this one, whose dials stay in progress. They are no lie.
+    /// It reports holders of the ids below this one, which accept dials. They are no lie.
     reported_id_count: u32,
     /// The holders of the last this many of those ids have left, and dials to them fail.
     departed_id_count: u32,
+    /// Those dials stay in progress instead.
+    drops_packets: bool,
 }
 
 /// What the joiner did until it started to rebuild its one epoch.
@@ -38,6 +40,7 @@ const LARGE_NETWORK: Lies = Lies {
     makes_up_holders: false,
     reported_id_count: 400,
     departed_id_count: 0,
+    drops_packets: false,
 };
 
 fn create_joiner(has_manifest: bool, seed: u8) -> Protocol {
@@ -60,11 +63,31 @@ fn create_record(slice: SliceId) -> PeerRecord {
     PeerRecord::sign(&SigningKey::from_bytes(&secret), ([127, 10 + high, low, 1], 1000).into(), slice, 0)
 }
 
+/// The handshake and the announcement of the dialed owner of `record`. It announces no epoch.
+fn list_holder_events(connection: ConnectionId, record: &PeerRecord) -> [Event; 3] {
+    let hello = Hello {
+        versions: PROTOCOL_VERSIONS,
+        genesis_values: Vec::new(),
+        slice: record.slice,
+        record: Some(record.clone()),
+        observed_ip: get_address(0).ip(),
+        query: None,
+        capabilities: 0,
+    };
+    let receive = |control| Event::Received { connection, message: Message::Control(control) };
+    [
+        Event::Connected { connection, key: record.key, address: record.address, is_outbound: true },
+        receive(Control::Peering(PeeringMessage::Hello(Box::new(hello)))),
+        receive(Control::Announce(Box::new(Announcement { slice: record.slice, ..Announcement::default() }))),
+    ]
+}
+
 fn run_seeded_joiner(has_manifest: bool, lies: Lies, seed: u8) -> Trace {
     let (mut joiner, mut trace, mut made_up_count) = (create_joiner(has_manifest, seed), Trace::default(), 0);
     let mut unreported_slices = 0..lies.reported_id_count;
-    let departed_slices = lies.reported_id_count - lies.departed_id_count..lies.reported_id_count;
-    let departed_addresses = BTreeSet::from_iter(departed_slices.map(|slice| create_record(slice).address));
+    let live_records = (0..lies.reported_id_count - lies.departed_id_count).map(create_record);
+    let live_records = BTreeMap::from_iter(live_records.map(|record| (record.address, record)));
+    let mut connection_count = 1;
     let mut events = list_handshake_events(false);
     loop {
         let now = get_clocks(trace.elapsed);
@@ -88,8 +111,12 @@ fn run_seeded_joiner(has_manifest: bool, lies: Lies, seed: u8) -> Trace {
                     );
                     return trace;
                 }
-                Action::Dial(address)
-                    if address.ip() != get_address(0).ip() && !departed_addresses.contains(&address) => {}
+                Action::Dial(address) if live_records.contains_key(&address) => {
+                    connection_count += 1;
+                    events
+                        .extend(list_holder_events(ConnectionId(connection_count), &live_records[&address]));
+                }
+                Action::Dial(address) if lies.drops_packets && address.ip() != get_address(0).ip() => {}
                 Action::Dial(address) => events.push(Event::DialFailed {
                     address,
                     kind: DialFailure::Rejected,
@@ -103,8 +130,8 @@ fn run_seeded_joiner(has_manifest: bool, lies: Lies, seed: u8) -> Trace {
                     }));
                 }
                 Action::Send {
+                    connection: LIAR,
                     message: Message::Control(Control::Peering(PeeringMessage::Query(query))),
-                    ..
                 } => {
                     let records = query.slice.filter(|_| lies.makes_up_holders).map(|slice| {
                         made_up_count += 1;
@@ -173,11 +200,11 @@ fn made_up_holders_do_not_drive_a_joiner_from_its_id() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: records of departed nodes hide that ids are scarce")]
 fn a_joiner_mints_an_unheld_id_in_a_small_network_with_fast_turnover() {
-    let lies = Lies { reported_id_count: 400, departed_id_count: 200, ..Lies::default() };
     for seed in 0..40 {
+        let drops_packets = seed % 2 == 0;
+        let lies = Lies { reported_id_count: 400, departed_id_count: 200, drops_packets, ..Lies::default() };
         let trace = run_seeded_joiner(true, lies, seed);
-        assert!(trace.final_slice >= 200, "known issue: records of departed nodes hide that ids are scarce");
+        assert!(trace.final_slice >= 200, "seed {seed}: {trace:?}");
     }
 }

@@ -126,16 +126,20 @@ impl SliceJoin {
         if self.has_counted_ids || self.certified_epochs.is_empty() || slices.is_slice_fixed() {
             return self.counting_since = None;
         }
-        let holders =
-            context.peering.iter_known_holders(context.now).filter(|holder| holder.failure_count == 0);
-        let known_slices = BTreeSet::from_iter(holders.map(|holder| holder.slice));
-        if are_ids_scarce(&context.config.coding, known_slices.len()) {
+        if are_ids_scarce(&context.config.coding, context.peering.estimate_live_slice_count()) {
             let counting_since = *self.counting_since.get_or_insert(context.get_time());
-            if !context.peering.has_finished_discovery()
-                && !has_timed_out(context, counting_since, ID_COUNT_TIMEOUT)
-            {
-                return;
+            if !has_timed_out(context, counting_since, ID_COUNT_TIMEOUT) {
+                if !context.peering.has_finished_discovery() {
+                    return;
+                }
+                // Only a dial shows that the owner of a record has left. The rebuild that follows needs these peers.
+                if context.peering.has_undialed_addresses(context.now) {
+                    return context.peering.dial_untried_addresses(context.now, &mut context.actions);
+                }
             }
+            let holders =
+                context.peering.iter_known_holders(context.now).filter(|holder| holder.failure_count == 0);
+            let known_slices = BTreeSet::from_iter(holders.map(|holder| holder.slice));
             slices.draw_unheld_id(context, &known_slices);
         }
         (self.has_counted_ids, self.counting_since) = (true, None);
