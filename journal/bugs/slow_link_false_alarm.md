@@ -8,7 +8,6 @@ takes that long below about 20 Mbit/s.
 
 **Fix.** Such an audit is no shortfall.
 
-**Cost.** On such a link, late liars hide the alarm, as in the previous release. That is open.
+**Cost.** That fix let late liars [hide the alarm](slow_link_hides_alarm.md) on such a link.
 
-**Tests.** `audits_that_a_slow_link_cannot_finish_raise_no_alarm`;
-`late_holders_raise_the_alarm_on_a_link_that_cannot_finish_an_audit`, an expected failure.
+**Test.** `audits_that_a_slow_link_cannot_finish_raise_no_alarm`.

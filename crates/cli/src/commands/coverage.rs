@@ -50,6 +50,7 @@ pub(crate) fn show_coverage(options: &CoverageOptions) -> Result<()> {
 
 fn run_audit(client: &ClientOptions, epoch: Option<u64>) -> Result<()> {
     let query = epoch.map(|epoch| format!("?epoch={epoch}")).unwrap_or_default();
+    let previous_time = fetch_audit_time(client)?;
     client.post_json::<serde_json::Value>(&format!("/v1/audits{query}"), &())?;
     let deadline = Instant::now() + client.get_timeout();
     while serde_json::from_slice::<CoverageStatus>(&client.fetch("/v1/status")?)?.is_auditing {
@@ -60,7 +61,18 @@ fn run_audit(client: &ClientOptions, epoch: Option<u64>) -> Result<()> {
         );
         std::thread::sleep(POLL_INTERVAL);
     }
+    ensure!(
+        fetch_audit_time(client)? != previous_time,
+        "the audit ended with no result: most holders were busy, or the node had a local error"
+    );
     Ok(())
+}
+
+/// Returns when the latest audit that had a result ended.
+fn fetch_audit_time(client: &ClientOptions) -> Result<Option<u64>> {
+    let report: CoverageReport = serde_json::from_slice(&client.fetch("/v1/coverage?from=0&until=0")?)
+        .context("the response is not a coverage report")?;
+    Ok(report.audit.map(|audit| audit.finished_unix_ms))
 }
 
 fn format_report(report: &CoverageReport) -> String {

@@ -44,7 +44,6 @@ const GROWTH_TIME: Duration = Duration::from_secs(10);
 const MIN_GROWTH_PERCENT: usize = 20;
 /// For this long it also waits for the announcement of every known peer. Made-up ones cannot prolong it further.
 const MAX_DIAL_WAIT: Duration = Duration::from_secs(60);
-const AUDIT_TIMEOUT: Duration = Duration::from_mins(15);
 /// Bounds the requests and the candidates, as a multiple of the number of slices to verify.
 const LIMIT_PER_TARGET_SLICE: usize = 4;
 /// Bounds the requests in a network that is too small for the peel to reach every holder.
@@ -104,6 +103,7 @@ pub(super) struct Audit {
     /// The time from request to verdict of each correct droplet, in ascending order.
     sample_durations: Vec<Duration>,
     pub(super) started_at: Duration,
+    timeout: Duration,
     /// When the audit started, or last replaced its pending holders.
     dialing_since: Duration,
     replacement_count: u8,
@@ -123,6 +123,7 @@ impl Audit {
         graph: DropletGraph,
         kind: AuditKind,
         is_background: bool,
+        timeout: Duration,
     ) -> Self {
         Self {
             epoch,
@@ -138,6 +139,7 @@ impl Audit {
             received_bytes: 0,
             sample_durations: Vec::new(),
             started_at: context.get_time(),
+            timeout,
             dialing_since: context.get_time(),
             replacement_count: 0,
             progress_at: context.get_time(),
@@ -473,7 +475,7 @@ impl Audit {
     }
 
     pub(super) fn has_timed_out(&self, context: &Context) -> bool {
-        context.get_time() >= self.started_at + AUDIT_TIMEOUT
+        context.get_time() >= self.started_at + self.timeout
     }
 
     pub(super) fn summarize(&self, context: &Context) -> AuditResult {

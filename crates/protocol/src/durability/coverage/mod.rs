@@ -45,8 +45,12 @@ pub(crate) struct Coverage {
     schedule: AuditSchedule,
     /// An audit that the operator asked for, with its epoch if one was named.
     requested_audit: Option<Option<u64>>,
+    /// The `requested_audit` that the running audit serves.
+    running_request: Option<Option<u64>>,
     audit_count: u64,
     result: Option<Arc<AuditResult>>,
+    /// The tallies of `result`, without the epochs that were raw then. Those are pruned only on a newer proof.
+    coded_tallies: Tallies,
     /// The low tallies of the latest audit or census, and its kind.
     alarm: Option<(Tallies, AuditKind)>,
     is_limited_by_subnet_cap: bool,
@@ -60,8 +64,10 @@ impl Coverage {
             audit: None,
             schedule: AuditSchedule::new(context),
             requested_audit: None,
+            running_request: None,
             audit_count: 0,
             result: None,
+            coded_tallies: Tallies::new(),
             alarm: None,
             is_limited_by_subnet_cap: false,
             audited_epoch_count: 0,
@@ -132,7 +138,7 @@ impl Coverage {
             needs.idle_epochs.gaps(epochs).next().is_none() && !local.get_inventory().slice_epochs.is_empty()
         });
         if needs.is_any_urgent(&needs.coded_epochs) {
-            self.end_audit(context);
+            self.interrupt_audit(context);
             self.repairer.end_repair();
         } else if !needs.is_any_urgent(&needs.raw_epochs) && !self.is_running() && lacks_only_idle_slices {
             let due_kind = self.schedule.poll_due(context);
@@ -185,13 +191,15 @@ impl Coverage {
             && kind == AuditKind::Sampling
             && !self.schedule.is_periodic_due(context.get_time());
         // Periodic audits stay random, or holders could keep only the epoch that is next.
-        let epoch = (self.requested_audit.take().flatten())
+        self.running_request = self.requested_audit.take();
+        let epoch = (self.running_request.flatten())
             .or_else(|| find_estimated_epoch(context).filter(|_| is_background))
             .unwrap_or_else(|| self.draw_epoch(context));
         let Some(graph) = context.local.get_epoch(epoch).map(|summary| context.create_graph(summary)) else {
             return;
         };
-        self.audit = Some(Audit::new(context, epoch, graph, kind, is_background));
+        self.audit =
+            Some(Audit::new(context, epoch, graph, kind, is_background, self.schedule.audit_timeout));
     }
 
     /// Draws uniformly, except that half of the audits check an epoch with an alarming estimate.
@@ -205,6 +213,15 @@ impl Coverage {
                 epoch
             }
             _ => context.rng.random_range(0..context.local.get_epoch_count()),
+        }
+    }
+
+    /// Ends the audit, if one runs, in favor of other work. A requested one is repeated afterwards, and a periodic one soon.
+    fn interrupt_audit(&mut self, context: &mut Context) {
+        let Some(audit) = self.take_audit(context) else { return };
+        self.requested_audit = self.requested_audit.or(self.running_request);
+        if audit.kind == AuditKind::Sampling && !audit.is_background {
+            self.schedule.expedite_periodic_audit(context);
         }
     }
 
@@ -247,14 +264,18 @@ impl Coverage {
             let alarm_count = get_alarm_slice_count(&coding);
             let has_enough_claims = is_unknown
                 || result.tallies.get(&epoch).is_some_and(|tally| tally.claimed_count >= alarm_count);
-            // A slow local link ends an audit before it has asked every holder.
-            let has_shortfall =
-                has_enough_claims && live_slice_count < alarm_count && !audit.has_timed_out(context);
+            let has_shortfall = has_enough_claims && live_slice_count < alarm_count;
             self.schedule.record_shortfall(context, has_shortfall, audit);
         }
         let is_shortfall_persistent = self.schedule.is_shortfall_persistent(context.get_time());
         let had_alarm = self.describe_alarm(context).is_some();
-        let low_tallies = result.tallies.clone().into_iter().filter(|(_, tally)| match kind {
+        let mut coded_tallies = result.tallies.clone();
+        context
+            .local
+            .get_complete_raw_epochs()
+            .iter()
+            .for_each(|epochs| coded_tallies.remove(epochs.clone()));
+        let low_tallies = coded_tallies.clone().into_iter().filter(|(_, tally)| match kind {
             AuditKind::Sampling => is_coverage_low(&coding, tally, is_shortfall_persistent),
             AuditKind::Census => tally.get_verdict(&coding) == Verdict::NotSaved,
         });
@@ -269,7 +290,7 @@ impl Coverage {
             tracing::info!(epoch, live_slice_count, "audited an epoch");
             self.record_saved_epochs(context, audit, select_verdict(Verdict::Saved));
             self.repairer.plan_repairs(context, &result, is_shortfall_persistent);
-            self.result = Some(Arc::new(result));
+            (self.result, self.coded_tallies) = (Some(Arc::new(result)), coded_tallies);
         }
         match self.describe_alarm(context) {
             Some(alarm) => tracing::warn!("coverage alarm: {alarm}"),
@@ -291,7 +312,7 @@ impl Coverage {
     }
 
     fn find_lowest_epoch(&self, context: &Context) -> Option<(u64, Tally)> {
-        find_lowest_coded(context, &self.result.as_ref()?.tallies)
+        find_lowest_coded(context, &self.coded_tallies)
     }
 
     fn describe_alarm(&self, context: &Context) -> Option<String> {

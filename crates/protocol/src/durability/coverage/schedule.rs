@@ -40,6 +40,9 @@ const PERSISTENT_SHORTFALL_COUNT: u8 = 3;
 const MIN_SHORTFALL_DURATION: Duration = Duration::from_mins(3);
 /// The delay of the audits that confirm a shortfall, in audit intervals: 22 to 68 minutes by default.
 const SHORTFALL_DELAY_FACTORS: Range<f64> = 0.0625..0.1875;
+/// The timeout of an audit doubles after each that reached it with a shortfall, so that a slow link finishes one too.
+const MIN_AUDIT_TIMEOUT: Duration = Duration::from_mins(15);
+const MAX_AUDIT_TIMEOUT: Duration = Duration::from_hours(4);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum AuditKind {
@@ -54,6 +57,7 @@ pub(super) struct AuditSchedule {
     /// Whether the latest audit or census met enough claims to confirm its epoch.
     pub(super) has_enough_claims: bool,
     periodic_at: Duration,
+    pub(super) audit_timeout: Duration,
     early_at: Option<Duration>,
     /// The audits that have ended since one last confirmed an epoch, or none was needed.
     attempt_count: u8,
@@ -75,6 +79,7 @@ impl AuditSchedule {
             census_at: None,
             has_enough_claims: false,
             periodic_at,
+            audit_timeout: MIN_AUDIT_TIMEOUT,
             early_at: None,
             attempt_count: 0,
             shortfall: None,
@@ -124,6 +129,11 @@ impl AuditSchedule {
         self.periodic_at = draw_periodic_time(context, DELAY_FACTORS);
     }
 
+    /// Moves the periodic audit forward, since the last one was inconclusive.
+    pub(super) fn expedite_periodic_audit(&mut self, context: &mut Context) {
+        self.periodic_at = self.periodic_at.min(draw_periodic_time(context, SHORTFALL_DELAY_FACTORS));
+    }
+
     pub(super) fn is_shortfall_persistent(&self, now: Duration) -> bool {
         self.shortfall.is_some_and(|(since, audit_count)| {
             audit_count >= PERSISTENT_SHORTFALL_COUNT && now >= since + MIN_SHORTFALL_DURATION
@@ -135,12 +145,21 @@ impl AuditSchedule {
         if !has_shortfall {
             return self.shortfall = None;
         }
+        // A slow local link ends an audit before it has asked every holder. Liars can prolong one too, so it refutes
+        // no earlier shortfall.
+        if audit.has_timed_out(context) {
+            if self.audit_timeout < MAX_AUDIT_TIMEOUT {
+                self.audit_timeout = (2 * self.audit_timeout).min(MAX_AUDIT_TIMEOUT);
+                self.expedite_periodic_audit(context);
+            }
+            return;
+        }
         if !audit.is_background {
             let (_, audit_count) = self.shortfall.get_or_insert((audit.started_at, 0));
             *audit_count = audit_count.saturating_add(1);
         }
         if self.shortfall.is_none_or(|(_, audit_count)| audit_count < PERSISTENT_SHORTFALL_COUNT) {
-            self.periodic_at = self.periodic_at.min(draw_periodic_time(context, SHORTFALL_DELAY_FACTORS));
+            self.expedite_periodic_audit(context);
         }
     }
 

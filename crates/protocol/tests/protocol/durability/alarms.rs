@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
-use cistern_protocol::{DialFailure, Inventory};
+use cistern_protocol::coverage::CoverageStatus;
+use cistern_protocol::{DialFailure, Event, Inventory, StreamId};
 
 use super::network::Behavior::*;
 use super::network::*;
+use super::reached_peers::add_advertised_peer;
 use crate::common::create_stored_state;
 
 fn create_importer() -> Network {
@@ -166,12 +168,18 @@ fn audits_that_a_slow_link_cannot_finish_raise_no_alarm() {
     for audit_count in 1..=3 {
         // The node closes its surplus connections after each audit.
         let first_slice = 60 * audit_count as u32;
-        network.add_holders(first_slice..first_slice + 60, Slow).protocol.request_audit(None);
-        let coverage = network.run_for(920).get_status().coverage;
+        let coverage = run_audit(network.add_holders(first_slice..first_slice + 60, Slow));
         assert_eq!(coverage.audit_count, audit_count);
-        assert!(coverage.live_slice_count.is_some_and(|count| count < 40), "{coverage:?}");
+        // Only the first audit has the shortest timeout.
+        assert_eq!(coverage.live_slice_count.map(|count| count < 40), Some(audit_count == 1), "{coverage:?}");
         assert_eq!(coverage.coverage_alarm, None);
     }
+}
+
+fn run_audit(network: &mut Network) -> CoverageStatus {
+    network.protocol.request_audit(None);
+    while network.run_for(20).get_status().coverage.is_auditing {}
+    network.get_status().coverage
 }
 
 /// A node with one saved epoch, which audits only on request.
@@ -181,6 +189,8 @@ fn create_auditor(min_saved_slices: u32) -> Network {
         config.coding.min_saved_slices = min_saved_slices;
         config.peering.idle_outbound_count = 2 * min_saved_slices as usize;
         config.coverage.audit_interval = Duration::from_hours(1000);
+        // A node with a stale tip replaces its peers.
+        config.block_interval_ms = 3_600_000;
     });
     network.answers_pings = true;
     network
@@ -216,15 +226,59 @@ fn an_audit_replaces_late_holders_that_take_its_connections() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: audits that time out raise no alarm")]
 fn late_holders_raise_the_alarm_on_a_link_that_cannot_finish_an_audit() {
     let mut network = create_auditor(100);
-    network.add_holders(0..95, Slow).add_holders(95..140, Dripping);
-    for _ in 0..4 {
-        network.protocol.request_audit(None);
-        network.run_for(920);
+    network.add_holders(0..95, Slow).add_holders(95..140, Dripping).run_for(1).step =
+        Duration::from_millis(500);
+    let alarms = [(); 6].map(|()| run_audit(&mut network).coverage_alarm);
+    assert!(alarms[5].is_some(), "{alarms:?}");
+}
+
+#[test]
+fn a_requested_audit_that_a_stream_interrupts_is_repeated() {
+    let mut network = create_auditor(MIN_SAVED_SLICES);
+    network.add_holders(0..5, Late(Duration::from_secs(1))).protocol.request_audit(None);
+    assert!(network.run_for(1).get_status().coverage.is_auditing);
+    let stream = StreamId(1);
+    network.events.push(Event::StreamOpened { stream, heights: 0..u64::MAX });
+    assert_eq!(network.run_for(1).get_status().coverage.audit_count, 1);
+    network.events.push(Event::StreamClosed(stream));
+    let coverage = network.run_for(90).get_status().coverage;
+    assert_eq!((coverage.audit_count, coverage.live_slice_count), (2, Some(5)));
+}
+
+#[test]
+fn connected_holders_count_toward_the_audit_that_ends_an_alarm() {
+    let mut network = create_auditor(MIN_SAVED_SLICES);
+    network.add_holders(0..2, Honest).protocol.request_audit(None);
+    assert!(network.run_for(90).get_status().coverage.coverage_alarm.is_some());
+    (2..12).for_each(|slice| _ = add_advertised_peer(&mut network, 100 + slice, slice));
+    assert_eq!(network.run_for(90).get_status().coverage.coverage_alarm, None);
+}
+
+#[test]
+fn liars_that_prolong_an_audit_to_its_timeout_do_not_reset_the_shortfall() {
+    let mut network = create_auditor(40);
+    network.add_holders(0..39, Honest).add_holders(39..50, Busy).run_for(1).step = Duration::from_millis(250);
+    for _ in 0..2 {
+        assert_eq!(run_audit(&mut network).coverage_alarm, None);
     }
+    network.protocol.request_audit(None);
+    for slice in 50..74 {
+        assert!(
+            network.add_holders(slice..slice + 1, Dripping).run_for(37).get_status().coverage.is_auditing
+        );
+    }
+    assert_eq!(network.run_for(30).get_status().coverage.audit_count, 3);
+    assert!(run_audit(&mut network).coverage_alarm.is_some());
+}
+
+#[test]
+fn an_audit_of_a_raw_epoch_raises_no_alarm_once_that_epoch_is_pruned() {
+    let mut network = Network::new(1, create_inventory(0..2));
+    network.answers_pings = true;
+    assert_eq!(run_audit(network.add_holders(0..4, Honest)).audit_count, 1);
+    assert_eq!(network.add_holders(4..10, Honest).run_for(5).pruned_epochs, [0]);
     let coverage = network.get_status().coverage;
-    assert_eq!(coverage.audit_count, 4);
-    assert!(coverage.coverage_alarm.is_some(), "known issue: audits that time out raise no alarm");
+    assert_eq!((coverage.coverage_alarm, coverage.coverage_margin), (None, None));
 }

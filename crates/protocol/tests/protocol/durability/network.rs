@@ -55,6 +55,8 @@ pub struct Network {
     pub answers_pings: bool,
     /// How long a check of samples takes.
     pub check_delay: Duration,
+    /// The time between two polls of the node.
+    pub step: Duration,
     pub events: Vec<Event>,
     /// How every dial ends. With `None` it stays in progress.
     pub dial_failure: Option<DialFailure>,
@@ -113,6 +115,7 @@ impl Network {
             disconnect_count: 0,
             answers_pings: false,
             check_delay: Duration::ZERO,
+            step: STEP,
             events: Vec::new(),
             dial_failure: None,
             records: Vec::new(),
@@ -259,7 +262,7 @@ impl Network {
                     _ => {}
                 }
             }
-            self.elapsed += STEP;
+            self.elapsed += self.step;
         }
         self
     }
