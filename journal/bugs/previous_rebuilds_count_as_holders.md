@@ -7,8 +7,8 @@
 - **Fix:** it differs only in that it exits: 10 s after it is complete, or after 10 minutes without progress. So a peer without bit 2 in
   its hello counts toward a deletion only once it has announced all its slices for 11 minutes. This *probation* continues across
   connections, and starts again when the peer restarts or falls behind. Until its end the peer counts only as a duplicate. Challenges,
-  rebuild proofs, certificate shards and `verify --archive` use this rule. Audits, alarms and retention delete nothing, and count the
-  peer at once.
+  rebuild proofs, certificate shards and `verify --archive` use this rule, and so does [an audit](previous_rebuilds_pass_audits.md) before it
+  marks an epoch as saved. Alarms count the peer at once.
 - **Tests:** `peers_of_the_previous_release_cause_a_prune_only_once_they_outlive_a_rebuild`,
   `probation_of_a_peer_continues_across_connections_but_not_across_its_restart`, `duplicates_of_the_previous_release_count_at_once`;
   `checks/regressions/previous_rebuilds_count_as_holders.py`.

@@ -8,6 +8,7 @@
   reconnected inbound. The timeout of 120 s without a body still applies. Once one of those peers shows that it has pruned the epoch, all
   those votes end, so a joiner of a healthy network does not wait for an epoch that was just saved.
 - **Rejected:** awaiting an epoch for good once a majority has offered it. Liars that answer first would then delay every joiner.
-- **Cost:** a joiner whose raw holders leave for good is ready 120 s later. The votes are in memory only.
+- **Cost:** a joiner whose raw holders leave for good is ready 120 s later. The votes are in memory only, so a joiner that
+  restarts [relies on its seeds](site_restart_makes_joiners_ready.md).
 - **Tests:** `a_joiner_waits_for_disconnected_raw_holders_until_the_timeout`,
   `a_joiner_waits_for_no_disconnected_raw_holder_once_another_has_pruned`; `checks/regressions/restart_makes_joiners_ready.py`.

@@ -1,4 +1,4 @@
-# Unsaved history can exist only as slices (open; no safe fix)
+# Unsaved history can exist only as slices (open; two fixes were tried)
 
 - **Found by:** a model that compared the documents.
 - **How it showed:** 130 nodes import an epoch, and 40% of them leave. The other 78 cannot rebuild it, and only the archive has it.
@@ -7,23 +7,46 @@
 - **Tests:** `checks/regressions/unsaved_history_not_raw.py` and `a_node_keeps_every_unsaved_epoch_although_false_claims_would_save_it`,
   both expected failures.
 
-## Why no fix keeps both promises
+## Attempt 1: rebuild the epoch and keep it raw
+
+`experiments/raw-imports.patch` makes a running node rebuild each epoch that its census finds unsaved and that has enough droplets,
+and store it raw. **It passes the script:** all 130 nodes hold the epoch raw, and the newcomer rebuilds it from 78.
+
+It was rejected because it gives up the 1.5% in ordinary use:
+
+- 210 nodes imported two epochs with random ids, as the manual of 0.1.0 describes, and had 183 distinct ones. Every node began to
+  rebuild. After 80 s they had downloaded 75 times the history, and the first directories held 55% of it, on their way to 100%.
+  A newcomer's rebuild did not finish in 30 s on the overloaded cores; without the patch it takes 1.3 s.
+- Every network that is built by imports passes through that range of 86 to 264 nodes. The manual tells operators to import on about
+  130 and let the others join. Each of the 130 would fill its disk, and so would each joiner before it is ready, although those joiners
+  are what saves the history.
+- A node cannot tell history that was never saved from history whose holders have left, since it marks only the epochs that it has
+  audited. A shrinking network would therefore fill its disks where it now repairs within the 1.5%.
+- With 14 TB it protects nothing. The adversary picks the 40%, so over 40% of the nodes must keep each epoch: 5.6 TB a node.
+
+## Attempt 2: repair at once
+
+Repair droplets fit in the 1.5%, and 78 nodes with them have 1,170 droplets for 1,024 symbols. The script's network was made to audit
+just after its start, which it otherwise does after 18 minutes to 3 hours.
+
+| Epochs and blocks | Result |
+| --- | --- |
+| 64 MiB, 1 MiB | All 130 nodes repaired within a minute, and **the newcomer rebuilt from 78**. Each node downloaded 1.3 times the history. |
+| 5 MiB or 32 MiB, 64 KiB | No node minted a droplet, since headers and certificates take the rest of the 1.5%. The script still fails. |
+
+So a network of 130 importers with large blocks survives that loss from its first periodic audits on, as it is. An earlier audit was not
+adopted. It gives no bound against a chosen loss, and does not fix the script. At `--repair-limit`, 14 TB take longer than the audit's
+delay by orders of magnitude, and each small network would repeat its history's download on every node while it starts.
+
+## What no fix can do
 
 If each of `n` nodes stores 1.5% of history, 60% of them store `0.009 n` of it. Under 112 nodes that is less than the history, with any
-code. This code needs 69 nodes after repair, so 115 before the loss, and has its bound from 200. A smaller network must break the 60%
-or the 1.5%.
+code. A smaller network must break the 60% or the 1.5%. Between that and 200 slices, a bound within the 1.5% would take dense repair
+droplets, for which every node decodes all history. That is a new code, and was not built.
 
 For posted blocks the node may have the only copy, so the 1.5% yields. An import never changes its input, and nothing calls that
 history saved: `import` says so, `saved_height` stays null, `coverage_alarm` is raised, and `verify --archive` exits 3. The archive is
-the raw copy. Each way to add another breaks the 1.5% where it matters:
-
-| Fix | Effect |
-| --- | --- |
-| `import` keeps all bodies until the running node has a proof. | It has no network, so it does the same where history is long saved. Each importer then stores 100%, and needs a second 14 TB beside its archive. |
-| A running node rebuilds each unsaved epoch that nobody offers raw, and keeps it. | It helps only from 86 importers on, and only if over 40% of all nodes keep each epoch, since the adversary picks them. Every network that is built by imports passes through that range. Each of its nodes would download 14 TB or fill its disk, and so would each joiner before it is ready, although those joiners are what saves the history. |
-| `import` refuses until the network has saved the history. | No network could start from an archive. |
-
-Neither of the first two was built.
+the raw copy. `import` itself has no network, so it cannot keep bodies only where they are unsaved: it would store 100% on every importer.
 
 ## The other limits
 
@@ -31,7 +54,3 @@ Neither of the first two was built.
   it falsely and do not answer look like honest ones in a stampede. With no limit, one peer with an archive would fill the disks of a
   saved network in each stampede. The minority itself keeps its copies, since it gets no proof.
 - **Disk space.** A node cannot keep what does not fit, and raises `tail_alarm`.
-
-## Review by a second model
-
-The argument for `import` shows an impossibility only below about 115 nodes. Above that it shows a cost, so a fix is left to try.

@@ -173,6 +173,23 @@ impl Retention {
         (self.unsaved_epochs, self.majority_epochs, self.awaited_epochs) = Default::default();
     }
 
+    /// Until the join ends, each seed that has not announced is assumed to keep raw the epochs whose slice this node has
+    /// copied. A joiner that restarts before its raw holders may else meet only other joiners.
+    fn assume_seed_offers(
+        &self,
+        context: &Context,
+        unproven_epochs: &RangeSet<u64>,
+    ) -> Vec<(Subnet, RangeSet<u64>)> {
+        let inventory = context.local.get_inventory();
+        let mut copied_epochs = &(unproven_epochs & &inventory.slice_epochs) & &inventory.manifest_epochs;
+        inventory.verified_epochs.iter().for_each(|epochs| copied_epochs.remove(epochs.clone()));
+        if self.has_joined || copied_epochs.is_empty() {
+            return Vec::new();
+        }
+        let seeds = context.peering.list_unannounced_seeds().into_iter();
+        seeds.map(|address| (Subnet::from_ip(address.ip()), copied_epochs.clone())).collect()
+    }
+
     /// Selects every offered epoch that most holders keep raw, or for which the whole network has too few holders.
     fn select_unsaved_epochs(
         &mut self,
@@ -191,17 +208,19 @@ impl Retention {
             .iter()
             .flat_map(|(_, peer)| local.iter_contained_epochs(&peer.announcement.raw_heights));
         let offered_epochs = &RangeSet::from_iter(offered_epochs.chain(former_epochs)) & unproven_epochs;
-        if offered_epochs.is_empty() {
+        let seed_offers = self.assume_seed_offers(context, unproven_epochs);
+        if offered_epochs.is_empty() && seed_offers.is_empty() {
             return self.clear_selection();
         }
         // Liars choose to connect, so inbound peers make a majority only on a node that has dialed none.
         let has_outbound_peer = context.peering.get_outbound_count() > 0;
-        let is_witness =
-            |peer: &Peer| !peer.info.is_introduced && (peer.info.is_outbound || !has_outbound_peer);
-        let (dialed_epochs, shared_epochs) = find_majority_epochs(context, &self.former_offers, is_witness);
+        let is_chosen = |peer: &Peer| peer.info.is_outbound || context.peering.is_seed(peer.info.key);
+        let is_witness = |peer: &Peer| !peer.info.is_introduced && (is_chosen(peer) || !has_outbound_peer);
+        let (dialed_epochs, shared_epochs) =
+            find_majority_epochs(context, self.former_offers.iter_offers(), is_witness);
         // One subnet may just have answered first, or be the only holder that this node has dialed.
         let (connected_epochs, _) =
-            find_majority_epochs(context, &self.former_offers, |peer| !peer.info.is_introduced);
+            find_majority_epochs(context, self.former_offers.iter_offers(), |peer| !peer.info.is_introduced);
         let mut single_epochs = &(&dialed_epochs & &connected_epochs) & &offered_epochs;
         // Nor does it count while the claims would save the epoch.
         let max_holder_count = context.config.max_holders_per_subnet;
@@ -214,7 +233,7 @@ impl Retention {
         self.awaited_epochs = &(&shared_epochs & &offered_epochs) | &single_epochs;
         if !self.has_joined {
             // Inbound peers must not leave votes that count once the node has dialed others.
-            self.former_offers.record_offers(context, &self.awaited_epochs, |peer| peer.info.is_outbound);
+            self.former_offers.record_offers(context, &self.awaited_epochs, is_chosen);
         }
         let has_seen_network = !has_unknown_peer(context)
             && self
@@ -222,6 +241,10 @@ impl Retention {
                 .is_some_and(|ended_at| context.get_time() >= ended_at + DISCOVERY_DELAY);
         self.majority_epochs =
             if has_seen_network { self.awaited_epochs.clone() } else { &shared_epochs & &offered_epochs };
+        if let Some((_, copied_epochs)) = seed_offers.first() {
+            let offers = self.former_offers.iter_offers().chain(&seed_offers);
+            self.awaited_epochs.extend(&find_majority_epochs(context, offers, is_witness).0 & copied_epochs);
+        }
         let trusted_epochs = offers.values().flat_map(|heights| local.iter_contained_epochs(heights));
         let offered_epochs = &RangeSet::from_iter(trusted_epochs) & unproven_epochs;
         // Liars can be the majority of a few dialed holders. Their offers must delay neither readiness nor other epochs.
@@ -308,9 +331,10 @@ impl Retention {
 }
 
 /// The epochs that most of the subnets that hold them keep raw, and those of them that several subnets do.
-fn find_majority_epochs(
+/// `absent_offers` count besides those of the connected witnesses.
+fn find_majority_epochs<'a>(
     context: &Context,
-    former_offers: &FormerOffers,
+    absent_offers: impl Iterator<Item = &'a (Subnet, RangeSet<u64>)>,
     is_witness: impl Fn(&Peer) -> bool,
 ) -> (RangeSet<u64>, RangeSet<u64>) {
     // A suspect counts, since a slow local link makes every holder one.
@@ -324,7 +348,7 @@ fn find_majority_epochs(
         let (_, held_epochs) = holdings.entry(peer.info.subnet).or_default();
         held_epochs.extend(peer.announcement.slice_epochs.iter().cloned());
     }
-    for (subnet, epochs) in former_offers.iter_offers() {
+    for (subnet, epochs) in absent_offers {
         let (raw_epochs, held_epochs) = holdings.entry(*subnet).or_default();
         raw_epochs.extend(epochs.iter().cloned());
         held_epochs.extend(epochs.iter().cloned());

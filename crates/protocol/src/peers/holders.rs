@@ -144,6 +144,23 @@ impl Peering {
         seeds
     }
 
+    /// The unreached seeds, and the connected ones that have not announced yet.
+    pub(crate) fn list_unannounced_seeds(&self) -> Vec<SocketAddr> {
+        let addresses = (self.connections.iter_joined())
+            .filter(|(_, connection)| connection.holdings.is_none())
+            .filter_map(|(_, connection)| connection.get_listen_address());
+        let mut seeds = self.list_unreached_seeds();
+        seeds.extend(addresses.filter(|address| self.book.get_seeds().contains(address)));
+        seeds
+    }
+
+    /// Whether `key` is connected at the address of a seed, whichever side dialed.
+    pub(crate) fn is_seed(&self, key: PeerKey) -> bool {
+        let address =
+            self.connections.find_joined(key).and_then(|(_, connection)| connection.get_listen_address());
+        address.is_some_and(|address| self.book.get_seeds().contains(&address))
+    }
+
     pub(crate) fn count_unresolved_seeds(&self) -> usize {
         self.unresolved_seeds.len()
     }

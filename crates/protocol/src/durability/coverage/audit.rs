@@ -22,7 +22,9 @@ use crate::fetch::{Lateness, Need, PendingRequest, Priority, Requester};
 use crate::history::reads::PeelSession;
 use crate::saved_rule::{Holder, Response, Verdict};
 use crate::state::context::Context;
-use crate::state::holders::{CongestedHolders, describe_claim, describe_reached_peer, is_dialable};
+use crate::state::holders::{
+    CongestedHolders, describe_claim, describe_reached_peer, is_dialable, is_permanent, list_holders,
+};
 use crate::wire::ids::{ConnectionId, PeerKey, RequestId};
 use crate::wire::message::Request;
 use crate::wire::read_job::ReadStep;
@@ -70,6 +72,9 @@ enum SampleState {
 /// A dialable peer that announces the epoch.
 struct Candidate {
     connection: ConnectionId,
+    key: PeerKey,
+    /// Whether it was known to be a node, and no `rebuild` of release 0.1.0, when it became a candidate.
+    is_permanent: bool,
     holder: Holder,
     /// How it counts if it passes.
     live: LiveHolder,
@@ -256,6 +261,8 @@ impl Audit {
             let state = SampleState::Pending;
             self.candidates.push(Candidate {
                 connection,
+                key: peer.info.key,
+                is_permanent: is_permanent(context, peer),
                 holder,
                 live,
                 state,
@@ -416,6 +423,17 @@ impl Audit {
         let counted = terms.clone().filter(|(_, tally)| tally.verified_count > 0);
         let terms = terms.map(|(candidate, tally)| (&candidate.live.epochs, tally)).chain(congested_terms);
         (sum_overlaps(terms, self.epoch_count), counted.map(|(candidate, _)| &candidate.live).collect())
+    }
+
+    /// Whether a verdict of "saved" holds without the holders that may be a `rebuild` of release 0.1.0.
+    pub(super) fn has_enough_permanent_holders(&self, context: &Context) -> bool {
+        let passed = self.candidates.iter().filter(|candidate| candidate.state == SampleState::Passed);
+        let permanent = passed.clone().filter(|candidate| candidate.is_permanent);
+        passed.clone().all(|candidate| candidate.is_permanent) || {
+            let verified = permanent.map(|candidate| (candidate.key, candidate.holder)).collect();
+            let holders = list_holders(context, self.epoch, &verified);
+            context.config.get_saved_rule().prove_saved(self.epoch, &holders).is_some()
+        }
     }
 
     pub(super) fn is_finished(&self, context: &Context) -> bool {

@@ -302,10 +302,15 @@ impl Coverage {
     /// Marks only the epoch of `audit`. Its samples show nothing about the other `saved_epochs`, which are estimates.
     fn record_saved_epochs(&mut self, context: &mut Context, audit: &Audit, saved_epochs: RangeSet<u64>) {
         let (audited_epochs, is_saved) = (audit.epoch..audit.epoch + 1, saved_epochs.contains(&audit.epoch));
-        context.proofs.estimated_epochs.extend(saved_epochs);
+        let has_permanent_holders = audit.has_enough_permanent_holders(context);
+        if has_permanent_holders {
+            context.proofs.estimated_epochs.extend(saved_epochs);
+        }
         if !is_saved {
             context.proofs.estimated_epochs.remove(audited_epochs);
-        } else if iter_unconfirmed_epochs(context).any(|epochs| epochs.contains(&audit.epoch)) {
+        } else if has_permanent_holders
+            && iter_unconfirmed_epochs(context).any(|epochs| epochs.contains(&audit.epoch))
+        {
             self.schedule.record_confirmation(context, audit);
             context.actions.run_job(Job::MarkSaved(audited_epochs));
         }

@@ -1,5 +1,6 @@
 //! How long a joiner waits for raw holders that have disconnected.
 
+use cistern_protocol::peers::SeedResolution;
 use cistern_protocol::*;
 
 use super::network::Behavior::*;
@@ -37,4 +38,24 @@ fn a_joiner_waits_for_no_disconnected_raw_holder_once_another_has_pruned() {
         Announcement { tip, slice_epochs: create_set(0..1), clock_unix_ms: 5000, ..Announcement::default() };
     network.events.push(receive_announcement(1, announcement));
     assert_eq!(network.run_for(2).get_status().not_ready_reason, None);
+}
+
+#[test]
+fn a_restarted_slice_joiner_waits_for_unreached_seeds_that_outnumber_its_holders() {
+    for (seed_count, verified_epochs, is_wait_expected) in
+        [(3, 0..0, true), (2, 0..0, false), (3, 0..1, false)]
+    {
+        let (manifest_epochs, verified_epochs) = (create_set(0..1), create_set(verified_epochs));
+        let mut network =
+            Network::new(1, Inventory { manifest_epochs, verified_epochs, ..create_inventory(0..0) });
+        (network.answers_pings, network.dial_failure) = (true, Some(DialFailure::Rejected));
+        let addresses = Vec::from_iter((0..seed_count).map(|index| ([127, 3, index, 1], 1000).into()));
+        network.events.push(Event::SeedsResolved(SeedResolution { addresses, ..SeedResolution::default() }));
+        network.add_holders(0..2, Honest).edit_announcements(|announcement| {
+            (announcement.tip, announcement.clock_unix_ms) =
+                (create_stored_state(2, Inventory::default()).tip, 1);
+        });
+        assert_eq!(network.run_for(110).get_status().ready, !is_wait_expected, "{seed_count}");
+        assert_eq!(network.run_for(15).get_status().not_ready_reason, None);
+    }
 }

@@ -346,3 +346,12 @@ fn a_node_keeps_every_unsaved_epoch_although_false_claims_would_save_it() {
     }
     assert_eq!(count_raw_epochs(&network), 20, "known issue: unsaved epochs that a minority offers");
 }
+
+#[test]
+#[should_panic(expected = "known issue: a joiner without enough droplets fills its disk")]
+fn a_joiner_without_enough_droplets_keeps_its_disk_reserve() {
+    let mut network = Network::new(20, Inventory { spare_epoch_count: Some(3), ..Inventory::default() });
+    network.is_disk_limited = true;
+    network.add_raw_holders(0..1, Honest).run_for(30);
+    assert!(count_raw_epochs(&network) <= 3, "known issue: a joiner without enough droplets fills its disk");
+}

@@ -65,7 +65,9 @@ fn temporary_node_announces_its_slice_only_to_peers_that_support_the_flag() {
 
 #[test]
 fn an_audit_counts_no_temporary_peer() {
-    for (capabilities, is_saved) in [(0, true), (TEMPORARY_PEER_FLAG, false)] {
+    for (capabilities, is_saved, is_covered) in
+        [(TEMPORARY_PEERS_CAPABILITY, true, true), (0, false, true), (TEMPORARY_PEER_FLAG, false, false)]
+    {
         let mut network = Network::new(1, create_inventory(0..0));
         set_capabilities(&mut network.add_holders(0..5, Honest).events, capabilities);
         network.add_holders(5..10, Honest).protocol.request_audit(None);
@@ -75,7 +77,7 @@ fn an_audit_counts_no_temporary_peer() {
         let status = network.run_for(19).get_status();
         assert_eq!(
             (status.saved_height.is_some(), status.coverage.coverage_alarm.is_none()),
-            (is_saved, is_saved)
+            (is_saved, is_covered)
         );
     }
 }
@@ -170,4 +172,15 @@ fn an_archive_check_reports_that_it_awaits_a_probation() {
     assert!(network.run_steps(PROBATION_TIME).protocol.get_challenge_progress().is_awaiting_probation);
     assert!(network.inventory.saved_epochs.is_empty());
     assert_eq!(network.run_for(5).inventory.saved_epochs, create_set(0..1));
+}
+
+#[test]
+fn an_audit_marks_an_epoch_saved_once_the_probation_has_ended() {
+    let mut network =
+        Network::with_config(1, create_inventory(0..0), |config| config.block_interval_ms = 3_600_000);
+    network.answers_pings = true;
+    add_previous_release_peers(&mut network);
+    assert_eq!(network.run_steps(PROBATION_TIME).get_status().saved_height, None);
+    network.protocol.request_audit(None);
+    assert_eq!(network.run_for(90).get_status().saved_height, Some(1));
 }
