@@ -11,7 +11,7 @@ use cistern_ledger::Genesis;
 use cistern_protocol::Config;
 use cistern_protocol::coverage::CoverageConfig;
 pub use cistern_protocol::memory::{DEFAULT_MEMORY_LIMIT_BYTES, MIN_MEMORY_LIMIT_BYTES};
-use cistern_protocol::memory::{MemoryBudget, compute_min_memory_limit};
+use cistern_protocol::memory::{MemoryBudget, PayloadLimits, compute_min_memory_limit};
 use cistern_protocol::peers::{PeeringConfig, Scope};
 
 use crate::executor::OutputConfig;
@@ -192,7 +192,10 @@ impl NodeConfig {
             peering: self.create_peering_config(secret_key, listen_address, limits),
             decode_budget_bytes: budget.decode_bytes,
             read_budget_bytes: budget.read_bytes,
-            payload_limits: budget.payload_limits,
+            payload_limits: PayloadLimits {
+                download_bytes_per_s: self.download_limit,
+                ..budget.payload_limits
+            },
             max_holders_per_subnet: self.max_holders_per_subnet,
             sync_heights: self.get_sync_heights(),
             coverage: self.coverage,

@@ -1,5 +1,7 @@
 //! Divides a node's memory limit into budgets. See `journal/memory-limit.md`.
 
+use std::num::NonZeroU64;
+
 use cistern_code::{SLICE_DROPLET_COUNT, get_max_symbol_bytes};
 use cistern_ledger::{CodingParameters, Genesis};
 
@@ -44,6 +46,8 @@ pub struct PayloadLimits {
     pub abandoned_bytes: u64,
     /// Bodies and pieces that are requested or not yet stored. Buffered headers have the same bound.
     pub body_bytes: u64,
+    /// The rate at which the driver reads all peers together; `None` if it has no limit.
+    pub download_bytes_per_s: Option<NonZeroU64>,
 }
 
 impl PayloadLimits {
@@ -55,6 +59,7 @@ impl PayloadLimits {
             served_bytes: slow_peer_bytes.min(limit_bytes / 32),
             abandoned_bytes: slow_peer_bytes.min(limit_bytes / 8),
             body_bytes: (limit_bytes / 64).clamp(2 << 20, 32 << 20),
+            download_bytes_per_s: None,
         }
     }
 }

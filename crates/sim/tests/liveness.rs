@@ -117,16 +117,26 @@ fn pause_of_a_joiner_makes_no_block_unavailable() {
     assert_ready_within(&[write_peers("honest", 30, 20.0), pause.to_owned()], 70.0 + 30.0);
 }
 
-#[test]
-#[should_panic(expected = "known issue: slow_link_wastes_downloads")]
-fn rebuild_at_64_kbit_s_verifies_a_quarter_of_its_download() {
-    let text = LEDGER_AND_NEWCOMER.replace("downlink_mbit = 200", "downlink_mbit = 0.064")
+/// Returns the share of its download that resolves a symbol in the first 30 minutes of a rebuild.
+fn measure_resolving_share(downlink_mbit: f64) -> f64 {
+    let text = LEDGER_AND_NEWCOMER
+        .replace("downlink_mbit = 200", &format!("downlink_mbit = {downlink_mbit}"))
         + &write_peers("honest", 30, 20.0);
     let scenario = Scenario { timeout_s: 1800.0, ..Scenario::parse(&text).unwrap() };
     let report = run_simulation(&scenario, &Options { tick_ms: Some(25.0), ..Options::default() }).unwrap();
     let counters = &report.profiles["newcomer"].counters;
-    assert!(
-        4.0 * counters[Counter::ResolvingBytes] > counters[Counter::DownloadedBytes],
-        "known issue: slow_link_wastes_downloads"
-    );
+    assert_eq!(counters[Counter::UnavailableBlockCount], 0.0, "{report}");
+    counters[Counter::ResolvingBytes] / counters[Counter::DownloadedBytes]
+}
+
+#[test]
+fn rebuild_at_128_kbit_s_verifies_half_of_its_download() {
+    let share = measure_resolving_share(0.128);
+    assert!(share > 0.5, "{share}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: slow_link_wastes_downloads")]
+fn rebuild_at_64_kbit_s_verifies_a_quarter_of_its_download() {
+    assert!(measure_resolving_share(0.064) > 0.25, "known issue: slow_link_wastes_downloads");
 }

@@ -68,7 +68,8 @@ impl Requests {
         let get_load = |claim: &PendingRequest| claim.load_bytes / claim.byte_count.max(1) as f64;
         self.has_capacity()
             || priority == Priority::Urgent
-                && self.iter_claims(requester).map(get_load).sum::<f64>() < RESERVED_REQUEST_COUNT
+                && self.iter_claims(requester).map(get_load).sum::<f64>()
+                    < RESERVED_REQUEST_COUNT.min(self.get_max_response_count())
     }
 
     /// Whether `peer` would soon have no work for `requester`. Data that many peers hold is assigned no earlier.

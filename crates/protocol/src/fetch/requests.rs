@@ -74,7 +74,7 @@ pub(crate) struct Requests {
 impl Requests {
     pub(crate) fn new(now: Duration, droplet_bytes: u64, limits: PayloadLimits) -> Self {
         Self {
-            window: LinkWindow::new(now, droplet_bytes),
+            window: LinkWindow::new(now, droplet_bytes, limits.download_bytes_per_s),
             link_state: LinkState::new(now),
             droplet_bytes,
             max_counted_s: f64::INFINITY,
@@ -104,6 +104,11 @@ impl Requests {
     /// Whether the link's window and the memory admit another request.
     pub(crate) fn has_capacity(&self) -> bool {
         self.load_bytes < self.window.get_window_bytes() && self.requested_bytes < self.limits.requested_bytes
+    }
+
+    /// The responses that can share a very slow link without a timeout.
+    pub(super) fn get_max_response_count(&self) -> f64 {
+        self.window.get_max_response_count()
     }
 
     /// Whether the link's window has lately been the limit, and not the peers.
@@ -353,7 +358,8 @@ impl Requests {
         // A response may wait on the local link behind those that are arriving.
         let arriving = self.pending.values().filter(|pending| pending.has_started() && !pending.is_cancelled);
         let arriving_bytes: u64 = arriving.map(|pending| pending.byte_count).sum();
-        let drain_s = self.window.estimate_queueing_s(arriving_bytes as f64);
+        let drain_s = (self.window.estimate_capped_queueing_s(self.requested_bytes))
+            .unwrap_or_else(|| self.window.estimate_queueing_s(arriving_bytes as f64));
         self.max_counted_s = LOAD_TIME_FACTOR * drain_s.max(typical.get_latency_s(self.droplet_bytes));
         (self.load_bytes, self.queueing_s) = (0.0, drain_s);
         let is_link_idle = self.window.is_half_idle() && !self.link_state.is_congested(now);
@@ -415,13 +421,13 @@ impl Requests {
             time_s: now_s,
             load_bytes: self.load_bytes,
             round_trip_s: typical.round_trip_s,
+            droplet_latency_s: corroborated.get_latency_s(self.droplet_bytes),
         });
         timed_out_connections.extend(self.list_excess_abandoned_connections());
-        self.link_state.record_tick(
-            now,
-            !timed_out_connections.is_empty(),
-            self.are_most_groups_slow(now_s, peers),
-        );
+        // The cap leaves too few requests to show a congestion, so it continues an earlier one.
+        let is_congested = self.are_most_groups_slow(now_s, peers)
+            || self.link_state.is_congested(now) && self.window.is_rate_capped() && !self.is_empty();
+        self.link_state.record_tick(now, !timed_out_connections.is_empty(), is_congested);
         timed_out_connections
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use cistern_code::DropletId;
@@ -129,6 +130,35 @@ fn window_grows_until_every_slow_peer_sends() {
 fn window_stays_small_on_a_full_link() {
     let (bytes_per_s, max_count) = Client::new(2e6, vec![1e6; 400]).measure_download();
     assert!(bytes_per_s > 0.95 * 2e6 && max_count <= 64, "{bytes_per_s} B/s with {max_count} requests");
+}
+
+fn create_limited_client(limit_bytes_per_s: u64, uplinks_bytes_per_s: Vec<f64>) -> Client {
+    let limits = PayloadLimits {
+        download_bytes_per_s: NonZeroU64::new(limit_bytes_per_s),
+        ..PayloadLimits::new(DEFAULT_MEMORY_LIMIT_BYTES)
+    };
+    let requests = Requests::new(Duration::ZERO, REQUEST_BYTES, limits);
+    Client { requests, ..Client::new(limit_bytes_per_s as f64, uplinks_bytes_per_s) }
+}
+
+#[test]
+fn few_responses_share_a_low_download_limit() {
+    let mut client = create_limited_client(8000, vec![1e6; 150]);
+    for _ in 0..10 {
+        let (bytes_per_s, max_count) = client.measure_download();
+        assert!(bytes_per_s > 0.95 * 8000.0 && max_count <= 5, "{bytes_per_s} B/s with {max_count} requests");
+    }
+}
+
+#[test]
+fn silent_and_dripping_peers_do_not_hold_the_window_of_a_low_download_limit() {
+    for uplink_bytes_per_s in [0.0, 10.0] {
+        let mut client = create_limited_client(8000, [vec![uplink_bytes_per_s; 8], vec![1e6; 16]].concat());
+        // The first requests all go to the liars.
+        (0..10).for_each(|_| _ = client.measure_download());
+        let (bytes_per_s, _) = client.measure_download();
+        assert!(bytes_per_s > 0.95 * 8000.0, "{bytes_per_s} B/s beside peers with {uplink_bytes_per_s} B/s");
+    }
 }
 
 #[test]

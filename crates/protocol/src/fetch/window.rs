@@ -3,12 +3,24 @@
 //! Latency cannot tell many slow senders from one full local link, but the total rate can: on a full link it stays
 //! the same, whatever the load. So the window is twice the load that reached the highest rate. It doubles while the
 //! rate follows, and stops one doubling after the link is full.
+//!
+//! On a very slow link even the least window divides the rate among so many responses that they time out. A cap on
+//! their number then overrides the window.
 
+use std::num::NonZeroU64;
 use std::time::Duration;
 
-/// The window never holds fewer droplets or bytes than this.
+/// The window never holds fewer droplets or bytes than this, unless it is capped.
 const MIN_DROPLET_COUNT: f64 = 32.0;
 const MIN_WINDOW_BYTES: f64 = 4e6;
+/// The cap leaves each response this rate, which completes a TLS record in 8 s. It is at least `MIN_CAPPED_COUNT`.
+const MIN_RESPONSE_BYTES_PER_S: f64 = 2000.0;
+const MIN_CAPPED_COUNT: f64 = 2.0;
+/// The cap follows the download limit, and also the measured rate while a typical droplet takes longer than this.
+/// A low rate alone is no evidence, since dripping liars cause it too.
+const MAX_UNCAPPED_LATENCY_S: f64 = 60.0;
+/// The time constant of that rate.
+const MEAN_RATE_TIME_S: f64 = 10.0;
 const WINDOW_GAIN: f64 = 2.0;
 /// The load grows by at most this power of the growth of the rate, so noise in the rate adds little to it.
 const GROWTH_EXPONENT: i32 = 2;
@@ -39,6 +51,8 @@ pub(super) struct LinkSample {
     pub(super) time_s: f64,
     pub(super) load_bytes: f64,
     pub(super) round_trip_s: f64,
+    /// The time of one droplet from the median of several address groups.
+    pub(super) droplet_latency_s: f64,
 }
 
 /// The highest recent rate, and the requested bytes that it takes.
@@ -64,6 +78,13 @@ pub(super) struct LinkWindow {
     round: Round,
     window_bytes: f64,
     min_window_bytes: f64,
+    droplet_bytes: f64,
+    /// The download limit; infinite if there is none.
+    limit_bytes_per_s: f64,
+    /// The rate from which the cap is computed; infinite if there is no cap.
+    cap_bytes_per_s: f64,
+    /// A moving average over `MEAN_RATE_TIME_S`.
+    mean_bytes_per_s: f64,
     /// Whether the load has filled the window within the last round trip.
     pub(super) is_full: bool,
     full_until_s: f64,
@@ -77,11 +98,15 @@ pub(super) struct LinkWindow {
 }
 
 impl LinkWindow {
-    pub(super) fn new(now: Duration, droplet_bytes: u64) -> Self {
+    pub(super) fn new(now: Duration, droplet_bytes: u64, limit_bytes_per_s: Option<NonZeroU64>) -> Self {
+        let limit_bytes_per_s = limit_bytes_per_s.map_or(f64::INFINITY, |limit| limit.get() as f64);
         let window_bytes = MIN_WINDOW_BYTES.max(MIN_DROPLET_COUNT * droplet_bytes as f64);
         Self {
             window_bytes,
             min_window_bytes: window_bytes,
+            droplet_bytes: droplet_bytes as f64,
+            limit_bytes_per_s,
+            cap_bytes_per_s: limit_bytes_per_s,
             updated_at_s: now.as_secs_f64(),
             last_delivered_request_s: f64::NEG_INFINITY,
             ..Self::default()
@@ -89,7 +114,17 @@ impl LinkWindow {
     }
 
     pub(super) fn get_window_bytes(&self) -> f64 {
-        self.window_bytes
+        self.window_bytes.min(self.get_max_response_count() * self.droplet_bytes)
+    }
+
+    /// Whether the cap follows the measured rate.
+    pub(super) fn is_rate_capped(&self) -> bool {
+        self.cap_bytes_per_s < self.limit_bytes_per_s
+    }
+
+    /// The cap on concurrent responses.
+    pub(super) fn get_max_response_count(&self) -> f64 {
+        MIN_CAPPED_COUNT.max(self.cap_bytes_per_s / MIN_RESPONSE_BYTES_PER_S)
     }
 
     pub(super) fn get_bytes_per_s(&self) -> f64 {
@@ -117,6 +152,15 @@ impl LinkWindow {
         drain_s.min(MAX_UNFAIRNESS * (self.updated_at_s - self.last_delivered_request_s).max(0.0))
     }
 
+    /// The time that the link needs for `requested_bytes`, up to one window, if the window is capped.
+    ///
+    /// It replaces [`Self::estimate_queueing_s`], which a few dripping responses could raise in so small a window.
+    pub(super) fn estimate_capped_queueing_s(&self, requested_bytes: u64) -> Option<f64> {
+        let window_bytes = self.get_window_bytes();
+        let bytes_per_s = self.get_max_response_count() * MIN_RESPONSE_BYTES_PER_S;
+        (window_bytes < self.window_bytes).then(|| window_bytes.min(requested_bytes as f64) / bytes_per_s)
+    }
+
     pub(super) fn add_received_bytes(&mut self, byte_count: u64) {
         self.new_bytes += byte_count as f64;
     }
@@ -127,7 +171,14 @@ impl LinkWindow {
         let round_trip_s = sample.round_trip_s.max(MIN_ROUND_TRIP_S);
         let round_s = ROUND_TRIPS_PER_ROUND * round_trip_s;
         self.bytes_per_s = (self.bytes_per_s * round_s + new_bytes) / (round_s + elapsed_s);
-        if sample.load_bytes > FULL_FRACTION * self.window_bytes {
+        self.mean_bytes_per_s =
+            (self.mean_bytes_per_s * MEAN_RATE_TIME_S + new_bytes) / (MEAN_RATE_TIME_S + elapsed_s);
+        self.cap_bytes_per_s = if sample.droplet_latency_s > MAX_UNCAPPED_LATENCY_S {
+            self.mean_bytes_per_s.min(self.limit_bytes_per_s)
+        } else {
+            self.limit_bytes_per_s
+        };
+        if sample.load_bytes > FULL_FRACTION * self.get_window_bytes() {
             self.round.full_s += elapsed_s;
             self.full_until_s = sample.time_s + round_trip_s;
         }
