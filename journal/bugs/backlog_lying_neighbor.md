@@ -25,6 +25,7 @@ these are cases of [a certificate whose holders the node does not hear](omission
 **Failed attempt.** The wait was applied to every batch of two or more headers. On a chain with a block each second and a certificate on
 every fourth, a follower of four honest peers then stayed 29 blocks behind, and was ready in 0 of 15 samples; without it, 1 block and
 15 of 15. A shorter wait that fits into the 20 blocks of readiness would delay every such block, and still omit what spreads more slowly.
+Adding up the headers of the last 25 s was not built: it would protect the later part of a split batch, but never its first 20 blocks.
 
 **Tests.** The two tests about a new batch in `certificates/spreading.rs`, and
 `checks/regressions/backlog_lying_neighbor.py`. Two tests there asserted that a settled peer ends a follower's wait. One now

@@ -20,8 +20,9 @@ the operator has chosen the held chain at those heights. `import` and a POST can
 records wholly above the recorded block still halt. So does a fork whose evidence text was lost on a full disk, or
 deleted.
 
-**Why both stay.** The evidence has one block of the abandoned branch, often from a single header. A header below it belongs
-to that branch or to a third one, and only the headers in between, which the node never had, tell which. Halting on it would
+**Why both stay.** The evidence has the [first and the last](third_branch_below_cleared_fork.md) differing block that the node received, which
+from a peer are often one. A header below the first, or one that descends from it and is below the last, belongs
+to that branch or to a third one, and only the headers in between, which the evidence lacks, tell which. Halting on it would
 let any peer with the abandoned branch halt the node once for each height. Bisecting first would reduce that to one more halt for each
 cleared fork, which is still the bug above. Delaying the first halt until a search has found the branch's first block would leave a node
 serving beside a proven fork, for as long as the peer withholds it. Likewise, posted records above it belong to that

@@ -7,6 +7,7 @@ of the branches ban each other and stay ready. If only one branch has handed ove
 
 **What was done.** The [search for the first differing header](fork_after_one_handover.md) finds V's certificate, and the node
 verifies it against its own validators at that height. It logs an error and writes `fork-evidence.retired`, but still serves its branch.
+A `rebuild` that started below the fork [halts](rebuild_beside_retired_fork.md).
 
 **Failed attempt.** Halting on that evidence was built. Both nodes of the script halted, and
 `retired_validators_cannot_halt_a_node_that_lost_a_segment` failed: one peer with the genesis keys halted a node that was three

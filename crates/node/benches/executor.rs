@@ -133,6 +133,7 @@ fn start_executor(
         decode_budget_bytes: u64::MAX,
         scratch_directory: std::env::temp_dir(),
         allows_missing_certificates: false,
+        rebuild_start_height: None,
     };
     let executor =
         Executor::start(genesis.clone(), store.clone(), pool.clone(), options, move |report| match report {

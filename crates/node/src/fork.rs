@@ -22,13 +22,15 @@ use cistern_store::file_system::inherit_owner;
 use cistern_store::{Store, StoreError};
 use rustix::fs::{Mode, OFlags};
 
-use self::cleared::classify_branch;
 pub(crate) use self::cleared::{Branch, appends_abandoned_block};
+use self::cleared::{classify_branch, list_abandoned_branches};
 use crate::clock::read_clocks;
 use crate::node::NodeError;
 
 const EVIDENCE_FILE_NAME: &str = "fork-evidence";
 const RESERVE_FILE_NAME: &str = "fork-evidence.reserve";
+/// Starts the second line of evidence, if an earlier received block differs too.
+const ANCESTOR_LABEL: &str = "ancestor";
 const RETIRED_FILE_NAME: &str = "fork-evidence.retired";
 /// Enough for two certificates of 150 validators.
 const RESERVE_BYTES: usize = 32 << 10;
@@ -64,7 +66,7 @@ pub struct Fork {
     pub(crate) branch: Branch,
     /// The held headers from the conflict to the next certificate, for the peers of the other branch.
     pub(crate) held_headers: Option<ForkEvidence>,
-    /// The record prefixes of both chains in hexadecimal, from the conflict to the next certificate.
+    /// The first differing block, and the record prefixes of both chains in hexadecimal from the conflict to the next certificate.
     evidence: String,
 }
 
@@ -102,20 +104,33 @@ impl Fork {
         };
         let mut is_certified = is_certified_by(&tip_cursor.validators, last_conflict.0);
         let (mut conflict, mut has_retired_certifiers) = (last_conflict, false);
-        // The branches share their validators only up to the first certificate after they part.
         if !is_certified
             && allows_handovers(ledger)
             && let Some(first_conflict @ (height, ..)) = find_first_conflict(store, &headers)
         {
-            is_certified = is_certified_by(&tip_cursor.validators, height);
+            let term_ends = list_term_ends(
+                ledger,
+                &headers[(height - batch.first_height) as usize..],
+                &tip_cursor.validators,
+            );
+            let certified_conflict =
+                (term_ends.into_iter().filter_map(|header| find_conflict(store, header)))
+                    .find(|conflict| is_certified_by(&tip_cursor.validators, conflict.0));
+            is_certified = certified_conflict.is_some();
+            // The branches share their validators only up to the first certificate after they part.
             has_retired_certifiers = !is_certified
-                && store.read_cursor(height).is_ok_and(|cursor| is_certified_by(&cursor.validators, height));
-            conflict = first_conflict;
+                && store.read_cursor(height).is_ok_and(|cursor| {
+                    cursor.validators != tip_cursor.validators && is_certified_by(&cursor.validators, height)
+                });
+            conflict = certified_conflict.unwrap_or(first_conflict);
         }
         let (height, held_id, received_id) = conflict;
         let (certified_height, _) = find_certificate(height)?;
         let held_batch = store.read_header_batch(height..height + 1).ok().flatten();
         let batches = held_batch.iter().map(|batch| ("held", batch)).chain([("received", batch)]);
+        let ancestor = find_first_conflict(store, &headers).filter(|ancestor| ancestor.0 < height);
+        let ancestor_line = ancestor.map(|(height, _, id)| format!("{ANCESTOR_LABEL} {height} {id}\n"));
+        let prefix_lines = batches.map(|(label, batch)| format_prefixes(ledger, label, batch, height));
         // The headers after that certificate are unproven.
         let certified_ids =
             &received_ids[..received_ids.partition_point(|entry| entry.0 <= *certified_height)];
@@ -123,14 +138,18 @@ impl Fork {
             conflict: ChainError::Conflict { height, held_id, received_id },
             is_certified,
             has_retired_certifiers,
-            branch: if is_certified { classify_branch(store, certified_ids) } else { Branch::New },
+            branch: if is_certified || has_retired_certifiers {
+                classify_branch(store, certified_ids)
+            } else {
+                Branch::New
+            },
             held_headers: held_batch.as_ref().and_then(|batch| {
                 Some(ForkEvidence {
                     first_height: batch.first_height,
                     payload: postcard::to_vec(batch).ok()?,
                 })
             }),
-            evidence: batches.map(|(label, batch)| format_prefixes(ledger, label, batch, height)).collect(),
+            evidence: ancestor_line.into_iter().chain(prefix_lines).collect(),
         })
     }
 
@@ -155,6 +174,12 @@ impl Fork {
         }
     }
 
+    /// Whether retired validators certified the fork at or above `start_height`.
+    pub(crate) fn has_retired_certifiers_from(&self, start_height: Option<u64>) -> bool {
+        self.has_retired_certifiers
+            && matches!((&self.conflict, start_height), (ChainError::Conflict { height, .. }, Some(start)) if *height >= start)
+    }
+
     /// Reports a fork with [`Self::has_retired_certifiers`]. Leaked keys can sign any number, so only one is stored.
     pub(crate) fn record_retired_evidence(&self, store: &Store) {
         let (conflict, path) = (&self.conflict, store.get_directory_path().join(RETIRED_FILE_NAME));
@@ -176,15 +201,51 @@ pub(crate) fn allows_handovers(ledger: &dyn Ledger) -> bool {
     ledger.get_initial_validators() != ValidatorState::default()
 }
 
-/// Returns the height, the held id and the received id of the first of the consecutive `headers` that differs.
+/// Returns the highest height below `end_height` that a search must not skip: the start of the current validators' term,
+/// below which their certificates on another branch would be missed, or an abandoned block, below which a new branch looks cleared.
+pub(crate) fn find_probe_height(store: &Store, end_height: u64) -> Option<u64> {
+    let tip_cursor = store.get_cursor();
+    let (mut start_height, mut term_height) = (0, tip_cursor.next_height);
+    while start_height < term_height {
+        let middle = start_height.midpoint(term_height);
+        if store.read_cursor(middle).is_ok_and(|cursor| cursor.validators == tip_cursor.validators) {
+            term_height = middle;
+        } else {
+            start_height = middle + 1;
+        }
+    }
+    let heights = list_abandoned_branches(store).map(|branch| branch.block.0).chain([term_height]);
+    heights.filter(|&height| height < end_height).max()
+}
+
+/// Returns the handovers among `headers` that `validators` may have certified: the first, and the one after the first that
+/// names them. A liar can send thousands, so no others are verified.
+fn list_term_ends<'a>(
+    ledger: &dyn Ledger,
+    headers: &'a [Header],
+    validators: &ValidatorState,
+) -> Vec<&'a Header> {
+    let handovers =
+        Vec::from_iter(headers.iter().filter_map(|header| Some((header, ledger.get_handover(header)?))));
+    let later_handover = handovers.iter().skip_while(|handover| handover.1 != *validators).nth(1);
+    handovers.first().into_iter().chain(later_handover).map(|handover| handover.0).collect()
+}
+
+/// Returns the height, the held id and the received id if `header` differs from a held one.
+fn find_conflict(store: &Store, header: &Header) -> Option<(u64, BlockId, BlockId)> {
+    let height = Some(header.height).filter(|&height| height < store.get_next_height())?;
+    let held_id = read_held_id(store, height).filter(|held_id| *held_id != header.id)?;
+    Some((height, held_id, header.id))
+}
+
+/// Applies [`find_conflict`] to the first of the consecutive `headers` that differs.
 fn find_first_conflict(store: &Store, headers: &[Header]) -> Option<(u64, BlockId, BlockId)> {
     let headers = &headers[..headers.partition_point(|header| header.height < store.get_next_height())];
-    let find_conflict = |header: &Header| {
-        let held_id = read_held_id(store, header.height).filter(|held_id| *held_id != header.id)?;
-        Some((header.height, held_id, header.id))
-    };
     // An id commits to all ancestors, so each header after a differing one differs too.
-    find_conflict(headers.get(headers.partition_point(|header| find_conflict(header).is_none()))?)
+    find_conflict(
+        store,
+        headers.get(headers.partition_point(|header| find_conflict(store, header).is_none()))?,
+    )
 }
 
 /// Fails if `data_directory` holds evidence that no operator has cleared, readable or not.

@@ -152,6 +152,7 @@ fn create_components(mut config: NodeConfig, hooks: NodeHooks) -> Result<Compone
         decode_budget_bytes,
         scratch_directory: config.data_directory.clone(),
         allows_missing_certificates: config.allows_missing_certificates,
+        rebuild_start_height: config.is_temporary.then(|| store.get_next_height()),
     };
     // Each report answers a job or a submission, so their number is bounded. The last ones have no reader.
     let (report_sender, reports) = mpsc::unbounded_channel();

@@ -14,7 +14,7 @@ use cistern_store::StoreError;
 
 use super::Report;
 use super::context::Context;
-use crate::fork::{Branch, Fork, allows_handovers, appends_abandoned_block};
+use crate::fork::{Branch, Fork, allows_handovers, appends_abandoned_block, find_probe_height};
 
 /// Why blocks were not stored.
 #[derive(Debug, thiserror::Error)]
@@ -28,7 +28,7 @@ pub(super) enum BlockError {
     #[error("the headers conflict with the held chain, which `cistern clear-fork` has kept")]
     ClearedFork { probe_height: Option<u64> },
     #[error("{reason}")]
-    UncertifiedFork { reason: String, held_headers: Option<Box<ForkEvidence>> },
+    UncertifiedFork { reason: String, held_headers: Option<Box<ForkEvidence>>, probe_height: u64 },
     #[error("the verified pieces of a body changed in memory: {0}")]
     Misassembled(BodyError),
     #[error(transparent)]
@@ -45,8 +45,8 @@ impl From<BlockError> for JobError {
         match error {
             BlockError::Chain(ChainError::Conflict { .. }) => Self::Conflict(message),
             BlockError::ClearedFork { probe_height } => Self::ClearedConflict { probe_height },
-            BlockError::UncertifiedFork { reason, held_headers } => {
-                Self::UncertifiedConflict { reason, held_headers }
+            BlockError::UncertifiedFork { reason, held_headers, probe_height } => {
+                Self::UncertifiedConflict { reason, held_headers, probe_height }
             }
             BlockError::Chain(error) if error.is_proven_lie() => Self::Lie(message),
             BlockError::Malformed(_) | BlockError::Body(_) => Self::Lie(message),
@@ -102,14 +102,17 @@ pub(super) fn verify_headers(
         )
     };
     match (fork, result) {
-        (Some(Fork { branch: Branch::Cleared, conflict, .. }), _) => {
+        (Some(Fork { branch: Branch::Cleared { probe_height }, conflict, .. }), _) => {
             tracing::info!("ignored a branch that was cleared: {conflict}");
-            Err(BlockError::ClearedFork { probe_height: None })
+            Err(BlockError::ClearedFork { probe_height })
         }
         (Some(Fork { branch: Branch::Undecided { probe_height }, .. }), _) if can_probe => {
             Err(BlockError::ClearedFork { probe_height: Some(probe_height) })
         }
-        (Some(fork), _) if fork.is_certified => {
+        (Some(fork), _)
+            if fork.is_certified
+                || fork.has_retired_certifiers_from(context.options.rebuild_start_height) =>
+        {
             context.send_report(Report::Halted(fork.record_evidence(&context.store), fork.held_headers));
             Err(fork.conflict.into())
         }
@@ -118,7 +121,9 @@ pub(super) fn verify_headers(
                 fork.record_retired_evidence(&context.store);
             }
             let held_headers = fork.held_headers.filter(|_| fork.has_retired_certifiers).map(Box::new);
-            Err(BlockError::UncertifiedFork { reason: describe_difference(), held_headers })
+            let probe_height =
+                find_probe_height(&context.store, batch.first_height).unwrap_or(batch.first_height);
+            Err(BlockError::UncertifiedFork { reason: describe_difference(), held_headers, probe_height })
         }
         (None, Ok(headers)) if is_restoring => context
             .pending_headers

@@ -89,6 +89,9 @@ pub struct ExecutorOptions {
     pub scratch_directory: PathBuf,
     /// Whether blocks are delivered without a certificate that the store has lost.
     pub allows_missing_certificates: bool,
+    /// The headers that a `rebuild` had at its start. Which branch of a later fork arrives first is chance, so the
+    /// validators of those heights halt it although they have retired.
+    pub rebuild_start_height: Option<u64>,
 }
 
 /// The worker threads of one node. Only [`start`](Self::start) and [`shutdown`](Self::shutdown) block.

@@ -10,10 +10,28 @@ use std::path::Path;
 use cistern_ledger::{BlockId, HeaderBatch, Ledger};
 use cistern_store::Store;
 
-use super::{EVIDENCE_FILE_NAME, read_held_id};
+use super::{ANCESTOR_LABEL, EVIDENCE_FILE_NAME, read_held_id};
 
-/// Exceeds the length of a [`cistern_ledger::ChainError::Conflict`] message.
-const MAX_LINE_BYTES: u64 = 256;
+/// Exceeds the length of a [`cistern_ledger::ChainError::Conflict`] message and the line of the ancestor.
+const MAX_LINE_BYTES: u64 = 512;
+
+/// The heights and ids of blocks that the operator has abandoned.
+pub(super) struct AbandonedBranch {
+    pub(super) block: (u64, BlockId),
+    /// The id that the node held at the height of `block`.
+    held_id: BlockId,
+    /// The first differing block that was received with it.
+    ancestor: Option<(u64, BlockId)>,
+}
+
+/// Where a block that is not on the held chain lies, relative to received headers.
+enum Relation {
+    Contained,
+    /// It is not on their branch.
+    Excluded,
+    Above,
+    Below(u64),
+}
 
 /// What conflicting headers show about their branch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,7 +39,8 @@ pub(crate) enum Branch {
     /// It is none of the cleared branches.
     New,
     /// It has an abandoned block, or the headers are all below one, where the operator has chosen the held chain.
-    Cleared,
+    /// A header at `probe_height` might still show that it is a new one.
+    Cleared { probe_height: Option<u64> },
     /// Its header at this earlier height would decide.
     Undecided { probe_height: u64 },
 }
@@ -31,25 +50,38 @@ pub(super) fn classify_branch(store: &Store, received_ids: &[(u64, BlockId)]) ->
     let Some(&(first_height, first_id)) = received_ids.first() else { return Branch::New };
     let starts_on_held_chain =
         first_height < store.get_next_height() && read_held_id(store, first_height) == Some(first_id);
-    let (mut probe_height, mut is_below_cleared) = (None, false);
-    for (height, abandoned_id) in list_abandoned_blocks(store) {
-        match height.checked_sub(first_height).map(|index| received_ids.get(index as usize)) {
-            Some(Some(&(_, id))) if id == abandoned_id => return Branch::Cleared,
-            Some(None) => is_below_cleared = true,
-            None if !starts_on_held_chain => probe_height = probe_height.max(Some(height)),
-            _ => {}
+    let locate_block = |(height, id): (u64, BlockId)| match height.checked_sub(first_height) {
+        Some(index) => match received_ids.get(index as usize) {
+            Some(entry) if entry.1 == id => Relation::Contained,
+            Some(_) => Relation::Excluded,
+            None => Relation::Above,
+        },
+        None if starts_on_held_chain => Relation::Excluded,
+        None => Relation::Below(height),
+    };
+    let (mut probe_height, mut ancestor_height, mut is_below_cleared) = (None, None, false);
+    for branch in list_abandoned_branches(store) {
+        match (locate_block(branch.block), branch.ancestor.map(locate_block)) {
+            (Relation::Contained, _) => return Branch::Cleared { probe_height: None },
+            (Relation::Excluded, _) | (Relation::Above, Some(Relation::Excluded)) => {}
+            (Relation::Below(height), _) => probe_height = probe_height.max(Some(height)),
+            (Relation::Above, Some(Relation::Below(height))) => {
+                ancestor_height = ancestor_height.max(Some(height))
+            }
+            (Relation::Above, _) => is_below_cleared = true,
         }
     }
     match probe_height {
         Some(probe_height) => Branch::Undecided { probe_height },
-        None if is_below_cleared => Branch::Cleared,
+        None if is_below_cleared => Branch::Cleared { probe_height: None },
+        None if ancestor_height.is_some() => Branch::Cleared { probe_height: ancestor_height },
         None => Branch::New,
     }
 }
 
 /// Whether `batch` has an abandoned block above the tip of `store`, which has then lost headers of the held chain.
 pub(crate) fn appends_abandoned_block(ledger: &dyn Ledger, store: &Store, batch: &HeaderBatch) -> bool {
-    iter_cleared_conflicts(store).any(|(height, _, abandoned_id)| {
+    iter_cleared_conflicts(store).any(|AbandonedBranch { block: (height, abandoned_id), .. }| {
         height >= store.get_next_height()
             && batch.get_heights().contains(&height)
             && batch.expand_headers(ledger).iter().flatten().any(|header| header.id == abandoned_id)
@@ -57,14 +89,12 @@ pub(crate) fn appends_abandoned_block(ledger: &dyn Ledger, store: &Store, batch:
 }
 
 /// Skips evidence that is unreadable, or whose held block the store no longer has. That fork then halts again.
-fn list_abandoned_blocks(store: &Store) -> impl Iterator<Item = (u64, BlockId)> {
-    iter_cleared_conflicts(store).filter_map(|(height, held_id, received_id)| {
-        (read_held_id(store, height)? == held_id).then_some((height, received_id))
-    })
+pub(super) fn list_abandoned_branches(store: &Store) -> impl Iterator<Item = AbandonedBranch> {
+    iter_cleared_conflicts(store).filter(|branch| read_held_id(store, branch.block.0) == Some(branch.held_id))
 }
 
-/// The height, the held id and the received id in each readable file of cleared evidence.
-fn iter_cleared_conflicts(store: &Store) -> impl Iterator<Item = (u64, BlockId, BlockId)> {
+/// The branch of each readable file of cleared evidence.
+fn iter_cleared_conflicts(store: &Store) -> impl Iterator<Item = AbandonedBranch> {
     let paths =
         fs::read_dir(store.get_directory_path()).into_iter().flatten().flatten().map(|entry| entry.path());
     paths.filter(|path| is_cleared_evidence(path)).filter_map(|path| read_conflict(&path))
@@ -75,12 +105,20 @@ fn is_cleared_evidence(path: &Path) -> bool {
         && path.extension().and_then(|extension| extension.to_str()?.parse::<u64>().ok()).is_some()
 }
 
-/// Parses "conflicting certified headers at height HEIGHT: held ID, received ID".
-fn read_conflict(path: &Path) -> Option<(u64, BlockId, BlockId)> {
+/// Parses "conflicting certified headers at height HEIGHT: held ID, received ID", and the line of the ancestor.
+fn read_conflict(path: &Path) -> Option<AbandonedBranch> {
     let mut text = String::new();
     File::open(path).ok()?.take(MAX_LINE_BYTES).read_to_string(&mut text).ok()?;
     let (height, ids) = text.lines().next()?.split_once(" at height ")?.1.split_once(": held ")?;
     let (held_id, received_id) = ids.split_once(", received ")?;
     let parse_id = |text| hex::FromHex::from_hex(text).ok().map(BlockId);
-    Some((height.parse().ok()?, parse_id(held_id)?, parse_id(received_id)?))
+    let ancestor = text.lines().nth(1).and_then(|line| {
+        let (height, id) = line.strip_prefix(ANCESTOR_LABEL)?.trim_start().split_once(' ')?;
+        Some((height.parse().ok()?, parse_id(id)?))
+    });
+    Some(AbandonedBranch {
+        block: (height.parse().ok()?, parse_id(received_id)?),
+        held_id: parse_id(held_id)?,
+        ancestor,
+    })
 }

@@ -248,7 +248,7 @@ impl<'a> ArchiveReader<'a> {
                 .try_for_each(|(prefix, location)| self.add_record(prefix, location));
             self.store_repeated_certificates()?;
             result.map_err(|error| match batch.and_then(|batch| Fork::find(ledger, self.store, &batch)) {
-                Some(fork) if fork.is_certified && fork.branch != Branch::Cleared => {
+                Some(fork) if fork.is_certified && !matches!(fork.branch, Branch::Cleared { .. }) => {
                     ImportError::Fork(fork.into())
                 }
                 _ => error,

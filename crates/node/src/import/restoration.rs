@@ -62,7 +62,7 @@ fn restore_range(
     let batch = HeaderBatch::from_headers(prefixes.map(|prefix| &prefix.header), certificates.collect())
         .map_err(describe_fault)?;
     match Fork::find(ledger, store, &batch) {
-        Some(fork) if fork.is_certified && fork.branch != Branch::Cleared => {
+        Some(fork) if fork.is_certified && !matches!(fork.branch, Branch::Cleared { .. }) => {
             return Err(ImportError::Fork(fork.into()));
         }
         Some(fork) => return Err(describe_fault(fork.conflict)),

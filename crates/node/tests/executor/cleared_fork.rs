@@ -69,6 +69,26 @@ fn other_branch_halts_a_cleared_node_and_both_stay_cleared() {
 }
 
 #[test]
+fn third_branch_below_the_cleared_height_halts_a_node_that_received_the_abandoned_headers_there() {
+    let (mut harness, abandoned) = (Harness::with_headers(&generate_branch(0, 0)), generate_branch(50, 1));
+    harness.append_headers(0, abandoned.encode_headers(0..61)).unwrap_err();
+    clear_evidence(&harness.store).unwrap().unwrap();
+    for height in 50..=61 {
+        let expected = JobError::ClearedConflict { probe_height: (52..60).contains(&height).then_some(50) };
+        assert_eq!(offer_header(&mut harness, &abandoned, height), Err(expected));
+    }
+    harness.submit_blocks(abandoned.encode_stream(53..58)).unwrap_err();
+    check_not_halted(harness.directory.path()).unwrap();
+
+    let branch = generate_branch(50, 2);
+    assert_eq!(
+        offer_header(&mut harness, &branch, 55),
+        Err(JobError::ClearedConflict { probe_height: Some(50) })
+    );
+    assert!(matches!(offer_header(&mut harness, &branch, 50), Err(JobError::Conflict(_))));
+}
+
+#[test]
 #[should_panic(expected = "known issue: cleared_fork_halts_again")]
 fn third_branch_below_the_cleared_height_halts_the_node() {
     let (mut harness, _) = clear_fork();

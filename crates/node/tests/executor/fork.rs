@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 
 use cistern_ledger::{ChainParameters, rotating};
 use cistern_node::SubmitError;
-use cistern_node::internal::create_channel_sink;
+use cistern_node::internal::{clear_evidence, create_channel_sink};
 use cistern_protocol::{BlockOrigin, JobError, Request, StreamId};
 use cistern_store::Store;
 
@@ -59,9 +59,13 @@ fn retired_validators_cannot_halt_a_node_that_lost_a_segment() {
 
 /// Returns a node whose chain ends at height 199, before the first handover.
 fn start_node_before_handover() -> Harness {
+    start_node(200)
+}
+
+fn start_node(next_height: u64) -> Harness {
     let chain = generate_chain(u64::MAX);
     let mut harness = Harness::new(&chain.genesis);
-    harness.append_headers(0, chain.encode_headers(0..200)).unwrap();
+    harness.append_headers(0, chain.encode_headers(0..next_height)).unwrap();
     harness
 }
 
@@ -82,7 +86,7 @@ fn current_validators_halt_a_node_although_their_branch_then_hands_over() {
 
     let result = start_node_before_handover().submit_blocks(branch.encode_stream(0..400));
     assert!(
-        matches!(&result, Err(SubmitError::Conflict(cause)) if cause.contains("height 50")),
+        matches!(&result, Err(SubmitError::Conflict(cause)) if cause.contains("height 99")),
         "{result:?}"
     );
 }
@@ -104,6 +108,47 @@ fn fork_of_retired_validators_is_recorded_and_its_held_headers_halt_the_other_br
 
     let result = start_node_before_handover().append_headers(evidence.first_height, evidence.payload);
     assert!(matches!(result, Err(JobError::Conflict(_))), "{result:?}");
+}
+
+/// Asserts that `branch` halts a node from `start` as one batch, and also at the height that its last header leads to.
+fn assert_halts(start: impl Fn() -> Harness, branch: &Chain) {
+    let mut harness = start();
+    let next_height = harness.next_height;
+    let result = harness.append_headers(next_height - 1, branch.encode_headers(next_height - 1..next_height));
+    let Err(JobError::UncertifiedConflict { probe_height, .. }) = result else { panic!("got {result:?}") };
+    let probed_heights = probe_height..(probe_height + 1).next_multiple_of(100);
+    for (mut harness, heights) in [(harness, probed_heights), (start(), 0..next_height)] {
+        let result = harness.append_headers(heights.start, branch.encode_headers(heights.clone()));
+        assert!(matches!(result, Err(JobError::Conflict(_))), "heights {heights:?}: {result:?}");
+    }
+}
+
+/// The held chain has its second validators from height 300 on, and the branch from 200 to 399.
+#[test]
+fn current_validators_halt_a_node_although_retired_ones_began_their_branch() {
+    assert_halts(|| start_node(500), &generate_rotating_chain(50, 200));
+}
+
+/// Returns a node with 257 headers, which has halted on height 199 of `generate_chain(150)` and was cleared.
+fn start_cleared_node() -> Harness {
+    let mut harness = start_node(257);
+    harness.append_headers(199, generate_chain(150).encode_headers(199..200)).unwrap_err();
+    clear_evidence(&harness.store).unwrap().unwrap();
+    harness
+}
+
+#[test]
+fn third_branch_that_hands_over_above_the_cleared_height_halts_the_node() {
+    assert_halts(start_cleared_node, &generate_rotating_chain(50, 250));
+}
+
+#[test]
+fn cleared_branch_is_not_recorded_once_its_validators_have_retired() {
+    let mut harness = start_cleared_node();
+    harness.append_headers(257, generate_chain(u64::MAX).encode_headers(257..400)).unwrap();
+    let result = harness.append_headers(199, generate_chain(150).encode_headers(199..200));
+    assert_eq!(result, Err(JobError::ClearedConflict { probe_height: None }));
+    assert!(!harness.directory.path().join("fork-evidence.retired").exists());
 }
 
 #[test]

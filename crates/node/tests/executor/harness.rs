@@ -322,6 +322,7 @@ fn start_executor(
         decode_budget_bytes,
         scratch_directory: scratch_directory.path().into(),
         allows_missing_certificates: false,
+        rebuild_start_height: None,
     };
     let (sender, reports) = mpsc::channel();
     let send_report = move |report| _ = sender.send(report);

@@ -145,12 +145,9 @@ fn advance_check(peer: &mut Peer, now: Duration, first_height: u64, result: &Res
             peer.pending_ban = None;
             continue_search(peer, BranchSearch { start_height, end_height: first_height, probe_height });
         }
-        (Err(JobError::UncertifiedConflict { reason, .. }), _) => {
+        (&Err(JobError::UncertifiedConflict { ref reason, probe_height, .. }), _) => {
             peer.pending_ban = Some((now + BAN_TIMEOUT, reason.clone()));
-            continue_search(
-                peer,
-                BranchSearch { start_height, end_height: first_height, probe_height: first_height },
-            );
+            continue_search(peer, BranchSearch { start_height, end_height: first_height, probe_height });
         }
         (Ok(()), _) if let Some(search) = peer.branch_search => {
             if let Some((deadline, _)) = &mut peer.pending_ban {

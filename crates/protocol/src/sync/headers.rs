@@ -37,6 +37,7 @@ struct Response {
     heights: Range<u64>,
     source: ConnectionId,
     payload: Buffer,
+    is_fork_evidence: bool,
 }
 
 #[derive(Debug, Default)]
@@ -74,7 +75,7 @@ impl HeaderSync {
             && (payload.len() <= MAX_SMALL_RESPONSE_BYTES
                 || self.responses.iter().all(|response| response.heights.start > next_height));
         if self.has_capacity(context) || is_exempt {
-            self.responses.push(Response { heights, source, payload });
+            self.responses.push(Response { heights, source, payload, is_fork_evidence: false });
             // The request may have been that of a fork check.
             context.requests.polls.schedule_poll(Requester::Headers);
         } else if (context.peers.get(source))
@@ -99,6 +100,7 @@ impl HeaderSync {
                 heights: first_height..first_height + 1,
                 source,
                 payload: payload.into(),
+                is_fork_evidence: true,
             });
             context.requests.polls.schedule_poll(Requester::Headers);
         }
@@ -136,10 +138,11 @@ impl HeaderSync {
                 next_height > self.next_height_before_append
             }
             Err(error) => {
-                // A fork check that continues does not repeat its request, so its response is kept.
+                // A fork check that continues does not repeat its request, so its response is kept. Evidence is never repeated.
                 let fork_check = context.peers.get(source).map(|peer| peer.fork_check);
                 self.responses.retain(|response| {
                     response.source != source
+                        || response.is_fork_evidence
                         || fork_check == Some(ForkCheck::Requested(response.heights.start))
                 });
                 let retry_at = context.handle_job_error(source, error);
@@ -161,7 +164,7 @@ impl HeaderSync {
         let next_height = context.local.get_next_height();
         let index = self.responses.iter().position(|response| response.heights.start <= next_height);
         if let (None, Some(index)) = (&self.appending, index) {
-            let Response { heights, source, payload } = self.responses.remove(index);
+            let Response { heights, source, payload, .. } = self.responses.remove(index);
             self.appending = Some((heights.clone(), payload.len() as u64));
             self.next_height_before_append = next_height;
             context.actions.run_job(Job::AppendHeaders { source, first_height: heights.start, payload });

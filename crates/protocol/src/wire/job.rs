@@ -303,6 +303,8 @@ pub enum JobError {
         reason: String,
         /// The held headers at the conflict, if their validators certified the response too and have retired since.
         held_headers: Option<Box<ForkEvidence>>,
+        /// The height to request next. One that the search has excluded stands for the middle of the others.
+        probe_height: u64,
     },
     /// The response may be correct.
     Local(LocalError),

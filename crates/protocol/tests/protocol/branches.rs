@@ -129,6 +129,7 @@ fn report_uncertified_branch(held_headers: Option<ForkEvidence>) -> Result<(), J
     Err(JobError::UncertifiedConflict {
         reason: "unknown validators".into(),
         held_headers: held_headers.map(Box::new),
+        probe_height: u64::MAX,
     })
 }
 
@@ -152,6 +153,20 @@ fn search_finds_each_fork_before_a_handover() {
             pair.requested_heights
         );
     }
+}
+
+#[test]
+fn search_requests_the_height_that_the_verdict_names_first() {
+    let mut pair = Pair::new(0);
+    pair.run_steps(|height| match height {
+        170 => report_conflict(height),
+        _ => Err(JobError::UncertifiedConflict {
+            reason: String::new(),
+            held_headers: None,
+            probe_height: 170,
+        }),
+    });
+    assert!(pair.is_halted && pair.requested_heights == [190, 170], "{:?}", pair.requested_heights);
 }
 
 #[test]
@@ -179,6 +194,26 @@ fn peer_that_withholds_a_header_of_the_search_or_leaves_is_banned() {
         }
         assert!(!pair.is_halted && pair.count_banned_peers() == 1, "{disconnects}");
     }
+}
+
+#[test]
+fn evidence_that_waits_behind_a_rejected_response_is_verified() {
+    let mut pair = Pair::new(FORK_EVIDENCE_CAPABILITY);
+    let get_verdict = |height| judge_branch(height, 50, report_conflict(height));
+    let verdict = loop {
+        let action = pair.protocol.poll_action(pair.now).expect("expected a request for height 190");
+        match pair.execute_action(action, get_verdict) {
+            Some(event @ Event::Outcome(Outcome::HeadersAppended { .. })) => break event,
+            Some(event) => pair.protocol.handle_event(pair.now, event),
+            None => {}
+        }
+    };
+    pair.receive_evidence(50);
+    pair.protocol.handle_event(pair.now, Event::Disconnected(LIAR));
+    pair.run_steps(get_verdict);
+    pair.protocol.handle_event(pair.now, verdict);
+    pair.run_steps(get_verdict);
+    assert!(pair.is_halted);
 }
 
 #[test]

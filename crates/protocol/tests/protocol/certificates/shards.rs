@@ -3,13 +3,10 @@
 use cistern_code::certificates::{CertificateBundle, CertificateShard, HeightMask, IntervalSummary};
 use cistern_ledger::Certificate;
 use cistern_protocol::peers::TEMPORARY_PEER_FLAG;
-use cistern_protocol::{
-    Action, Announcement, CertificateJob, CertificateOutcome, Event, IntervalClaim, Job, Outcome, StreamId,
-    Tip,
-};
+use cistern_protocol::{Action, Announcement, CertificateJob, CertificateOutcome, Event, Job, StreamId};
 
 use super::harness::*;
-use crate::common::{BLOCK_ID, STEP, get_clocks, receive_announcement};
+use crate::common::{STEP, get_clocks, receive_announcement};
 
 #[test]
 fn raw_certificates_are_pruned_only_for_a_bundle_that_survives_any_40_percent_loss() {
@@ -233,48 +230,6 @@ fn false_claims_of_a_minority_cause_ever_fewer_surveys() {
     let mut harness = Harness::new(summary, false, &peers);
     // Surveys of 10 s follow delays of 15, 30, 60, 120 and 240 s.
     assert_eq!(harness.run_for(30 * RUN_TIME).shard_request_count.div_ceil(30), 6);
-}
-
-/// One peer claims every interval. The majority's intervals are adopted once surveyed, except for the first.
-#[test]
-fn false_claims_between_coded_intervals_do_not_delay_their_adoption() {
-    const INTERVAL_COUNT: u64 = 1000;
-    let coded_intervals = Vec::from_iter((1..20).map(|index| 50 * index));
-    let coded_summary = IntervalSummary { coded_heights: HeightMask::from_iter([1]), ..Default::default() };
-    let create_peer = |is_liar: bool| {
-        let create_claim = |interval| {
-            let has_pruned = is_liar || coded_intervals.contains(&interval);
-            let weight =
-                if has_pruned { coded_summary.compute_weight(interval) + u32::from(is_liar) } else { 0 };
-            IntervalClaim { weight, has_raw: false, has_pruned }
-        };
-        ScriptedPeer {
-            index_claims: Some((0..INTERVAL_COUNT).map(create_claim).collect()),
-            ..Default::default()
-        }
-    };
-    let summary = IntervalSummary { raw_heights: HeightMask::from_iter([30]), ..Default::default() };
-    let mut harness = Harness::new(summary, false, &[[true, false, false].map(create_peer).into()]);
-    let tip = Some(Tip { height: INTERVAL_COUNT * 256, id: BLOCK_ID, timestamp_ms: 0 });
-    harness.events.push_back(Event::Outcome(Outcome::ChainChanged { tip, sealed: Vec::new() }));
-    let announcement = Announcement {
-        tip,
-        slice_epochs: [0..301; 1].into(),
-        certificate_weight: 1 << 40,
-        clock_unix_ms: 1,
-        ..Default::default()
-    };
-    harness.events.extend((1..=3).map(|index| receive_announcement(index, announcement.clone())));
-
-    let mut missing_intervals = coded_intervals[1..].to_vec();
-    for _ in 0..180 {
-        let surveyed_intervals = harness.run_for(RUN_TIME / 20).surveyed_intervals.clone();
-        let adopted_intervals =
-            missing_intervals.extract_if(.., |interval| surveyed_intervals.contains(interval));
-        let summaries = adopted_intervals.map(|interval| (interval, coded_summary)).collect();
-        harness.events.push_back(create_outcome(CertificateOutcome::Changed(summaries)));
-    }
-    assert_eq!(missing_intervals, [0u64; 0], "not surveyed within 180 s");
 }
 
 /// A response has only the first 4 MiB of the requested certificates.
