@@ -4,9 +4,10 @@
 - **How it showed:** reads of one certificate file of the only holder failed for under 5 s. It answered 503 to its own clients, but a
   newcomer's `rebuild` exited 0 without 255 of 700 certificates.
 - **Cause:** the announced weight, the index and the response to a request all described only what was readable, and each is a denial.
-- **Fix:** a node keeps claiming what it has lost. Its index includes those heights, it refuses a request that it would answer with
-  none of them, and it adds 1 to its announced weight, so that no peer recognizes that weight and skips the index. No message changed.
-- **Failed attempt:** without the refusal, the empty response removed the claim, and the rebuild wrote those blocks and exited 1.
+- **Fix:** a node keeps claiming what it has lost. Its index includes those heights, a requester keeps that claim after an empty response,
+  and it adds 1 to its announced weight, so that no peer recognizes that weight and skips the index. No message changed.
+- **Failed attempts:** at first the empty response removed the claim, and the rebuild wrote those blocks and exited 1. Refusing the request
+  [starved the peer](lost_certificates_starve_peer.md).
 - **Rejected:** announcing `Syncing`. A lasting loss would take the node from the witnesses of every interval.
 - **Cost:** until they are restored, peers treat the node as a claimant that supplies nothing: they wait 25 s, or report the interval's
   blocks without a certificate unavailable if it is their majority. A POST of those blocks, or `--allow-missing-certificates` on

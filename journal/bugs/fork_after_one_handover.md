@@ -10,7 +10,7 @@
   validators of the held tip must have certified the header.
 - **The other node** has handed over, so it [does not halt](fork_after_handover.md), and its ban could interrupt that search.
   It therefore sends its own headers at the fork as `ForkEvidence` before the ban.
-- **Rejected:** delaying that ban by a fixed time. The peer may not have started its search, or may be on a slow link.
+- **Rejected:** only delaying that ban. The peer may not have started its search, or may be on a slow link.
 - **Cost:** on such a ledger, a sender of false headers gets about 25 further requests for a chain of 16 million blocks, and can delay
   its ban by 10 s for each. It gets no other request meanwhile. A peer of 0.1.0 on the other branch may ban the node before its search ends: 1 of 8 did.
 - **Tests:** `current_validators_halt_a_node_although_their_branch_then_hands_over`, `search_finds_each_fork_before_a_handover` and

@@ -1,22 +1,23 @@
-# A node without a peer serves blocks without the certificates of its seed
-
-**Status.** Open. The only fix trades this omission for a refusal that may never end. `checks/regressions/omission_without_peer.py` is an expected failure.
+# A node without a peer served blocks without the certificates of its seed
 
 **Found by.** Admitted in the journal of an earlier round; a model wrote the script.
 
-**Symptom.** A node got its blocks without optional certificates, and its only seed, which has them, is down. A stream from the
-API ends cleanly without them.
+**Symptom.** A node got its blocks without optional certificates, and its only seed, which has them, was down. A stream from the
+API ended cleanly without them.
 
-**Why no rule serves both.** In [uncertified_block_waits](uncertified_block_waits.md) a node also has posted blocks without
-certificates and a seed that refuses connections, but those certificates never existed, and the read must succeed. What the
-two seeds hold is the only difference that matters, and neither node can observe it. A rule must therefore fail one case.
-Refusing is never a wrong answer, but would make intact blocks on the node's own disk unreadable for as long as a seed is gone, which may be for good.
+**Cause.** With no witness, nobody contradicted the denial. Only the node's own output waited for a peer.
 
-**Failed attempt.** A read was made to wait for a peer, as the output does. This script passed, and `uncertified_block_waits` failed
-with 503 for a block that the node's own ledger had posted.
+**Fix.** A read waits for a peer too, and answers 503 after 35 s, if the node has an unreached seed and has heard no peer since its start, or
+if most witnesses that it dialed have left with certificates that it lacks. A node without seeds is not affected.
 
-**Rejected.** Refusing only while no peer has been heard since the start passes both scripts, since only one of them restarts
-its node. It then fails the other case after a restart. A bounded wait delays every such read, and still omits after a longer outage.
+**Failed attempt.** Making every read wait for a peer failed [uncertified_block_waits](uncertified_block_waits.md), whose node had the same
+certificates as its seed before that left.
 
-**What holds.** The blocks are correct, nothing is lost, and the same read has the certificates once the seed is back. The
-node's own `--output`, whose records cannot be read again, waits for a peer.
+**Cost.** A node that starts while all its peers are gone refuses the blocks that have no certificate, which 0.1.0 returned. That ends with
+the first peer, or with a restart without `--peer` or with `--allow-missing-certificates`.
+
+**Limit.** A node that had caught up and is then cut off does not know of certificates that are posted elsewhere afterwards, like a node whose
+[holders are silent](omission_lasting_pause.md).
+
+**Tests.** `read_without_a_peer_waits_only_if_the_node_may_lack_certificates`, `checks/regressions/omission_without_peer.py`.
+`output_and_read_of_one_interval_do_not_share_a_denial` asserted the bug, and now has a peer that leaves before the reads.

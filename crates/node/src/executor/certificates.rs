@@ -184,24 +184,11 @@ pub(super) fn encode_index(context: &Context, intervals: Range<u64>) -> Buffer {
     payload.into()
 }
 
-/// An empty response denies `heights`, so there is none if one of them is lost.
-pub(super) fn serve_certificates(
-    context: &Context,
+pub(super) fn encode_certificates(
+    store: &Store,
     interval: u64,
     heights: HeightMask,
-) -> Result<Option<Buffer>, StoreError> {
-    let is_lost = || {
-        context
-            .find_lost_interval(interval)
-            .is_some_and(|loss| loss.0 == interval && heights - loss.1 != heights)
-    };
-    // The loss may begin or end during the read.
-    let was_lost = is_lost();
-    let payload = encode_certificates(&context.store, interval, heights)?;
-    Ok(Some(payload).filter(|payload| !payload.is_empty() || !was_lost && !is_lost()))
-}
-
-fn encode_certificates(store: &Store, interval: u64, heights: HeightMask) -> Result<Buffer, StoreError> {
+) -> Result<Buffer, StoreError> {
     let mut payload = Vec::new();
     // A certificate that has outlived its header may be of another branch.
     let next_height = store.get_next_height();

@@ -11,7 +11,7 @@ use cistern_protocol::{
 };
 use cistern_store::StoreError;
 
-use super::certificates::{encode_index, encode_shards, serve_certificates};
+use super::certificates::{encode_certificates, encode_index, encode_shards};
 use super::context::Context;
 use super::pieces::read_piece;
 
@@ -104,7 +104,9 @@ fn read_response(context: &Context, request: Request) -> ReadResult {
         Request::BodyPiece { height, index } => read_piece(context, height, index),
         Request::Droplet { epoch, droplet } => context.store.read_droplet(epoch, droplet, &context.pool),
         Request::CertificateIndex { intervals } => Ok(Some(encode_index(context, intervals))),
-        Request::Certificates { interval, heights } => serve_certificates(context, interval, heights),
+        Request::Certificates { interval, heights } => {
+            encode_certificates(&context.store, interval, heights).map(Some)
+        }
         Request::CertificateShards { intervals, sample_offset } => {
             read_shards(context, intervals, sample_offset).map(Some)
         }

@@ -217,10 +217,9 @@ fn lost_certificates_stay_claimed_until_they_are_restored() {
     _ = harness.serve_request(Request::Certificates { interval: 0, heights: !HeightMask::default() });
     assert_eq!(harness.store.find_lost_certificate(0..600), Some(1));
     assert_eq!((read_claim(&mut harness), harness.has_lost_certificates), (expected, true));
-    for (height, is_refused) in [(1, true), (0, false)] {
-        let request = Request::Certificates { interval: 0, heights: HeightMask::from_iter([height]) };
-        assert_eq!(harness.serve_request(request).is_err(), is_refused, "height {height}");
-    }
+    // A refusal would make the peer delay all its requests.
+    let request = Request::Certificates { interval: 0, heights: HeightMask::from_iter([1]) };
+    assert!(harness.serve_request(request).unwrap().is_empty());
 
     let payload = chain
         .list_certificates(1..256)

@@ -124,9 +124,10 @@ pub(crate) fn handle_verdict(
     result: &Result<(), JobError>,
 ) {
     let Some(peer) = context.peers.get_mut(source) else { return };
+    let is_requested = peer.fork_check == ForkCheck::Requested(first_height);
     advance_check(peer, context.now.monotonic, first_height, result);
-    if let Err(JobError::UncertifiedConflict { held_headers: Some(evidence), .. }) = result {
-        // The retired validators may be the current ones of the peer, whose own search the ban interrupts.
+    if is_requested && let Err(JobError::UncertifiedConflict { held_headers: Some(evidence), .. }) = result {
+        // The retired validators may be the current ones of the peer, whose own search may end after the ban.
         context.peering.send_evidence(source, evidence, &mut context.actions);
     }
     check_tip(context, source);
@@ -135,10 +136,17 @@ pub(crate) fn handle_verdict(
 fn advance_check(peer: &mut Peer, now: Duration, first_height: u64, result: &Result<(), JobError>) {
     let start_height = peer.branch_search.map_or(0, |search| search.start_height);
     match (result, peer.fork_check) {
+        (_, ForkCheck::Conflicting) if peer.pending_ban.is_some() => {}
         (Err(JobError::Conflict(_) | JobError::ClearedConflict { probe_height: None }), _)
         | (_, ForkCheck::Conflicting) => mark_conflicting(peer),
-        (Err(JobError::Lie(_) | JobError::UncertifiedConflict { held_headers: Some(_), .. }), _) => {
-            end_check(peer)
+        (Err(JobError::Lie(_)), _) => end_check(peer),
+        // The current validators may have certified later headers of that branch, so the check continues.
+        (Err(JobError::UncertifiedConflict { held_headers: Some(_), .. }), check)
+            if check != ForkCheck::Requested(first_height) => {}
+        (Err(JobError::UncertifiedConflict { reason, held_headers: Some(_), .. }), _) => {
+            // A close can discard the evidence that is sent now, so the ban waits for that of the peer.
+            mark_conflicting(peer);
+            peer.pending_ban = Some((now + BAN_TIMEOUT, reason.clone()));
         }
         (_, check) if peer.branch_search.is_some() && check != ForkCheck::Requested(first_height) => {}
         (&Err(JobError::ClearedConflict { probe_height: Some(probe_height) }), _) => {

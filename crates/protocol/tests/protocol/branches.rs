@@ -217,11 +217,33 @@ fn evidence_that_waits_behind_a_rejected_response_is_verified() {
 }
 
 #[test]
-fn peer_of_retired_validators_gets_the_held_headers_before_its_ban() {
+fn evidence_of_retired_validators_does_not_end_the_search() {
     let mut pair = Pair::new(FORK_EVIDENCE_CAPABILITY);
-    pair.run_steps(|height| judge_branch(height, 50, report_uncertified_branch(Some(create_evidence(50)))));
-    assert_eq!(pair.sent_evidence, [create_evidence(50)]);
-    assert!(!pair.is_halted && pair.count_banned_peers() == 1);
+    pair.receive_evidence(40);
+    pair.run_steps(|height| match height {
+        40 => report_uncertified_branch(Some(create_evidence(40))),
+        _ => judge_branch(height, 100, report_conflict(height)),
+    });
+    assert!(pair.is_halted, "{:?}", pair.requested_heights);
+}
+
+#[test]
+fn peer_of_retired_validators_gets_the_held_headers_before_its_ban() {
+    for (sends_evidence, expected_delay_s) in [(false, 10), (true, 1)] {
+        let mut pair = Pair::new(FORK_EVIDENCE_CAPABILITY);
+        let get_verdict =
+            |height| judge_branch(height, 50, report_uncertified_branch(Some(create_evidence(50))));
+        pair.run_steps(get_verdict);
+        assert_eq!(pair.sent_evidence, [create_evidence(50)]);
+        if sends_evidence {
+            pair.receive_evidence(50);
+        }
+        for _ in 0..expected_delay_s {
+            assert_eq!(pair.count_banned_peers(), 0);
+            pair.run_steps(get_verdict);
+        }
+        assert!(!pair.is_halted && pair.count_banned_peers() == 1, "{sends_evidence}");
+    }
 }
 
 #[test]

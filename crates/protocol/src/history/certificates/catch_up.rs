@@ -33,6 +33,8 @@ pub(super) struct CatchUp {
     start_deadline: Duration,
     /// Unreached seeds count as claimants until this time. It is `None` until the node has had a witness.
     seed_deadline: Option<Duration>,
+    /// Whether a peer that is not catching up has announced its certificates.
+    has_had_peer: bool,
     next_height: u64,
 }
 
@@ -44,6 +46,9 @@ impl CatchUp {
         if next_height > std::mem::replace(&mut self.next_height, next_height) + MAX_FOLLOWING_LAG {
             self.claim_deadline = None;
         }
+        self.has_had_peer = self.has_had_peer
+            || !list_voters(context, |peer| peer.announcement.clock_unix_ms != 0 && !peer.is_syncing())
+                .is_empty();
         let witnesses = list_witnesses(context);
         if witnesses.is_empty() {
             return;
@@ -115,13 +120,20 @@ impl CatchUp {
 
     /// No claim is stored, so after a start the node does not know what it lacks until its seeds have answered.
     fn awaits_seeds(&self, context: &Context) -> bool {
-        let peering = &context.peering;
         context.config.has_seeds
             && self.seed_deadline.is_none_or(|deadline| context.get_time() < deadline)
-            && (peering.is_resolving_seeds()
-                || peering.count_unresolved_seeds() > 0
-                || !peering.list_unreached_seeds().is_empty())
+            && (context.peering.is_resolving_seeds() || has_unreached_seed(context))
     }
+
+    /// Whether the node has heard no peer since its start although it has seeds, or its witnesses have left with more.
+    pub(super) fn is_isolated(&self, context: &Context) -> bool {
+        context.config.has_seeds && !self.has_had_peer && has_unreached_seed(context)
+            || self.is_behind && self.is_behind_departed_witnesses(context, &[])
+    }
+}
+
+fn has_unreached_seed(context: &Context) -> bool {
+    context.peering.count_unresolved_seeds() > 0 || !context.peering.list_unreached_seeds().is_empty()
 }
 
 /// The voters that claim more certificates or have caught up.

@@ -279,6 +279,7 @@ impl Certificates {
         if is_review_due {
             context.requests.polls.schedule_poll(Requester::Certificates);
             self.catch_up.update(context, &self.sync, self.coded.is_adopting());
+            self.omissions.is_isolated = self.catch_up.is_isolated(context);
             self.sync.new_batches.update(context);
         }
         if !context.take_poll(Requester::Certificates) {

@@ -109,6 +109,8 @@ pub(super) struct Omissions {
     pub(super) has_reached_tip: bool,
     /// Whether the node is a follower that had headers at its start.
     pub(super) has_resumed: bool,
+    /// Whether the node may lack certificates of peers that it cannot reach, so that a read needs a peer too.
+    pub(super) is_isolated: bool,
     /// The drawn claimants of a full rebuild. They may leave before its output reaches their certificates.
     rebuild_claimants: Claimants,
     spent_times: BTreeMap<Budget, Duration>,
@@ -320,7 +322,7 @@ impl Omissions {
         }
         dissent.extend(silent_addresses.into_iter().map(|address| (address.ip(), true)));
         if Votes::count_answers(subnet_cap, dissent.into_iter()).add_agreeing(unresolved_count).is_majority()
-            || query.needs_peer
+            || (query.needs_peer || self.is_isolated)
                 && context
                     .peers
                     .iter()

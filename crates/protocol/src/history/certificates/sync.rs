@@ -217,10 +217,14 @@ impl CertificateSync {
         source.indexed_heights.insert(start..context.local.get_next_height().clamp(start + 1, end));
     }
 
-    /// Removes the claims of `interval` that add nothing to certificates of `held_weight`.
+    /// Removes the claims of `interval` that add nothing to certificates of `held_weight`. A higher weight stays
+    /// although the peer has sent nothing, since it may have lost or pruned those certificates.
     pub(super) fn remove_met_claims(&mut self, interval: u64, held_weight: u32) {
         for Source { claims, denied_heights, .. } in self.sources.values_mut() {
-            if claims.get(&interval).is_some_and(|claim| !claim.may_add_to(held_weight)) {
+            if claims
+                .get(&interval)
+                .is_some_and(|claim| !claim.may_add_to(held_weight) && claim.weight <= held_weight)
+            {
                 claims.remove(&interval);
                 denied_heights.remove(&interval);
             }
@@ -387,6 +391,13 @@ impl CertificateSync {
                 let open_heights = source.list_open_heights(context, interval);
                 if open_heights.is_empty() {
                     source.claims.entry(interval).and_modify(|claim| claim.has_raw = false);
+                    // In the tip's interval, the surplus may be of headers that this node lacks.
+                    if interval >= get_interval(context.local.get_next_height())
+                        && source.claims.get(&interval).is_some_and(|claim| !claim.has_pruned)
+                    {
+                        source.claims.remove(&interval);
+                        source.denied_heights.remove(&interval);
+                    }
                     self.remove_met_claims(interval, context.local.certificates.get_weight(interval));
                     context.requests.polls.schedule_poll(Requester::Certificates);
                     continue;

@@ -274,6 +274,33 @@ fn slow_minority_holder_is_awaited_while_it_supplies_certificates() {
 }
 
 #[test]
+fn empty_response_of_a_holder_that_claims_more_is_no_denial() {
+    let mut harness = start_node(create_config(), &[list_full_holders(1, Empty)]);
+    assert!(!harness.open_read(StreamId(1), READ_HEIGHT).run_for(60 * SECOND).has_delivered);
+    assert!(harness.is_unavailable && harness.requested_heights.len() < 40);
+    harness.peers[0].behavior = Honest;
+    assert_eq!(harness.run_for(70 * SECOND).get_status().certificates.raw_certificate_count, 255);
+}
+
+#[test]
+fn read_without_a_peer_waits_only_if_the_node_may_lack_certificates() {
+    let seedless_config = Config { has_seeds: false, ..create_config() };
+    for (name, config, peers, is_expected) in [
+        ("unreached seed", create_config(), Vec::new(), false),
+        ("departed holder", create_config(), list_full_holders(1, Busy), false),
+        ("departed denier", create_config(), list_deniers(1), true),
+        ("no seed", seedless_config, Vec::new(), true),
+    ] {
+        let mut harness = start_node(config, std::slice::from_ref(&peers));
+        harness.run_for(30 * SECOND);
+        harness.events.extend(peers.first().map(|_| Event::Disconnected(ConnectionId(1))));
+        harness.run_for(SECOND);
+        harness.open_read(StreamId(1), READ_HEIGHT).run_for(40 * SECOND);
+        assert_eq!((harness.has_delivered, harness.is_unavailable), (is_expected, !is_expected), "{name}");
+    }
+}
+
+#[test]
 fn certificates_that_no_stream_awaits_do_not_renew_a_wait() {
     let mut harness = start_read(&[list_deniers(3), list_full_holders(1, Trickling)]);
     assert!(harness.run_for(27 * SECOND).has_delivered);
@@ -294,7 +321,9 @@ fn dripping_host_does_not_keep_a_certificate_from_honest_holders() {
 #[test]
 fn output_and_read_of_one_interval_do_not_share_a_denial() {
     for streams in [[StreamId(1), StreamId::OUTPUT], [StreamId::OUTPUT, StreamId(1)]] {
-        let mut harness = start_node(create_config(), &[]);
+        let mut harness = start_node(create_config(), &[list_deniers(1)]);
+        harness.run_for(SECOND);
+        harness.events.push_back(Event::Disconnected(ConnectionId(1)));
         for stream in streams {
             harness.open_read(stream, READ_HEIGHT).run_for(30 * SECOND);
         }
