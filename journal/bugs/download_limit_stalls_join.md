@@ -15,4 +15,5 @@
 - **Tests:** `few_responses_share_a_low_download_limit`, `silent_and_dripping_peers_do_not_hold_the_window_of_a_low_download_limit`
   and `checks/regressions/download_limit_stalls_join.py`.
 - **The script was replaced.** It required a quarter of the limit in `verified_bytes` after 140 s. That figure stands still while
-  elimination collects droplets, so with the fix it ranged from 21 to 483 KB. The script now requires a whole epoch at half of the limit.
+  elimination collects droplets, so with the fix it ranged from 21 to 483 KB. The script now requires a whole epoch at half of the limit:
+  1,375 s. With the fix two runs took 942 and 950 s. Without it, 54 KB were verified when the run was ended at 1,050 s.

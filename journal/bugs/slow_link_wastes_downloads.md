@@ -15,10 +15,10 @@ The time of one epoch of 32 MiB in the simulator, with 30 holders and one seed; 
 | --- | --- | --- | --- | --- |
 | 256 | 1,060 | 1,548 | 1,528 | 1,389 |
 | 128 | 2,128 | 5,338 | 4,840 | 2,926 |
-| 64 | 4,316 | over 20,000 | over 20,000 | 8,456 |
+| 64 | 4,316 | over 20,000 | over 20,000 | 8,639 |
 
 - **Cost:** honest holders that each send under 2 KB/s get few concurrent requests.
-- **Left:** the cap needs whole droplets from three groups. At 64 kbit/s those took 55 minutes.
+- **Left:** the cap needs whole droplets from three groups. At 64 kbit/s those took about 55 minutes.
 - **Not chosen:** a cap from a low rate or from unfinished responses alone. Dripping liars cause both, and would then hold the few
   requests for minutes on a fast link.
 - **Tests:** `rebuild_at_128_kbit_s_verifies_half_of_its_download`. `rebuild_at_64_kbit_s_verifies_a_quarter_of_its_download` is

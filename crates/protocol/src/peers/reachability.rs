@@ -43,6 +43,10 @@ pub(super) struct Reachability {
     record: Option<PeerRecord>,
     /// The local addresses of this host's routes to the seeds. They apply if peers may observe only a proxy.
     pub source_ips: Vec<IpAddr>,
+    /// An observed address that peers could not dial, and that may thus belong to their proxy.
+    failed_ip: Option<IpAddr>,
+    /// The peer that was last asked to dial `failed_ip` again.
+    retest_peer: Option<ConnectionId>,
     /// Whether the record may be out of date.
     pub is_update_due: bool,
     /// Whether the connected peers lack the current record.
@@ -74,6 +78,8 @@ impl Reachability {
             is_advertising_forced: config.advertise.is_some(),
             record: None,
             source_ips: Vec::new(),
+            failed_ip: None,
+            retest_peer: None,
             is_update_due: true,
             is_broadcast_due: false,
             is_dialable: config.listen.is_none().then_some(false),
@@ -89,7 +95,9 @@ impl Reachability {
 
     /// The record to give to peers.
     pub(super) fn get_record(&self) -> Option<&PeerRecord> {
-        self.record.as_ref().filter(|_| self.is_advertising_forced || self.is_dialable != Some(false))
+        self.record.as_ref().filter(|_| {
+            self.is_advertising_forced || self.is_dialable != Some(false) || self.has_substitute_address()
+        })
     }
 
     /// Like [`Self::get_record`], for the peer at `ip`, which must not learn an address of a narrower scope.
@@ -115,9 +123,24 @@ impl Reachability {
         })
     }
 
-    /// Whether the record has the address of a local interface, which a peer behind a proxy does not observe.
-    fn has_source_address(&self) -> bool {
-        self.fixed_address.is_none()
+    /// Returns `observed_ip`, or a public source address once the dial-backs to `observed_ip` have failed.
+    fn replace_failed_ip(&mut self, observed_ip: IpAddr) -> IpAddr {
+        let is_public = |ip| Scope::from_ip(ip) == Some(Scope::Public);
+        let is_substitute = |ip: &IpAddr| is_public(*ip) && ip.is_ipv4() == observed_ip.is_ipv4();
+        let source_ip = (self.source_ips.iter().copied().find(is_substitute))
+            .filter(|_| is_public(observed_ip) && !self.source_ips.contains(&observed_ip));
+        let Some(source_ip) = source_ip else { return observed_ip };
+        if self.is_dialable == Some(false)
+            && self.get_address().is_some_and(|address| address.ip() == observed_ip)
+        {
+            self.failed_ip = Some(observed_ip);
+        }
+        if self.failed_ip == Some(observed_ip) { source_ip } else { observed_ip }
+    }
+
+    /// Whether the record has a source address instead of `failed_ip`.
+    fn has_substitute_address(&self) -> bool {
+        self.failed_ip.is_some()
             && self.get_address().is_some_and(|address| self.source_ips.contains(&address.ip()))
     }
 
@@ -126,6 +149,13 @@ impl Reachability {
     pub(super) fn get_reported_dialability(&self) -> Option<bool> {
         let is_port_untested = self.unconfirmed_port.is_some() && !self.dial_back_peers.is_empty();
         self.is_dialable.filter(|&is_dialable| !(is_dialable && is_port_untested))
+    }
+
+    /// Whether a dial-back from the peer of `connection` tests `failed_ip`, whose port may have opened since.
+    fn is_failed_ip_retested(&self, connection: &Connection) -> bool {
+        self.has_substitute_address()
+            && self.is_dialable == Some(false)
+            && connection.observed_ip == self.failed_ip
     }
 
     /// Like `is_dialable`, but already false once a second dial-back has been due with no inbound connection.
@@ -144,7 +174,10 @@ impl Reachability {
     /// the hello that would name the dialed address, so that is inferred from `existing`.
     pub(super) fn note_second_connection(&mut self, now: Duration, id: ConnectionId, existing: &Connection) {
         self.unconfirmed_port.take_if(|_| self.dial_back_peers.contains(&id));
-        if self.is_record_observed(existing) || self.is_in_record_network(existing) {
+        // A peer that does not observe a substitute address may have dialed `failed_ip`.
+        if self.is_record_observed(existing)
+            || self.is_in_record_network(existing) && !self.has_substitute_address()
+        {
             self.note_inbound(now);
         }
     }
@@ -180,6 +213,10 @@ impl Reachability {
     }
 
     pub(super) fn handle_dial_back_result(&mut self, id: ConnectionId, is_reached: bool) {
+        // A second connection does not show this, since that peer may also dial the substitute address.
+        if self.retest_peer.take_if(|peer| *peer == id).is_some() && is_reached {
+            (self.failed_ip, self.is_update_due) = (None, true);
+        }
         if !self.dial_back_peers.remove(&id) {
             return;
         }
@@ -199,6 +236,7 @@ impl Reachability {
     fn record_failure(&mut self) {
         self.failure_count += 1;
         if self.failure_count >= FAILED_DIAL_BACK_LIMIT && self.is_dialable.replace(false) != Some(false) {
+            self.is_update_due = true;
             let cause = match self.get_address() {
                 Some(address) => format!("peers cannot dial this node at {address}"),
                 None => "no peer observes an address on which this node listens".to_owned(),
@@ -233,8 +271,12 @@ impl Peering {
     pub(super) fn update_own_record(&mut self, now: Now, actions: &mut Actions) {
         self.reachability.is_update_due = false;
         let Some(listen) = self.config.listen else { return };
-        let observed_address = || Some(SocketAddr::new(self.elect_observed_ip(listen)?, listen.port()));
-        let Some(address) = self.reachability.fixed_address.or_else(observed_address) else { return };
+        let fixed_address = self.reachability.fixed_address;
+        let observed_address = || {
+            let observed_ip = self.elect_observed_ip(listen)?;
+            Some(SocketAddr::new(self.reachability.replace_failed_ip(observed_ip), listen.port()))
+        };
+        let Some(address) = fixed_address.or_else(observed_address) else { return };
         let state = &mut self.reachability;
         let previous = state.record.as_ref().map(|record| (record.address, record.slice, record.sequence));
         if previous.is_none_or(|previous| (previous.0, previous.1) != (address, self.slice)) {
@@ -242,7 +284,10 @@ impl Peering {
             state.record = Some(PeerRecord::sign(&self.config.signing_key, address, self.slice, sequence));
             state.is_broadcast_due = true;
         }
-        if previous.is_none_or(|previous| previous.0 != address) {
+        // A substitute address counts as undialable until a peer connects to it.
+        let is_substituted =
+            state.has_substitute_address() && previous.map(|previous| previous.0.ip()) == state.failed_ip;
+        if previous.is_none_or(|previous| previous.0 != address) && !is_substituted {
             state.is_dialable = None;
             state.restart_dial_backs(now.monotonic);
             let mut inbound = self.connections.iter().filter(|(_, connection)| !connection.info.is_outbound);
@@ -277,7 +322,8 @@ impl Peering {
         });
         let observers = (self.connections.iter_joined())
             .filter(|(_, connection)| {
-                (connection.info.is_outbound || asks_inbound) && state.is_record_observed(connection)
+                (connection.info.is_outbound || asks_inbound)
+                    && (state.is_record_observed(connection) || state.is_failed_ip_retested(connection))
             })
             .map(|(id, connection)| (connection.info.subnet, id));
         let is_ip_confirmed =
@@ -288,11 +334,13 @@ impl Peering {
             send_message(actions, id, PeeringMessage::DialBack(address.port()));
             state.dial_back_peers.retain(|id| self.connections.get(*id).is_some());
             state.dial_back_peers.insert(id);
+            if self.connections.get(id).is_some_and(|connection| state.is_failed_ip_retested(connection)) {
+                state.retest_peer = Some(id);
+            }
             if let Some(port) = &mut state.unconfirmed_port {
                 port.retry_at = now + REACHABILITY_CHECK_INTERVAL + MIN_DIAL_BACK_INTERVAL;
             }
         } else if !is_ip_confirmed
-            && !state.has_source_address()
             && outbound.any(|(_, connection)| {
                 state.record.is_none()
                     || (state.is_in_record_network(connection) && !is_behind_proxy(connection))
@@ -363,17 +411,7 @@ impl Peering {
             let mut source_ips = self.reachability.source_ips.iter().copied();
             source_ips.find(|ip| is_accepted(ip) && Scope::from_ip(*ip) == scope)
         };
-        // A proxy may have a public address too, so one subnet does not overrule a public address of this host.
-        let source_ips = &self.reachability.source_ips;
-        let elected_ip = elected.map(|(ip, voters)| {
-            let is_public = |ip| Scope::from_ip(ip) == Some(Scope::Public);
-            let is_doubtful = voters.len() == 1 && is_public(ip) && !source_ips.contains(&ip);
-            let is_preferred = |source_ip: &IpAddr| {
-                is_doubtful && is_public(*source_ip) && source_ip.is_ipv4() == ip.is_ipv4()
-            };
-            source_ips.iter().copied().find(is_preferred).unwrap_or(ip)
-        });
-        elected_ip.or(current_ip).or_else(find_source_ip)
+        elected.map(|(ip, _)| ip).or(current_ip).or_else(find_source_ip)
     }
 }
 

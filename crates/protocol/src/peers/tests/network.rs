@@ -19,6 +19,8 @@ type Rewrite = Box<dyn FnMut(&mut PeeringMessage)>;
 pub(super) struct Node {
     pub peering: Peering,
     pub address: SocketAddr,
+    /// The local address behind a NAT, which peers do not observe.
+    pub internal_address: Option<SocketAddr>,
     pub seeds: Vec<SocketAddr>,
     pub peers: BTreeMap<ConnectionId, PeerInfo>,
     /// Packets between different partitions are lost without notice.
@@ -100,6 +102,7 @@ impl Network {
             peers: BTreeMap::new(),
             partition: 0,
             accepts_inbound: true,
+            internal_address: None,
             rewrite: None,
             saved_book: Vec::new(),
             dialed: Vec::new(),
@@ -185,7 +188,7 @@ impl Network {
         let node = &mut self.nodes[index];
         match action {
             Action::ResolveSeeds => node.peering.handle_seeds(SeedResolution {
-                source_ips: vec![node.address.ip()],
+                source_ips: vec![node.internal_address.unwrap_or(node.address).ip()],
                 ..node.seeds.clone().into()
             }),
             Action::Run(Job::SaveAddressBook(bytes)) => node.saved_book = bytes,

@@ -175,6 +175,14 @@ fn nodes_advertise_their_source_address_if_the_proxy_of_their_seed_has_a_public_
         }));
         for index in 1..=3 {
             add_node(&mut network, listen_on_wildcard);
+            // The seed's dial-backs go to its proxy, and fail. Node 3 asks the two others, which outvote the seed.
+            network.nodes[index].rewrite = Some(Box::new(move |message| {
+                if let PeeringMessage::DialBack(port) = message
+                    && index < 3
+                {
+                    *port += 1;
+                }
+            }));
             network.run_for_s(100);
             let status = get_status(&network, index);
             assert_eq!(
@@ -182,6 +190,31 @@ fn nodes_advertise_their_source_address_if_the_proxy_of_their_seed_has_a_public_
                 (index, Some(create_address(index)))
             );
         }
+    }
+}
+
+#[test]
+fn node_behind_nat_with_a_public_internal_address_advertises_the_observed_one() {
+    for closed_time_s in [0, 600] {
+        let mut network = create_network(1);
+        let index = add_node(&mut network, listen_on_wildcard);
+        network.nodes[index].internal_address = Some(create_address(1000));
+        if closed_time_s > 0 {
+            network.nodes[index].accepts_inbound = false;
+            network.run_for_s(closed_time_s);
+            let status = get_status(&network, index);
+            assert_eq!(
+                (status.is_dialable, status.advertised_address),
+                (Some(false), Some(create_address(1000)))
+            );
+            network.nodes[index].accepts_inbound = true;
+        }
+        network.run_for_s(30 + closed_time_s);
+        let status = get_status(&network, index);
+        assert_eq!(
+            (status.is_dialable, status.advertised_address),
+            (Some(true), Some(create_address(index)))
+        );
     }
 }
 
