@@ -9,7 +9,7 @@ started, and so no alarm or repair.
 an audit needs it.
 
 **Cost.** Such a consumer may fetch its epoch again. A paused `--output` keeps its next epoch, so it still delays audits if
-the decode budget is under two epochs.
+the decode budget is under two epochs. Releasing that epoch too, and fetching it again, is left to try.
 
 **Tests.** `a_consumer_that_has_stopped_reading_stops_no_audit`; `checks/regressions/audits_beside_stuck_stream.py`.
 `paused_output_stops_no_audit_with_memory_for_one_epoch` is an expected failure.

@@ -13,8 +13,8 @@ rest is too few for its selection, it fetches one epoch at a time, after the sli
 postpones retention until that output has caught up.
 
 **Not fixed.** In a network with too few droplets for a rebuild, a joiner still stores history raw until the disk is full, as in
-the previous release. It can get its slices in no other way, and deletes nothing without a proof. Stopping at the reserve would
-stall every join that fits on the disk only without the reserve. `a_joiner_without_enough_droplets_keeps_its_disk_reserve` is an expected
+the previous release. It can get its slices in no other way, and deletes nothing without a proof. Stopping at the reserve is left to
+try. It would stall every join that fits on the disk only without the reserve. `a_joiner_without_enough_droplets_keeps_its_disk_reserve` is an expected
 failure.
 
 **Tests.** `retention_leaves_the_disk_space_that_the_output_needs`,

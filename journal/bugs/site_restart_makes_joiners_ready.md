@@ -6,8 +6,6 @@
 - **Cause:** the votes of the raw holders were in memory only.
 - **Fix:** until the join ends, each seed that has not announced votes as a raw holder of the unproven epochs whose slice the node has
   copied. That only delays readiness, and fetches nothing. A seed also votes if it has connected inbound.
-- **Cost:** such a node is ready 120 s later if its unreached seeds outnumber the holders that it has dialed.
-- **Limit:** the rule is still a majority. Joiners that take their predecessors' `--slice-id` and outnumber the raw holders can be ready
-  without the raw epochs, and fetch them afterwards. Their announcements look like those of nodes that have pruned.
-- **Tests:** `a_restarted_slice_joiner_waits_for_unreached_seeds_that_outnumber_its_holders`;
+- **Cost:** such a node is ready 120 s later if its unreached seeds have [enough votes](minority_raw_holders_not_awaited.md).
+- **Tests:** `a_restarted_slice_joiner_waits_for_unreached_seeds_that_are_over_a_third_of_its_holders`;
   `checks/regressions/site_restart_makes_joiners_ready.py`.

@@ -24,6 +24,8 @@ It was rejected because it gives up the 1.5% in ordinary use:
   audited. A shrinking network would therefore fill its disks where it now repairs within the 1.5%.
 - With 14 TB it protects nothing. The adversary picks the 40%, so over 40% of the nodes must keep each epoch: 5.6 TB a node.
 
+A reviewing model holds that the data should win here too, within the disk space. The patch is that fix, at these costs.
+
 ## Attempt 2: repair at once
 
 Repair droplets fit in the 1.5%, and 78 nodes with them have 1,170 droplets for 1,024 symbols. The script's network was made to audit

@@ -8,6 +8,7 @@ use rangemap::RangeSet;
 use crate::address::Subnet;
 use crate::fetch::Peer;
 use crate::state::context::Context;
+use crate::sync::raw_budget::has_too_few_holders;
 use crate::wire::ids::PeerKey;
 use crate::wire::message::Announcement;
 
@@ -43,13 +44,16 @@ impl FormerOffers {
     }
 
     /// Forgets every offer of an epoch that one of the peers has pruned since. The others have likely done so too.
+    /// Where the known peers are too few to save it, that peer withdraws only its own offer.
     pub(super) fn remove_pruned_epochs(&mut self, context: &Context) {
         for (_, peer) in context.peers.iter().filter(|(_, peer)| peer.announcement != Announcement::default())
         {
             let Some((_, mut pruned_epochs)) = self.peers.get(&peer.info.key).cloned() else { continue };
             collect_raw_epochs(context, peer).into_iter().for_each(|epochs| pruned_epochs.remove(epochs));
             for pruned in pruned_epochs {
-                self.peers.values_mut().for_each(|(_, epochs)| epochs.remove(pruned.clone()));
+                let may_be_saved = !has_too_few_holders(context, pruned.start);
+                let offers = self.peers.iter_mut().filter(|(key, _)| may_be_saved || **key == peer.info.key);
+                offers.for_each(|(_, (_, epochs))| epochs.remove(pruned.clone()));
             }
         }
         self.peers.retain(|_, (_, epochs)| !epochs.is_empty());

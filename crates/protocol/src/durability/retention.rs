@@ -29,6 +29,10 @@ const DISCOVERY_DELAY: Duration = Duration::from_secs(1);
 const MAX_COUNTED_RUN_COUNT: usize = 16;
 /// Readiness stops waiting for offered epochs once no body of them has arrived for this long.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(120);
+/// Over one in this many holders must keep an epoch raw for a joiner to wait for it.
+const MAJORITY_DIVISOR: i64 = 2;
+/// The same for a copied slice in a network that is too small to save. A third of liars still cannot cause a wait.
+const SMALL_NETWORK_DIVISOR: i64 = 3;
 
 type Offers = BTreeMap<Subnet, RangeSet<u64>>;
 
@@ -173,21 +177,15 @@ impl Retention {
         (self.unsaved_epochs, self.majority_epochs, self.awaited_epochs) = Default::default();
     }
 
-    /// Until the join ends, each seed that has not announced is assumed to keep raw the epochs whose slice this node has
-    /// copied. A joiner that restarts before its raw holders may else meet only other joiners.
-    fn assume_seed_offers(
-        &self,
-        context: &Context,
-        unproven_epochs: &RangeSet<u64>,
-    ) -> Vec<(Subnet, RangeSet<u64>)> {
+    /// Those of `unproven_epochs` whose slice the node has copied, until its join ends.
+    fn find_copied_epochs(&self, context: &Context, unproven_epochs: &RangeSet<u64>) -> RangeSet<u64> {
+        if self.has_joined {
+            return RangeSet::new();
+        }
         let inventory = context.local.get_inventory();
         let mut copied_epochs = &(unproven_epochs & &inventory.slice_epochs) & &inventory.manifest_epochs;
         inventory.verified_epochs.iter().for_each(|epochs| copied_epochs.remove(epochs.clone()));
-        if self.has_joined || copied_epochs.is_empty() {
-            return Vec::new();
-        }
-        let seeds = context.peering.list_unannounced_seeds().into_iter();
-        seeds.map(|address| (Subnet::from_ip(address.ip()), copied_epochs.clone())).collect()
+        copied_epochs
     }
 
     /// Selects every offered epoch that most holders keep raw, or for which the whole network has too few holders.
@@ -208,7 +206,12 @@ impl Retention {
             .iter()
             .flat_map(|(_, peer)| local.iter_contained_epochs(&peer.announcement.raw_heights));
         let offered_epochs = &RangeSet::from_iter(offered_epochs.chain(former_epochs)) & unproven_epochs;
-        let seed_offers = self.assume_seed_offers(context, unproven_epochs);
+        let copied_epochs = self.find_copied_epochs(context, unproven_epochs);
+        // A joiner that restarts before its raw holders may meet only other joiners.
+        let seeds = (!copied_epochs.is_empty()).then(|| context.peering.list_unannounced_seeds());
+        let seed_offers = Vec::from_iter(
+            seeds.into_iter().flatten().map(|address| (Subnet::from_ip(address.ip()), copied_epochs.clone())),
+        );
         if offered_epochs.is_empty() && seed_offers.is_empty() {
             return self.clear_selection();
         }
@@ -217,10 +220,12 @@ impl Retention {
         let is_chosen = |peer: &Peer| peer.info.is_outbound || context.peering.is_seed(peer.info.key);
         let is_witness = |peer: &Peer| !peer.info.is_introduced && (is_chosen(peer) || !has_outbound_peer);
         let (dialed_epochs, shared_epochs) =
-            find_majority_epochs(context, self.former_offers.iter_offers(), is_witness);
+            find_majority_epochs(context, MAJORITY_DIVISOR, self.former_offers.iter_offers(), is_witness);
         // One subnet may just have answered first, or be the only holder that this node has dialed.
         let (connected_epochs, _) =
-            find_majority_epochs(context, self.former_offers.iter_offers(), |peer| !peer.info.is_introduced);
+            find_majority_epochs(context, MAJORITY_DIVISOR, self.former_offers.iter_offers(), |peer| {
+                !peer.info.is_introduced
+            });
         let mut single_epochs = &(&dialed_epochs & &connected_epochs) & &offered_epochs;
         // Nor does it count while the claims would save the epoch.
         let max_holder_count = context.config.max_holders_per_subnet;
@@ -241,9 +246,19 @@ impl Retention {
                 .is_some_and(|ended_at| context.get_time() >= ended_at + DISCOVERY_DELAY);
         self.majority_epochs =
             if has_seen_network { self.awaited_epochs.clone() } else { &shared_epochs & &offered_epochs };
-        if let Some((_, copied_epochs)) = seed_offers.first() {
+        if let Some(epochs) = copied_epochs.first() {
+            // Other joiners hold such slices without the bodies, and not because they have pruned.
+            let is_small = has_too_few_holders(context, epochs.start);
+            let divisor = if is_small { SMALL_NETWORK_DIVISOR } else { MAJORITY_DIVISOR };
             let offers = self.former_offers.iter_offers().chain(&seed_offers);
-            self.awaited_epochs.extend(&find_majority_epochs(context, offers, is_witness).0 & copied_epochs);
+            let (dialed_epochs, shared_epochs) = find_majority_epochs(context, divisor, offers, is_witness);
+            // One subnet may just have answered first.
+            let raw_epochs = if seed_offers.is_empty() { shared_epochs } else { dialed_epochs };
+            let raw_epochs = &raw_epochs & &copied_epochs;
+            if seed_offers.is_empty() {
+                self.former_offers.record_offers(context, &(&self.awaited_epochs | &raw_epochs), is_chosen);
+            }
+            self.awaited_epochs.extend(raw_epochs);
         }
         let trusted_epochs = offers.values().flat_map(|heights| local.iter_contained_epochs(heights));
         let offered_epochs = &RangeSet::from_iter(trusted_epochs) & unproven_epochs;
@@ -330,10 +345,11 @@ impl Retention {
     }
 }
 
-/// The epochs that most of the subnets that hold them keep raw, and those of them that several subnets do.
+/// The epochs that over one in `divisor` of the subnets that hold them keep raw, and those of them that several do.
 /// `absent_offers` count besides those of the connected witnesses.
 fn find_majority_epochs<'a>(
     context: &Context,
+    divisor: i64,
     absent_offers: impl Iterator<Item = &'a (Subnet, RangeSet<u64>)>,
     is_witness: impl Fn(&Peer) -> bool,
 ) -> (RangeSet<u64>, RangeSet<u64>) {
@@ -353,7 +369,8 @@ fn find_majority_epochs<'a>(
         raw_epochs.extend(epochs.iter().cloned());
         held_epochs.extend(epochs.iter().cloned());
     }
-    let votes = holdings.values().flat_map(|(raw_epochs, held_epochs)| [(raw_epochs, 2), (held_epochs, -1)]);
+    let votes =
+        holdings.values().flat_map(|(raw_epochs, held_epochs)| [(raw_epochs, divisor), (held_epochs, -1)]);
     let majority_epochs =
         select_epochs(&sum_overlaps(votes, local.get_epoch_count()), |&margin: &i64| margin > 0);
     let raw_counts =

@@ -1,5 +1,8 @@
 //! How long a joiner waits for raw holders that have disconnected.
 
+use std::ops::Range;
+use std::time::Duration;
+
 use cistern_protocol::peers::SeedResolution;
 use cistern_protocol::*;
 
@@ -7,22 +10,27 @@ use super::network::Behavior::*;
 use super::network::*;
 use crate::common::{create_stored_state, receive_announcement};
 
-/// Returns a node that has its slice and waits for the bodies of 3 raw holders, and the connections of those.
-fn create_waiting_joiner() -> (Network, Vec<ConnectionId>) {
-    let mut network = Network::new(1, create_inventory(0..0));
-    network.answers_pings = true;
-    let connections = Vec::from_iter((0..3).map(|slice| network.add_peer(slice, Silent, None, true, true)));
-    network.add_holders(3..5, Honest).edit_announcements(|announcement| {
+fn announce_tip(network: &mut Network) {
+    network.edit_announcements(|announcement| {
         (announcement.tip, announcement.clock_unix_ms) =
             (create_stored_state(2, Inventory::default()).tip, 1);
     });
+}
+
+/// Returns a node that has its slice and waits for the bodies of 4 raw holders, and the connections of those. It also
+/// knows the addresses of holders of `known_slices`.
+fn create_waiting_joiner(known_slices: Range<u8>) -> (Network, Vec<ConnectionId>) {
+    let mut network = Network::new(1, create_inventory(0..0));
+    network.answers_pings = true;
+    let connections = Vec::from_iter((6..10).map(|slice| network.add_peer(slice, Silent, None, true, true)));
+    announce_tip(network.add_holders(3..5, Honest).add_records(known_slices));
     assert!(!network.run_for(5).get_status().ready);
     (network, connections)
 }
 
 #[test]
 fn a_joiner_waits_for_disconnected_raw_holders_until_the_timeout() {
-    let (mut network, connections) = create_waiting_joiner();
+    let (mut network, connections) = create_waiting_joiner(0..0);
     network.events.extend(connections.into_iter().map(Event::Disconnected));
     let reason = network.run_for(110).get_status().not_ready_reason;
     assert!(reason.as_ref().is_some_and(|reason| reason.contains("1 unsaved epochs")), "{reason:?}");
@@ -31,31 +39,64 @@ fn a_joiner_waits_for_disconnected_raw_holders_until_the_timeout() {
 
 #[test]
 fn a_joiner_waits_for_no_disconnected_raw_holder_once_another_has_pruned() {
-    let (mut network, connections) = create_waiting_joiner();
-    network.events.extend(connections[1..].iter().copied().map(Event::Disconnected));
-    let tip = create_stored_state(2, Inventory::default()).tip;
-    let announcement =
-        Announcement { tip, slice_epochs: create_set(0..1), clock_unix_ms: 5000, ..Announcement::default() };
-    network.events.push(receive_announcement(1, announcement));
-    assert_eq!(network.run_for(2).get_status().not_ready_reason, None);
+    // With 3 further addresses the network may have saved the epoch. Without them the peer has lied.
+    for (known_slices, is_ready_expected) in [(10..13, true), (0..0, false)] {
+        let (mut network, connections) = create_waiting_joiner(known_slices);
+        let connection = network.add_peer(5, Silent, None, true, true);
+        network.run_for(1).events.extend(connections.into_iter().map(Event::Disconnected));
+        let tip = create_stored_state(2, Inventory::default()).tip;
+        let announcement = Announcement {
+            tip,
+            slice: 5,
+            slice_epochs: create_set(0..1),
+            clock_unix_ms: 6000,
+            ..Announcement::default()
+        };
+        network.events.push(receive_announcement(connection.0 as u8, announcement));
+        assert_eq!(network.run_for(2).get_status().ready, is_ready_expected);
+    }
+}
+
+/// Returns a node that has copied its slice, and has dialed 2 other joiners.
+fn create_slice_joiner(verified_epochs: Range<u64>) -> Network {
+    let (manifest_epochs, verified_epochs) = (create_set(0..1), create_set(verified_epochs));
+    let mut network =
+        Network::new(1, Inventory { manifest_epochs, verified_epochs, ..create_inventory(0..0) });
+    (network.answers_pings, network.dial_failure) = (true, Some(DialFailure::Rejected));
+    announce_tip(network.add_holders(0..2, Honest));
+    network
 }
 
 #[test]
-fn a_restarted_slice_joiner_waits_for_unreached_seeds_that_outnumber_its_holders() {
+fn a_restarted_slice_joiner_waits_for_unreached_seeds_that_are_over_a_third_of_its_holders() {
     for (seed_count, verified_epochs, is_wait_expected) in
-        [(3, 0..0, true), (2, 0..0, false), (3, 0..1, false)]
+        [(2, 0..0, true), (1, 0..0, false), (3, 0..1, false)]
     {
-        let (manifest_epochs, verified_epochs) = (create_set(0..1), create_set(verified_epochs));
-        let mut network =
-            Network::new(1, Inventory { manifest_epochs, verified_epochs, ..create_inventory(0..0) });
-        (network.answers_pings, network.dial_failure) = (true, Some(DialFailure::Rejected));
+        let mut network = create_slice_joiner(verified_epochs);
         let addresses = Vec::from_iter((0..seed_count).map(|index| ([127, 3, index, 1], 1000).into()));
         network.events.push(Event::SeedsResolved(SeedResolution { addresses, ..SeedResolution::default() }));
-        network.add_holders(0..2, Honest).edit_announcements(|announcement| {
-            (announcement.tip, announcement.clock_unix_ms) =
-                (create_stored_state(2, Inventory::default()).tip, 1);
-        });
         assert_eq!(network.run_for(110).get_status().ready, !is_wait_expected, "{seed_count}");
         assert_eq!(network.run_for(15).get_status().not_ready_reason, None);
     }
+}
+
+#[test]
+fn a_slice_joiner_of_a_small_network_waits_for_raw_holders_that_are_no_majority() {
+    let mut network = create_slice_joiner(0..0);
+    announce_tip(network.add_holders(2..3, Honest).add_raw_holders(3..5, Late(Duration::from_secs(5))));
+    assert!(!network.run_for(4).get_status().ready);
+    let status = network.run_for(30).get_status();
+    assert_eq!((status.ready, status.unsaved_epoch_count), (true, 1));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a joiner does not wait for raw holders that are a third or fewer")]
+fn a_slice_joiner_waits_for_a_sole_raw_holder() {
+    let mut network = create_slice_joiner(0..0);
+    announce_tip(network.add_raw_holders(2..3, Late(Duration::from_secs(10))));
+    let status = network.run_for(8).get_status();
+    assert!(
+        !status.ready || status.unsaved_epoch_count == 1,
+        "known issue: a joiner does not wait for raw holders that are a third or fewer"
+    );
 }
