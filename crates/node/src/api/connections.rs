@@ -3,7 +3,7 @@
 
 use std::convert::Infallible;
 use std::future::poll_fn;
-use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Poll;
@@ -26,8 +26,8 @@ use tokio::time::{sleep, timeout};
 use super::BUFFER_BYTES;
 use super::error::ApiError;
 use super::socket::{HalfClosableSocket, drain_socket, read_send_stall_time};
-use super::upload_buffer::{UploadBudget, UploadBuffer};
-use crate::transport::receive_buffer::{apply_buffer_size, prepare_buffer};
+use super::upload_buffer::{RETENTION_TIME, UploadBudget, UploadBuffer, UploadGuard};
+use crate::transport::receive_buffer::prepare_buffer;
 
 const MAX_CONNECTION_COUNT: usize = 320;
 /// Connections take at most one in this many of the process's file descriptors.
@@ -53,7 +53,7 @@ pub(super) struct Connection {
     descriptor: RawFd,
     /// Shared by all connections.
     reader_slots: Arc<Semaphore>,
-    upload_budget: UploadBudget,
+    upload_buffer: Arc<Mutex<UploadBuffer>>,
 }
 
 struct Activity {
@@ -95,18 +95,30 @@ impl Connection {
     }
 
     /// For the handler of a request, while it receives the body.
+    pub(super) fn start_upload(&self) -> UploadGuard<'_> {
+        UploadGuard::new(&self.upload_buffer, self.borrow_socket())
+    }
+
+    async fn release_upload_buffer(&self) -> Infallible {
+        loop {
+            sleep(RETENTION_TIME / 10).await;
+            self.upload_buffer.lock().release_expired_grant(self.borrow_socket(), Instant::now());
+        }
+    }
+
     #[expect(
         unsafe_code,
         reason = "the server owns the socket, and a duplicate would take another descriptor"
     )]
-    pub(super) fn start_upload(&self) -> UploadBuffer<'_> {
-        // SAFETY: `serve_connection` closes the socket only after it has dropped the future of the handler.
-        self.upload_budget.start_upload(unsafe { BorrowedFd::borrow_raw(self.descriptor) })
+    fn borrow_socket(&self) -> BorrowedFd<'_> {
+        // SAFETY: `serve_connection` closes the socket only after it has dropped the futures that call this.
+        unsafe { BorrowedFd::borrow_raw(self.descriptor) }
     }
+}
 
+impl Activity {
     fn get_inactive_time(&self) -> Duration {
-        let activity = self.activity.lock();
-        if activity.guard_count == 0 { activity.last_active_at.elapsed() } else { Duration::ZERO }
+        if self.guard_count == 0 { self.last_active_at.elapsed() } else { Duration::ZERO }
     }
 }
 
@@ -130,7 +142,7 @@ pub(super) async fn serve_connections(
     let upload_budget = UploadBudget::new(memory_limit_bytes, max_count);
     prepare_buffer(&listener);
     let mut tasks = JoinSet::new();
-    let mut connections: Vec<(Connection, AbortHandle)> = Vec::new();
+    let mut connections: Vec<(Arc<Mutex<Activity>>, AbortHandle)> = Vec::new();
     loop {
         let stream = match listener.accept().await {
             Ok((stream, _)) => stream,
@@ -144,7 +156,7 @@ pub(super) async fn serve_connections(
         connections.retain(|(_, task)| !task.is_finished());
         while tasks.len() >= max_count {
             let candidates =
-                connections.iter().map(|(connection, task)| (connection.get_inactive_time(), task));
+                connections.iter().map(|(activity, task)| (activity.lock().get_inactive_time(), task));
             if let Some((inactive_time, task)) = candidates.max_by_key(|(time, _)| *time)
                 && inactive_time >= MIN_INACTIVE_TIME
             {
@@ -154,13 +166,12 @@ pub(super) async fn serve_connections(
         }
         let activity = Arc::new(Mutex::new(Activity { last_active_at: Instant::now(), guard_count: 0 }));
         let connection = Connection {
-            activity,
+            activity: activity.clone(),
             descriptor: stream.as_raw_fd(),
             reader_slots: reader_slots.clone(),
-            upload_budget: upload_budget.clone(),
+            upload_buffer: Arc::new(Mutex::new(upload_budget.create_buffer())),
         };
-        connections
-            .push((connection.clone(), tasks.spawn(serve_connection(stream, connection, router.clone()))));
+        connections.push((activity, tasks.spawn(serve_connection(stream, connection, router.clone()))));
     }
 }
 
@@ -172,7 +183,8 @@ async fn serve_connection(mut stream: TcpStream, connection: Connection, router:
     if let Err(error) = SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES) {
         tracing::debug!(%error, "cannot set TCP_NOTSENT_LOWAT on an API connection");
     }
-    apply_buffer_size(&stream, connection.upload_budget.idle_bytes);
+    connection.upload_buffer.lock().apply_size(stream.as_fd());
+    let timer_connection = connection.clone();
     let router = TowerToHyperService::new(router);
     let is_end_deferred = Arc::new(AtomicBool::new(false));
     let socket = HalfClosableSocket { stream: &mut stream, is_end_deferred: is_end_deferred.clone() };
@@ -192,7 +204,11 @@ async fn serve_connection(mut stream: TcpStream, connection: Connection, router:
     });
     let mut builder = http1::Builder::new();
     builder.timer(TokioTimer::new()).header_read_timeout(HEADER_READ_TIMEOUT).max_buf_size(BUFFER_BYTES);
-    if let Err(error) = builder.serve_connection(TokioIo::new(socket), service).await {
+    let result = tokio::select! {
+        result = builder.serve_connection(TokioIo::new(socket), service) => result,
+        never = timer_connection.release_upload_buffer() => match never {},
+    };
+    if let Err(error) = result {
         tracing::debug!(%error, "an API connection failed");
     }
     drain_socket(stream).await;

@@ -22,6 +22,7 @@ struct OutputFixture {
     from_height: Option<u64>,
     end_height: u64,
     requires_whole_scan: bool,
+    startup_scrub_time: std::time::Duration,
     _directory: TempDir,
 }
 
@@ -36,6 +37,7 @@ impl OutputFixture {
             from_height: None,
             end_height: u64::MAX,
             requires_whole_scan: false,
+            startup_scrub_time: std::time::Duration::MAX,
             _directory: directory,
         }
     }
@@ -83,7 +85,7 @@ impl OutputFixture {
         let (mut sink, needs) =
             open_output(&config, self.end_height, &self.chain.genesis, &self.harness.store)
                 .map_err(|error| error.to_string())?;
-        sink.set_startup_scrub_time(std::time::Duration::MAX);
+        sink.set_startup_scrub_time(self.startup_scrub_time);
         if self.requires_whole_scan {
             sink.require_whole_scan();
         }
@@ -337,12 +339,13 @@ fn start_repairs_decay_that_changes_no_file_time() {
 #[test]
 fn running_node_repairs_decay_before_it_appends() {
     let mut fixture = OutputFixture::with_blocks();
+    fixture.complete_file(400).unwrap();
+    // A write to the open file would race with the check of its modification time. The start verifies nothing, so only the
+    // scrub of the running node can find the decay.
+    let offset = fixture.get_offset(5);
+    fixture.apply_decay(|content| content[offset - 7..offset].copy_from_slice(b"decayed"));
+    fixture.startup_scrub_time = std::time::Duration::ZERO;
     fixture.open_file().unwrap();
-    fixture.harness.deliver_blocks(0..400, BlockOrigin::Raw).1.unwrap();
-    let (file, offset) = (File::options().write(true).open(&fixture.path).unwrap(), fixture.get_offset(5));
-    let modification_time = file.metadata().unwrap().modified().unwrap();
-    file.write_all_at(b"decayed", offset as u64 - 7).unwrap();
-    file.set_modified(modification_time).unwrap();
     fixture
         .harness
         .wait_until(|harness| harness.output_needs.as_ref().is_some_and(|needs| needs.heights == (4..5)));
