@@ -391,8 +391,9 @@ impl CertificateSync {
                 let open_heights = source.list_open_heights(context, interval);
                 if open_heights.is_empty() {
                     source.claims.entry(interval).and_modify(|claim| claim.has_raw = false);
-                    // In the tip's interval, the surplus may be of headers that this node lacks.
+                    // In the tip's interval, the surplus of a peer that is ahead may be of headers that this node lacks.
                     if interval >= get_interval(context.local.get_next_height())
+                        && peer.get_next_height() > context.local.get_next_height()
                         && source.claims.get(&interval).is_some_and(|claim| !claim.has_pruned)
                     {
                         source.claims.remove(&interval);

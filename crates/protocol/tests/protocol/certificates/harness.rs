@@ -135,6 +135,16 @@ impl Harness {
     }
 
     pub fn with_config(
+        config: Config,
+        summary: IntervalSummary,
+        has_raw_bodies: bool,
+        peers: &[Vec<ScriptedPeer>],
+    ) -> Self {
+        Self::with_epoch_count(EPOCH_COUNT, config, summary, has_raw_bodies, peers)
+    }
+
+    pub fn with_epoch_count(
+        epoch_count: u64,
         mut config: Config,
         summary: IntervalSummary,
         has_raw_bodies: bool,
@@ -143,8 +153,8 @@ impl Harness {
         let peers = peers.concat();
         config.coding.min_saved_slices = MIN_SAVED_SLICES.into();
         config.peering.idle_outbound_count = 255;
-        let slice_epochs = [0..EPOCH_COUNT; 1].into();
-        let raw_heights = has_raw_bodies.then_some(0..EPOCH_COUNT).into_iter().collect();
+        let slice_epochs = [0..epoch_count; 1].into();
+        let raw_heights = has_raw_bodies.then_some(0..epoch_count).into_iter().collect();
         let inventory = Inventory { slice_epochs, raw_heights, ..Inventory::default() };
         let mut events = VecDeque::from([create_outcome(CertificateOutcome::Changed(vec![(0, summary)]))]);
         events.push_back(Event::SeedsResolved(vec![get_address(1000)].into()));
@@ -169,7 +179,7 @@ impl Harness {
             events.extend(handshake_events);
             events.push_back(receive_announcement(index, announcement));
         }
-        let protocol = create_protocol(config, EPOCH_COUNT, inventory);
+        let protocol = create_protocol(config, epoch_count, inventory);
         Self {
             protocol,
             peers,

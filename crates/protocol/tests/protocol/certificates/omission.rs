@@ -283,6 +283,15 @@ fn empty_response_of_a_holder_that_claims_more_is_no_denial() {
 }
 
 #[test]
+fn empty_response_in_the_interval_of_the_tip_is_no_denial() {
+    let summary = IntervalSummary { raw_heights: HeightMask::from_iter(HELD_HEIGHTS), ..Default::default() };
+    let peers = [list_claimants(1, Empty)];
+    let mut harness = Harness::with_epoch_count(100, create_config(), summary, true, &peers);
+    assert!(!harness.open_read(StreamId(1), READ_HEIGHT).run_for(60 * SECOND).has_delivered);
+    assert!(harness.is_unavailable);
+}
+
+#[test]
 fn read_without_a_peer_waits_only_if_the_node_may_lack_certificates() {
     let seedless_config = Config { has_seeds: false, ..create_config() };
     for (name, config, peers, is_expected) in [
