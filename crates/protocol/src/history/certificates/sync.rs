@@ -114,6 +114,19 @@ impl Source {
     }
 }
 
+/// Whether `claim` exceeds what the node holds. In the tip's interval, the headers that only `peer` has may explain that.
+fn has_surplus(context: &Context, peer: &Peer, interval: u64, claim: &IntervalClaim) -> bool {
+    let (held_weight, next_height) =
+        (context.local.certificates.get_weight(interval), context.local.get_next_height());
+    let lead_count = peer.get_next_height().saturating_sub(next_height);
+    let count_heights = |weight: u32| u64::from(weight / IntervalSummary::HEIGHT_WEIGHT);
+    claim.weight > held_weight
+        && (claim.has_pruned
+            || interval < get_interval(next_height)
+            || lead_count == 0
+            || count_heights(claim.weight) > count_heights(held_weight) + lead_count)
+}
+
 /// A request for certificates that has no verdict yet.
 struct OpenRequest {
     connection: ConnectionId,
@@ -220,11 +233,15 @@ impl CertificateSync {
     /// Removes the claims of `interval` that add nothing to certificates of `held_weight`. A higher weight stays
     /// although the peer has sent nothing, since it may have lost or pruned those certificates.
     pub(super) fn remove_met_claims(&mut self, interval: u64, held_weight: u32) {
-        for Source { claims, denied_heights, .. } in self.sources.values_mut() {
-            if claims
-                .get(&interval)
-                .is_some_and(|claim| !claim.may_add_to(held_weight) && claim.weight <= held_weight)
+        for Source { claims, denied_heights, indexed_heights, .. } in self.sources.values_mut() {
+            if let Some(claim) = claims.get(&interval)
+                && !claim.may_add_to(held_weight)
+                && claim.weight <= held_weight
             {
+                // The certificates of newer blocks can outweigh such a surplus, so only a new index denies it.
+                if !claim.has_raw && !claim.has_pruned && claim.weight < held_weight {
+                    indexed_heights.remove(get_interval_heights(interval));
+                }
                 claims.remove(&interval);
                 denied_heights.remove(&interval);
             }
@@ -391,15 +408,16 @@ impl CertificateSync {
                 let open_heights = source.list_open_heights(context, interval);
                 if open_heights.is_empty() {
                     source.claims.entry(interval).and_modify(|claim| claim.has_raw = false);
-                    // In the tip's interval, the surplus of a peer that is ahead may be of headers that this node lacks.
-                    if interval >= get_interval(context.local.get_next_height())
-                        && peer.get_next_height() > context.local.get_next_height()
-                        && source.claims.get(&interval).is_some_and(|claim| !claim.has_pruned)
+                    let held_weight = context.local.certificates.get_weight(interval);
+                    if source
+                        .claims
+                        .get(&interval)
+                        .is_some_and(|claim| !has_surplus(context, peer, interval, claim))
                     {
                         source.claims.remove(&interval);
                         source.denied_heights.remove(&interval);
                     }
-                    self.remove_met_claims(interval, context.local.certificates.get_weight(interval));
+                    self.remove_met_claims(interval, held_weight);
                     context.requests.polls.schedule_poll(Requester::Certificates);
                     continue;
                 }

@@ -62,6 +62,7 @@ pub struct ScriptedPeer {
     /// Whether its hello lacks `TEMPORARY_PEERS_CAPABILITY`.
     pub is_previous_release: bool,
     pub load: Load,
+    pub tip: Option<Tip>,
     /// A response with shards takes this long, of which the first bytes arrive at once.
     pub shard_latency: Duration,
     /// Its index, in place of its `report`.
@@ -165,6 +166,7 @@ impl Harness {
                 certificate_weight: peer.get_summary().compute_weight(0).into(),
                 clock_unix_ms: 1,
                 load: peer.load,
+                tip: peer.tip,
                 ..Announcement::default()
             };
             let mut handshake_events = list_peer_handshake_events(index, !peer.is_inbound);

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use cistern_code::certificates::{HeightMask, IntervalSummary};
+use cistern_ledger::BlockId;
 use cistern_protocol::peers::{SeedResolution, UnresolvedSeed};
 use cistern_protocol::{
     Announcement, CertificateOutcome, Config, ConnectionId, DialFailure, Event, IntervalReport, Load,
-    Outcome, StreamId,
+    Outcome, StreamId, Tip,
 };
 
 use super::harness::Behavior::*;
@@ -285,10 +286,29 @@ fn empty_response_of_a_holder_that_claims_more_is_no_denial() {
 #[test]
 fn empty_response_in_the_interval_of_the_tip_is_no_denial() {
     let summary = IntervalSummary { raw_heights: HeightMask::from_iter(HELD_HEIGHTS), ..Default::default() };
-    let peers = [list_claimants(1, Empty)];
-    let mut harness = Harness::with_epoch_count(100, create_config(), summary, true, &peers);
-    assert!(!harness.open_read(StreamId(1), READ_HEIGHT).run_for(60 * SECOND).has_delivered);
-    assert!(harness.is_unavailable);
+    // The node has the headers below 100, and the peer claims two further certificates.
+    for (tip_height, is_denial) in [(None, false), (Some(100), false), (Some(101), true)] {
+        let mut peers = list_raw_holders(1, &[1, 2, READ_HEIGHT, 50], Empty);
+        peers[0].tip = tip_height.map(|height| Tip { height, id: BlockId([1; 32]), timestamp_ms: 0 });
+        let mut harness = Harness::with_epoch_count(100, create_config(), summary, true, &[peers]);
+        harness.open_read(StreamId(1), READ_HEIGHT).run_for(60 * SECOND);
+        assert_eq!(
+            (harness.has_delivered, harness.is_unavailable),
+            (is_denial, !is_denial),
+            "{tip_height:?}"
+        );
+    }
+}
+
+#[test]
+fn certificates_of_newer_blocks_do_not_meet_the_claim_of_a_damaged_holder() {
+    let mut harness = start_read(&[list_claimants(1, Empty)]);
+    harness.run_for(10 * SECOND);
+    let heights = [1, 2, 60, 61, 62];
+    let summary = IntervalSummary { raw_heights: HeightMask::from_iter(heights), ..Default::default() };
+    harness.peers[0].report.raw_heights = heights.into_iter().chain([READ_HEIGHT]).collect();
+    harness.events.push_back(create_outcome(CertificateOutcome::Changed(vec![(0, summary)])));
+    assert!(!harness.run_for(60 * SECOND).has_delivered);
 }
 
 #[test]
