@@ -5,9 +5,7 @@
 - **Cause:** after an empty response, the requester dropped every claim of the tip's interval, since its surplus might be of headers
   that it lacked. That made the response a denial.
 - **Fix:** it drops the claim only if the peer is ahead by at least as many headers as it claims further certificates.
-- **Failed attempt:** dropping it whenever the peer is ahead. On a growing chain the holder often is, and the same tester's rebuild
-  omitted 42 certificates in 4 of 4 runs.
+- **Failed attempt:** that alone, since [a growing chain](lost_tip_interval_on_live_chain.md) removed the claim in another way.
 - **Left:** by reading, a holder that has lost no more certificates than it is ahead still denies them. Keeping every claim would
   let an honest peer that is always ahead delay each block without a certificate.
-- **Tests:** `empty_response_in_the_interval_of_the_tip_is_no_denial`, `checks/regressions/lost_tip_interval_is_denied.py` and
-  `lost_tip_interval_on_live_chain.py`.
+- **Tests:** `empty_response_in_the_interval_of_the_tip_is_no_denial`, `checks/regressions/lost_tip_interval_is_denied.py`.

@@ -9,7 +9,6 @@ use rand::seq::IteratorRandom;
 
 use super::Peering;
 use super::entry::{Entry, Source};
-use crate::address::Subnet;
 use crate::wire::event::{Actions, DialFailure};
 use crate::wire::ids::{Now, PeerKey};
 use crate::wire::record::PeerRecord;
@@ -145,18 +144,13 @@ impl Peering {
         seeds
     }
 
-    /// The unreached seeds, and the connected ones that have not announced yet. One that has stands for its subnet.
+    /// The unreached seeds, and the connected ones that have not announced yet.
     pub(crate) fn list_unannounced_seeds(&self) -> Vec<SocketAddr> {
-        let (mut seeds, mut announced_subnets) = (self.list_unreached_seeds(), BTreeSet::new());
-        for (_, connection) in self.connections.iter_joined() {
-            match connection.get_listen_address().filter(|address| self.book.get_seeds().contains(address)) {
-                Some(_) if connection.holdings.is_some() => {
-                    _ = announced_subnets.insert(connection.info.subnet)
-                }
-                address => seeds.extend(address),
-            }
-        }
-        seeds.retain(|address| !announced_subnets.contains(&Subnet::from_ip(address.ip())));
+        let addresses = (self.connections.iter_joined())
+            .filter(|(_, connection)| connection.holdings.is_none())
+            .filter_map(|(_, connection)| connection.get_listen_address());
+        let mut seeds = self.list_unreached_seeds();
+        seeds.extend(addresses.filter(|address| self.book.get_seeds().contains(address)));
         seeds
     }
 

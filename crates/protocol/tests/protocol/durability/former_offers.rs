@@ -8,7 +8,6 @@ use cistern_protocol::*;
 
 use super::network::Behavior::*;
 use super::network::*;
-use super::reached_peers::add_advertised_peer;
 use crate::common::{create_stored_state, receive_announcement};
 
 fn announce_tip(network: &mut Network) {
@@ -100,15 +99,4 @@ fn a_slice_joiner_waits_for_a_sole_raw_holder() {
         !status.ready || status.unsaved_epoch_count == 1,
         "known issue: a joiner does not wait for raw holders that are a third or fewer"
     );
-}
-
-#[test]
-fn an_unreached_seed_has_no_vote_if_another_seed_of_its_subnet_has_announced() {
-    let mut network = create_slice_joiner(0..0);
-    let addresses = Vec::from_iter([1, 2].map(|index| ([127, 2, 100, index], 1000).into()));
-    // This drops the connections of the other joiners.
-    network.events = vec![Event::SeedsResolved(SeedResolution { addresses, ..SeedResolution::default() })];
-    add_advertised_peer(&mut network, 100, 0);
-    announce_tip(&mut network);
-    assert_eq!(network.run_for(20).get_status().not_ready_reason, None);
 }
