@@ -1,4 +1,4 @@
-"""While the chain grows, a rebuild does not exit 0 without the certificates of the tip's interval that its only holder reports as lost.
+"""Like `lost_tip_interval_is_denied`, while the chain grows.
 
 A bit of the holder's `headers/tip` is flipped, and a peer that then leaves restores the headers without their optional
 certificates. With CISTERN_CONTROL=1, a certificate file of an earlier interval is deleted instead.

@@ -7,3 +7,5 @@
 - **Cost:** none.
 - **Left:** many distant uploads at once still divide one budget, and can then count as slow.
 - **Test:** `checks/regressions/small_window_refuses_posts.py`.
+  It failed once on one core of a loaded machine, before the fix of [keep_alive_posts_stall](keep_alive_posts_stall.md), with three 503
+  in 23 s. The cause is unknown; 29 later runs passed.
