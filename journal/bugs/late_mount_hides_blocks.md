@@ -9,9 +9,17 @@
   the node creates one (`empty_mount_hides_pruned_node.md`). It tells a mount from an unmount or a rename by the descriptor's link in
   `/proc/self/fd`, which only a mount leaves unchanged. The systemd unit has `RequiresMountsFor=`.
 - **Cost:** the node is down during the copy. On an empty volume it gets a new identity, as its next start would.
-- **Left:** blocks stay hidden if the node has stopped before the mount. They also do if it is killed before the copy ends, or if the
-  volume is read-only or too small for them: the only process that can read them then has no durable storage for them. After a failed
-  copy they are reported as lost. Repeating the copy once space is freed was not tried: it needs the hidden directory open in the new run.
+- **Fix for a copy that fails:** the node used to close the hidden directory after one attempt, and it exited if the volume was
+  full or read-only. The process now keeps the descriptor for the next node at that path, and repeats the copy at each start and
+  stop of a node. A running node stops for it once a probe shows that the volume is writable and has gained space. A repeated copy skips the
+  epochs that were saved meanwhile, since those would take the space that their prune has freed. `cistern node` waits instead of
+  exiting if it cannot open the volume or has `--output`, and exits 1 if it is stopped before the copy is complete.
+- **Cost of that:** each retry restarts the node, so its delay doubles, from 2 s. The hidden file system cannot be unmounted meanwhile.
+- **Rejected:** copying beside the running node, whose chain worker would race with the copy for the tip and for the check of a fork.
+  Staying down until the copy succeeds, which would also stop the pruning that frees space.
+- **Left:** blocks stay hidden if the node has stopped before the mount. They also do if its process ends before the volume
+  can take them: the only process that can read them then has no durable storage for them. They are reported as lost, unless the
+  volume cannot take that record either.
 - **Why no fix exists after a stop:** only a process that has the hidden directory open can read it.
   1. The first process sees an empty path, exactly as in a first start on a host without a volume. That start must accept blocks.
      Only `/etc/fstab` or a mount unit could announce the volume, and `RequiresMountsFor=` covers those.
@@ -19,5 +27,9 @@
   3. The second process sees the volume, exactly as in a run without the first process. Looking below a mount takes a
      non-recursive bind mount of its parent, and so `CAP_SYS_ADMIN`, which the service lacks.
 - **Tests:** `blocks_of_a_hidden_directory_are_copied_unless_they_are_on_another_branch`,
-  `node_that_stops_right_after_a_mount_copies_the_hidden_blocks`, and in `checks/regressions/`: `late_mount_hides_blocks.py`,
+  `node_that_stops_right_after_a_mount_copies_the_hidden_blocks`, `next_node_repeats_a_failed_copy_of_hidden_blocks`,
+  `running_node_repeats_a_failed_copy_of_hidden_blocks_once_the_volume_takes_them`,
+  `stopping_node_repeats_a_failed_copy_of_hidden_blocks_and_exits_1_if_that_fails`,
+  `node_with_hidden_blocks_waits_for_a_volume_that_it_cannot_open`, `repeated_copy_skips_the_epochs_that_were_pruned_since_the_first`,
+  and in `checks/regressions/`: `late_mount_hides_blocks.py`, `late_mount_copy_retry.py`,
   `late_empty_mount.py`, and the expected failure `late_mount_after_stop.py`.

@@ -10,7 +10,7 @@ use cistern_node::{Node, NodeConfig, NodeHandle, NodeHooks};
 use tokio::net::TcpListener;
 
 use crate::options::DEFAULT_API_ADDRESS;
-use crate::signals::StopSignals;
+use crate::signals::{StopSignals, is_stop_requested};
 
 /// A free port on loopback.
 pub(crate) const EPHEMERAL_API_ADDRESS: SocketAddr =
@@ -42,14 +42,8 @@ impl NodeRunner {
     /// Waits until the path of the data directory names one, so that no new directory is created in an empty
     /// mount point. Returns `false` if SIGINT or SIGTERM came first.
     pub(crate) fn wait_for_directory(&self) -> Result<bool> {
-        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-            let mut signals = StopSignals::install()?;
-            while !cistern_store::Store::is_data_directory(&self.config.data_directory) {
-                if tokio::time::timeout(Duration::from_secs(1), signals.receive()).await.is_ok() {
-                    return Ok(false);
-                }
-            }
-            Ok(true)
+        wait_until(Duration::from_secs(1), || {
+            cistern_store::Store::is_data_directory(&self.config.data_directory)
         })
     }
 
@@ -83,6 +77,19 @@ impl NodeRunner {
         }
         result
     }
+}
+
+/// Calls `is_done` at each `interval` until it returns `true`. Returns `false` if SIGINT or SIGTERM came first.
+pub(crate) fn wait_until(interval: Duration, mut is_done: impl FnMut() -> bool) -> Result<bool> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let mut signals = StopSignals::install()?;
+        while !is_done() {
+            if is_stop_requested() || tokio::time::timeout(interval, signals.receive()).await.is_ok() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    })
 }
 
 async fn bind_api(address: Option<SocketAddr>) -> Result<TcpListener> {

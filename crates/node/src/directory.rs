@@ -4,9 +4,9 @@ use std::path::Path;
 
 use cistern_code::SliceId;
 use cistern_ledger::Genesis;
-use cistern_store::{HiddenDirectory, Store, StoreError, StoreOptions};
+use cistern_store::{Store, StoreError, StoreOptions};
 
-use crate::fork::{self, Fork, ForkError};
+use crate::fork::{self, ForkError};
 use crate::node::NodeError;
 
 /// The slice id that the operator has assigned, as a little-endian `u32`.
@@ -41,30 +41,14 @@ pub(crate) fn open_directory<E: From<StoreError> + From<ForkError>>(
 }
 
 /// Handles [`StoreError::DirectoryDetached`] once its store is dropped. If `path` is a data directory now, this records
-/// the `durable_header_count` that it should have, and copies what it can of the blocks of `hidden`.
-///
-/// If the two hold different branches, it halts that directory: consumers may have received the blocks of `hidden`.
-pub fn restore_hidden_blocks(
+/// the `durable_header_count` that it should have.
+pub fn record_detached_directory(
     path: &Path,
     genesis: &Genesis,
     durable_header_count: u64,
-    hidden: Option<&HiddenDirectory>,
 ) -> Result<(), NodeError> {
-    if !Store::is_data_directory(path) {
-        return Ok(());
-    }
-    let store = Store::open(path, genesis)?;
-    store.record_hidden_directory(durable_header_count)?;
-    if let Some(hidden) = hidden
-        && let Err(error) = store.copy_hidden_blocks(hidden)
-    {
-        if let StoreError::HeaderConflict { height, .. } = error
-            && let Some(batch) = store.read_hidden_branch(hidden, height)?
-            && let Some(fork) = Fork::find(&*genesis.ledger, &store, &batch)
-        {
-            return Err(fork.record_evidence(&store).into());
-        }
-        tracing::warn!("cannot copy the blocks of the replaced directory: {error}");
+    if Store::is_data_directory(path) {
+        Store::open(path, genesis)?.record_hidden_directory(durable_header_count)?;
     }
     Ok(())
 }

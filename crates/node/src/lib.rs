@@ -18,6 +18,7 @@ mod import;
 mod machine_memory;
 pub mod manifests;
 mod node;
+mod pending_copies;
 mod read_spool;
 mod seeds;
 mod single_read;
@@ -38,7 +39,7 @@ pub use node::{Node, NodeError};
 #[doc(hidden)]
 pub mod internal {
     pub use crate::archive_check::{ArchiveCheckConfig, ArchiveVerdict, check_archive};
-    pub use crate::directory::restore_hidden_blocks;
+    pub use crate::directory::record_detached_directory;
     pub use crate::epoch_collector::{EpochCollector, RawEpoch};
     pub use crate::executor::{
         Executor, ExecutorOptions, Report, create_channel_sink, load_stored_state, open_output,
@@ -49,6 +50,7 @@ pub mod internal {
         ArchiveReader, BlockRun, ImportConfig, ImportError, ImportInput, ImportProgress, ImportSummary,
         PipeRelay, RecordFault, Spool, StopFlag, import_blocks, import_blocks_until,
     };
+    pub use crate::pending_copies::{has_pending_copy, run_pending_copies};
     pub use crate::transport::{MessageSender, SocketLimits, TlsEndpoint, Transport, TransportConfig};
 }
 

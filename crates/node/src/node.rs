@@ -12,12 +12,13 @@ use tokio::task::{JoinError, JoinHandle, coop, spawn_blocking};
 
 use crate::clock::read_clocks;
 use crate::config::NodeConfig;
-use crate::directory::{open_directory, restore_hidden_blocks};
+use crate::directory::open_directory;
 use crate::driver::{Components, Driver};
 use crate::executor::{Executor, ExecutorOptions, OutputError, load_stored_state, open_output};
 use crate::fork::ForkError;
 use crate::handle::NodeHandle;
 use crate::hooks::NodeHooks;
+use crate::pending_copies::{add_pending_copy, copy_pending_blocks, has_pending_copy, run_pending_copies};
 use crate::single_read::ReadLimits;
 use crate::transport::SocketLimits;
 
@@ -97,18 +98,19 @@ impl Drop for Node {
 
 /// Runs the node. If a mount has hidden its directory, it then copies the blocks, which no later process can reach.
 async fn run_node(components: Components) -> Result<(), NodeError> {
-    let genesis = components.handle.genesis.clone();
+    let (genesis, path) = (components.handle.genesis.clone(), components.handle.data_directory.clone());
     // The driver bounds its own batches. tokio's budget would make a ready socket look full.
     let result = coop::unconstrained(Driver::new(components).run()).await;
     if let Err(NodeError::Store(StoreError::DirectoryDetached {
-        directory,
         durable_header_count,
         hidden: Some(hidden),
+        ..
     })) = &result
     {
-        let (directory, header_count, hidden) = (directory.clone(), *durable_header_count, hidden.clone());
-        let restore_blocks = move || restore_hidden_blocks(&directory, &genesis, header_count, Some(&hidden));
-        match spawn_blocking(restore_blocks).await? {
+        add_pending_copy(&path, *durable_header_count, hidden.clone());
+    }
+    if has_pending_copy(&path) && !matches!(result, Err(NodeError::Fork(_))) {
+        match spawn_blocking(move || run_pending_copies(&path, &genesis)).await? {
             Err(error @ NodeError::Fork(_)) => return Err(error),
             Err(error) => {
                 tracing::warn!("cannot use the directory that has replaced the data directory: {error}")
@@ -124,6 +126,8 @@ fn create_components(mut config: NodeConfig, hooks: NodeHooks) -> Result<Compone
     let socket_limits = SocketLimits::acquire();
     let store =
         Arc::new(open_directory::<NodeError>(&config.data_directory, &config.genesis, config.slice_id)?);
+    // If a copy fails again, this store knows the losses that a full disk could not record.
+    copy_pending_blocks(&store, &config.genesis)?;
     let mut stored = load_stored_state(&store)?;
     stored.slice = config.slice_id.or(stored.slice);
     let secret_key = hooks.secret_key.unwrap_or_else(|| store.get_identity_key());

@@ -2,11 +2,12 @@
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::{fmt, io};
 
 use cistern_code::{DropletId, SliceId};
 use cistern_ledger::{BlockId, ChainError};
+use rangemap::RangeSet;
 
 use crate::file_system::FileSystem;
 use crate::format::FormatError;
@@ -52,7 +53,11 @@ pub enum LostData {
 /// Keeps access to a data directory that another one has replaced, for
 /// [`Store::copy_hidden_blocks`](crate::Store::copy_hidden_blocks).
 #[derive(Clone)]
-pub struct HiddenDirectory(pub(crate) Arc<dyn FileSystem>);
+pub struct HiddenDirectory {
+    pub(crate) file_system: Arc<dyn FileSystem>,
+    /// The saved epochs of the target before the first copy.
+    pub(crate) initial_saved_epochs: Arc<OnceLock<RangeSet<u64>>>,
+}
 
 impl fmt::Debug for HiddenDirectory {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {

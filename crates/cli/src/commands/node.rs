@@ -3,13 +3,13 @@
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
-use cistern_node::internal::restore_hidden_blocks;
+use anyhow::{Result, ensure};
+use cistern_node::internal::{has_pending_copy, record_detached_directory, run_pending_copies};
 use cistern_node::{NodeConfig, NodeError, NodeHandle, NodeHooks};
-use cistern_store::StoreError;
+use cistern_store::{Store, StoreError};
 
 use crate::options::{DEFAULT_LISTEN_ADDRESS, NodeOptions};
-use crate::runner::NodeRunner;
+use crate::runner::{NodeRunner, wait_until};
 use crate::signals::is_stop_requested;
 use crate::units::format_height;
 
@@ -17,27 +17,42 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A node that stays not ready logs the reason this long after its start, and then at `REASON_LOG_INTERVAL`.
 const FIRST_REASON_DELAY: Duration = Duration::from_secs(5);
 const REASON_LOG_INTERVAL: Duration = Duration::from_secs(60);
+/// The time between the attempts to copy hidden blocks while no node can run.
+const COPY_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(crate) fn run_node(mut options: NodeOptions, hooks: NodeHooks) -> Result<()> {
     options.listen.get_or_insert(DEFAULT_LISTEN_ADDRESS);
     let config = options.create_node_config()?;
     let runner =
         NodeRunner { config, hooks, api_address: options.api, api_config: options.create_api_config() };
+    let NodeConfig { data_directory, genesis, output, .. } = &runner.config;
     while let Err(error) = runner.clone().run_until(log_health) {
-        let Some(&NodeError::Store(StoreError::DirectoryDetached { durable_header_count, .. })) =
-            error.downcast_ref()
-        else {
-            return Err(error);
+        let durable_header_count = match error.downcast_ref() {
+            Some(&NodeError::Store(StoreError::DirectoryDetached { durable_header_count, .. })) => {
+                durable_header_count
+            }
+            Some(NodeError::Store(_)) if has_pending_copy(data_directory) => {
+                tracing::warn!("{error}");
+                if !wait_for_pending_copies(&runner.config)? || is_stop_requested() {
+                    break;
+                }
+                continue;
+            }
+            _ => return Err(error),
         };
-        let NodeConfig { data_directory, genesis, output, .. } = &runner.config;
         if output.is_none() && !is_stop_requested() {
             tracing::warn!("{error}; the node reopens it once it is available");
             if !runner.wait_for_directory()? {
                 break;
             }
         }
-        // The node has copied any hidden blocks. After a failure of the device, only their count is known.
-        restore_hidden_blocks(data_directory, genesis, durable_header_count, None)?;
+        // The node has tried to copy any hidden blocks. After a failure of the device, only their count is known.
+        let result = record_detached_directory(data_directory, genesis, durable_header_count);
+        if !has_pending_copy(data_directory) {
+            result?;
+        } else if output.is_some() && !wait_for_pending_copies(&runner.config)? {
+            break;
+        }
         // A reopened node would repeat blocks within one output stream.
         if output.is_some() {
             return Err(error);
@@ -46,7 +61,36 @@ pub(crate) fn run_node(mut options: NodeOptions, hooks: NodeHooks) -> Result<()>
             break;
         }
     }
+    ensure!(
+        !has_pending_copy(data_directory),
+        "confirmed blocks stay hidden under the mount at {}, because it cannot take them",
+        data_directory.display()
+    );
     Ok(())
+}
+
+/// Repeats the copy of hidden blocks, which an exit would lose, until it ends or a restarted node can continue it.
+/// Returns `false` if SIGINT or SIGTERM came first.
+fn wait_for_pending_copies(config: &NodeConfig) -> Result<bool> {
+    let NodeConfig { data_directory, genesis, output, .. } = config;
+    tracing::warn!(
+        "a mount hides confirmed blocks, and only this process can copy them; \
+         it waits until {} is writable and has space for them",
+        data_directory.display()
+    );
+    let (mut result, mut is_first_call) = (Ok(()), true);
+    let mut retry_copies = || {
+        result = run_pending_copies(data_directory, genesis);
+        let can_restart = output.is_none() && result.is_ok() && Store::is_data_directory(data_directory);
+        can_restart || !has_pending_copy(data_directory)
+    };
+    // The delay before the first attempt keeps a start that fails from being repeated in a busy loop.
+    let is_done = wait_until(COPY_RETRY_INTERVAL, || !std::mem::take(&mut is_first_call) && retry_copies())?;
+    if !is_done {
+        retry_copies();
+    }
+    result?;
+    Ok(is_done)
 }
 
 /// Logs each change of readiness and of the tail alarm, so that the log alone tells whether the node works.

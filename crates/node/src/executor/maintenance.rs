@@ -15,6 +15,7 @@ use cistern_store::StoreError;
 use self::unsaved::UnsavedScrub;
 use super::Report;
 use super::context::Context;
+use crate::pending_copies::{extend_retry_delay, is_retry_due};
 
 /// The least time between the scrubs of two epochs.
 const SCRUB_INTERVAL: Duration = Duration::from_secs(5);
@@ -70,6 +71,9 @@ pub(super) fn run_maintenance(context: &Arc<Context>, stop_signal: &Receiver<()>
                 continue;
             }
         }
+        if is_retry_due(&context.store) {
+            return stop_for_pending_copy(context);
+        }
         context.store.recheck_refused_write();
         if let Some(height) = unchecked_heights.next() {
             context.finish_background_task(
@@ -111,6 +115,16 @@ pub(super) fn run_maintenance(context: &Arc<Context>, stop_signal: &Receiver<()>
     {
         context.send_report(Report::StoreDetached(error));
     }
+}
+
+/// The copy runs once the node has stopped, as after the mount itself.
+fn stop_for_pending_copy(context: &Context) {
+    let directory = context.store.get_directory_path().to_owned();
+    tracing::info!("stopping to repeat the copy of the hidden blocks to {}", directory.display());
+    extend_retry_delay(&directory);
+    let durable_header_count = context.store.get_durable_header_count();
+    let error = StoreError::DirectoryDetached { directory, durable_header_count, hidden: None };
+    context.send_report(Report::StoreDetached(error));
 }
 
 fn initialize_covering_mount(context: &Context, is_stopping: bool) {

@@ -70,6 +70,25 @@ async fn node_copies_its_blocks_to_a_directory_that_has_replaced_its_own() {
 }
 
 #[tokio::test]
+async fn next_node_repeats_a_failed_copy_of_hidden_blocks() {
+    let network = Network::new();
+    let [path, volume] = [1, 2].map(|index| network.create_config(index, &[]).data_directory);
+    stop_node(network.start_node(2, &[]).await).await;
+    let log_name = "raw/0000000000.log";
+    std::fs::create_dir(volume.join(log_name)).unwrap();
+    let node = network.start_node(1, &[]).await;
+    network.submit_records(&node, 0..20).await;
+    std::fs::rename(&path, network.directory.path().join("hidden")).unwrap();
+    std::fs::rename(volume, &path).unwrap();
+    assert!(matches!(node.wait().await, Err(NodeError::Store(_))));
+
+    std::fs::remove_dir(path.join(log_name)).unwrap();
+    let node = network.start_node(1, &[]).await;
+    let stream = node.get_handle().open_stream(0, Some(19), false).await.unwrap();
+    network.assert_records(&read_stream(stream).await.unwrap(), 0..20);
+}
+
+#[tokio::test]
 async fn node_halts_a_directory_that_has_replaced_its_own_and_holds_another_branch() {
     // The validators are the same, and the timestamps differ.
     let network = Network::new();

@@ -19,21 +19,26 @@ use crate::options::{AccessMode, StoreOptions};
 impl Store {
     /// Durably adds the headers, certificates, raw bodies and manifests of `hidden` that this store lacks or has damaged,
     /// and its slices if both have the same slice id. It leaves `hidden` unchanged, and each block that it cannot copy
-    /// counts as lost.
+    /// counts as lost. A repeated call continues a failed one.
     pub fn copy_hidden_blocks(&self, hidden: &HiddenDirectory) -> Result<()> {
         let source = self.open_hidden_store(hidden)?;
         // Damaged headers at the end of the overlap must not stop the copy, which verifies all that it adds.
         _ = catch_damage(self.check_same_branch(&source))?;
         self.record_previous_losses(&source);
-        self.copy_headers(&source)?;
+        let proven_heights = self.list_proven_heights(hidden);
+        let header_result = match self.copy_headers(&source) {
+            Err(error @ StoreError::HeaderConflict { .. }) => return Err(error),
+            result => result,
+        };
         let end_height = self.get_next_height().min(source.get_next_height());
         let slice_epochs = self.list_uncopied_slices(&source);
-        let coded_heights = self.record_uncopied_data(&source, end_height, &slice_epochs);
+        let coded_heights = self.record_uncopied_data(&source, end_height, &slice_epochs, &proven_heights);
+        header_result?;
         for interval in 0..end_height.div_ceil(CHECKPOINT_INTERVAL) {
             _ = catch_damage(self.copy_certificates(&source, interval, end_height))?;
         }
         let pool = BufferPool::for_single_buffer();
-        for heights in source.get_raw_heights() {
+        for heights in source.get_raw_heights().iter().flat_map(|heights| proven_heights.gaps(heights)) {
             // A body that this store lists may be damaged.
             _ = catch_damage(self.scrub_bodies(heights.start..heights.end.min(end_height), &pool))?;
             for height in
@@ -70,9 +75,21 @@ impl Store {
     }
 
     fn open_hidden_store(&self, hidden: &HiddenDirectory) -> Result<Self> {
-        let options =
-            StoreOptions { mode: AccessMode::ReadOnly, slice_id: None, file_system: hidden.0.clone() };
+        let options = StoreOptions {
+            mode: AccessMode::ReadOnly,
+            slice_id: None,
+            file_system: hidden.file_system.clone(),
+        };
         Self::open_with(&self.directory.root, &self.genesis, options)
+    }
+
+    /// Returns the heights of the epochs that were proven saved since the first copy of `hidden`. Their bodies would take
+    /// the space that a prune has freed for the others.
+    fn list_proven_heights(&self, hidden: &HiddenDirectory) -> RangeSet<u64> {
+        let saved_epochs = self.get_saved_epochs();
+        let initial_epochs = hidden.initial_saved_epochs.get_or_init(|| saved_epochs.clone());
+        let epochs = saved_epochs.iter().flat_map(|epochs| initial_epochs.gaps(epochs)).flatten();
+        epochs.filter_map(|epoch| Some(self.get_epoch(epoch)?.get_heights())).collect()
     }
 
     /// Takes over the lost tip and the lost certificates that `source` reports. The next sync makes them durable.
@@ -155,8 +172,10 @@ impl Store {
         source: &Self,
         end_height: u64,
         slice_epochs: &RangeSet<u64>,
+        proven_heights: &RangeSet<u64>,
     ) -> RangeSet<u64> {
-        for heights in &source.get_raw_heights() | &source.get_lost_raw_heights() {
+        let source_heights = &source.get_raw_heights() | &source.get_lost_raw_heights();
+        for heights in source_heights.iter().flat_map(|heights| proven_heights.gaps(heights)) {
             self.raw.mark_lost(heights.start..heights.end.min(end_height));
         }
         let lost_heights = self.raw.get_lost_heights();

@@ -75,7 +75,10 @@ impl Store {
             if is_device_working && !is_replaced {
                 return map_io_error("access", root)(error);
             }
-            let hidden = is_device_working.then(|| HiddenDirectory(file_system.clone()));
+            let hidden = is_device_working.then(|| HiddenDirectory {
+                file_system: file_system.clone(),
+                initial_saved_epochs: Default::default(),
+            });
             StoreError::DirectoryDetached { directory: root.clone(), durable_header_count, hidden }
         })
     }

@@ -36,10 +36,14 @@ impl Store {
     /// Forgets the refused request once the disk takes a small write, and allocates the space for the request.
     pub fn recheck_refused_write(&self) {
         let Some(refusal) = self.refused_write.lock().clone() else { return };
-        if !self.directory.lacks_space(refusal.needed_bytes) && self.write_probe(refusal.needed_bytes).is_ok()
-        {
+        if self.can_write_bytes(refusal.needed_bytes) {
             self.refused_write.lock().take_if(|current| *current == refusal);
         }
+    }
+
+    /// Returns whether the disk takes a small write in each subdirectory, and can allocate `byte_count` bytes.
+    pub fn can_write_bytes(&self, byte_count: u64) -> bool {
+        !self.directory.lacks_space(byte_count) && self.write_probe(byte_count).is_ok()
     }
 
     /// Only an allocation shows a quota or a limit on file size. Each subdirectory may be a volume of its own, and the

@@ -200,6 +200,29 @@ fn hidden_blocks_whose_copy_fails_are_reported_as_lost() {
 }
 
 #[test]
+fn repeated_copy_skips_the_epochs_that_were_pruned_since_the_first() {
+    let (chain, parent) = (Chain::new(25, 10), tempfile::tempdir().unwrap());
+    let path = parent.path().join("data");
+    let store = open_store(&path, &chain, None);
+    chain.write_bodies(&store, 0..25);
+    store.sync().unwrap();
+    fs::rename(&path, parent.path().join("hidden")).unwrap();
+    let mounted = Store::open(&path, &chain.genesis).unwrap();
+    let (hidden, log_path) = (get_hidden_directory(&store), path.join("raw/0000000001.log"));
+    fs::create_dir(&log_path).unwrap();
+    mounted.copy_hidden_blocks(&hidden).unwrap_err();
+    write_slices(&mounted, &chain, [0]);
+    mounted.mark_epoch_for_pruning(0).and_then(|()| mounted.prune_epoch(0)).unwrap();
+    drop(mounted);
+    fs::remove_dir(log_path).unwrap();
+
+    let mounted = Store::open(&path, &chain.genesis).unwrap();
+    mounted.copy_hidden_blocks(&hidden).unwrap();
+    assert!(mounted.get_raw_heights().into_iter().flatten().eq(10..25));
+    assert!(mounted.get_saved_epochs().contains(&0) && mounted.get_lost_raw_heights().is_empty());
+}
+
+#[test]
 fn longer_tip_that_appears_after_the_start_is_not_destroyed() {
     let (chain, parent) = (Chain::new(300, 1000), tempfile::tempdir().unwrap());
     let [path, volume] = ["data", "volume"].map(|name| parent.path().join(name));
