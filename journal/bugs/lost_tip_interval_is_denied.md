@@ -6,6 +6,5 @@
   that it lacked. That made the response a denial.
 - **Fix:** it drops the claim only if the peer is ahead by at least as many headers as it claims further certificates.
 - **Failed attempt:** that alone, since [a growing chain](lost_tip_interval_on_live_chain.md) removed the claim in another way.
-- **Left:** by reading, a holder that has lost no more certificates than it is ahead still denies them. Keeping every claim would
-  let an honest peer that is always ahead delay each block without a certificate.
+- **Incomplete:** a holder that had lost no more certificates than it was ahead [still denied them](lost_tip_interval_holder_ahead.md).
 - **Tests:** `empty_response_in_the_interval_of_the_tip_is_no_denial`, `checks/regressions/lost_tip_interval_is_denied.py`.

@@ -16,7 +16,13 @@ That takes about 40 bytes for each interval with such a record. In an unchanged 
 | Refuse the file when `node` first takes it over, and mark it as accepted in the output checkpoint | Built and undone. In the black-box check, a follower that had correctly written a block before its certificate was posted lost its data directory, and then exited 1 at every start. A node also never became ready on a complete file while most of its seeds were gone. |
 | Exit, or pause the output, whenever such a certificate arrives | Rejected. One late certificate would stop every follower. |
 | Truncate the file, or insert the certificate | Rejected. Records would move under their consumers, and one old certificate would rewrite 14 TB. |
+| Write a corrected copy, and rename it | Rejected. It needs the space twice, a consumer with an open descriptor gets no further block, and a saved offset points into another record. |
+| Append the record again, or reserve space for each certificate | Rejected. A stream has each height once, and each record has one valid encoding. |
+| Mark the files that were written with `--allow-missing-certificates`, and refuse only those | Rejected. Their operator has accepted the omission, and no file of an earlier release has the mark. |
 
+**Why no fix is safe.** Take a follower that wrote a block which had no certificate anywhere, and a ledger that posts one later. Nobody has
+done anything wrong. The node can change the written bytes, stop, or continue. The first breaks the promise that valid records are never cut,
+for every consumer that holds an offset. The second lets one late certificate, which any host that kept one back can supply, stop all followers.
 A file that was written too early and one that was written wrongly have the same bytes, so a refusal cannot spare the first.
 `node --full-rebuild` refuses both, so a service should drop that flag once its history is verified.
 

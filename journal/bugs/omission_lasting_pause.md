@@ -12,8 +12,12 @@ rebuilding node receives the same bytes at the same times in both: no header com
 verify differs. With a third of its peers lying it must finish in the second, so it finishes in the first. A longer wait only
 moves the limit, and an unbounded one lets one silent seed veto every rebuild.
 
-The same holds for a follower whose seeds mostly refuse connections: they may be down with certificates, or retired for good. Waiting for
-them was the rule once, and [stopped such followers](follower_waits_for_retired_seeds.md) without end. `--full-rebuild` still waits.
+**Seeds that refuse connections.** A restarted follower [waits for those that have claimed more](restarted_follower_forgets_holders.md) since
+its start. The others may be down with certificates, or retired for good. In both cases it has the same directory, gets the same resets
+from them, and the same denials from the rest. Waiting for them was the rule once, and
+[stopped such followers](follower_waits_for_retired_seeds.md) without end. Storing their last claims would not help where the certificates
+were posted while the follower was stopped, and would take away the restart that ends a wait for holders that are gone.
+`--full-rebuild` still waits.
 
 **What was done.** The seed is [awaited for 25 s](omission_paused_minority.md), which costs a liar's victim the same. If it answers
 later but before the exit, the rebuild [exits 1](omission_denying_seeds.md). A repeated rebuild refuses the file.

@@ -12,5 +12,9 @@
   send forged ones at any pace and then stop, and the node sees the same as from honest holders over a slow link. It must deliver a block
   that has no certificate after some time beside those liars, so it omits the certificate on a link that needs longer. Answering 503
   instead would give the liars a veto over every such block. `slowly_arriving_shards_of_a_minority_are_awaited` is an expected failure.
+- **Also rejected:** a bound on the number of shards instead of the time. At the present 2 s between responses, 63 liars would hold a block
+  for over two minutes, and a slower link would still omit. Verifying the certificates inside a single shard: only 64 of the 1,024 shards are
+  plain parts of the bundle, so none of the first 16 to arrive is one in a third of the cases. A shard also has no marker at which a
+  certificate starts, so one forged shard would cost many signature checks.
 - **Tests:** `minority_of_shard_holders_is_awaited_for_a_bounded_time_while_its_shards_arrive`,
   `checks/regressions/shards_renew_no_wait.py`.

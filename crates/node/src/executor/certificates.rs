@@ -170,14 +170,18 @@ pub(super) fn encode_index(context: &Context, intervals: Range<u64>) -> Buffer {
     let mut next_loss = context.find_lost_interval(intervals.start);
     for interval in intervals.start..intervals.end.min(get_interval(store.get_next_height()) + 1) {
         let mut summary = store.get_interval_summary(interval);
-        if let Some((_, lost_heights)) = next_loss.filter(|loss| loss.0 == interval) {
+        let loss = next_loss.filter(|loss| loss.0 == interval);
+        if let Some((_, lost_heights)) = loss {
             summary.raw_heights = summary.raw_heights | lost_heights;
             next_loss = context.find_lost_interval(interval + 1);
         }
+        let has_pruned = !summary.get_pruned_heights().is_empty();
+        // With `has_pruned`, a higher weight would make every peer search for further shards.
+        let loss_weight = if loss.is_some() && !has_pruned { IntervalClaim::LOSS_WEIGHT } else { 0 };
         let claim = IntervalClaim {
-            weight: summary.compute_weight(interval),
+            weight: summary.compute_weight(interval) + loss_weight,
             has_raw: !summary.raw_heights.is_empty(),
-            has_pruned: !summary.get_pruned_heights().is_empty(),
+            has_pruned,
         };
         payload.extend(encode_item(&claim));
     }

@@ -216,21 +216,29 @@ fn lost_certificates_stay_claimed_until_they_are_restored() {
     std::fs::write(harness.directory.path().join("headers/0000000000.certificates"), "damaged").unwrap();
     _ = harness.serve_request(Request::Certificates { interval: 0, heights: !HeightMask::default() });
     assert_eq!(harness.store.find_lost_certificate(0..600), Some(1));
-    assert_eq!((read_claim(&mut harness), harness.has_lost_certificates), (expected, true));
-    // A refusal would make the peer delay all its requests.
-    let request = Request::Certificates { interval: 0, heights: HeightMask::from_iter([1]) };
-    assert!(harness.serve_request(request).unwrap().is_empty());
 
-    let payload = chain
-        .list_certificates(1..256)
-        .iter()
-        .flat_map(|entry| postcard::to_vec(entry).unwrap())
-        .collect::<Vec<_>>();
-    let request = Request::Certificates { interval: 0, heights: !HeightMask::default() };
-    harness.run_job(Job::Certificate(CertificateJob::Verify {
-        source: SOURCE,
-        request,
-        payload: payload.into(),
-    }));
-    assert_eq!((read_claim(&mut harness), harness.has_lost_certificates), (expected, false));
+    let encode_payload = |heights: Range<u64>| {
+        let entries = chain.list_certificates(heights).into_iter();
+        Vec::from_iter(entries.flat_map(|entry| postcard::to_vec(&entry).unwrap()))
+    };
+    let create_request = |heights| Request::Certificates { interval: 0, heights };
+    let loss_claim = IntervalClaim { weight: expected.weight + IntervalClaim::LOSS_WEIGHT, ..expected };
+    for end_height in [1, 255, 256] {
+        let (request, payload) = (create_request(!HeightMask::default()), encode_payload(1..end_height));
+        harness.run_job(Job::Certificate(CertificateJob::Verify {
+            source: SOURCE,
+            request,
+            payload: payload.clone().into(),
+        }));
+        // A refusal would make the peer delay all its requests, so only the index tells a loss from a denial.
+        for (heights, expected_payload) in [
+            (!HeightMask::default(), payload),
+            (HeightMask::from_iter([0]), Vec::new()),
+            (HeightMask::from_iter([255]), encode_payload(255..end_height.max(255))),
+        ] {
+            assert_eq!(harness.serve_request(create_request(heights)).unwrap()[..], expected_payload[..]);
+        }
+        let expected_state = if end_height < 256 { (loss_claim, true) } else { (expected, false) };
+        assert_eq!((read_claim(&mut harness), harness.has_lost_certificates), expected_state);
+    }
 }

@@ -15,7 +15,7 @@ use super::message::Request;
 /// What a peer claims of one interval in its response to a `Request::CertificateIndex`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IntervalClaim {
-    /// The result of [`IntervalSummary::compute_weight`].
+    /// The result of [`IntervalSummary::compute_weight`], to which a loss adds [`Self::LOSS_WEIGHT`].
     pub weight: u32,
     /// Whether the peer holds any certificate raw.
     pub has_raw: bool,
@@ -24,9 +24,24 @@ pub struct IntervalClaim {
 }
 
 impl IntervalClaim {
+    /// Added to `weight` while a certificate of the interval is lost, unless `has_pruned` is set. It exceeds the weight of
+    /// every summary, so neither the peer's newer headers nor the receiver's other certificates explain such a claim.
+    pub const LOSS_WEIGHT: u32 = 256 * IntervalSummary::HEIGHT_WEIGHT;
+
     /// Whether the peer may supply a certificate to a node whose own have `held_weight`.
     pub(crate) fn may_add_to(&self, held_weight: u32) -> bool {
-        self.has_raw && self.weight != held_weight || self.has_pruned && self.weight > held_weight
+        !self.is_met_loss(held_weight)
+            && (self.has_raw && self.weight != held_weight || self.has_pruned && self.weight > held_weight)
+    }
+
+    /// Whether `weight` includes [`Self::LOSS_WEIGHT`].
+    pub(crate) fn has_loss(&self) -> bool {
+        self.weight >= Self::LOSS_WEIGHT
+    }
+
+    /// Whether the peer has a loss, and claims the same heights as a node whose own have `held_weight`.
+    pub(crate) fn is_met_loss(&self, held_weight: u32) -> bool {
+        self.weight.checked_sub(Self::LOSS_WEIGHT) == Some(held_weight)
     }
 }
 

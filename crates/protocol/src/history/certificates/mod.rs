@@ -110,6 +110,8 @@ impl Certificates {
             self.sync.new_batches.add_headers(context, heights.clone());
             self.sync.backlog.add_headers(context, heights);
             self.sync.clear_index_delays();
+        } else if !heights.is_empty() {
+            self.sync.new_batches.add_small_batch(context, heights);
         }
     }
 

@@ -28,6 +28,10 @@ pub(super) struct NewBatches {
     /// When an honest peer last had no batch for this node.
     level_at: Option<Duration>,
     first_vote_at: Option<Duration>,
+    /// Since when `level_at` has been recent without a gap.
+    level_since: Duration,
+    /// A leaky bucket of the headers of small batches: the time at which it is empty.
+    bucket_empty_at: Duration,
 }
 
 impl NewBatches {
@@ -46,16 +50,48 @@ impl NewBatches {
         let is_level = |peer: &Peer| !peer.is_syncing() && level_heights.contains(&peer.get_next_height());
         let answers = voters.iter().map(|peer| (peer.info.address.ip(), is_level(peer)));
         if Votes::count_answers(context.config.max_holders_per_subnet, answers).exceeds_liar_fraction() {
+            if !self.is_following(now) {
+                self.level_since = now;
+            }
             self.level_at = Some(now);
         }
+    }
+
+    /// Whether headers that arrive `now` are new to the network.
+    fn is_following(&self, now: Duration) -> bool {
+        !self.batches.is_empty() || self.level_at.is_some_and(|time| now < time + WAIT_BUDGET)
     }
 
     /// Takes the `heights` of a batch of headers that a peer has supplied.
     pub(super) fn add_headers(&mut self, context: &Context, heights: Range<u64>) {
         let now = context.get_time();
-        let is_new = !self.batches.is_empty() || self.level_at.is_some_and(|time| now < time + WAIT_BUDGET);
-        if is_new && context.peers.iter().count() >= MIN_PEER_COUNT {
-            self.batches.push((heights, now + WAIT_BUDGET));
+        if self.is_following(now) && context.peers.iter().count() >= MIN_PEER_COUNT {
+            // Short neighbors are merged, so that single headers do not take an entry each.
+            let is_short_neighbor = |last: &mut (Range<u64>, Duration)| {
+                last.0.end == heights.start && last.0.end - last.0.start <= MAX_FOLLOWING_LAG
+            };
+            let start = self.batches.pop_if(is_short_neighbor).map_or(heights.start, |last| last.0.start);
+            self.batches.push((start..heights.end, now + WAIT_BUDGET));
+        }
+    }
+
+    /// Takes at most `MAX_FOLLOWING_LAG` new `heights`. A liar can split a batch into such parts, so they form one once
+    /// they exceed twice the rate of a live chain by that many. The last headers of a join do not count.
+    pub(super) fn add_small_batch(&mut self, context: &Context, heights: Range<u64>) {
+        let now = context.get_time();
+        if !self.is_following(now) || now < self.level_since + JOIN_TIME {
+            return;
+        }
+        let header_time = Duration::from_millis(context.config.block_interval_ms) / 2;
+        let earlier_count =
+            self.bucket_empty_at.saturating_sub(now).div_duration_f64(header_time).ceil() as u64;
+        let header_count = earlier_count + (heights.end - heights.start);
+        self.bucket_empty_at = (self.bucket_empty_at.max(now))
+            .saturating_add(header_time.saturating_mul((heights.end - heights.start) as u32))
+            .min(now.saturating_add(header_time.saturating_mul(MAX_FOLLOWING_LAG as u32)));
+        if header_count > MAX_FOLLOWING_LAG {
+            let last_end = self.batches.last().map_or(0, |last| last.0.end.min(heights.start));
+            self.add_headers(context, heights.start.saturating_sub(earlier_count).max(last_end)..heights.end);
         }
     }
 

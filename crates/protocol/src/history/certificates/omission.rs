@@ -312,11 +312,12 @@ impl Omissions {
             let seeds = context.peering.list_unreached_seeds();
             let budgets = seeds.iter().map(|seed| Budget::Subnet(Subnet::from_ip(seed.ip())));
             dissenters.extend(budgets.map(|budget| (budget, Answer::Unknown)));
+            let claimants = self.rebuild_claimants.list_departed(context).into_iter();
+            let claimants = claimants.filter(|info| !context.peering.is_banned(info.key));
+            silent_addresses.extend(claimants.map(|info| info.address));
             // A follower must outlive its seeds, whereas a rebuild can be repeated with other ones.
             if context.config.is_full_rebuild && !self.has_resumed {
-                let claimants = self.rebuild_claimants.list_departed(context).into_iter();
-                let claimants = claimants.filter(|info| !context.peering.is_banned(info.key));
-                silent_addresses.extend(claimants.map(|info| info.address).chain(seeds));
+                silent_addresses.extend(seeds);
                 unresolved_count = context.peering.count_unresolved_seeds();
             }
         }

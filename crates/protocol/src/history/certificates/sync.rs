@@ -62,6 +62,8 @@ struct Source {
     indexed_heights: RangeSet<u64>,
     /// The heights for which it has sent no certificate on request, by claimed interval.
     denied_heights: BTreeMap<u64, HeightMask>,
+    /// An empty response has denied the heights of the tip's interval below this one at least once.
+    denied_end_height: u64,
     requests: SourceRequests,
     was_syncing: bool,
     /// The next height and the weight in its announcement, when `indexed_heights` was last known to be current.
@@ -81,6 +83,12 @@ impl Source {
         self.indexed_heights.contains(&height)
             && (!self.was_syncing || peer.is_syncing())
             && !self.has_gained_certificates(peer)
+            && !self.has_lowered_weight(peer)
+    }
+
+    /// Whether a loss of the peer has begun since its index, or has ended without the certificates.
+    fn has_lowered_weight(&self, peer: &Peer) -> bool {
+        peer.announcement.certificate_weight < self.announced_state.1
     }
 
     /// Whether a witness has announced further certificates since its index, apart from those of a few new headers.
@@ -89,7 +97,7 @@ impl Source {
     }
 
     fn expire_index(&mut self, peer: &Peer) {
-        if self.has_gained_certificates(peer) {
+        if self.has_gained_certificates(peer) || self.has_lowered_weight(peer) {
             self.indexed_heights.clear();
         }
         self.announced_state = (peer.get_next_height(), peer.announcement.certificate_weight);
@@ -99,6 +107,20 @@ impl Source {
         for (interval, claim) in claims {
             if self.claims.insert(interval, claim) != Some(claim) {
                 self.denied_heights.remove(&interval);
+            }
+        }
+    }
+
+    /// Removes the claim of `interval` after empty responses. The peer may have detected a loss only while it read them,
+    /// which the weights of the tip's interval are too inexact to show. So new heights there need one more index.
+    fn remove_denied_claim(&mut self, interval: u64, next_height: u64) {
+        self.claims.remove(&interval);
+        self.denied_heights.remove(&interval);
+        if interval == get_interval(next_height) {
+            let heights = get_interval_heights(interval);
+            let first_height = std::mem::replace(&mut self.denied_end_height, next_height);
+            if first_height < next_height {
+                self.indexed_heights.remove(first_height.max(heights.start)..heights.end);
             }
         }
     }
@@ -122,6 +144,7 @@ fn has_surplus(context: &Context, peer: &Peer, interval: u64, claim: &IntervalCl
     let count_heights = |weight: u32| u64::from(weight / IntervalSummary::HEIGHT_WEIGHT);
     claim.weight > held_weight
         && (claim.has_pruned
+            || claim.has_loss()
             || interval < get_interval(next_height)
             || lead_count == 0
             || count_heights(claim.weight) > count_heights(held_weight) + lead_count)
@@ -195,7 +218,7 @@ impl CertificateSync {
         })
     }
 
-    /// Takes the open `claims` of a peer's index of `intervals`.
+    /// Takes the open `claims` of a peer's index of `intervals`, in ascending order.
     pub(super) fn add_index(
         &mut self,
         context: &Context,
@@ -210,6 +233,16 @@ impl CertificateSync {
         {
             (source.claims, source.indexed_heights, source.denied_heights) = Default::default();
         }
+        // No weight of this node outweighs the claim of a loss, so it ends with the first index that lacks it.
+        source.claims.retain(|interval, claim| {
+            let is_kept = !claim.has_loss()
+                || !intervals.contains(interval)
+                || claims.binary_search_by_key(interval, |entry| entry.0).is_ok();
+            if !is_kept {
+                source.denied_heights.remove(interval);
+            }
+            is_kept
+        });
         if intervals.end - intervals.start > PAGE_INTERVAL_COUNT {
             // A higher weight proves that an honest peer has a further certificate. A lower one may be of a subset.
             claims.retain(|entry| entry.1.has_raw);
@@ -236,7 +269,7 @@ impl CertificateSync {
         for Source { claims, denied_heights, indexed_heights, .. } in self.sources.values_mut() {
             if let Some(claim) = claims.get(&interval)
                 && !claim.may_add_to(held_weight)
-                && claim.weight <= held_weight
+                && (claim.weight <= held_weight || claim.is_met_loss(held_weight))
             {
                 // The certificates of newer blocks can outweigh such a surplus, so only a new index denies it.
                 if !claim.has_raw && !claim.has_pruned && claim.weight < held_weight {
@@ -414,8 +447,7 @@ impl CertificateSync {
                         .get(&interval)
                         .is_some_and(|claim| !has_surplus(context, peer, interval, claim))
                     {
-                        source.claims.remove(&interval);
-                        source.denied_heights.remove(&interval);
+                        source.remove_denied_claim(interval, context.local.get_next_height());
                     }
                     self.remove_met_claims(interval, held_weight);
                     context.requests.polls.schedule_poll(Requester::Certificates);

@@ -6,13 +6,13 @@ use cistern_code::certificates::{HeightMask, IntervalSummary};
 use cistern_ledger::BlockId;
 use cistern_protocol::peers::{SeedResolution, UnresolvedSeed};
 use cistern_protocol::{
-    Announcement, CertificateOutcome, Config, ConnectionId, DialFailure, Event, IntervalReport, Load,
-    Outcome, StreamId, Tip,
+    Announcement, CertificateOutcome, Config, ConnectionId, DialFailure, Event, IntervalClaim,
+    IntervalReport, Load, Outcome, StreamId, Tip,
 };
 
 use super::harness::Behavior::*;
 use super::harness::*;
-use crate::common::{create_config, receive_announcement};
+use crate::common::{STEP, create_config, receive_announcement};
 
 pub const SECOND: Duration = Duration::from_secs(1);
 const HELD_HEIGHTS: [u64; 2] = [1, 2];
@@ -300,6 +300,65 @@ fn empty_response_in_the_interval_of_the_tip_is_no_denial() {
     }
 }
 
+/// The index of a holder of `heights` that has lost one of them.
+fn create_loss_index(heights: &[u64]) -> Option<Vec<IntervalClaim>> {
+    let summary = IntervalSummary { raw_heights: heights.iter().copied().collect(), ..Default::default() };
+    let weight = summary.compute_weight(0) + IntervalClaim::LOSS_WEIGHT;
+    Some(vec![IntervalClaim { weight, has_raw: true, has_pruned: false }])
+}
+
+/// A node with the headers below 100, whose only peer is 900 blocks ahead and sends no certificate.
+fn start_node_behind_holder() -> Harness {
+    let summary = IntervalSummary { raw_heights: HeightMask::from_iter(HELD_HEIGHTS), ..Default::default() };
+    let mut peers = list_claimants(1, Empty);
+    peers[0].tip = Some(Tip { height: 999, id: BlockId([1; 32]), timestamp_ms: 0 });
+    Harness::with_epoch_count(100, create_config(), summary, true, &[peers])
+}
+
+#[test]
+fn lead_of_a_damaged_holder_does_not_explain_its_claim() {
+    let mut harness = start_node_behind_holder();
+    harness.index_claims = create_loss_index(&[1, 2, READ_HEIGHT]);
+    harness.open_read(StreamId(1), READ_HEIGHT).run_for(60 * SECOND);
+    assert!(!harness.has_delivered && harness.is_unavailable);
+}
+
+#[test]
+fn holder_that_detects_its_loss_during_a_request_denies_nothing() {
+    let mut harness = start_node_behind_holder();
+    harness.open_read(StreamId(1), READ_HEIGHT);
+    assert!((0..1000).any(|_| !harness.run_for(STEP).requested_heights.is_empty()));
+    harness.index_claims = create_loss_index(&[1, 2, READ_HEIGHT]);
+    harness.run_for(60 * SECOND);
+    assert!(!harness.has_delivered && harness.is_unavailable);
+}
+
+#[test]
+fn claim_of_a_damaged_holder_ends_once_the_node_has_its_heights_or_the_loss_ends() {
+    let start_damaged_read = |heights: &[u64]| {
+        let mut harness = start_node_behind_holder();
+        harness.index_claims = create_loss_index(heights);
+        harness.open_read(StreamId(1), READ_HEIGHT).run_for(SECOND);
+        harness
+    };
+    assert!(start_damaged_read(&HELD_HEIGHTS).has_delivered);
+
+    let mut harness = start_damaged_read(&[1, 2, 3]);
+    assert!(!harness.run_for(10 * SECOND).has_delivered);
+    let summary = IntervalSummary { raw_heights: HeightMask::from_iter(1..4), ..Default::default() };
+    harness.events.push_back(create_outcome(CertificateOutcome::Changed(vec![(0, summary)])));
+    assert!(harness.run_for(SECOND).has_delivered);
+
+    // A POST without the certificate ends a loss, and lowers the announced weight.
+    let mut harness = start_damaged_read(&[1, 2, 3]);
+    assert!(!harness.run_for(10 * SECOND).has_delivered);
+    harness.index_claims = None;
+    harness.peers[0].report.raw_heights = HeightMask::from_iter(HELD_HEIGHTS);
+    let announcement = Announcement { certificate_weight: 1, clock_unix_ms: 1, ..Default::default() };
+    harness.events.push_back(receive_announcement(1, announcement));
+    assert!(harness.run_for(SECOND).has_delivered);
+}
+
 #[test]
 fn certificates_of_newer_blocks_do_not_meet_the_claim_of_a_damaged_holder() {
     let mut harness = start_read(&[list_claimants(1, Empty)]);
@@ -390,6 +449,28 @@ fn holders_that_left_before_a_query_are_silent_witnesses_of_a_rebuild() {
             .extend((1..=holder_count as u64).map(|index| Event::Disconnected(ConnectionId(index))));
         harness.run_for(SECOND);
         assert_eq!(harness.open_stream().run_for(60 * SECOND).has_delivered, expects_delivery);
+    }
+}
+
+#[test]
+fn holders_that_left_before_a_query_are_silent_witnesses_of_a_restarted_follower() {
+    // Peers that left with the same certificates as the node, or as a minority, delay nothing for good.
+    for (departed_peers, expects_delivery) in
+        [(list_claimants(4, Busy), false), (list_claimants(2, Busy), true), (list_deniers(4), true)]
+    {
+        let config = Config { is_full_rebuild: true, is_follower: true, ..create_config() };
+        let connections = (1..=departed_peers.len() as u64).map(ConnectionId);
+        let mut harness = start_node(config, &[departed_peers, list_deniers(3)]);
+        harness.run_for(SECOND);
+        harness.events.extend(connections.map(Event::Disconnected));
+        harness.run_for(SECOND);
+        let mut harness = harness.open_stream();
+        assert_eq!(harness.run_for(60 * SECOND).has_delivered, expects_delivery);
+
+        // The departed peers claimed no more than the node holds now.
+        let summary = IntervalSummary { raw_heights: HeightMask::from_iter(1..5), ..Default::default() };
+        harness.events.push_back(create_outcome(CertificateOutcome::Changed(vec![(0, summary)])));
+        assert!(harness.run_for(27 * SECOND).has_delivered);
     }
 }
 

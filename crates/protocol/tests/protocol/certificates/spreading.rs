@@ -82,6 +82,62 @@ fn settled_peers_do_not_end_the_wait_for_the_certificates_of_a_new_batch() {
     }
 }
 
+/// Lets the node fetch the blocks below `next_height` without their optional certificates.
+fn fetch_blocks(harness: &mut Harness, next_height: u64) {
+    let tip = Tip { height: next_height - 1, ..BACKLOG_TIP };
+    let announcement = create_announcement(tip, &[1, 2], Load::Idle);
+    let peer_count = harness.peers.len() as u8;
+    harness.events.extend((1..=peer_count).map(|index| receive_announcement(index, announcement.clone())));
+    harness.run_for(SECOND / 4);
+    let inventory = Inventory { raw_heights: [0..next_height; 1].into(), ..Default::default() };
+    harness.events.extend(
+        [
+            Outcome::ChainChanged { tip: Some(tip), sealed: Vec::new() },
+            Outcome::HeadersAppended { source: ConnectionId(peer_count.into()), result: Ok(()) },
+            Outcome::InventoryChanged(inventory),
+        ]
+        .map(Event::Outcome),
+    );
+}
+
+/// A node with four peers and a block each second, which has followed them for `following_time`.
+fn start_follower(following_time: Duration) -> Harness {
+    let mut harness = start_node(Config { block_interval_ms: 1000, ..create_config() }, &[list_deniers(4)]);
+    harness.run_for(following_time);
+    harness
+}
+
+#[test]
+fn certificates_of_a_batch_that_a_liar_splits_are_awaited() {
+    for (part_count, part_length) in [(2, 20), (10, 20), (60, 1)] {
+        let mut harness = start_follower(100 * SECOND);
+        let next_height = 300 + part_count * part_length;
+        (1..=part_count).for_each(|index| fetch_blocks(&mut harness, 300 + index * part_length));
+        harness.open_read(StreamId(1), next_height - 1).open_read(StreamId(2), next_height - 21);
+        assert!(!harness.run_for(20 * SECOND).has_delivered, "{part_count} parts");
+        assert_eq!(harness.run_for(6 * SECOND).deliveries.len(), 2, "{part_count} parts");
+    }
+}
+
+#[test]
+fn small_batches_at_the_rate_of_the_chain_and_those_of_a_join_cost_no_wait() {
+    for (following_time, part_length, pause) in [
+        (100 * SECOND, 1, SECOND / 2),
+        (100 * SECOND, 4, 3 * SECOND),
+        (100 * SECOND, 20, 15 * SECOND),
+        (Duration::ZERO, 20, Duration::ZERO),
+    ] {
+        let mut harness = start_follower(following_time);
+        let part_count = if pause.is_zero() { 3 } else { 200 / part_length };
+        for index in 1..=part_count {
+            harness.run_for(pause);
+            fetch_blocks(&mut harness, 300 + index * part_length);
+        }
+        harness.open_read(StreamId(1), 299 + part_count * part_length);
+        assert!(harness.run_for(SECOND).has_delivered, "{part_length} blocks after each {pause:?}");
+    }
+}
+
 #[test]
 fn new_batch_delays_no_older_block_of_its_first_interval() {
     let mut harness = start_backlog_read(Load::Idle);
