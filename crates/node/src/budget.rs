@@ -38,6 +38,10 @@ impl Budget {
         self.waiters.receiver_count()
     }
 
+    pub(crate) fn is_exhausted(&self) -> bool {
+        self.units.available_permits() == 0
+    }
+
     /// Waits for `byte_count` bytes, or for the whole budget if that is less.
     pub(crate) async fn reserve_bytes(&self, byte_count: u64) -> OwnedSemaphorePermit {
         let unit_count = byte_count.div_ceil(self.unit_bytes).clamp(1, self.unit_count.into());

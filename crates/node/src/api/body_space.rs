@@ -16,6 +16,9 @@ use tokio::time::sleep;
 use crate::budget::Budget;
 
 const MAX_FILE_COUNT: u32 = 64;
+/// A client that keeps this rate is not slow, however long its body takes. The free space always covers the remainder of
+/// one body, so another body waits for such a client for at most its own length at this rate.
+const MIN_CLIENT_BYTES_PER_S: f64 = 1e6;
 
 pub(super) struct BodySpace {
     total_bytes: u64,
@@ -72,6 +75,15 @@ impl BodySpace {
             is_preemptible: AtomicBool::default(),
             _file: file,
         }
+    }
+
+    /// Returns what remains of a client's `lag`, the time spent waiting for it, after it has sent `byte_count` bytes.
+    /// Bytes do not count while all files are in use, since the wait for a file would have no bound.
+    pub(super) fn compute_client_lag(&self, lag: Duration, byte_count: usize) -> Duration {
+        if self.files.is_exhausted() {
+            return lag;
+        }
+        lag.saturating_sub(Duration::from_secs_f64(byte_count as f64 / MIN_CLIENT_BYTES_PER_S))
     }
 
     /// Sets the claim of `id`, if all bodies can then still finish in some order.
@@ -184,6 +196,19 @@ mod tests {
         assert!(grant.as_mut().now_or_never().is_none());
         drop(first);
         assert!(grant.now_or_never().is_some());
+    }
+
+    /// Returns the lag after 10 s in which a client sends `bytes_per_s`, beside `FILE_COUNT` open files.
+    fn measure_lag_s<const FILE_COUNT: usize>(bytes_per_s: usize) -> u64 {
+        let space = &reserve_files([1; FILE_COUNT])[0].space;
+        let read_buffer = |lag, _| space.compute_client_lag(lag + Duration::from_secs(1), bytes_per_s);
+        (0..10).fold(Duration::ZERO, read_buffer).as_secs()
+    }
+
+    #[test]
+    fn client_lags_only_below_the_minimum_rate_or_while_all_files_are_in_use() {
+        assert_eq!([3_000_000, 1_000_000, 500_000, 0].map(measure_lag_s::<4>), [0, 0, 5, 10]);
+        assert_eq!(measure_lag_s::<{ MAX_FILE_COUNT as usize }>(3_000_000), 10);
     }
 
     fn is_preempted(reservation: &BodyReservation) -> bool {

@@ -30,7 +30,8 @@ const CHECKSUM_ALGORITHM: CrcAlgorithm = CrcAlgorithm::Crc32Iscsi;
 const WRITE_BYTES: usize = 128 << 10;
 /// One upload at a time makes larger writes.
 const LARGE_WRITE_BYTES: usize = 1 << 20;
-/// While the space is full and another body waits, one that has waited for its client this long is refused.
+/// While the space is full and another body waits, one whose client has lagged by this much is refused. See
+/// [`BodySpace::compute_client_lag`].
 const MIN_HOLD_TIME: Duration = Duration::from_secs(2);
 
 pub(super) struct BodyReceiver {
@@ -155,7 +156,7 @@ impl BodyReceiver {
     /// error is the client's, and the inner one is this host's.
     async fn write_file(&self, reader: &mut BodyReader<'_>) -> Result<io::Result<ReceivedBody>, ApiError> {
         let mut file = tempfile::spooled_tempfile_in(BUFFER_BYTES, &self.node.data_directory);
-        let (mut reservation, mut client_time) = (None::<BodyReservation>, Duration::ZERO);
+        let (mut reservation, mut client_lag) = (None::<BodyReservation>, Duration::ZERO);
         let create_refusal = || Ok(Err(io::Error::other("other requests need the space; try again later")));
         let mut digest = Digest::new(CHECKSUM_ALGORITHM);
         let large_buffer = self.large_buffer.try_acquire();
@@ -168,13 +169,13 @@ impl BodyReceiver {
             let preemption = OptionFuture::from(
                 reservation
                     .as_ref()
-                    .map(|body| body.wait_for_preemption(MIN_HOLD_TIME.saturating_sub(client_time))),
+                    .map(|body| body.wait_for_preemption(MIN_HOLD_TIME.saturating_sub(client_lag))),
             );
             let buffer = tokio::select! {
                 buffer = reader.read_buffer(if has_space { write_bytes } else { BUFFER_BYTES }) => buffer?,
                 Some(()) = preemption => return create_refusal(),
             };
-            client_time += start_time.elapsed();
+            client_lag = self.space.compute_client_lag(client_lag + start_time.elapsed(), buffer.len());
             if buffer.is_empty() {
                 break;
             }
