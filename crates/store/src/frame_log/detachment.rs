@@ -17,7 +17,7 @@ impl FrameLog {
         let mut end_offsets = BTreeMap::new();
         for location in self.frames.read().iter() {
             // The next sync copies the other frames.
-            if writer.contains_frame(location) || !unsynced_keys.contains(&location.header.key) {
+            if writer.contains_frame(&location) || !unsynced_keys.contains(&location.header.key) {
                 let entry =
                     end_offsets.entry(Arc::as_ptr(&location.file)).or_insert((location.file.clone(), 0));
                 entry.1 = location.get_end_offset().max(entry.1);
@@ -49,7 +49,7 @@ impl FrameLog {
                 && catch_damage(self.is_replaced(&location.file))?.unwrap_or(false)
             {
                 new_writer.unsynced_frames.push(location.clone());
-                frames.insert(location.clone());
+                frames.insert(location);
             }
         }
         self.is_dirty.store(!new_writer.unsynced_frames.is_empty(), Ordering::SeqCst);

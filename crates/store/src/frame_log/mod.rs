@@ -83,14 +83,14 @@ pub(crate) struct FrameLog {
 impl FrameLog {
     /// Indexes the files without changing them. A log without a file is empty.
     pub fn load(directory: Arc<Directory>, id: FileId) -> Result<Self> {
-        let LogScan(mut scans) = LogScan::default().continue_scan(&directory, &id)?;
-        let (mut frames, mut unsynced_frames) = (FrameIndex::default(), Vec::new());
-        for scan in &scans {
-            scan.frames.iter().for_each(|location| frames.insert(location.clone()));
-            let unsynced = scan.frames.iter().filter(|frame| frame.get_end_offset() > scan.synced_length);
-            unsynced_frames.extend(unsynced.cloned());
-        }
-        unsynced_frames.retain(|location| frames.get(location.header.key) == Some(location));
+        let mut frames = FrameIndex::default();
+        let LogScan(mut scans) =
+            LogScan::visit_frames(&directory, &id, |frame| frames.insert(frame.clone()))?;
+        let mut unsynced_frames =
+            Vec::from_iter(frames.iter().filter(|frame| {
+                frame.get_end_offset() > scans[frame.file.id.generation as usize].synced_length
+            }));
+        unsynced_frames.sort_unstable_by_key(|frame| (frame.file.id.generation, frame.offset));
         if scans.iter().any(Scan::may_hide_frames) {
             directory.faults.insert_file(&id);
         }
@@ -169,7 +169,7 @@ impl FrameLog {
     where
         B: DerefMut<Target = [u8]>,
     {
-        let Some(location) = self.frames.read().get(key).cloned() else {
+        let Some(location) = self.frames.read().get(key) else {
             if self.has_lost_frames() {
                 self.directory.faults.insert_file(&self.id);
             }
@@ -187,16 +187,14 @@ impl FrameLog {
                 self.remove_frame(&location);
                 return Err(location.file.describe_damage(FormatError::Unverifiable));
             }
-            if let Some(indexed) = self.frames.write().get_mut(key).filter(|indexed| **indexed == location) {
-                indexed.is_authenticated = true;
-            }
+            self.frames.write().mark_authenticated(&location);
         }
         Ok(payload)
     }
 
     /// See [`FrameLocation::read_unchecked_range`].
     pub fn read_unchecked_range(&self, key: u64, offset: u64, bytes: &mut [u8]) -> Option<()> {
-        let location = self.frames.read().get(key).cloned()?;
+        let location = self.frames.read().get(key)?;
         location.read_unchecked_range(offset, bytes)
     }
 
@@ -208,7 +206,7 @@ impl FrameLog {
         }
         let header = FrameHeader::new(key, payload);
         let mut writer = self.writer.lock();
-        let indexed = self.frames.read().get(key).cloned();
+        let indexed = self.frames.read().get(key);
         if let Some(location) = indexed {
             if location.has_payload(header, payload)? {
                 return Ok(());
@@ -262,7 +260,7 @@ impl FrameLog {
     fn iter_locations(&self, keys: impl RangeBounds<u64>) -> impl Iterator<Item = FrameLocation> {
         let mut keys = (keys.start_bound().cloned(), keys.end_bound().cloned());
         std::iter::from_fn(move || {
-            let location = self.frames.read().find_first(keys)?.clone();
+            let location = self.frames.read().find_first(keys)?;
             keys.0 = Bound::Excluded(location.header.key);
             Some(location)
         })
@@ -270,7 +268,7 @@ impl FrameLog {
 
     fn remove_frame(&self, location: &FrameLocation) {
         let mut frames = self.frames.write();
-        if frames.get(location.header.key) == Some(location) {
+        if frames.contains_location(location) {
             frames.remove(location.header.key);
         }
     }
@@ -357,7 +355,7 @@ impl FrameLog {
             }
             // A copy would supersede the frame that has superseded this one.
             if !is_in_place
-                && self.frames.read().get(location.header.key).is_some_and(|last| *last != location)
+                && self.frames.read().get(location.header.key).is_some_and(|last| last != location)
             {
                 writer.unsynced_frames.remove(index);
                 continue;
