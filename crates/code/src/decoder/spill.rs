@@ -37,14 +37,16 @@ impl KnownSymbol {
         }
     }
 
-    pub(super) fn get_resident(&self) -> Option<&VerifiedSymbol> {
+    /// Returns the symbol if it is in memory.
+    pub fn get_resident(&self) -> Option<&VerifiedSymbol> {
         match &self.0 {
             SymbolStorage::Resident(symbol) => Some(symbol),
             SymbolStorage::Spilled(..) => None,
         }
     }
 
-    pub(super) fn spill_symbol(symbol: &VerifiedSymbol, storage: Arc<dyn SpillStorage>) -> io::Result<Self> {
+    /// Writes `symbol` to `storage`.
+    pub fn spill_symbol(symbol: &VerifiedSymbol, storage: Arc<dyn SpillStorage>) -> io::Result<Self> {
         Ok(Self(SymbolStorage::Spilled(symbol.get_index(), storage.write_payload(symbol)?)))
     }
 }

@@ -227,9 +227,11 @@ pub(super) struct DecodedSymbols {
 }
 
 impl DecodedSymbols {
-    pub(super) fn new(layout: Arc<EpochLayout>, symbols: impl Iterator<Item = VerifiedSymbol>) -> Self {
-        let symbols = symbols.map(|symbol| (symbol.get_index(), symbol.into())).collect();
-        Self { layout, symbols, last_symbol: Mutex::default() }
+    pub(super) fn new(
+        layout: Arc<EpochLayout>,
+        symbols: impl Iterator<Item = (SymbolIndex, KnownSymbol)>,
+    ) -> Self {
+        Self { layout, symbols: symbols.collect(), last_symbol: Mutex::default() }
     }
 
     fn load_symbol(&self, symbol: &KnownSymbol, pool: &BufferPool) -> Result<VerifiedSymbol, HostError> {

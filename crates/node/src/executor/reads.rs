@@ -1,18 +1,40 @@
 //! The cache of verified symbols that historic reads are delivered from. The protocol decides what it holds.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
-use cistern_code::{Buffer, DropletId, EpochLayout, SymbolIndex, VerifiedSymbol, xor_into};
+use cistern_code::{Buffer, DropletId, EpochLayout, KnownSymbol, SymbolIndex, VerifiedSymbol, xor_into};
 use cistern_protocol::{ReadJob, ReadOutcome, ReadStep, SymbolMap};
 use rustc_hash::FxHashMap;
 
 use super::context::{Context, HostError};
 use super::decoding::DecodedSymbols;
+use super::scratch::ScratchFile;
 
 struct CachedEpoch {
     layout: Arc<EpochLayout>,
-    symbols: FxHashMap<SymbolIndex, VerifiedSymbol>,
+    symbols: FxHashMap<SymbolIndex, KnownSymbol>,
+    /// The spilled symbols keep it open.
+    scratch: Weak<ScratchFile>,
+}
+
+impl CachedEpoch {
+    /// A symbol that cannot be written stays in memory, since a node with a full disk must still audit.
+    fn spill_symbol(&mut self, context: &Context, index: SymbolIndex) {
+        let Some(symbol) = self.symbols.get(&index).and_then(KnownSymbol::get_resident) else { return };
+        let scratch = self.scratch.upgrade().unwrap_or_else(|| {
+            Arc::new(ScratchFile::new(
+                context.options.scratch_directory.clone(),
+                self.layout.get_symbol_bytes(),
+                context.store.get_pending_calls().clone(),
+            ))
+        });
+        self.scratch = Arc::downgrade(&scratch);
+        match KnownSymbol::spill_symbol(symbol, scratch) {
+            Ok(spilled) => _ = self.symbols.insert(index, spilled),
+            Err(error) => tracing::debug!(%error, index, "an audited symbol stays in memory"),
+        }
+    }
 }
 
 #[derive(Default)]
@@ -28,6 +50,10 @@ impl SymbolCache {
             ReadJob::Resolve { step, payload } => {
                 let result = context.finish_job(self.resolve_symbol(context, step, payload));
                 Some(ReadOutcome::Resolved { step, result })
+            }
+            ReadJob::Spill { epoch, symbol } => {
+                self.0.get_mut(&epoch)?.spill_symbol(context, symbol);
+                None
             }
             ReadJob::Evict { epoch, symbol } => {
                 self.0.get_mut(&epoch)?.symbols.remove(&symbol);
@@ -63,16 +89,19 @@ impl SymbolCache {
         epoch: u64,
         list_indices: impl FnOnce(&EpochLayout) -> Vec<SymbolIndex>,
     ) -> Result<DecodedSymbols, HostError> {
-        let CachedEpoch { layout, symbols } =
+        let CachedEpoch { layout, symbols, .. } =
             self.0.get(&epoch).ok_or(HostError::MissingDecoder { epoch })?;
         let indices = list_indices(layout).into_iter();
-        Ok(DecodedSymbols::new(layout.clone(), indices.filter_map(|index| symbols.get(&index).cloned())))
+        Ok(DecodedSymbols::new(
+            layout.clone(),
+            indices.filter_map(|index| Some((index, symbols.get(&index)?.clone()))),
+        ))
     }
 
     fn open_epoch(&mut self, context: &Context, epoch: u64) -> Result<SymbolMap, HostError> {
         let layout = context.load_layout(epoch)?;
         let map = SymbolMap::new(&layout);
-        self.0.insert(epoch, CachedEpoch { layout, symbols: FxHashMap::default() });
+        self.0.insert(epoch, CachedEpoch { layout, symbols: FxHashMap::default(), scratch: Weak::new() });
         Ok(map)
     }
 
@@ -83,7 +112,7 @@ impl SymbolCache {
         ReadStep { epoch, droplet, symbol, .. }: ReadStep,
         payload: Option<Buffer>,
     ) -> Result<bool, HostError> {
-        let CachedEpoch { layout, symbols } =
+        let CachedEpoch { layout, symbols, .. } =
             self.0.get_mut(&epoch).ok_or(HostError::MissingDecoder { epoch })?;
         let missing_input = || HostError::MissingReadInput { epoch, droplet };
         let mut payload = match payload {
@@ -95,14 +124,21 @@ impl SymbolCache {
         }
         let neighbors =
             layout.get_graph().get_neighbors(droplet).into_iter().filter(|&index| index != symbol);
-        let known: Option<Vec<&[u8]>> =
-            neighbors.map(|index| symbols.get(&index).map(AsRef::as_ref)).collect();
-        xor_into(&mut payload, &known.ok_or_else(missing_input)?);
+        let mut resident: Vec<&[u8]> = Vec::new();
+        for index in neighbors {
+            let known = symbols.get(&index).ok_or_else(missing_input)?;
+            if let Some(symbol) = known.get_resident() {
+                resident.push(symbol);
+            } else {
+                xor_into(&mut payload, &[&known.load_symbol(&context.pool).map_err(HostError::Scratch)?]);
+            }
+        }
+        xor_into(&mut payload, &resident);
         if layout.check_headers().is_err() {
             *layout = context.load_layout(epoch)?;
         }
         let verified = VerifiedSymbol::verify(&**layout, symbol, payload);
         layout.check_headers()?;
-        Ok(verified.map(|verified| symbols.insert(symbol, verified)).is_ok())
+        Ok(verified.map(|verified| symbols.insert(symbol, verified.into())).is_ok())
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering;
 use std::thread;
 
-use cistern_code::{DecodeEvent, DegreeClass, DropletId, Offer};
+use cistern_code::{DecodeEvent, DegreeClass, DropletGraph, DropletId, Offer};
 use cistern_node::internal::create_channel_sink;
 use cistern_protocol::{
     BlockOrigin, ConnectionId, Holder, Job, Outcome, ReadJob, ReadOutcome, ReadStep, Refusal, Request,
@@ -395,6 +395,38 @@ fn repair_droplets_are_encoded_from_cached_symbols() {
     let outcome = harness.run_job(create_job());
     assert!(matches!(outcome, Outcome::RepairDropletsStored { result: Ok(1), .. }), "{outcome:?}");
     assert!(harness.serve_request(Request::Droplet { epoch: 0, droplet }) == Ok(expected));
+}
+
+#[test]
+fn spilled_symbols_verify_a_droplet_and_their_damage_blames_no_source() {
+    let chain = Chain::new();
+    let mut harness = Harness::with_headers(&chain);
+    harness.run_job(Job::Read(ReadJob::Open(1)));
+    let resolve_symbol = |harness: &mut Harness, droplet, symbol| {
+        let payload = Some(chain.encode_droplets(1, [droplet]).remove(0).1.into());
+        let step = ReadStep { epoch: 1, droplet, symbol, source: Some(SOURCE) };
+        match harness.run_job(Job::Read(ReadJob::Resolve { step, payload })) {
+            Outcome::Read(ReadOutcome::Resolved { result, .. }) => result.ok(),
+            outcome => panic!("unexpected {outcome:?}"),
+        }
+    };
+    let droplet = DropletId::list_slice(9).last().unwrap();
+    let graph = DropletGraph::new(chain.genesis.ledger.get_chain_id(), chain.epochs[1].last_block_id, 1024);
+    let neighbors = graph.get_neighbors(droplet);
+    for &symbol in &neighbors[1..] {
+        assert_eq!(resolve_symbol(&mut harness, DropletId::new_symbol(symbol), symbol), Some(true));
+        if symbol % 2 == 0 {
+            harness.executor.run_job(Job::Read(ReadJob::Spill { epoch: 1, symbol }));
+        }
+    }
+    assert_eq!(resolve_symbol(&mut harness, droplet, neighbors[0]), Some(true));
+
+    let mut descriptors = std::fs::read_dir("/proc/self/fd").unwrap().flatten().map(|entry| entry.path());
+    let scratch_path = descriptors.find(|path| {
+        path.read_link().is_ok_and(|target| target.starts_with(harness.scratch_directory.path()))
+    });
+    std::fs::write(scratch_path.unwrap(), "").unwrap();
+    assert_eq!(resolve_symbol(&mut harness, droplet, neighbors[0]), None);
 }
 
 #[test]

@@ -43,6 +43,8 @@ pub(crate) struct Admission {
     pub(crate) idle_epochs: Vec<u64>,
     /// The one of `whole_epochs` that has no memory, and is decoded on disk instead.
     pub(crate) disk_epoch: Option<u64>,
+    /// The part of the decode budget that `whole_epochs` leave to an audit or a repair.
+    pub(crate) spare_bytes: u64,
 }
 
 /// The work that takes memory from the epochs that nothing waits for.
@@ -95,9 +97,7 @@ pub(crate) fn admit_epochs(
     let mut free_bytes = context.config.decode_budget_bytes.saturating_sub(consumer_count * CONSUMER_BYTES);
     let (mut whole_epochs, mut idle_epochs) = (Vec::new(), Vec::new());
     let coverage_bytes = u64::from(preemption.is_coverage_running) * context.config.coding.epoch_bytes;
-    // A paused output keeps its next epoch, so an audit needs room for a second one.
-    let is_output_idle = free_bytes / 2 >= context.config.coding.epoch_bytes
-        && windows.iter().all(|window| window.is_slow)
+    let is_output_idle = windows.iter().all(|window| window.is_slow)
         && windows.iter().any(|window| {
             window.is_output
                 && (rebuild.is_complete(window.next_epoch) || local.has_all_bodies(window.next_epoch))
@@ -170,7 +170,7 @@ pub(crate) fn admit_epochs(
     let read_ranges = (windows.iter().filter(|window| !window.needs_rebuild && !is_served(window)))
         .filter_map(|window| window.chunk.clone().filter(|chunk| !raw_heights.contains(&chunk.start)))
         .collect();
-    Admission { whole_epochs, read_ranges, idle_epochs, disk_epoch }
+    Admission { whole_epochs, read_ranges, idle_epochs, disk_epoch, spare_bytes: free_bytes }
 }
 
 fn list_claims(window: &StreamWindow, rebuild: &Rebuild) -> impl Iterator<Item = (Claim, u64)> {

@@ -71,9 +71,9 @@ impl Needs {
         let store_epochs =
             iter_store_epochs(context, rebuild, deferred_epochs, &self.preemption.postponed_epochs)
                 .filter(|&epoch| !streams.is_epoch_unscanned(&context.local, epoch));
-        let Admission { whole_epochs, read_ranges, idle_epochs, disk_epoch } =
+        let Admission { whole_epochs, read_ranges, idle_epochs, disk_epoch, spare_bytes } =
             admit_epochs(context, streams, rebuild, slices, store_epochs, &self.preemption);
-        self.disk_epoch = disk_epoch;
+        (self.disk_epoch, self.reads.spare_bytes) = (disk_epoch, spare_bytes);
         self.idle_epochs = idle_epochs.into_iter().map(|epoch| epoch..epoch + 1).collect();
         (self.coded_epochs, self.raw_epochs, self.reads.ranges) = (Vec::new(), Vec::new(), read_ranges);
         let is_raw_trusted = context.get_time() >= self.raw_distrusted_until;

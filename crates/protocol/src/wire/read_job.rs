@@ -19,6 +19,13 @@ pub enum ReadJob {
         /// The response; `None` for a droplet of the node's own slice.
         payload: Option<Buffer>,
     },
+    /// Move one symbol to a scratch file. It stays cached, in memory if that fails. It has no outcome.
+    Spill {
+        /// The epoch's index.
+        epoch: u64,
+        /// The symbol.
+        symbol: SymbolIndex,
+    },
     /// Free one symbol. It has no outcome.
     Evict {
         /// The epoch's index.

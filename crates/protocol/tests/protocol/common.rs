@@ -64,7 +64,7 @@ pub fn execute_read_job(job: ReadJob, symbol_bytes: u64) -> Option<Outcome> {
         ReadJob::Resolve { step, payload } => {
             ReadOutcome::Resolved { step, result: Ok(payload.is_none_or(|payload| payload[0] == 0)) }
         }
-        ReadJob::Evict { .. } | ReadJob::Close(_) => return None,
+        ReadJob::Spill { .. } | ReadJob::Evict { .. } | ReadJob::Close(_) => return None,
     }))
 }
 

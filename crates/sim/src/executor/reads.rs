@@ -23,6 +23,7 @@ impl Executor {
                 let result = disk.and_then(|()| self.resolve_symbol(context, step, payload));
                 return Some(ReadOutcome::Resolved { step, result });
             }
+            ReadJob::Spill { .. } => {}
             ReadJob::Evict { epoch, symbol } => _ = self.cached_symbols.remove(&(epoch, symbol)),
             ReadJob::Close(epoch) => self.cached_symbols.retain(|key| key.0 != epoch),
         }

@@ -149,7 +149,7 @@ impl Coverage {
         }
         needs.reads.audit_epoch =
             self.audit.as_ref().filter(|audit| audit.kind == AuditKind::Sampling).map(|audit| audit.epoch);
-        self.repairer.add_needs(needs);
+        self.repairer.add_needs(context, needs);
     }
 
     pub(crate) fn poll(

@@ -50,13 +50,20 @@ impl Repairer {
             .or(self.queue.first().map(|epochs| epochs.start))
     }
 
-    pub(super) fn add_needs(&self, needs: &mut Needs) {
+    pub(super) fn add_needs(&self, context: &Context, needs: &mut Needs) {
         needs.reads.repair = None;
         match &self.repair {
             Some(Repair { epoch, symbols: Some(symbols), .. }) => {
                 needs.reads.repair = Some((*epoch, symbols.clone()))
             }
             Some(repair) => {
+                // A paused output keeps the memory of its epoch.
+                if !needs.coded_epochs.is_empty()
+                    && !needs.coded_epochs.contains(&repair.epoch)
+                    && needs.reads.spare_bytes < context.config.coding.epoch_bytes
+                {
+                    needs.disk_epoch = Some(repair.epoch);
+                }
                 needs.coded_epochs.retain(|&epoch| epoch != repair.epoch);
                 needs.coded_epochs.insert(0, repair.epoch);
                 needs.idle_epochs.remove(repair.epoch..repair.epoch + 1)

@@ -34,8 +34,11 @@ pub(crate) struct ReadNeeds {
     pub(crate) ranges: Vec<Range<u64>>,
     /// An epoch and the symbols of its repair.
     pub(crate) repair: Option<(u64, Vec<SymbolIndex>)>,
-    /// An epoch that keeps all its symbols. They take the memory of a rebuild, which never runs beside an audit.
+    /// An epoch that keeps all its symbols.
     pub(crate) audit_epoch: Option<u64>,
+    /// The part of the decode budget that no epoch takes. An audit's symbols beyond half of it are kept on disk, since
+    /// reads and the droplets in flight need the rest.
+    pub(crate) spare_bytes: u64,
 }
 
 #[derive(Default)]
@@ -145,6 +148,9 @@ impl Reads {
             session.fetch.insert(fetch).has_failed(context, session.map.symbol_bytes)
         });
         self.evict_symbols(context, needs.audit_epoch, budget_bytes);
+        if let Some(session) = needs.audit_epoch.and_then(|epoch| self.sessions.get_mut(&epoch)) {
+            session.spill_audit_symbols(context, needs.spare_bytes / 2);
+        }
         epochs
     }
 
@@ -198,6 +204,7 @@ impl Reads {
             && let Some(session) = self.sessions.get_mut(&epoch)
         {
             session.symbols.remove(&symbol);
+            session.spilled_symbols.remove(&symbol);
             byte_count -= session.map.symbol_bytes;
             context.actions.run_job(Job::Read(ReadJob::Evict { epoch, symbol }));
         }

@@ -23,6 +23,8 @@ pub(crate) struct PeelSession {
     pub(crate) map: SymbolMap,
     /// The symbols that the executor has cached, each with the time of its last use; `None` if only an audit used it.
     pub(super) symbols: FxHashMap<SymbolIndex, Option<Duration>>,
+    /// Those of `symbols` that an audit has moved to disk. They never get a time of use, and so end with the audit.
+    pub(super) spilled_symbols: FxHashSet<SymbolIndex>,
     /// The symbols of jobs that have no outcome yet. Such a job could outlast an eviction, so they are pinned.
     pub(super) resolving: Vec<SymbolIndex>,
     /// The symbols to fetch or keep.
@@ -33,8 +35,8 @@ pub(crate) struct PeelSession {
 
 impl PeelSession {
     pub(super) fn new(epoch: u64, graph: DropletGraph, map: SymbolMap) -> Self {
-        let (symbols, resolving, targets, fetch) = Default::default();
-        Self { epoch, graph, map, symbols, resolving, targets, fetch }
+        let (symbols, spilled_symbols, resolving, targets, fetch) = Default::default();
+        Self { epoch, graph, map, symbols, spilled_symbols, resolving, targets, fetch }
     }
 
     pub(crate) fn iter_unknown(&self, symbols: &[SymbolIndex]) -> impl Iterator<Item = SymbolIndex> {
@@ -46,6 +48,7 @@ impl PeelSession {
         let (now, missing) = (context.get_time(), Vec::from_iter(self.iter_unknown(&targets)));
         targets
             .iter()
+            .filter(|symbol| !self.spilled_symbols.contains(symbol))
             .for_each(|&symbol| _ = self.symbols.entry(symbol).and_modify(|used_at| *used_at = Some(now)));
         if !missing.is_empty() {
             self.fetch
@@ -69,6 +72,18 @@ impl PeelSession {
         self.resolving.push(symbol);
         let step = ReadStep { epoch: self.epoch, droplet, symbol, source };
         context.actions.run_job(Job::Read(ReadJob::Resolve { step, payload }));
+    }
+
+    /// Moves the symbols that only an audit has used to disk, until the others take at most `max_bytes`.
+    pub(super) fn spill_audit_symbols(&mut self, context: &mut Context, max_bytes: u64) {
+        let max_count = (max_bytes / self.map.symbol_bytes.max(1)) as usize;
+        let excess_count = (self.symbols.len() - self.spilled_symbols.len()).saturating_sub(max_count);
+        let resident =
+            self.symbols.iter().filter(|entry| entry.1.is_none() && !self.spilled_symbols.contains(entry.0));
+        for symbol in Vec::from_iter(resident.take(excess_count).map(|entry| *entry.0)) {
+            self.spilled_symbols.insert(symbol);
+            context.actions.run_job(Job::Read(ReadJob::Spill { epoch: self.epoch, symbol }));
+        }
     }
 
     /// The cached symbols that no target, job or planned droplet needs, each after the time of its last use.

@@ -32,7 +32,8 @@ impl Rebuild {
             self.restart_fetch(context, epoch);
         }
         self.restarted.retain(|epoch, _| epochs.contains(epoch));
-        let displaced_epoch = self.find_displaced_epoch(context, epochs);
+        let displaced_epoch =
+            self.find_displaced_epoch(context, epochs).filter(|_| epochs.first() != disk_epoch.as_ref());
         let is_unneeded = |fetch: &&EpochFetch| {
             !epochs.contains(&fetch.epoch)
                 || displaced_epoch == Some(fetch.epoch)

@@ -209,7 +209,6 @@ fn failed_read_beside_a_paused_output_is_decoded_on_disk_or_reported_unavailable
 }
 
 #[test]
-#[should_panic(expected = "known issue: a paused output delays audits")]
 fn paused_output_stops_no_audit_with_memory_for_one_epoch() {
     let mut network = Network::with_config(EPOCH_COUNT, create_saved_inventory(EPOCH_COUNT), |config| {
         config.decode_budget_bytes = config.coding.epoch_bytes;
@@ -217,7 +216,37 @@ fn paused_output_stops_no_audit_with_memory_for_one_epoch() {
     open_stream(&mut network, StreamId::OUTPUT, 0);
     network.add_holders(0..10, Honest).run_for(10).protocol.request_audit(None);
     let coverage = network.run_for(9).get_status().coverage;
-    assert!(coverage.live_slice_count.is_some(), "known issue: a paused output delays audits");
+    assert!(coverage.live_slice_count.is_some(), "a paused output delays audits");
+    assert!(network.spilled_symbol_count > 0, "the output has all the memory");
+}
+
+#[test]
+fn audit_keeps_its_symbols_on_disk_only_if_they_exceed_the_memory() {
+    for (budget_symbol_count, is_spill_expected) in [(4, true), (32, false)] {
+        let mut network = Network::with_config(1, create_saved_inventory(1), |config| {
+            config.decode_budget_bytes = budget_symbol_count * SYMBOL_BYTES;
+        });
+        network.protocol.request_audit(None);
+        assert_eq!(network.add_holders(0..10, Honest).run_for(9).get_status().saved_height, Some(1));
+        assert_eq!(network.spilled_symbol_count > 0, is_spill_expected);
+    }
+}
+
+#[test]
+fn repair_beside_a_paused_output_is_decoded_on_disk() {
+    let mut network = Network::with_config(EPOCH_COUNT, create_saved_inventory(EPOCH_COUNT), |config| {
+        config.decode_budget_bytes = config.coding.epoch_bytes;
+        config.coding.min_saved_slices = 40;
+    });
+    network.answers_pings = true;
+    open_stream(&mut network, StreamId::OUTPUT, 0);
+    network.add_holders(0..10, Honest).run_for(10).protocol.request_audit(Some(5));
+    network.run_for(60);
+    assert_eq!(network.disk_epochs.first(), Some(&5));
+    let request_count = network.requests.len();
+    let is_output_epoch = |request: &Request| matches!(request, Request::Droplet { epoch: 0, .. });
+    let requests = &network.run_for(20).requests[request_count..];
+    assert!(!requests.iter().any(is_output_epoch) && network.get_status().is_output_blocked);
 }
 
 /// Streams epoch 0 of a node without peers, whose `run_job` returns the outcomes. Returns the time and the action that

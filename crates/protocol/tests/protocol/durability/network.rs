@@ -51,6 +51,9 @@ pub struct Network {
     /// Whether each epoch whose bodies are stored lowers `inventory.spare_epoch_count`.
     pub is_disk_limited: bool,
     pub disconnect_count: u32,
+    pub spilled_symbol_count: u32,
+    /// The epochs for which a decoder on disk was requested. None opens.
+    pub disk_epochs: Vec<u64>,
     /// Otherwise the node drops a peer that has sent nothing for 40 s.
     pub answers_pings: bool,
     /// How long a check of samples takes.
@@ -113,6 +116,8 @@ impl Network {
             is_slice_write_failing: false,
             is_disk_limited: false,
             disconnect_count: 0,
+            spilled_symbol_count: 0,
+            disk_epochs: Vec::new(),
             answers_pings: false,
             check_delay: Duration::ZERO,
             step: STEP,
@@ -353,6 +358,14 @@ impl Network {
             Job::StoreSlice { epoch, .. } => {
                 self.inventory.slice_epochs.insert(epoch..epoch + 1);
                 Outcome::SliceStored { epoch, result: Ok(()) }
+            }
+            Job::Read(ReadJob::Spill { .. }) => {
+                self.spilled_symbol_count += 1;
+                return None;
+            }
+            Job::OpenDiskDecoder { epoch, .. } => {
+                self.disk_epochs.push(epoch);
+                return None;
             }
             Job::Read(job) => return execute_read_job(job, SYMBOL_BYTES),
             job => return self.execute_decoder_job(job),
