@@ -12,7 +12,7 @@ an audit needs it. A paused `--output` keeps its next epoch. If that leaves no m
 **Not chosen.** Releasing the output's epoch. Its blocked write holds the symbols, a merely slow consumer would download the epoch
 again for each audit, and during an alarm the epoch may not be available a second time.
 
-**Cost.** Such a consumer may fetch its epoch again.
+**Cost.** Such a consumer may fetch its epoch again, and a paused output's lookahead is fetched again after each audit.
 
 **Tests.** `a_consumer_that_has_stopped_reading_stops_no_audit`, `paused_output_stops_no_audit_with_memory_for_one_epoch`,
 `repair_beside_a_paused_output_is_decoded_on_disk`; `checks/regressions/audits_beside_stuck_stream.py` and `audit_beside_paused_output.py`.
