@@ -30,8 +30,7 @@ impl IntervalClaim {
 
     /// Whether the peer may supply a certificate to a node whose own have `held_weight`.
     pub(crate) fn may_add_to(&self, held_weight: u32) -> bool {
-        !self.is_met_loss(held_weight)
-            && (self.has_raw && self.weight != held_weight || self.has_pruned && self.weight > held_weight)
+        (self.has_raw || self.has_pruned) && self.weight != held_weight && !self.is_met_loss(held_weight)
     }
 
     /// Whether `weight` includes [`Self::LOSS_WEIGHT`].

@@ -112,6 +112,20 @@ impl CodedCertificates {
         self.surveys.get(&Goal::Read).is_some_and(|survey| survey.is_receiving(now))
     }
 
+    /// The peers that list only `known_heights` of `interval` in the survey for a stream.
+    pub(super) fn iter_subset_holders(
+        &self,
+        interval: u64,
+        known_heights: HeightMask,
+    ) -> impl Iterator<Item = ConnectionId> {
+        let survey = self.surveys.get(&Goal::Read).filter(|survey| survey.intervals.contains(&interval));
+        let reports = survey.into_iter().flat_map(move |survey| survey.iter_reports(interval));
+        reports.filter_map(move |(source, report)| {
+            let heights = report.shards.values().fold(report.raw_heights, |mask, shard| mask | shard.heights);
+            (heights - known_heights).is_empty().then_some(source)
+        })
+    }
+
     pub(super) fn get_cached_heights(&self, interval: u64) -> HeightMask {
         self.cached_intervals
             .iter()

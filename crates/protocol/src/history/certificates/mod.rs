@@ -294,6 +294,7 @@ impl Certificates {
             output_heights.is_some_and(|heights| is_live(context, heights.start));
         self.remove_unneeded_queries(context);
         self.request_handovers(context);
+        self.remove_coded_subsets(context);
         let Self { coded, omissions, sync, needed_heights, wait_start_times, .. } = self;
         let shard_time = omissions.poll(context, sync, coded.is_receiving_shards(context.get_time()));
         // Neither this time nor a suspension counts toward `DELIVERY_TIMEOUT`, which only exceeds the other budgets.
@@ -310,6 +311,18 @@ impl Certificates {
         }
         sync.poll(context, &last_heights, |height| is_needed(needed_heights, height));
         coded.poll(context);
+    }
+
+    /// A weight cannot show that a peer's fewer heights are among those of the node, but its shards list them.
+    fn remove_coded_subsets(&mut self, context: &Context) {
+        for &interval in &self.coded.claimed_intervals {
+            let held = context.local.certificates.get_summary(interval);
+            let raw_heights = self.get_deliverable_heights(context, interval);
+            let weight = IntervalSummary { raw_heights, ..held }.compute_weight(interval);
+            for source in self.coded.iter_subset_holders(interval, raw_heights | held.coded_heights) {
+                self.sync.remove_coded_subset(source, interval, weight);
+            }
+        }
     }
 
     fn count_read_ahead_intervals(&self, context: &Context) -> u64 {

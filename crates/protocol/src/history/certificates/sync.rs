@@ -41,7 +41,7 @@ const MAX_INDEX_DELAY: Duration = Duration::from_secs(1024);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Answer {
     Denial,
-    /// It has fewer, which may be other ones.
+    /// It has fewer raw ones, which may be other ones.
     Unknown,
     Claim,
     /// A claim of raw certificates, for which the peer has not had its turn.
@@ -136,15 +136,18 @@ impl Source {
     }
 }
 
-/// Whether `claim` exceeds what the node holds. In the tip's interval, the headers that only `peer` has may explain that.
+/// Whether `claim` may exceed what the node holds. In the tip's interval, the headers that only `peer` has may explain that.
 fn has_surplus(context: &Context, peer: &Peer, interval: u64, claim: &IntervalClaim) -> bool {
     let (held_weight, next_height) =
         (context.local.certificates.get_weight(interval), context.local.get_next_height());
     let lead_count = peer.get_next_height().saturating_sub(next_height);
     let count_heights = |weight: u32| u64::from(weight / IntervalSummary::HEIGHT_WEIGHT);
+    if claim.has_pruned {
+        // An empty response says nothing about the heights of its shards.
+        return claim.weight != held_weight;
+    }
     claim.weight > held_weight
-        && (claim.has_pruned
-            || claim.has_loss()
+        && (claim.has_loss()
             || interval < get_interval(next_height)
             || lead_count == 0
             || count_heights(claim.weight) > count_heights(held_weight) + lead_count)
@@ -190,7 +193,7 @@ impl CertificateSync {
         let is_queued = !source.has_had_request && peer.can_take_request(context.get_time());
         match source.claims.get(&interval) {
             None => Answer::Denial,
-            Some(claim) if claim.weight < local.get_weight(interval) => Answer::Unknown,
+            Some(claim) if claim.weight < local.get_weight(interval) && !claim.has_pruned => Answer::Unknown,
             Some(claim) if claim.has_raw && is_queued => Answer::QueuedClaim,
             Some(_) => Answer::Claim,
         }
@@ -278,6 +281,17 @@ impl CertificateSync {
                 claims.remove(&interval);
                 denied_heights.remove(&interval);
             }
+        }
+    }
+
+    /// Takes a response with shards in which `connection` lists no further height of `interval`. That ends a coded claim
+    /// below `held_weight`, which may be of other heights until then.
+    pub(super) fn remove_coded_subset(&mut self, connection: ConnectionId, interval: u64, held_weight: u32) {
+        if let Some(Source { claims, denied_heights, .. }) = self.sources.get_mut(&connection)
+            && claims.get(&interval).is_some_and(|claim| claim.has_pruned && claim.weight < held_weight)
+        {
+            claims.remove(&interval);
+            denied_heights.remove(&interval);
         }
     }
 

@@ -3,7 +3,9 @@
 use cistern_code::certificates::{CertificateBundle, CertificateShard, HeightMask, IntervalSummary};
 use cistern_ledger::Certificate;
 use cistern_protocol::peers::TEMPORARY_PEER_FLAG;
-use cistern_protocol::{Action, Announcement, CertificateJob, CertificateOutcome, Event, Job, StreamId};
+use cistern_protocol::{
+    Action, Announcement, CertificateJob, CertificateOutcome, Event, IntervalReport, Job, StreamId,
+};
 
 use super::harness::*;
 use crate::common::{STEP, get_clocks, receive_announcement};
@@ -91,6 +93,67 @@ fn valid_shards_beat_any_number_of_false_ones() {
             assert!(harness.run_for(RUN_TIME / 10).has_delivered_certificate, "{name}");
         }
     }
+}
+
+#[test]
+fn peers_with_fewer_but_other_coded_certificates_deny_nothing() {
+    let bundle = create_bundle(20, 0);
+    let summary = IntervalSummary { raw_heights: (100..200).collect(), ..Default::default() };
+    let report = IntervalReport { raw_heights: summary.raw_heights, ..Default::default() };
+    for (denier_count, raw_heights) in [(0, 0..0), (0, 100..110), (70, 0..0)] {
+        let mut holders = list_distinct_holders(&bundle, 70);
+        holders.iter_mut().for_each(|holder| holder.report.raw_heights = raw_heights.clone().collect());
+        let deniers = vec![ScriptedPeer { report: report.clone(), ..Default::default() }; denier_count];
+        let mut harness = Harness::new(summary, true, &[holders, deniers]);
+        harness.open_read(StreamId(1), READ_HEIGHT).open_read(StreamId(2), 50).run_for(RUN_TIME / 4);
+        harness.deliveries.sort_unstable();
+        let expected = [(StreamId(1), vec![READ_HEIGHT]), (StreamId(2), Vec::new())];
+        assert_eq!(harness.deliveries, expected, "{denier_count} deniers, raw heights {raw_heights:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: lower_coded_claim_is_denial")]
+fn small_minority_with_fewer_but_other_certificates_is_awaited() {
+    let summary = IntervalSummary { raw_heights: (100..200).collect(), ..Default::default() };
+    let report = IntervalReport { raw_heights: summary.raw_heights, ..Default::default() };
+    let deniers = vec![ScriptedPeer { report, ..Default::default() }; 150];
+    let mut harness =
+        Harness::new(summary, true, &[list_distinct_holders(&create_bundle(20, 0), 70), deniers]);
+    harness.open_read(StreamId(1), READ_HEIGHT).run_for(RUN_TIME);
+    assert!(harness.has_delivered_certificate, "known issue: lower_coded_claim_is_denial");
+}
+
+#[test]
+fn shards_of_heights_that_the_node_has_are_a_denial_without_a_decoding() {
+    let summary = IntervalSummary { raw_heights: (1..9).collect(), ..Default::default() };
+    for (holder_count, raw_heights) in [(3, 0..0), (200, 0..0), (200, 6..8)] {
+        let mut holders = list_distinct_holders(&create_bundle(5, 0), holder_count);
+        holders.iter_mut().for_each(|holder| holder.report.raw_heights = raw_heights.clone().collect());
+        let mut harness = Harness::new(summary, true, &[holders]);
+        harness.open_read(StreamId(1), READ_HEIGHT).run_for(RUN_TIME / 4);
+        assert!(harness.has_delivered && harness.decoded_bundles.is_empty(), "{holder_count} holders");
+    }
+}
+
+#[test]
+fn larger_bundle_of_other_heights_does_not_meet_a_claim_of_shards() {
+    let other_heights = [1].into_iter().chain(100..200);
+    let other = CertificateBundle::encode(
+        other_heights.map(|height| (height, Certificate(vec![0; 8].into()))).collect(),
+    );
+    let mut holders = list_distinct_holders(&create_bundle(20, 0), 70);
+    holders.iter_mut().for_each(|holder| holder.shard_latency = RUN_TIME / 4);
+    let summary = IntervalSummary { raw_heights: HeightMask::from_iter([1]), ..Default::default() };
+    let mut harness = Harness::new(summary, true, &[holders, list_distinct_holders(&other, 64)]);
+    harness.open_read(StreamId(1), READ_HEIGHT).run_for(RUN_TIME / 20);
+    let result = Ok(other.certificates);
+    harness.events.push_back(create_outcome(CertificateOutcome::Recovered {
+        interval: 0,
+        liars: vec![],
+        result,
+    }));
+    assert!(harness.run_for(RUN_TIME).has_delivered_certificate);
 }
 
 #[test]
