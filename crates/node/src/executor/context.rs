@@ -281,6 +281,7 @@ fn get_tip(cursor: &ChainCursor) -> Option<Tip> {
 fn get_inventory(store: &Store) -> Inventory {
     Inventory {
         slice_epochs: store.get_slice_epochs(),
+        disputed_epoch: store.find_disputed_epoch(),
         raw_heights: store.get_raw_heights(),
         saved_epochs: store.get_saved_epochs(),
         verified_epochs: store.get_verified_epochs(),

@@ -103,7 +103,7 @@ impl Postponement {
     }
 }
 
-/// The epochs that the node must fetch whole for a missing slice, or next for its output.
+/// The epochs that the node must fetch whole for a missing or disputed slice, or next for its output.
 fn find_needed_epochs(
     context: &Context,
     streams: &Streams,
@@ -113,6 +113,7 @@ fn find_needed_epochs(
     let mut epochs = RangeSet::from_iter(
         local.get_missing_slices().iter().flat_map(|epochs| deferred_epochs.gaps(epochs)),
     );
+    epochs.extend(local.get_inventory().disputed_epoch.map(|epoch| epoch..epoch + 1));
     let output_windows = streams.iter_windows(local).filter(|window| window.is_output);
     epochs.extend(output_windows.map(|window| window.next_epoch..window.next_epoch + 1));
     local.get_complete_raw_epochs().iter().for_each(|raw_epochs| epochs.remove(raw_epochs.clone()));

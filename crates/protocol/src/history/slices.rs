@@ -10,7 +10,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 
 use super::rebuild::Rebuild;
 use crate::state::context::Context;
-use crate::wire::job::{BlockOrigin, Job, LocalError};
+use crate::wire::job::{BlockOrigin, Inventory, Job, LocalError};
 
 /// How many random ids the final draw considers.
 const CANDIDATE_COUNT: usize = 64;
@@ -130,7 +130,8 @@ impl SliceKeeper {
 
     /// Returns false if the slice is stored or is being stored already.
     fn store_slice(&mut self, context: &mut Context, epoch: u64, origin: BlockOrigin) -> bool {
-        let is_new = !context.local.has_slice(epoch) && self.storing_epochs.insert(epoch);
+        let is_disputed = context.local.get_inventory().disputed_epoch == Some(epoch);
+        let is_new = (is_disputed || !context.local.has_slice(epoch)) && self.storing_epochs.insert(epoch);
         if is_new {
             self.fix_slice();
             context.actions.run_job(Job::StoreSlice { epoch, slice: context.slice, origin });
@@ -151,7 +152,7 @@ fn draw_final_id(
 }
 
 fn find_unencoded_raw_epoch(context: &Context) -> Option<u64> {
-    let slice_epochs = &context.local.get_inventory().slice_epochs;
+    let Inventory { slice_epochs, disputed_epoch, .. } = context.local.get_inventory();
     context
         .local
         .get_complete_raw_epochs()
@@ -159,6 +160,7 @@ fn find_unencoded_raw_epoch(context: &Context) -> Option<u64> {
         .flat_map(|epochs| slice_epochs.gaps(epochs))
         .flatten()
         .next()
+        .or(disputed_epoch.filter(|&epoch| context.local.has_all_bodies(epoch)))
 }
 
 #[cfg(test)]

@@ -200,6 +200,7 @@ fn iter_store_epochs(
         .chain(promoted_epochs)
         .chain(undeferred_ranges.into_iter().flatten())
         .chain(copied_epochs)
+        .chain(inventory.disputed_epoch.filter(|epoch| !postponed_epochs.contains(epoch)))
         .filter(|&epoch| !context.slice_backlog.contains(epoch))
         .take(MAX_OPEN_EPOCHS);
     // Part of a raw epoch can neither check holders nor be deleted, until the epoch is whole in either form.

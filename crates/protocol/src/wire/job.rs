@@ -262,6 +262,8 @@ pub struct OpenedDecoder {
 pub struct Inventory {
     /// The epochs whose slice is durable.
     pub slice_epochs: RangeSet<u64>,
+    /// One of `slice_epochs` whose manifest contradicts the slice. That is served until it is encoded again.
+    pub disputed_epoch: Option<u64>,
     /// The heights whose raw body is stored.
     pub raw_heights: RangeSet<u64>,
     /// The epochs that this node has once found to be saved. The mark permits no deletion.

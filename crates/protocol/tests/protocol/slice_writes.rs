@@ -114,3 +114,45 @@ fn a_full_backlog_pauses_the_rebuild_and_no_epoch_is_opened_again() {
 fn symbols_that_are_encoded_after_a_redraw_count_toward_the_budget() {
     assert_eq!(list_decoder_jobs(EPOCH_BYTES, None, 0..0), (vec![0], Vec::new()));
 }
+
+#[test]
+fn disputed_slice_is_encoded_again_once() {
+    for is_raw in [false, true] {
+        let epochs = rangemap::RangeSet::from_iter(std::iter::once(0..EPOCH_COUNT));
+        let mut inventory = Inventory {
+            slice_epochs: epochs.clone(),
+            saved_epochs: epochs.clone(),
+            verified_epochs: epochs,
+            raw_heights: is_raw.then_some(5..6).into_iter().collect(),
+            disputed_epoch: Some(5),
+            ..Inventory::default()
+        };
+        let config = Config { has_seeds: false, ..create_config() };
+        let symbol_count = config.coding.symbol_count;
+        let stored = StoredState { slice: Some(0), ..create_stored_state(EPOCH_COUNT, inventory.clone()) };
+        let mut node = Protocol::new(get_clocks(Duration::ZERO), config, stored);
+        let (mut outcomes, mut writes) = (Vec::new(), Vec::new());
+        for now in (0..400).map(|step| get_clocks(STEP * step)) {
+            outcomes.drain(..).for_each(|outcome| node.handle_event(now, Event::Outcome(outcome)));
+            while let Some(action) = node.poll_action(now) {
+                match action {
+                    Action::Run(Job::OpenDecoder { epoch, .. }) => {
+                        let symbol_bytes = EPOCH_BYTES / u64::from(symbol_count);
+                        let decoder =
+                            OpenedDecoder { symbol_bytes, known_symbols: (0..symbol_count).collect() };
+                        outcomes.push(Outcome::DecoderOpened { epoch, result: Ok(decoder) });
+                    }
+                    Action::Run(Job::CloseDecoder(epoch)) => outcomes.push(Outcome::DecoderClosed(epoch)),
+                    Action::Run(Job::StoreSlice { epoch, origin, .. }) => {
+                        writes.push((epoch, origin));
+                        inventory.disputed_epoch = None;
+                        outcomes.push(Outcome::InventoryChanged(inventory.clone()));
+                        outcomes.push(Outcome::SliceStored { epoch, result: Ok(()) });
+                    }
+                    _ => {}
+                }
+            }
+        }
+        assert_eq!(writes, [(5, if is_raw { BlockOrigin::Raw } else { BlockOrigin::Decoder(5) })]);
+    }
+}

@@ -45,7 +45,10 @@ impl Store {
         if let Some(extra) = droplets.get(SLICE_DROPLET_COUNT as usize) {
             return Err(StoreError::MismatchedDroplet { epoch, droplet: extra.get_id() });
         }
-        self.slices.write_file(epoch, slice_id, droplets, attachment)
+        self.remove_disputed_data(epoch, droplets)?;
+        self.slices.write_file(epoch, slice_id, droplets, attachment)?;
+        self.end_dispute(epoch, droplets);
+        Ok(())
     }
 
     /// Stores the repair droplets of a held slice atomically and durably. Fails with `TooLarge` beyond

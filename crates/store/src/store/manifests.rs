@@ -75,6 +75,9 @@ impl Store {
         self.sync_epochs(manifest.get_epoch()..manifest.get_epoch() + 1)?;
         self.manifests.write_file(&self.directory, manifest.get_epoch(), manifest.get_manifest())?;
         self.verified_manifest_epochs.lock().insert(manifest.get_epoch()..manifest.get_epoch() + 1);
+        if let Some(summary) = self.get_epoch(manifest.get_epoch()) {
+            self.compare_slice(&summary, manifest.get_manifest());
+        }
         self.drafts.remove_file(&self.directory, manifest.get_epoch())
     }
 
@@ -94,6 +97,9 @@ impl Store {
                 return Err(self.directory.describe_damage(&id, FormatError::Unverifiable));
             }
             self.verified_manifest_epochs.lock().insert(epoch..epoch + 1);
+            if self.directory.is_writable() {
+                self.compare_slice(&summary, manifest);
+            }
         }
         Ok(manifest)
     }

@@ -3,6 +3,7 @@
 mod blocks;
 mod bundle_ids;
 mod certificates;
+mod disputes;
 mod drafts;
 mod droplets;
 mod epoch_ids;
@@ -15,6 +16,7 @@ mod recovery;
 mod refusals;
 
 use std::any::Any;
+use std::collections::BTreeSet;
 use std::fmt;
 use std::ops::Range;
 use std::path::Path;
@@ -66,6 +68,8 @@ pub struct Store {
     drafts: ManifestFiles,
     /// The epochs whose manifest this process has verified against the stored headers.
     verified_manifest_epochs: Mutex<RangeSet<u64>>,
+    /// The epochs whose manifest contradicts the held slice. Never locked during I/O.
+    disputed_epochs: Mutex<BTreeSet<u64>>,
     pub(crate) node_state: Arc<NodeStateStore>,
     /// Shared by slice writes, exclusive for a change of the slice id.
     slice_id_lock: RwLock<()>,
@@ -178,6 +182,7 @@ impl Store {
             slices,
             node_state,
             verified_manifest_epochs: Mutex::default(),
+            disputed_epochs: Mutex::default(),
             slice_id_lock: RwLock::default(),
             epoch_id_lock: Mutex::default(),
             bundle_id_lock: Mutex::default(),

@@ -239,6 +239,39 @@ fn slice_that_an_earlier_release_kept_with_its_manifest_from_another_branch_is_n
 }
 
 #[test]
+fn slice_of_another_branch_is_disputed_by_a_manifest_and_replaced_with_its_mark() {
+    let (chain, fork) = (Chain::new(20, 10), Chain::with_fork(20, 10, 15));
+    let stale_file = create_old_slices(&chain).list_files().remove(SLICE_FILE).unwrap();
+    let (file_system, droplets) = (create_old_slices(&fork), fork.encode_slice(1));
+    file_system.edit_file(SLICE_FILE, |data| *data = stale_file);
+    let store = fork.open_store(&file_system);
+    store.mark_epochs_saved(0..2).and_then(|()| store.write_manifest(&sign_epoch(&fork, &droplets))).unwrap();
+    let restarted = fork.open_store(&file_system.copy_after_kill());
+    restarted.scrub_epoch(1).unwrap();
+    for store in [store, restarted] {
+        assert_eq!(store.find_disputed_epoch(), Some(1));
+        store.write_slice(1, &droplets).unwrap();
+        assert_eq!(store.find_disputed_epoch(), None);
+        assert!(store.get_saved_epochs().into_iter().flatten().eq([0]));
+        assert_droplets_match(&store, 1, &droplets);
+    }
+    assert!(!file_system.list_files().contains_key("blobs/false-manifest"));
+}
+
+#[test]
+fn false_manifest_disputes_a_slice_once_and_removes_nothing() {
+    let chain = Chain::new(20, 10);
+    let file_system = create_old_manifest(&chain, &sign_epoch(&chain, &chain.encode_slice(0)));
+    for expected_epoch in [Some(1), None] {
+        let store = chain.open_store(&file_system);
+        assert_droplets_match(&store, 1, &chain.encode_slice(1));
+        assert_eq!(store.find_disputed_epoch(), expected_epoch);
+        store.write_slice(1, &chain.encode_slice(1)).unwrap();
+        assert!(store.find_disputed_epoch().is_none() && store.get_saved_epochs().contains(&1));
+    }
+}
+
+#[test]
 fn slice_is_kept_beside_a_false_manifest_and_beside_one_of_other_signers() {
     let chain = Chain::new(20, 10);
     let file_system = create_old_manifest(&chain, &sign_epoch(&chain, &chain.encode_slice(0)));

@@ -1,0 +1,34 @@
+"""A node replaces a slice that ddf3207 has kept from another branch, once the manifest of its own branch arrives.
+
+As in stale_slice_after_upgrade.py, but only the second branch is signed. Requires CISTERN_ROLLBACK_BINARIES, the binary
+directory of commit ddf3207. With CISTERN_CONTROL=1, the node was always on the second branch.
+"""
+
+import os
+from pathlib import Path
+
+from harness import Chain, CustomCommandNode, Verdict, flip_bit, require_condition, run_check, wait_until
+from recovery_support import IS_CONTROL, create_fork
+from stale_slice_after_fork import BLOCK_COUNT, FORK_HEIGHT, SLICE_ID, hash_slice_files, start_signed_node
+
+
+def check_stale_slice() -> Verdict:
+    chain = Chain(body_bytes=1 << 20, epoch_bytes=40 << 20).generate_history(BLOCK_COUNT)
+    fork = create_fork(chain, FORK_HEIGHT, has_same_bodies=False)
+    archive_path = (fork if IS_CONTROL else chain).write_records(Path("archive.blocks"), range(40))
+    node = CustomCommandNode(chain.genesis_path).set_base_command(os.environ["CISTERN_ROLLBACK_BINARIES"] + "/cistern")
+    node.import_archive(archive_path, SLICE_ID)
+    flip_bit(node.data_directory / "headers" / "tip", 100)
+    source = start_signed_node(fork)
+    node.seed_addresses = [source.listen_address]
+    node.start_process().require_status(ready=True, header_height=BLOCK_COUNT - 1).stop_process()
+    is_stale = hash_slice_files(node)[0] != hash_slice_files(source)[0]
+    require_condition(is_stale or IS_CONTROL, "ddf3207 has replaced the slice")
+
+    node.set_base_command().start_process().require_status()
+    is_restored = wait_until(lambda: hash_slice_files(node) == hash_slice_files(source), 60)
+    return Verdict(is_restored, f"{is_restored=}; {node.format_status('ready', 'local_error')}")
+
+
+if __name__ == "__main__":
+    run_check(check_stale_slice)
