@@ -14,6 +14,15 @@
 - **The same for a destroyed file:** if its start is lost, nothing shows how many certificates it had. On a chain that is not wholly
   certified, the report then ends once a peer has supplied one more than were salvaged. A directory that had only those has the same bytes,
   and no peer could end a longer report for it.
+- **Attempt for a destroyed file:** the report was made to last until a POST covers the interval. The expected failure then passes, but
+  `damaged_certificates_of_a_sparse_chain_are_lost_until_they_are_stored_again` and
+  `unreadable_certificates_of_a_sparse_chain_are_lost_until_they_are_readable` fail: with every certificate back, the blocks that never had
+  one get 503, and on a follower they do so for good. The attempt was undone. These variants were rejected without a run:
+  - Keeping only `next_height` low. A node that its peers have wholly repaired would stall a ledger that has deleted those blocks.
+  - Counting what peers claim as lost. One liar could then withhold the blocks for good.
+  - Ending the report once most peers deny the rest. That is the case of a sole holder, which the report exists for.
+  - Deriving a count from the file's length. An emptied file has none, and certificates differ in size, so a bound that never
+    overstates the count still ends the report early.
 - **What remains:** a node with peers fetches the certificates that they claim. For a sole holder, post the blocks again
   after the upgrade.
 - **Tests:** `checks/regressions/upgrade_hides_deleted_file.py`, `certificate_file_that_is_deleted_without_holdings_is_reported`,
