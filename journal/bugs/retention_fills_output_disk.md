@@ -12,10 +12,13 @@ rest is too few for its selection, it fetches one epoch at a time, after the sli
 **Cost.** On such a disk, the epochs that the node keeps are downloaded twice. An output on another disk counts too, which
 postpones retention until that output has caught up.
 
-**Not fixed.** In a network with too few droplets for a rebuild, a joiner still stores history raw until the disk is full, as in
-the previous release. It can get its slices in no other way, and deletes nothing without a proof. Stopping at the reserve is left to
-try. It would stall every join that fits on the disk only without the reserve. `a_joiner_without_enough_droplets_keeps_its_disk_reserve` is an expected
-failure.
+**Too few droplets.** Such a joiner gets its slices only from raw epochs, and stored them until the disk was full. It now stops at the
+reserve, unready and with `tail_alarm`, and continues once there is space. Stopping always would stall a join that fits only without the
+reserve. So the reserve is still used if at most 4 epochs then remain, or if a consumer waits for the epoch, which would else get neither
+its blocks nor the error of a full disk. A joiner that stops keeps up to 4 raw epochs fewer than before.
 
 **Tests.** `retention_leaves_the_disk_space_that_the_output_needs`,
-`epochs_that_do_not_all_fit_on_the_disk_are_fetched_one_at_a_time`; `checks/regressions/retention_fills_output_disk.py`.
+`epochs_that_do_not_all_fit_on_the_disk_are_fetched_one_at_a_time`, `a_joiner_without_enough_droplets_keeps_its_disk_reserve`,
+`a_joiner_without_enough_droplets_uses_its_disk_reserve_if_that_ends_the_join`; `checks/regressions/retention_fills_output_disk.py`,
+`checks/regressions/joiner_keeps_disk_reserve.py`. The peer of the third test no longer has a slice, from which the test's decoder could
+complete an epoch.

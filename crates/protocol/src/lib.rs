@@ -43,7 +43,7 @@ pub use saved_rule::{Holder, Response, SavedProof, SavedRule, Tally, Verdict, co
 pub use state::certificates::CertificateStatus;
 pub use state::config::{Config, StoredState};
 pub use state::repair_lists::encode_repair_list;
-pub use sync::raw_budget::MAX_RETAINED_EPOCH_COUNT;
+pub use sync::raw_budget::{MAX_RETAINED_EPOCH_COUNT, RESERVED_EPOCH_COUNT};
 pub use wire::certificate_job::{
     CertificateJob, CertificateOutcome, CertificateResponse, IntervalClaim, IntervalReport, ShardSet,
 };

@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 
 use cistern_code::{Buffer, BufferPool, DropletId, EpochLayout, LayoutError, MissingSymbolsError};
 use cistern_ledger::{Certificate, ChainCursor, Genesis};
-use cistern_protocol::{Inventory, LocalError, Outcome, StoredState, Tip};
+use cistern_protocol::{Inventory, LocalError, Outcome, RESERVED_EPOCH_COUNT, StoredState, Tip};
 use cistern_store::{Store, StoreError};
 use parking_lot::{Mutex, MutexGuard};
 
@@ -250,8 +250,6 @@ impl Context {
     }
 }
 
-/// The disk space, in epochs, that a node keeps free of the unsaved epochs that it fetches from peers.
-const RESERVED_EPOCH_COUNT: u64 = 4;
 /// This many slices are at most as large as one epoch, by the storage cap of 1.5%.
 const SLICES_PER_EPOCH_SIZE: u64 = 64;
 

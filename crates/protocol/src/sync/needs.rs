@@ -6,7 +6,7 @@ use cistern_code::SLICE_DROPLET_COUNT;
 use rangemap::RangeSet;
 use rustc_hash::FxHashSet;
 
-use super::raw_budget::may_fetch_raw;
+use super::raw_budget::{is_reserve_exceeded, may_fetch_raw};
 use super::{BodyFetcher, find_offer};
 use crate::history::admission::{Admission, Preemption, admit_epochs};
 use crate::history::availability::UNAVAILABLE_DELAY;
@@ -87,7 +87,11 @@ impl Needs {
                 && (!is_retained(epoch) || local.get_raw_epochs().contains(&epoch))
                 && !local.lacks_only_new_bodies(epoch)
                 && count_offered_droplets(context, epoch) >= context.config.coding.symbol_count.into();
+            // A consumer's epoch may use the reserve, so that it gets its blocks or the error of the full disk.
+            let has_disk_space = !is_reserve_exceeded(context, epoch, &self.raw_epochs)
+                || streams.is_epoch_awaited(local, epoch);
             let is_raw_preferred = is_raw_trusted
+                && has_disk_space
                 && !rebuild.has_fetch(epoch)
                 && !is_prunable
                 && !is_raw_too_slow
@@ -97,7 +101,8 @@ impl Needs {
                 self.coded_epochs.push(epoch);
             }
             if is_raw_preferred
-                || self.needs_raw_fallback(context, rebuild, epoch)
+                || has_disk_space
+                    && self.needs_raw_fallback(context, rebuild, epoch)
                     && may_fetch_raw(context, epoch, &self.raw_epochs)
             {
                 self.raw_epochs.push(epoch);

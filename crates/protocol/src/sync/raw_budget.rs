@@ -11,6 +11,9 @@ use crate::state::holders::{describe_claim, describe_record, has_too_few_claims}
 /// A node that holds this many sealed epochs raw fetches no further one that the network may have saved.
 pub const MAX_RETAINED_EPOCH_COUNT: usize = 8;
 
+/// The disk space, in epochs, that a node keeps free of the unsaved epochs that it fetches from peers.
+pub const RESERVED_EPOCH_COUNT: u64 = 4;
+
 /// A joiner starts no further unsealed epoch while this many partly raw ones wait for their droplets.
 const MAX_PARTIAL_EPOCH_COUNT: usize = 4;
 
@@ -39,6 +42,22 @@ pub(crate) fn may_fetch_raw(context: &Context, epoch: u64, fetched_epochs: &[u64
         || is_kept_raw_by_most_holders(context, epoch, |peer| !peer.info.is_introduced)
         || is_kept_raw_by_most_holders(context, epoch, |peer| peer.info.is_outbound)
         || !context.peering.is_discovering() && has_too_few_holders(context, epoch)
+}
+
+/// Whether starting `epoch` besides `fetched_epochs` would use the disk reserve for a join that cannot end even with it.
+///
+/// The disk holds at most the spare and the reserved epochs. A join that needs no more of them raw may use the reserve.
+pub(super) fn is_reserve_exceeded(context: &Context, epoch: u64, fetched_epochs: &[u64]) -> bool {
+    let local = &context.local;
+    let Some(spare_count) = local.get_inventory().spare_epoch_count else { return false };
+    if spare_count > fetched_epochs.len() as u64 || local.get_raw_epochs().contains(&epoch) {
+        return false;
+    }
+    let max_count = (spare_count + RESERVED_EPOCH_COUNT) as usize;
+    let missing_epochs = local.get_missing_slices().into_iter().flatten();
+    let next_epochs =
+        missing_epochs.filter(|epoch| !local.get_raw_epochs().contains(epoch)).take(max_count + 1);
+    next_epochs.filter(|&epoch| !has_enough_droplets(context, epoch)).count() > max_count
 }
 
 /// Made-up addresses and slices cannot hide this. One subnet is no majority, since it may just have answered first.

@@ -347,11 +347,35 @@ fn a_node_keeps_every_unsaved_epoch_although_false_claims_would_save_it() {
     assert_eq!(count_raw_epochs(&network), 20, "known issue: unsaved epochs that a minority offers");
 }
 
+/// Connects a raw holder that has no slice. The test's decoder can complete an epoch from a single slice.
+fn add_archive_peer(network: &mut Network) -> &mut Network {
+    network.answers_pings = true;
+    network.events.push(Event::SeedsResolved(peers::SeedResolution::default()));
+    network
+        .add_raw_holders(0..1, Honest)
+        .edit_announcements(|announcement| announcement.slice_epochs.clear());
+    network
+}
+
 #[test]
-#[should_panic(expected = "known issue: a joiner without enough droplets fills its disk")]
 fn a_joiner_without_enough_droplets_keeps_its_disk_reserve() {
     let mut network = Network::new(20, Inventory { spare_epoch_count: Some(3), ..Inventory::default() });
     network.is_disk_limited = true;
-    network.add_raw_holders(0..1, Honest).run_for(30);
-    assert!(count_raw_epochs(&network) <= 3, "known issue: a joiner without enough droplets fills its disk");
+    add_archive_peer(&mut network).run_for(30);
+    assert_eq!(count_raw_epochs(&network), 3);
+    assert!(network.get_status().tail_alarm.is_some_and(|alarm| alarm.contains("the disk has no room")));
+    network.inventory.spare_epoch_count = Some(17);
+    network.publish_inventory();
+    assert_eq!(network.run_for(30).get_status().slice_epoch_count, 20);
+}
+
+#[test]
+fn a_joiner_without_enough_droplets_uses_its_disk_reserve_if_that_ends_the_join() {
+    for spare_count in [0, 3] {
+        let epoch_count = spare_count + RESERVED_EPOCH_COUNT;
+        let inventory = Inventory { spare_epoch_count: Some(spare_count), ..Inventory::default() };
+        let mut network = Network::new(epoch_count, inventory);
+        network.is_disk_limited = true;
+        assert_eq!(add_archive_peer(&mut network).run_for(30).get_status().slice_epoch_count, epoch_count);
+    }
 }
