@@ -8,8 +8,8 @@ use cistern_protocol::peers::{
 };
 use cistern_protocol::wire::{self, FrameDecoder, MAX_CONTROL_BYTES, WireError};
 use cistern_protocol::{
-    Announcement, Control, Load, MAX_ANNOUNCED_RANGES, ManifestSignature, Message, PeerKey, Refusal, Request,
-    RequestId, SymbolOffer, Tip,
+    Announcement, Control, JoinState, Load, MAX_ANNOUNCED_RANGES, ManifestSignature, Message, PeerKey,
+    Refusal, Request, RequestId, SymbolOffer, Tip,
 };
 use ed25519_dalek::SigningKey;
 use rand::{RngExt, SeedableRng};
@@ -69,11 +69,15 @@ fn create_vectors() -> Vec<(Control, &'static str)> {
         ..Announcement::default()
     };
     let droplet = DropletId { slice: 300, slot: 11 };
+    let create_announcement =
+        |join_state| Control::Announce(Box::new(Announcement { join_state, ..Announcement::default() }));
     let create_request = |request| Control::Request { id: ID, request };
     vec![
         (Control::Peering(PeeringMessage::Hello(Box::new(hello))), HELLO_BODY),
         (Control::Peering(PeeringMessage::Goodbye("x".into())), "00 01 0178"),
         (Control::Announce(Box::new(announcement)), "01 01 00 05 02 0002 0409 00 00 00 00 00 00"),
+        (create_announcement(JoinState::Joining), "01 00 00 00 00 00 00 00 00 00 00 01"),
+        (create_announcement(JoinState::Joined), "01 00 00 00 00 00 00 00 00 00 00 02"),
         (create_request(Request::Headers { heights: 0..256 }), "02 07 00 00 8002"),
         (create_request(Request::Bodies { heights: 1..2 }), "02 07 01 01 02"),
         (create_request(Request::Droplet { epoch: 2, droplet }), "02 07 02 02 ac02 0b"),

@@ -2,6 +2,7 @@
 //!
 //! Challenges, audits and rebuilds only collect holders. [`crate::SavedRule`] alone judges them.
 
+mod abstention;
 mod challenge;
 pub mod coverage;
 mod former_offers;

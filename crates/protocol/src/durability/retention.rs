@@ -11,6 +11,7 @@ use rand::RngExt;
 use rand::seq::SliceRandom;
 use rangemap::RangeSet;
 
+use super::abstention::{AbstentionWait, is_abstaining, list_absent_seed_subnets};
 use super::former_offers::FormerOffers;
 use super::overlaps::{select_epochs, sum_overlaps};
 use crate::address::Subnet;
@@ -47,6 +48,7 @@ pub(crate) struct Retention {
     /// `majority_epochs`, and those whose majority is one subnet while other peers are being dialed.
     awaited_epochs: RangeSet<u64>,
     former_offers: FormerOffers,
+    abstention_wait: AbstentionWait,
     /// The number of missing bodies of `awaited_epochs`, and since when it holds.
     progress: Option<(u64, Duration)>,
     /// `unsaved_epochs` are fetched from this one on, so that nodes with small disks keep different ones.
@@ -208,10 +210,9 @@ impl Retention {
         let offered_epochs = &RangeSet::from_iter(offered_epochs.chain(former_epochs)) & unproven_epochs;
         let copied_epochs = self.find_copied_epochs(context, unproven_epochs);
         // A joiner that restarts before its raw holders may meet only other joiners.
-        let seeds = (!copied_epochs.is_empty()).then(|| context.peering.list_unannounced_seeds());
-        let seed_offers = Vec::from_iter(
-            seeds.into_iter().flatten().map(|address| (Subnet::from_ip(address.ip()), copied_epochs.clone())),
-        );
+        let subnets = (!copied_epochs.is_empty()).then(|| list_absent_seed_subnets(context, &copied_epochs));
+        let seed_offers =
+            Vec::from_iter(subnets.into_iter().flatten().map(|subnet| (subnet, copied_epochs.clone())));
         if offered_epochs.is_empty() && seed_offers.is_empty() {
             return self.clear_selection();
         }
@@ -250,15 +251,29 @@ impl Retention {
             // Other joiners hold such slices without the bodies, and not because they have pruned.
             let is_small = has_too_few_holders(context, epochs.start);
             let divisor = if is_small { SMALL_NETWORK_DIVISOR } else { MAJORITY_DIVISOR };
-            let offers = self.former_offers.iter_offers().chain(&seed_offers);
-            let (dialed_epochs, shared_epochs) = find_majority_epochs(context, divisor, offers, is_witness);
+            let iter_offers = || self.former_offers.iter_offers().chain(&seed_offers);
+            let (dialed_epochs, shared_epochs) =
+                find_majority_epochs(context, divisor, iter_offers(), is_witness);
             // One subnet may just have answered first.
             let raw_epochs = if seed_offers.is_empty() { shared_epochs } else { dialed_epochs };
             let raw_epochs = &raw_epochs & &copied_epochs;
-            if seed_offers.is_empty() {
-                self.former_offers.record_offers(context, &(&self.awaited_epochs | &raw_epochs), is_chosen);
+            // In a network that can save, a stampede's abstentions would leave the vote to liars.
+            let mut minority_epochs = RangeSet::new();
+            if is_small && context.peers.iter().any(|(_, peer)| is_abstaining(peer)) {
+                let count_votes = |divisor, is_witness: &dyn Fn(&Peer) -> bool| {
+                    count_raw_votes(context, divisor, iter_offers(), is_witness, is_abstaining)
+                };
+                // As above, one subnet must also be the majority of all connected holders.
+                let single_epochs = &count_votes(MAJORITY_DIVISOR, &is_witness).0
+                    & &count_votes(MAJORITY_DIVISOR, &|peer| !peer.info.is_introduced).0;
+                let epochs = &single_epochs | &count_votes(SMALL_NETWORK_DIVISOR, &is_witness).1;
+                minority_epochs = self.abstention_wait.limit_epochs(context, &epochs & &copied_epochs);
             }
-            self.awaited_epochs.extend(raw_epochs);
+            if seed_offers.is_empty() || !minority_epochs.is_empty() {
+                let epochs = &(&self.awaited_epochs | &raw_epochs) | &minority_epochs;
+                self.former_offers.record_offers(context, &epochs, is_chosen);
+            }
+            self.awaited_epochs.extend(raw_epochs.into_iter().chain(minority_epochs));
         }
         let trusted_epochs = offers.values().flat_map(|heights| local.iter_contained_epochs(heights));
         let offered_epochs = &RangeSet::from_iter(trusted_epochs) & unproven_epochs;
@@ -353,6 +368,17 @@ fn find_majority_epochs<'a>(
     absent_offers: impl Iterator<Item = &'a (Subnet, RangeSet<u64>)>,
     is_witness: impl Fn(&Peer) -> bool,
 ) -> (RangeSet<u64>, RangeSet<u64>) {
+    count_raw_votes(context, divisor, absent_offers, is_witness, |_| false)
+}
+
+/// Like [`find_majority_epochs`], but ignores the slices of the peers that `is_abstaining` accepts.
+fn count_raw_votes<'a>(
+    context: &Context,
+    divisor: i64,
+    absent_offers: impl Iterator<Item = &'a (Subnet, RangeSet<u64>)>,
+    is_witness: impl Fn(&Peer) -> bool,
+    is_abstaining: fn(&Peer) -> bool,
+) -> (RangeSet<u64>, RangeSet<u64>) {
     // A suspect counts, since a slow local link makes every holder one.
     let (local, offers) = (&context.local, collect_offers(context, &is_witness, |_| true));
     // For each subnet: the epochs that it keeps raw, and those that it holds in either form.
@@ -360,7 +386,7 @@ fn find_majority_epochs<'a>(
         let raw_epochs = RangeSet::from_iter(local.iter_contained_epochs(heights));
         (subnet, (raw_epochs.clone(), raw_epochs))
     }));
-    for (_, peer) in context.peers.iter().filter(|(_, peer)| is_witness(peer)) {
+    for (_, peer) in context.peers.iter().filter(|(_, peer)| is_witness(peer) && !is_abstaining(peer)) {
         let (_, held_epochs) = holdings.entry(peer.info.subnet).or_default();
         held_epochs.extend(peer.announcement.slice_epochs.iter().cloned());
     }

@@ -326,6 +326,9 @@ impl Protocol {
         self.retention.request_review();
         self.retention.review_epochs(&mut self.context, audited_count, output_heights);
         self.retention.has_joined = self.has_finished_join();
+        if self.retention.has_joined {
+            self.announcer.end_join(&self.context);
+        }
     }
 
     /// The scan of an output file cannot tell whether more headers will follow.

@@ -13,7 +13,7 @@ use super::readiness::get_clock_report_interval;
 use crate::fetch::Peer;
 use crate::state::context::Context;
 use crate::wire::ids::ConnectionId;
-use crate::wire::message::{Announcement, Control, Load, MAX_ANNOUNCED_RANGES};
+use crate::wire::message::{Announcement, Control, JoinState, Load, MAX_ANNOUNCED_RANGES};
 
 /// With a third of peers lying, all of this many are liars for one node in 500,000.
 const SUBSCRIPTION_COUNT: usize = 12;
@@ -49,6 +49,7 @@ pub(crate) struct Announcer {
     round_at: Option<Duration>,
     paused_until: Duration,
     next_clock_report_at: Duration,
+    has_joined: bool,
 }
 
 impl Announcer {
@@ -61,6 +62,13 @@ impl Announcer {
     /// Takes the local holdings after they may have changed.
     pub(crate) fn refresh(&mut self, context: &Context) {
         let inventory = context.local.get_inventory();
+        let join_state = if inventory.manifest_epochs.is_empty() {
+            JoinState::Unknown
+        } else if self.has_joined && inventory.spare_epoch_count != Some(0) {
+            JoinState::Joined
+        } else {
+            JoinState::Joining
+        };
         let next = Announcement {
             tip: context.local.get_tip(),
             slice: context.slice,
@@ -70,6 +78,7 @@ impl Announcer {
             repair_epochs: merge_excess_ranges(&inventory.repair_epochs),
             certificate_weight: context.local.certificates.get_announced_weight(),
             load: self.current.load,
+            join_state,
             ..Announcement::default()
         };
         if next == self.current {
@@ -81,6 +90,7 @@ impl Announcer {
         if has_pruned
             || next.manifest_epochs != self.current.manifest_epochs
             || next.repair_epochs != self.current.repair_epochs
+            || next.join_state != self.current.join_state
             || next.slice != self.current.slice
             || next.slice_epochs != self.current.slice_epochs
         {
@@ -96,6 +106,11 @@ impl Announcer {
         if self.current.certificate_weight != context.local.certificates.get_announced_weight() {
             self.refresh(context);
         }
+    }
+
+    pub(crate) fn end_join(&mut self, context: &Context) {
+        self.has_joined = true;
+        self.refresh(context);
     }
 
     pub(crate) fn set_load(&mut self, context: &Context, load: Load) {

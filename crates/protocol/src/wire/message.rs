@@ -6,7 +6,7 @@ use cistern_code::certificates::HeightMask;
 use cistern_code::{Buffer, DropletId, SliceId};
 use cistern_ledger::BlockId;
 use rangemap::RangeSet;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use super::ids::RequestId;
 use super::manifest_job::ManifestSignature;
@@ -236,6 +236,31 @@ pub struct Announcement {
     pub certificate_weight: u64,
     /// What the sender's link is needed for, besides new blocks.
     pub load: Load,
+    /// Absent if `Unknown`, which is also the value if the announcement ends before this field.
+    #[serde(skip_serializing_if = "JoinState::is_unknown", deserialize_with = "deserialize_join_state")]
+    pub join_state: JoinState,
+}
+
+/// Whether a node that holds a slice without its bodies has decided that it need not wait for them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum JoinState {
+    /// The sender is of an earlier release, or holds no manifest.
+    #[default]
+    Unknown,
+    /// It has not been ready since its start, or has no disk space for a further raw epoch.
+    Joining,
+    /// It has been ready.
+    Joined,
+}
+
+impl JoinState {
+    fn is_unknown(&self) -> bool {
+        *self == Self::Unknown
+    }
+}
+
+fn deserialize_join_state<'de, D: Deserializer<'de>>(deserializer: D) -> Result<JoinState, D::Error> {
+    Ok(JoinState::deserialize(deserializer).unwrap_or_default())
 }
 
 impl Announcement {

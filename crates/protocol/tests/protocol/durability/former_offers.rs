@@ -1,5 +1,6 @@
 //! How long a joiner waits for raw holders that have disconnected.
 
+use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -89,6 +90,124 @@ fn a_slice_joiner_of_a_small_network_waits_for_raw_holders_that_are_no_majority(
     assert_eq!((status.ready, status.unsaved_epoch_count), (true, 1));
 }
 
+fn set_join_state(network: &mut Network, join_state: JoinState) {
+    network.edit_announcements(|announcement| announcement.join_state = join_state);
+}
+
+#[test]
+fn a_slice_joiner_waits_for_a_sole_raw_holder_if_the_other_holders_abstain() {
+    for are_joiners_dialed in [true, false] {
+        let mut network = create_slice_joiner(0..0);
+        for event in &mut network.events {
+            if let Event::Connected { is_outbound, .. } = event {
+                *is_outbound = are_joiners_dialed;
+            }
+        }
+        set_join_state(&mut network, JoinState::Joining);
+        announce_tip(network.add_raw_holders(2..3, Late(Duration::from_secs(10))));
+        assert!(!network.run_for(8).get_status().ready);
+        let status = network.run_for(60).get_status();
+        assert_eq!((status.ready, status.unsaved_epoch_count), (true, 1));
+    }
+}
+
+#[test]
+fn a_slice_joiner_waits_for_no_sole_raw_holder_beside_a_joined_holder_or_in_a_network_that_can_save() {
+    for (joined_slices, known_slices) in [(3..4, 0..0), (0..0, 10..20)] {
+        let mut network = create_slice_joiner(0..0);
+        set_join_state(&mut network, JoinState::Joining);
+        announce_tip(network.add_holders(joined_slices, Honest).add_records(known_slices));
+        network.dial_failure = None;
+        announce_tip(network.add_raw_holders(2..3, Silent));
+        assert_eq!(network.run_for(8).get_status().not_ready_reason, None);
+    }
+}
+
+#[test]
+fn a_sole_raw_holder_that_renews_the_progress_timeout_delays_readiness_for_a_bounded_time() {
+    let epochs = create_set(0..2);
+    let inventory =
+        Inventory { manifest_epochs: epochs.clone(), slice_epochs: epochs, ..Inventory::default() };
+    let mut network = Network::new(2, inventory);
+    network.answers_pings = true;
+    set_join_state(network.add_holders(0..2, Honest), JoinState::Joining);
+    let tip = create_stored_state(4, Inventory::default()).tip;
+    network.edit_announcements(|announcement| (announcement.tip, announcement.clock_unix_ms) = (tip, 1));
+    let connection = network.add_peer(2, WithholdsBodies, None, true, true);
+    for minute in 0..12 {
+        let raw_heights = create_set(0..(1 + minute % 2) * BLOCKS_PER_EPOCH);
+        let announcement = Announcement {
+            tip,
+            slice: 2,
+            raw_heights,
+            clock_unix_ms: minute * 60_000 + 1,
+            ..Announcement::default()
+        };
+        network.events.push(receive_announcement(connection.0 as u8, announcement));
+        let reason = network.run_for(59).get_status().not_ready_reason;
+        assert_eq!(reason.is_some(), minute < 10, "{minute}: {reason:?}");
+        network.run_for(1);
+    }
+}
+
+#[test]
+fn a_slice_joiner_abstains_until_it_is_ready_and_while_its_disk_is_full() {
+    let mut network = create_slice_joiner(0..0);
+    announce_tip(network.add_raw_holders(2..4, Late(Duration::from_secs(5))));
+    assert_eq!(network.run_for(4).last_announcement.join_state, JoinState::Joining);
+    assert_eq!(network.run_for(30).last_announcement.join_state, JoinState::Joined);
+    network.inventory.spare_epoch_count = Some(0);
+    network.publish_inventory();
+    assert_eq!(network.run_for(15).last_announcement.join_state, JoinState::Joining);
+}
+
+/// Returns a slice joiner with 3 seeds in one subnet. Those of `host_numbers` are connected.
+fn create_joiner_with_site_seeds(host_numbers: Range<u8>, join_state: JoinState) -> Network {
+    let mut network = create_slice_joiner(0..0);
+    // This drops the connections of the other joiners.
+    network.events.clear();
+    connect_site_seeds(&mut network, host_numbers, join_state);
+    network
+}
+
+fn connect_site_seeds(network: &mut Network, host_numbers: Range<u8>, join_state: JoinState) {
+    let get_address = |host_number| SocketAddr::from(([127, 3, 0, host_number], 1000));
+    let addresses = Vec::from_iter((1..4).map(get_address));
+    network.events.push(Event::SeedsResolved(SeedResolution { addresses, ..SeedResolution::default() }));
+    for host_number in host_numbers {
+        let event_index = network.events.len();
+        network.add_peer(host_number.into(), Honest, None, true, false);
+        if let Event::Connected { address, .. } = &mut network.events[event_index] {
+            *address = get_address(host_number);
+        }
+    }
+    announce_tip(network);
+    set_join_state(network, join_state);
+}
+
+#[test]
+fn a_seed_that_was_never_reached_has_no_vote_beside_two_joined_seeds_of_its_subnet() {
+    for (host_numbers, join_state, is_ready_expected) in [
+        (1..3, JoinState::Joined, true),
+        (1..2, JoinState::Joined, false),
+        (1..3, JoinState::Joining, false),
+        (1..3, JoinState::Unknown, false),
+    ] {
+        let mut network = create_joiner_with_site_seeds(host_numbers, join_state);
+        assert_eq!(network.run_for(20).get_status().ready, is_ready_expected, "{join_state:?}");
+    }
+}
+
+#[test]
+fn a_seed_that_was_reached_before_a_restart_keeps_its_vote() {
+    let mut network = create_joiner_with_site_seeds(1..4, JoinState::Joined);
+    assert!(network.run_for(20).get_status().ready);
+    connect_site_seeds(network.restart_node(), 1..3, JoinState::Joined);
+    let reason = network.run_for(20).get_status().not_ready_reason;
+    assert!(reason.as_ref().is_some_and(|reason| reason.contains("1 unsaved epochs")), "{reason:?}");
+}
+
+/// The other holders do not abstain, as importers and joiners of the previous release.
 #[test]
 #[should_panic(expected = "known issue: a joiner does not wait for raw holders that are a third or fewer")]
 fn a_slice_joiner_waits_for_a_sole_raw_holder() {

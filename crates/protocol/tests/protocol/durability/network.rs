@@ -54,6 +54,8 @@ pub struct Network {
     pub spilled_symbol_count: u32,
     /// The epochs for which a decoder on disk was requested. None opens.
     pub disk_epochs: Vec<u64>,
+    /// The last one that the node sent to any peer.
+    pub last_announcement: Announcement,
     /// Otherwise the node drops a peer that has sent nothing for 40 s.
     pub answers_pings: bool,
     /// How long a check of samples takes.
@@ -118,6 +120,7 @@ impl Network {
             disconnect_count: 0,
             spilled_symbol_count: 0,
             disk_epochs: Vec::new(),
+            last_announcement: Announcement::default(),
             answers_pings: false,
             check_delay: Duration::ZERO,
             step: STEP,
@@ -262,6 +265,9 @@ impl Network {
                     } if self.answers_pings => {
                         let message = Message::Control(Control::Peering(PeeringMessage::Pong));
                         self.events.push(Event::Received { connection, message });
+                    }
+                    Action::Send { message: Message::Control(Control::Announce(announcement)), .. } => {
+                        self.last_announcement = *announcement
                     }
                     Action::Disconnect(_) => self.disconnect_count += 1,
                     _ => {}
