@@ -349,8 +349,9 @@ fn a_node_keeps_every_unsaved_epoch_although_false_claims_would_save_it() {
 
 /// Connects a raw holder that has no slice. The test's decoder can complete an epoch from a single slice.
 fn add_archive_peer(network: &mut Network) -> &mut Network {
-    network.answers_pings = true;
-    network.events.push(Event::SeedsResolved(peers::SeedResolution::default()));
+    // Discovery ends only after a response with records.
+    (network.answers_pings, network.dial_failure) = (true, Some(DialFailure::Rejected));
+    network.add_records(10..11);
     network
         .add_raw_holders(0..1, Honest)
         .edit_announcements(|announcement| announcement.slice_epochs.clear());
