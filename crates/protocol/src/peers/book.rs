@@ -229,6 +229,21 @@ impl AddressBook {
         }
     }
 
+    /// Lets a claimant of a searched slice replace a reported record of another slice at its address.
+    ///
+    /// Anyone can sign a record for any address, and only a dial shows which key is there. A made-up record would else
+    /// keep the search from that dial.
+    pub(super) fn replace_untried_record(&mut self, record: &Arc<PeerRecord>) {
+        if let Some(entry) = self.entries.get_mut(&record.address)
+            && entry.source.is_gossip()
+            && !entry.is_attempted
+            && entry.record.as_ref().is_some_and(|old| old.key != record.key && old.slice != record.slice)
+            && (self.verify_record)(record)
+        {
+            (entry.record, entry.is_authentic) = (Some(record.clone()), true);
+        }
+    }
+
     /// Checks the record at `address` unless that was done, and removes it if it is forged.
     pub(super) fn authenticate(&mut self, address: SocketAddr) -> bool {
         let Some(entry) = self.entries.get_mut(&address) else { return false };

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use cistern_code::SliceId;
 use rand::RngExt;
 
 use super::budget::TokenBucket;
@@ -69,6 +70,8 @@ impl Exchange {
 pub(super) struct QueryState {
     /// The `max_count` of this node's unanswered query.
     pub requested_count: Option<u16>,
+    /// The `slice` of that query.
+    pub requested_slice: Option<SliceId>,
     /// Starts as the time of the connection, so that a peer gains no turn by reconnecting.
     queried_at: Duration,
     serving_budget: TokenBucket,
@@ -78,6 +81,7 @@ impl QueryState {
     pub(super) fn new(now: Duration) -> Self {
         Self {
             requested_count: None,
+            requested_slice: None,
             queried_at: now,
             serving_budget: TokenBucket::new(now, RECORD_BURST_COUNT),
         }
@@ -161,6 +165,10 @@ impl Peering {
         let requested_count = connection.queries.requested_count.take().map_or(0, usize::from);
         if records.len() > requested_count {
             return Err(format!("received {} records, but requested {requested_count}", records.len()));
+        }
+        if let Some(slice) = connection.queries.requested_slice.take() {
+            let claimants = records.iter().filter(|record| record.slice == slice && record.key != self.key);
+            claimants.for_each(|record| self.book.replace_untried_record(record));
         }
         self.exchange.budget.refund(requested_count - records.len());
         self.dialer.note_response(now, connection.info.handshake_rtt);

@@ -121,6 +121,7 @@ impl Peering {
             records.iter().for_each(|record| known.insert(record));
             if let Some(connection) = self.connections.get_mut(id) {
                 connection.queries.requested_count = Some(RECORDS_PER_QUERY);
+                connection.queries.requested_slice = Some(slice);
             }
             let query = Query { max_count: RECORDS_PER_QUERY, slice: Some(slice), known };
             send_message(actions, id, PeeringMessage::Query(query));

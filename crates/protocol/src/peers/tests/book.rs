@@ -163,3 +163,20 @@ fn stored_form_is_bounded_and_damage_gives_an_empty_book() {
         assert_eq!(AddressBook::load(damaged, &config).len(), 0);
     }
 }
+
+#[test]
+fn claimant_replaces_a_record_of_another_key_only_at_an_untried_address() {
+    let address = create_address(5);
+    let claimant = PeerRecord::sign(&SigningKey::from_bytes(&[8; 32]), address, 70, 1);
+    let forged = PeerRecord { sequence: 2, ..claimant.clone() };
+    for (record, is_attempted, is_replacement_expected) in
+        [(&claimant, false, true), (&claimant, true, false), (&forged, false, false)]
+    {
+        let mut book = AddressBook::load(&[], &create_config());
+        book.insert_reported([create_record(address, u64::MAX)], create_subnet(1));
+        assert!(book.authenticate(address));
+        book.get_mut(address).unwrap().is_attempted = is_attempted;
+        book.replace_untried_record(&record.clone().into());
+        assert_eq!(book.get(address).unwrap().record.as_deref() == Some(record), is_replacement_expected);
+    }
+}
