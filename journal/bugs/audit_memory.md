@@ -8,5 +8,6 @@
   read of that file ends the audit, and blames no holder.
 - **Cost:** under a low limit, each audit writes up to a third of an epoch to the disk.
 - **Left:** a symbol that cannot be written stays in memory, so that a node with a full disk still audits.
+  `audited_symbols_stay_within_the_memory_without_a_scratch_file` is an expected failure.
 - **Tests:** `audit_keeps_its_symbols_on_disk_only_if_they_exceed_the_memory`,
-  `spilled_symbols_verify_a_droplet_and_their_damage_blames_no_source`, `checks/regressions/audit_memory.py`.
+  `spilled_symbols_free_their_memory`, `spilled_symbols_verify_a_droplet_and_their_damage_blames_no_source`, `checks/regressions/audit_memory.py`.

@@ -11,4 +11,7 @@
 - **Cost:** a process that has coded certificates keeps those 2 MB.
 - **Left:** `memory.rs` budgets neither the surveys, of up to 18 MiB each, nor the 10 MiB of tables of the Reed-Solomon library. The one
   survey of this run took 5 MiB. No run has exceeded a limit that way, so it is listed as suspected.
+- **Not reproduced,** by a model: 60 liars among 183 peers sent shards of 255 KiB while a paused output filled the decode budget
+  (`checks/regressions/survey_memory_beside_rebuild.py`). The node went from 37 to 57 MiB of 64, which is one full survey. No run
+  filled a second one at the same time, which would exceed the limit. One bound for all surveys would let liars in one make another fail.
 - **Tests:** `coding_takes_a_small_multiple_of_the_bundle`, `checks/regressions/certificate_prune_memory.py`.

@@ -9,5 +9,6 @@
     the node may disconnect the peers with the longest queues.
   - `TCP_NOTSENT_LOWAT` falls to 16 KiB under a low limit.
 - **Cost:** under a limit of 64 MiB, a seed that sends its address book to over 50 slow joiners at once may disconnect some.
-- **Left:** bytes that are sent and not acknowledged count only toward the upload slots. No test makes a peer withhold acknowledgements.
+- **Left:** bytes that are sent and not acknowledged count only toward the upload slots. Peers that withhold acknowledgements
+  [held up to 27 MiB](peer_socket_buffers.md).
 - **Tests:** `peers_that_never_read_share_one_limit_on_queued_control_frames`, `checks/regressions/peer_send_buffers.py`.

@@ -38,6 +38,15 @@
 - **Left:** without `SO_BUF_LOCK`, a socket in the listen backlog has the kernel's default buffer. A socket that `cistern-testnet`
   shapes is not limited. The parts are bounded one by one, and at 64 MiB their maxima add up to more than the sockets' share
   of 4 MiB: the idle buffers of all 661 connections alone to 5 MiB. A started response can also be in the kernel while its buffer
-  is allocated. No test floods a node during a rebuild.
+  is allocated.
+- **Not reproduced,** by a model, under a limit of 64 MiB. The sockets exceeded their share, but the node kept the limit:
+
+| Script | Case | Resident | Sockets |
+| --- | --- | --- | --- |
+| `flood_during_rebuild` | 442 peers flood a node that rebuilds a default epoch | 41 MiB | 13 MiB |
+| `unacknowledged_send_buffers` | 85 to 250 peers open their windows, and their pure acknowledgements are then dropped | 27 MiB | 11 to 27 MiB |
+
+  Peers that fell wholly silent held 4 MiB at most. Only the upload slots bound such bytes, and the two cases were not combined.
+
 - **Tests:** `reserved_response_always_has_room_and_others_share_the_spare_bytes`,
   `content_of_a_buffer_that_shrinks_is_charged_until_it_is_read`, `checks/regressions/peer_socket_buffers.py`.

@@ -8,7 +8,9 @@
   fair queue.
 - **Fix:** during a doubling, large bodies go to drawn address groups among those whose last response was not slow.
 - **Failed attempts:** a draw that left out the last large body excluded the followers that needed it. A draw among all
-  clients failed `fast_uplink_sends_whole_bodies_to_many_slow_followers_at_once`.
+  clients failed `fast_uplink_sends_whole_bodies_to_many_slow_followers_at_once`. Giving the second large body to a client
+  that took its last one within 1 s left stalls of 2 s in the test, since a slow reader can still take the first. Probing as soon as the
+  rate falls did not shorten them. Giving such clients the first body too would let fast liars keep newcomers from ever being served.
 - **Left:** each draw that a slow reader wins still delays new bodies by about three blocks. The server can tell them from a
   full uplink only by sending more copies, which is what caused the collapse. Readers that clear their record
   with a fast response were not tested.

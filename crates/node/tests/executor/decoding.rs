@@ -429,6 +429,41 @@ fn spilled_symbols_verify_a_droplet_and_their_damage_blames_no_source() {
     assert_eq!(resolve_symbol(&mut harness, droplet, neighbors[0]), None);
 }
 
+/// Caches and spills every symbol of an epoch, and returns whether that took under half of its size in memory.
+fn spill_epoch(is_scratch_writable: bool) -> bool {
+    let chain = Chain::generate_with_large_epoch();
+    let mut harness = Harness::new(&chain.genesis);
+    harness.append_headers(0, chain.encode_headers(0..chain.records.len() as u64)).unwrap();
+    if !is_scratch_writable {
+        std::fs::remove_dir(harness.scratch_directory.path()).unwrap();
+    }
+    harness.run_job(Job::Read(ReadJob::Open(0)));
+    let initial_bytes = harness.pool.get_mapped_bytes();
+    let droplets = chain.encode_droplets(0, (0..1024).map(DropletId::new_symbol));
+    for (symbol, (droplet, payload)) in (0..).zip(droplets) {
+        let step = ReadStep { epoch: 0, droplet, symbol, source: Some(SOURCE) };
+        let payload = Some(harness.pool.take_copy(&payload));
+        let outcome = harness.run_job(Job::Read(ReadJob::Resolve { step, payload }));
+        assert!(
+            matches!(outcome, Outcome::Read(ReadOutcome::Resolved { result: Ok(true), .. })),
+            "{outcome:?}"
+        );
+        harness.executor.run_job(Job::Read(ReadJob::Spill { epoch: 0, symbol }));
+    }
+    (harness.pool.get_mapped_bytes().saturating_sub(initial_bytes) as u64) < chain.epochs[0].body_bytes / 2
+}
+
+#[test]
+fn spilled_symbols_free_their_memory() {
+    assert!(spill_epoch(true));
+}
+
+#[test]
+#[should_panic(expected = "known issue: audited symbols stay in memory")]
+fn audited_symbols_stay_within_the_memory_without_a_scratch_file() {
+    assert!(spill_epoch(false), "known issue: audited symbols stay in memory");
+}
+
 #[test]
 fn raw_epochs_are_pruned_on_a_full_disk() {
     let mut harness = Harness::with_blocks(&Chain::new());
