@@ -10,7 +10,7 @@ use std::time::Duration;
 use cistern_code::certificates::{HeightMask, get_interval_heights};
 
 use super::omission::WAIT_BUDGET;
-use super::{MAX_FOLLOWING_LAG, list_voters};
+use super::{MAX_FOLLOWING_LAG, is_live, list_voters};
 use crate::fetch::Peer;
 use crate::state::context::Context;
 use crate::witnesses::Votes;
@@ -20,11 +20,23 @@ const MIN_PEER_COUNT: usize = 3;
 /// For this long after the first announcement, peers without any block may be other joiners.
 const JOIN_TIME: Duration = Duration::from_secs(3);
 const VOTE_INTERVAL: Duration = Duration::from_secs(1);
+/// The timeout of a batch that repeats at the live tip. It is a third of the 15 intervals that readiness allows.
+const REPEATED_BATCH_INTERVAL_COUNT: u64 = 5;
+
+#[derive(Debug)]
+struct Batch {
+    heights: Range<u64>,
+    /// The suspension ends once no certificate has arrived for this long.
+    timeout: Duration,
+    deadline: Duration,
+}
 
 #[derive(Debug, Default)]
 pub(super) struct NewBatches {
-    /// The heights of each batch and the end of its suspension, oldest first.
-    batches: Vec<(Range<u64>, Duration)>,
+    /// The suspended batches, oldest first.
+    batches: Vec<Batch>,
+    /// The end of the last batch that arrived with a live tip.
+    live_end_height: Option<u64>,
     /// When an honest peer last had no batch for this node.
     level_at: Option<Duration>,
     first_vote_at: Option<Duration>,
@@ -37,7 +49,7 @@ pub(super) struct NewBatches {
 impl NewBatches {
     pub(super) fn update(&mut self, context: &Context) {
         let now = context.get_time();
-        self.batches.retain(|(_, deadline)| now < *deadline);
+        self.batches.retain(|batch| now < batch.deadline);
         if self.level_at.is_some_and(|time| now < time + VOTE_INTERVAL) {
             return;
         }
@@ -67,11 +79,36 @@ impl NewBatches {
         let now = context.get_time();
         if self.is_following(now) && context.peers.iter().count() >= MIN_PEER_COUNT {
             // Short neighbors are merged, so that single headers do not take an entry each.
-            let is_short_neighbor = |last: &mut (Range<u64>, Duration)| {
-                last.0.end == heights.start && last.0.end - last.0.start <= MAX_FOLLOWING_LAG
+            let is_short_neighbor = |Batch { heights: last, .. }: &mut Batch| {
+                last.end == heights.start && last.end - last.start <= MAX_FOLLOWING_LAG
             };
-            let start = self.batches.pop_if(is_short_neighbor).map_or(heights.start, |last| last.0.start);
-            self.batches.push((start..heights.end, now + WAIT_BUDGET));
+            let start =
+                self.batches.pop_if(is_short_neighbor).map_or(heights.start, |last| last.heights.start);
+            self.batches.push(Batch {
+                heights: start..heights.end,
+                timeout: WAIT_BUDGET,
+                deadline: now + WAIT_BUDGET,
+            });
+            if is_live(context, heights.end)
+                && let Some(previous_end) = self.live_end_height.replace(heights.end)
+            {
+                self.shorten_repeated_batches(context, previous_end);
+            }
+        }
+    }
+
+    /// A ledger may post nothing but large batches. Those above `previous_end` get a timeout that allows readiness, if the
+    /// node had no time to become ready since the batch that ended there.
+    fn shorten_repeated_batches(&mut self, context: &Context, previous_end: u64) {
+        let interval_ms = context.config.block_interval_ms;
+        let timeout = Duration::from_millis(interval_ms.saturating_mul(REPEATED_BATCH_INTERVAL_COUNT));
+        let max_gap = WAIT_BUDGET.as_millis() as u64 / interval_ms + 2 * MAX_FOLLOWING_LAG;
+        let mut batches = self.batches.iter_mut().filter(|batch| batch.heights.end > previous_end).peekable();
+        if timeout < WAIT_BUDGET
+            && batches.peek().is_some_and(|first| first.heights.start <= previous_end + max_gap)
+        {
+            batches
+                .for_each(|batch| (batch.timeout, batch.deadline) = (timeout, context.get_time() + timeout));
         }
     }
 
@@ -90,7 +127,7 @@ impl NewBatches {
             .saturating_add(header_time.saturating_mul((heights.end - heights.start) as u32))
             .min(now.saturating_add(header_time.saturating_mul(MAX_FOLLOWING_LAG as u32)));
         if header_count > MAX_FOLLOWING_LAG {
-            let last_end = self.batches.last().map_or(0, |last| last.0.end.min(heights.start));
+            let last_end = self.batches.last().map_or(0, |last| last.heights.end.min(heights.start));
             self.add_headers(context, heights.start.saturating_sub(earlier_count).max(last_end)..heights.end);
         }
     }
@@ -99,9 +136,9 @@ impl NewBatches {
     pub(super) fn add_certificates(&mut self, now: Duration, interval: u64, added_heights: HeightMask) {
         let first_height = get_interval_heights(interval)
             .find(|&height| added_heights.contains(height) && self.overlaps_heights(height..height + 1));
-        for (heights, deadline) in &mut self.batches {
+        for Batch { heights, timeout, deadline } in &mut self.batches {
             if first_height.is_some_and(|height| height < heights.end) {
-                *deadline = now + WAIT_BUDGET;
+                *deadline = now + *timeout;
             }
         }
     }
@@ -112,8 +149,8 @@ impl NewBatches {
 
     /// Returns the first of `heights` that is in a batch.
     pub(super) fn find_first_height(&self, heights: Range<u64>) -> Option<u64> {
-        let batches =
-            self.batches.iter().filter(|(batch, _)| batch.start < heights.end && heights.start < batch.end);
-        batches.map(|(batch, _)| batch.start.max(heights.start)).min()
+        let batches = self.batches.iter().map(|batch| &batch.heights);
+        let batches = batches.filter(|batch| batch.start < heights.end && heights.start < batch.end);
+        batches.map(|batch| batch.start.max(heights.start)).min()
     }
 }

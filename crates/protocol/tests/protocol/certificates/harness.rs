@@ -222,6 +222,10 @@ impl Harness {
         self
     }
 
+    pub fn get_time(&self) -> Duration {
+        self.now
+    }
+
     pub fn get_status(&self) -> Status {
         self.protocol.get_status(get_clocks(self.now))
     }

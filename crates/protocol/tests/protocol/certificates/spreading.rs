@@ -8,7 +8,7 @@ use cistern_protocol::*;
 use super::harness::Behavior::*;
 use super::harness::*;
 use super::omission::*;
-use crate::common::{BLOCK_ID, create_config, receive_announcement};
+use crate::common::{BLOCK_ID, create_config, get_clocks, receive_announcement};
 
 const BACKLOG_TIP: Tip = Tip { height: 599, id: BLOCK_ID, timestamp_ms: 1000 };
 
@@ -84,7 +84,11 @@ fn settled_peers_do_not_end_the_wait_for_the_certificates_of_a_new_batch() {
 
 /// Lets the node fetch the blocks below `next_height` without their optional certificates.
 fn fetch_blocks(harness: &mut Harness, next_height: u64) {
-    let tip = Tip { height: next_height - 1, ..BACKLOG_TIP };
+    fetch_tip(harness, Tip { height: next_height - 1, ..BACKLOG_TIP });
+}
+
+fn fetch_tip(harness: &mut Harness, tip: Tip) {
+    let next_height = tip.height + 1;
     let announcement = create_announcement(tip, &[1, 2], Load::Idle);
     let peer_count = harness.peers.len() as u8;
     harness.events.extend((1..=peer_count).map(|index| receive_announcement(index, announcement.clone())));
@@ -135,6 +139,28 @@ fn small_batches_at_the_rate_of_the_chain_and_those_of_a_join_cost_no_wait() {
         }
         harness.open_read(StreamId(1), 299 + part_count * part_length);
         assert!(harness.run_for(SECOND).has_delivered, "{part_length} blocks after each {pause:?}");
+    }
+}
+
+#[test]
+fn only_the_first_of_consecutive_live_batches_waits_longer_than_readiness_allows() {
+    // Each batch is its length, the blocks that the ledger has not posted yet, and the expected wait in seconds.
+    for batches in [
+        &[(24, 0, 25), (24, 0, 5), (24, 0, 5)][..],
+        &[(24, 0, 25), (18, 0, 0), (100, 0, 5)],
+        &[(24, 0, 25), (20, 0, 0), (20, 0, 0), (20, 0, 0), (20, 0, 0), (24, 0, 25)],
+        &[(100, 200, 25), (100, 100, 25), (100, 0, 25)],
+    ] {
+        let (mut harness, mut next_height) = (start_follower(400 * SECOND), 300);
+        for (&(length, unposted_count, expected_wait_s), index) in batches.iter().zip(1..) {
+            harness.run_for(20 * SECOND);
+            next_height += length;
+            let timestamp_ms = get_clocks(harness.get_time()).unix_ms - 1000 * unposted_count;
+            fetch_tip(&mut harness, Tip { height: next_height - 1, id: BLOCK_ID, timestamp_ms });
+            harness.open_read(StreamId(index), next_height - 2).deliveries.clear();
+            let wait_s = (0..60).find(|_| !harness.run_for(SECOND).deliveries.is_empty());
+            assert_eq!(wait_s, Some(expected_wait_s), "batch {index} of {batches:?}");
+        }
     }
 }
 
