@@ -17,7 +17,7 @@ use rayon::prelude::*;
 use super::group::RecordGroup;
 use super::input::{BodyReader, InputScanner, RecordLocation};
 use super::record_range::RecordRange;
-use super::restoration::restore_headers;
+use super::restoration::{ConfirmedIds, restore_headers};
 use super::{ImportError, ImportInput, RecordFault, Spool, StopFlag, catch_damage};
 use crate::executor::slices::encode_bodies;
 use crate::fork::{Branch, Fork};
@@ -142,6 +142,7 @@ pub struct ArchiveReader<'a> {
     repeated_certificates: (Vec<(u64, Certificate)>, BTreeMap<u64, RecordLocation>),
     /// The records that replace damaged headers, until later ones confirm them.
     deferred_group: RecordGroup,
+    confirmed_ids: ConfirmedIds,
     /// The first uncertified record that differs from a stored header. It is an error unless a later input replaces it.
     mismatch: Option<(u64, ImportError)>,
     /// For the bodies of repeated blocks.
@@ -168,6 +169,7 @@ impl<'a> ArchiveReader<'a> {
             stored_headers: Vec::new(),
             repeated_certificates: Default::default(),
             deferred_group: RecordGroup::default(),
+            confirmed_ids: ConfirmedIds::default(),
             mismatch: None,
             pool: BufferPool::for_single_buffer(),
             stop_flag: StopFlag::default(),
@@ -219,12 +221,30 @@ impl<'a> ArchiveReader<'a> {
             let end_height = first.header.height + (group.records.len() - deferred_count) as u64;
             catch_damage(self.store.scrub_headers(first.header.height..end_height))?;
         }
-        if restore_headers(ledger, self.store, &group.records)? {
+        if restore_headers(ledger, self.store, &group.records, &self.confirmed_ids)? {
+            // Only the records from the first damaged header on wait.
+            let damaged_heights = self.store.get_damaged_header_heights();
+            let index =
+                group.records.iter().position(|record| damaged_heights.contains(&record.0.header.height));
+            let ready_group = group.remove_first_records(index.unwrap_or(0));
             self.deferred_group = group;
+            self.add_group(ready_group)?;
+            self.scan_ahead();
         } else {
             self.add_group(group)?;
         }
         scan_result.map(|()| true)
+    }
+
+    /// Reads the headers after the deferred records from the files that are left, up to the first pipe.
+    fn scan_ahead(&mut self) {
+        let Some((prefix, location)) = self.deferred_group.records.last() else { return };
+        let rest =
+            self.scanner.is_some().then(|| (&*location.input, location.offset + location.record_bytes));
+        let inputs = rest.into_iter().chain(self.inputs.as_slice().iter().map(|input| (input, 0)));
+        let scanners = inputs.map_while(|(input, offset)| InputScanner::reopen(input, offset));
+        let (ledger, height) = (&*self.genesis.ledger, prefix.header.height + 1);
+        self.confirmed_ids.scan_ahead(ledger, self.store, height, scanners, &mut self.spool, &self.stop_flag);
     }
 
     fn add_group(&mut self, group: RecordGroup) -> Result<(), ImportError> {

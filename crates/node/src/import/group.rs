@@ -31,6 +31,15 @@ impl RecordGroup {
         HeaderBatch::from_headers(prefixes.map(|prefix| &prefix.header), certificates.collect()).ok()
     }
 
+    /// Returns the first `count` records as an incomplete group.
+    pub(super) fn remove_first_records(&mut self, count: usize) -> Self {
+        let records = Vec::from_iter(self.records.drain(..count));
+        let spooled_records = records.iter().filter(|(_, location)| location.is_spooled());
+        let spooled_bytes = spooled_records.map(|(prefix, _)| prefix.header.body_length).sum();
+        self.spooled_bytes -= spooled_bytes;
+        Self { records, spooled_bytes, is_complete: false }
+    }
+
     pub(super) fn push_record(
         &mut self,
         ledger: &dyn Ledger,

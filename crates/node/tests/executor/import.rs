@@ -11,8 +11,8 @@ use std::{fs, thread};
 
 use cistern_code::BufferPool;
 use cistern_node::internal::{
-    ImportConfig, ImportError, ImportInput, ImportSummary, RecordFault, StopFlag, import_blocks,
-    import_blocks_until, load_stored_state,
+    ArchiveReader, ImportConfig, ImportError, ImportInput, ImportSummary, RecordFault, Spool, StopFlag,
+    import_blocks, import_blocks_until, load_stored_state,
 };
 use cistern_store::Store;
 use rangemap::RangeSet;
@@ -295,6 +295,46 @@ fn headers_of_retired_validators_replace_damaged_ones_only_if_they_link_to_an_in
     importer.import_ranges([0..350, 300..BLOCK_COUNT]).unwrap();
     let report = importer.open_store().check_integrity().unwrap();
     assert_eq!((report.body_count, report.damage), (BLOCK_COUNT, vec![]));
+}
+
+fn create_reader<'a>(importer: &'a Importer, store: &'a Store, ranges: &[Range<u64>]) -> ArchiveReader<'a> {
+    let inputs = ranges.iter().map(|heights| {
+        let path = importer.input_directory.path().join(heights.start.to_string());
+        fs::write(&path, importer.chain.encode_stream(heights.clone())).unwrap();
+        ImportInput::Path(path)
+    });
+    let spool = Spool::new(importer.data_directory.path().into(), 0);
+    ArchiveReader::new(&importer.chain.genesis, store, inputs.collect(), spool)
+}
+
+/// Returns a store that has lost the headers below height 769, whose validators have retired.
+fn create_damaged_retired_store() -> (Importer, Store) {
+    let importer = Importer { chain: Chain::generate_rotating(), ..Importer::new() };
+    let open_store = || Store::open(&importer.data_directory, &importer.chain.genesis).unwrap();
+    assert!(create_reader(&importer, &open_store(), &[0..1, 1..BLOCK_COUNT]).all(|run| run.is_ok()));
+    fs::write(importer.data_directory.path().join("headers/0000000000.pack"), "").unwrap();
+    let store = open_store();
+    (importer, store)
+}
+
+#[test]
+fn headers_of_retired_validators_are_restored_at_the_end_of_each_epoch() {
+    let (importer, store) = create_damaged_retired_store();
+    let last_height = importer.chain.epochs[0].last_height;
+    // The reader fails at the headers after the epoch, which nothing confirms.
+    let runs = Vec::from_iter(create_reader(&importer, &store, &[0..100, 100..last_height + 50]));
+    assert!(runs.last().unwrap().is_err());
+    let damaged_height = store.get_damaged_header_heights().first().unwrap().start;
+    assert_eq!(damaged_height, (last_height + 1) / 10 * 10);
+}
+
+#[test]
+fn records_of_a_file_do_not_wait_for_the_end_of_the_damaged_headers() {
+    let (importer, store) = create_damaged_retired_store();
+    let mut reader = create_reader(&importer, &store, &[0..600, 550..BLOCK_COUNT]);
+    assert_eq!(reader.next().unwrap().unwrap().get_heights(), importer.chain.epochs[0].get_heights());
+    assert_eq!(Vec::from_iter(store.get_damaged_header_heights()), Vec::from_iter(Some(513..769)));
+    assert!(reader.all(|run| run.is_ok()) && store.get_damaged_header_heights().is_empty());
 }
 
 #[test]
