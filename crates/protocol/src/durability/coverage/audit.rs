@@ -96,6 +96,8 @@ pub(super) struct Audit {
     /// Whether a loaded holder refuses its requests.
     pub(super) is_background: bool,
     epoch_count: u64,
+    /// The other epochs that were wholly raw here at some time during the audit.
+    pub(super) raw_epochs: RangeSet<u64>,
     graph: DropletGraph,
     candidates: Vec<Candidate>,
     /// The slices of the holders that have passed. Other candidates with those are skipped.
@@ -135,6 +137,7 @@ impl Audit {
             kind,
             is_background,
             epoch_count: context.local.get_epoch_count(),
+            raw_epochs: RangeSet::new(),
             graph,
             candidates: Vec::new(),
             passed_slices: BTreeSet::new(),
@@ -232,6 +235,21 @@ impl Audit {
             && self.count_holders(context).0.iter().all(|(_, tally)| {
                 tally.verified_count >= target_count && tally.get_verdict(coding) == Verdict::Saved
             })
+    }
+
+    /// Follows the holdings of this node and of the candidates. After a seal, the slices of the new epoch appear over seconds.
+    pub(super) fn update_holdings(&mut self, context: &Context) {
+        self.raw_epochs.extend(context.local.get_complete_raw_epochs().iter().cloned());
+        self.raw_epochs.remove(self.epoch..self.epoch + 1);
+        for Candidate { connection, live, .. } in &mut self.candidates {
+            if let Some(peer) = context.peers.get(*connection)
+                && peer.announcement.slice == live.slice
+                && peer.announcement.slice_epochs != live.epochs
+                && peer.has_durable_slice(self.epoch)
+            {
+                live.epochs = peer.announcement.slice_epochs.clone();
+            }
+        }
     }
 
     /// Adds the peers that have become candidates, and checks whether the other claimants can be dialed.

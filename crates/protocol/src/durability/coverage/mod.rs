@@ -49,7 +49,7 @@ pub(crate) struct Coverage {
     running_request: Option<Option<u64>>,
     audit_count: u64,
     result: Option<Arc<AuditResult>>,
-    /// The tallies of `result`, without the epochs that were raw then. Those are pruned only on a newer proof.
+    /// The tallies of `result`, without the epochs that were raw during its audit. Those are pruned only on a newer proof.
     coded_tallies: Tallies,
     /// The low tallies of the latest audit or census, and its kind.
     alarm: Option<(Tallies, AuditKind)>,
@@ -166,6 +166,7 @@ impl Coverage {
             return self.end_audit(context);
         }
         if is_tick {
+            audit.update_holdings(context);
             audit.add_candidates(context);
         }
         if let Some(session) = reads.sessions.get(&audit.epoch).filter(|_| audit.kind == AuditKind::Sampling)
@@ -270,11 +271,8 @@ impl Coverage {
         let is_shortfall_persistent = self.schedule.is_shortfall_persistent(context.get_time());
         let had_alarm = self.describe_alarm(context).is_some();
         let mut coded_tallies = result.tallies.clone();
-        context
-            .local
-            .get_complete_raw_epochs()
-            .iter()
-            .for_each(|epochs| coded_tallies.remove(epochs.clone()));
+        let raw_epochs = context.local.get_complete_raw_epochs().union(&audit.raw_epochs);
+        raw_epochs.for_each(|epochs| coded_tallies.remove(epochs));
         let low_tallies = coded_tallies.clone().into_iter().filter(|(_, tally)| match kind {
             AuditKind::Sampling => is_coverage_low(&coding, tally, is_shortfall_persistent),
             AuditKind::Census => tally.get_verdict(&coding) == Verdict::NotSaved,
@@ -289,7 +287,7 @@ impl Coverage {
         if kind == AuditKind::Sampling {
             tracing::info!(epoch, live_slice_count, "audited an epoch");
             self.record_saved_epochs(context, audit, select_verdict(Verdict::Saved));
-            self.repairer.plan_repairs(context, &result, is_shortfall_persistent);
+            self.repairer.plan_repairs(context, &result.summary, &coded_tallies, is_shortfall_persistent);
             (self.result, self.coded_tallies) = (Some(Arc::new(result)), coded_tallies);
         }
         match self.describe_alarm(context) {

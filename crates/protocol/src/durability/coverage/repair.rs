@@ -6,8 +6,9 @@ use cistern_code::{DropletId, SymbolIndex};
 use rand::RngExt;
 use rangemap::RangeSet;
 
+use super::estimate::Tallies;
 use super::policy::{compute_repair_probability, is_coverage_low, select_repair_droplets};
-use super::report::AuditResult;
+use super::report::AuditSummary;
 use crate::durability::overlaps::select_epochs;
 use crate::history::reads::Reads;
 use crate::history::rebuild::Rebuild;
@@ -83,10 +84,11 @@ impl Repairer {
     pub(super) fn plan_repairs(
         &mut self,
         context: &mut Context,
-        result: &AuditResult,
+        summary: &AuditSummary,
+        tallies: &Tallies,
         is_shortfall_persistent: bool,
     ) {
-        let (coding, summary) = (&context.config.coding, &result.summary);
+        let coding = &context.config.coding;
         let probability =
             compute_repair_probability(coding, summary.live_slice_count, summary.repair_droplet_count);
         self.queue.clear();
@@ -95,7 +97,7 @@ impl Repairer {
         }
         let local = &context.local;
         let low_epochs =
-            select_epochs(&result.tallies, |tally| is_coverage_low(coding, tally, is_shortfall_persistent));
+            select_epochs(tallies, |tally| is_coverage_low(coding, tally, is_shortfall_persistent));
         self.queue = &low_epochs & &local.get_inventory().slice_epochs;
         let excluded = local.get_inventory().repair_epochs.union(local.get_raw_epochs());
         excluded.for_each(|range| self.queue.remove(range));

@@ -1,14 +1,15 @@
 //! When the coverage alarm is raised.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use cistern_protocol::coverage::CoverageStatus;
-use cistern_protocol::{DialFailure, Event, Inventory, StreamId};
+use cistern_protocol::{Announcement, DialFailure, Event, Inventory, StreamId};
 
 use super::network::Behavior::*;
 use super::network::*;
 use super::reached_peers::add_advertised_peer;
-use crate::common::create_stored_state;
+use crate::common::{create_stored_state, receive_announcement};
 
 fn create_importer() -> Network {
     Network::new(1, create_inventory(0..0))
@@ -281,4 +282,46 @@ fn an_audit_of_a_raw_epoch_raises_no_alarm_once_that_epoch_is_pruned() {
     assert_eq!(network.add_holders(4..10, Honest).run_for(5).pruned_epochs, [0]);
     let coverage = network.get_status().coverage;
     assert_eq!((coverage.coverage_alarm, coverage.coverage_margin), (None, None));
+}
+
+/// Returns a node that audits epoch 0 of 2, while only 3 of its 10 holders have announced epoch 1.
+fn start_audit_after_seal(raw_heights: Range<u64>) -> Network {
+    let inventory = Inventory { slice_epochs: create_set(0..2), ..create_inventory(raw_heights) };
+    let mut network = Network::new(2, inventory);
+    network.add_holders(0..10, Late(Duration::from_secs(1))).edit_announcements(|announcement| {
+        announcement.tip = create_stored_state(4, Inventory::default()).tip;
+        announcement.slice_epochs = create_set(0..if announcement.slice < 3 { 2 } else { 1 });
+    });
+    network.protocol.request_audit(Some(0));
+    assert!(network.run_for(1).get_status().coverage.is_auditing);
+    network
+}
+
+fn finish_audit(network: &mut Network) -> CoverageStatus {
+    let mut statuses = (0..30).map(|_| network.run_for(1).get_status().coverage);
+    statuses.find(|status| status.audit_count == 1).expect("the audit ends within 30 s")
+}
+
+#[test]
+fn an_audit_counts_the_epochs_that_holders_announce_while_it_runs() {
+    for has_announced in [true, false] {
+        let mut network = start_audit_after_seal(0..0);
+        for slice in (3..10).filter(|_| has_announced) {
+            let tip = create_stored_state(4, Inventory::default()).tip;
+            let announcement =
+                Announcement { tip, slice, slice_epochs: create_set(0..2), ..Announcement::default() };
+            network.events.push(receive_announcement(slice as u8 + 1, announcement));
+        }
+        let alarm = finish_audit(&mut network).coverage_alarm;
+        assert_eq!(alarm.is_none(), has_announced, "{alarm:?}");
+    }
+}
+
+#[test]
+fn an_audit_raises_no_alarm_for_another_epoch_that_is_pruned_while_it_runs() {
+    let mut network = start_audit_after_seal(2..4);
+    network.inventory.raw_heights.clear();
+    network.inventory.saved_epochs.insert(1..2);
+    network.publish_inventory();
+    assert_eq!(finish_audit(&mut network).coverage_alarm, None);
 }
