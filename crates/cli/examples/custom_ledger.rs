@@ -88,6 +88,12 @@ impl Ledger for AuthorityLedger {
             return Ok(Parsed::Incomplete { min_length: byte_count });
         };
         let (height, mut parent_id) = (fields.get_u64_le(), BlockId::default());
+        if let flag @ 2.. = bytes[FIXED_PREFIX_BYTES - 1] {
+            return Err(FormatError::MalformedHeader {
+                height,
+                reason: format!("is_certified is {flag}, not 0 or 1"),
+            });
+        }
         fields.copy_to_slice(&mut parent_id.0);
         let header = self.expand_header(height, parent_id, fields)?;
         let signature = &bytes[FIXED_PREFIX_BYTES..byte_count];
@@ -188,6 +194,18 @@ mod tests {
             write_record(ledger, &Record { header, certificate, body }, &mut stream);
         }
         stream
+    }
+
+    #[test]
+    fn record_with_a_flipped_bit_in_is_certified_is_refused() {
+        let key = SigningKey::from_bytes(&[7; 32]);
+        let ledger = AuthorityLedger { authority: key.verifying_key() };
+        let mut stream = sign_chain(&key, &ledger, 1);
+        stream[FIXED_PREFIX_BYTES - 1] ^= 2;
+        assert!(matches!(
+            ledger.parse_record_prefix(&stream),
+            Err(FormatError::MalformedHeader { height: 0, .. })
+        ));
     }
 
     #[test]
