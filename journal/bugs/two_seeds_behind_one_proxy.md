@@ -4,6 +4,11 @@
 - **How it showed:** two seeds in different subnets observed the proxy's address. Public nodes had no peer once both left.
 - **Cause:** that fix doubted only an address that a single subnet observed.
 - **Fix:** failed dial-backs decide, whatever the number of observers.
-- **Cost:** none beyond that of the other fix.
-- **Test:** `checks/regressions/two_seeds_behind_one_proxy.py`. It failed 2 of 3 runs without the fix, and 1 of 6 with it. Three failing
-  dial-backs, of which a seed serves one in 15 s, and the next address query can exceed its 40 s. With 90 s, 8 of 8 runs passed. CI does not run it.
+- **Second cause:** the script still failed 3 of 18 runs. A peer ignores a second request for a dial-back within 15 s, and the node drew
+  the seed anew each time. Each ignored request doubled its interval, so the third failure could come after 37 s instead of 17. The
+  nodes then waited up to 20 s for their next address query.
+- **Second fix:** the node prefers a peer that will serve the request, and restarts its address queries when it replaces its address.
+  18 of 18 runs passed. With one seed, the third failure still takes 37 s.
+- **Cost:** about 20 more address queries after that replacement.
+- **Tests:** `nodes_with_two_seeds_behind_one_proxy_connect_after_one_interval_of_dial_backs`, which fails without either part of the second
+  fix, and `checks/regressions/two_seeds_behind_one_proxy.py`. CI does not run the script.

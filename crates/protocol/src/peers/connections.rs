@@ -39,6 +39,8 @@ pub(super) struct Connection {
     pub last_activity_at: Duration,
     pub ping_sent_at: Option<Duration>,
     pub next_reachability_check_at: Duration,
+    /// Before this time, the peer ignores a further request of this node for a dial-back.
+    pub serves_dial_back_at: Duration,
     /// Orders peers by when they last supplied verified data; 0 if they never did.
     pub useful_sequence: u64,
     /// The capability bits of the peer's hello.
@@ -82,6 +84,7 @@ impl Connection {
             last_activity_at: now,
             ping_sent_at: None,
             next_reachability_check_at: now,
+            serves_dial_back_at: now,
             useful_sequence: 0,
             capabilities: 0,
             holdings: None,

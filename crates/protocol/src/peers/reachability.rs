@@ -287,7 +287,10 @@ impl Peering {
         // A substitute address counts as undialable until a peer connects to it.
         let is_substituted =
             state.has_substitute_address() && previous.map(|previous| previous.0.ip()) == state.failed_ip;
-        if previous.is_none_or(|previous| previous.0 != address) && !is_substituted {
+        if is_substituted {
+            // Other nodes behind the same proxy replace their records at about this time.
+            self.exchange.restart(now.monotonic);
+        } else if previous.is_none_or(|previous| previous.0 != address) {
             state.is_dialable = None;
             state.restart_dial_backs(now.monotonic);
             let mut inbound = self.connections.iter().filter(|(_, connection)| !connection.info.is_outbound);
@@ -313,12 +316,12 @@ impl Peering {
         if now < state.next_dial_back_at {
             return;
         }
-        let mut outbound =
-            self.connections.iter_joined().filter(|(_, connection)| connection.info.is_outbound);
+        let iter_outbound =
+            || self.connections.iter_joined().filter(|(_, connection)| connection.info.is_outbound);
         // A seed may have only inbound peers, and a sole outbound peer may lie.
         let asks_inbound = state.unconfirmed_port.as_ref().is_some_and(|port| {
             port.failed_dial_back_count > 0
-                || !outbound.clone().any(|(_, connection)| state.is_record_observed(connection))
+                || !iter_outbound().any(|(_, connection)| state.is_record_observed(connection))
         });
         let observers = (self.connections.iter_joined())
             .filter(|(_, connection)| {
@@ -328,10 +331,17 @@ impl Peering {
             .map(|(id, connection)| (connection.info.subnet, id));
         let is_ip_confirmed =
             state.unconfirmed_port.as_ref().is_some_and(|port| now < port.ip_confirmed_until);
+        // An ignored request gives no result, and still doubles the interval.
+        let is_rate_limited =
+            |id: &ConnectionId| self.connections.get(*id).is_some_and(|peer| now < peer.serves_dial_back_at);
         if let Some(address) = state.get_address()
-            && let Some(&id) = draw_by_subnet(observers, &mut self.random).first()
+            && let Some(id) =
+                draw_by_subnet(observers, &mut self.random).into_iter().min_by_key(is_rate_limited)
         {
             send_message(actions, id, PeeringMessage::DialBack(address.port()));
+            if let Some(peer) = self.connections.get_mut(id).filter(|peer| now >= peer.serves_dial_back_at) {
+                peer.serves_dial_back_at = now + REACHABILITY_CHECK_INTERVAL;
+            }
             state.dial_back_peers.retain(|id| self.connections.get(*id).is_some());
             state.dial_back_peers.insert(id);
             if self.connections.get(id).is_some_and(|connection| state.is_failed_ip_retested(connection)) {
@@ -341,7 +351,7 @@ impl Peering {
                 port.retry_at = now + REACHABILITY_CHECK_INTERVAL + MIN_DIAL_BACK_INTERVAL;
             }
         } else if !is_ip_confirmed
-            && outbound.any(|(_, connection)| {
+            && iter_outbound().any(|(_, connection)| {
                 state.record.is_none()
                     || (state.is_in_record_network(connection) && !is_behind_proxy(connection))
             })

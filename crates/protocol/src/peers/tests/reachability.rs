@@ -194,6 +194,39 @@ fn nodes_advertise_their_source_address_if_the_proxy_of_their_seed_has_a_public_
 }
 
 #[test]
+fn nodes_with_two_seeds_behind_one_proxy_connect_after_one_interval_of_dial_backs() {
+    for random_seed in 0..32 {
+        let mut network = Network::default();
+        network.random_seed = random_seed;
+        for _ in 0..2 {
+            let index = network.add_node(&[]);
+            network.nodes[index].rewrite = Some(Box::new(|message| {
+                if let PeeringMessage::Hello(hello) = message {
+                    hello.observed_ip = create_address(1000).ip();
+                }
+            }));
+        }
+        for index in 2..4 {
+            let seeds = vec![create_address(0), create_address(1)];
+            network.add_custom_node(create_address(index), seeds, &[], listen_on_wildcard);
+            // The dial-backs of the seeds go to their proxy, and fail.
+            network.nodes[index].rewrite = Some(Box::new(|message| {
+                if let PeeringMessage::DialBack(port) = message {
+                    *port += 1;
+                }
+            }));
+        }
+        // Each seed serves one dial-back in 15 s, so the third one fails at the next tick after that.
+        network.run_for_s(20);
+        // A real seed sees both nodes at one address, so it cannot introduce them.
+        assert!(
+            network.nodes[2].peers.values().any(|peer| peer.slice == 3 && !peer.is_introduced),
+            "random_seed {random_seed}"
+        );
+    }
+}
+
+#[test]
 fn node_behind_nat_with_a_public_internal_address_advertises_the_observed_one() {
     for closed_time_s in [0, 600] {
         let mut network = create_network(1);
