@@ -8,4 +8,4 @@
 - **Fix:** `rebuild` halts if the validators of a height certified a conflict there, and its directory lacked that height at its start.
 - **Cost:** leaked retired keys can halt a rebuild that has the true chain, where they could only mislead it before. After `clear-fork` the
   directory has those headers, so they cannot do so again. A joining `node` does not halt: it has no end at which that exposure would stop.
-- **Test:** `checks/regressions/rebuild_beside_retired_fork.py`.
+- **Tests:** `retired_validators_halt_a_rebuild_only_at_a_height_that_it_lacked_at_its_start`, `checks/regressions/rebuild_beside_retired_fork.py`.

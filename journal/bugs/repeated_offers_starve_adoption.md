@@ -6,4 +6,5 @@
 - **Cause:** the node took a subnet's lowest claim, and each index added the failed ones again.
 - **Fix:** each subnet's claims take turns, and a failure advances every subnet that had that interval next.
 - **Cost:** none.
-- **Test:** `undecodable_intervals_that_every_index_repeats_hold_back_no_other`.
+- **Tests:** `undecodable_intervals_that_every_index_repeats_hold_back_no_other`,
+  `failed_survey_counts_for_every_subnet_that_offers_its_interval_next`.

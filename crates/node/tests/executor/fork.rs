@@ -4,7 +4,7 @@ use std::num::NonZeroU64;
 use std::ops::Range;
 use std::sync::atomic::Ordering;
 
-use cistern_ledger::{ChainParameters, rotating};
+use cistern_ledger::{ChainParameters, HeaderBatch, rotating};
 use cistern_node::SubmitError;
 use cistern_node::internal::{clear_evidence, create_channel_sink};
 use cistern_protocol::{BlockOrigin, JobError, Request, StreamId};
@@ -108,6 +108,47 @@ fn fork_of_retired_validators_is_recorded_and_its_held_headers_halt_the_other_br
 
     let result = start_node_before_handover().append_headers(evidence.first_height, evidence.payload);
     assert!(matches!(result, Err(JobError::Conflict(_))), "{result:?}");
+}
+
+#[test]
+fn retired_validators_halt_a_rebuild_only_at_a_height_that_it_lacked_at_its_start() {
+    let (held, branch) = (generate_chain(u64::MAX), generate_chain(50));
+    for (rebuild_start_height, is_halted) in
+        [(Some(0), true), (Some(50), true), (Some(51), false), (None, false)]
+    {
+        let mut harness = Harness::with_headers(&held);
+        harness.restart_executor_with(&held.genesis, rebuild_start_height);
+        let error = harness.append_headers(0, branch.encode_headers(0..200)).unwrap_err();
+        assert_eq!(
+            (matches!(error, JobError::Conflict(_)), harness.directory.path().join("fork-evidence").exists()),
+            (is_halted, is_halted),
+            "rebuild_start_height {rebuild_start_height:?}: {error:?}"
+        );
+    }
+}
+
+#[test]
+fn second_fork_of_retired_validators_does_not_replace_the_evidence_of_the_first() {
+    let mut harness = Harness::with_headers(&generate_chain(u64::MAX));
+    for fork_height in [50, 60] {
+        let result = harness.append_headers(0, generate_chain(fork_height).encode_headers(0..200));
+        assert!(
+            matches!(result, Err(JobError::UncertifiedConflict { held_headers: Some(_), .. })),
+            "{result:?}"
+        );
+    }
+    let text = std::fs::read_to_string(harness.directory.path().join("fork-evidence.retired")).unwrap();
+    assert!(text.contains("at height 50"), "{text}");
+}
+
+#[test]
+fn current_validators_are_not_recorded_as_retired_if_a_later_certificate_is_false() {
+    let mut batch = HeaderBatch::from_records(generate_chain(50).get_records(0..200)).unwrap();
+    batch.certificates.last_mut().unwrap().1 = batch.certificates[0].1.clone();
+    let mut harness = start_node_before_handover();
+    let result = harness.append_headers(0, postcard::to_vec(&batch).unwrap());
+    assert!(matches!(result, Err(JobError::UncertifiedConflict { held_headers: None, .. })), "{result:?}");
+    assert!(!harness.directory.path().join("fork-evidence.retired").exists());
 }
 
 /// Asserts that `branch` halts a node from `start` as one batch, and also at the height that its last header leads to.

@@ -111,7 +111,7 @@ impl Harness {
         let scratch_directory = TempDir::new().unwrap();
         let pool = BufferPool::with_epoch_bytes(genesis.coding.epoch_bytes);
         let (executor, reports) =
-            start_executor(genesis, &store, &pool, decode_budget_bytes, &scratch_directory);
+            start_executor(genesis, &store, &pool, decode_budget_bytes, &scratch_directory, None);
         let (epochs, inventory, offers, fatal_errors) = Default::default();
         Self {
             executor,
@@ -146,12 +146,27 @@ impl Harness {
 
     /// Replaces the executor by a new one on the same store, and returns the fatal errors of the old one.
     pub fn restart_executor(&mut self, genesis: &Genesis) -> Vec<String> {
+        self.restart_executor_with(genesis, None)
+    }
+
+    /// Like [`Self::restart_executor`], for a `rebuild` if `rebuild_start_height` is set.
+    pub fn restart_executor_with(
+        &mut self,
+        genesis: &Genesis,
+        rebuild_start_height: Option<u64>,
+    ) -> Vec<String> {
         self.executor.shutdown();
         while let Ok(report) = self.reports.try_recv() {
             self.apply_report(report);
         }
-        (self.executor, self.reports) =
-            start_executor(genesis, &self.store, &self.pool, u64::MAX, &self.scratch_directory);
+        (self.executor, self.reports) = start_executor(
+            genesis,
+            &self.store,
+            &self.pool,
+            u64::MAX,
+            &self.scratch_directory,
+            rebuild_start_height,
+        );
         self.output_needs = None;
         std::mem::take(&mut self.fatal_errors)
     }
@@ -317,12 +332,13 @@ fn start_executor(
     pool: &BufferPool,
     decode_budget_bytes: u64,
     scratch_directory: &TempDir,
+    rebuild_start_height: Option<u64>,
 ) -> (Executor, mpsc::Receiver<Report>) {
     let options = ExecutorOptions {
         decode_budget_bytes,
         scratch_directory: scratch_directory.path().into(),
         allows_missing_certificates: false,
-        rebuild_start_height: None,
+        rebuild_start_height,
     };
     let (sender, reports) = mpsc::channel();
     let send_report = move |report| _ = sender.send(report);

@@ -74,6 +74,30 @@ impl Pair {
         }
     }
 
+    /// Runs until the next request for headers, and returns its response without delivering it.
+    fn hold_next_response(&mut self, get_verdict: impl Fn(u64) -> Result<(), JobError>) -> Option<Event> {
+        loop {
+            let action = self.protocol.poll_action(self.now)?;
+            match self.execute_action(action, &get_verdict) {
+                Some(event @ Event::Received { .. }) => return Some(event),
+                Some(event) => self.protocol.handle_event(self.now, event),
+                None => {}
+            }
+        }
+    }
+
+    /// Delivers each response after `delay_s`, until the node halts or 10 minutes have passed.
+    fn run_slow_search(&mut self, delay_s: u64, get_verdict: impl Fn(u64) -> Result<(), JobError>) {
+        while !self.is_halted && self.now.monotonic < Duration::from_secs(600) {
+            let Some(response) = self.hold_next_response(&get_verdict) else {
+                self.now = get_clocks(self.now.monotonic + STEP);
+                continue;
+            };
+            (0..delay_s).for_each(|_| self.run_steps(&get_verdict));
+            self.protocol.handle_event(self.now, response);
+        }
+    }
+
     fn execute_action(
         &mut self,
         action: Action,
@@ -153,6 +177,31 @@ fn search_finds_each_fork_before_a_handover() {
             pair.requested_heights
         );
     }
+}
+
+#[test]
+fn each_matching_header_of_a_slow_search_postpones_the_ban() {
+    for delay_s in 1..10 {
+        let mut pair = Pair::new(0);
+        pair.run_slow_search(delay_s, |height| judge_branch(height, 189, report_conflict(height)));
+        assert!(
+            pair.is_halted && pair.count_banned_peers() == 0,
+            "delay_s {delay_s}: {:?}",
+            pair.requested_heights
+        );
+    }
+}
+
+#[test]
+fn search_that_reaches_a_cleared_branch_ends_without_a_ban() {
+    let mut pair = Pair::new(0);
+    pair.run_steps(|height| match height {
+        ..100 => Ok(()),
+        100..190 => report_undecided_branch(),
+        _ => report_uncertified_branch(None),
+    });
+    assert!(!pair.protocol.get_status(pair.now).is_comparing_branches);
+    assert!(!pair.is_halted && pair.count_banned_peers() == 0, "{:?}", pair.requested_heights);
 }
 
 #[test]

@@ -66,3 +66,8 @@ fn undecodable_intervals_that_every_index_repeats_hold_back_no_other() {
         assert_eq!(list_unsurveyed_intervals(peers, 5), [0u64; 0], "{shared_subnet:?}");
     }
 }
+
+#[test]
+fn failed_survey_counts_for_every_subnet_that_offers_its_interval_next() {
+    assert_eq!(list_unsurveyed_intervals(vec![create_peer(false); 10], 8), [0u64; 0]);
+}
