@@ -30,6 +30,18 @@ branch or to a new fork. Refusing them without a halt would hide every later for
 recorded height was considered too: after a repeat of held blocks `next_height` is the tip again, so a new fork would loop
 and never halt.
 
+**Collecting more of the abandoned branch** is the only way out, since either verdict is wrong in one of two runs that differ
+only in headers that the node never received. No source of those headers is both safe and sufficient.
+
+| Option | Why it fails |
+| --- | --- |
+| Request a range of headers, not one, from a peer whose tip differs | The halt then waits for a batch, up to 44 s at 2 kbit/s, which restores [fork_slow_peer](fork_slow_peer.md). |
+| Fetch them after the halt, while the node still serves | The peer disconnects once both sides have sent their evidence, and 0.1.0 exits after 3 s. Withholding the evidence until the fetch ends keeps the other branch ready beside a proven fork. A POST and an `import` have no peer to ask. |
+| Remember each refused descendant of the recorded block | It is safe, but covers only a feed that skips no block after a 400. One that resumes at `next_height`, or the next archive file, starts above a gap. |
+| Answer 409, and halt unless the missing records follow in time | The node serves beside a possible new fork meanwhile, and a kill loses that state. A feed that does not go back halts it as before. |
+| Let `import` refuse such records without a halt | A new certified fork would then leave no evidence, and the next start would be ready. |
+| Halt on two different headers at one height below the recorded block | One of them is a third branch, but that needs a peer of the abandoned branch too, and the third one alone is still ignored. |
+
 **Tests.** `crates/node/tests/executor/cleared_fork.rs`, which has an expected failure for each of the two cases,
 `crates/protocol/tests/protocol/branches.rs`, and
 `checks/regressions/cleared_fork_halts_again.py`.

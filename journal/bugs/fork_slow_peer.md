@@ -24,5 +24,12 @@ node may take 30 s to exit, also after SIGTERM.
 bytes as from that liar, beside whom a rebuild must finish. A longer wait only moves the limit, so no safe fix exists.
 `rebuild_is_not_done_while_a_peer_claims_another_block` is an expected failure.
 
+| Further option | Why it fails |
+| --- | --- |
+| Wait while bytes of the header arrive | They prove nothing before the last one, so a liar drips a false header, and repeats that under new keys. |
+| Put the certificate in the claim, and ignore a claim without one | That claim is as long as the header. Until it has arrived, the slow peer looks like one that claims nothing, and gets no wait at all. |
+| Exit 3 if over a third of the subnets claim another block | The slow peer may be the only one on its branch. With two seeds, one liar has that share. |
+| Ask other peers for the claimed block | The node compares their tips already, and halts if one of them delivers that branch. |
+
 **Tests.** `crates/protocol/tests/protocol/branches.rs`,
 `complete_rebuild_waits_longer_for_a_peer_that_claims_another_block`, and `checks/regressions/fork_slow_peer.py`.

@@ -17,5 +17,15 @@ node in the network is enough: three nodes with forwarded ports learned their ad
 behind NAT, each is isolated once the seed leaves, although one seed should suffice. Only their routers and the proxy see their
 public addresses, so a fix needs a protocol that one of those speaks, such as UPnP or the PROXY protocol.
 
+**Why no change of the peer protocol helps.** Exchange the public addresses of two such nodes, or give one a new address. Every packet that
+the seed or a node receives stays the same, so none of them can name the address to dial. That rules out these options too.
+
+| Option | Why it fails |
+| --- | --- |
+| UPnP, NAT-PMP or the PROXY protocol | Each needs the router's support. The routers of the script only translate addresses. |
+| A public STUN server | The node would contact a host that its operator has not named. A second seed without a proxy already has that effect. |
+| Introductions, or a relay through the seed | An introduction names the address that the seed sees. A relay ends with the seed. |
+| Dialing the addresses next to the second hop of the route | It scans the hosts of third parties. |
+
 **Tests.** `nodes_of_a_proxied_seed_advertise_their_source_address` in `peers/tests/reachability.rs`, and
 `checks/regressions/proxied_seed_isolates_nodes.py`. `proxied_seed_nat_nodes.py` is an expected failure.

@@ -18,5 +18,9 @@
   the two seeds' packets. The node reads the same clock and gets the same packets in both. It must be ready in the first, or
   one reachable seed would not suffice and a small network would never be ready after its seeds have left. Giving that up would not
   suffice either: with the slow peer as the only seed, the two runs are equal without any silent one. Only a trusted clock tells them apart.
+- **Other sources of time:** none separates the two runs. A stored clock offset, the monotonic clock and file times all derive from the
+  same clock if it was slow from the start. A certified timestamp is only a lower bound, and the node uses it already. The kernel's NTP
+  flag is unset on a correct host without an NTP daemon, which would then never be ready in the first run, and set on one whose time
+  server is slow, which is the likeliest reason for a node and its peers to share an error.
 - **Tests:** the expected failure `one_clock_does_not_outvote_two_seeds_behind_a_partition`,
   `one_clock_does_not_outvote_two_silent_seeds`, `checks/regressions/slow_clock_false_ready.py`.
