@@ -118,11 +118,12 @@ fn pause_of_a_joiner_makes_no_block_unavailable() {
 }
 
 /// Returns the share of its download that resolves a symbol in the first 30 minutes of a rebuild.
-fn measure_resolving_share(downlink_mbit: f64) -> f64 {
+fn measure_resolving_share(downlink_mbit: f64, seed_offset: u64) -> f64 {
     let text = LEDGER_AND_NEWCOMER
         .replace("downlink_mbit = 200", &format!("downlink_mbit = {downlink_mbit}"))
         + &write_peers("honest", 30, 20.0);
-    let scenario = Scenario { timeout_s: 1800.0, ..Scenario::parse(&text).unwrap() };
+    let scenario = Scenario::parse(&text).unwrap();
+    let scenario = Scenario { timeout_s: 1800.0, seed: scenario.seed + seed_offset, ..scenario };
     let report = run_simulation(&scenario, &Options { tick_ms: Some(25.0), ..Options::default() }).unwrap();
     let counters = &report.profiles["newcomer"].counters;
     assert_eq!(counters[Counter::UnavailableBlockCount], 0.0, "{report}");
@@ -131,12 +132,19 @@ fn measure_resolving_share(downlink_mbit: f64) -> f64 {
 
 #[test]
 fn rebuild_at_128_kbit_s_verifies_half_of_its_download() {
-    let share = measure_resolving_share(0.128);
+    let share = measure_resolving_share(0.128, 0);
     assert!(share > 0.5, "{share}");
 }
 
 #[test]
 #[should_panic(expected = "known issue: slow_link_wastes_downloads")]
 fn rebuild_at_64_kbit_s_verifies_a_quarter_of_its_download() {
-    assert!(measure_resolving_share(0.064) > 0.25, "known issue: slow_link_wastes_downloads");
+    // Some seeds reach that share by chance.
+    for seed_offset in 0..8 {
+        let share = measure_resolving_share(0.064, seed_offset);
+        assert!(
+            share > 0.25,
+            "known issue: slow_link_wastes_downloads: {share} at seed_offset {seed_offset}"
+        );
+    }
 }
