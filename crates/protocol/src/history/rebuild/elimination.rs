@@ -6,8 +6,10 @@
 use std::time::Duration;
 
 use cistern_code::{DropletId, Offer, SLICE_DROPLET_COUNT, SourceId};
+use rustc_hash::FxHashMap;
 
 use super::fetch::{Attempt, EpochFetch, Role, Source, Stage};
+use super::progress::SuspicionPrior;
 use crate::state::context::Context;
 use crate::wire::ids::ConnectionId;
 use crate::wire::job::Job;
@@ -25,6 +27,8 @@ const DIAL_ROUND_TRIP_COUNT: f64 = 4.0;
 const COMPARISON_INTERVAL: Duration = Duration::from_millis(250);
 /// An exhausted solver runs again after this long, and refused droplets are requested again.
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+/// The suspicion that a [`SuspicionPrior`] adds. It exceeds that of withholding and of the requests for a whole slice.
+const PRIOR_SUSPICION: u32 = 32;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 enum Phase {
@@ -175,10 +179,19 @@ impl EpochFetch {
     }
 
     fn list_offers(&self, context: &Context) -> Vec<Offer> {
-        let mut offers = Vec::new();
+        let (mut offers, mut holder_counts) = (Vec::new(), FxHashMap::<_, u32>::default());
+        for peer in self.offers.iter_claims().filter_map(|(connection, _)| context.peers.get(connection)) {
+            *holder_counts.entry(peer.group).or_default() += 1;
+        }
         for (connection, claim) in self.offers.iter_claims() {
             let Some(peer) = context.peers.get(connection) else { continue };
-            let suspicion = 2 * (peer.get_suspicion() + u32::from(peer.has_expired_request))
+            let prior_weight = match self.progress.prior {
+                SuspicionPrior::Uniform => 0,
+                SuspicionPrior::Inbound => u32::from(!peer.info.is_outbound),
+                SuspicionPrior::SharedGroup => holder_counts[&peer.group] - 1,
+            };
+            let suspicion = PRIOR_SUSPICION * prior_weight
+                + 2 * (peer.get_suspicion() + u32::from(peer.has_expired_request))
                 + u32::from(peer.is_on_probation())
                 + self.progress.count_unproductive_requests(peer);
             let is_obtainable = |&droplet: &DropletId| {

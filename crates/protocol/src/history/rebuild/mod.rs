@@ -200,6 +200,9 @@ impl Rebuild {
         {
             return self.restart_fetch(context, epoch);
         }
+        if result.events.is_empty() && result.needed.is_empty() {
+            fetch.progress.record_exhausted_search();
+        }
         fetch.elimination.handle_solved(context.get_time(), !result.events.is_empty(), result.needed);
     }
 

@@ -13,6 +13,17 @@ use crate::fetch::Peer;
 /// An epoch expires after this time without progress, plus the timeout of one droplet.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// Which holders the solver suspects besides those with a bad record. A liar that copies the slice id of an honest
+/// holder need withhold nothing, so it has no such record. Each value can be wrong, so they take turns.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) enum SuspicionPrior {
+    #[default]
+    Uniform,
+    Inbound,
+    /// In proportion to the other holders in its address group.
+    SharedGroup,
+}
+
 /// It outlasts a restart of the epoch's decoder.
 #[derive(Debug, Default)]
 pub(super) struct ProgressWatch {
@@ -27,6 +38,7 @@ pub(super) struct ProgressWatch {
     wait_time: Duration,
     updated_at: Option<Duration>,
     pub(super) is_expired: bool,
+    pub(super) prior: SuspicionPrior,
     /// Each group's requests since its last progress. `None` before the first expiry or restart.
     request_counts: Option<FxHashMap<ClientGroup, u32>>,
 }
@@ -59,11 +71,27 @@ impl ProgressWatch {
     /// What the new decoder fetches again is no progress.
     pub(super) fn restart_decoder(&mut self) {
         self.is_restarted = true;
+        self.advance_prior();
         self.request_counts.get_or_insert_default();
     }
 
     pub(super) fn record_solver_run(&mut self) {
         self.has_solved = true;
+    }
+
+    /// Takes a solver run that verified nothing and asks for nothing.
+    pub(super) fn record_exhausted_search(&mut self) {
+        if self.is_expired {
+            self.advance_prior();
+        }
+    }
+
+    fn advance_prior(&mut self) {
+        self.prior = match self.prior {
+            SuspicionPrior::Uniform => SuspicionPrior::Inbound,
+            SuspicionPrior::Inbound => SuspicionPrior::SharedGroup,
+            SuspicionPrior::SharedGroup => SuspicionPrior::Uniform,
+        };
     }
 
     pub(super) fn record_request(&mut self, peer: &Peer) {

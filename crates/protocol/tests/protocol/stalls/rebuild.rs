@@ -112,6 +112,34 @@ fn holders_under_new_keys_delay_neither_the_solver_nor_the_report_without_limit(
 }
 
 #[test]
+fn exhausted_solver_suspects_inbound_holders_shared_groups_and_nobody_in_turn() {
+    let (mut network, mut rankings) = (create_joiner(), BTreeSet::new());
+    let dialed = network.connect_peer(false, announce_slice(0));
+    let inbound = network.open_connection(false, false, announce_slice(1));
+    let [shared, _] = [0, 1].map(|slice| network.open_connection(true, true, announce_slice(slice)));
+    network.run_for(60.0, |network, action| match action {
+        Action::Request { connection, id, .. } => {
+            network.send_data(connection, id, vec![0; SYMBOL_BYTES as usize])
+        }
+        Action::Run(job) => {
+            if let Job::Solve { offers, .. } = &job {
+                let get_suspicion = |connection: ConnectionId| {
+                    offers.iter().find(|offer| offer.source == connection.0).map(|offer| offer.suspicion)
+                };
+                if let [Some(dialed), Some(inbound), Some(shared)] =
+                    [dialed, inbound, shared].map(get_suspicion)
+                {
+                    rankings.insert([inbound, shared].map(|suspicion| suspicion > dialed + 10));
+                }
+            }
+            execute_job(network, job)
+        }
+        _ => {}
+    });
+    assert_eq!(rankings, [[false, false], [true, false], [false, true]].into());
+}
+
+#[test]
 fn false_repair_ids_hide_no_later_droplet() {
     let mut network = create_joiner();
     let (true_droplet, mut is_requested) = (DropletId::new_repair(0, 7, DegreeClass::One, 0), false);
