@@ -57,6 +57,8 @@ pub(crate) struct Components {
     pub(crate) seeds: Vec<String>,
     pub(crate) clock_offset_ms: i64,
     pub(crate) max_stream_count: usize,
+    /// See [`NodeConfig::is_temporary`](crate::NodeConfig::is_temporary).
+    pub(crate) is_temporary: bool,
 }
 
 /// The driver's side of a [`BlockStream`].
@@ -130,19 +132,21 @@ impl Driver {
         if let Some(job) = self.node.protocol.take_unsaved_address_book() {
             self.node.executor.run_job(job);
         }
-        let Components { transport, executor, commands, store, mut reports, .. } = self.node;
+        let Components { transport, executor, commands, store, mut reports, is_temporary, .. } = self.node;
         // Waiting handles and streams learn of the stop now, and not after the disk is synced.
         drop((commands, self.streams));
         transport.shutdown().await;
-        spawn_blocking(move || {
+        let sync_result = spawn_blocking(move || {
             executor.shutdown();
-            drop((executor, store));
+            // The exit of a temporary node confirms its directory. Any other node has synced what it confirmed.
+            if is_temporary { store.sync() } else { Ok(()) }
         })
         .await?;
         self.halt.map_or(result, |(_, error)| Err(error))?;
         // The last jobs and the final sync of the output can fail too.
         std::iter::from_fn(|| reports.try_recv().ok())
-            .try_for_each(|report| extract_outcome(report).map(drop))
+            .try_for_each(|report| extract_outcome(report).map(drop))?;
+        Ok(sync_result?)
     }
 
     /// Moves the timer only to an earlier time, or once it has fired: an early wake-up is harmless, and most

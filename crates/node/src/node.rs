@@ -173,7 +173,7 @@ fn create_components(mut config: NodeConfig, hooks: NodeHooks) -> Result<Compone
         protocol.handle_event(now, Event::Outcome(Outcome::OutputChecked(needs)));
     }
 
-    let max_stream_count = config.get_max_stream_count();
+    let (max_stream_count, is_temporary) = (config.get_max_stream_count(), config.is_temporary);
     let (command_sender, commands) = mpsc::unbounded_channel();
     let handle = NodeHandle {
         commands: command_sender,
@@ -198,5 +198,6 @@ fn create_components(mut config: NodeConfig, hooks: NodeHooks) -> Result<Compone
         seeds,
         clock_offset_ms,
         max_stream_count,
+        is_temporary,
     })
 }
