@@ -13,5 +13,6 @@
 - **Left:** liars that the node has dialed, each in a subnet of its own, match no prior. Two differing copies of a droplet prove that one
   source lies, but not which. The solver does not use that fact; whether it would suffice was not tried. A prior also has no effect if over
   three quarters of the sources match it equally, since the least suspected quarter counts as clean.
-- **Tests:** `exhausted_solver_suspects_inbound_holders_shared_groups_and_nobody_in_turn`, `suspected_liars_with_copied_slice_ids_are_overcome`,
-  the expected failure `unsuspected_liars_with_copied_slice_ids_are_overcome`, and `checks/regressions/copied_ids_stall_solver.py`.
+- **No test of the rest:** the mock peer cannot be dialed. The decoder alone, with 60 or 80 unsuspected copies, finished all of eight seeds, so the
+  stall also needs the script's stronger choice of losses, the droplets that a node collects before it solves, or its limit on those.
+- **Tests:** `exhausted_solver_suspects_inbound_holders_shared_groups_and_nobody_in_turn`, `checks/regressions/copied_ids_stall_solver.py`.
