@@ -1,4 +1,4 @@
-"""An audit of a default epoch must stay within `--memory-limit` (P90).
+"""An audit of a default epoch must stay within `--memory-limit`.
 
 The epoch has 256 MiB, and the limit is 64 MiB. In the control the epoch has 16 MiB.
 """

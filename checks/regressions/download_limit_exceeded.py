@@ -1,4 +1,4 @@
-"""A joiner among 150 holders must keep a `--download-limit` of 64 kbit/s (P94). The control has 512 kbit/s."""
+"""A joiner among 150 holders must keep a `--download-limit` of 64 kbit/s. The control has 512 kbit/s."""
 
 import time
 from collections.abc import Iterator

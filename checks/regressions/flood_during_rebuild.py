@@ -1,4 +1,4 @@
-"""Resident memory and peer sockets must stay within `--memory-limit` while peers flood a node that rebuilds (P90).
+"""Resident memory and peer sockets must stay within `--memory-limit` while peers flood a node that rebuilds.
 
 500 peers send valid control frames as in `peer_socket_buffers`, while the node outputs a default epoch from 123 slices.
 In the control they send nothing.

@@ -1,4 +1,4 @@
-"""`import` of 32 MB blocks must stay within `--memory-limit` (P90), from a file and from a pipe.
+"""`import` of 32 MB blocks must stay within `--memory-limit`, from a file and from a pipe.
 
 The limit is the least that a node of this chain accepts. It needs 4 cores. The control has blocks of 2 MB.
 """

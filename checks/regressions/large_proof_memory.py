@@ -1,4 +1,4 @@
-"""One proof that is half as large as `--memory-limit` must keep a node within it (P90).
+"""One proof that is half as large as `--memory-limit` must keep a node within it.
 
 The proof crosses 4,000 handovers of 100 validators. The control requests the proof of height 1.
 """

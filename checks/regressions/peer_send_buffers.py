@@ -1,4 +1,4 @@
-"""Resident memory and the send buffers of peer sockets together must stay within `--memory-limit` (P90).
+"""Resident memory and the send buffers of peer sockets together must stay within `--memory-limit`.
 
 None of 250 peers reads. Each requests 30 bodies of 16 KB, and sends 17,000 echoes, whose replies the node must queue.
 In the control they read, and send no echo.

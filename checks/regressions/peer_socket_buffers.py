@@ -1,4 +1,4 @@
-"""Resident memory and the buffers of peer sockets together must stay within `--memory-limit` (P90).
+"""Resident memory and the buffers of peer sockets together must stay within `--memory-limit`.
 
 Each of 200 peers sends 2 MB of valid control frames that need no answer. In the control they send nothing.
 """

@@ -1,4 +1,4 @@
-"""`import` of an epoch of small blocks must stay within `--memory-limit` (P90).
+"""`import` of an epoch of small blocks must stay within `--memory-limit`.
 
 The epoch has 64 MiB, in blocks of 256 bytes. The control has blocks of 16 KiB.
 """

@@ -1,4 +1,4 @@
-"""The index of a raw epoch of small blocks must fit in the least `--memory-limit` (P90).
+"""The index of a raw epoch of small blocks must fit in the least `--memory-limit`.
 
 It is `small_block_memory` with a limit of 64 MiB, and has the same control.
 """

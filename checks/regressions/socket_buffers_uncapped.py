@@ -1,4 +1,4 @@
-"""Resident memory and socket buffers together must stay within `--memory-limit` (P90).
+"""Resident memory and socket buffers together must stay within `--memory-limit`.
 
 100 API clients on loopback each request a block of 2 MB, and never read. In the control they read it.
 """

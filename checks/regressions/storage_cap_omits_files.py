@@ -1,4 +1,4 @@
-"""A data directory without an unsaved epoch must stay within 1.5% of sealed history plus 1 MiB (P87).
+"""A data directory without an unsaved epoch must stay within 1.5% of sealed history plus 1 MiB.
 
 Every block of 16,000 bytes has a certificate, and no peer has saved them. In the control only checkpoints have one.
 """

@@ -1,4 +1,4 @@
-"""Searches for shards of certificates must stay within `--memory-limit` while epochs fill the decode budget (P90).
+"""Searches for shards of certificates must stay within `--memory-limit` while epochs fill the decode budget.
 
 The node's output is paused, and a client reads a block without a certificate. A third of the peers claim coded
 certificates of that interval and of later ones, and answer with shards of 255 KiB, or 1 KiB in the control.

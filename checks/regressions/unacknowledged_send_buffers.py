@@ -1,4 +1,4 @@
-"""Bytes that peers have not acknowledged must stay within `--memory-limit` (P90).
+"""Bytes that peers have not acknowledged must stay within `--memory-limit`.
 
 Each of 250 peers downloads bodies, which opens its congestion window. It requests more once a packet filter drops its
 pure acknowledgements. The control has no filter. The sockets use CUBIC, the default of Linux.

@@ -1,4 +1,4 @@
-"""Resident memory and the receive buffers of API sockets together must stay within `--memory-limit` (P90).
+"""Resident memory and the receive buffers of API sockets together must stay within `--memory-limit`.
 
 120 clients on loopback each post 16 MB at once, so most of them wait for space. In the control one client posts.
 """

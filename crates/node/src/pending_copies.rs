@@ -66,7 +66,10 @@ pub(crate) fn extend_retry_delay(path: &Path) {
 
 /// Opens the data directory at `path`, which no node may have open, and runs its pending copies.
 pub fn run_pending_copies(path: &Path, genesis: &Genesis) -> Result<(), NodeError> {
-    if !has_pending_copy(path) || !Store::is_data_directory(path) {
+    let hidden = PENDING_COPIES.lock().iter().find(|copy| copy.path == path).map(|copy| copy.hidden.clone());
+    let Some(hidden) = hidden else { return Ok(()) };
+    Store::initialize_mount(path, genesis, &hidden)?;
+    if !Store::is_data_directory(path) {
         return Ok(());
     }
     let store = Store::open(path, genesis).inspect_err(|error| {

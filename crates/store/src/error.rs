@@ -55,6 +55,7 @@ pub enum LostData {
 #[derive(Clone)]
 pub struct HiddenDirectory {
     pub(crate) file_system: Arc<dyn FileSystem>,
+    pub(crate) slice_id: SliceId,
     /// The saved epochs of the target before the first copy.
     pub(crate) initial_saved_epochs: Arc<OnceLock<RangeSet<u64>>>,
 }

@@ -109,8 +109,9 @@ pub(super) fn run_maintenance(context: &Arc<Context>, stop_signal: &Receiver<()>
         }
     }
     // No later process can reach a directory that a mount has hidden since the last tick.
-    initialize_covering_mount(context, true);
-    if let Err(error @ StoreError::DirectoryDetached { hidden: Some(_), .. }) =
+    if !initialize_covering_mount(context, true) {
+        context.send_report(Report::StoreDetached(context.store.create_detached_error(true)));
+    } else if let Err(error @ StoreError::DirectoryDetached { hidden: Some(_), .. }) =
         context.store.check_directory()
     {
         context.send_report(Report::StoreDetached(error));
@@ -127,10 +128,13 @@ fn stop_for_pending_copy(context: &Context) {
     context.send_report(Report::StoreDetached(error));
 }
 
-fn initialize_covering_mount(context: &Context, is_stopping: bool) {
-    if let Err(error) = context.store.initialize_covering_mount(is_stopping) {
-        tracing::warn!("a mount hides confirmed blocks, and they cannot be copied to it: {error}");
-    }
+/// Returns `false` if a mount covers the directory, and no data directory can be created on it.
+fn initialize_covering_mount(context: &Context, is_stopping: bool) -> bool {
+    (context.store.initialize_covering_mount(is_stopping))
+        .inspect_err(|error| {
+            tracing::warn!("a mount hides confirmed blocks, and they cannot be copied to it: {error}")
+        })
+        .is_ok()
 }
 
 fn estimate_stored_bytes(context: &Context, epoch: u64) -> u64 {

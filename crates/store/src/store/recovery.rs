@@ -3,6 +3,8 @@
 use std::io::ErrorKind;
 use std::path::Path;
 
+use cistern_ledger::Genesis;
+
 use super::{Store, StoreFault};
 use crate::error::{HiddenDirectory, Result, StoreError, catch_damage, map_io_error};
 use crate::file_id::{FileId, FileKind};
@@ -48,8 +50,7 @@ impl Store {
             && !Self::is_data_directory(root)
             && (is_stopping || self.is_all_data_raw() || self.can_copy_all_data())
         {
-            let options = StoreOptions { slice_id: Some(self.get_slice_id()), ..Default::default() };
-            Self::open_with(root, &self.genesis, options)?;
+            Self::initialize_mount(root, &self.genesis, &self.create_hidden_directory())?;
         }
         Ok(())
     }
@@ -70,17 +71,39 @@ impl Store {
         let (root, file_system) = (&self.directory.root, &self.directory.file_system);
         file_system.check_path().map_err(|error| {
             let is_replaced = error.kind() == ErrorKind::NotFound && Self::is_data_directory(root);
-            let durable_header_count = self.headers.get_durable_height();
             let is_device_working = file_system.check_device().is_ok();
             if is_device_working && !is_replaced {
                 return map_io_error("access", root)(error);
             }
-            let hidden = is_device_working.then(|| HiddenDirectory {
-                file_system: file_system.clone(),
-                initial_saved_epochs: Default::default(),
-            });
-            StoreError::DirectoryDetached { directory: root.clone(), durable_header_count, hidden }
+            self.create_detached_error(is_device_working)
         })
+    }
+
+    /// Returns a [`StoreError::DirectoryDetached`], which keeps this directory open if `is_readable`.
+    pub fn create_detached_error(&self, is_readable: bool) -> StoreError {
+        let hidden = is_readable.then(|| self.create_hidden_directory());
+        let durable_header_count = self.headers.get_durable_height();
+        StoreError::DirectoryDetached { directory: self.directory.root.clone(), durable_header_count, hidden }
+    }
+
+    fn create_hidden_directory(&self) -> HiddenDirectory {
+        HiddenDirectory {
+            file_system: self.directory.file_system.clone(),
+            slice_id: self.get_slice_id(),
+            initial_saved_epochs: Default::default(),
+        }
+    }
+
+    /// Creates a data directory at `path` with the slice id of `hidden`, if a mount without one covers `hidden`.
+    pub fn initialize_mount(path: &Path, genesis: &Genesis, hidden: &HiddenDirectory) -> Result<()> {
+        if hidden.file_system.is_covered_by_mount() && !Self::is_data_directory(path) {
+            Self::open_with(
+                path,
+                genesis,
+                StoreOptions { slice_id: Some(hidden.slice_id), ..Default::default() },
+            )?;
+        }
+        Ok(())
     }
 
     /// Replaces each subdirectory that has vanished by an empty one, and counts its files as damaged.
