@@ -15,6 +15,8 @@ use crate::wire::piece::{PieceMask, PieceOffers};
 
 /// The unverified responses that each verified one adds to a peer's trust window.
 const TRUST_GAIN: f64 = 2.0;
+/// A peer on probation that has supplied the tip this often may have a second request, so that data gets a turn.
+const MIN_TIP_RESPONSE_COUNT: u8 = 3;
 /// The verified responses that cancel one failure, or one lie from the peer's address.
 const RESPONSES_PER_FAILURE: u32 = 4;
 /// The delay after a first refusal. It doubles with each further one.
@@ -98,6 +100,8 @@ pub(crate) struct Peer {
     /// Responses that wait for verification.
     unverified_count: u32,
     verified_count: u32,
+    /// The responses in which it has supplied a few new headers.
+    pub(crate) tip_response_count: u8,
     /// Recent false claims and overdue requests. They lower the peer's rank and never earn a ban.
     failure_count: u32,
     /// `Busy` refusals since the last data.
@@ -181,7 +185,9 @@ impl Peer {
     /// `retained_count` is the number of its droplets that wait in decoders for other symbols.
     pub(crate) fn has_trust_capacity(&self, retained_count: u32) -> bool {
         let unverified_count = self.outstanding_count + self.unverified_count + retained_count;
-        f64::from(unverified_count) <= TRUST_GAIN * f64::from(self.verified_count) && self.has_credit()
+        let min_count = f64::from(self.tip_response_count >= MIN_TIP_RESPONSE_COUNT);
+        f64::from(unverified_count) <= (TRUST_GAIN * f64::from(self.verified_count)).max(min_count)
+            && self.has_credit()
     }
 
     pub(crate) fn is_idle(&self) -> bool {
@@ -315,6 +321,7 @@ impl Peers {
             has_expired_request: false,
             unverified_count: 0,
             verified_count: 0,
+            tip_response_count: 0,
             failure_count: 0,
             busy_count: 0,
             retry_at: if is_delayed { now + compute_backoff(address_lie_count) } else { now },

@@ -29,6 +29,8 @@ const MAX_SPECULATIVE_COUNT: usize = 2;
 const PLAUSIBLE_EXCESS_BLOCKS: u64 = 5;
 /// The assumed size of a compact header, used only for timing.
 const ESTIMATED_HEADER_BYTES: u64 = 44;
+/// Fewer headers than this follow a peer's tip, and are no part of a bulk download.
+const MAX_TIP_RANGE_LENGTH: u64 = CHECKPOINT_INTERVAL / 2;
 /// The size of about one interval of headers with its certificate.
 const MAX_SMALL_RESPONSE_BYTES: usize = 32 << 10;
 
@@ -132,7 +134,13 @@ impl HeaderSync {
                     let (now, peer) = (context.get_time(), context.peers.get(source));
                     context.requests.expire_need(now, Requester::Headers, &request, peer);
                 }
-                // Headers are cheap to send, so they add nothing to a peer's trust window.
+                // Headers are cheap to send, so they add at most one request to a peer's trust window.
+                if (1..MAX_TIP_RANGE_LENGTH)
+                    .contains(&next_height.saturating_sub(self.next_height_before_append))
+                    && let Some(peer) = context.peers.get_mut(source)
+                {
+                    peer.tip_response_count = peer.tip_response_count.saturating_add(1);
+                }
                 context.peering.note_useful(source);
                 context.verified_bytes += payload_bytes;
                 next_height > self.next_height_before_append
@@ -218,7 +226,20 @@ fn request_prefix(context: &mut Context, gap: &mut Range<u64>, is_source: impl F
     let last_checkpoint =
         (gap.start + MAX_HEADERS_PER_REQUEST - 1) / CHECKPOINT_INTERVAL * CHECKPOINT_INTERVAL;
     let (start, end) = (gap.start, gap.end.min(last_checkpoint + 1));
-    let sources = context.peers.list_connections(|peer| peer.get_next_height() > start && is_source(peer));
+    // If the round trip exceeds the block interval, new headers would take every request that the trust window admits.
+    let takes_last_request = |connection: ConnectionId, peer: &Peer| {
+        !peer.has_trust_capacity(1)
+            && (peer.is_on_probation() || peer.get_next_height() - start < MAX_TIP_RANGE_LENGTH)
+            && context
+                .requests
+                .iter_source_claims(Requester::Headers, connection..=connection)
+                .next()
+                .is_some()
+    };
+    let sources = context.peers.iter().filter(|&(connection, peer)| {
+        peer.get_next_height() > start && is_source(peer) && !takes_last_request(connection, peer)
+    });
+    let sources = Vec::from_iter(sources.map(|entry| entry.0));
     let narrow_need = |need: &mut Need, peer: &Peer| {
         gap.start = end.min(peer.get_next_height());
         *need = create_need(start..gap.start);

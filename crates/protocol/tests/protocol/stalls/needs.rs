@@ -365,3 +365,25 @@ fn one_true_body_every_4_s_does_not_keep_an_epoch_from_sufficient_droplets() {
     assert!(!store.inventory.raw_heights.is_empty());
     assert!(is_decoding);
 }
+
+#[test]
+fn headers_of_a_fast_chain_leave_a_distant_source_time_for_bodies() {
+    // The round trip takes from 2 to 20 block intervals.
+    for block_interval_ms in [100, 40, 10] {
+        let config = Config { block_interval_ms, ..create_config() };
+        let (mut network, mut store) = (Network::new(config, StoredState::default()), Store::default());
+        let source = network.connect_peer(false, announce_chain(50, 0..51));
+        for height in 51..51 + 20_000 / block_interval_ms {
+            let announcement = Announcement { clock_unix_ms: 1, ..announce_chain(height, 0..height + 1) };
+            network.send_control(HONEST_ROUND_TRIP, source, Control::Announce(Box::new(announcement)));
+            network.run_for(block_interval_ms as f64 / 1000.0, |network, action| {
+                store.handle_action(network, action)
+            });
+        }
+        let held_heights = store.inventory.raw_heights.get(&0);
+        assert!(
+            held_heights.is_some_and(|heights| heights.end > 50),
+            "{block_interval_ms} ms: {held_heights:?}"
+        );
+    }
+}
