@@ -259,13 +259,25 @@ impl Retention {
             let raw_epochs = &raw_epochs & &copied_epochs;
             // In a network that can save, a stampede's abstentions would leave the vote to liars.
             let mut minority_epochs = RangeSet::new();
-            if is_small && context.peers.iter().any(|(_, peer)| is_abstaining(peer)) {
+            if is_small {
                 let count_votes = |divisor, is_witness: &dyn Fn(&Peer) -> bool| {
                     count_raw_votes(context, divisor, iter_offers(), is_witness, is_abstaining)
                 };
                 // As above, one subnet must also be the majority of all connected holders.
-                let single_epochs = &count_votes(MAJORITY_DIVISOR, &is_witness).0
-                    & &count_votes(MAJORITY_DIVISOR, &|peer| !peer.info.is_introduced).0;
+                let mut dialed_epochs = count_votes(MAJORITY_DIVISOR, &is_witness).0;
+                // The other connected holders decide where no witness votes against the wait.
+                let mut unopposed_epochs = copied_epochs.clone();
+                for (_, peer) in
+                    context.peers.iter().filter(|(_, peer)| is_witness(peer) && !is_abstaining(peer))
+                {
+                    peer.announcement
+                        .slice_epochs
+                        .iter()
+                        .for_each(|epochs| unopposed_epochs.remove(epochs.clone()));
+                }
+                dialed_epochs.extend(unopposed_epochs);
+                let single_epochs =
+                    &dialed_epochs & &count_votes(MAJORITY_DIVISOR, &|peer| !peer.info.is_introduced).0;
                 let epochs = &single_epochs | &count_votes(SMALL_NETWORK_DIVISOR, &is_witness).1;
                 minority_epochs = self.abstention_wait.limit_epochs(context, &epochs & &copied_epochs);
             }

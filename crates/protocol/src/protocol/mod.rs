@@ -360,6 +360,9 @@ impl Protocol {
             if needs.reads.ranges.iter().any(|heights| heights.start == height) {
                 return FetchState::Active;
             }
+            if needs.reserve_blocked_epochs.contains(&epoch) {
+                return FetchState::Idle;
+            }
             if coded_index.is_none() && needs.preemption.postponed_epochs.contains(&epoch)
                 || unavailable_epochs.contains(&epoch) && !is_claimed(context, height)
             {

@@ -9,6 +9,7 @@ use super::status::{HistoryVerification, Status};
 use crate::durability::SUBNET_CAP_CAUSE;
 use crate::state::forks;
 use crate::sync::headers::has_unmatched_longer_chain;
+use crate::sync::raw_budget::RESERVED_EPOCH_COUNT;
 use crate::wire::ids::Now;
 
 /// The newest epoch is unsaved for a short time on every node, so the alarm starts at this many.
@@ -99,7 +100,8 @@ impl Protocol {
             is_checking_certificates: self.certificates.is_output_disputed(&self.context),
             output_refusal: self.find_output_refusal(),
             omitted_certificate_height: self.certificates.get_omitted_height(),
-            local_error: self.context.get_local_error(now.monotonic).map(ToString::to_string),
+            local_error: (self.context.get_local_error(now.monotonic).map(ToString::to_string))
+                .or_else(|| self.describe_reserve_stop()),
             certificates: local.certificates.status,
             coverage: self.coverage.get_status(&self.context),
             peering: self.context.peering.get_status(),
@@ -111,6 +113,14 @@ impl Protocol {
         let cause = self.streams.get_output_refusal(next_height)?;
         let max_next_height = self.context.peers.iter().map(|(_, peer)| peer.get_next_height()).max();
         (max_next_height == Some(next_height)).then(|| cause.to_owned())
+    }
+
+    fn describe_reserve_stop(&self) -> Option<String> {
+        let epoch = self.needs.reserve_blocked_epochs.first()?;
+        Some(format!(
+            "no space left for epoch {epoch} outside the disk reserve of {RESERVED_EPOCH_COUNT} epochs; peers offer too \
+             few droplets, so the node must store it raw"
+        ))
     }
 
     fn describe_awaited_epochs(&self) -> Option<String> {

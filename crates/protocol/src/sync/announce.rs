@@ -64,7 +64,7 @@ impl Announcer {
         let inventory = context.local.get_inventory();
         let join_state = if inventory.manifest_epochs.is_empty() {
             JoinState::Unknown
-        } else if self.has_joined && inventory.spare_epoch_count != Some(0) {
+        } else if self.has_joined && !(inventory.spare_epoch_count == Some(0) && has_copied_slice(context)) {
             JoinState::Joined
         } else {
             JoinState::Joining
@@ -284,6 +284,14 @@ impl Announcer {
             .iter()
             .for_each(|&(_, connection)| self.send_announcement(context, connection));
     }
+}
+
+/// Whether the node holds a slice of an epoch whose bodies it has never had.
+fn has_copied_slice(context: &Context) -> bool {
+    let (inventory, raw_epochs) = (context.local.get_inventory(), context.local.get_complete_raw_epochs());
+    let mut unverified_epochs =
+        inventory.slice_epochs.iter().flat_map(|epochs| inventory.verified_epochs.gaps(epochs));
+    unverified_epochs.any(|epochs| raw_epochs.gaps(&epochs).next().is_some())
 }
 
 /// Orders peers by their use as a source of new blocks, best first. Few nodes compete for an introduced peer's uplink.

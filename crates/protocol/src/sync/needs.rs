@@ -36,6 +36,8 @@ const MAX_WAITING_PARTIAL_COUNT: usize = 2;
 pub(crate) struct Needs {
     pub(crate) coded_epochs: Vec<u64>,
     pub(crate) raw_epochs: Vec<u64>,
+    /// Those of `coded_epochs` that peers offer only raw, and for which the disk has no room outside its reserve.
+    pub(crate) reserve_blocked_epochs: Vec<u64>,
     /// See [`Admission::disk_epoch`].
     pub(crate) disk_epoch: Option<u64>,
     pub(crate) reads: ReadNeeds,
@@ -76,6 +78,7 @@ impl Needs {
         (self.disk_epoch, self.reads.spare_bytes) = (disk_epoch, spare_bytes);
         self.idle_epochs = idle_epochs.into_iter().map(|epoch| epoch..epoch + 1).collect();
         (self.coded_epochs, self.raw_epochs, self.reads.ranges) = (Vec::new(), Vec::new(), read_ranges);
+        self.reserve_blocked_epochs.clear();
         let is_raw_trusted = context.get_time() >= self.raw_distrusted_until;
         for epoch in whole_epochs {
             // Such bodies would be pruned on arrival, and fetched again.
@@ -90,6 +93,16 @@ impl Needs {
             // A consumer's epoch may use the reserve, so that it gets its blocks or the error of the full disk.
             let has_disk_space = !is_reserve_exceeded(context, epoch, &self.raw_epochs)
                 || streams.is_epoch_awaited(local, epoch);
+            if !has_disk_space
+                && is_reserve_exceeded(context, epoch, &[])
+                && is_offered_raw(context, epoch)
+                && (count_offered_droplets(context, epoch) < context.config.coding.symbol_count.into()
+                    || rebuild
+                        .get_stall_time(context.get_time(), epoch)
+                        .is_some_and(|time| time >= CODED_STALL_TIME))
+            {
+                self.reserve_blocked_epochs.push(epoch);
+            }
             let is_raw_preferred = is_raw_trusted
                 && has_disk_space
                 && !rebuild.has_fetch(epoch)

@@ -247,7 +247,7 @@ pub enum JoinState {
     /// The sender is of an earlier release, or holds no manifest.
     #[default]
     Unknown,
-    /// It has not been ready since its start, or has no disk space for a further raw epoch.
+    /// It has not been ready since its start, or has no disk space for the bodies of a copied slice.
     Joining,
     /// It has been ready.
     Joined,

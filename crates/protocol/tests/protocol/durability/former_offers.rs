@@ -151,14 +151,33 @@ fn a_sole_raw_holder_that_renews_the_progress_timeout_delays_readiness_for_a_bou
 }
 
 #[test]
-fn a_slice_joiner_abstains_until_it_is_ready_and_while_its_disk_is_full() {
+fn a_slice_joiner_abstains_until_it_is_ready() {
     let mut network = create_slice_joiner(0..0);
     announce_tip(network.add_raw_holders(2..4, Late(Duration::from_secs(5))));
     assert_eq!(network.run_for(4).last_announcement.join_state, JoinState::Joining);
     assert_eq!(network.run_for(30).last_announcement.join_state, JoinState::Joined);
-    network.inventory.spare_epoch_count = Some(0);
-    network.publish_inventory();
-    assert_eq!(network.run_for(15).last_announcement.join_state, JoinState::Joining);
+}
+
+#[test]
+fn a_ready_node_with_a_full_disk_abstains_only_if_it_has_copied_a_slice() {
+    for (verified_epochs, expected_state) in [(0..0, JoinState::Joining), (0..1, JoinState::Joined)] {
+        let mut network = create_slice_joiner(verified_epochs);
+        assert_eq!(network.run_for(15).last_announcement.join_state, JoinState::Joined);
+        network.inventory.spare_epoch_count = Some(0);
+        network.publish_inventory();
+        assert_eq!(network.run_for(15).last_announcement.join_state, expected_state);
+    }
+}
+
+#[test]
+fn a_slice_joiner_waits_for_inbound_raw_holders_only_if_no_dialed_holder_votes() {
+    for (join_state, is_wait_expected) in [(JoinState::Joining, true), (JoinState::Joined, false)] {
+        let mut network = create_slice_joiner(0..0);
+        set_join_state(&mut network, join_state);
+        (2..5).for_each(|slice| _ = network.add_peer(slice, Silent, None, false, true));
+        announce_tip(&mut network);
+        assert_eq!(network.run_for(8).get_status().ready, !is_wait_expected);
+    }
 }
 
 /// Returns a slice joiner with 3 seeds in one subnet. Those of `host_numbers` are connected.

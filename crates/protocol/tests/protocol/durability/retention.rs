@@ -364,10 +364,14 @@ fn a_joiner_without_enough_droplets_keeps_its_disk_reserve() {
     network.is_disk_limited = true;
     add_archive_peer(&mut network).run_for(30);
     assert_eq!(count_raw_epochs(&network), 3);
+    let status = network.run_for(90).get_status();
+    assert_eq!(status.unavailable_height, None);
+    assert!(status.local_error.is_some_and(|error| error.contains("disk reserve")));
     assert!(network.get_status().tail_alarm.is_some_and(|alarm| alarm.contains("the disk has no room")));
     network.inventory.spare_epoch_count = Some(17);
     network.publish_inventory();
-    assert_eq!(network.run_for(30).get_status().slice_epoch_count, 20);
+    let status = network.run_for(30).get_status();
+    assert_eq!((status.slice_epoch_count, status.local_error), (20, None));
 }
 
 #[test]
