@@ -1,4 +1,4 @@
-# One dead seed keeps a slice joiner unready (partly fixed)
+# One dead seed keeps a slice joiner unready (open)
 
 - **Found by:** a model that tested the fix of [site_restart_makes_joiners_ready](site_restart_makes_joiners_ready.md), which
   introduced it.
@@ -7,11 +7,9 @@
 - **Cause:** a subnet has one vote, and the offer that was assumed for the dead seed decided it.
 - **Failed attempt:** assuming no offer for a seed if another seed of its subnet has announced. That
   [lost blocks](joiner_seed_ends_wait.md), so it was undone.
-- **Fix:** no offer is assumed for seeds that the node has never reached, if twice as many seeds of their subnet hold the slices and
-  [announce that they have joined](minority_raw_holders_not_awaited.md). Waiting joiners and nodes of 0.1.0 do not count.
-- **Cost:** a raw holder that is down before a joiner has first reached it, or saved its address, is not awaited beside two such seeds.
-  That already held for seeds in different subnets.
-- **Open:** a seed that the node has reached before, and that was then retired, still causes the delay. It looks like a raw holder that
-  restarts, and the loss would be worse.
-- **Tests:** `checks/regressions/dead_seed_delays_restart.py`, `a_seed_that_was_never_reached_has_no_vote_beside_two_joined_seeds_of_its_subnet`.
-  `a_seed_that_was_reached_before_a_restart_keeps_its_vote` shows the remaining delay.
+- **Second failed attempt:** assuming no offer for a seed that was never reached, if twice as many seeds of its subnet
+  [announce that they have joined](minority_raw_holders_not_awaited.md). It passed the script. A model that tested it paused the raw seed for
+  5 s beside two importers, and the replacement was ready with 0 of 4 epochs. It was undone: a dead seed looks like a paused raw holder,
+  and the delay is the lesser bug.
+- **Tests:** `checks/regressions/dead_seed_delays_restart.py` fails as expected. `checks/regressions/paused_raw_seed_not_awaited.py` and
+  `a_seed_that_was_never_reached_keeps_its_vote_beside_other_seeds_of_its_subnet` guard against that loss.

@@ -8,7 +8,8 @@
   it raw. That covers 3 raw holders beside 5 other joiners, and 2 unreached seeds beside 2.
 - **Its cost:** such a node is ready 120 s later if over a third of its holders are dead seeds, or offer bodies that they do not send.
 - **Second fix:** a node with manifests appends a join state to its announcement, which 0.1.0 ignores. In a network that cannot save, a
-  holder that has not been ready since its start, or has no spare disk space, abstains. Several raw subnets then need over a third of the
+  holder that has not been ready since its start, or has copied slices and no spare disk space, abstains.
+  Several raw subnets then need over a third of the
   other votes, and one subnet needs their majority.
 - **The bound:** one liar can be the only voter, and renew the timeout of 120 s with bodies or changed offers. A wait that needs abstentions
   therefore ends after 10 minutes, plus the time of the stored epochs and one more at 64 KiB/s. A fixed limit would end an honest transfer
@@ -19,8 +20,13 @@
   while a ready node fetches offered epochs would let one offer remove all other votes.
 - **A failed attempt:** the rule first applied only if a dialed peer abstained. The first replacement has dialed none of the others, and was
   ready with 0 of 12 epochs.
+- **Two finds of a model that tested it:** importers with small disks abstained for good, so that one dead seed delayed each joiner
+  (`checks/regressions/abstention_lets_dead_seed_delay.py`). They now vote. A raw holder that had dialed the replacements had no vote
+  (`checks/regressions/undialed_raw_holder_not_awaited.py`). All connected holders now decide if no dialed one votes, within the same bound.
 - **Open:** ready holders without the bodies, such as importers, and joiners of 0.1.0 still vote. Raw holders that are a third or fewer of
-  the voters are not awaited, and look like liars. The node fetches their epochs after it is ready.
+  the voters, or a sole one beside any other voter, are not awaited, and look like liars. The node fetches their epochs after it is ready.
+  A raw holder that is no seed is missed if it connects late. An inbound one leaves no vote when it restarts, since liars choose to
+  connect (`a_slice_joiner_waits_for_an_inbound_raw_holder_that_restarts`, an expected failure).
 - **Tests:** `checks/regressions/minority_raw_holders_not_awaited.py` has 6 replacements. With 3 raw holders it passes since the first fix.
   With 1 they were ready with 0 or 1 of 12 epochs, and now have all. Also
   `a_slice_joiner_of_a_small_network_waits_for_raw_holders_that_are_no_majority`,

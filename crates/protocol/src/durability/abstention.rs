@@ -1,11 +1,9 @@
 //! The use of peers' [`JoinState`] in the vote on the epochs that a slice joiner awaits raw.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rangemap::RangeSet;
 
-use crate::address::Subnet;
 use crate::fetch::Peer;
 use crate::state::context::Context;
 use crate::wire::message::JoinState;
@@ -14,8 +12,6 @@ use crate::wire::message::JoinState;
 const BASE_TIMEOUT: Duration = Duration::from_mins(10);
 /// The rate of that transfer.
 const MIN_BYTES_PER_SECOND: u64 = 64 << 10;
-/// This many joined seeds of a subnet outvote one of its seeds that was never reached.
-const JOINED_SEEDS_PER_UNCONFIRMED_SEED: usize = 2;
 
 /// Whether a slice that `peer` holds without the bodies is no evidence that it has pruned them.
 pub(super) fn is_abstaining(peer: &Peer) -> bool {
@@ -51,28 +47,4 @@ impl AbstentionWait {
             epochs
         }
     }
-}
-
-/// The subnets of the unannounced seeds that count as raw holders of `copied_epochs`.
-///
-/// A subnet has one vote, so one wrong address would outvote all its other seeds. A seed that the node has ever
-/// reached always counts, since it may be a raw holder that restarts.
-pub(super) fn list_absent_seed_subnets(context: &Context, copied_epochs: &RangeSet<u64>) -> Vec<Subnet> {
-    let mut seeds_by_subnet = BTreeMap::<_, Vec<_>>::new();
-    for address in context.peering.list_unannounced_seeds() {
-        seeds_by_subnet.entry(Subnet::from_ip(address.ip())).or_default().push(address);
-    }
-    seeds_by_subnet.retain(|&subnet, addresses| {
-        let joined_seeds = context.peers.iter().filter(|(_, peer)| {
-            peer.info.subnet == subnet
-                && peer.announcement.join_state == JoinState::Joined
-                && context.peering.is_seed(peer.info.key)
-                && copied_epochs
-                    .iter()
-                    .all(|epochs| peer.announcement.slice_epochs.gaps(epochs).next().is_none())
-        });
-        addresses.iter().any(|&address| !context.peering.is_unconfirmed_seed(address))
-            || joined_seeds.count() < JOINED_SEEDS_PER_UNCONFIRMED_SEED * addresses.len()
-    });
-    seeds_by_subnet.into_keys().collect()
 }

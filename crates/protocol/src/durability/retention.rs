@@ -11,7 +11,7 @@ use rand::RngExt;
 use rand::seq::SliceRandom;
 use rangemap::RangeSet;
 
-use super::abstention::{AbstentionWait, is_abstaining, list_absent_seed_subnets};
+use super::abstention::{AbstentionWait, is_abstaining};
 use super::former_offers::FormerOffers;
 use super::overlaps::{select_epochs, sum_overlaps};
 use crate::address::Subnet;
@@ -210,9 +210,10 @@ impl Retention {
         let offered_epochs = &RangeSet::from_iter(offered_epochs.chain(former_epochs)) & unproven_epochs;
         let copied_epochs = self.find_copied_epochs(context, unproven_epochs);
         // A joiner that restarts before its raw holders may meet only other joiners.
-        let subnets = (!copied_epochs.is_empty()).then(|| list_absent_seed_subnets(context, &copied_epochs));
-        let seed_offers =
-            Vec::from_iter(subnets.into_iter().flatten().map(|subnet| (subnet, copied_epochs.clone())));
+        let seeds = (!copied_epochs.is_empty()).then(|| context.peering.list_unannounced_seeds());
+        let seed_offers = Vec::from_iter(
+            seeds.into_iter().flatten().map(|address| (Subnet::from_ip(address.ip()), copied_epochs.clone())),
+        );
         if offered_epochs.is_empty() && seed_offers.is_empty() {
             return self.clear_selection();
         }

@@ -154,11 +154,6 @@ impl Peering {
         seeds
     }
 
-    /// Whether the address book has no evidence that a node has ever run at the seed `address`.
-    pub(crate) fn is_unconfirmed_seed(&self, address: SocketAddr) -> bool {
-        self.book.get(address).is_some_and(|entry| entry.source == Source::Seed && entry.record.is_none())
-    }
-
     /// Whether `key` is connected at the address of a seed, whichever side dialed.
     pub(crate) fn is_seed(&self, key: PeerKey) -> bool {
         let address =

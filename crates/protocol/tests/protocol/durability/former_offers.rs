@@ -205,16 +205,26 @@ fn connect_site_seeds(network: &mut Network, host_numbers: Range<u8>, join_state
 }
 
 #[test]
-fn a_seed_that_was_never_reached_has_no_vote_beside_two_joined_seeds_of_its_subnet() {
-    for (host_numbers, join_state, is_ready_expected) in [
-        (1..3, JoinState::Joined, true),
-        (1..2, JoinState::Joined, false),
-        (1..3, JoinState::Joining, false),
-        (1..3, JoinState::Unknown, false),
-    ] {
-        let mut network = create_joiner_with_site_seeds(host_numbers, join_state);
-        assert_eq!(network.run_for(20).get_status().ready, is_ready_expected, "{join_state:?}");
+fn a_seed_that_was_never_reached_keeps_its_vote_beside_other_seeds_of_its_subnet() {
+    for join_state in [JoinState::Joined, JoinState::Joining, JoinState::Unknown] {
+        let mut network = create_joiner_with_site_seeds(1..3, join_state);
+        assert!(!network.run_for(20).get_status().ready, "{join_state:?}");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: the disconnect of an inbound raw holder ends the wait")]
+fn a_slice_joiner_waits_for_an_inbound_raw_holder_that_restarts() {
+    let mut network = create_slice_joiner(0..0);
+    set_join_state(&mut network, JoinState::Joining);
+    let connection = network.add_peer(2, Silent, None, false, true);
+    announce_tip(&mut network);
+    assert!(!network.run_for(8).get_status().ready);
+    network.events.push(Event::Disconnected(connection));
+    assert!(
+        !network.run_for(5).get_status().ready,
+        "known issue: the disconnect of an inbound raw holder ends the wait"
+    );
 }
 
 #[test]
