@@ -22,4 +22,4 @@ The time of one epoch of 32 MiB in the simulator, with 30 holders and one seed; 
 - **Not chosen:** a cap from a low rate or from unfinished responses alone. Dripping liars cause both, and would then hold the few
   requests for minutes on a fast link.
 - **Tests:** `rebuild_at_128_kbit_s_verifies_half_of_its_download`. `rebuild_at_64_kbit_s_verifies_a_quarter_of_its_download` is
-  expected to panic. It requires that share of eight seeds, since one reaches it by chance.
+  expected to panic. It requires that share of eight seeds; six of them reach it, and two get 0.05 and 0.11.

@@ -139,7 +139,7 @@ impl Driver {
         let sync_result = spawn_blocking(move || {
             executor.shutdown();
             // The exit of a temporary node confirms its directory. Any other node has synced what it confirmed.
-            if is_temporary { store.sync() } else { Ok(()) }
+            if is_temporary { store.sync_blocks() } else { Ok(()) }
         })
         .await?;
         self.halt.map_or(result, |(_, error)| Err(error))?;

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::sync::{Notify, OwnedSemaphorePermit};
+use tokio::sync::{Notify, OwnedSemaphorePermit, watch};
 use tokio::time::sleep;
 
 use crate::budget::Budget;
@@ -28,6 +28,8 @@ pub(super) struct BodySpace {
     next_id: AtomicU64,
     /// Notified when a claim is reduced, and when a body starts to wait for a full space.
     state_changed: Notify,
+    /// Has a receiver for each body without a declared length that waits for space.
+    chunked_waiters: watch::Sender<()>,
 }
 
 #[derive(Clone, Copy)]
@@ -61,6 +63,7 @@ impl BodySpace {
             claims: Mutex::default(),
             next_id: AtomicU64::default(),
             state_changed: Notify::new(),
+            chunked_waiters: watch::Sender::new(()),
         }
     }
 
@@ -77,10 +80,16 @@ impl BodySpace {
         }
     }
 
+    /// Counts the caller as a waiting body without a declared length, until the result is dropped.
+    pub(super) fn register_chunked_waiter(&self) -> watch::Receiver<()> {
+        self.chunked_waiters.subscribe()
+    }
+
     /// Returns what remains of a client's `lag`, the time spent waiting for it, after it has sent `byte_count` bytes.
-    /// Bytes do not count while all files are in use, since the wait for a file would have no bound.
+    /// Bytes do not count while all files are in use, since the wait for a file would have no bound. Nor do they while a
+    /// body without a declared length waits: it claims the whole limit, and would wait for another body's end.
     pub(super) fn compute_client_lag(&self, lag: Duration, byte_count: usize) -> Duration {
-        if self.files.is_exhausted() {
+        if self.files.is_exhausted() || self.chunked_waiters.receiver_count() > 0 {
             return lag;
         }
         lag.saturating_sub(Duration::from_secs_f64(byte_count as f64 / MIN_CLIENT_BYTES_PER_S))

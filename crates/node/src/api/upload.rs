@@ -135,9 +135,10 @@ impl BodyReceiver {
         limit: BodyLimit,
     ) -> Result<ReceivedBody, ApiError> {
         limit.check_length(body.size_hint().lower())?;
-        let max_bytes = body.size_hint().exact().unwrap_or(limit.max_bytes);
+        let declared_bytes = body.size_hint().exact();
+        let (max_bytes, is_chunked) = (declared_bytes.unwrap_or(limit.max_bytes), declared_bytes.is_none());
         let pieces = body.into_data_stream().fuse();
-        let mut reader = BodyReader { pieces, byte_count: 0, max_bytes, limit, connection };
+        let mut reader = BodyReader { pieces, byte_count: 0, max_bytes, is_chunked, limit, connection };
         let error = match self.write_file(&mut reader).await? {
             Ok(body) => return Ok(body),
             Err(error) => error,
@@ -185,6 +186,7 @@ impl BodyReceiver {
                     Some(current) => current,
                     None => self.space.reserve_file(reader.max_bytes).await,
                 };
+                let _waiter = reader.is_chunked.then(|| self.space.register_chunked_waiter());
                 if !reservation.insert(current).reserve_bytes(reader.byte_count).await {
                     return create_refusal();
                 }
@@ -219,6 +221,8 @@ struct BodyReader<'a> {
     byte_count: u64,
     /// The declared length, or else that of `limit`.
     max_bytes: u64,
+    /// Whether the body has no declared length.
+    is_chunked: bool,
     limit: BodyLimit,
     connection: &'a Connection,
 }

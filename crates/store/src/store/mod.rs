@@ -223,10 +223,16 @@ impl Store {
         self.update_recent_ids();
         // Taken first, so that everything that it lists is durable before it is.
         let holdings = self.collect_holdings();
-        self.headers.sync()?;
-        self.raw.sync()?;
+        self.sync_blocks()?;
         self.save_holdings(holdings, &mut saved_holdings)?;
         self.headers.certificates.save_summaries()
+    }
+
+    /// The part of [`sync`](Self::sync) that makes headers and bodies durable. It omits the records by which a later
+    /// loss is detected, so it does not suffice to confirm blocks to a client.
+    pub fn sync_blocks(&self) -> Result<()> {
+        self.headers.sync()?;
+        self.raw.sync()
     }
 
     /// Returns the node's ed25519 secret key. It is drawn when `identity.key` is missing or damaged.
