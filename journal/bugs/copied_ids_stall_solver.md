@@ -15,4 +15,5 @@
   three quarters of the sources match it equally, since the least suspected quarter counts as clean.
 - **No test of the rest:** the mock peer cannot be dialed. The decoder alone, with 60 or 80 unsuspected copies, finished all of eight seeds, so the
   stall also needs the script's stronger choice of losses, the droplets that a node collects before it solves, or its limit on those.
+- **At the limit:** with 70 inbound liars in separate subnets, 37% of the holders, 3 of 19 runs timed out at 60 s, against 6 of 9 before.
 - **Tests:** `exhausted_solver_suspects_inbound_holders_shared_groups_and_nobody_in_turn`, `checks/regressions/copied_ids_stall_solver.py`.

@@ -7,6 +7,7 @@
 - **Fix:** such a claim counts unless its weight equals the node's. It starts the search for shards of a stream, and ends once the peer's
   response lists only heights that the node has.
 - **Cost:** while peers that have pruned an interval lack later certificates of it, a read of a block without one downloads a shard from each.
+  A rebuild with 15 further certificates and an uplink of 1 Mbit/s took 21 and 34 s, against 2 and 3 s before; that was not traced to this change.
 - **Left:** a peer whose announced sum is lower is not awaited before its index has arrived, if the denials of the others pass the
   sequential test. So a small minority with fewer but other certificates, raw or coded, can be missed until it has fetched those of the rest.
   Waiting for those indexes was rejected: every peer that is catching up or a block behind a joiner has such a sum, so they would use up the 10 s
