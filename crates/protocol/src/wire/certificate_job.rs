@@ -38,9 +38,10 @@ impl IntervalClaim {
         self.weight >= Self::LOSS_WEIGHT
     }
 
-    /// Whether the peer has a loss, and claims the same heights as a node whose own have `held_weight`.
+    /// Whether the peer has a loss, and claims the same heights as a node whose own have `held_weight`. A loss is of
+    /// at least one height, so a `held_weight` of 0 meets none.
     pub(crate) fn is_met_loss(&self, held_weight: u32) -> bool {
-        self.weight.checked_sub(Self::LOSS_WEIGHT) == Some(held_weight)
+        held_weight > 0 && self.weight.checked_sub(Self::LOSS_WEIGHT) == Some(held_weight)
     }
 }
 
@@ -126,5 +127,16 @@ pub(crate) fn estimate_response_bytes(request: &Request) -> u64 {
         Request::CertificateIndex { intervals } => (intervals.end - intervals.start) * 7,
         Request::CertificateShards { intervals, .. } => (intervals.end - intervals.start) * 1200,
         _ => 52 << 10,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn node_without_certificates_meets_no_claim_of_raw_ones() {
+        let claim = IntervalClaim { weight: IntervalClaim::LOSS_WEIGHT, has_raw: true, has_pruned: false };
+        assert!(claim.may_add_to(0));
     }
 }
