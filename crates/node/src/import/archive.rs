@@ -142,6 +142,8 @@ pub struct ArchiveReader<'a> {
     repeated_certificates: (Vec<(u64, Certificate)>, BTreeMap<u64, RecordLocation>),
     /// The records that replace damaged headers, until later ones confirm them.
     deferred_group: RecordGroup,
+    /// The damaged heights whose records end the inputs without a certificate.
+    unrestored_heights: Option<Range<u64>>,
     confirmed_ids: ConfirmedIds,
     /// The first uncertified record that differs from a stored header. It is an error unless a later input replaces it.
     mismatch: Option<(u64, ImportError)>,
@@ -169,6 +171,7 @@ impl<'a> ArchiveReader<'a> {
             stored_headers: Vec::new(),
             repeated_certificates: Default::default(),
             deferred_group: RecordGroup::default(),
+            unrestored_heights: None,
             confirmed_ids: ConfirmedIds::default(),
             mismatch: None,
             pool: BufferPool::for_single_buffer(),
@@ -184,14 +187,33 @@ impl<'a> ArchiveReader<'a> {
 
     /// Returns the heights that were read and that no certificate covers.
     pub fn get_uncertified_heights(&self) -> Range<u64> {
-        self.verifier.get_uncertified_heights()
+        self.unrestored_heights.clone().unwrap_or_else(|| self.verifier.get_uncertified_heights())
+    }
+
+    /// Leaves out the records of the final `group` that would start a damaged range, if none of them has a certificate.
+    fn remove_uncertified_replacements(&mut self, group: &mut RecordGroup) {
+        let Some((first, _)) = group.records.first() else { return };
+        let damaged_heights = self.store.get_damaged_header_heights();
+        let Some(damaged_range) = damaged_heights.get(&first.header.height) else { return };
+        let mut heights = damaged_range.start..damaged_range.start;
+        for (prefix, _) in
+            group.records.iter().filter(|record| damaged_range.contains(&record.0.header.height))
+        {
+            if prefix.certificate.is_some() || prefix.header.height > heights.end {
+                return;
+            }
+            heights.end = heights.end.max(prefix.header.height + 1);
+        }
+        group.records.retain(|record| !heights.contains(&record.0.header.height));
+        self.unrestored_heights = Some(heights);
     }
 
     /// Reads one group of records, and returns whether more may follow.
     fn read_group(&mut self) -> Result<bool, ImportError> {
         let Some(scanner) = &mut self.scanner else {
             let Some(input) = self.inputs.next() else {
-                let group = std::mem::take(&mut self.deferred_group);
+                let mut group = std::mem::take(&mut self.deferred_group);
+                self.remove_uncertified_replacements(&mut group);
                 self.add_group(group)?;
                 return self.mismatch.take().map_or(Ok(false), |(_, error)| Err(error));
             };

@@ -282,6 +282,25 @@ fn repeated_import_restores_damaged_headers_bodies_and_slices() {
 }
 
 #[test]
+fn input_may_end_within_damaged_headers() {
+    for (end_height, certified_count) in [(5, 1), (100, 100), (105, 100), (259, 257), (455, 450), (768, 760)]
+    {
+        let importer = Importer::new();
+        importer.import_range(0..BLOCK_COUNT).unwrap();
+        fs::write(importer.data_directory.path().join("headers/0000000000.pack"), "").unwrap();
+        let summary = importer.import_range(0..end_height).unwrap();
+        assert_eq!(summary.progress.block_count, certified_count);
+        assert!(summary.uncertified_heights.eq(certified_count..end_height));
+        importer.open_store().read_headers(certified_count..certified_count + 1).unwrap_err();
+        importer.import_range(certified_count + 1..certified_count + 2).unwrap_err();
+
+        importer.import_range(certified_count..BLOCK_COUNT).unwrap();
+        let report = importer.open_store().check_integrity().unwrap();
+        assert_eq!((report.header_count, report.damage), (BLOCK_COUNT, vec![]), "{end_height}");
+    }
+}
+
+#[test]
 fn headers_of_retired_validators_replace_damaged_ones_only_if_they_link_to_an_intact_header() {
     let importer = Importer { chain: Chain::generate_with_retired_validators(0), ..Importer::new() };
     importer.import_range(0..BLOCK_COUNT).unwrap();
