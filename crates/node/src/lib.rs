@@ -50,7 +50,7 @@ pub mod internal {
         ArchiveReader, BlockRun, ImportConfig, ImportError, ImportInput, ImportProgress, ImportSummary,
         PipeRelay, RecordFault, Spool, StopFlag, import_blocks, import_blocks_until,
     };
-    pub use crate::pending_copies::{has_pending_copy, run_pending_copies};
+    pub use crate::pending_copies::{has_hidden_blocks, has_pending_copy, run_pending_copies};
     pub use crate::transport::{MessageSender, SocketLimits, TlsEndpoint, Transport, TransportConfig};
 }
 

@@ -43,9 +43,22 @@ pub(crate) fn add_pending_copy(path: &Path, durable_header_count: u64, hidden: H
     });
 }
 
-/// Returns whether an exit of this process would leave blocks hidden under `path`.
+/// Returns whether blocks await a copy to a volume at `path`.
 pub fn has_pending_copy(path: &Path) -> bool {
     PENDING_COPIES.lock().iter().any(|copy| copy.path == path)
+}
+
+/// Returns whether an exit of this process would leave blocks hidden under `path`. It blocks on I/O.
+pub fn has_hidden_blocks(path: &Path) -> bool {
+    find_hidden_directory(path).is_some()
+}
+
+/// Returns the oldest source of a pending copy that no unmount has made visible again.
+fn find_hidden_directory(path: &Path) -> Option<HiddenDirectory> {
+    let sources = Vec::from_iter(
+        PENDING_COPIES.lock().iter().filter(|copy| copy.path == path).map(|copy| copy.hidden.clone()),
+    );
+    sources.into_iter().find(|hidden| !hidden.is_visible())
 }
 
 /// Returns whether the node of `store` should stop, because the volume could now take more of a failed copy.
@@ -65,30 +78,45 @@ pub(crate) fn extend_retry_delay(path: &Path) {
 }
 
 /// Opens the data directory at `path`, which no node may have open, and runs its pending copies.
+///
+/// No node watches the path, so a copy stays pending if its volume is unmounted or covered by another mount.
 pub fn run_pending_copies(path: &Path, genesis: &Genesis) -> Result<(), NodeError> {
-    let hidden = PENDING_COPIES.lock().iter().find(|copy| copy.path == path).map(|copy| copy.hidden.clone());
-    let Some(hidden) = hidden else { return Ok(()) };
+    let Some(hidden) = find_hidden_directory(path) else { return Ok(()) };
     Store::initialize_mount(path, genesis, &hidden)?;
     if !Store::is_data_directory(path) {
         return Ok(());
     }
-    let store = Store::open(path, genesis).inspect_err(|error| {
-        if !is_transient(error) {
-            take_pending_copies(path);
-        }
-    })?;
-    Ok(copy_pending_blocks(&store, genesis)?)
+    let store = Store::open(path, genesis)?;
+    // In the other order, a mount between the checks would make a copy of `hidden` to itself count.
+    let is_volume_mounted =
+        |hidden: &HiddenDirectory| !hidden.is_visible() && store.check_directory().is_ok();
+    Ok(copy_blocks(&store, genesis, is_volume_mounted)?)
 }
 
-/// Runs the pending copies to `store`. One that the disk fails stays pending, and its blocks count as lost.
+/// Runs the pending copies to the `store` of a starting node, which itself detects any later mount.
+pub(crate) fn copy_pending_blocks(store: &Store, genesis: &Genesis) -> Result<(), ForkError> {
+    copy_blocks(store, genesis, |_| true)
+}
+
+/// Runs the pending copies to `store`. One that the disk fails stays pending, and its blocks count as lost. One that
+/// succeeds ends if `can_close` accepts its source.
 ///
 /// If a hidden directory holds another branch, this halts `store`: consumers may have received the hidden blocks.
-pub(crate) fn copy_pending_blocks(store: &Store, genesis: &Genesis) -> Result<(), ForkError> {
+fn copy_blocks(
+    store: &Store,
+    genesis: &Genesis,
+    can_close: impl Fn(&HiddenDirectory) -> bool,
+) -> Result<(), ForkError> {
     let path = store.get_directory_path();
     for mut copy in take_pending_copies(path) {
         // If this fails, the next sync writes the record.
         _ = store.record_hidden_directory(copy.durable_header_count);
-        let Err(error) = store.copy_hidden_blocks(&copy.hidden) else { continue };
+        let Err(error) = store.copy_hidden_blocks(&copy.hidden) else {
+            if !can_close(&copy.hidden) {
+                PENDING_COPIES.lock().push(copy);
+            }
+            continue;
+        };
         if let StoreError::HeaderConflict { height, .. } = error
             && let Ok(Some(batch)) = store.read_hidden_branch(&copy.hidden, height)
             && let Some(fork) = Fork::find(&*genesis.ledger, store, &batch)

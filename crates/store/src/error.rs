@@ -60,6 +60,13 @@ pub struct HiddenDirectory {
     pub(crate) initial_saved_epochs: Arc<OnceLock<RangeSet<u64>>>,
 }
 
+impl HiddenDirectory {
+    /// Returns whether the directory is at its path again, as after an unmount. It blocks on I/O.
+    pub fn is_visible(&self) -> bool {
+        self.file_system.is_visible()
+    }
+}
+
 impl fmt::Debug for HiddenDirectory {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.debug_struct("HiddenDirectory").finish_non_exhaustive()

@@ -59,6 +59,10 @@ pub trait FileSystem: Send + Sync {
     fn is_covered_by_mount(&self) -> bool {
         false
     }
+    /// Returns whether the pinned directory and its formerly hidden subdirectories are known to be at their paths.
+    fn is_visible(&self) -> bool {
+        false
+    }
     /// Returns the free bytes of the file system that `path` is or would be created on now, if they are known.
     fn read_available_bytes(&self, _path: &Path) -> Option<u64> {
         None
@@ -127,6 +131,10 @@ impl PinnedDirectory {
         self.kernel_path.is_some() && read_kernel_path(&self.descriptor) == self.kernel_path
     }
 
+    fn is_at_path(&self, path: &Path) -> bool {
+        fs::metadata(path).is_ok_and(|metadata| (metadata.dev(), metadata.ino()) == self.device_and_inode)
+    }
+
     /// Returns the descriptor and the relative path, if `path` lies in this directory.
     fn resolve_path<'a>(&'a self, path: &'a Path) -> Option<(BorrowedFd<'a>, &'a Path)> {
         let suffix = path.strip_prefix(&self.path).ok()?;
@@ -155,8 +163,12 @@ pub fn inherit_owner(file: &File, directory: &File) -> io::Result<()> {
 impl OsFileSystem {
     /// Returns the directory and the path to pass to an `*at` system call.
     fn resolve_path<'a>(&'a self, path: &'a Path) -> (BorrowedFd<'a>, &'a Path) {
-        let subdirectories = self.hidden_subdirectories.get().into_iter().flat_map(|hidden| hidden.iter());
-        subdirectories.chain(&self.pinned).find_map(|pinned| pinned.resolve_path(path)).unwrap_or((CWD, path))
+        self.iter_pinned_directories().find_map(|pinned| pinned.resolve_path(path)).unwrap_or((CWD, path))
+    }
+
+    /// Returns the directories in which paths resolve, the root last.
+    fn iter_pinned_directories(&self) -> impl Iterator<Item = &PinnedDirectory> {
+        self.hidden_subdirectories.get().into_iter().flat_map(|hidden| hidden.iter()).chain(&self.pinned)
     }
 
     /// Returns whether a mount has hidden a subdirectory. From then on, paths resolve in the pinned subdirectories.
@@ -304,9 +316,11 @@ impl FileSystem for OsFileSystem {
         let Some(pinned) = &self.pinned else { return false };
         let Some(path) = &pinned.kernel_path else { return false };
         // If only a symbolic link has changed, the kernel's path still names the directory.
-        pinned.is_in_place()
-            && !fs::metadata(path)
-                .is_ok_and(|metadata| (metadata.dev(), metadata.ino()) == pinned.device_and_inode)
+        pinned.is_in_place() && !pinned.is_at_path(path)
+    }
+
+    fn is_visible(&self) -> bool {
+        self.pinned.is_some() && self.iter_pinned_directories().all(|pinned| pinned.is_at_path(&pinned.path))
     }
 
     fn read_available_bytes(&self, path: &Path) -> Option<u64> {

@@ -50,6 +50,10 @@ impl FileSystem for MonitoredFileSystem {
         self.pending_calls.run_call("stat", || self.inner.is_covered_by_mount())
     }
 
+    fn is_visible(&self) -> bool {
+        self.pending_calls.run_call("stat", || self.inner.is_visible())
+    }
+
     fn read_available_bytes(&self, path: &Path) -> Option<u64> {
         self.pending_calls.run_call("stat", || self.inner.read_available_bytes(path))
     }

@@ -4,7 +4,9 @@ use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use cistern_node::internal::{has_pending_copy, record_detached_directory, run_pending_copies};
+use cistern_node::internal::{
+    has_hidden_blocks, has_pending_copy, record_detached_directory, run_pending_copies,
+};
 use cistern_node::{NodeConfig, NodeError, NodeHandle, NodeHooks};
 use cistern_store::{Store, StoreError};
 
@@ -42,7 +44,13 @@ pub(crate) fn run_node(mut options: NodeOptions, hooks: NodeHooks) -> Result<()>
         };
         if output.is_none() && !is_stop_requested() {
             tracing::warn!("{error}; the node reopens it once it is available");
-            if !runner.wait_for_directory()? {
+            let is_available =
+                if has_pending_copy(data_directory) && !Store::is_data_directory(data_directory) {
+                    wait_for_pending_copies(&runner.config)?
+                } else {
+                    runner.wait_for_directory()?
+                };
+            if !is_available {
                 break;
             }
         }
@@ -62,7 +70,7 @@ pub(crate) fn run_node(mut options: NodeOptions, hooks: NodeHooks) -> Result<()>
         }
     }
     ensure!(
-        !has_pending_copy(data_directory),
+        !has_hidden_blocks(data_directory),
         "confirmed blocks stay hidden under the mount at {}, because it cannot take them",
         data_directory.display()
     );
@@ -78,11 +86,21 @@ fn wait_for_pending_copies(config: &NodeConfig) -> Result<bool> {
          it waits until {} is writable and has space for them",
         data_directory.display()
     );
-    let (mut result, mut is_first_call) = (Ok(()), true);
+    let (mut result, mut is_first_call, mut was_hidden) = (Ok(()), true, true);
     let mut retry_copies = || {
         result = run_pending_copies(data_directory, genesis);
         let can_restart = output.is_none() && result.is_ok() && Store::is_data_directory(data_directory);
-        can_restart || !has_pending_copy(data_directory)
+        let is_done = can_restart || !has_pending_copy(data_directory);
+        let is_hidden = has_hidden_blocks(data_directory);
+        if was_hidden && !is_hidden && !is_done {
+            tracing::warn!(
+                "the volume of {} was unmounted; the node waits for the next mount, which would hide its confirmed \
+                 blocks after an exit; restart it if no mount follows",
+                data_directory.display()
+            );
+        }
+        was_hidden = is_hidden;
+        is_done
     };
     // The delay before the first attempt keeps a start that fails from being repeated in a busy loop.
     let is_done = wait_until(COPY_RETRY_INTERVAL, || !std::mem::take(&mut is_first_call) && retry_copies())?;

@@ -1,10 +1,13 @@
 //! One node: its start, its handle and its end.
 
 use std::fs::File;
+use std::path::PathBuf;
 
+use cistern_node::internal::{has_pending_copy, run_pending_copies};
 use cistern_node::{
     ForkError, Node, NodeConfig, NodeError, NodeHooks, NodeStopped, OutputConfig, OutputTarget, StreamError,
 };
+use cistern_store::Store;
 use rustix::fs::{CWD, Mode, mkfifoat};
 
 use crate::harness::*;
@@ -86,6 +89,63 @@ async fn next_node_repeats_a_failed_copy_of_hidden_blocks() {
     let node = network.start_node(1, &[]).await;
     let stream = node.get_handle().open_stream(0, Some(19), false).await.unwrap();
     network.assert_records(&read_stream(stream).await.unwrap(), 0..20);
+}
+
+/// Returns the paths of a data directory that cannot take a pending copy of 20 blocks, and of the hidden directory.
+async fn create_pending_copy(network: &Network) -> (PathBuf, PathBuf) {
+    let [path, volume] = [1, 2].map(|index| network.create_config(index, &[]).data_directory);
+    let hidden = network.directory.path().join("hidden");
+    stop_node(network.start_node(2, &[]).await).await;
+    std::fs::create_dir(volume.join("raw/0000000000.log")).unwrap();
+    let node = network.start_node(1, &[]).await;
+    network.submit_records(&node, 0..20).await;
+    std::fs::rename(&path, &hidden).unwrap();
+    std::fs::rename(volume, &path).unwrap();
+    assert!(matches!(node.wait().await, Err(NodeError::Store(_))));
+    (path, hidden)
+}
+
+/// Puts a new data directory at the vacant path of node 1, and asserts that it receives the 20 hidden blocks.
+fn assert_copy_to_new_volume(network: &Network) {
+    let NodeConfig { data_directory: path, genesis, .. } = network.create_config(1, &[]);
+    drop(Store::open(&path, &genesis).unwrap());
+    run_pending_copies(&path, &genesis).unwrap();
+    assert_eq!(Store::open_read_only(&path, &genesis).unwrap().check_integrity().unwrap().body_count, 20);
+    assert!(!has_pending_copy(&path));
+}
+
+#[tokio::test]
+async fn copy_of_hidden_blocks_stays_pending_between_an_unmount_and_the_next_mount() {
+    let network = Network::new();
+    let (path, hidden) = create_pending_copy(&network).await;
+    std::fs::remove_dir_all(&path).and_then(|()| std::fs::rename(&hidden, &path)).unwrap();
+    run_pending_copies(&path, &network.create_config(1, &[]).genesis).unwrap();
+    std::fs::rename(&path, &hidden).unwrap();
+    assert_copy_to_new_volume(&network);
+}
+
+#[tokio::test]
+async fn node_that_starts_in_the_uncovered_directory_ends_its_pending_copy() {
+    let network = Network::new();
+    let (path, hidden) = create_pending_copy(&network).await;
+    std::fs::remove_dir_all(&path).and_then(|()| std::fs::rename(&hidden, &path)).unwrap();
+    let node = network.start_node(1, &[]).await;
+    assert!(!has_pending_copy(&path));
+    stop_node(node).await;
+}
+
+#[tokio::test]
+async fn copy_of_hidden_blocks_stays_pending_under_a_volume_of_another_genesis() {
+    let network = Network::new();
+    let (path, _) = create_pending_copy(&network).await;
+    let genesis = network.create_config(1, &[]).genesis;
+    let mut other_genesis = genesis.clone();
+    other_genesis.coding.epoch_bytes += 1;
+    std::fs::remove_dir_all(&path).unwrap();
+    drop(Store::open(&path, &other_genesis).unwrap());
+    run_pending_copies(&path, &genesis).unwrap_err();
+    std::fs::remove_dir_all(&path).unwrap();
+    assert_copy_to_new_volume(&network);
 }
 
 #[tokio::test]
