@@ -89,13 +89,18 @@ impl Directory {
     ///
     /// Returns the subdirectories whose listing failed with a media error.
     pub fn scan_files(&self) -> Result<Vec<&'static str>> {
-        let mut unlisted_subdirectories = Vec::new();
+        let (mut unlisted_subdirectories, mut creation_error) = (Vec::new(), None);
         for subdirectory in SUBDIRECTORIES.into_iter().chain([""]) {
             let path = self.root.join(subdirectory);
             if self.is_writable() {
-                ignore_media_error(
-                    self.file_system.create_directory(&path).map_err(map_io_error("create", &path)),
-                )?;
+                match self.file_system.create_directory(&path).map_err(map_io_error("create", &path)) {
+                    // A running node creates the subdirectory once the disk has space.
+                    Err(error) if error.is_disk_full() && self.file_system.is_missing(&path) => {
+                        creation_error = Some(error);
+                        continue;
+                    }
+                    result => _ = ignore_media_error(result)?,
+                }
             }
             let mut temporary_paths = Vec::new();
             let result = self.file_system.list_directory(&path, &mut |name, length| {
@@ -120,7 +125,7 @@ impl Directory {
                 }
             }
         }
-        Ok(unlisted_subdirectories)
+        creation_error.filter(|_| !self.is_established()).map_or(Ok(unlisted_subdirectories), Err)
     }
 
     /// Finds the files of `subdirectories` with an index up to `max_index` by their names, without a listing.
@@ -150,6 +155,12 @@ impl Directory {
     pub fn has_files(&self, kinds: &[FileKind]) -> bool {
         let lengths = self.lengths.lock();
         kinds.iter().any(|&kind| !lengths[kind as usize].by_index.is_empty())
+    }
+
+    /// Returns whether the creation of the directory is complete. It writes `format` and `identity.key` before any other file.
+    pub fn is_established(&self) -> bool {
+        let is_initial = |kind| matches!(kind, FileKind::Format | FileKind::Identity);
+        FileKind::ALL.into_iter().any(|kind| !is_initial(kind) && self.has_files(&[kind]))
     }
 
     /// Returns one more than the last known generation of `id`, or 0 if there is none.

@@ -202,7 +202,7 @@ fn read_or_create<T: Serialize + DeserializeOwned>(
     }
     if directory.is_writable() {
         // A full disk prevents only the creation of a directory.
-        let is_established = directory.has_files(&[kind, FileKind::HeaderTip]);
+        let is_established = directory.has_files(&[kind]) || directory.is_established();
         let ignore_error = if is_established { ignore_unwritable } else { ignore_media_error };
         ignore_error(directory.write_record(&kind.into(), &initial_value))?;
     }

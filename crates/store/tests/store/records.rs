@@ -67,6 +67,32 @@ fn damaged_record_does_not_prevent_an_open_on_a_full_disk() {
 }
 
 #[test]
+fn directory_without_state_and_tip_opens_on_a_full_disk() {
+    for names in [&["state", "headers/tip"][..], &["state", "headers/tip", "identity.key"]] {
+        let (chain, file_system) = populate_directory();
+        names.iter().for_each(|name| file_system.delete_file(name));
+        file_system.set_faults(Faults { is_full: true, ..Default::default() });
+        let store = chain.open_store(&file_system);
+        assert!(store.find_fault().is_some());
+        file_system.set_faults(Faults::default());
+        store.append_headers(&chain.verify_headers(0..6)).unwrap();
+        let report = store.check_integrity().unwrap();
+        assert_eq!((report.body_count, report.slice_count), (6, 3), "{names:?}");
+    }
+}
+
+#[test]
+fn directory_without_a_subdirectory_opens_on_a_full_disk() {
+    let (chain, file_system) = populate_directory();
+    file_system.delete_subdirectory("blobs");
+    file_system.set_faults(Faults { is_full: true, ..Default::default() });
+    let store = chain.open_store(&file_system);
+    let report = store.check_integrity().unwrap();
+    assert_eq!((report.body_count, report.slice_count), (6, 3));
+    store.mark_epoch_for_pruning(0).and_then(|()| store.prune_epoch(0)).unwrap();
+}
+
+#[test]
 fn reserve_makes_the_marks_of_a_prune_durable_on_a_full_disk() {
     let (chain, file_system) = populate_directory();
     let store = chain.open_store(&file_system);

@@ -36,7 +36,7 @@ pub struct Faults {
     pub is_device_absent: bool,
     /// Whether opening a file for writing fails with `EROFS`.
     pub is_read_only: bool,
-    /// Whether creating a file fails with `ENOSPC`.
+    /// Whether creating a file or a directory fails with `ENOSPC`.
     pub is_full: bool,
     /// Whether a listing reports each length as 0, as it does after a failed `stat`.
     pub hides_lengths: bool,
@@ -75,6 +75,11 @@ impl State {
             return Err(io::ErrorKind::StorageFull.into());
         }
         Ok(())
+    }
+
+    fn begin_creation(&mut self) -> io::Result<()> {
+        self.begin_write()?;
+        if self.faults.is_full { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
 
     fn find_inode(&self, path: &Path) -> io::Result<usize> {
@@ -156,6 +161,13 @@ impl MemoryFileSystem {
         self.remove_file(&Path::new(ROOT).join(name)).unwrap();
     }
 
+    pub fn delete_subdirectory(&self, name: &str) {
+        let (mut state, directory) = (self.state.lock(), Path::new(ROOT).join(name));
+        let paths = state.disk.entries.keys().filter(|path| path.starts_with(&directory));
+        let changes = paths.map(|path| (path.clone(), None)).collect();
+        state.disk.update_entries(changes);
+    }
+
     fn from_disk(disk: Disk) -> Self {
         Self { state: Arc::new(Mutex::new(State { disk, ..Default::default() })), ..Default::default() }
     }
@@ -182,10 +194,7 @@ impl FileSystem for MemoryFileSystem {
             return Err(io::ErrorKind::AlreadyExists.into());
         }
         if matches!(mode, OpenMode::Create | OpenMode::CreateNew) {
-            state.begin_write()?;
-            if state.faults.is_full {
-                return Err(io::ErrorKind::StorageFull.into());
-            }
+            state.begin_creation()?;
             match state.find_inode(path) {
                 Ok(inode) => state.disk.inodes[inode].apply_change(Change::SetLength(0)),
                 Err(_) => {
@@ -221,7 +230,7 @@ impl FileSystem for MemoryFileSystem {
     fn create_directory(&self, path: &Path) -> io::Result<()> {
         let mut state = self.state.lock();
         if !state.disk.entries.contains_key(path) {
-            state.begin_write()?;
+            state.begin_creation()?;
             state.disk.update_entries(vec![(path.to_owned(), Some(Entry::Directory))]);
         }
         Ok(())
@@ -265,6 +274,10 @@ impl FileSystem for MemoryFileSystem {
 
     fn read_available_bytes(&self, _: &Path) -> Option<u64> {
         self.state.lock().faults.available_bytes
+    }
+
+    fn is_missing(&self, path: &Path) -> bool {
+        !self.state.lock().disk.entries.contains_key(path)
     }
 
     fn check_device(&self) -> io::Result<()> {
