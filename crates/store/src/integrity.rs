@@ -73,13 +73,13 @@ impl Store {
             report.collect_damage(self.read_manifest(epoch))?;
         }
         for epoch in self.get_draft_epochs().into_iter().flatten() {
-            let files = report.collect_damage(self.read_draft_files(epoch))?;
-            report.damage.extend(files.into_iter().flat_map(|files| files.damage));
+            self.check_drafts(epoch, &mut report)?;
         }
         for name in self.node_state.list_blob_names()? {
             report.collect_damage(self.node_state.scrub_blob(&name))?;
         }
         report.collect_damage(self.read_holdings_copy())?;
+        self.check_files_beyond_headers(&mut report)?;
         for loss in self.list_losses() {
             if report.damage.iter().all(|damage| damage.path != loss.path) {
                 report.damage.push(loss);
@@ -87,6 +87,24 @@ impl Store {
         }
         report.missing_slice_epochs = self.get_slice_epochs().gaps(&(0..self.get_epoch_count())).collect();
         Ok(report)
+    }
+
+    fn check_drafts(&self, epoch: u64, report: &mut IntegrityReport) -> Result<()> {
+        let files = report.collect_damage(self.read_draft_files(epoch))?;
+        report.damage.extend(files.into_iter().flat_map(|files| files.damage));
+        Ok(())
+    }
+
+    /// Checks the files of the epochs whose headers are lost. They are held again once those return.
+    fn check_files_beyond_headers(&self, report: &mut IntegrityReport) -> Result<()> {
+        self.record_sealed_epoch_count()?;
+        for epoch in self.list_epochs_beyond_headers().into_iter().flatten() {
+            report.collect_damage(self.scrub_slice(epoch))?;
+            report.collect_damage(self.repairs.scrub_file(epoch))?;
+            report.collect_damage(self.read_manifest(epoch))?;
+            self.check_drafts(epoch, report)?;
+        }
+        Ok(())
     }
 
     /// `cursor` is the end of the previous segment, or `None` if that one failed.

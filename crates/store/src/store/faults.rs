@@ -1,7 +1,8 @@
 //! The calls of [`Store`] that tell damage from absence: blocks that it once held, and cannot return now.
 //!
 //! ```text
-//! blobs/lost-tip   | the header count that was once durable | why the chain is shorter |
+//! blobs/lost-tip             | the header count that was once durable | why the chain is shorter |
+//! blobs/sealed-epoch-count   | the epoch count that the slices beyond lost headers have shown |
 //! ```
 
 use std::ops::Range;
@@ -10,15 +11,18 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use cistern_ledger::CHECKPOINT_INTERVAL;
+use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
-use super::Store;
+use super::{Store, read_blob_value};
 use crate::error::{Result, catch_damage};
+use crate::file_id::FileKind;
 use crate::format;
 use crate::node_state::get_blob_id;
 use crate::pending_calls::{PendingCall, PendingCalls};
 
 const LOST_TIP_BLOB: &str = "lost-tip";
+const SEALED_EPOCH_COUNT_BLOB: &str = "sealed-epoch-count";
 /// A file system call that takes this long is reported. It is the default command timeout of Linux's block layer.
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -118,6 +122,8 @@ impl Store {
         if let Ok(Some(bytes)) = catch_damage(self.read_blob(LOST_TIP_BLOB))? {
             *self.lost_tip.lock() = format::parse_value(&bytes).unwrap_or_default();
         }
+        self.sealed_epoch_count
+            .store(read_blob_value(&self.directory, SEALED_EPOCH_COUNT_BLOB)?, Ordering::SeqCst);
         let mut durable_count = synced_header_count;
         if let Some(header_count) = self.headers.lost_tip_height {
             let next_height = self.get_next_height();
@@ -152,14 +158,37 @@ impl Store {
         Some(next_height..self.lost_tip.lock().header_count.max(next_height + 1))
     }
 
+    /// Returns the epochs that no stored header seals, and that have droplets or a manifest.
+    pub(crate) fn list_epochs_beyond_headers(&self) -> RangeSet<u64> {
+        let kinds = [FileKind::Slice, FileKind::Repair, FileKind::Manifest, FileKind::ManifestDraft];
+        let epochs = kinds.into_iter().flat_map(|kind| self.directory.list_indices(kind));
+        epochs.filter(|&epoch| epoch >= self.get_epoch_count()).map(|epoch| epoch..epoch + 1).collect()
+    }
+
+    /// Keeps lost headers reported although the slices that show them are removed. Call it before such a removal.
+    pub(crate) fn record_sealed_epoch_count(&self) -> Result<()> {
+        let epoch_count = self.find_sealed_epoch_count();
+        if epoch_count > self.get_epoch_count() {
+            self.sealed_epoch_count.store(epoch_count, Ordering::SeqCst);
+            if self.directory.is_writable() {
+                self.write_blob(SEALED_EPOCH_COUNT_BLOB, &format::encode_value(&epoch_count))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A slice is written only after the headers of its epoch are durable.
+    fn find_sealed_epoch_count(&self) -> u64 {
+        let slice_end = self.slices.get_held_epochs().last().map_or(0, |epochs| epochs.end);
+        slice_end.max(self.sealed_epoch_count.load(Ordering::SeqCst))
+    }
+
     fn describe_lost_tip(&self, next_height: u64) -> Option<String> {
         let (root, LostTip { header_count, cause }) = (self.directory.root.display(), &*self.lost_tip.lock());
         if *header_count > next_height {
             return Some(format!("heights {next_height}..{header_count} of {root} {cause}"));
         }
-        // A slice is written only after the headers of its epoch are durable.
-        let epoch_count = self.slices.get_held_epochs().last()?.end;
-        (epoch_count > self.get_epoch_count())
+        (self.find_sealed_epoch_count() > self.get_epoch_count())
             .then(|| format!("the headers from height {next_height} on in {root} are damaged or missing"))
     }
 }

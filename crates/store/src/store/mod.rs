@@ -81,6 +81,8 @@ pub struct Store {
     /// The result of the last check of the directory.
     directory_fault: Mutex<Option<StoreFault>>,
     lost_tip: Mutex<LostTip>,
+    /// The epoch count that slices beyond lost headers have shown, or 0.
+    sealed_epoch_count: AtomicU64,
     /// The durable headers that the open replayed because it could not use the tip file.
     replayed_header_count: AtomicU64,
     /// The height and the error of the last [`sync_header`](Self::sync_header) that failed.
@@ -189,6 +191,7 @@ impl Store {
             startup_damage,
             directory_fault: Mutex::default(),
             lost_tip: Mutex::default(),
+            sealed_epoch_count: AtomicU64::default(),
             replayed_header_count: AtomicU64::default(),
             failed_sync: Mutex::default(),
             refused_write: Mutex::default(),

@@ -1,12 +1,14 @@
 //! The small files of a directory, on a disk that is full, fails or hangs.
 
 use std::os::unix::fs::{MetadataExt, chown};
+use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use cistern_code::Manifest;
-use cistern_store::{Store, StoreError};
+use cistern_store::file_system::{FileSystem, OpenMode};
+use cistern_store::{AccessMode, Store, StoreError, StoreOptions};
 
 use crate::chain::{Chain, ROOT, SLICE_ID, build_options};
 use crate::directories::read_tree;
@@ -90,6 +92,42 @@ fn directory_without_a_subdirectory_opens_on_a_full_disk() {
     let report = store.check_integrity().unwrap();
     assert_eq!((report.body_count, report.slice_count), (6, 3));
     store.mark_epoch_for_pruning(0).and_then(|()| store.prune_epoch(0)).unwrap();
+}
+
+#[test]
+fn damaged_files_beyond_lost_headers_are_dropped_and_the_loss_stays_reported() {
+    let (chain, file_system) = populate_directory();
+    chain.open_store(&file_system).write_manifest_draft(1, &create_draft(1)).unwrap();
+    // Without the other files, only the slices show how far the chain went.
+    for name in file_system.list_files().into_keys() {
+        if name == "headers/tip" || name.contains("holding") || name.starts_with("raw/") {
+            file_system.delete_file(&name);
+        }
+    }
+    let names =
+        ["0.repair", "1.draft", "2.manifest", "2.slice"].map(|name| format!("slices/000000000{name}"));
+    let paths = names.each_ref().map(|name| Path::new(ROOT).join(name));
+    for path in &paths {
+        file_system.open_file(path, OpenMode::Create).unwrap().write_bytes(0, &[7; 100]).unwrap();
+    }
+    for mode in [AccessMode::ReadOnly, AccessMode::Durable] {
+        let options = StoreOptions { mode, ..build_options(&file_system) };
+        let report = Store::open_with(ROOT, &chain.genesis, options).unwrap().check_integrity().unwrap();
+        let is_reported = |path| report.damage.iter().any(|damage| &damage.path == path);
+        assert!(paths.iter().all(is_reported) && report.slice_count == 0, "{report:?}");
+    }
+    let files = file_system.list_files();
+    assert!(names.iter().all(|name| !files.contains_key(name)));
+
+    let store = chain.open_store(&file_system.copy_after_power_loss(0.0, 0));
+    store.append_headers(&chain.verify_headers(0..5)).unwrap();
+    assert!(store.find_fault().is_some());
+    let store = chain.open_store(&file_system);
+    for (header_count, has_fault) in [(5, true), (6, false)] {
+        store.append_headers(&chain.verify_headers(0..header_count)).unwrap();
+        assert_eq!(store.find_fault().is_some(), has_fault);
+    }
+    assert!(store.get_slice_epochs().into_iter().flatten().eq(0..2));
 }
 
 #[test]
