@@ -62,8 +62,8 @@ def encode_entries(chain: Chain, heights: Sequence[int]) -> bytes:
 
 
 def encode_shards(data: bytes, heights: Sequence[int], upper_path: Sequence[bytes]) -> list[bytes]:
-    """Like `encode_data_shards`, for several `heights` of interval 0."""
-    height_mask = sum(1 << height for height in heights).to_bytes(MASK_BYTES, "little")
+    """Like `encode_data_shards`, for several `heights` of one interval."""
+    height_mask = sum(1 << height % 256 for height in heights).to_bytes(MASK_BYTES, "little")
     return [height_mask + shard[MASK_BYTES:] for shard in encode_data_shards(data, 0, upper_path)]
 
 
