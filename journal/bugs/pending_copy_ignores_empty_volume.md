@@ -8,3 +8,4 @@
   cannot create it leaves a pending copy, and so exits 1.
 - **Cost:** none.
 - **Tests:** `checks/regressions/pending_copy_ignores_empty_volume.py` and `empty_mount_stop_exits_zero.py`. Both fail without the fix.
+  They need real mounts, so CI runs them instead of a Rust test.
