@@ -1,0 +1,46 @@
+"""After `clear-fork`, a node with a damaged `headers/tip` does not follow a peer on the abandoned branch.
+
+The evidence names the abandoned blocks of heights 520 and 529. The peer has halted earlier, and holds that branch only
+through height 527. With CISTERN_CONTROL=1, the tip is not damaged.
+"""
+
+import time
+
+from harness import Chain, Node, Verdict, flip_bit, require_condition, run_check, run_tool, wait_for_exit
+from operator_support import IS_CONTROL
+
+FORK_HEIGHT = 520
+BRANCH_BLOCK_COUNT = 10
+TIP_PAYLOAD_OFFSET = 60
+
+
+def check_cleared_branch() -> Verdict:
+    chain = Chain(body_bytes=1024).generate_history(FORK_HEIGHT + BRANCH_BLOCK_COUNT)
+    fork = chain.create_fork(FORK_HEIGHT)
+    for _ in range(BRANCH_BLOCK_COUNT):
+        fork.append_block()
+    node = Node(chain.genesis_path).start_process().require_status().load_blocks(chain, chain.heights)
+    node.post_blocks(fork, fork.heights)
+    require_condition(wait_for_exit(node.process, 30) == 1, "the fork did not halt the node")
+    run_tool(*node.build_command("clear-fork"))
+    if not IS_CONTROL:
+        flip_bit(node.data_directory / "headers/tip", TIP_PAYLOAD_OFFSET)
+
+    peer = Node(chain.genesis_path).start_process().require_status().load_blocks(fork, fork.heights[:-2])
+    node.seed_addresses = [peer.listen_address]
+    node.start_process().require_status(connected_peer_count=1)
+    time.sleep(8)
+    response = node.send_request("GET", f"/v1/blocks/{FORK_HEIGHT}", timeout_s=10)
+    has_abandoned_block = response.body.startswith(fork.blocks[FORK_HEIGHT].header)
+
+    post_status_code = node.post_blocks(chain, chain.heights).status_code
+    is_halted = (node.data_directory / "fork-evidence").exists()
+    return Verdict(
+        not has_abandoned_block and post_status_code == 200 and not is_halted,
+        f"GET of height {FORK_HEIGHT}: status_code={response.status_code}, {has_abandoned_block=}; "
+        f"POST of the held chain: {post_status_code=}, {is_halted=}",
+    )
+
+
+if __name__ == "__main__":
+    run_check(check_cleared_branch)
