@@ -1,4 +1,4 @@
-# Other joiners outvoted the raw holders (partly fixed)
+# Other joiners outvoted the raw holders
 
 - **Found by:** a model that tested the fix of [restart_makes_joiners_ready](restart_makes_joiners_ready.md).
 - **How it showed:** 6 replacements copied their slices from 3 raw holders. In one run, 3 of them were ready without all unsaved epochs,
@@ -23,13 +23,10 @@
 - **Two finds of a model that tested it:** importers with small disks abstained for good, so that one dead seed delayed each joiner
   (`checks/regressions/abstention_lets_dead_seed_delay.py`). They now vote. A raw holder that had dialed the replacements had no vote
   (`checks/regressions/undialed_raw_holder_not_awaited.py`). All connected holders now decide if no dialed one votes, within the same bound.
-- **Open:** ready holders without the bodies, such as importers, and joiners of 0.1.0 still vote. Raw holders that are a third or fewer of
-  the voters, or a sole one beside any other voter, are not awaited, and look like liars. The node fetches their epochs after it is ready.
-  A raw holder that is no seed is missed if it connects late. An inbound one leaves no vote when it restarts, since liars choose to
-  connect (`a_slice_joiner_waits_for_an_inbound_raw_holder_that_restarts`, an expected failure).
+- **Third fix:** importers and joiners of 0.1.0 still outvoted the raw holders, and an inbound one left no vote when it restarted. A joiner
+  now [awaits any offer](importers_outvote_raw_holder.md), with a tighter bound than the rejected rule had.
 - **Tests:** `checks/regressions/minority_raw_holders_not_awaited.py` has 6 replacements. With 3 raw holders it passes since the first fix.
   With 1 they were ready with 0 or 1 of 12 epochs, and now have all. Also
   `a_slice_joiner_of_a_small_network_waits_for_raw_holders_that_are_no_majority`,
   `a_slice_joiner_waits_for_a_sole_raw_holder_if_the_other_holders_abstain` and
   `a_sole_raw_holder_that_renews_the_progress_timeout_delays_readiness_for_a_bounded_time`.
-  `a_slice_joiner_waits_for_a_sole_raw_holder`, in which no holder abstains, is an expected failure.

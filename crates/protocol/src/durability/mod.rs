@@ -6,6 +6,7 @@ mod abstention;
 mod challenge;
 pub mod coverage;
 mod former_offers;
+mod offer_wait;
 mod overlaps;
 mod postponement;
 mod pruning;

@@ -13,6 +13,7 @@ use rangemap::RangeSet;
 
 use super::abstention::{AbstentionWait, is_abstaining};
 use super::former_offers::FormerOffers;
+use super::offer_wait::{OfferWait, PROGRESS_TIMEOUT, is_fetching_slices};
 use super::overlaps::{select_epochs, sum_overlaps};
 use crate::address::Subnet;
 use crate::fetch::Peer;
@@ -28,8 +29,6 @@ const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
 const DISCOVERY_DELAY: Duration = Duration::from_secs(1);
 /// The most runs of epochs whose holders one review counts. The others follow as these are stored or found saved.
 const MAX_COUNTED_RUN_COUNT: usize = 16;
-/// Readiness stops waiting for offered epochs once no body of them has arrived for this long.
-const PROGRESS_TIMEOUT: Duration = Duration::from_secs(120);
 /// Over one in this many holders must keep an epoch raw for a joiner to wait for it.
 const MAJORITY_DIVISOR: i64 = 2;
 /// The same for a copied slice in a network that is too small to save. A third of liars still cannot cause a wait.
@@ -45,10 +44,12 @@ pub(crate) struct Retention {
     unsaved_epochs: RangeSet<u64>,
     /// Those of `unsaved_epochs` that most holders keep raw.
     majority_epochs: RangeSet<u64>,
-    /// `majority_epochs`, and those whose majority is one subnet while other peers are being dialed.
+    /// `majority_epochs`, those whose majority is one subnet while other peers are being dialed, and those of
+    /// `offer_wait`.
     awaited_epochs: RangeSet<u64>,
     former_offers: FormerOffers,
     abstention_wait: AbstentionWait,
+    offer_wait: OfferWait,
     /// The number of missing bodies of `awaited_epochs`, and since when it holds.
     progress: Option<(u64, Duration)>,
     /// `unsaved_epochs` are fetched from this one on, so that nodes with small disks keep different ones.
@@ -134,8 +135,27 @@ impl Retention {
         }
         let offers = collect_offers(context, |peer| !peer.info.is_introduced, |peer| !peer.is_suspect());
         self.select_unsaved_epochs(context, &offers, &unproven_epochs);
+        self.await_offered_epochs(context, &unproven_epochs);
         self.select_within_budget(context, &offers, unproven_epochs, audited_epoch_count);
         self.limit_to_disk(context, output_heights.unwrap_or_default());
+    }
+
+    /// Makes a joiner wait for each copied epoch that any peer has offered, and that the network cannot save.
+    fn await_offered_epochs(&mut self, context: &Context, unproven_epochs: &RangeSet<u64>) {
+        if self.has_joined {
+            return;
+        }
+        let (local, copied_epochs) = (&context.local, self.find_copied_epochs(context, unproven_epochs));
+        // A partly raw epoch shows an offer from before a restart.
+        let mut offered_epochs = &copied_epochs & local.get_raw_epochs();
+        for heights in collect_offers(context, |peer| !peer.info.is_introduced, |_| true).values() {
+            offered_epochs.extend(local.iter_contained_epochs(heights));
+        }
+        // An offer may precede the copy of the slice.
+        let offered_epochs = &(&offered_epochs & unproven_epochs) & &local.get_inventory().manifest_epochs;
+        let epochs = self.offer_wait.record_offers(context, offered_epochs) & &copied_epochs;
+        self.awaited_epochs
+            .extend(self.offer_wait.limit_epochs(context, find_unsavable_epochs(context, &epochs)));
     }
 
     fn limit_to_disk(&mut self, context: &Context, output_heights: Range<u64>) {
@@ -165,11 +185,8 @@ impl Retention {
             .flatten()
             .filter(|&epoch| !local.lacks_only_new_bodies(epoch));
         let missing_count = epochs.map(|epoch| local.count_missing_bodies(epoch)).sum();
-        // The rebuild of missing slices precedes the fetch.
-        let progress = self.progress.filter(|&(count, _)| {
-            count == missing_count
-                && local.get_first_missing_height() + CHECKPOINT_INTERVAL >= local.get_next_height()
-        });
+        let progress =
+            self.progress.filter(|&(count, _)| count == missing_count && !is_fetching_slices(local));
         let (_, since) = *self.progress.insert(progress.unwrap_or((missing_count, now)));
         missing_count > 0 && now >= since + PROGRESS_TIMEOUT
     }
@@ -297,14 +314,7 @@ impl Retention {
         }
         self.unsaved_epochs = self.majority_epochs.clone();
         if context.peering.has_finished_discovery() {
-            let claims = context.peers.iter().map(|(_, peer)| (&peer.announcement.slice_epochs, 1));
-            let claim_counts = sum_overlaps(claims, local.get_epoch_count());
-            let runs = offered_epochs.iter().flat_map(|offered| {
-                let overlapping = claim_counts.overlapping(offered);
-                overlapping.map(|(run, _)| run.start.max(offered.start)..run.end.min(offered.end))
-            });
-            let runs = runs.take(MAX_COUNTED_RUN_COUNT);
-            self.unsaved_epochs.extend(runs.filter(|run| has_too_few_holders(context, run.start)));
+            self.unsaved_epochs.extend(find_unsavable_epochs(context, &offered_epochs));
         }
         if let Some((first, last)) = self.unsaved_epochs.first().zip(self.unsaved_epochs.last())
             && last.end - first.start > MAX_RETAINED_EPOCH_COUNT as u64
@@ -371,6 +381,17 @@ impl Retention {
             self.epochs.extend(unselected.into_iter().filter(|epoch| candidates.contains(epoch)));
         }
     }
+}
+
+/// Those of `epochs` for which all known peers are too few holders, within the first `MAX_COUNTED_RUN_COUNT` runs.
+fn find_unsavable_epochs(context: &Context, epochs: &RangeSet<u64>) -> RangeSet<u64> {
+    let claims = context.peers.iter().map(|(_, peer)| (&peer.announcement.slice_epochs, 1));
+    let claim_counts = sum_overlaps(claims, context.local.get_epoch_count());
+    let runs = epochs.iter().flat_map(|offered| {
+        let overlapping = claim_counts.overlapping(offered);
+        overlapping.map(|(run, _)| run.start.max(offered.start)..run.end.min(offered.end))
+    });
+    runs.take(MAX_COUNTED_RUN_COUNT).filter(|run| has_too_few_holders(context, run.start)).collect()
 }
 
 /// The epochs that over one in `divisor` of the subnets that hold them keep raw, and those of them that several do.

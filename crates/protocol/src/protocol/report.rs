@@ -125,11 +125,8 @@ impl Protocol {
 
     fn describe_awaited_epochs(&self) -> Option<String> {
         let epoch_count = self.retention.count_awaited_epochs(&self.context);
-        (epoch_count > 0).then(|| {
-            format!(
-                "{epoch_count} unsaved epochs, which most of their holders keep raw, are not stored raw yet"
-            )
-        })
+        (epoch_count > 0)
+            .then(|| format!("{epoch_count} unsaved epochs, which peers keep raw, are not stored raw yet"))
     }
 
     /// Whether the node holds all history in the form that it must, and is at the tip.

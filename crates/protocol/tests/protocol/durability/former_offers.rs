@@ -112,14 +112,15 @@ fn a_slice_joiner_waits_for_a_sole_raw_holder_if_the_other_holders_abstain() {
 }
 
 #[test]
-fn a_slice_joiner_waits_for_no_sole_raw_holder_beside_a_joined_holder_or_in_a_network_that_can_save() {
-    for (joined_slices, known_slices) in [(3..4, 0..0), (0..0, 10..20)] {
+fn a_silent_sole_raw_holder_delays_a_slice_joiner_until_the_timeout_unless_the_network_can_save() {
+    for (joined_slices, known_slices, is_wait_expected) in [(3..4, 0..0, true), (0..0, 10..20, false)] {
         let mut network = create_slice_joiner(0..0);
         set_join_state(&mut network, JoinState::Joining);
         announce_tip(network.add_holders(joined_slices, Honest).add_records(known_slices));
         network.dial_failure = None;
         announce_tip(network.add_raw_holders(2..3, Silent));
-        assert_eq!(network.run_for(8).get_status().not_ready_reason, None);
+        assert_eq!(network.run_for(8).get_status().ready, !is_wait_expected);
+        assert_eq!(network.run_for(114).get_status().not_ready_reason, None);
     }
 }
 
@@ -170,13 +171,14 @@ fn a_ready_node_with_a_full_disk_abstains_only_if_it_has_copied_a_slice() {
 }
 
 #[test]
-fn a_slice_joiner_waits_for_inbound_raw_holders_only_if_no_dialed_holder_votes() {
-    for (join_state, is_wait_expected) in [(JoinState::Joining, true), (JoinState::Joined, false)] {
+fn a_slice_joiner_waits_for_inbound_raw_holders_until_the_timeout() {
+    for join_state in [JoinState::Joining, JoinState::Joined] {
         let mut network = create_slice_joiner(0..0);
         set_join_state(&mut network, join_state);
         (2..5).for_each(|slice| _ = network.add_peer(slice, Silent, None, false, true));
         announce_tip(&mut network);
-        assert_eq!(network.run_for(8).get_status().ready, !is_wait_expected);
+        assert!(!network.run_for(8).get_status().ready);
+        assert_eq!(network.run_for(114).get_status().not_ready_reason, None);
     }
 }
 
@@ -213,7 +215,6 @@ fn a_seed_that_was_never_reached_keeps_its_vote_beside_other_seeds_of_its_subnet
 }
 
 #[test]
-#[should_panic(expected = "known issue: the disconnect of an inbound raw holder ends the wait")]
 fn a_slice_joiner_waits_for_an_inbound_raw_holder_that_restarts() {
     let mut network = create_slice_joiner(0..0);
     set_join_state(&mut network, JoinState::Joining);
@@ -221,10 +222,7 @@ fn a_slice_joiner_waits_for_an_inbound_raw_holder_that_restarts() {
     announce_tip(&mut network);
     assert!(!network.run_for(8).get_status().ready);
     network.events.push(Event::Disconnected(connection));
-    assert!(
-        !network.run_for(5).get_status().ready,
-        "known issue: the disconnect of an inbound raw holder ends the wait"
-    );
+    assert!(!network.run_for(5).get_status().ready);
 }
 
 #[test]
@@ -238,13 +236,83 @@ fn a_seed_that_was_reached_before_a_restart_keeps_its_vote() {
 
 /// The other holders do not abstain, as importers and joiners of the previous release.
 #[test]
-#[should_panic(expected = "known issue: a joiner does not wait for raw holders that are a third or fewer")]
 fn a_slice_joiner_waits_for_a_sole_raw_holder() {
     let mut network = create_slice_joiner(0..0);
     announce_tip(network.add_raw_holders(2..3, Late(Duration::from_secs(10))));
     let status = network.run_for(8).get_status();
+    assert!(!status.ready || status.unsaved_epoch_count == 1);
+}
+
+#[test]
+fn an_importer_waits_for_no_sole_raw_holder() {
+    let mut network = create_slice_joiner(0..1);
+    announce_tip(network.add_raw_holders(2..3, Silent));
+    assert_eq!(network.run_for(8).get_status().not_ready_reason, None);
+}
+
+#[test]
+fn a_joiner_that_restarts_within_an_epoch_waits_for_its_raw_holder_to_connect() {
+    let mut network = create_slice_joiner(0..0);
+    network.inventory.raw_heights = create_set(0..1);
+    announce_tip(network.restart_node().add_holders(0..1, Honest));
+    assert!(!network.run_for(60).get_status().ready);
+    network.add_peer(2, Honest, None, false, true);
+    announce_tip(&mut network);
+    let status = network.run_for(20).get_status();
+    assert_eq!((status.ready, status.unsaved_epoch_count), (true, 1));
+}
+
+/// Returns a node that has copied `epoch_count` slices and has dialed 2 ready holders without bodies, and its tip.
+fn create_joiner_beside_importers(epoch_count: u64) -> (Network, Option<Tip>) {
+    let epochs = create_set(0..epoch_count);
+    let inventory =
+        Inventory { manifest_epochs: epochs.clone(), slice_epochs: epochs, ..Inventory::default() };
+    let mut network = Network::new(epoch_count, inventory);
+    network.answers_pings = true;
+    let tip = create_stored_state(epoch_count * BLOCKS_PER_EPOCH, Inventory::default()).tip;
+    network
+        .add_holders(0..2, Honest)
+        .edit_announcements(|announcement| (announcement.tip, announcement.clock_unix_ms) = (tip, 1));
+    (network, tip)
+}
+
+#[test]
+fn verified_bodies_renew_the_wait_for_an_outvoted_raw_holder() {
+    let (mut network, tip) = create_joiner_beside_importers(60);
+    network
+        .add_raw_holders(2..3, Late(Duration::from_secs(3)))
+        .edit_announcements(|announcement| (announcement.tip, announcement.clock_unix_ms) = (tip, 1));
+    assert!(!network.run_for(150).get_status().ready);
+    for _ in 0..200 {
+        let status = network.run_for(1).get_status();
+        assert_eq!(status.ready, status.unsaved_epoch_count == 60, "{status:?}");
+    }
+    assert!(network.get_status().ready);
+}
+
+#[test]
+fn new_offers_and_keys_do_not_renew_the_wait_for_an_outvoted_raw_holder() {
+    let (mut network, tip) = create_joiner_beside_importers(12);
+    for index in 0..12 {
+        let connection = network.add_peer(2, WithholdsBodies, Some([127, 9, 0, 1].into()), false, true);
+        network.edit_announcements(|announcement| {
+            (announcement.tip, announcement.clock_unix_ms) = (tip, index * 25_000 + 1);
+            announcement.raw_heights.remove((index + 1) * BLOCKS_PER_EPOCH..u64::MAX);
+        });
+        let status = network.run_for(25).get_status();
+        assert_eq!(status.ready, index >= 4, "{index}: {status:?}");
+        network.events.push(Event::Disconnected(connection));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a joiner is ready before a raw holder has announced its bodies")]
+fn a_slice_joiner_waits_for_a_raw_holder_that_connects_late() {
+    let mut network = create_slice_joiner(0..0);
+    network.run_for(8).add_peer(2, Late(Duration::from_secs(10)), None, false, true);
+    announce_tip(&mut network);
     assert!(
-        !status.ready || status.unsaved_epoch_count == 1,
-        "known issue: a joiner does not wait for raw holders that are a third or fewer"
+        !network.run_for(5).get_status().ready,
+        "known issue: a joiner is ready before a raw holder has announced its bodies"
     );
 }
