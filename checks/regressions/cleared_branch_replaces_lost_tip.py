@@ -6,7 +6,7 @@ through height 527. With CISTERN_CONTROL=1, the tip is not damaged.
 
 import time
 
-from harness import Chain, Node, Verdict, flip_bit, require_condition, run_check, run_tool, wait_for_exit
+from harness import Chain, Node, Verdict, flip_bit, require_condition, run_check, run_tool, wait_for_exit, wait_until
 from operator_support import IS_CONTROL
 
 FORK_HEIGHT = 520
@@ -28,7 +28,8 @@ def check_cleared_branch() -> Verdict:
 
     peer = Node(chain.genesis_path).start_process().require_status().load_blocks(fork, fork.heights[:-2])
     node.seed_addresses = [peer.listen_address]
-    node.start_process().require_status(connected_peer_count=1)
+    node.start_process().require_status()
+    require_condition(wait_until(lambda: node.get_status().get("downloaded_bytes"), 30), "the peer sent no bytes")
     time.sleep(8)
     response = node.send_request("GET", f"/v1/blocks/{FORK_HEIGHT}", timeout_s=10)
     has_abandoned_block = response.body.startswith(fork.blocks[FORK_HEIGHT].header)
