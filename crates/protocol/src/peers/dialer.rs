@@ -164,7 +164,7 @@ impl Peering {
     }
 
     /// The seeds that may have a clock to report: those that are connected or dialed for the first time, and those
-    /// that accept a connection and then stay silent. One that refuses or drops it has left.
+    /// that accept a connection and then stay silent.
     pub(crate) fn list_live_seeds(&self) -> Vec<SocketAddr> {
         let usage = self.get_usage();
         let is_live = |&address: &SocketAddr| match self.book.get(address).and_then(Entry::get_last_failure) {
@@ -172,6 +172,14 @@ impl Peering {
             Some(failure) => failure == DialFailure::HandshakeTimeout,
         };
         self.book.get_seeds().iter().copied().filter(is_live).collect()
+    }
+
+    /// The seeds whose last dial got no answer. They are switched off or behind a partition.
+    pub(crate) fn list_unreachable_seeds(&self) -> Vec<SocketAddr> {
+        let is_unreachable = |&address: &SocketAddr| {
+            self.book.get(address).and_then(Entry::get_last_failure) == Some(DialFailure::ConnectTimeout)
+        };
+        self.book.get_seeds().iter().copied().filter(is_unreachable).collect()
     }
 
     /// Whether the address book may lack most of the network: no query was answered yet, or a first dial is in progress.

@@ -263,3 +263,52 @@ fn one_clock_does_not_outvote_two_seeds_behind_a_partition() {
     let is_ready = is_ready_beside_unheard_seeds(&[Some(DialFailure::ConnectTimeout); 2]);
     assert!(!is_ready, "known issue: slow_clock_false_ready");
 }
+
+/// Returns a node with one recent block, whose clock one seed has confirmed. The dials to two others time out.
+fn start_beside_unreachable_seeds() -> Follower {
+    let now = Now { monotonic: Duration::ZERO, unix_ms: HOUR_MS };
+    let config = Config { block_interval_ms: INTERVAL_MS, ..create_config() };
+    let tip = Some(Tip { height: 0, id: BLOCK_ID, timestamp_ms: HOUR_MS - 10 * INTERVAL_MS });
+    let mut node = Protocol::new(now, config, StoredState { tip, ..StoredState::default() });
+    let addresses = [get_address(1), ([127, 0, 1, 1], 1000).into(), ([127, 0, 2, 1], 1000).into()];
+    node.handle_event(now, Event::SeedsResolved(Vec::from(addresses).into()));
+    while let Some(action) = node.poll_action(now) {
+        let Action::Dial(address) = action else { continue };
+        if address == get_address(1) {
+            list_handshake_events(true).into_iter().for_each(|event| node.handle_event(now, event));
+        } else {
+            node.handle_event(
+                now,
+                Event::DialFailed { address, kind: DialFailure::ConnectTimeout, cause: String::new() },
+            );
+        }
+    }
+    Follower { node, now, true_unix_ms: now.unix_ms, height: 0 }
+}
+
+#[test]
+fn only_new_blocks_outvote_unreachable_seeds() {
+    // Each tip has the delay after its predecessor in milliseconds, and the difference of their timestamps in intervals.
+    let cases: [(&[(u64, u64)], bool); 5] = [
+        (&[(5000, 1), (5000, 1)], false),
+        (&[(5000, 1), (100, 1), (100, 1), (100, 1)], false),
+        (&[(3000, 1), (3000, 6), (3000, 6)], false),
+        (&[(100, 1), (4000, 1), (6000, 1)], true),
+        (&[(100, 1), (50_000, 10), (50_000, 10)], true),
+    ];
+    for (tips, expected) in cases {
+        let mut follower = start_beside_unreachable_seeds();
+        let mut timestamp_ms = HOUR_MS - 10 * INTERVAL_MS;
+        for (delay_ms, interval_count) in tips {
+            follower.advance_time(*delay_ms);
+            timestamp_ms += interval_count * INTERVAL_MS;
+            follower.receive_clock(1, follower.true_unix_ms);
+            follower.receive_block(timestamp_ms);
+        }
+        follower.advance_time(INTERVAL_MS);
+        while follower.node.poll_action(follower.now).is_some() {}
+        let reason = follower.node.get_status(follower.now).not_ready_reason;
+        assert_eq!(reason.is_none(), expected, "{tips:?}: {reason:?}");
+        assert!(reason.is_none_or(|reason| reason.contains("seeds are unreachable")));
+    }
+}

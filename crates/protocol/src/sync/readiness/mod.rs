@@ -5,12 +5,14 @@
 //! delays readiness, so the latest of three is used: the local clock, the median of the peers' clocks, and
 //! the newest certified timestamp.
 
+mod chain_growth;
 mod clocks;
 
 use std::cell::Cell;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use self::chain_growth::ChainGrowth;
 pub(crate) use self::clocks::get_clock_report_interval;
 use self::clocks::{PeerClocks, Sample, SampleWindow, compute_origin_unix_ms};
 use crate::fetch::Peer;
@@ -45,6 +47,9 @@ pub(crate) struct Readiness {
     fresh_until: Cell<Duration>,
     /// Those of these seeds that have reported no clock may know a later time.
     live_seeds: Vec<SocketAddr>,
+    /// So may these, unless `chain_growth` shows that no partition separates this node from the ledger.
+    unreachable_seeds: Vec<SocketAddr>,
+    chain_growth: ChainGrowth,
     /// Whether inbound clocks may soon outvote the local one, unless the node dials more peers.
     pub(crate) needs_drawn_clocks: bool,
     /// Whether a voter that is later than the local clock was added since the last review.
@@ -62,6 +67,8 @@ impl Readiness {
             first_peers_deadline: None,
             fresh_until: Cell::default(),
             live_seeds: Vec::new(),
+            unreachable_seeds: Vec::new(),
+            chain_growth: ChainGrowth::default(),
             needs_drawn_clocks: false,
             has_new_later_voter: false,
             next_review_at: Duration::ZERO,
@@ -85,6 +92,7 @@ impl Readiness {
         let now = context.get_time();
         if now >= self.next_review_at {
             self.live_seeds = context.peering.list_live_seeds();
+            self.unreachable_seeds = context.peering.list_unreachable_seeds();
             self.review_votes(context.now);
             self.next_review_at = now + REVIEW_INTERVAL;
         }
@@ -113,6 +121,10 @@ impl Readiness {
             return;
         }
         let sample = Sample { unix_ms: timestamp_ms, observed_at: now };
+        // The tip before the first poll is a stored one.
+        if self.next_review_at > Duration::ZERO {
+            self.chain_growth.observe_tip(sample, self.block_interval_ms);
+        }
         self.certified.push(sample, self.is_tip_in_future);
         let is_behind =
             |origin_unix_ms| origin_unix_ms + self.get_allowance_ms() < sample.get_origin_unix_ms();
@@ -163,6 +175,10 @@ impl Readiness {
                     "too few peers have confirmed the local clock to outvote the seeds that do not answer"
                         .to_owned(),
                 ),
+                _ if self.may_be_partitioned(now, max_origin) => {
+                    Err("most seeds are unreachable; waiting for new blocks to confirm the local clock"
+                        .to_owned())
+                }
                 _ => Ok(()),
             };
         }
@@ -186,6 +202,13 @@ impl Readiness {
         };
         let (age, max_age) = (format_seconds(age_ms), format_seconds(max_age_ms));
         Err(format!("delivered block {height} is {age} old, over the limit of {max_age}{clock_note}"))
+    }
+
+    /// Whether the unheard seeds could outvote the clocks up to `max_origin`, and no new blocks have arrived.
+    fn may_be_partitioned(&self, now: Now, max_origin: i128) -> bool {
+        let list_seeds = || [&self.live_seeds[..], &self.unreachable_seeds].concat();
+        !self.chain_growth.is_confirmed()
+            && self.peer_clocks.can_seeds_outvote(now, &list_seeds(), max_origin)
     }
 
     /// Returns whether `check_tip` fails. A check reads every vote, so one that passes stands for a block interval.
