@@ -88,3 +88,15 @@ fn index_memory_does_not_grow_with_the_raw_epochs() {
         "known issue: each open raw epoch has an index: {byte_counts:?}"
     );
 }
+
+#[test]
+fn scrub_memory_does_not_grow_with_the_certificates_of_an_epoch() {
+    let byte_counts = [1024, 8192].map(|block_count| {
+        let file_system = MemoryFileSystem::default();
+        let store = Chain::new(block_count, block_count).open_with_headers(&file_system);
+        HEAP_BYTES.set((0, 0));
+        store.scrub_epoch(0).unwrap();
+        HEAP_BYTES.get().1
+    });
+    assert!(byte_counts[1] < 2 * byte_counts[0], "{byte_counts:?}");
+}

@@ -23,6 +23,10 @@ use super::context::Context;
 /// A response to `Request::CertificateShards` ends with the interval that reaches this size.
 const SHARD_BATCH_BYTES: usize = 32 << 10;
 
+/// The bounds on the headers and certificates that an output reads at a time.
+const MAX_PAGE_HEADER_COUNT: u64 = 1024;
+const MAX_PAGE_PREFIX_BYTES: u64 = 1 << 20;
+
 /// One interval of a response to `Request::CertificateShards`.
 #[derive(Serialize, Deserialize)]
 struct ShardResponse {
@@ -98,6 +102,11 @@ impl Context {
 
     fn find_lost_interval(&self, first_interval: u64) -> Option<(u64, HeightMask)> {
         self.store.find_lost_interval(first_interval).filter(|_| !self.options.allows_missing_certificates)
+    }
+
+    /// Returns for how many heights an output may hold the headers and certificates in memory.
+    pub(super) fn get_page_header_count(&self) -> u64 {
+        (MAX_PAGE_PREFIX_BYTES / self.genesis.ledger.get_max_prefix_bytes()).clamp(1, MAX_PAGE_HEADER_COUNT)
     }
 
     /// Returns the stored and the recovered certificates of `heights`.

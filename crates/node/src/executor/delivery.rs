@@ -17,9 +17,6 @@ use super::decoding::DecodedSymbols;
 use super::output::{OutputError, OutputPiece, OutputRecord, ScanState, Sink, SinkError};
 use super::worker::{Worker, WorkerThreads};
 
-/// How many headers are read at a time.
-const HEADERS_PER_READ: u64 = 1024;
-
 /// Records are written once their bodies reach this size, which bounds the raw bodies held in memory.
 const BATCH_BYTES: u64 = 2 << 20;
 
@@ -212,7 +209,7 @@ impl Stream {
             source = BodySource::Copies(bodies);
         }
         while *next_height < end_height {
-            let mut heights = *next_height..end_height.min(*next_height + HEADERS_PER_READ);
+            let mut heights = *next_height..end_height.min(*next_height + context.get_page_header_count());
             // A sync that fails must not withhold the blocks whose headers are durable.
             let durable_count = context.store.get_durable_header_count();
             if heights.start < durable_count {

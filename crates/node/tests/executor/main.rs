@@ -1,6 +1,7 @@
 //! Tests of the executor, the output and the import, on real threads and files.
 
 mod blocks;
+mod certificate_memory;
 mod certificates;
 mod chain;
 mod cleared_fork;

@@ -2,8 +2,11 @@
 
 use std::ops::Range;
 
+use cistern_code::certificates::{get_interval, get_interval_heights};
 use cistern_code::{Buffer, BufferPool, EpochSummary};
-use cistern_ledger::{BlockId, ChainCursor, Header, HeaderBatch, VerifiedBody, VerifiedHeaders};
+use cistern_ledger::{
+    BlockId, CHECKPOINT_INTERVAL, ChainCursor, Header, HeaderBatch, VerifiedBody, VerifiedHeaders,
+};
 use rangemap::RangeSet;
 
 use super::{Store, truncate_set};
@@ -187,7 +190,10 @@ impl Store {
         let heights = self.headers.get_epoch_heights(epoch);
         let heights = heights.start..heights.end.min(self.get_next_height());
         self.headers.scrub_structure(heights.clone())?;
-        self.read_certificates(heights.clone())?;
+        for interval in get_interval(heights.start)..heights.end.div_ceil(CHECKPOINT_INTERVAL) {
+            let part = get_interval_heights(interval);
+            self.read_certificates(part.start.max(heights.start)..part.end.min(heights.end))?;
+        }
         self.raw.scrub_structure(epoch)?;
         let pool = BufferPool::for_single_buffer();
         heights.into_iter().try_for_each(|height| self.raw.read_body(height, &pool).map(drop))

@@ -283,9 +283,13 @@ impl Scanner {
         let (ledger, mut position) = (&*self.reader.ledger, self.position);
         let max_end_height = position.height + MAX_REPAIR_COUNT as u64;
         let heights = position.height..max_end_height.min(context.get_intact_next_height());
-        let certificates = context.read_certificates(heights.clone())?;
+        let (mut certificates, mut page_end_height) = (Default::default(), heights.start);
         let (mut repairs, mut is_consistent) = (Vec::new(), true);
-        for header in context.store.read_headers(heights)? {
+        for header in context.store.read_headers(heights.clone())? {
+            if header.height == page_end_height {
+                page_end_height = heights.end.min(header.height + context.get_page_header_count());
+                certificates = context.read_certificates(header.height..page_end_height)?;
+            }
             let actual_prefix = self.reader.read_prefix(position.offset)?;
             let has_header = actual_prefix.as_ref().is_some_and(|prefix| prefix.header == header);
             if has_header && !repairs.is_empty() {
