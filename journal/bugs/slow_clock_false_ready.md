@@ -11,16 +11,21 @@
   have left would never be ready. Blocking on a tie, which would let one seed of two veto.
 - **Cost:** a node with more silent seeds than other peers is not ready, also with a correct clock. If most seeds drop
   packets, a small network waits for one connect timeout at each start.
-- **Left:** a seed behind a partition that drops packets looks like one that has left. Once its dial has timed out, a slow
-  clock and only slow peers can still be falsely ready.
-- **Why no fix exists:** compare two runs. In the first, the time is T, the node and its one peer have correct clocks and the tip, and
-  two seeds are switched off. In the second, the time is T plus 10 minutes, both clocks are 10 minutes slow, and a partition drops
-  the two seeds' packets. The node reads the same clock and gets the same packets in both. It must be ready in the first, or
-  one reachable seed would not suffice and a small network would never be ready after its seeds have left. Giving that up would not
-  suffice either: with the slow peer as the only seed, the two runs are equal without any silent one. Only a trusted clock tells them apart.
+- **Seeds that drop packets:** these look like seeds that are switched off, beside which a node must become ready. With two of three
+  behind a partition, it was ready 126 blocks behind. The two cases differ in one respect: behind a partition the chain stops growing.
+  A seed whose dial has timed out therefore counts as a later clock until two tips have each followed their predecessor in real time
+  (`chain_growth.rs`). That costs a start beside a majority of such seeds up to two more certified tips, 10 s at Dunmere's rate. On a
+  halted chain such a node is not ready, which no node is after 15 intervals. One liar cannot delay it, since any peer's blocks count.
+- **Failed attempt:** the same rule for seeds that refuse connections was built, and passed `slow_clock_beside_refusing_seeds.py`. Four
+  scripts then failed, which require readiness on a chain that does not grow: `dual_stack_seeds_stop_rebuild`, `follower_waits_for_retired_seeds`,
+  `follower_restarted_twice_stalls` and `output_takeover_waits_for_retired_seeds`. It was undone.
+- **Left:** slow clocks are still falsely ready if the other seeds refuse connections or have no route, or if old blocks arrive at the
+  chain's own pace, as from a liar that replays them. In the second case the node reads the same clock and gets the same packets as
+  one with a correct clock did 10 minutes earlier, so only a trusted clock tells them apart.
 - **Other sources of time:** none separates the two runs. A stored clock offset, the monotonic clock and file times all derive from the
   same clock if it was slow from the start. A certified timestamp is only a lower bound, and the node uses it already. The kernel's NTP
   flag is unset on a correct host without an NTP daemon, which would then never be ready in the first run, and set on one whose time
   server is slow, which is the likeliest reason for a node and its peers to share an error.
-- **Tests:** the expected failure `one_clock_does_not_outvote_two_seeds_behind_a_partition`,
-  `one_clock_does_not_outvote_two_silent_seeds`, `checks/regressions/slow_clock_false_ready.py`.
+- **Tests:** `one_clock_does_not_outvote_two_silent_seeds`, `only_new_blocks_outvote_unreachable_seeds`,
+  `checks/regressions/slow_clock_false_ready.py` and `slow_clock_behind_partition.py`. The expected failures are
+  `slow_clock_beside_refusing_seeds.py`, and `one_clock_does_not_outvote_two_seeds_behind_a_partition`, whose blocks arrive one interval apart.
