@@ -126,3 +126,11 @@ fn cleared_branch_does_not_replace_lost_headers() {
     assert_eq!((result, harness.next_height), (Err(JobError::ClearedConflict { probe_height: None }), 0));
     harness.append_headers(0, held.encode_headers(0..70)).unwrap();
 }
+
+/// Only ids that the node has never received tell these records from those of the cleared branch.
+#[test]
+fn submission_of_a_new_branch_above_the_cleared_height_halts_the_node() {
+    let (mut harness, _) = clear_fork();
+    harness.submit_blocks(generate_branch(65, 2).encode_stream(70..80)).unwrap_err();
+    check_not_halted(harness.directory.path()).unwrap_err();
+}
