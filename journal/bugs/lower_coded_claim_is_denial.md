@@ -8,9 +8,11 @@
   response lists only heights that the node has.
 - **Cost:** while peers that have pruned an interval lack later certificates of it, a read of a block without one downloads a shard from each.
   A rebuild with 15 further certificates and an uplink of 1 Mbit/s took 21 and 34 s, against 2 and 3 s before; that was not traced to this change.
-- **Left:** a peer whose announced sum is lower is not awaited before its index has arrived, if the denials of the others pass the
-  sequential test. So a small minority with fewer but other certificates, raw or coded, can be missed until it has fetched those of the rest.
-  Waiting for those indexes was rejected: every peer that is catching up or a block behind a joiner has such a sum, so they would use up the 10 s
-  that a minority with real claims needs. `small_minority_with_fewer_but_other_certificates_is_awaited` is an expected failure.
+- **Second fix:** if the other denials passed the sequential test, a peer with a lower announced sum was not awaited until its index
+  had arrived. A read thus lacked a certificate that one of 31 peers held. Such peers now share 10 s of their own. They are common, so on the
+  claimants' budget they would have left none for a real claim.
+- **Its cost:** a few round trips for each interval beside such a peer, and up to 10 s in ten minutes beside a silent one.
 - **Tests:** `peers_with_fewer_but_other_coded_certificates_deny_nothing`, `larger_bundle_of_other_heights_does_not_meet_a_claim_of_shards`,
-  `shards_of_heights_that_the_node_has_are_a_denial_without_a_decoding`, `checks/regressions/lower_coded_claim_is_denial.py`.
+  `shards_of_heights_that_the_node_has_are_a_denial_without_a_decoding`, `checks/regressions/lower_coded_claim_is_denial.py`. For the second fix:
+  `small_minority_with_fewer_but_other_certificates_is_awaited`, `outvoted_peer_with_fewer_but_other_raw_certificates_is_asked`, and
+  `checks/regressions/lower_minority_omitted.py`, which failed in 2 of 5 runs without it.

@@ -36,6 +36,8 @@ const MAX_REMEMBERED_CLAIMANT_COUNT: usize = 256;
 enum Budget {
     Subnet(Subnet),
     Minority,
+    /// Outvoted peers with fewer certificates, which may be other ones. They are common, so they must not spend `Minority`.
+    LowerWeights,
     FurtherWitnesses,
     /// It replaces the others while shards arrive, since none is verified before there are 64.
     Shards,
@@ -43,7 +45,10 @@ enum Budget {
 
 impl Budget {
     fn has_time(&self, spent_times: &BTreeMap<Self, Duration>) -> bool {
-        let limit = if *self == Self::Minority { MINORITY_WAIT_BUDGET } else { WAIT_BUDGET };
+        let limit = match self {
+            Self::Minority | Self::LowerWeights => MINORITY_WAIT_BUDGET,
+            _ => WAIT_BUDGET,
+        };
         spent_times.get(self).is_none_or(|&spent| spent < limit)
     }
 }
@@ -167,7 +172,7 @@ impl Omissions {
         let is_relayed = queries.clone().any(|(_, query)| query.denier_subnets.contains(&subnet));
         let is_kept = |budget: &Budget| match *budget {
             Budget::Subnet(other) => other != subnet && !is_relayed,
-            Budget::Minority => !is_minority,
+            Budget::Minority | Budget::LowerWeights => !is_minority,
             Budget::FurtherWitnesses => true,
             Budget::Shards => false,
         };
@@ -290,10 +295,13 @@ impl Omissions {
         if Votes::count_answers(subnet_cap, drawn.map(|&(info, denies)| (info.address.ip(), denies)))
             .is_conclusive()
         {
-            let has_claim = dissenters.iter().any(|(budget, answer)| answer.is_claim() && has_time(budget));
-            query.is_denied = !has_claim || !has_time(&Budget::Minority);
+            dissenters.retain(|(budget, _)| has_time(budget));
+            let budgets = (dissenters.iter())
+                .map(|(_, answer)| if answer.is_claim() { Budget::Minority } else { Budget::LowerWeights });
+            let budgets = Vec::from_iter(budgets.filter(has_time));
+            query.is_denied = budgets.is_empty();
             query.conclusive_since.get_or_insert(context.get_time());
-            return Vec::from_iter((!query.is_denied).then_some(Budget::Minority));
+            return budgets;
         }
         query.conclusive_since = None;
 

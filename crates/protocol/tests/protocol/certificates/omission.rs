@@ -125,6 +125,35 @@ fn peer_with_fewer_but_other_certificates_is_asked() {
 }
 
 #[test]
+fn outvoted_peer_with_fewer_but_other_raw_certificates_is_asked() {
+    let mut harness = start_read(&[list_deniers(30), list_raw_holders(1, &[READ_HEIGHT], Honest)]);
+    assert!(harness.run_for(SECOND).has_delivered_certificate);
+}
+
+#[test]
+fn peers_with_fewer_certificates_delay_a_block_for_a_bounded_time_and_leave_claimants_theirs() {
+    let shard = create_bundle(1, 0).create_shard(0);
+    let slow_holder = ScriptedPeer { shard_latency: SECOND, ..list_holders([shard].into_iter()).remove(0) };
+    let raw_liars =
+        [Silent, Refusing, Busy, Empty, Dripping].map(|behavior| list_raw_holders(60, &[1], behavior));
+    for liars in raw_liars.into_iter().chain([vec![slow_holder; 60]]) {
+        let behavior = liars[0].behavior;
+        let mut harness = start_node(create_config(), &[list_deniers(120), liars]);
+        harness.open_read(StreamId(1), READ_HEIGHT).run_for(11 * SECOND);
+        assert!(harness.has_delivered && !harness.is_unavailable, "{behavior:?}");
+
+        harness.peers[0] = list_claimants(1, Honest).remove(0);
+        harness.honest_latency = 3 * SECOND;
+        let announcement =
+            Announcement { certificate_weight: 1 << 40, clock_unix_ms: 1, ..Default::default() };
+        harness.events.extend([Event::StreamClosed(StreamId(1)), receive_announcement(1, announcement)]);
+        harness.run_for(SECOND);
+        harness.open_read(StreamId(2), READ_HEIGHT).run_for(10 * SECOND);
+        assert!(harness.has_delivered_certificate, "{behavior:?}");
+    }
+}
+
+#[test]
 fn lost_certificate_is_awaited_from_peers_that_had_the_same_ones() {
     let create_summary = |heights: &[u64]| IntervalSummary {
         raw_heights: heights.iter().copied().collect(),

@@ -113,7 +113,6 @@ fn peers_with_fewer_but_other_coded_certificates_deny_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: lower_coded_claim_is_denial")]
 fn small_minority_with_fewer_but_other_certificates_is_awaited() {
     let summary = IntervalSummary { raw_heights: (100..200).collect(), ..Default::default() };
     let report = IntervalReport { raw_heights: summary.raw_heights, ..Default::default() };
@@ -121,7 +120,7 @@ fn small_minority_with_fewer_but_other_certificates_is_awaited() {
     let mut harness =
         Harness::new(summary, true, &[list_distinct_holders(&create_bundle(20, 0), 70), deniers]);
     harness.open_read(StreamId(1), READ_HEIGHT).run_for(RUN_TIME);
-    assert!(harness.has_delivered_certificate, "known issue: lower_coded_claim_is_denial");
+    assert!(harness.has_delivered_certificate);
 }
 
 #[test]
