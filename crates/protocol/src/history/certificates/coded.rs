@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use cistern_code::certificates::{
-    DATA_SHARD_COUNT, HeightMask, MAX_BUNDLES_PER_INTERVAL, get_interval_heights,
+    DATA_SHARD_COUNT, HeightMask, IntervalSummary, MAX_BUNDLES_PER_INTERVAL, get_interval_heights,
 };
 use cistern_ledger::Certificate;
 use rand::RngExt;
@@ -112,17 +112,18 @@ impl CodedCertificates {
         self.surveys.get(&Goal::Read).is_some_and(|survey| survey.is_receiving(now))
     }
 
-    /// The peers that list only `known_heights` of `interval` in the survey for a stream.
+    /// The peers that list only `known_heights` of `interval` in the survey for a stream, and the weight of each list.
     pub(super) fn iter_subset_holders(
         &self,
         interval: u64,
         known_heights: HeightMask,
-    ) -> impl Iterator<Item = ConnectionId> {
+    ) -> impl Iterator<Item = (ConnectionId, u32)> {
         let survey = self.surveys.get(&Goal::Read).filter(|survey| survey.intervals.contains(&interval));
         let reports = survey.into_iter().flat_map(move |survey| survey.iter_reports(interval));
         reports.filter_map(move |(source, report)| {
             let heights = report.shards.values().fold(report.raw_heights, |mask, shard| mask | shard.heights);
-            (heights - known_heights).is_empty().then_some(source)
+            let summary = IntervalSummary { coded_heights: heights, ..Default::default() };
+            (heights - known_heights).is_empty().then(|| (source, summary.compute_weight(interval)))
         })
     }
 

@@ -319,8 +319,10 @@ impl Certificates {
             let held = context.local.certificates.get_summary(interval);
             let raw_heights = self.get_deliverable_heights(context, interval);
             let weight = IntervalSummary { raw_heights, ..held }.compute_weight(interval);
-            for source in self.coded.iter_subset_holders(interval, raw_heights | held.coded_heights) {
-                self.sync.remove_coded_subset(source, interval, weight);
+            for (source, listed_weight) in
+                self.coded.iter_subset_holders(interval, raw_heights | held.coded_heights)
+            {
+                self.sync.remove_coded_subset(source, interval, listed_weight, weight);
             }
         }
     }

@@ -62,8 +62,8 @@ struct Source {
     indexed_heights: RangeSet<u64>,
     /// The heights for which it has sent no certificate on request, by claimed interval.
     denied_heights: BTreeMap<u64, HeightMask>,
-    /// An empty response has denied the heights of the tip's interval below this one at least once.
-    denied_end_height: u64,
+    /// The heights for which it was asked for one more index after empty responses.
+    reindexed_heights: RangeSet<u64>,
     requests: SourceRequests,
     was_syncing: bool,
     /// The next height and the weight in its announcement, when `indexed_heights` was last known to be current.
@@ -99,6 +99,7 @@ impl Source {
     fn expire_index(&mut self, peer: &Peer) {
         if self.has_gained_certificates(peer) || self.has_lowered_weight(peer) {
             self.indexed_heights.clear();
+            self.reindexed_heights.clear();
         }
         self.announced_state = (peer.get_next_height(), peer.announcement.certificate_weight);
     }
@@ -112,16 +113,18 @@ impl Source {
     }
 
     /// Removes the claim of `interval` after empty responses. The peer may have detected a loss only while it read them,
-    /// which the weights of the tip's interval are too inexact to show. So new heights there need one more index.
+    /// which its old weight does not show beside newer headers or other certificates. So new heights need one more index.
     fn remove_denied_claim(&mut self, interval: u64, next_height: u64) {
         self.claims.remove(&interval);
         self.denied_heights.remove(&interval);
-        if interval == get_interval(next_height) {
-            let heights = get_interval_heights(interval);
-            let first_height = std::mem::replace(&mut self.denied_end_height, next_height);
-            if first_height < next_height {
-                self.indexed_heights.remove(first_height.max(heights.start)..heights.end);
+        let Range { start, end } = get_interval_heights(interval);
+        let denied_heights = start..end.min(next_height);
+        if let Some(new_heights) = self.reindexed_heights.gaps(&denied_heights).next() {
+            if self.reindexed_heights.len() >= MAX_CLAIM_COUNT {
+                self.reindexed_heights.clear();
             }
+            self.indexed_heights.remove(new_heights.start..end);
+            self.reindexed_heights.insert(denied_heights);
         }
     }
 
@@ -284,11 +287,20 @@ impl CertificateSync {
         }
     }
 
-    /// Takes a response with shards in which `connection` lists no further height of `interval`. That ends a coded claim
-    /// below `held_weight`, which may be of other heights until then.
-    pub(super) fn remove_coded_subset(&mut self, connection: ConnectionId, interval: u64, held_weight: u32) {
+    /// Takes a response with shards in which `connection` lists heights of `listed_weight`, none of them new. That ends a
+    /// coded claim of `interval` below `held_weight`, unless the claim includes further heights, such as lost ones.
+    pub(super) fn remove_coded_subset(
+        &mut self,
+        connection: ConnectionId,
+        interval: u64,
+        listed_weight: u32,
+        held_weight: u32,
+    ) {
+        let is_subset = |claim: &IntervalClaim| {
+            claim.has_pruned && claim.weight <= listed_weight && claim.weight < held_weight
+        };
         if let Some(Source { claims, denied_heights, .. }) = self.sources.get_mut(&connection)
-            && claims.get(&interval).is_some_and(|claim| claim.has_pruned && claim.weight < held_weight)
+            && claims.get(&interval).is_some_and(is_subset)
         {
             claims.remove(&interval);
             denied_heights.remove(&interval);

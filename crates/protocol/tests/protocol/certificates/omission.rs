@@ -363,6 +363,35 @@ fn holder_that_detects_its_loss_during_a_request_denies_nothing() {
 }
 
 #[test]
+fn holder_with_fewer_certificates_that_detects_its_loss_in_an_earlier_interval_denies_nothing() {
+    let mut harness = start_node(create_config(), &[list_raw_holders(1, &[READ_HEIGHT], Empty)]);
+    harness.open_read(StreamId(1), READ_HEIGHT);
+    assert!((0..1000).any(|_| !harness.run_for(STEP).requested_heights.is_empty()));
+    harness.index_claims = create_loss_index(&[READ_HEIGHT]);
+    harness.run_for(60 * SECOND);
+    assert!(!harness.has_delivered && harness.is_unavailable);
+}
+
+#[test]
+fn holder_that_has_pruned_a_part_of_an_interval_does_not_deny_its_lost_certificate() {
+    let bundle = create_bundle(5, 0);
+    let create_summary =
+        |raw_heights| IntervalSummary { raw_heights, coded_heights: bundle.get_heights(), excess_bytes: 0 };
+    let weight = create_summary(HeightMask::from_iter([READ_HEIGHT])).compute_weight(0);
+    let mut harness =
+        Harness::new(create_summary((100..110).collect()), true, &[list_distinct_holders(&bundle, 1)]);
+    harness.index_claims = Some(vec![IntervalClaim { weight, has_raw: true, has_pruned: true }]);
+    harness.open_read(StreamId(1), READ_HEIGHT).run_for(60 * SECOND);
+    assert!(!harness.has_delivered && harness.is_unavailable);
+
+    // A POST without the certificate ends the loss, and lowers the announced weight.
+    harness.index_claims = None;
+    let announcement = Announcement { certificate_weight: 1, clock_unix_ms: 1, ..Default::default() };
+    harness.events.push_back(receive_announcement(1, announcement));
+    assert!(harness.run_for(SECOND).has_delivered);
+}
+
+#[test]
 fn claim_of_a_damaged_holder_ends_once_the_node_has_its_heights_or_the_loss_ends() {
     let start_damaged_read = |heights: &[u64]| {
         let mut harness = start_node_behind_holder();
