@@ -35,7 +35,7 @@ NODE_ARGUMENTS = ("--min-saved-slices", 120)
 
 
 @use_tmpfs()
-def check_shards_renew_no_wait() -> Verdict:
+def check_shards_renew_no_wait(download_limit: str = "1Mbit/s", timeout_s: int = 100) -> Verdict:
     chain = ValidatorChain(
         validator_count=20, signature_count=20, block_interval_ms=600_000, body_bytes=4096, epoch_bytes=5 << 20
     ).generate_history(BLOCK_COUNT)
@@ -58,12 +58,12 @@ def check_shards_renew_no_wait() -> Verdict:
         holders.pop().delete_data()
     start_nodes(returning_nodes, seed_addresses, *NODE_ARGUMENTS, "--download-limit", "100kbit/s")
     time.sleep(10)
-    start_nodes([reader], seed_addresses, "--min-saved-slices", 400, "--download-limit", "1Mbit/s")
+    start_nodes([reader], seed_addresses, "--min-saved-slices", 400, "--download-limit", download_limit)
     peer_count = (SURVIVOR_COUNT + RETURNING_COUNT) * 0.95
     wait_until(lambda: reader.get_status().get("connected_peer_count", 0) >= peer_count, 20)
     field_names = ("connected_peer_count", "raw_certificate_count", "coded_certificate_count")
     log_progress("before the stream:", reader.format_status(*field_names))
-    response = reader.send_request("GET", f"/v1/blocks?from=0&until={BLOCK_COUNT - 1}", timeout_s=100)
+    response = reader.send_request("GET", f"/v1/blocks?from=0&until={BLOCK_COUNT - 1}", timeout_s=timeout_s)
     log_progress("after the stream:", reader.format_status(*field_names))
     missing_count = count_missing_certificates(chain, response.body)
     wait_until(lambda: reader.has_status(coded_certificate_count=CODED_CERTIFICATE_COUNT), 30)

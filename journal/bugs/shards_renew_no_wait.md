@@ -6,15 +6,16 @@
 - **Fix:** while the responses of a slow survey keep arriving, the wait is charged to a separate budget of 25 s, which does not
   count toward the 35 s of a read. A decoded bundle [restores all budgets](verified_before_shards.md).
 - **Rejected:** waiting for as long as shards arrive, which liars can forge without end.
-- **Cost:** liars in many subnets can delay a block without a certificate by 25 s more in ten minutes. A link that needs over
-  35 s for a minority's 64 shards still omits their certificates, like [a silent holder](omission_lasting_pause.md).
-- **Why that stays:** a shard cannot be verified before 64 of its root have arrived. Up to 63 liars, a third of 189 subnets, can
-  send forged ones at any pace and then stop, and the node sees the same as from honest holders over a slow link. It must deliver a block
-  that has no certificate after some time beside those liars, so it omits the certificate on a link that needs longer. Answering 503
-  instead would give the liars a veto over every such block. `slowly_arriving_shards_of_a_minority_are_awaited` is an expected failure.
-- **Also rejected:** a bound on the number of shards instead of the time. At the present 2 s between responses, 63 liars would hold a block
-  for over two minutes, and a slower link would still omit. Verifying the certificates inside a single shard: only 64 of the 1,024 shards are
+- **Second fix:** at 250 kbit/s, the stream still ended after 41 s without all 1,275. Each counted subnet that sends a shard of heights which the
+  node lacks now earns 5 s for that budget, up to 64 of them, and 10 s may pass between two. The same stream then took 141 s and had all
+  certificates. An unsealed interval has no honest shards, and keeps the 25 s.
+- **Cost:** a shard cannot be verified before 64 of its root have arrived, so forged ones earn that time too. Liars can delay a sealed block
+  without a certificate by 5 s for each of their subnets, and 320 s at most, which exceeds the default timeout of `get`. That time does not
+  count toward the ten minutes after which the budgets are renewed.
+- **Left:** holders whose shards take over 5 s each, as 40 KB do below 64 kbit/s, count as [silent](omission_lasting_pause.md). So do all
+  of a minority once false claims have spent its 10 s.
+- **Also rejected:** verifying the certificates inside a single shard. Only 64 of the 1,024 shards are
   plain parts of the bundle, so none of the first 16 to arrive is one in a third of the cases. A shard also has no marker at which a
   certificate starts, so one forged shard would cost many signature checks.
-- **Tests:** `minority_of_shard_holders_is_awaited_for_a_bounded_time_while_its_shards_arrive`,
-  `checks/regressions/shards_renew_no_wait.py`.
+- **Tests:** `slowly_arriving_shards_of_a_minority_are_awaited`, `undecodable_shards_delay_a_block_by_a_bounded_time_for_each_subnet`,
+  `shards_of_an_unsealed_interval_add_no_waiting_time`, and `shards_renew_no_wait.py` and `slow_shards_omitted.py` in `checks/regressions/`.

@@ -12,7 +12,9 @@ use rangemap::RangeSet;
 
 use super::adoption::MinorityOffers;
 use super::offers::SubnetOffers;
-use super::survey::{ShardGroup, Survey, are_holders_sufficient, count_holders, poll_witnesses};
+use super::survey::{
+    SURVEY_TIMEOUT, ShardGroup, Survey, are_holders_sufficient, count_holders, poll_witnesses,
+};
 use super::sync::claims_more;
 use super::{check_dialability, create_need, draw_peers, run_job};
 use crate::fetch::Requester;
@@ -28,8 +30,6 @@ const MAX_EXCESS_BYTES: u64 = 256 << 10;
 const MAX_IDLE_CACHED_COUNT: usize = 8;
 /// The bytes of those intervals, unless the newest alone has more.
 const MAX_IDLE_CACHED_BYTES: usize = 2 << 20;
-/// A survey fails once no further address group has responded for this long.
-const SURVEY_TIMEOUT: Duration = Duration::from_secs(10);
 /// The peers whose raw certificates are merged after a survey has failed.
 const MERGED_PEER_COUNT: usize = 3;
 
@@ -107,9 +107,9 @@ impl CodedCertificates {
             || !self.offered_intervals.is_empty() && !self.minority_offers.has_attempt()
     }
 
-    /// Whether shards that a stream needs are arriving.
-    pub(super) fn is_receiving_shards(&self, now: Duration) -> bool {
-        self.surveys.get(&Goal::Read).is_some_and(|survey| survey.is_receiving(now))
+    /// The waiting time that the arrival of shards for a stream allows.
+    pub(super) fn get_shard_wait_budget(&self, now: Duration) -> Duration {
+        self.surveys.get(&Goal::Read).map_or(Duration::ZERO, |survey| survey.get_wait_budget(now))
     }
 
     /// The peers that list only `known_heights` of `interval` in the survey for a stream, and the weight of each list.

@@ -296,7 +296,7 @@ impl Certificates {
         self.request_handovers(context);
         self.remove_coded_subsets(context);
         let Self { coded, omissions, sync, needed_heights, wait_start_times, .. } = self;
-        let shard_time = omissions.poll(context, sync, coded.is_receiving_shards(context.get_time()));
+        let shard_time = omissions.poll(context, sync, coded.get_shard_wait_budget(context.get_time()));
         // Neither this time nor a suspension counts toward `DELIVERY_TIMEOUT`, which only exceeds the other budgets.
         wait_start_times.values_mut().for_each(|started_at| *started_at += shard_time);
         wait_start_times.retain(|&(consumer, height), _| {

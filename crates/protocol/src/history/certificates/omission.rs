@@ -39,7 +39,7 @@ enum Budget {
     /// Outvoted peers with fewer certificates, which may be other ones. They are common, so they must not spend `Minority`.
     LowerWeights,
     FurtherWitnesses,
-    /// It replaces the others while shards arrive, since none is verified before there are 64.
+    /// It replaces the others while shards arrive, since none is verified before there are 64. The survey sets its limit.
     Shards,
 }
 
@@ -198,12 +198,12 @@ impl Omissions {
         [Budget::Subnet(subnet), Budget::Minority].iter().all(|budget| budget.has_time(&self.spent_times))
     }
 
-    /// Returns the time that it charged to the arrival of shards.
+    /// Returns the time that it charged to the arrival of shards, whose total may reach `shard_budget`.
     pub(super) fn poll(
         &mut self,
         context: &Context,
         sync: &CertificateSync,
-        is_receiving_shards: bool,
+        shard_budget: Duration,
     ) -> Duration {
         let now = context.get_time();
         self.first_connected_at = context.peers.iter().next().map(|_| self.first_connected_at.unwrap_or(now));
@@ -220,9 +220,13 @@ impl Omissions {
         }
         // A certificate that cannot be stored is no fault of its sender.
         let elapsed = if context.get_local_error(now).is_none() { elapsed } else { Duration::ZERO };
-        let awaits_shards = is_receiving_shards && Budget::Shards.has_time(&self.spent_times);
+        let spent_shard_time = self.spent_times.get(&Budget::Shards).copied().unwrap_or_default();
         let mut charged_budgets = BTreeSet::new();
         for key in keys {
+            // No honest node prunes an unsealed interval, so forged shards must not hold a follower for longer.
+            let is_sealed = get_interval_heights(key.0).end <= context.local.get_unsealed_heights().start;
+            let awaits_shards =
+                spent_shard_time < shard_budget && (is_sealed || Budget::Shards.has_time(&self.spent_times));
             let budgets = self.review_query(context, sync, key).into_iter();
             let budgets = BTreeSet::from_iter(
                 budgets.map(|budget| if awaits_shards { Budget::Shards } else { budget }),
@@ -234,7 +238,10 @@ impl Omissions {
         for &budget in &charged_budgets {
             *self.spent_times.entry(budget).or_default() += elapsed;
         }
-        if charged_budgets.contains(&Budget::Shards) { elapsed } else { Duration::ZERO }
+        let shard_time = if charged_budgets.contains(&Budget::Shards) { elapsed } else { Duration::ZERO };
+        // A long wait must not shorten the time until liars can cause the next one.
+        self.renewed_at += shard_time;
+        shard_time
     }
 
     /// Decides the query of `key` if it can, and returns the budgets that pay for the wait.

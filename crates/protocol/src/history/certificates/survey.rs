@@ -9,6 +9,7 @@ use cistern_code::certificates::{
     BundleRoot, CertificateShard, DATA_SHARD_COUNT, HeightMask, get_interval_heights,
 };
 
+use super::omission::WAIT_BUDGET;
 use super::{create_need, draw_peers, is_witness};
 use crate::address::Subnet;
 use crate::fetch::{Lateness, Peer, Requester};
@@ -26,6 +27,11 @@ const BASE_SURVEY_BYTES: u64 = 18 << 20;
 const SHARD_OVERHEAD_BYTES: usize = 512;
 /// The longest time between two responses of a survey that counts as receiving.
 const MAX_RESPONSE_INTERVAL: Duration = Duration::from_secs(2);
+/// A survey fails once no further address group has responded for this long.
+pub(super) const SURVEY_TIMEOUT: Duration = Duration::from_secs(10);
+/// The waiting time that each shard of unknown heights earns: that of a response of 40 KB at 64 kbit/s. With 64 forged
+/// ones, the total must stay below the ten minutes without progress after which a rebuild gives up.
+const SHARD_WAIT_BUDGET: Duration = Duration::from_secs(5);
 
 /// The shards with one root.
 #[derive(Default)]
@@ -132,6 +138,9 @@ pub(super) struct Survey {
     started_at: Duration,
     /// When the survey started, or `quota` last admitted a peer.
     pub(super) progress_at: Duration,
+    /// The admitted peers that have sent a shard of heights which the node lacks, and when the last one did.
+    supplier_count: usize,
+    supplied_at: Duration,
 }
 
 impl Survey {
@@ -149,6 +158,8 @@ impl Survey {
             has_new_responses,
             started_at: progress_at,
             progress_at,
+            supplier_count: 0,
+            supplied_at: progress_at,
         }
     }
 
@@ -173,6 +184,16 @@ impl Survey {
             self.limit_memory(context);
             self.has_new_responses = true;
             self.progress_at = if is_admitted { context.get_time() } else { self.progress_at };
+            let has_unknown_heights = self.intervals.clone().zip(reports).any(|(interval, report)| {
+                let held = context.local.certificates.get_summary(interval);
+                report
+                    .shards
+                    .values()
+                    .any(|shard| !(shard.heights - held.raw_heights - held.coded_heights).is_empty())
+            });
+            if is_admitted && has_unknown_heights {
+                (self.supplier_count, self.supplied_at) = (self.supplier_count + 1, context.get_time());
+            }
         }
     }
 
@@ -242,11 +263,18 @@ impl Survey {
         self.awaited_peers.is_empty()
     }
 
-    /// Whether responses are due, and keep arriving from further address groups although the prompt ones are past.
-    pub(super) fn is_receiving(&self, now: Duration) -> bool {
-        !self.drawn_peers.is_empty()
-            && self.progress_at >= self.started_at + MAX_RESPONSE_INTERVAL
-            && now < self.progress_at + MAX_RESPONSE_INTERVAL
+    /// The total time for which deliveries may have waited for shards. It is zero unless responses are due, and keep
+    /// arriving from further address groups although the prompt ones are past.
+    pub(super) fn get_wait_budget(&self, now: Duration) -> Duration {
+        let is_receiving = |received_at: Duration, timeout: Duration| {
+            !self.drawn_peers.is_empty()
+                && received_at >= self.started_at + MAX_RESPONSE_INTERVAL
+                && now < received_at + timeout
+        };
+        let response_budget = is_receiving(self.progress_at, MAX_RESPONSE_INTERVAL).then_some(WAIT_BUDGET);
+        let shard_budget = is_receiving(self.supplied_at, SURVEY_TIMEOUT)
+            .then_some(SHARD_WAIT_BUDGET * self.supplier_count.min(DATA_SHARD_COUNT) as u32);
+        response_budget.max(shard_budget).unwrap_or_default()
     }
 
     /// Asks the drawn peers. After a complete round, it draws up to `peer_count` further ones.

@@ -573,29 +573,65 @@ fn sole_holder_of_certificates_delays_a_stream_for_a_bounded_time() {
     }
 }
 
-/// Runs a read for 36 s, while 64 of 214 peers each send a shard `interval_ms` after the last.
-fn read_staggered_shards(interval_ms: u64) -> Harness {
-    let mut holders = list_distinct_holders(&create_bundle(20, 0), 64);
+/// Holders of the heights up to `last_height`, each of which sends its shard `interval_ms` after the previous one.
+fn list_staggered_holders(count: u8, last_height: u64, interval_ms: u64) -> Vec<ScriptedPeer> {
+    let mut holders = list_distinct_holders(&create_bundle(last_height, 0), count);
     for (holder, index) in holders.iter_mut().zip(1..) {
         holder.shard_latency = Duration::from_millis(index * interval_ms);
     }
-    let mut harness = start_read(&[holders, list_deniers(150)]);
-    harness.run_for(36 * SECOND);
-    harness
+    holders
+}
+
+/// Returns the seconds for which a new read of `height` waits, and closes it.
+fn measure_wait_s(harness: &mut Harness, stream: StreamId, height: u64) -> u32 {
+    harness.open_read(stream, height).deliveries.clear();
+    let wait_s = (1..1000).find(|_| !harness.run_for(SECOND).deliveries.is_empty());
+    harness.events.push_back(Event::StreamClosed(stream));
+    assert!(!harness.run_for(SECOND).is_unavailable);
+    wait_s.expect("the block is delivered")
 }
 
 #[test]
-fn minority_of_shard_holders_is_awaited_for_a_bounded_time_while_its_shards_arrive() {
-    assert!(read_staggered_shards(300).has_delivered_certificate);
-    let harness = read_staggered_shards(900);
-    assert!(harness.has_delivered && !harness.is_unavailable);
-}
-
-#[test]
-#[should_panic(expected = "known issue: shards_renew_no_wait")]
 fn slowly_arriving_shards_of_a_minority_are_awaited() {
-    let harness = read_staggered_shards(900);
-    assert_eq!(harness.has_delivered, harness.has_delivered_certificate, "known issue: shards_renew_no_wait");
+    for interval_ms in [300, 900, 4000] {
+        for denier_count in [70, 150] {
+            let peers = [list_staggered_holders(64, 20, interval_ms), list_deniers(denier_count)];
+            let mut harness = start_node(create_config(), &peers);
+            let wait_s = measure_wait_s(&mut harness, StreamId::OUTPUT, READ_HEIGHT);
+            assert!(
+                harness.has_delivered_certificate,
+                "{interval_ms} ms, {denier_count} deniers, {wait_s} s"
+            );
+            assert!(interval_ms > 300 || wait_s <= 36, "{wait_s} s");
+        }
+    }
+}
+
+#[test]
+fn undecodable_shards_delay_a_block_by_a_bounded_time_for_each_subnet() {
+    let mut keys = list_staggered_holders(63, 20, 3000);
+    keys.iter_mut().for_each(|peer| peer.shared_subnet = Some(0));
+    for (name, liars, max_wait_s) in [
+        ("one subnet", keys, 16),
+        ("known heights", list_staggered_holders(63, 1, 900), 36),
+        ("10 subnets", list_staggered_holders(10, 20, 5500), 61),
+        ("63 fast subnets", list_staggered_holders(63, 20, 900), 80),
+        ("63 slow subnets", list_staggered_holders(63, 20, 5000), 331),
+    ] {
+        let mut harness = start_node(create_config(), &[liars, list_deniers(150)]);
+        let wait_s = measure_wait_s(&mut harness, StreamId(1), READ_HEIGHT);
+        assert!(wait_s <= max_wait_s, "{name}: {wait_s} s");
+        harness.run_for(500 * SECOND);
+        assert_eq!(measure_wait_s(&mut harness, StreamId(2), READ_HEIGHT), 1, "{name}");
+    }
+}
+
+#[test]
+fn shards_of_an_unsealed_interval_add_no_waiting_time() {
+    let summary = IntervalSummary { raw_heights: HeightMask::from_iter(HELD_HEIGHTS), ..Default::default() };
+    let peers = [list_staggered_holders(63, 20, 900), list_deniers(150)];
+    let mut harness = Harness::with_epoch_count(100, create_config(), summary, true, &peers);
+    assert!(measure_wait_s(&mut harness, StreamId::OUTPUT, READ_HEIGHT) <= 36);
 }
 
 #[test]
