@@ -21,7 +21,12 @@ posting batches would keep every node `Syncing`, and the network would have no w
 **Cost.** With three or more peers, the blocks of a new batch that really have no certificate wait 25 s. That includes a backlog that
 is posted in small requests. Certified blocks, small batches at the rate of the chain, and joins wait no longer than before.
 
-**Left.** A node that connects while the certificates spread cannot tell that the batch is new, and a liar can strip them from
+**Second fix.** Where nine in ten of the last 256 blocks have a certificate, a missing one is suspect. There the denials of every small
+batch are suspended too, for 5 block intervals and 25 s at most. Four followers lacked 14 certificates of 15 such blocks before, and none now
+(`small_batch_without_certificates_waits_only_on_a_chain_that_certifies_nearly_every_block`, `checks/regressions/stripped_small_batch.py`).
+On such a chain, a new block that really has no certificate is delivered that much later.
+
+**Left.** A node that connects while the certificates spread cannot tell that the batch is new. On a sparser chain, a liar can strip them from
 the first 20 headers, and from two more in each block interval. In both cases the node's peers are honest, have the blocks and deny the certificates, exactly as if the ledger had
 posted none. Only time tells the two apart, and no bound holds for the time that a certificate takes to spread:
 these are cases of [a certificate whose holders the node does not hear](omission_lasting_pause.md).

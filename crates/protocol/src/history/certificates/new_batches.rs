@@ -7,7 +7,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use cistern_code::certificates::{HeightMask, get_interval_heights};
+use cistern_code::certificates::{HeightMask, get_interval, get_interval_heights};
+use cistern_ledger::CHECKPOINT_INTERVAL;
 
 use super::omission::WAIT_BUDGET;
 use super::{MAX_FOLLOWING_LAG, is_live, list_voters};
@@ -22,6 +23,9 @@ const JOIN_TIME: Duration = Duration::from_secs(3);
 const VOTE_INTERVAL: Duration = Duration::from_secs(1);
 /// The timeout of a batch that repeats at the live tip. It is a third of the 15 intervals that readiness allows.
 const REPEATED_BATCH_INTERVAL_COUNT: u64 = 5;
+/// A missing certificate is suspect if at most one in this many recent blocks lacks one. That allows for handovers, and
+/// for an earlier small batch whose certificates are still spreading.
+const MIN_BLOCKS_PER_UNCERTIFIED_BLOCK: u64 = 10;
 
 #[derive(Debug)]
 struct Batch {
@@ -35,6 +39,8 @@ struct Batch {
 pub(super) struct NewBatches {
     /// The suspended batches, oldest first.
     batches: Vec<Batch>,
+    /// The suspended small batches, which lack certificates on a chain that certifies nearly every block.
+    stripped_batches: Vec<Batch>,
     /// The end of the last batch that arrived with a live tip.
     live_end_height: Option<u64>,
     /// When an honest peer last had no batch for this node.
@@ -50,6 +56,8 @@ impl NewBatches {
     pub(super) fn update(&mut self, context: &Context) {
         let now = context.get_time();
         self.batches.retain(|batch| now < batch.deadline);
+        self.stripped_batches
+            .retain(|batch| now < batch.deadline && count_uncertified(context, batch.heights.clone()) > 0);
         if self.level_at.is_some_and(|time| now < time + VOTE_INTERVAL) {
             return;
         }
@@ -101,7 +109,7 @@ impl NewBatches {
     /// node had no time to become ready since the batch that ended there.
     fn shorten_repeated_batches(&mut self, context: &Context, previous_end: u64) {
         let interval_ms = context.config.block_interval_ms;
-        let timeout = Duration::from_millis(interval_ms.saturating_mul(REPEATED_BATCH_INTERVAL_COUNT));
+        let timeout = compute_live_timeout(context);
         let max_gap = WAIT_BUDGET.as_millis() as u64 / interval_ms + 2 * MAX_FOLLOWING_LAG;
         let mut batches = self.batches.iter_mut().filter(|batch| batch.heights.end > previous_end).peekable();
         if timeout < WAIT_BUDGET
@@ -129,6 +137,12 @@ impl NewBatches {
         if header_count > MAX_FOLLOWING_LAG {
             let last_end = self.batches.last().map_or(0, |last| last.heights.end.min(heights.start));
             self.add_headers(context, heights.start.saturating_sub(earlier_count).max(last_end)..heights.end);
+        } else if context.peers.iter().count() >= MIN_PEER_COUNT
+            && is_densely_certified(context, heights.start)
+        {
+            // The certificates that came with the headers may be reported after them, so `update` counts those.
+            let timeout = compute_live_timeout(context);
+            self.stripped_batches.push(Batch { heights, timeout, deadline: now + timeout });
         }
     }
 
@@ -136,7 +150,8 @@ impl NewBatches {
     pub(super) fn add_certificates(&mut self, now: Duration, interval: u64, added_heights: HeightMask) {
         let first_height = get_interval_heights(interval)
             .find(|&height| added_heights.contains(height) && self.overlaps_heights(height..height + 1));
-        for Batch { heights, timeout, deadline } in &mut self.batches {
+        for Batch { heights, timeout, deadline } in self.batches.iter_mut().chain(&mut self.stripped_batches)
+        {
             if first_height.is_some_and(|height| height < heights.end) {
                 *deadline = now + *timeout;
             }
@@ -149,8 +164,31 @@ impl NewBatches {
 
     /// Returns the first of `heights` that is in a batch.
     pub(super) fn find_first_height(&self, heights: Range<u64>) -> Option<u64> {
-        let batches = self.batches.iter().map(|batch| &batch.heights);
+        let batches = self.batches.iter().chain(&self.stripped_batches).map(|batch| &batch.heights);
         let batches = batches.filter(|batch| batch.start < heights.end && heights.start < batch.end);
         batches.map(|batch| batch.start.max(heights.start)).min()
     }
+}
+
+/// The longest suspension that lets a follower stay ready.
+fn compute_live_timeout(context: &Context) -> Duration {
+    let timeout_ms = context.config.block_interval_ms.saturating_mul(REPEATED_BATCH_INTERVAL_COUNT);
+    Duration::from_millis(timeout_ms).min(WAIT_BUDGET)
+}
+
+/// Whether nearly all recent blocks below `end_height` have a certificate.
+fn is_densely_certified(context: &Context, end_height: u64) -> bool {
+    let block_count = end_height.min(CHECKPOINT_INTERVAL);
+    let uncertified_count = count_uncertified(context, end_height - block_count..end_height);
+    block_count >= MIN_BLOCKS_PER_UNCERTIFIED_BLOCK * uncertified_count.max(1)
+}
+
+fn count_uncertified(context: &Context, heights: Range<u64>) -> u64 {
+    let is_uncertified = |&height: &u64| {
+        let held = context.local.certificates.get_summary(get_interval(height));
+        !height.is_multiple_of(CHECKPOINT_INTERVAL)
+            && !held.raw_heights.contains(height)
+            && !held.coded_heights.contains(height)
+    };
+    heights.filter(is_uncertified).count() as u64
 }

@@ -143,6 +143,31 @@ fn small_batches_at_the_rate_of_the_chain_and_those_of_a_join_cost_no_wait() {
 }
 
 #[test]
+fn small_batch_without_certificates_waits_only_on_a_chain_that_certifies_nearly_every_block() {
+    // Each case is the distance between uncertified blocks, whether the certificate arrives, and the wait in seconds.
+    for (distance, has_certificate, expected_wait_s) in
+        [(1000, true, 3), (20, true, 3), (1000, false, 5), (4, false, 0)]
+    {
+        let mut harness = start_follower(100 * SECOND);
+        let list_heights =
+            |heights: std::ops::Range<u64>| Vec::from_iter(heights.filter(|height| height % distance != 0));
+        let summaries = (0..).zip([1..256, 257..300].map(|heights| create_summary(&list_heights(heights))));
+        harness.events.push_back(create_outcome(CertificateOutcome::Changed(summaries.collect())));
+        fetch_blocks(&mut harness, 310);
+        harness.open_read(StreamId(1), 305);
+        let wait_s = (0..60).find(|&time_s| {
+            if has_certificate && time_s == 3 {
+                let summaries = vec![(1, create_summary(&list_heights(257..310)))];
+                harness.events.push_back(create_outcome(CertificateOutcome::Changed(summaries)));
+            }
+            harness.run_for(SECOND).has_delivered
+        });
+        let expected = [(StreamId(1), Vec::from_iter(has_certificate.then_some(305)))];
+        assert_eq!((wait_s, &harness.deliveries[..]), (Some(expected_wait_s), &expected[..]), "{distance}");
+    }
+}
+
+#[test]
 fn only_the_first_of_consecutive_live_batches_waits_longer_than_readiness_allows() {
     // Each batch is its length, the blocks that the ledger has not posted yet, and the expected wait in seconds.
     for batches in [
