@@ -533,6 +533,17 @@ fn holders_that_left_before_a_query_are_silent_witnesses_of_a_restarted_follower
 }
 
 #[test]
+#[should_panic(expected = "known issue: restarted_follower_forgets_holders")]
+fn output_of_a_follower_outlives_a_majority_of_claimants_that_never_return() {
+    let config = Config { is_full_rebuild: true, is_follower: true, ..create_config() };
+    let mut harness = start_node(config, &[list_claimants(4, Busy), list_deniers(3)]);
+    harness.run_for(SECOND);
+    harness.events.extend((1..=4).map(|index| Event::Disconnected(ConnectionId(index))));
+    let has_delivered = harness.open_stream().run_for(1500 * SECOND).has_delivered;
+    assert!(has_delivered, "known issue: restarted_follower_forgets_holders");
+}
+
+#[test]
 fn only_a_new_bundle_renews_the_wait_for_a_minority_of_shard_holders() {
     for is_new in [true, false] {
         let peers = [list_distinct_holders(&create_bundle(20, 0), 64), list_deniers(150)];
