@@ -124,7 +124,21 @@ impl Store {
     }
 
     /// Verifies the certificates of `bundle`, and keeps one of its shards unless all of its heights are held.
+    ///
+    /// No honest bundle has a checkpoint or a handover, and no peer could ever meet a claim of such a height. So the
+    /// other certificates of such a bundle are stored raw instead.
     pub fn adopt_bundle(&self, interval: u64, bundle: &CertificateBundle) -> Result<()> {
+        let Range { start, end } = get_interval_heights(interval);
+        let is_required =
+            |header: &Header| header.height == start || self.genesis.ledger.get_handover(header).is_some();
+        let headers = self.read_headers(start..end.min(self.get_next_height()))?;
+        if headers
+            .iter()
+            .any(|header| is_required(header) && bundle.certificates.contains_key(&header.height))
+        {
+            let verified = self.verify_certificates(&Vec::from_iter(bundle.certificates.clone()))?;
+            return self.write_certificates(&verified).map(drop);
+        }
         self.verify_bundle(bundle)?;
         self.headers.update_interval(interval, |record| record.adopt_bundle(bundle)).map(drop)
     }

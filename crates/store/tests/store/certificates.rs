@@ -146,6 +146,31 @@ fn shards_of_any_number_of_bundles_stay_until_a_merged_one_is_saved() {
 }
 
 #[test]
+fn bundle_with_a_checkpoint_or_a_handover_is_adopted_raw() {
+    let (fixture, store) = Fixture::new(50);
+    let ledger = &fixture.builder.get_genesis().ledger;
+    let mut headers = fixture.records.iter().map(|record| &record.header).skip(1);
+    let handover_height = headers.find(|header| ledger.get_handover(header).is_some()).unwrap().height;
+    for height in [0, handover_height] {
+        let entries = fixture.certify_heights([height, height + 5].into_iter());
+        store.adopt_bundle(0, &CertificateBundle::encode(entries.into_iter().collect())).unwrap();
+        let summary = store.get_interval_summary(0);
+        assert!(summary.raw_heights.contains(height + 5), "height {height}");
+        assert!(!(summary.raw_heights | summary.coded_heights).contains(height), "height {height}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: checkpoint_shard_blocks_newcomers")]
+fn stored_shard_of_a_checkpoint_is_not_claimed() {
+    let (fixture, store) = Fixture::new(50);
+    let bundle = CertificateBundle::encode(fixture.certify_heights(0..1).into_iter().collect());
+    store.prune_certificates(0, &bundle).unwrap();
+    let is_claimed = store.get_interval_summary(0).coded_heights.contains(0);
+    assert!(!is_claimed, "known issue: checkpoint_shard_blocks_newcomers");
+}
+
+#[test]
 fn certificate_that_is_added_again_after_a_failed_write_is_durable() {
     let chain = Chain::with_parameters(&build_parameters(5000, 4), 20, 100, 19);
     let certified_chain = Chain::with_parameters(&build_parameters(5000, 4), 20, 100, 1);

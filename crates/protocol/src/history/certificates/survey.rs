@@ -302,7 +302,8 @@ impl Survey {
     }
 
     /// Whether more of the asked witnesses hold `group` only as a shard than can be liars. An honest node does so only
-    /// for a bundle that the network has saved.
+    /// for a bundle that the network has saved. A lying seed selects the first witnesses of a node, so they must also be
+    /// enough to restore the bundle.
     pub(super) fn is_pruned_by_honest_peer(
         &self,
         context: &Context,
@@ -318,7 +319,10 @@ impl Survey {
             (is_witness(context, peer, interval) && is_dialable(context, peer))
                 .then(|| (peer.info.address.ip(), pruners.contains(&source)))
         });
-        Votes::count_answers(context.config.max_holders_per_subnet, answers).exceeds_liar_fraction()
+        let mut quota = Quota::new(context.config.max_holders_per_subnet);
+        let counted_pruners = answers.clone().filter(|&(ip, has_pruned)| has_pruned && quota.admit_peer(ip));
+        counted_pruners.count() >= DATA_SHARD_COUNT
+            && Votes::count_answers(context.config.max_holders_per_subnet, answers).exceeds_liar_fraction()
     }
 
     pub(super) fn has_several_roots(&self, interval: u64) -> bool {

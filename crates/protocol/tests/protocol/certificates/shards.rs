@@ -379,6 +379,30 @@ fn bundle_that_only_liars_have_pruned_is_stored_raw() {
 }
 
 #[test]
+fn bundle_is_stored_raw_unless_64_dialable_subnets_have_pruned_it() {
+    let bundle = create_bundle(20, 0);
+    for (dialable_count, expects_raw) in [(1, true), (20, true), (63, true), (64, false)] {
+        let mut holders = list_distinct_holders(&bundle, 64);
+        holders[dialable_count..].iter_mut().for_each(|holder| holder.is_inbound = true);
+        let summary = IntervalSummary { raw_heights: HeightMask::from_iter([30]), ..Default::default() };
+        for (holders, expects_raw) in [(holders.clone(), expects_raw), (share_four_subnets(holders), true)] {
+            let mut harness = Harness::new(summary, true, &[holders]).open_stream();
+            assert!(harness.run_for(RUN_TIME / 4).has_delivered_certificate);
+            assert_eq!(harness.merged_heights == bundle.get_heights(), expects_raw, "{dialable_count}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: lying_seed_replaces_certificates")]
+fn bundle_that_only_the_first_64_witnesses_have_pruned_is_stored_raw() {
+    let summary = IntervalSummary { raw_heights: HeightMask::from_iter([30]), ..Default::default() };
+    let peers = [list_distinct_holders(&create_bundle(20, 0), 64), vec![ScriptedPeer::default(); 2]];
+    let merged_heights = Harness::new(summary, true, &peers).open_stream().run_for(RUN_TIME).merged_heights;
+    assert!(!merged_heights.is_empty(), "known issue: lying_seed_replaces_certificates");
+}
+
+#[test]
 fn small_bundle_is_adopted_although_most_announcements_are_stale() {
     let bundle = create_bundle(2, 0);
     let summary = IntervalSummary { raw_heights: HeightMask::from_iter([30]), ..Default::default() };
