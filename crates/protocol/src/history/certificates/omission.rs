@@ -305,7 +305,9 @@ impl Omissions {
             dissenters.retain(|(budget, _)| has_time(budget));
             let budgets = (dissenters.iter())
                 .map(|(_, answer)| if answer.is_claim() { Budget::Minority } else { Budget::LowerWeights });
-            let budgets = Vec::from_iter(budgets.filter(has_time));
+            let seed_budgets =
+                if query.awaits_seeds { list_unheard_seed_budgets(context) } else { Vec::new() };
+            let budgets = Vec::from_iter(budgets.chain(seed_budgets).filter(has_time));
             query.is_denied = budgets.is_empty();
             query.conclusive_since.get_or_insert(context.get_time());
             return budgets;
@@ -356,4 +358,17 @@ impl Omissions {
         query.is_denied = dissenters.is_empty();
         dissenters.into_iter().filter(|entry| entry.1 != Answer::QueuedClaim).map(|entry| entry.0).collect()
     }
+}
+
+/// The budgets of the seeds that have not announced, if those are most seeds. The witnesses are then no random draw,
+/// since a lying seed may have supplied all their addresses.
+fn list_unheard_seed_budgets(context: &Context) -> Vec<Budget> {
+    let seeds = context.peering.list_unannounced_seeds();
+    let heard_seeds = (context.peers.iter())
+        .filter(|(_, peer)| peer.announcement.clock_unix_ms != 0 && context.peering.is_seed(peer.info.key));
+    // A lying seed is a third at most, so it comes with two honest ones.
+    if seeds.len() < 2 || heard_seeds.take(seeds.len()).count() == seeds.len() {
+        return Vec::new();
+    }
+    seeds.iter().map(|seed| Budget::Subnet(Subnet::from_ip(seed.ip()))).collect()
 }

@@ -257,6 +257,20 @@ fn unreached_minority_seed_delays_the_output_for_one_budget() {
 }
 
 #[test]
+fn conclusive_denial_awaits_a_majority_of_unreached_seeds_for_one_budget() {
+    for (reached_count, expected_wait_s) in [(1, 25..=26), (2, 1..=1)] {
+        let mut harness =
+            start_node(Config { is_full_rebuild: true, ..create_config() }, &[list_deniers(20)]);
+        let get_address = |index: u8| {
+            ([127, if index <= reached_count { 1 } else { 3 }, index, 1], 1000 + u16::from(index)).into()
+        };
+        harness.events.push_back(Event::SeedsResolved(Vec::from_iter((1..=3).map(get_address)).into()));
+        let wait_s = measure_wait_s(&mut harness, StreamId::OUTPUT, READ_HEIGHT);
+        assert!(expected_wait_s.contains(&wait_s), "{reached_count} of 3 seeds: {wait_s} s");
+    }
+}
+
+#[test]
 fn output_that_has_reached_the_tip_does_not_await_its_seeds() {
     let mut harness = start_node(Config { is_full_rebuild: true, ..create_config() }, &[list_deniers(2)]);
     add_unreachable_seeds(&mut harness, 3, DialFailure::Rejected);
