@@ -345,12 +345,14 @@ impl CertificateSync {
         });
         self.cancel_obsolete_requests(context);
         self.request_certificates(context, last_heights, &is_awaited);
-        for height in last_heights {
-            let start = get_interval(*height) / PAGE_INTERVAL_COUNT * PAGE_INTERVAL_COUNT;
+        // A query outlives damaged headers, but an index covers only those that the node holds.
+        let max_height = context.local.get_next_height().saturating_sub(1);
+        for height in last_heights.iter().map(|&height| height.min(max_height)) {
+            let start = get_interval(height) / PAGE_INTERVAL_COUNT * PAGE_INTERVAL_COUNT;
             let need =
                 create_need(Request::CertificateIndex { intervals: start..start + PAGE_INTERVAL_COUNT });
             let is_unindexed = |peer: &Peer, source: Option<&Source>| {
-                source.is_none_or(|source| !source.has_indexed(peer, *height))
+                source.is_none_or(|source| !source.has_indexed(peer, height))
             };
             for connection in self.draw_sources(context, is_unindexed) {
                 context.get_engine().fetch_from(need.clone(), connection);

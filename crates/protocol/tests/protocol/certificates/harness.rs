@@ -122,6 +122,7 @@ pub struct Harness {
     pub announcements: Vec<Announcement>,
     /// The index of every peer, in place of its `report`. No peer supplies a certificate after the first interval.
     pub index_claims: Option<Vec<IntervalClaim>>,
+    pub index_request_count: usize,
     pub requested_intervals: Vec<u64>,
     /// The first interval of each request for shards.
     pub surveyed_intervals: Vec<u64>,
@@ -201,6 +202,7 @@ impl Harness {
             announced_load: Load::Idle,
             announcements: Vec::new(),
             index_claims: None,
+            index_request_count: 0,
             requested_intervals: Vec::new(),
             surveyed_intervals: Vec::new(),
             has_delivered: false,
@@ -286,6 +288,7 @@ impl Harness {
 
     fn verify_response(&mut self, peer: ScriptedPeer, request: &Request) -> CertificateResponse {
         let claimed = peer.get_summary();
+        self.index_request_count += usize::from(matches!(request, Request::CertificateIndex { .. }));
         if let Request::Certificates { heights, .. } = request {
             self.requested_heights.push(*heights);
         }

@@ -492,6 +492,17 @@ fn output_and_read_of_one_interval_do_not_share_a_denial() {
 }
 
 #[test]
+fn query_beyond_damaged_headers_does_not_repeat_the_request_for_an_index() {
+    let mut harness = start_read(&[list_claimants(1, Busy)]);
+    harness.run_for(SECOND);
+    let tip = Some(Tip { height: 99, id: BlockId([1; 32]), timestamp_ms: 0 });
+    harness.events.push_back(Event::Outcome(Outcome::ChainChanged { tip, sealed: Vec::new() }));
+    harness.peers[0].behavior = Empty;
+    let request_count = harness.run_for(20 * SECOND).index_request_count;
+    assert!((1..10).contains(&request_count), "{request_count} requests");
+}
+
+#[test]
 fn handover_needs_no_denial() {
     let mut harness = start_read(&[]);
     harness.handover_heights = HeightMask::from_iter([READ_HEIGHT]);
