@@ -188,7 +188,8 @@ impl Monitor {
             Some(timeout) => now >= timeout,
             None => now - self.last_progress_time.min(fault_time) >= STALL_TIMEOUT,
         };
-        if self.has_reached_goal(status) {
+        let is_idle = is_expired || now - self.last_progress_time >= TIP_WAIT_TIMEOUT;
+        if self.has_reached_goal(status, is_idle) {
             let ready_duration = now - *self.first_ready_time.get_or_insert(now);
             let is_at_end = self.until_height.is_some() || status.delivered_height == status.header_height;
             let is_checked = !status.is_checking_certificates
@@ -206,8 +207,14 @@ impl Monitor {
         }
     }
 
-    fn has_reached_goal(&self, status: &Status) -> bool {
-        let is_complete = status.missing_slice_count == 0 && status.unverified_output_bytes == 0;
+    fn has_reached_goal(&self, status: &Status, is_idle: bool) -> bool {
+        // The slice of the epoch of `until_height` needs later blocks too, which the peers may lack.
+        let may_lack_last_slice = is_idle
+            && self.until_height.is_some()
+            && status.held_height < status.header_height
+            && status.local_error.is_none();
+        let is_complete = status.missing_slice_count <= u64::from(may_lack_last_slice)
+            && status.unverified_output_bytes == 0;
         match self.until_height {
             None => status.ready && status.delivered_height >= self.min_height && is_complete,
             Some(_) => status.delivered_height.min(status.held_height) >= self.until_height && is_complete,
@@ -290,6 +297,22 @@ mod tests {
         let status = Status { ready: true, ..create_status(100, 100) };
         assert!(!monitor.check_done(&Status { missing_slice_count: 1, ..status.clone() }, SECOND).unwrap());
         assert!(monitor.check_done(&status, SECOND).unwrap());
+    }
+
+    #[test]
+    fn until_height_waits_a_bounded_time_for_a_slice_that_needs_later_blocks() {
+        for (held_height, missing_slice_count, expected) in
+            [(50, 1, true), (50, 2, false), (100, 1, false), (49, 1, false)]
+        {
+            let mut monitor = Monitor::new(Some(50), None);
+            let status = Status { missing_slice_count, ..create_status(held_height, 100) };
+            assert!(!monitor.check_done(&status, SECOND).unwrap());
+            assert_eq!(
+                monitor.check_done(&status, SECOND + TIP_WAIT_TIMEOUT).unwrap(),
+                expected,
+                "{held_height}"
+            );
+        }
     }
 
     #[test]
