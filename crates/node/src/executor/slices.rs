@@ -48,6 +48,9 @@ pub(crate) fn store_slice(
     slice: SliceId,
     droplets: &[VerifiedDroplet],
 ) -> Result<(), StoreError> {
+    if store.confirm_slice(epoch, droplets)? {
+        return Ok(());
+    }
     // An epoch with a slice is not read again, so the mark must not be the write that a crash loses.
     store.mark_epochs_verified(epoch..epoch + 1)?;
     write_slice(store, epoch, slice, droplets)

@@ -287,6 +287,16 @@ fn raw_epoch_is_encoded_sampled_and_pruned() {
 }
 
 #[test]
+fn prune_before_a_repeated_encoding_of_a_held_slice_is_no_error() {
+    let chain = Chain::new();
+    let mut harness = Harness::with_blocks(&chain);
+    harness.store_slice(0, 6, BlockOrigin::Raw).unwrap();
+    harness.store.prune_epoch(0).unwrap();
+    harness.store_slice(0, 6, BlockOrigin::Raw).unwrap();
+    chain.assert_slice(&harness.store, 0, 6);
+}
+
+#[test]
 fn serving_does_not_wait_for_a_sync() {
     let chain = Chain::new();
     let mut harness = Harness::with_blocks(&chain);

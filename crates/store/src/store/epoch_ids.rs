@@ -8,10 +8,12 @@
 //! Crash behavior: an id is durable before the data of its epoch. Stale data is removed durably before the headers
 //! that seal its epoch again are appended. Data without a recorded id is kept.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use cistern_code::EpochSummary;
 use cistern_ledger::BlockId;
+use rangemap::RangeSet;
 
 use super::{Store, read_blob_value};
 use crate::error::{Result, ignore_media_error};
@@ -49,10 +51,25 @@ impl Store {
     /// [`remove_replaced_epochs`](Self::remove_replaced_epochs) needs.
     pub(super) fn record_epoch_ids(&self) -> Result<()> {
         self.directory.check_writable()?;
+        self.load_unchecked_slices(&self.list_slices_without_id()?)?;
         if !self.list_stale_epochs(&self.get_epochs())?.is_empty() {
             return Ok(());
         }
         self.sync_pages(&Vec::from_iter(self.get_slice_epochs().into_iter().flatten()))
+    }
+
+    /// Includes the slices beyond lost headers.
+    fn list_slices_without_id(&self) -> Result<RangeSet<u64>> {
+        let mut epochs = self.slices.get_held_epochs();
+        for page in
+            BTreeSet::from_iter(epochs.iter().cloned().flatten().map(|epoch| epoch / PAGE_EPOCH_COUNT))
+        {
+            let (first_epoch, id_count) = (page * PAGE_EPOCH_COUNT, self.read_epoch_ids(page)?.len() as u64);
+            if id_count > 0 {
+                epochs.remove(first_epoch..first_epoch + id_count);
+            }
+        }
+        Ok(epochs)
     }
 
     /// Removes the slices, manifests and marks of the epochs whose headers were replaced by those of another branch

@@ -70,6 +70,8 @@ pub struct Store {
     verified_manifest_epochs: Mutex<RangeSet<u64>>,
     /// The epochs whose manifest contradicts the held slice. Never locked during I/O.
     disputed_epochs: Mutex<BTreeSet<u64>>,
+    /// The epochs whose slice is older than their recorded id. Never locked during I/O.
+    unchecked_epochs: Mutex<RangeSet<u64>>,
     pub(crate) node_state: Arc<NodeStateStore>,
     /// Shared by slice writes, exclusive for a change of the slice id.
     slice_id_lock: RwLock<()>,
@@ -185,6 +187,7 @@ impl Store {
             node_state,
             verified_manifest_epochs: Mutex::default(),
             disputed_epochs: Mutex::default(),
+            unchecked_epochs: Mutex::default(),
             slice_id_lock: RwLock::default(),
             epoch_id_lock: Mutex::default(),
             bundle_id_lock: Mutex::default(),

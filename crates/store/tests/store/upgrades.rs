@@ -165,6 +165,57 @@ fn slice_that_an_earlier_release_kept_from_another_branch_is_not_held() {
     assert!(!store.get_slice_epochs().contains(&1), "known issue: stale_slice_after_fork");
 }
 
+#[test]
+fn slice_without_a_recorded_id_is_replaced_once_its_epoch_is_raw() {
+    let (chain, fork) = (Chain::new(20, 10), Chain::with_fork(20, 10, 15));
+    let fork_tip = create_old_slices(&fork).list_files().remove("headers/tip").unwrap();
+    // The earlier release has either replaced the lost headers, or has left that to this one.
+    for tip in [fork_tip, Vec::new()] {
+        let file_system = create_old_slices(&chain);
+        file_system.edit_file("headers/tip", |data| *data = tip);
+        let store = fork.open_with_headers(&file_system);
+        store.mark_epochs_saved(0..2).unwrap();
+        fork.write_bodies(&store, 1..19);
+        assert_eq!(store.find_disputed_epoch(), None);
+        drop(store);
+
+        let store = fork.open_store(&file_system);
+        fork.write_bodies(&store, [0, 19]);
+        for epoch in 0..2 {
+            assert_eq!(store.find_disputed_epoch(), Some(epoch));
+            assert_eq!(store.confirm_slice(epoch, &fork.encode_slice(epoch)).unwrap(), epoch == 0);
+        }
+        store.write_slice(1, &fork.encode_slice(1)).unwrap();
+        for store in [store, fork.open_store(&file_system.copy_after_kill())] {
+            assert_eq!(store.find_disputed_epoch(), None);
+            assert!(store.get_saved_epochs().into_iter().flatten().eq([0]));
+            (0..2).for_each(|epoch| assert_droplets_match(&store, epoch, &fork.encode_slice(epoch)));
+        }
+    }
+}
+
+#[test]
+fn correct_slice_without_a_recorded_id_is_confirmed_on_a_full_disk() {
+    let chain = Chain::new(20, 10);
+    let file_system = create_old_slices(&chain);
+    chain.write_bodies(&chain.open_store(&file_system), 0..10);
+    delete_new_records(&file_system);
+    file_system.set_faults(Faults { is_full: true, ..Default::default() });
+    let store = chain.open_store(&file_system);
+    assert!(store.confirm_slice(0, &chain.encode_slice(0)).unwrap());
+    assert_eq!(store.find_disputed_epoch(), None);
+}
+
+#[test]
+fn slice_with_a_recorded_id_is_not_encoded_again() {
+    let (chain, file_system) = (Chain::new(10, 10), MemoryFileSystem::default());
+    let store = chain.open_with_headers(&file_system);
+    chain.write_bodies(&store, 0..10);
+    store.write_slice(0, &chain.encode_slice(0)).unwrap();
+    drop(store);
+    assert_eq!(chain.open_store(&file_system).find_disputed_epoch(), None);
+}
+
 fn create_old_slices(chain: &Chain) -> MemoryFileSystem {
     let file_system = MemoryFileSystem::default();
     let store = chain.open_with_headers(&file_system);
