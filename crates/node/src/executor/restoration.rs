@@ -1,5 +1,6 @@
 //! Holds back the replacements of damaged headers until they link to an id that the store still knows. Their
-//! certificates prove nothing if the validators have retired since. See `journal/fork-halt.md`.
+//! certificates prove nothing if the validators have retired since, or if the store has data of another branch. See
+//! `journal/fork-halt.md`.
 
 use cistern_ledger::{ChainCursor, Ledger, VerifiedHeaders};
 use cistern_store::{Store, StoreError};
@@ -22,6 +23,17 @@ impl PendingHeaders {
         self.0.lock().clear();
     }
 
+    fn has_conflict(&self, store: &Store, headers: &VerifiedHeaders) -> Result<bool, StoreError> {
+        // Other threads read the pending headers, so the lock is not held during I/O.
+        let get_batch = |index: usize| self.0.lock().get(index).cloned();
+        for batch in (0..).map_while(get_batch) {
+            if store.has_conflicting_data(&batch)? {
+                return Ok(true);
+            }
+        }
+        store.has_conflicting_data(headers)
+    }
+
     /// Stores the pending headers that `headers` confirm. Returns `headers` if they are confirmed too, and else
     /// keeps them pending. They must follow the pending ones, and match every id that `store` knows.
     pub(super) fn confirm_headers(
@@ -37,7 +49,8 @@ impl PendingHeaders {
         };
         let (heights, validators) = (headers.get_heights(), store.get_cursor().validators);
         let is_confirmed = !store.get_damaged_header_heights().contains(&heights.end)
-            || ledger.verify_certificate(&validators, last_header, &last_entry.certificate).is_ok();
+            || ledger.verify_certificate(&validators, last_header, &last_entry.certificate).is_ok()
+                && !self.has_conflict(store, &headers)?;
         if is_confirmed
             || store.find_epoch(heights.start).is_some_and(|epoch| epoch.last_height < heights.end)
         {

@@ -79,10 +79,10 @@ pub(super) fn classify_branch(store: &Store, received_ids: &[(u64, BlockId)]) ->
     }
 }
 
-/// Whether `batch` has an abandoned block above the tip of `store`, which has then lost headers of the held chain.
+/// Whether `batch` has an abandoned block at a height at which `store` has lost the header of the held chain.
 pub(crate) fn appends_abandoned_block(ledger: &dyn Ledger, store: &Store, batch: &HeaderBatch) -> bool {
     iter_cleared_conflicts(store).any(|AbandonedBranch { block: (height, abandoned_id), .. }| {
-        height >= store.get_next_height()
+        (height >= store.get_next_height() || store.get_damaged_header_heights().contains(&height))
             && batch.get_heights().contains(&height)
             && batch.expand_headers(ledger).iter().flatten().any(|header| header.id == abandoned_id)
     })

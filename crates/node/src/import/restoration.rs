@@ -142,8 +142,8 @@ fn restore_range(
         return Ok(0);
     };
     // The keys of retired validators may have leaked. Their headers must link to an id that the store still knows.
-    let is_confirmable = is_confirmed
-        || last_header.height + 1 == heights.end
+    let is_linked = is_confirmed || last_header.height + 1 == heights.end;
+    let is_confirmable = is_linked
         || ledger.verify_certificate(&store.get_cursor().validators, last_header, certificate).is_ok();
     if !is_confirmable {
         return Ok(0);
@@ -162,6 +162,10 @@ fn restore_range(
         None => {}
     }
     let cursor = store.read_cursor(heights.start)?;
-    store.append_headers(&verify_batch(ledger, &cursor, &batch, |_| None).map_err(describe_fault)?)?;
+    let headers = verify_batch(ledger, &cursor, &batch, |_| None).map_err(describe_fault)?;
+    if !is_linked && store.has_conflicting_data(&headers)? {
+        return Ok(0);
+    }
+    store.append_headers(&headers)?;
     Ok(last_index + 1)
 }

@@ -12,5 +12,6 @@ mod import;
 mod omissions;
 mod output;
 mod pieces;
+mod restoration;
 mod resume;
 mod submit;

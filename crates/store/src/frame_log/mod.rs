@@ -169,6 +169,26 @@ impl FrameLog {
     where
         B: DerefMut<Target = [u8]>,
     {
+        let (payload, location) = self.read_payload(key, allocate)?;
+        if !location.is_authenticated {
+            if !is_authentic(&payload)? {
+                self.remove_frame(&location);
+                return Err(location.file.describe_damage(FormatError::Unverifiable));
+            }
+            self.frames.write().mark_authenticated(&location);
+        }
+        Ok(payload)
+    }
+
+    /// Like [`read_frame`](Self::read_frame), but a later read must still authenticate the frame.
+    pub fn read_unauthenticated_frame(&self, key: u64) -> Result<Vec<u8>> {
+        Ok(self.read_payload(key, |byte_count| vec![0; byte_count])?.0)
+    }
+
+    fn read_payload<B>(&self, key: u64, allocate: impl FnOnce(usize) -> B) -> Result<(B, FrameLocation)>
+    where
+        B: DerefMut<Target = [u8]>,
+    {
         let Some(location) = self.frames.read().get(key) else {
             if self.has_lost_frames() {
                 self.directory.faults.insert_file(&self.id);
@@ -182,14 +202,7 @@ impl FrameLog {
             self.needs_rescan.store(true, Ordering::SeqCst);
             self.remove_frame(&location);
         })?;
-        if !location.is_authenticated {
-            if !is_authentic(&payload)? {
-                self.remove_frame(&location);
-                return Err(location.file.describe_damage(FormatError::Unverifiable));
-            }
-            self.frames.write().mark_authenticated(&location);
-        }
-        Ok(payload)
+        Ok((payload, location))
     }
 
     /// See [`FrameLocation::read_unchecked_range`].

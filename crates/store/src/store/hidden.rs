@@ -235,6 +235,9 @@ impl Store {
         let batch = source.headers.read_segment(index)?.to_batch();
         let headers = verify_batch(&*self.genesis.ledger, &cursor, &batch, |_| None)
             .map_err(|_| source.headers.describe_damage(index, FormatError::Unverifiable))?;
+        if self.get_damaged_header_heights().contains(&heights.end) && self.has_conflicting_data(&headers)? {
+            return Err(self.headers.describe_damage(index, FormatError::MissingFrame));
+        }
         self.append_headers(&headers).map(drop)
     }
 

@@ -14,6 +14,7 @@ mod manifests;
 mod recent_ids;
 mod recovery;
 mod refusals;
+mod replacements;
 
 use std::any::Any;
 use std::collections::BTreeSet;

@@ -179,6 +179,22 @@ fn blocks_of_a_hidden_directory_are_copied_unless_they_are_on_another_branch() {
 }
 
 #[test]
+fn hidden_branch_that_ends_within_damaged_headers_does_not_replace_them() {
+    let (chain, parent) = (Chain::new(600, 1000), tempfile::tempdir().unwrap());
+    let [path, volume] = ["data", "volume"].map(|name| parent.path().join(name));
+    drop(open_store(&volume, &chain, None));
+    fs::write(volume.join("headers/0000000000.pack"), "").unwrap();
+    let store = open_store(&path, &Chain::with_fork(506, 1000, 500), None);
+    store.sync().unwrap();
+    fs::rename(&path, parent.path().join("hidden")).and_then(|()| fs::rename(volume, &path)).unwrap();
+    let mounted = Store::open(&path, &chain.genesis).unwrap();
+    _ = mounted.copy_hidden_blocks(&get_hidden_directory(&store));
+    mounted.read_headers(500..501).unwrap_err();
+    mounted.append_headers(&chain.verify_headers(0..600)).unwrap();
+    chain.assert_headers_match(&mounted);
+}
+
+#[test]
 fn hidden_blocks_whose_copy_fails_are_reported_as_lost() {
     let (chain, parent) = (Chain::new(20, 100), tempfile::tempdir().unwrap());
     let path = parent.path().join("data");
