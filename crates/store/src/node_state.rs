@@ -127,6 +127,14 @@ impl NodeStateStore {
         self.apply_update(update, |state| self.directory.write_record(&FileKind::State.into(), state))
     }
 
+    /// Sets the id that the slice files or the options require. Each open does so, so a full disk need not record it.
+    pub fn adopt_slice_id(&self, slice_id: SliceId) -> Result<()> {
+        let write_state = |state: &NodeState| {
+            ignore_unwritable(self.directory.write_record(&FileKind::State.into(), state)).map(drop)
+        };
+        self.apply_update(|state| state.slice_id = slice_id, write_state)
+    }
+
     /// Like [`update_state`](Self::update_state), and consumes the reserve if the disk is full.
     pub fn update_state_with_reserve(&self, update: impl FnOnce(&mut NodeState)) -> Result<()> {
         let (id, reserve_id) = (FileKind::State.into(), FileKind::StateReserve.into());

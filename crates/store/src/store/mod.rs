@@ -158,7 +158,7 @@ impl Store {
             required_slice_id.unwrap_or_else(|| rand::random_range(0..genesis.coding.slice_count));
         let node_state =
             Arc::new(NodeStateStore::open(directory.clone(), initial_slice_id, &mut startup_damage)?);
-        node_state.update_state(|state| state.slice_id = required_slice_id.unwrap_or(state.slice_id))?;
+        required_slice_id.into_iter().try_for_each(|slice_id| node_state.adopt_slice_id(slice_id))?;
         let slices =
             SliceStore::open(directory.clone(), node_state.clone(), FileKind::Slice, MAX_OPEN_SLICES);
         let foreign_slices =

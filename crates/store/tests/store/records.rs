@@ -84,6 +84,16 @@ fn directory_without_state_and_tip_opens_on_a_full_disk() {
 }
 
 #[test]
+fn state_with_another_slice_id_does_not_prevent_an_open_on_a_full_disk() {
+    let ((chain, file_system), other) = (populate_directory(), MemoryFileSystem::default());
+    chain.open_store(&other).set_slice_id(SLICE_ID + 1).unwrap();
+    file_system.edit_file("state", |data| *data = other.list_files().remove("state").unwrap());
+    file_system.set_faults(Faults { is_full: true, ..Default::default() });
+    let store = chain.open_store(&file_system);
+    assert_eq!((store.get_slice_id(), store.check_integrity().unwrap().slice_count), (SLICE_ID, 3));
+}
+
+#[test]
 fn directory_without_a_subdirectory_opens_on_a_full_disk() {
     let (chain, file_system) = populate_directory();
     file_system.delete_subdirectory("blobs");
