@@ -25,7 +25,8 @@
      Only `/etc/fstab` or a mount unit could announce the volume, and `RequiresMountsFor=` covers those.
   2. It can leave no record for the second process. It may write only to its data directory, which the mount hides.
   3. The second process sees the volume, exactly as in a run without the first process. Looking below a mount takes a
-     non-recursive bind mount of its parent, and so `CAP_SYS_ADMIN`, which the service lacks.
+     non-recursive bind mount of its parent, and so `CAP_SYS_ADMIN`, which the service lacks. The kernel also refused that bind mount
+     in a new user namespace.
 - **Tests:** `blocks_of_a_hidden_directory_are_copied_unless_they_are_on_another_branch`,
   `node_that_stops_right_after_a_mount_copies_the_hidden_blocks`, `next_node_repeats_a_failed_copy_of_hidden_blocks`,
   `running_node_repeats_a_failed_copy_of_hidden_blocks_once_the_volume_takes_them`,

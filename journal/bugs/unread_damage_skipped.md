@@ -10,6 +10,7 @@
 - **Why no full fix exists:** damage shows only in a read, and a bit can flip between the last read and the response. Reading
   all unsaved bodies for each POST would only shorten the window. It would also take 2 GB every 5 s, or all history in a
   network that cannot save.
+- **Not tried:** reading past the page cache. Evicting the pages would discard the last intact copy, and `O_DIRECT` needs a second read path.
 - **Tests:** the expected failure `confirmation_of_a_block_finds_the_damage_of_an_earlier_body`,
   `body_that_decays_after_a_pass_is_found_by_the_next_one_at_the_given_rate`,
   `checks/regressions/unread_damage_skipped.py`.
