@@ -19,6 +19,10 @@ use crate::wire::message::Request;
 const MAX_REPLAN_INTERVAL: Duration = Duration::from_millis(200);
 /// The weight of a lagging request's remaining time. The whole read waits for it, and not for each other droplet.
 const LAGGING_TIME_FACTOR: f64 = 2.5;
+/// A plan avoids lagging requests only while all pending and planned requests stay within this multiple of the droplets
+/// that are needed otherwise, or within `MIN_HEDGED_COUNT`. On a congested link every request lags, also each new one.
+const MAX_HEDGED_FACTOR: usize = 2;
+const MIN_HEDGED_COUNT: usize = 32;
 /// Bounds the dials ahead of need that one plan causes.
 const MAX_FALLBACK_DIAL_COUNT: usize = 32;
 /// How long a fetch may have no plan, in case the holders are only busy or not yet known.
@@ -174,25 +178,49 @@ impl SymbolFetch {
         );
         self.planner.add_droplets(&holders);
         let is_cached = |symbol| session.symbols.contains_key(&symbol) || session.resolving.contains(&symbol);
-        let get_cost = |id| Some(self.select_source(context, &holders, id)?.0);
-        let mut targets = &self.targets[..];
-        let plan = loop {
-            match self.planner.plan_droplets(targets, is_cached, get_cost) {
-                Some(plan) if plan.len() <= max_droplet_count => break Some(plan),
-                Some(_) if targets.len() > 1 => targets = &targets[..targets.len() / 2],
-                _ => break None,
+        let select_source = |id, may_hedge| self.select_source(context, &holders, id, may_hedge);
+        let list_unstarted = |plan: &Option<Vec<PlannedDroplet>>, may_hedge| {
+            Vec::from_iter(
+                plan.iter()
+                    .flatten()
+                    .filter_map(|droplet| Some((droplet.clone(), select_source(droplet.id, may_hedge)?.1?))),
+            )
+        };
+        let find_plan = |may_hedge| {
+            let mut targets = &self.targets[..];
+            let plan = loop {
+                match self
+                    .planner
+                    .plan_droplets(targets, is_cached, |id| Some(select_source(id, may_hedge)?.0))
+                {
+                    Some(plan) if plan.len() <= max_droplet_count => break Some(plan),
+                    Some(_) if targets.len() > 1 => targets = &targets[..targets.len() / 2],
+                    _ => break None,
+                }
+            };
+            (list_unstarted(&plan, may_hedge), plan, targets)
+        };
+        let ((mut unstarted, mut plan, mut targets), mut fallback) = (find_plan(true), Vec::new());
+        let pending_count = self.iter_requests(context).filter(|pending| is_awaited(pending)).count();
+        let request_count = pending_count + unstarted.len();
+        let exceeds_memory = plan.is_none() || self.attempts.len() + unstarted.len() > max_droplet_count;
+        if pending_count > 0 && (exceeds_memory || request_count > MIN_HEDGED_COUNT) {
+            let unhedged = find_plan(false);
+            if unhedged
+                .1
+                .as_ref()
+                .is_some_and(|plan| exceeds_memory || request_count > MAX_HEDGED_FACTOR * plan.len())
+            {
+                (unstarted, plan, targets) = unhedged;
             }
-        };
-        let list_unstarted = |plan: &Option<Vec<PlannedDroplet>>| {
-            Vec::from_iter(plan.iter().flatten().filter_map(|droplet| {
-                Some((droplet.clone(), self.select_source(context, &holders, droplet.id)?.1?))
-            }))
-        };
-        let (unstarted, mut fallback) = (list_unstarted(&plan), Vec::new());
+        }
         if !unstarted.is_empty() {
-            let get_fallback_cost =
-                |id| get_cost(id).filter(|_| unstarted.iter().all(|(droplet, _)| droplet.id != id));
-            fallback = list_unstarted(&self.planner.plan_droplets(targets, is_cached, get_fallback_cost));
+            let get_fallback_cost = |id| {
+                Some(select_source(id, true)?.0)
+                    .filter(|_| unstarted.iter().all(|(droplet, _)| droplet.id != id))
+            };
+            fallback =
+                list_unstarted(&self.planner.plan_droplets(targets, is_cached, get_fallback_cost), true);
         }
         // A handshake costs about 1% of a droplet, and halves the time that a second attempt takes.
         for (_, holder) in unstarted.iter().chain(fallback.iter().take(MAX_FALLBACK_DIAL_COUNT)) {
@@ -213,18 +241,21 @@ impl SymbolFetch {
     }
 
     /// Returns the cost of obtaining a droplet, and the holder to ask unless an existing attempt is cheaper.
+    /// Unless `may_hedge`, the delay of an awaited request costs nothing.
     fn select_source(
         &self,
         context: &Context,
         holders: &HolderTable,
         id: DropletId,
+        may_hedge: bool,
     ) -> Option<(u32, Option<Holder>)> {
         let attempts = self.attempts.iter().filter(|attempt| attempt.droplet.id == id);
         let holder = holders.get_holder(id).filter(|holder| {
             attempts.clone().all(|attempt| attempt.sender.map(|(_, address)| address) != holder.address)
         });
         let attempt_costs = attempts.filter_map(|attempt| {
-            let Some(pending) = attempt.request.and_then(|id| context.requests.get(id)) else {
+            let pending = attempt.request.and_then(|id| context.requests.get(id));
+            let Some(pending) = pending.filter(|pending| may_hedge || !is_awaited(pending)) else {
                 return Some(1);
             };
             let remaining_s = pending.estimate_remaining_s(context.get_time());
@@ -271,4 +302,9 @@ impl SymbolFetch {
             !is_ready
         });
     }
+}
+
+/// Whether the response is within its timeouts, which bound the delay that a silent or dripping holder causes.
+fn is_awaited(pending: &PendingRequest) -> bool {
+    pending.lateness != Lateness::Overdue && !pending.is_expired
 }

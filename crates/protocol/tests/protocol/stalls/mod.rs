@@ -2,5 +2,6 @@
 
 mod harness;
 mod needs;
+mod reads;
 mod rebuild;
 mod slice_copy;

@@ -1,0 +1,113 @@
+//! Partial reads of pruned blocks, on a congested link and beside an audit.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use cistern_protocol::*;
+use rangemap::RangeSet;
+
+use super::harness::*;
+use crate::common::*;
+
+const EPOCH_COUNT: u64 = 3;
+const EPOCH_BLOCK_COUNT: u64 = 128;
+const SYMBOL_BYTES: u64 = 8 << 10;
+const EPOCH_BYTES: u64 = 1024 * SYMBOL_BYTES;
+
+/// Returns a node that has pruned every epoch, and whose reads have the memory of `read_symbol_count` symbols.
+fn create_reader(holder_count: u32, read_symbol_count: u64) -> Network {
+    let epochs = RangeSet::from_iter(Some(0..EPOCH_COUNT));
+    let inventory =
+        Inventory { slice_epochs: epochs.clone(), saved_epochs: epochs.clone(), ..Inventory::default() };
+    let mut stored = create_stored_state(EPOCH_COUNT * EPOCH_BLOCK_COUNT, inventory);
+    stored.epochs.truncate(EPOCH_COUNT as usize);
+    for epoch in &mut stored.epochs {
+        epoch.first_height *= EPOCH_BLOCK_COUNT;
+        (epoch.last_height, epoch.body_bytes) = (epoch.first_height + EPOCH_BLOCK_COUNT - 1, EPOCH_BYTES);
+    }
+    let mut config = create_config();
+    (config.coding.epoch_bytes, config.decode_budget_bytes) = (EPOCH_BYTES, 0);
+    config.read_budget_bytes = read_symbol_count * SYMBOL_BYTES;
+    let announcement = Announcement { tip: stored.tip, slice_epochs: epochs, ..Announcement::default() };
+    let mut network = Network::new(config, stored);
+    for slice in 0..holder_count {
+        network.connect_peer(false, Announcement { slice, ..announcement.clone() });
+    }
+    network.run_for(1.0, answer_action);
+    network
+}
+
+/// Answers every request. A decoder is complete once it opens, and the output never finishes a delivery.
+fn answer_action(network: &mut Network, action: Action) {
+    let outcome = match action {
+        Action::Request { connection, id, .. } => {
+            return network.send_data(connection, id, vec![0; SYMBOL_BYTES as usize]);
+        }
+        Action::Run(Job::Read(ReadJob::Open(epoch))) => {
+            let map = SymbolMap {
+                symbol_bytes: SYMBOL_BYTES,
+                first_height: epoch * EPOCH_BLOCK_COUNT,
+                block_symbols: (0..EPOCH_BLOCK_COUNT as u16).map(|index| 8 * index..8 * index + 8).collect(),
+            };
+            Some(Outcome::Read(ReadOutcome::Opened { epoch, result: Ok(map) }))
+        }
+        Action::Run(Job::Read(job)) => execute_read_job(job, SYMBOL_BYTES),
+        Action::Run(Job::OpenDecoder { epoch, .. } | Job::OpenDiskDecoder { epoch, .. }) => {
+            let decoder = OpenedDecoder { symbol_bytes: SYMBOL_BYTES, known_symbols: (0..1024).collect() };
+            Some(Outcome::DecoderOpened { epoch, result: Ok(decoder) })
+        }
+        Action::Run(Job::CloseDecoder(epoch)) => Some(Outcome::DecoderClosed(epoch)),
+        Action::Run(Job::Deliver { stream, heights, .. }) if stream != StreamId::OUTPUT => {
+            Some(Outcome::Delivered { stream, next_height: heights.end, result: Ok(()) })
+        }
+        _ => None,
+    };
+    outcome.into_iter().for_each(|outcome| network.send_outcome(outcome));
+}
+
+fn open_read(network: &mut Network, height: u64) {
+    let event = Event::StreamOpened { stream: StreamId(height + 1), heights: height..height + 1 };
+    network.schedule_event(Duration::ZERO, event);
+}
+
+/// Reads some blocks on a fast link, and then one on a link that passes `droplets_per_s`. Returns the requests for that one.
+fn count_requests_after_slowdown(droplets_per_s: u32) -> usize {
+    let mut network = create_reader(205, 191);
+    for height in 0..40 {
+        open_read(&mut network, height);
+        network.run_for(0.05, |network, action| match action {
+            Action::Request { connection, id, .. } => {
+                let message = Message::Data { id, payload: vec![0; SYMBOL_BYTES as usize].into() };
+                network.schedule_event(Duration::ZERO, Event::Received { connection, message });
+            }
+            action => answer_action(network, action),
+        });
+    }
+    open_read(&mut network, EPOCH_BLOCK_COUNT);
+    let (mut queue, mut request_count, mut is_delivered) = (VecDeque::new(), 0, false);
+    while !is_delivered {
+        network.run_for(f64::from(droplets_per_s).recip(), |network, action| match action {
+            Action::Request { connection, id, .. } => {
+                queue.push_back((connection, id));
+                request_count += 1;
+            }
+            Action::Run(Job::OpenDecoder { .. }) => panic!("a rebuild after {request_count} requests"),
+            Action::Run(Job::Deliver { .. }) => is_delivered = true,
+            action => answer_action(network, action),
+        });
+        if let Some((connection, id)) = queue.pop_front() {
+            network.send_data(connection, id, vec![0; SYMBOL_BYTES as usize]);
+        }
+        for &(connection, id) in &queue {
+            let received_bytes = network.elapsed.as_millis() as u64 / 20;
+            network.schedule_event(Duration::ZERO, Event::DataProgress { connection, id, received_bytes });
+        }
+    }
+    request_count
+}
+
+#[test]
+fn read_does_not_replace_its_whole_plan_while_every_response_lags() {
+    let request_count = count_requests_after_slowdown(10);
+    assert!(request_count <= 100, "{request_count} requests");
+}
