@@ -1,12 +1,13 @@
-# Reads beside a paused output restart every audit (open)
+# Reads beside a paused output restarted every audit
 
 - **Found by:** a model that tested the fix of [audits_beside_stuck_stream](audits_beside_stuck_stream.md).
 - **How it showed:** with a paused `--output` and one read of a pruned block every 2 s, 19 audits started within a minute. None ended,
   no alarm was raised, and they downloaded 850 MB.
-- **Cause, in part:** the output's epoch counts as idle only if every stream is slow (`history/admission.rs`). Each read makes it urgent,
-  which ends an audit.
-- **Failed attempts,** both undone:
-  1. Ignoring there each stream that rebuilds no whole epoch: 9 audits, and no result.
-  2. Also treating a read's claim on a complete epoch of the output's lookahead as idle: the alarm was raised, but there were still 10
-     audits and 705 MB. What else restarts them was not traced.
-- **Test:** `checks/regressions/reads_restart_audit_beside_paused_output.py` fails as expected.
+- **Causes:** the output's epochs counted as idle only if every stream was slow, so each read made them urgent, which ends an audit. So
+  did a read of a complete epoch, and each read that rebuilt its epoch, also without an output.
+- **Fix:** a read leaves the epochs of slow consumers idle. One that rebuilds its epoch pauses the audit, and replaces no peer meanwhile.
+- **Failed attempts:** removing only the first cause left 9 audits, and removing the first two 10.
+- **Result:** one audit, the alarm, and 191 MB.
+- **Cost:** a read's rebuild that stalls looks for other peers up to 3 s later. It then ends the audit.
+- **Tests:** `reads_beside_a_paused_output_restart_no_audit`, `reads_that_rebuild_their_epoch_restart_no_audit`;
+  `checks/regressions/reads_restart_audit_beside_paused_output.py`.

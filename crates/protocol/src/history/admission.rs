@@ -97,7 +97,8 @@ pub(crate) fn admit_epochs(
     let mut free_bytes = context.config.decode_budget_bytes.saturating_sub(consumer_count * CONSUMER_BYTES);
     let (mut whole_epochs, mut idle_epochs) = (Vec::new(), Vec::new());
     let coverage_bytes = u64::from(preemption.is_coverage_running) * context.config.coding.epoch_bytes;
-    let is_output_idle = windows.iter().all(|window| window.is_slow)
+    let has_active_stream = windows.iter().any(|window| !window.is_slow && !window.is_read);
+    let is_output_idle = !has_active_stream
         && windows.iter().any(|window| {
             window.is_output
                 && (rebuild.is_complete(window.next_epoch) || local.has_all_bodies(window.next_epoch))
@@ -135,11 +136,13 @@ pub(crate) fn admit_epochs(
         let is_idle = match claim {
             Claim::OfSlowConsumer(_) => true,
             Claim::NextOfOutput | Claim::StreamLookahead(_) => is_output_idle,
+            // A read takes its blocks from a complete epoch, and downloads nothing.
+            Claim::NextOfStream => !has_active_stream,
             _ => false,
         };
         if is_idle
             && coverage_bytes > 0
-            && claim != Claim::NextOfOutput
+            && !matches!(claim, Claim::NextOfOutput | Claim::NextOfStream)
             && free_bytes < coverage_bytes + epoch_bytes
         {
             continue;

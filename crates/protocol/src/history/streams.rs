@@ -37,6 +37,8 @@ pub(crate) struct StreamWindow {
     /// The blocks of its next delivery, unless one is under way.
     pub(crate) chunk: Option<Range<u64>>,
     pub(crate) is_slow: bool,
+    /// Whether it needs only a few blocks, all in `next_epoch`.
+    pub(crate) is_read: bool,
     /// Whether a partial read of `next_epoch` has failed.
     pub(crate) needs_rebuild: bool,
 }
@@ -96,13 +98,16 @@ impl Stream {
         portion.start..portion.end.min(portion.start.saturating_add(block_count.max(1)))
     }
 
+    fn is_portion_small(&self, local: &LocalChain, epoch: u64) -> bool {
+        count_heights(self.get_portion(local, epoch))
+            <= (count_heights(local.get_heights(epoch)) / PARTIAL_READ_DIVISOR).max(1)
+    }
+
     fn is_partial_read(&self, local: &LocalChain, epoch: u64) -> bool {
-        let count_heights = |heights: Range<u64>| heights.end - heights.start;
-        let epoch_count = count_heights(local.get_heights(epoch));
-        epoch_count > 1
+        count_heights(local.get_heights(epoch)) > 1
             && self.unreadable_epoch != Some(epoch)
             && self.large_portion_epoch != Some(epoch)
-            && count_heights(self.get_portion(local, epoch)) <= (epoch_count / PARTIAL_READ_DIVISOR).max(1)
+            && self.is_portion_small(local, epoch)
     }
 
     /// Whether the stream needs several chunks of `epoch`, whose partial reads would cost more than a rebuild.
@@ -129,10 +134,15 @@ impl Stream {
             next_epoch,
             whole_epochs: first_whole_epoch..(last_epoch + 1 - is_partial(last_epoch)).max(first_whole_epoch),
             chunk: self.delivery.is_none().then(|| self.get_chunk(local)),
+            is_read: !is_output && last_epoch == next_epoch && self.is_portion_small(local, next_epoch),
             is_slow: self.slow_epoch == Some(next_epoch),
             needs_rebuild: self.unreadable_epoch == Some(next_epoch),
         })
     }
+}
+
+fn count_heights(heights: Range<u64>) -> u64 {
+    heights.end - heights.start
 }
 
 fn get_consumer(id: StreamId) -> Consumer {

@@ -241,7 +241,7 @@ impl Protocol {
             );
             self.needs.idle_epochs.extend(self.postponement.get_unavailable_epochs().iter().cloned());
             self.needs.watch_raw_progress(context, &self.bodies);
-            self.coverage.review_needs(context, &mut self.needs);
+            self.coverage.review_needs(context, &mut self.needs, &self.streams, &self.rebuild);
             // Readiness does not wait for the epochs of a stream.
             let is_awaited = context.local.get_missing_slices().is_empty()
                 && self.retention.count_awaited_epochs(context) > 0;
@@ -425,10 +425,12 @@ impl Protocol {
         let raw_epoch =
             self.needs.raw_epochs.iter().find(|&&epoch| !context.local.lacks_only_new_bodies(epoch));
         if let Some(&epoch) = self.needs.coded_epochs.first().or(raw_epoch) {
+            // A paused audit would count a replaced holder as one that has left.
+            let may_replace_peers = !self.coverage.is_audit_paused;
             PeerNeed::Rebuilding {
                 epoch,
-                is_stalled: self.rebuild.has_stalled_epoch(),
-                is_peer_limited: self.rebuild.is_peer_limited,
+                is_stalled: may_replace_peers && self.rebuild.has_stalled_epoch(),
+                is_peer_limited: may_replace_peers && self.rebuild.is_peer_limited,
             }
         } else if let Some(epoch) = self
             .coverage

@@ -161,6 +161,11 @@ impl Audit {
         !self.is_background || now >= self.started_at + BACKGROUND_DIAL_DELAY
     }
 
+    /// A paused audit requests nothing, so the silence of its holders must not end it.
+    pub(super) fn reset_quiet_time(&mut self, now: Duration) {
+        self.progress_at = now;
+    }
+
     /// Whether a background audit must end with no result, since far more holders are busy than may lie.
     pub(super) fn must_yield(&self) -> bool {
         let busy_holders = self.candidates.iter().filter(|candidate| candidate.busy_count > 0);

@@ -9,6 +9,7 @@ mod schedule;
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use cistern_code::Buffer;
 use rand::RngExt;
@@ -32,6 +33,7 @@ use super::overlaps::select_epochs;
 use crate::fetch::{PendingRequest, Requester};
 use crate::history::reads::Reads;
 use crate::history::rebuild::Rebuild;
+use crate::history::streams::Streams;
 use crate::saved_rule::{Tally, Verdict};
 use crate::state::context::Context;
 use crate::state::holders::is_limited_by_subnet_cap;
@@ -39,9 +41,14 @@ use crate::sync::needs::Needs;
 use crate::wire::job::Job;
 use crate::wire::read_job::{ReadOutcome, ReadStep};
 
+/// The rebuild of a read ends a paused audit after this time without progress, since it then needs other peers.
+const MAX_PAUSED_STALL_TIME: Duration = Duration::from_secs(3);
+
 /// At most one audit or repair runs at a time.
 pub(crate) struct Coverage {
     audit: Option<Audit>,
+    /// Whether `audit` waits for an epoch that a read rebuilds.
+    pub(crate) is_audit_paused: bool,
     schedule: AuditSchedule,
     /// An audit that the operator asked for, with its epoch if one was named.
     requested_audit: Option<Option<u64>>,
@@ -62,6 +69,7 @@ impl Coverage {
     pub(crate) fn new(context: &mut Context) -> Self {
         Self {
             audit: None,
+            is_audit_paused: false,
             schedule: AuditSchedule::new(context),
             requested_audit: None,
             running_request: None,
@@ -131,13 +139,33 @@ impl Coverage {
     }
 
     /// Starts or interrupts background work according to the node's other `needs`, and adds its own.
-    pub(crate) fn review_needs(&mut self, context: &mut Context, needs: &mut Needs) {
+    pub(crate) fn review_needs(
+        &mut self,
+        context: &mut Context,
+        needs: &mut Needs,
+        streams: &Streams,
+        rebuild: &Rebuild,
+    ) {
         let local = &context.local;
         // A node that has stored no slice has nothing to repair, and keeps searching for its first epoch.
         let lacks_only_idle_slices = local.get_missing_slices().iter().all(|epochs| {
             needs.idle_epochs.gaps(epochs).next().is_none() && !local.get_inventory().slice_epochs.is_empty()
         });
-        if needs.is_any_urgent(&needs.coded_epochs) {
+        let is_rebuilt_for_read = |epoch| {
+            streams.iter_windows(local).any(|window| window.is_read && window.next_epoch == epoch)
+                && rebuild
+                    .get_stall_time(context.get_time(), epoch)
+                    .is_none_or(|time| time < MAX_PAUSED_STALL_TIME)
+        };
+        let is_any_urgent = needs.is_any_urgent(&needs.coded_epochs);
+        // Reads may follow each other faster than an audit ends, so they only pause it.
+        self.is_audit_paused = is_any_urgent
+            && self.audit.as_ref().is_some_and(|audit| !audit.has_timed_out(context))
+            && needs
+                .coded_epochs
+                .iter()
+                .all(|&epoch| needs.idle_epochs.contains(&epoch) || is_rebuilt_for_read(epoch));
+        if is_any_urgent && !self.is_audit_paused {
             self.interrupt_audit(context);
             self.repairer.end_repair();
         } else if !needs.is_any_urgent(&needs.raw_epochs) && !self.is_running() && lacks_only_idle_slices {
@@ -168,6 +196,9 @@ impl Coverage {
         if is_tick {
             audit.update_holdings(context);
             audit.add_candidates(context);
+        }
+        if self.is_audit_paused {
+            return audit.reset_quiet_time(context.get_time());
         }
         if let Some(session) = reads.sessions.get(&audit.epoch).filter(|_| audit.kind == AuditKind::Sampling)
         {

@@ -111,3 +111,37 @@ fn read_does_not_replace_its_whole_plan_while_every_response_lags() {
     let request_count = count_requests_after_slowdown(10);
     assert!(request_count <= 100, "{request_count} requests");
 }
+
+/// Returns the audits that end during 30 s with one read every 2 s, and whether one has a result.
+fn audit_beside_reads(read_symbol_count: u64, has_output: bool) -> (u64, bool) {
+    let mut network = create_reader(205, read_symbol_count);
+    if has_output {
+        let heights = 0..EPOCH_COUNT * EPOCH_BLOCK_COUNT;
+        network.schedule_event(Duration::ZERO, Event::StreamOpened { stream: StreamId::OUTPUT, heights });
+    }
+    network.run_for(5.0, answer_action);
+    network.node.request_audit(Some(0));
+    let mut delivery_count = 0;
+    for index in 0..15 {
+        open_read(&mut network, index * 25);
+        network.run_for(2.0, |network, action| {
+            delivery_count += usize::from(matches!(action, Action::Run(Job::Deliver { .. })));
+            answer_action(network, action);
+        });
+    }
+    assert_eq!(delivery_count, 15);
+    let coverage = network.node.get_status(get_clocks(network.elapsed)).coverage;
+    (coverage.audit_count, coverage.live_slice_count.is_some_and(|count| count >= 200))
+}
+
+#[test]
+fn reads_beside_a_paused_output_restart_no_audit() {
+    assert_eq!(audit_beside_reads(191, true), (1, true));
+}
+
+#[test]
+fn reads_that_rebuild_their_epoch_restart_no_audit() {
+    for has_output in [false, true] {
+        assert_eq!(audit_beside_reads(1, has_output), (1, true), "has_output={has_output}");
+    }
+}
