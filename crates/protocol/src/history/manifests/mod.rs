@@ -5,6 +5,7 @@
 mod copy;
 mod gossip;
 mod join;
+mod race;
 mod sync;
 
 use cistern_code::Buffer;
