@@ -1,9 +1,11 @@
 //! Divides the decode budget among the streams and the node's own slice.
 //!
 //! Each claimant's next epoch ranks before any lookahead, and the list ends where the budget does. A stream
-//! whose next epoch is not admitted continues with partial reads, so no consumer waits for another.
+//! whose next epoch is not admitted continues with partial reads, so no consumer waits for another. If those fail, it
+//! takes turns with the other such streams and with the store, one epoch each.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use rangemap::RangeSet;
 
@@ -14,6 +16,8 @@ use crate::state::context::Context;
 
 /// What a consumer may keep allocated: its delivery, and the pieces queued from the previous one.
 const CONSUMER_BYTES: u64 = 8 << 20;
+/// The store loses its turn once its epoch has stalled for this long.
+const MAX_STORE_STALL_TIME: Duration = Duration::from_secs(5);
 
 /// A claim on memory for one epoch. Earlier variants rank higher, and then smaller distances.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -22,8 +26,8 @@ enum Claim {
     /// partly raw, and its symbols are needed to prove it saved or to complete it.
     Pinned,
     NextOfOutput,
-    /// Of a stream that has no other way to get its next block.
-    NextAfterFailedRead,
+    /// Of a stream that has no other way to get its next block, since this time.
+    NextAfterFailedRead(Duration),
     NextOfStore,
     NextOfStream,
     /// This many epochs ahead of a consumer.
@@ -56,6 +60,27 @@ pub(crate) struct Preemption {
     pub(crate) aborted_epochs: Vec<u64>,
     /// Whether an audit or a repair runs, which needs the memory of up to one epoch.
     pub(crate) is_coverage_running: bool,
+    /// The first epoch whose slice must be rebuilt, and since when. A read that fails later waits for it.
+    pub(crate) store_wait: Option<(u64, Duration)>,
+}
+
+impl Preemption {
+    pub(crate) fn update_store_wait(
+        &mut self,
+        context: &Context,
+        rebuild: &Rebuild,
+        deferred_epochs: &RangeSet<u64>,
+    ) {
+        let (now, mut epochs) = (context.get_time(), RangeSet::from_iter(context.local.get_missing_slices()));
+        self.postponed_epochs.union(deferred_epochs).for_each(|excluded| epochs.remove(excluded));
+        // After a failed write, the epoch would keep its memory for as long as the fault lasts.
+        let epoch = epochs.first().map(|epochs| epochs.start).filter(|&epoch| {
+            context.get_local_error(now).is_none()
+                && rebuild.get_stall_time(now, epoch).is_none_or(|time| time < MAX_STORE_STALL_TIME)
+        });
+        self.store_wait =
+            epoch.map(|epoch| self.store_wait.filter(|wait| wait.0 == epoch).unwrap_or((epoch, now)));
+    }
 }
 
 /// `store_epochs` are the epochs that the store needs, in order.
@@ -94,7 +119,12 @@ pub(crate) fn admit_epochs(
             .chain(windows.iter().flat_map(|window| list_claims(window, rebuild)))
             .chain(store_claims)
             .collect();
-    claims.sort_by_key(|(claim, _)| *claim);
+    claims.sort_by_key(|&(claim, epoch)| match preemption.store_wait {
+        Some((store_epoch, since)) if claim == Claim::NextOfStore && epoch == store_epoch => {
+            Claim::NextAfterFailedRead(since)
+        }
+        _ => claim,
+    });
 
     let consumer_count = streams.count_buffering_consumers(local);
     let mut free_bytes = context.config.decode_budget_bytes.saturating_sub(consumer_count * CONSUMER_BYTES);
@@ -129,7 +159,7 @@ pub(crate) fn admit_epochs(
         let required_bytes = match claim {
             Claim::Pinned | Claim::NextOfOutput => 0,
             // A consumer would wait forever in part of the memory that its epoch needs.
-            Claim::NextAfterFailedRead | Claim::NextOfStream | Claim::OfSlowConsumer(0) => epoch_bytes,
+            Claim::NextAfterFailedRead(_) | Claim::NextOfStream | Claim::OfSlowConsumer(0) => epoch_bytes,
             // Its write has failed. It stays for the retry only if the consumers leave room for all of it.
             Claim::NextOfStore | Claim::StoreLookahead if rebuild.is_complete(epoch) => epoch_bytes,
             // The rebuild fills a partly admitted epoch up to the whole budget, whose margin covers one consumer.
@@ -190,7 +220,7 @@ fn list_claims(window: &StreamWindow, rebuild: &Rebuild) -> impl Iterator<Item =
                 let is_kept = rebuild.has_fetch(epoch) || (distance == 0 && window.needs_rebuild);
                 is_kept.then_some(Claim::OfSlowConsumer(distance))?
             }
-            0 if window.needs_rebuild => Claim::NextAfterFailedRead,
+            0 if window.needs_rebuild => Claim::NextAfterFailedRead(window.failed_at),
             0 => Claim::NextOfStream,
             distance => Claim::StreamLookahead(distance),
         };

@@ -41,6 +41,8 @@ pub(crate) struct StreamWindow {
     pub(crate) is_read: bool,
     /// Whether a partial read of `next_epoch` has failed.
     pub(crate) needs_rebuild: bool,
+    /// When it failed. `Duration::MAX` once the next block is reported unavailable, so that no other stream waits for it.
+    pub(crate) failed_at: Duration,
 }
 
 #[derive(Debug, Default)]
@@ -57,6 +59,7 @@ struct Stream {
     certificate_wait: Option<CertificateWait>,
     slow_epoch: Option<u64>,
     unreadable_epoch: Option<u64>,
+    unreadable_since: Duration,
     /// An epoch of which it needs few blocks, but many bytes.
     large_portion_epoch: Option<u64>,
     retry_at: Duration,
@@ -137,6 +140,11 @@ impl Stream {
             is_read: !is_output && last_epoch == next_epoch && self.is_portion_small(local, next_epoch),
             is_slow: self.slow_epoch == Some(next_epoch),
             needs_rebuild: self.unreadable_epoch == Some(next_epoch),
+            failed_at: if self.reported_height == Some(self.heights.start) {
+                Duration::MAX
+            } else {
+                self.unreadable_since
+            },
         })
     }
 }
@@ -245,9 +253,11 @@ impl Streams {
     }
 
     /// Makes the streams that are in `epoch` rebuild it whole.
-    pub(crate) fn mark_unreadable(&mut self, local: &LocalChain, epoch: u64) {
+    pub(crate) fn mark_unreadable(&mut self, now: Duration, local: &LocalChain, epoch: u64) {
         for stream in self.0.values_mut().filter(|stream| local.find_epoch(stream.heights.start) == epoch) {
-            stream.unreadable_epoch = Some(epoch);
+            if stream.unreadable_epoch.replace(epoch) != Some(epoch) {
+                stream.unreadable_since = now;
+            }
         }
     }
 
@@ -428,7 +438,7 @@ mod tests {
         let mut streams = Streams::default();
         streams.open(StreamId(1), 0..100);
         assert_eq!(streams.count_buffering_consumers(&local), 1);
-        streams.mark_unreadable(&local, 0);
+        streams.mark_unreadable(Duration::ZERO, &local, 0);
         assert_eq!(streams.count_buffering_consumers(&local), 0);
     }
 }

@@ -231,7 +231,9 @@ impl Protocol {
             let is_coverage_running = self.coverage.is_running();
             let postponed_epochs = self.postponement.get_postponed_epochs(is_coverage_running);
             let aborted_epochs = self.manifests.join.list_aborted_epochs(&self.rebuild);
-            self.needs.preemption = Preemption { postponed_epochs, aborted_epochs, is_coverage_running };
+            self.needs.preemption =
+                Preemption { postponed_epochs, aborted_epochs, is_coverage_running, ..self.needs.preemption };
+            self.needs.preemption.update_store_wait(context, &self.rebuild, deferred_epochs);
             self.needs.update(
                 context,
                 &self.streams,
@@ -273,7 +275,7 @@ impl Protocol {
         self.bodies.poll(context, &self.streams, &self.needs.raw_epochs, self.load.get_load(), is_review_due);
         let is_rebuilding = !self.needs.coded_epochs.is_empty();
         for epoch in self.reads.poll(context, &self.needs.reads, is_rebuilding) {
-            self.streams.mark_unreadable(&context.local, epoch);
+            self.streams.mark_unreadable(context.get_time(), &context.local, epoch);
             self.coverage.repairer.handle_failed_peel(context, epoch);
             self.are_needs_outdated = true;
         }

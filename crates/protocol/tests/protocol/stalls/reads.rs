@@ -1,8 +1,9 @@
-//! Partial reads of pruned blocks, on a congested link and beside an audit.
+//! Partial reads of pruned blocks, on a congested link and beside other work.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use cistern_code::DecodeEvent;
 use cistern_protocol::*;
 use rangemap::RangeSet;
 
@@ -14,11 +15,14 @@ const EPOCH_BLOCK_COUNT: u64 = 128;
 const SYMBOL_BYTES: u64 = 8 << 10;
 const EPOCH_BYTES: u64 = 1024 * SYMBOL_BYTES;
 
-/// Returns a node that has pruned every epoch, and whose reads have the memory of `read_symbol_count` symbols.
-fn create_reader(holder_count: u32, read_symbol_count: u64) -> Network {
+/// Returns a node that has only the first `slice_count` slices, and whose reads have the memory of `read_symbol_count` symbols.
+fn create_reader(slice_count: u64, read_symbol_count: u64) -> Network {
     let epochs = RangeSet::from_iter(Some(0..EPOCH_COUNT));
-    let inventory =
-        Inventory { slice_epochs: epochs.clone(), saved_epochs: epochs.clone(), ..Inventory::default() };
+    let inventory = Inventory {
+        slice_epochs: RangeSet::from_iter(Some(0..slice_count)),
+        saved_epochs: epochs.clone(),
+        ..Inventory::default()
+    };
     let mut stored = create_stored_state(EPOCH_COUNT * EPOCH_BLOCK_COUNT, inventory);
     stored.epochs.truncate(EPOCH_COUNT as usize);
     for epoch in &mut stored.epochs {
@@ -30,7 +34,7 @@ fn create_reader(holder_count: u32, read_symbol_count: u64) -> Network {
     config.read_budget_bytes = read_symbol_count * SYMBOL_BYTES;
     let announcement = Announcement { tip: stored.tip, slice_epochs: epochs, ..Announcement::default() };
     let mut network = Network::new(config, stored);
-    for slice in 0..holder_count {
+    for slice in 0..205 {
         network.connect_peer(false, Announcement { slice, ..announcement.clone() });
     }
     network.run_for(1.0, answer_action);
@@ -72,7 +76,7 @@ fn open_read(network: &mut Network, height: u64) {
 
 /// Reads some blocks on a fast link, and then one on a link that passes `droplets_per_s`. Returns the requests for that one.
 fn count_requests_after_slowdown(droplets_per_s: u32) -> usize {
-    let mut network = create_reader(205, 191);
+    let mut network = create_reader(EPOCH_COUNT, 191);
     for height in 0..40 {
         open_read(&mut network, height);
         network.run_for(0.05, |network, action| match action {
@@ -114,7 +118,7 @@ fn read_does_not_replace_its_whole_plan_while_every_response_lags() {
 
 /// Returns the audits that end during 30 s with one read every 2 s, and whether one has a result.
 fn audit_beside_reads(read_symbol_count: u64, has_output: bool) -> (u64, bool) {
-    let mut network = create_reader(205, read_symbol_count);
+    let mut network = create_reader(EPOCH_COUNT, read_symbol_count);
     if has_output {
         let heights = 0..EPOCH_COUNT * EPOCH_BLOCK_COUNT;
         network.schedule_event(Duration::ZERO, Event::StreamOpened { stream: StreamId::OUTPUT, heights });
@@ -144,4 +148,43 @@ fn reads_that_rebuild_their_epoch_restart_no_audit() {
     for has_output in [false, true] {
         assert_eq!(audit_beside_reads(1, has_output), (1, true), "has_output={has_output}");
     }
+}
+
+/// Streams epochs 0 and 1 with the memory for one. Every partial read fails, and a rebuild takes 3 s. Returns the
+/// epochs in the order of their first delivery or slice write.
+fn list_epochs_beside_stream(mut network: Network) -> Vec<u64> {
+    let (heights, mut epochs) = (0..2 * EPOCH_BLOCK_COUNT, Vec::new());
+    network.schedule_event(Duration::ZERO, Event::StreamOpened { stream: StreamId(1), heights });
+    network.run_for(30.0, |network, action| match action {
+        Action::Run(Job::OpenDecoder { epoch, .. }) => {
+            let decoder = OpenedDecoder { symbol_bytes: SYMBOL_BYTES, known_symbols: (1..1024).collect() };
+            network.send_outcome(Outcome::DecoderOpened { epoch, result: Ok(decoder) });
+        }
+        Action::Run(Job::Decode { epoch, droplet, source, .. }) => {
+            let events = vec![DecodeEvent::Resolved { symbol: 0, origin: Some((droplet, source.0)) }];
+            let outcome = Outcome::Decoded { epoch, droplet, source, events };
+            network.schedule_event(Duration::from_secs(3), Event::Outcome(outcome));
+        }
+        Action::Run(
+            Job::StoreSlice { epoch, .. } | Job::Deliver { origin: BlockOrigin::Decoder(epoch), .. },
+        ) => {
+            epochs.push(epoch);
+            answer_action(network, action);
+        }
+        action => answer_action(network, action),
+    });
+    epochs.dedup();
+    epochs
+}
+
+#[test]
+fn stream_does_not_evict_the_epoch_of_a_read_that_failed_earlier() {
+    let mut network = create_reader(EPOCH_COUNT, 1);
+    open_read(&mut network, 2 * EPOCH_BLOCK_COUNT);
+    assert_eq!(list_epochs_beside_stream(network), [2, 0, 1]);
+}
+
+#[test]
+fn stream_does_not_evict_the_epoch_of_a_missing_slice() {
+    assert_eq!(list_epochs_beside_stream(create_reader(2, 1)).first(), Some(&2));
 }
