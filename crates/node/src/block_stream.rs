@@ -55,8 +55,10 @@ pub enum StreamError {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct BodyInfo {
     pub(crate) byte_count: u64,
-    /// Whether the body is stored raw, so that no peer is needed.
+    /// Whether the body is stored raw.
     pub(crate) is_stored: bool,
+    /// Whether a certificate is stored raw. Otherwise the read may wait for peers to supply or deny one.
+    pub(crate) has_certificate: bool,
 }
 
 /// The arguments of [`crate::NodeHandle::open_stream`].

@@ -34,6 +34,8 @@ const MAX_UNREAD_BYTES: usize = 512 << 10;
 const READ_STALL_TIME: Duration = Duration::from_millis(250);
 /// A stream whose client has read nothing for this long is aborted when another request needs its resources.
 pub(crate) const STREAM_STALL_TIME: Duration = Duration::from_secs(10);
+/// A stored block without a certificate that takes longer than this is assumed to wait for peers.
+const CERTIFICATE_WAIT_TIME: Duration = Duration::from_millis(250);
 /// The time between the checks of a read that waits for its header.
 const HEADER_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -42,6 +44,8 @@ pub(crate) struct ReadLimits {
     /// Separate budgets, so that a read from the disk never waits for one from peers.
     stored_budget: Budget,
     fetched_budget: Budget,
+    /// The part of `fetched_budget` that stored blocks may take while they wait for a certificate.
+    certificate_budget: Budget,
     spool: Arc<ReadSpool>,
     /// The open reads of the library. Those of the API are bounded by its connections.
     library_slots: Arc<Semaphore>,
@@ -56,6 +60,7 @@ impl ReadLimits {
         Self {
             stored_budget: create_budget(STORED_READ_MEMORY_DIVISOR, STORED_READ_COUNT),
             fetched_budget: create_budget(FETCHED_READ_MEMORY_DIVISOR, MAX_READ_COUNT - STORED_READ_COUNT),
+            certificate_budget: create_budget(STORED_READ_MEMORY_DIVISOR, STORED_READ_COUNT),
             spool: Arc::default(),
             library_slots: Arc::new(Semaphore::new(MAX_READ_COUNT)),
             stream_contention: Notify::new(),
@@ -102,10 +107,31 @@ pub(crate) struct LoadedRecord {
 
 impl LoadedRecord {
     pub(crate) async fn load(node: NodeHandle, height: u64) -> Result<Self, StreamError> {
-        let BodyInfo { byte_count, is_stored } = node.load_body_info(height).await?;
+        let (info, limits) = (node.load_body_info(height).await?, &node.read_limits);
+        let _certificate_reservation = if info.is_stored {
+            let budget = &limits.stored_budget;
+            let reservation = budget.reserve_bytes(info.byte_count).await;
+            tokio::select! {
+                biased;
+                result = Self::load_reserved(node.clone(), height, info, budget.clone(), reservation) => return result,
+                () = budget.wait_for_contention(CERTIFICATE_WAIT_TIME), if !info.has_certificate => {}
+            }
+            Some(limits.certificate_budget.reserve_bytes(info.byte_count).await)
+        } else {
+            None
+        };
+        let reservation = limits.fetched_budget.reserve_bytes(info.byte_count).await;
+        Self::load_reserved(node.clone(), height, info, limits.fetched_budget.clone(), reservation).await
+    }
+
+    async fn load_reserved(
+        node: NodeHandle,
+        height: u64,
+        BodyInfo { byte_count, is_stored, .. }: BodyInfo,
+        budget: Budget,
+        reservation: OwnedSemaphorePermit,
+    ) -> Result<Self, StreamError> {
         let limits = &node.read_limits;
-        let budget = if is_stored { &limits.stored_budget } else { &limits.fetched_budget }.clone();
-        let reservation = budget.reserve_bytes(byte_count).await;
         let start_time = Instant::now();
         let request = StreamRequest { from_height: height, until_height: Some(height), should_follow: false };
         let mut collect = node.open_driver_stream(request).await?.try_collect();

@@ -41,7 +41,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
 
 use cistern_code::BufferPool;
-use cistern_ledger::Genesis;
+use cistern_ledger::{CHECKPOINT_INTERVAL, Genesis};
 use cistern_protocol::{Outcome, SliceOffers, StreamId};
 use cistern_store::Store;
 use parking_lot::Mutex;
@@ -177,7 +177,13 @@ impl Executor {
             }
             let lengths = context.finish_job(chain::load_body_lengths(context, height..height + 1));
             let is_stored = context.store.get_raw_heights().contains(&height);
-            let info = lengths.map(|lengths| BodyInfo { byte_count: lengths[0], is_stored });
+            let has_certificate = height.is_multiple_of(CHECKPOINT_INTERVAL)
+                || context
+                    .store
+                    .get_interval_summary(height / CHECKPOINT_INTERVAL)
+                    .raw_heights
+                    .contains(height);
+            let info = lengths.map(|lengths| BodyInfo { byte_count: lengths[0], is_stored, has_certificate });
             reply(info.map_err(|_| StreamError::Unavailable { height }));
         });
     }

@@ -1,8 +1,10 @@
 //! Reads of one block through the library.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use cistern_node::{Node, NodeConfig, NodeHooks, StreamError};
-use futures_util::TryStreamExt;
+use futures_util::{FutureExt, TryStreamExt};
 
 use crate::harness::*;
 
@@ -46,4 +48,29 @@ async fn read_above_the_tip_fails_or_waits_for_its_block_or_the_stop() {
     network.assert_records(&read_stream(early_read).await.unwrap(), 5..6);
     stop_node(node).await;
     assert!(matches!(read_stream(late_read).await, Err(StreamError::Stopped(_))));
+}
+
+#[tokio::test]
+async fn reads_that_await_a_certificate_do_not_block_that_of_a_certified_block() {
+    let mut network = Network::new();
+    network.records[2..100].iter_mut().for_each(|record| record.certificate = None);
+    // The seed never answers, so no peer denies the missing certificates.
+    let seed = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let seeds = vec![seed.local_addr().unwrap().to_string()];
+    let config = NodeConfig { seeds, ..network.create_config(0, &[]) };
+    let node = network.start_node(0, &[]).await;
+    network.submit_records(&node, 0..101).await;
+    stop_node(node).await;
+    let node = Node::start(config, NodeHooks::default()).await.unwrap();
+    let (handle, mut reads) = (node.get_handle(), Vec::new());
+    for height in 2..50 {
+        reads.push(handle.open_stream(height, Some(height), false).await.unwrap());
+    }
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let read = handle.open_stream(1, Some(1), false).await.unwrap();
+    network.assert_records(&read_stream(read).await.unwrap(), 1..2);
+    assert!(
+        reads.iter_mut().all(|read| read.try_next().now_or_never().is_none()),
+        "an earlier read has ended"
+    );
 }
