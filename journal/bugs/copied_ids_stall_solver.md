@@ -11,9 +11,8 @@
 - **Result:** 4 hosts with 30 keys took 28 and 30 s, 10 with 30 keys 18 s, and 60 with one key 47 s, on a loaded machine. Without liars it takes 3 s.
 - **Cost:** a wrong prior wastes one search. Each epoch starts with none, so each is delayed.
 - **Left:** liars that the node has dialed, each in a subnet of its own, match no prior. Two differing copies of a droplet prove that one
-  source lies, but not which. The solver does not use that fact; whether it would suffice was not tried. A prior also has no effect if over
+  source lies, but not which. A prior also has no effect if over
   three quarters of the sources match it equally, since the least suspected quarter counts as clean.
-- **No test of the rest:** the mock peer cannot be dialed. The decoder alone, with 60 or 80 unsuspected copies, finished all of eight seeds, so the
-  stall also needs the script's stronger choice of losses, the droplets that a node collects before it solves, or its limit on those.
+- **The rest** is [dialed_copies_stall_solver](dialed_copies_stall_solver.md).
 - **At the limit:** with 70 inbound liars in separate subnets, 37% of the holders, 3 of 19 runs timed out at 60 s, against 6 of 9 before.
 - **Tests:** `exhausted_solver_suspects_inbound_holders_shared_groups_and_nobody_in_turn`, `checks/regressions/copied_ids_stall_solver.py`.
