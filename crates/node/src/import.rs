@@ -8,10 +8,12 @@
 mod archive;
 mod group;
 mod input;
+mod lookahead;
 mod pipe;
 mod record_range;
 mod restoration;
 mod spool;
+mod spooled_group;
 mod stop;
 mod writer;
 
@@ -125,6 +127,8 @@ pub enum RecordFault {
     Truncated,
     #[error("it is block {found_id}, but the certified chain has block {expected_id}")]
     Mismatch { found_id: BlockId, expected_id: BlockId },
+    #[error("it replaces a damaged header, and the inputs end before a block whose id is known")]
+    Unconfirmed,
     #[error(transparent)]
     Chain(#[from] ChainError),
     #[error(transparent)]

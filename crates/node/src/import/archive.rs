@@ -16,8 +16,10 @@ use rayon::prelude::*;
 
 use super::group::RecordGroup;
 use super::input::{BodyReader, InputScanner, RecordLocation};
+use super::lookahead::Lookahead;
 use super::record_range::RecordRange;
 use super::restoration::{ConfirmedIds, restore_headers};
+use super::spooled_group::SpooledGroup;
 use super::{ImportError, ImportInput, RecordFault, Spool, StopFlag, catch_damage};
 use crate::executor::slices::encode_bodies;
 use crate::fork::{Branch, Fork};
@@ -145,6 +147,8 @@ pub struct ArchiveReader<'a> {
     /// The damaged heights whose records end the inputs without a certificate.
     unrestored_heights: Option<Range<u64>>,
     confirmed_ids: ConfirmedIds,
+    /// The groups that were read ahead, each with the fault that follows it.
+    spooled_groups: VecDeque<(SpooledGroup, Result<(), ImportError>)>,
     /// The first uncertified record that differs from a stored header. It is an error unless a later input replaces it.
     mismatch: Option<(u64, ImportError)>,
     /// For the bodies of repeated blocks.
@@ -173,6 +177,7 @@ impl<'a> ArchiveReader<'a> {
             deferred_group: RecordGroup::default(),
             unrestored_heights: None,
             confirmed_ids: ConfirmedIds::default(),
+            spooled_groups: VecDeque::new(),
             mismatch: None,
             pool: BufferPool::for_single_buffer(),
             stop_flag: StopFlag::default(),
@@ -210,39 +215,68 @@ impl<'a> ArchiveReader<'a> {
 
     /// Reads one group of records, and returns whether more may follow.
     fn read_group(&mut self) -> Result<bool, ImportError> {
-        let Some(scanner) = &mut self.scanner else {
-            let Some(input) = self.inputs.next() else {
-                let mut group = std::mem::take(&mut self.deferred_group);
+        let (ledger, mut group) = (&*self.genesis.ledger, std::mem::take(&mut self.deferred_group));
+        let (next_group, scan_result) = match self.spooled_groups.pop_front() {
+            Some((spooled, result)) => {
+                (spooled.load_records(ledger, &self.pool).map_err(describe_spool_error)?, result)
+            }
+            None if self.has_input() => self.scan_group()?,
+            None => {
                 self.remove_uncertified_replacements(&mut group);
                 self.add_group(group)?;
                 return self.mismatch.take().map_or(Ok(false), |(_, error)| Err(error));
-            };
-            self.scanner = Some(InputScanner::open(input, self.stop_flag.clone())?);
-            return Ok(true);
+            }
         };
-        let (ledger, mut group) = (&*self.genesis.ledger, std::mem::take(&mut self.deferred_group));
-        let deferred_count = group.records.len();
+        next_group
+            .records
+            .into_iter()
+            .for_each(|(prefix, location)| group.push_record(ledger, prefix, location));
+        self.add_or_defer_group(group)?;
+        scan_result?;
+        let mut deferred_heights = self.deferred_group.records.iter().map(|record| record.0.header.height);
+        if self.spooled_groups.is_empty()
+            && deferred_heights.any(|height| height.is_multiple_of(CHECKPOINT_INTERVAL))
+        {
+            self.scan_ahead()?;
+            let group = std::mem::take(&mut self.deferred_group);
+            self.add_or_defer_group(group)?;
+        }
+        Ok(true)
+    }
+
+    fn has_input(&self) -> bool {
+        self.scanner.is_some() || self.inputs.len() > 0
+    }
+
+    /// Returns the next records of an input, and the fault that follows them.
+    fn scan_group(&mut self) -> Result<(RecordGroup, Result<(), ImportError>), ImportError> {
+        let (ledger, mut group) = (&*self.genesis.ledger, RecordGroup::default());
+        if self.scanner.is_none()
+            && let Some(input) = self.inputs.next()
+        {
+            self.scanner = Some(InputScanner::open(input, self.stop_flag.clone())?);
+        }
         let scan_result = loop {
+            let Some(scanner) = self.scanner.as_mut().filter(|_| !group.is_complete) else { break Ok(()) };
             match scanner.scan_record(ledger, &mut self.spool) {
                 _ if self.stop_flag.is_set() => break Err(ImportError::Interrupted),
                 Ok(Some((prefix, location))) => group.push_record(ledger, prefix, location),
-                Ok(None) => {
-                    self.scanner = None;
-                    break Ok(());
-                }
+                Ok(None) => self.scanner = None,
                 Err(error) => break Err(error),
-            }
-            if group.is_complete {
-                break Ok(());
             }
         };
         // The store knows of damage only after a read.
-        if let Some(((first, _), _)) = group.records[deferred_count..].split_first()
+        if let Some((first, _)) = group.records.first()
             && first.header.height < self.store.get_next_height()
         {
-            let end_height = first.header.height + (group.records.len() - deferred_count) as u64;
+            let end_height = first.header.height + group.records.len() as u64;
             catch_damage(self.store.scrub_headers(first.header.height..end_height))?;
         }
+        Ok((group, scan_result))
+    }
+
+    fn add_or_defer_group(&mut self, mut group: RecordGroup) -> Result<(), ImportError> {
+        let ledger = &*self.genesis.ledger;
         if restore_headers(ledger, self.store, &group.records, &self.confirmed_ids)? {
             // Only the records from the first damaged header on wait.
             let damaged_heights = self.store.get_damaged_header_heights();
@@ -250,23 +284,32 @@ impl<'a> ArchiveReader<'a> {
                 group.records.iter().position(|record| damaged_heights.contains(&record.0.header.height));
             let ready_group = group.remove_first_records(index.unwrap_or(0));
             self.deferred_group = group;
-            self.add_group(ready_group)?;
-            self.scan_ahead();
+            self.add_group(ready_group)
         } else {
-            self.add_group(group)?;
+            self.add_group(group)
         }
-        scan_result.map(|()| true)
     }
 
-    /// Reads the headers after the deferred records from the files that are left, up to the first pipe.
-    fn scan_ahead(&mut self) {
-        let Some((prefix, location)) = self.deferred_group.records.last() else { return };
-        let rest =
-            self.scanner.is_some().then(|| (&*location.input, location.offset + location.record_bytes));
-        let inputs = rest.into_iter().chain(self.inputs.as_slice().iter().map(|input| (input, 0)));
-        let scanners = inputs.map_while(|(input, offset)| InputScanner::reopen(input, offset));
-        let (ledger, height) = (&*self.genesis.ledger, prefix.header.height + 1);
-        self.confirmed_ids.scan_ahead(ledger, self.store, height, scanners, &mut self.spool, &self.stop_flag);
+    /// Spools the records after the deferred ones until one confirms them. Each then waits only for its checkpoint.
+    fn scan_ahead(&mut self) -> Result<(), ImportError> {
+        let (ledger, mut lookahead) = (&*self.genesis.ledger, Lookahead::default());
+        lookahead.add_records(self.deferred_group.records.clone())?;
+        let (mut is_linked, mut result) = (false, Ok(()));
+        while !is_linked && result.is_ok() && self.has_input() {
+            let (group, scan_result) = self.scan_group()?;
+            let spooled = SpooledGroup::new(ledger, &group, &mut self.spool).map_err(describe_spool_error)?;
+            self.spooled_groups.push_back((spooled, Ok(())));
+            result = lookahead.add_records(group.records).and(scan_result);
+            is_linked = lookahead.check_link(ledger, self.store)?;
+        }
+        if let Some((ids, last_group)) =
+            lookahead.into_confirmed_ids(is_linked).zip(self.spooled_groups.back_mut())
+        {
+            (self.confirmed_ids, last_group.1) = (ids, result);
+            return Ok(());
+        }
+        let (prefix, location) = &self.deferred_group.records[0];
+        result.and(Err(location.describe_fault(prefix.header.height, RecordFault::Unconfirmed)))
     }
 
     fn add_group(&mut self, group: RecordGroup) -> Result<(), ImportError> {
@@ -458,6 +501,10 @@ impl<'a> ArchiveReader<'a> {
         self.certified_count -= height - first_height;
         Some(BlockRun { epoch, ranges })
     }
+}
+
+fn describe_spool_error(cause: std::io::Error) -> ImportError {
+    ImportError::Spool { input: "the replacements of damaged headers".to_owned(), cause }
 }
 
 impl Iterator for ArchiveReader<'_> {

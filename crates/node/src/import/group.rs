@@ -31,9 +31,11 @@ impl RecordGroup {
         HeaderBatch::from_headers(prefixes.map(|prefix| &prefix.header), certificates.collect()).ok()
     }
 
-    /// Returns the first `count` records as an incomplete group.
+    /// Returns the first `count` records, and the later ones below the height of the next, as an incomplete group.
     pub(super) fn remove_first_records(&mut self, count: usize) -> Self {
-        let records = Vec::from_iter(self.records.drain(..count));
+        let mut records = Vec::from_iter(self.records.drain(..count));
+        let next_height = self.records.first().map_or(0, |record| record.0.header.height);
+        records.extend(self.records.extract_if(.., |record| record.0.header.height < next_height));
         let spooled_records = records.iter().filter(|(_, location)| location.is_spooled());
         let spooled_bytes = spooled_records.map(|(prefix, _)| prefix.header.body_length).sum();
         self.spooled_bytes -= spooled_bytes;

@@ -177,18 +177,6 @@ impl InputScanner {
         Ok(Self { input: Arc::new(input), source, offset, next_height: None })
     }
 
-    /// Opens a further scanner of `input` at `offset`. Returns `None` unless it is a named regular file.
-    pub(super) fn reopen(input: &ImportInput, offset: u64) -> Option<Self> {
-        if *input == ImportInput::StandardInput {
-            return None;
-        }
-        let file_bytes = input.read_length().ok()??;
-        let mut file = input.open_file().ok()?;
-        file.seek(io::SeekFrom::Start(offset)).ok()?;
-        let source = Source::File { reader: BufReader::new(file), file_bytes };
-        Some(Self { input: Arc::new(input.clone()), source, offset, next_height: None })
-    }
-
     /// Returns `None` at the end of the input.
     pub(super) fn scan_record(
         &mut self,

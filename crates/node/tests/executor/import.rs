@@ -455,3 +455,59 @@ fn stop_flag_ends_an_import_from_an_open_pipe_with_its_blocks_synced() {
     writer.join().unwrap();
     importer.assert_holds_prefix(769, &[]);
 }
+
+/// Imports `streams` from FIFOs into the store of [`create_damaged_retired_store`]. Returns the first damaged height
+/// after the first run.
+fn restore_from_fifos(streams: Vec<Vec<u8>>) -> u64 {
+    let (importer, store) = create_damaged_retired_store();
+    let inputs = streams.into_iter().enumerate().map(|(index, stream)| {
+        let path = importer.input_directory.path().join(format!("{index}.fifo"));
+        mkfifoat(CWD, &path, Mode::RUSR | Mode::WUSR).unwrap();
+        let input = ImportInput::Path(path.clone());
+        thread::spawn(move || fs::write(path, stream));
+        input
+    });
+    let (genesis, pool) = (&importer.chain.genesis, BufferPool::new());
+    let spool = Spool::new(importer.data_directory.path().into(), 0);
+    let mut runs =
+        ArchiveReader::new(genesis, &store, inputs.collect(), spool).map(Result::unwrap).peekable();
+    runs.peek();
+    let damaged_height = store.get_damaged_header_heights().first().unwrap().start;
+    let body_counts =
+        runs.map(|run| run.read_bodies(genesis, &store, &pool).map_while(Result::ok).count() as u64);
+    assert_eq!(body_counts.sum::<u64>(), BLOCK_COUNT);
+    assert!(store.get_damaged_header_heights().is_empty());
+    damaged_height
+}
+
+#[test]
+fn records_of_pipes_wait_only_for_their_checkpoint() {
+    let chain = Chain::generate_rotating();
+    for ranges in [[0..1, 1..BLOCK_COUNT], [0..600, 550..BLOCK_COUNT], [0..515, 0..BLOCK_COUNT]] {
+        let streams = ranges.iter().map(|heights| chain.encode_stream(heights.clone()));
+        assert_eq!(restore_from_fifos(streams.collect()), 513, "{ranges:?}");
+    }
+}
+
+#[test]
+fn replacements_that_were_read_ahead_are_stored_only_once_confirmed() {
+    let [chain, fork] = [0, 1].map(Chain::generate_with_retired_validators);
+    let encode_truncated = |heights| chain.encode_stream(heights).split_last().unwrap().1.to_vec();
+    // Each case has the inputs, a part of the error, and whether the damaged headers are restored.
+    let cases = [
+        (vec![chain.encode_stream(0..700)], "the inputs end before", false),
+        (vec![encode_truncated(0..700)], "truncated", false),
+        (vec![encode_truncated(0..800)], "truncated", true),
+        (vec![chain.encode_stream(0..600), chain.encode_stream(601..BLOCK_COUNT)], "height 601", false),
+        (vec![fork.encode_stream(0..600), chain.encode_stream(600..BLOCK_COUNT)], "expected parent", false),
+        (vec![fork.encode_stream(0..600), chain.encode_stream(512..BLOCK_COUNT)], "height 512", false),
+    ];
+    for (streams, expected_cause, is_restored) in cases {
+        let importer = Importer { chain: Chain::generate_with_retired_validators(0), ..Importer::new() };
+        importer.import_range(0..BLOCK_COUNT).unwrap();
+        fs::write(importer.data_directory.path().join("headers/0000000000.pack"), "").unwrap();
+        let error = importer.import_streams(&streams).unwrap_err();
+        assert!(error.to_string().contains(expected_cause), "{error}");
+        assert_eq!(importer.open_store().read_headers(1..2).is_ok(), is_restored, "{error}");
+    }
+}
