@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use cistern_code::{BufferPool, DropletId, EpochSummary, LayoutError, VerifiedDroplet};
 use cistern_ledger::Genesis;
-use cistern_store::Store;
+use cistern_store::{Damage, LostData, Store, StoreError};
 use parking_lot::Mutex;
 
 use super::{BlockRun, ImportError, ImportProgress, catch_damage};
@@ -82,6 +82,12 @@ impl<'a, OnProgress: FnMut(&ImportProgress)> RunWriter<'a, OnProgress> {
             match self.encode_slice(run, &epoch) {
                 // Storing the run raw keeps the bodies before the invalid one, and then meets the same error.
                 Err(ImportError::Record { .. }) => {}
+                // The inputs may end before the damaged headers of the epoch do.
+                Err(ImportError::Store(StoreError::Damaged(
+                    damage @ Damage { lost: LostData::Headers(_), .. },
+                ))) => {
+                    tracing::warn!("cannot encode epoch {}: {damage}", epoch.index)
+                }
                 result => return result.map(Some),
             }
         }

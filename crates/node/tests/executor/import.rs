@@ -511,3 +511,14 @@ fn replacements_that_were_read_ahead_are_stored_only_once_confirmed() {
         assert_eq!(importer.open_store().read_headers(1..2).is_ok(), is_restored, "{error}");
     }
 }
+
+#[test]
+fn input_may_end_within_the_damaged_headers_of_a_raw_epoch_without_a_slice() {
+    let importer = Importer::new();
+    importer.import_range(0..20).unwrap();
+    importer.import_range(20..BLOCK_COUNT).unwrap();
+    fs::write(importer.data_directory.path().join("headers/0000000000.pack"), "").unwrap();
+    importer.invert_middle_byte("slices/0000000000.slice");
+    assert_eq!(importer.import_range(0..200).unwrap().progress.encoded_epoch_count, 0);
+    assert_eq!(importer.import_range(200..BLOCK_COUNT).unwrap().progress.encoded_epoch_count, 1);
+}
