@@ -129,6 +129,8 @@ pub enum RecordFault {
     Mismatch { found_id: BlockId, expected_id: BlockId },
     #[error("it replaces a damaged header, and the inputs end before a block whose id is known")]
     Unconfirmed,
+    #[error("it or a later record is on a branch that `cistern clear-fork` has abandoned")]
+    Abandoned,
     #[error(transparent)]
     Chain(#[from] ChainError),
     #[error(transparent)]

@@ -81,7 +81,9 @@ pub(super) fn classify_branch(store: &Store, received_ids: &[(u64, BlockId)]) ->
 
 /// Whether `batch` has an abandoned block at a height at which `store` has lost the header of the held chain.
 pub(crate) fn appends_abandoned_block(ledger: &dyn Ledger, store: &Store, batch: &HeaderBatch) -> bool {
-    iter_cleared_conflicts(store).any(|AbandonedBranch { block: (height, abandoned_id), .. }| {
+    let mut blocks =
+        iter_cleared_conflicts(store).flat_map(|branch| branch.ancestor.into_iter().chain([branch.block]));
+    blocks.any(|(height, abandoned_id)| {
         (height >= store.get_next_height() || store.get_damaged_header_heights().contains(&height))
             && batch.get_heights().contains(&height)
             && batch.expand_headers(ledger).iter().flatten().any(|header| header.id == abandoned_id)

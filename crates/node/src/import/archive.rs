@@ -22,7 +22,7 @@ use super::restoration::{ConfirmedIds, restore_headers};
 use super::spooled_group::SpooledGroup;
 use super::{ImportError, ImportInput, RecordFault, Spool, StopFlag, catch_damage};
 use crate::executor::slices::encode_bodies;
-use crate::fork::{Branch, Fork};
+use crate::fork::{Branch, Fork, appends_abandoned_block};
 
 /// Each thread that verifies certificates of stored headers reads their whole segment.
 const MIN_CHUNK_CERTIFICATES: usize = 16;
@@ -277,6 +277,13 @@ impl<'a> ArchiveReader<'a> {
 
     fn add_or_defer_group(&mut self, mut group: RecordGroup) -> Result<(), ImportError> {
         let ledger = &*self.genesis.ledger;
+        if group
+            .build_certified_batch()
+            .is_some_and(|batch| appends_abandoned_block(ledger, self.store, &batch))
+        {
+            let (prefix, location) = &group.records[0];
+            return Err(location.describe_fault(prefix.header.height, RecordFault::Abandoned));
+        }
         if restore_headers(ledger, self.store, &group.records, &self.confirmed_ids)? {
             // Only the records from the first damaged header on wait.
             let damaged_heights = self.store.get_damaged_header_heights();

@@ -2,7 +2,7 @@
 
 use cistern_ledger::{ChainParameters, reference};
 use cistern_node::SubmitError;
-use cistern_node::internal::{check_not_halted, clear_evidence};
+use cistern_node::internal::{ArchiveReader, ImportInput, Spool, check_not_halted, clear_evidence};
 use cistern_protocol::JobError;
 use cistern_store::Store;
 
@@ -133,4 +133,30 @@ fn submission_of_a_new_branch_above_the_cleared_height_halts_the_node() {
     let (mut harness, _) = clear_fork();
     harness.submit_blocks(generate_branch(65, 2).encode_stream(70..80)).unwrap_err();
     check_not_halted(harness.directory.path()).unwrap_err();
+}
+
+#[test]
+fn start_of_a_cleared_branch_does_not_replace_lost_headers() {
+    let (held, abandoned) = (generate_branch(0, 0), generate_branch(50, 1));
+    let mut cleared = Harness::with_headers(&held);
+    cleared.append_headers(0, abandoned.encode_headers(0..61)).unwrap_err();
+    let evidence_path = clear_evidence(&cleared.store).unwrap().unwrap();
+    let mut harness = Harness::new(&held.genesis);
+    std::fs::copy(&evidence_path, harness.directory.path().join(evidence_path.file_name().unwrap())).unwrap();
+    let result = harness.append_headers(0, abandoned.encode_headers(0..55));
+    assert_eq!((result, harness.next_height), (Err(JobError::ClearedConflict { probe_height: None }), 0));
+
+    for (chain, end_height, expected) in
+        [(&abandoned, 55, false), (&abandoned, 300, false), (&held, 300, true)]
+    {
+        let path = harness.scratch_directory.path().join("archive");
+        std::fs::write(&path, chain.encode_stream(0..end_height)).unwrap();
+        let spool = Spool::new(harness.directory.path().into(), 0);
+        let mut reader =
+            ArchiveReader::new(&held.genesis, &harness.store, vec![ImportInput::Path(path)], spool);
+        assert_eq!(
+            (reader.all(|run| run.is_ok()), harness.store.get_next_height() > 50),
+            (expected, expected)
+        );
+    }
 }
