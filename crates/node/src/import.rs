@@ -72,7 +72,7 @@ pub struct ImportProgress {
     pub block_count: u64,
     /// The epochs whose slice this import stored.
     pub encoded_epoch_count: u64,
-    /// The epochs whose slice was held already and is intact. Their bodies are only verified.
+    /// The epochs whose slice was held already and is kept. Their bodies are only verified.
     pub skipped_epoch_count: u64,
 }
 

@@ -54,6 +54,10 @@ impl<'a, OnProgress: FnMut(&ImportProgress)> RunWriter<'a, OnProgress> {
         }
         let has_slice =
             catch_damage(epoch.map_or(Ok(false), |epoch| self.store.scrub_slice(epoch.index)))? == Some(true);
+        // Encoding it again also marks the epoch as verified.
+        let is_unverified =
+            epoch.is_some_and(|epoch| !self.store.get_verified_epochs().contains(&epoch.index));
+        let has_slice = has_slice && !(is_whole_epoch && is_unverified);
         if has_slice && !is_held_raw {
             run.read_bodies(self.genesis, self.store, &self.pool).try_for_each(|body| body.map(drop))?;
         }

@@ -522,3 +522,15 @@ fn input_may_end_within_the_damaged_headers_of_a_raw_epoch_without_a_slice() {
     assert_eq!(importer.import_range(0..200).unwrap().progress.encoded_epoch_count, 0);
     assert_eq!(importer.import_range(200..BLOCK_COUNT).unwrap().progress.encoded_epoch_count, 1);
 }
+
+#[test]
+fn repeated_import_restores_the_verified_marks_of_whole_epochs() {
+    let importer = Importer::new();
+    importer.import_range(0..BLOCK_COUNT).unwrap();
+    importer.invert_middle_byte("state");
+    importer.import_range(1..BLOCK_COUNT).unwrap();
+    assert_eq!(Vec::from_iter(importer.open_store().get_verified_epochs()), Vec::from_iter(Some(1..3)));
+    importer.import_range(0..BLOCK_COUNT).unwrap();
+    assert_eq!(Vec::from_iter(importer.open_store().get_verified_epochs()), Vec::from_iter(Some(0..3)));
+    importer.assert_holds_prefix(BLOCK_COUNT, &[]);
+}
