@@ -10,6 +10,7 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use cistern_code::BufferPool;
+use cistern_ledger::{ChainParameters, rotating};
 use cistern_node::internal::{
     ArchiveReader, ImportConfig, ImportError, ImportInput, ImportSummary, RecordFault, Spool, StopFlag,
     import_blocks, import_blocks_until, load_stored_state,
@@ -533,4 +534,23 @@ fn repeated_import_restores_the_verified_marks_of_whole_epochs() {
     importer.import_range(0..BLOCK_COUNT).unwrap();
     assert_eq!(Vec::from_iter(importer.open_store().get_verified_epochs()), Vec::from_iter(Some(0..3)));
     importer.assert_holds_prefix(BLOCK_COUNT, &[]);
+}
+
+/// The headers below height 769 are damaged, and the current validators certify those from height 600 on.
+#[test]
+fn current_certificate_confirms_earlier_checkpoints_unless_stored_data_conflicts() {
+    let [chain, fork] = [u64::MAX, 500].map(|fork_height| {
+        let parameters = ChainParameters { max_block_bytes: 64_000, ..Default::default() };
+        let mut builder = rotating::ChainBuilder::new(&parameters, 600.try_into().unwrap()).unwrap();
+        let records = (0..BLOCK_COUNT).map(|height| {
+            builder.append_block(height * 5000, vec![u8::from(height >= fork_height)].into(), true)
+        });
+        Chain { records: records.collect(), genesis: builder.get_genesis().clone(), epochs: Vec::new() }
+    });
+    let importer = Importer { chain, ..Importer::new() };
+    importer.import_range(0..BLOCK_COUNT).unwrap();
+    fs::write(importer.data_directory.path().join("headers/0000000000.pack"), "").unwrap();
+    importer.import_streams(&[fork.encode_stream(0..700)]).unwrap_err();
+    importer.open_store().read_headers(500..501).unwrap_err();
+    assert_eq!(importer.import_range(0..700).unwrap().progress.block_count, 700);
 }
