@@ -16,9 +16,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use cistern_ledger::{
-    BlockId, CHECKPOINT_INTERVAL, ChainCursor, ChainError, Header, HeaderBatch, Ledger, ValidatorState,
-};
+use cistern_ledger::{BlockId, CHECKPOINT_INTERVAL, ChainError, Header, HeaderBatch, Ledger, ValidatorState};
 use cistern_protocol::peers::ForkEvidence;
 use cistern_store::file_system::inherit_owner;
 use cistern_store::{Store, StoreError};
@@ -36,9 +34,6 @@ const ANCESTOR_LABEL: &str = "ancestor";
 const RETIRED_FILE_NAME: &str = "fork-evidence.retired";
 /// Enough for two certificates of 150 validators.
 const RESERVE_BYTES: usize = 32 << 10;
-/// Validators count as current for this many blocks after their handover. A ready node may lag as far, and so be
-/// halted by them anyway.
-const HANDOVER_OVERLAP_BLOCKS: u64 = 20;
 
 /// Why a data directory is out of service. A restart does not resolve it.
 #[derive(Debug, thiserror::Error)]
@@ -64,8 +59,7 @@ pub enum ForkError {
 #[error("{conflict}")]
 pub struct Fork {
     pub(crate) conflict: ChainError,
-    /// Whether the validators of the held tip, or of a block up to [`HANDOVER_OVERLAP_BLOCKS`] before it, certified the
-    /// received headers. Retired keys may have leaked.
+    /// Whether the validators of the held tip certified the received headers. Retired keys may have leaked.
     pub(crate) is_certified: bool,
     /// Whether earlier validators of the held chain certified them instead, at a height of their term.
     pub(crate) has_retired_certifiers: bool,
@@ -124,17 +118,10 @@ impl Fork {
                     .find(|conflict| is_certified_by(&tip_cursor.validators, conflict.0));
             is_certified = certified_conflict.is_some();
             // The branches share their validators only up to the first certificate after they part.
-            if !is_certified
-                && let Ok(ChainCursor { validators, .. }) = store.read_cursor(height)
-                && validators != tip_cursor.validators
-                && is_certified_by(&validators, height)
-            {
-                let recent_height =
-                    height.max(tip_cursor.next_height.saturating_sub(1 + HANDOVER_OVERLAP_BLOCKS));
-                is_certified =
-                    store.read_cursor(recent_height).is_ok_and(|cursor| cursor.validators == validators);
-                has_retired_certifiers = !is_certified;
-            }
+            has_retired_certifiers = !is_certified
+                && store.read_cursor(height).is_ok_and(|cursor| {
+                    cursor.validators != tip_cursor.validators && is_certified_by(&cursor.validators, height)
+                });
             conflict = certified_conflict.unwrap_or(first_conflict);
         }
         let (height, held_id, received_id) = conflict;

@@ -263,26 +263,3 @@ fn blocks_with_durable_headers_are_delivered_if_later_headers_cannot_be_synced()
     let (next_height, result) = harness.deliver_blocks(9..11, BlockOrigin::Raw);
     assert_eq!((next_height, result.is_err()), (10, true));
 }
-
-/// The branches part in the handover at height 299.
-#[test]
-fn validators_halt_a_node_until_20_blocks_after_their_handover() {
-    let generate_branch = |fork_height: u64| {
-        let term_block_count = NonZeroU64::new(300).unwrap();
-        let mut builder = rotating::ChainBuilder::new(&ChainParameters::default(), term_block_count).unwrap();
-        let records = (0..330).map(|height| {
-            builder.append_block(height * 5000, vec![u8::from(height >= fork_height)].into(), true)
-        });
-        Chain { records: records.collect(), genesis: builder.get_genesis().clone(), epochs: Vec::new() }
-    };
-    let (held, branch) = (generate_branch(u64::MAX), generate_branch(299));
-    for (tip_height, is_halted) in [(299, true), (319, true), (320, false)] {
-        let mut harness = Harness::new(&held.genesis);
-        harness.append_headers(0, held.encode_headers(0..tip_height + 1)).unwrap();
-        let error = harness.append_headers(299, branch.encode_headers(299..300)).unwrap_err();
-        assert_eq!(matches!(error, JobError::Conflict(_)), is_halted, "tip_height {tip_height}: {error:?}");
-        assert_eq!(clear_evidence(&harness.store).unwrap().is_some(), is_halted);
-        let error = harness.append_headers(299, branch.encode_headers(299..300)).unwrap_err();
-        assert_eq!(error == JobError::ClearedConflict { probe_height: None }, is_halted, "{error:?}");
-    }
-}
