@@ -312,3 +312,19 @@ fn only_new_blocks_outvote_unreachable_seeds() {
         assert!(reason.is_none_or(|reason| reason.contains("seeds are unreachable")));
     }
 }
+
+#[test]
+fn bursts_of_new_blocks_outvote_unreachable_seeds() {
+    for burst_length in 1..=14 {
+        let mut follower = start_beside_unreachable_seeds();
+        for expected in [false, false, true] {
+            follower.advance_time(burst_length * INTERVAL_MS);
+            follower.receive_clock(1, follower.true_unix_ms);
+            for age_intervals in (0..burst_length).rev() {
+                follower.receive_block(follower.true_unix_ms - age_intervals * INTERVAL_MS);
+            }
+            while follower.node.poll_action(follower.now).is_some() {}
+            assert_eq!(follower.is_ready(), expected, "burst_length {burst_length}");
+        }
+    }
+}
