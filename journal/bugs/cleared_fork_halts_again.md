@@ -30,6 +30,13 @@ branch or to a new fork. Refusing them without a halt would hide every later for
 recorded height was considered too: after a repeat of held blocks `next_height` is the tip again, so a new fork would loop
 and never halt.
 
+**Failed attempts.** Both were built, run on processes with evidence for height 60 of a branch that parts at 50, and undone.
+
+| Attempt | It fixed | It broke |
+| --- | --- | --- |
+| Below the recorded block, bisect for the branch's first block, and halt unless the evidence names it | A peer with a third branch through 55 halted the node. | So did a peer with the abandoned branch through 55, which is the original bug. |
+| Answer a POST above the recorded block with 409 and the height before its first record, until it reaches that block or the held chain | A feed of the abandoned branch got 400 and halted nothing. One of a new branch that obeyed `next_height` halted the node. | A single POST of a new certified branch halted nothing. That trades a needless halt for a missed fork. |
+
 **Collecting more of the abandoned branch** is the only way out, since either verdict is wrong in one of two runs that differ
 only in headers that the node never received. No source of those headers is both safe and sufficient.
 
@@ -42,6 +49,6 @@ only in headers that the node never received. No source of those headers is both
 | Let `import` refuse such records without a halt | A new certified fork would then leave no evidence, and the next start would be ready. |
 | Halt on two different headers at one height below the recorded block | One of them is a third branch, but that needs a peer of the abandoned branch too, and the third one alone is still ignored. |
 
-**Tests.** `crates/node/tests/executor/cleared_fork.rs`, which has an expected failure for each of the two cases,
+**Tests.** `crates/node/tests/executor/cleared_fork.rs`, which has an expected failure for each of the two cases and a test of the run that looks the same,
 `crates/protocol/tests/protocol/branches.rs`, and
 `checks/regressions/cleared_fork_halts_again.py`.

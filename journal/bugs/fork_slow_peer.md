@@ -24,6 +24,10 @@ node may take 30 s to exit, also after SIGTERM.
 bytes as from that liar, beside whom a rebuild must finish. A longer wait only moves the limit, so no safe fix exists.
 `rebuild_is_not_done_while_a_peer_claims_another_block` is an expected failure.
 
+**Failed attempt.** Waiting for as long as a comparison is open was built. Beside a peer that refused its conflicting header for 45 s,
+`rebuild` then halted, where it had exited 0 after 31 s. But beside two honest seeds and one host that claimed a false tip and kept
+refusing, it had not ended after 70 s, and `checks/regressions/rebuild_beside_false_tip.py` failed. It was undone.
+
 | Further option | Why it fails |
 | --- | --- |
 | Wait while bytes of the header arrive | They prove nothing before the last one, so a liar drips a false header, and repeats that under new keys. |
