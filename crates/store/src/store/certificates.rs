@@ -174,9 +174,14 @@ impl Store {
             return Err(StoreError::UnknownHeight { height, next_height });
         }
         self.collect_handovers(0..height, on_header)?;
-        let heights = height..next_height.min(height.next_multiple_of(CHECKPOINT_INTERVAL) + 1);
-        let (certified_height, certificate) = (self.read_certificates(heights)?.into_iter().next())
-            .expect("checkpoints and the last stored header are certified");
+        let end_height = height.next_multiple_of(CHECKPOINT_INTERVAL) + 1;
+        let mut certificates = self.read_certificates(height..end_height.min(next_height))?;
+        if certificates.is_empty() {
+            // The segment was completed meanwhile, which has made the certificate of the former tip optional.
+            certificates = self.read_certificates(height..end_height)?;
+        }
+        let (certified_height, certificate) =
+            certificates.into_iter().next().expect("checkpoints and the last stored header are certified");
         for header in self.read_headers(height..certified_height + 1)? {
             let certificate = (header.height == certified_height).then(|| certificate.clone());
             on_header(header, certificate);

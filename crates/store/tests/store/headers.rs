@@ -153,3 +153,20 @@ fn each_restored_part_of_a_segment_is_durable() {
     assert!(file_system.list_files().keys().all(|name| !name.ends_with(".partial")));
     chain.assert_headers_match(&chain.open_store(&file_system.copy_after_power_loss(0.0, 0)));
 }
+
+#[test]
+fn proof_ends_at_the_checkpoint_if_the_certificate_of_the_former_tip_is_lost_meanwhile() {
+    let (chain, file_system) = (Chain::with_handovers(300), MemoryFileSystem::default());
+    let store = chain.open_store(&file_system);
+    store.append_headers(&chain.verify_headers(0..250)).unwrap();
+    let mut last_entry = None;
+    let result = store.visit_proof_headers(249, &mut |header, certificate| {
+        if last_entry.replace((header.height, certificate.is_some())).is_none() {
+            store.append_headers(&chain.verify_headers(250..300)).unwrap();
+            file_system.delete_file("headers/0000000000.certificates");
+            _ = store.read_interval(0);
+        }
+    });
+    result.unwrap();
+    assert_eq!(last_entry, Some((256, true)));
+}
