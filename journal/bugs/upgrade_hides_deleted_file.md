@@ -23,8 +23,12 @@
   - Ending the report once most peers deny the rest. That is the case of a sole holder, which the report exists for.
   - Deriving a count from the file's length. An emptied file has none, and certificates differ in size, so a bound that never
     overstates the count still ends the report early.
+- **The same for a raw log,** found by a model tester. Without the unsealed log, the directory equals that of a node that has only the headers;
+  `next_height` still returns to those bodies. If the tip is gone too, its blocks get 404. Without a sealed log and its marker, the directory is that
+  of an importer, and `next_height` skips the epoch. A marker without its log is reported.
 - **What remains:** a node with peers fetches the certificates that they claim. For a sole holder, post the blocks again
   after the upgrade.
 - **Tests:** `checks/regressions/upgrade_hides_deleted_file.py`, `certificate_file_that_is_deleted_without_holdings_is_reported`,
+  `raw_log_that_is_deleted_without_holdings_is_reported`,
   and `emptied_certificate_file_without_holdings_is_reported_until_all_certificates_return`, all expected failures. The Rust tests also
   assert that the two directories are equal.

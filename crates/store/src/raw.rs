@@ -278,6 +278,16 @@ impl RawStore {
         })
     }
 
+    /// Returns whether the last log is of an unsealed epoch, and has lost synced frames.
+    pub fn has_lost_tail_frames(&self) -> Result<bool> {
+        let epoch = self
+            .directory
+            .list_indices(FileKind::RawLog)
+            .pop()
+            .filter(|&epoch| self.headers.get_epoch(epoch).is_err());
+        epoch.map_or(Ok(false), |epoch| Ok(self.logs.get_log(epoch)?.has_lost_frames()))
+    }
+
     fn read_verified_body(&self, log: &FrameLog, height: u64, pool: &BufferPool) -> Result<Buffer> {
         let is_valid = |body: &[u8]| self.headers.is_body_valid(height, body);
         log.read_authentic_frame(height, |byte_count| pool.take(byte_count), is_valid)

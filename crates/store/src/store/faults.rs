@@ -125,7 +125,9 @@ impl Store {
         self.sealed_epoch_count
             .store(read_blob_value(&self.directory, SEALED_EPOCH_COUNT_BLOB)?, Ordering::SeqCst);
         let mut durable_count = synced_header_count;
-        if let Some(header_count) = self.headers.lost_tip_height {
+        // A sync records its header count before the holdings. With that record lost, the tip may be an older one.
+        let is_count_lost = synced_header_count == 0 && self.directory.has_files(&[FileKind::HoldingsCopy]);
+        if let Some(header_count) = self.headers.lost_tip_height.or(is_count_lost.then_some(0)) {
             let next_height = self.get_next_height();
             let packed_count = self.headers.read_packed_end_height()?;
             self.replayed_header_count
@@ -134,6 +136,13 @@ impl Store {
             let body_count =
                 self.raw.read_durable_end_height(&(next_height..packed_count + CHECKPOINT_INTERVAL))?;
             durable_count = durable_count.max(header_count).max(packed_count).max(body_count);
+            // The lost frames may have been the only evidence of the headers in the lost tip.
+            if synced_header_count == 0
+                && self.headers.lost_tip_height == Some(0)
+                && self.raw.has_lost_tail_frames()?
+            {
+                durable_count = durable_count.max(next_height + 1);
+            }
         }
         // A read-only store keeps the record in memory, and a full disk does so until the next sync.
         _ = self.record_lost_tip(durable_count, "have damaged or missing headers");

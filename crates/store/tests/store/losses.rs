@@ -432,3 +432,18 @@ fn certificates_of_a_lost_tip_stay_lost_after_its_headers_return_without_them() 
     assert_eq!(chain.open_with_headers(&file_system).find_lost_certificate(0..u64::MAX), None);
     assert_eq!(chain.open_store(&file_system).find_lost_certificate(0..u64::MAX), None);
 }
+
+#[test]
+fn older_tip_is_reported_although_the_blobs_are_lost_with_it() {
+    let (chain, file_system) = (Chain::new(20, 100), MemoryFileSystem::default());
+    chain.open_store(&file_system).append_headers(&chain.verify_headers(0..10)).unwrap();
+    let older_tip = file_system.list_files().remove("headers/tip").unwrap();
+    chain.write_bodies(&chain.open_with_headers(&file_system), 0..20);
+    file_system.edit_file("headers/tip", |data| *data = older_tip);
+    file_system.delete_subdirectory("blobs");
+    for (header_count, has_fault) in [(10, true), (19, true), (20, false)] {
+        let store = chain.open_store(&file_system);
+        store.append_headers(&chain.verify_headers(0..header_count)).unwrap();
+        assert_eq!(store.find_fault().is_some(), has_fault, "{header_count} headers");
+    }
+}

@@ -388,3 +388,31 @@ fn emptied_certificate_file_without_holdings_is_reported_until_all_certificates_
     let height = sparse_chain.open_with_headers(&dense).find_lost_certificate(4..5);
     assert_eq!(height, Some(4), "known issue: upgrade_hides_deleted_file");
 }
+
+#[test]
+fn lost_tip_is_reported_although_a_truncated_log_no_longer_shows_it() {
+    let (chain, file_system) = (Chain::new(300, 1000), MemoryFileSystem::default());
+    chain.write_bodies(&chain.open_with_headers(&file_system), 0..300);
+    delete_new_records(&file_system);
+    file_system.delete_file("headers/tip");
+    file_system.edit_file("raw/0000000000.log", |data| data.truncate(1000));
+    let store = chain.open_store(&file_system);
+    assert_eq!(store.find_fault().map(|fault| fault.unreadable_heights), Some(257..u64::MAX));
+    store.append_headers(&chain.verify_headers(257..300)).unwrap();
+    assert_eq!(store.find_fault(), None);
+}
+
+/// The first assertion shows why: a node that has only received the headers has the same bytes.
+#[test]
+#[should_panic(expected = "known issue: upgrade_hides_deleted_file")]
+fn raw_log_that_is_deleted_without_holdings_is_reported() {
+    let (chain, file_system) = (Chain::new(20, 100), MemoryFileSystem::default());
+    chain.write_bodies(&chain.open_with_headers(&file_system), 0..20);
+    delete_new_records(&file_system);
+    file_system.delete_file("raw/0000000000.log");
+    let intact = create_old_directory(&chain);
+    [&file_system, &intact].into_iter().for_each(|disk| disk.edit_file("identity.key", Vec::clear));
+    assert!(file_system.list_files() == intact.list_files());
+    let lost_heights = chain.open_store(&file_system).get_lost_raw_heights();
+    assert!(!lost_heights.is_empty(), "known issue: upgrade_hides_deleted_file");
+}
