@@ -97,12 +97,12 @@ impl Store {
 
     /// Checks the files of the epochs whose headers are lost. They are held again once those return.
     fn check_files_beyond_headers(&self, report: &mut IntegrityReport) -> Result<()> {
-        self.record_sealed_epoch_count()?;
         for epoch in self.list_epochs_beyond_headers().into_iter().flatten() {
-            report.collect_damage(self.scrub_slice(epoch))?;
             report.collect_damage(self.repairs.scrub_file(epoch))?;
             report.collect_damage(self.read_manifest(epoch))?;
             self.check_drafts(epoch, report)?;
+            self.record_sealed_epoch_count(epoch)?;
+            report.collect_damage(self.scrub_slice(epoch))?;
         }
         Ok(())
     }

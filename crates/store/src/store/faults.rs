@@ -174,10 +174,10 @@ impl Store {
         epochs.filter(|&epoch| epoch >= self.get_epoch_count()).map(|epoch| epoch..epoch + 1).collect()
     }
 
-    /// Keeps lost headers reported although the slices that show them are removed. Call it before such a removal.
-    pub(crate) fn record_sealed_epoch_count(&self) -> Result<()> {
+    /// Keeps lost headers reported if the slice of `epoch` is the last that shows them. Call it before a removal.
+    pub(crate) fn record_sealed_epoch_count(&self, epoch: u64) -> Result<()> {
         let epoch_count = self.find_sealed_epoch_count();
-        if epoch_count > self.get_epoch_count() {
+        if epoch_count == epoch + 1 {
             self.sealed_epoch_count.store(epoch_count, Ordering::SeqCst);
             if self.directory.is_writable() {
                 self.write_blob(SEALED_EPOCH_COUNT_BLOB, &format::encode_value(&epoch_count))?;

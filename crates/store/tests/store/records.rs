@@ -141,6 +141,17 @@ fn damaged_files_beyond_lost_headers_are_dropped_and_the_loss_stays_reported() {
 }
 
 #[test]
+fn full_disk_keeps_only_the_last_damaged_slice_beyond_lost_headers() {
+    let (chain, file_system) = populate_directory();
+    file_system.delete_file("headers/tip");
+    let names = ["slices/0000000001.slice", "slices/0000000002.slice"];
+    names.iter().for_each(|name| file_system.edit_file(name, |data| *data.last_mut().unwrap() ^= 1));
+    file_system.set_faults(Faults { is_full: true, ..Default::default() });
+    assert!(matches!(chain.open_store(&file_system).check_integrity(), Err(StoreError::Io { .. })));
+    assert_eq!(names.map(|name| file_system.list_files().contains_key(name)), [false, true]);
+}
+
+#[test]
 fn reserve_makes_the_marks_of_a_prune_durable_on_a_full_disk() {
     let (chain, file_system) = populate_directory();
     let store = chain.open_store(&file_system);
