@@ -15,8 +15,9 @@ ANNOUNCEMENT_TIME_S = 15
 
 
 @use_tmpfs()
-def check_lower_weight_not_announced() -> Verdict:
+def check_lower_weight_not_announced(*, has_new_block: bool = False) -> Verdict:
     chain, posted_heights = generate_chain(), range(READ_HEIGHT, READ_HEIGHT + 1)
+    new_block = chain.blocks.pop() if has_new_block else None
     holder = start_holder(chain, posted_heights if IS_CONTROL else range(0), "--download-limit", "64kbit/s")
     reader = start_holder(chain, OTHER_HEIGHTS)
     reader.stop_process()
@@ -25,7 +26,13 @@ def check_lower_weight_not_announced() -> Verdict:
     response = reader.send_request("GET", f"/v1/blocks/{READ_HEIGHT + 1}", timeout_s=60)
     require_condition(response.status_code == 200, f"the first read returned {response}")
 
-    holder.load_blocks(chain, posted_heights)
+    if new_block:
+        chain.blocks.append(new_block)
+        records = chain.encode_sparse_records(chain.heights[READ_HEIGHT:], posted_heights)
+        response = holder.send_request("POST", "/v1/blocks", records)
+        require_condition(response.status_code == 200, f"POST /v1/blocks returned {response}")
+    else:
+        holder.load_blocks(chain, posted_heights)
     time.sleep(ANNOUNCEMENT_TIME_S)
     reader.require_status(0, connected_peer_count=1)
     response = reader.send_request("GET", f"/v1/blocks/{READ_HEIGHT}", timeout_s=60)
