@@ -20,7 +20,7 @@ its blocks nor the error of a full disk. A joiner that stops keeps up to 4 raw e
 **A bug in that fix,** found by a model that tested it: the stopped join reported an offered block as unavailable, and `rebuild` exited 3.
 The stop is now a local wait that `local_error` names, and `rebuild` exits 1 (`checks/regressions/disk_reserve_reported_as_unavailable.py`).
 
-**Left.** The stop is [not exact](short_join_fills_disk.md), and [a liar can provoke its report](false_offer_hides_unavailable.md).
+**Two further bugs in it.** The stop was [not exact](short_join_fills_disk.md), and [a liar could provoke its report](false_offer_hides_unavailable.md).
 
 **Tests.** `retention_leaves_the_disk_space_that_the_output_needs`,
 `epochs_that_do_not_all_fit_on_the_disk_are_fetched_one_at_a_time`, `a_joiner_without_enough_droplets_keeps_its_disk_reserve`,

@@ -193,3 +193,9 @@ pub(super) fn store_bodies(
     }
     Ok(())
 }
+
+pub(super) fn verify_body(context: &Context, height: u64, payload: Buffer) -> Result<(), BlockError> {
+    let header = context.store.read_headers(height..height + 1)?.remove(0);
+    VerifiedBody::verify(&*context.genesis.ledger, &header, Bytes::from_owner(payload))?;
+    Ok(())
+}

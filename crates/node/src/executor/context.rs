@@ -223,6 +223,15 @@ impl Context {
         let sealed_count = self.store.get_epoch_count();
         let epoch_count = self.store.find_epoch(cursor.next_height).map_or(sealed_count, |epoch| epoch.index);
         let sealed = (published.epoch_count..epoch_count).filter_map(|epoch| self.store.get_epoch(epoch));
+        // Without a count of the free space, the protocol would request all new epochs at once.
+        if epoch_count > published.epoch_count
+            && published.inventory.spare_epoch_count.is_none()
+            && let Some((spare_count, deficit_count)) = count_spare_epochs(&self.store)
+        {
+            published.inventory.spare_epoch_count = Some(spare_count);
+            published.inventory.reserve_deficit_epoch_count = deficit_count;
+            self.report_outcome(Outcome::InventoryChanged(published.inventory.clone()));
+        }
         self.report_outcome(Outcome::ChainChanged { tip: get_tip(cursor), sealed: sealed.collect() });
         (published.next_height, published.epoch_count) = (cursor.next_height, epoch_count);
     }
@@ -277,6 +286,7 @@ fn get_tip(cursor: &ChainCursor) -> Option<Tip> {
 }
 
 fn get_inventory(store: &Store) -> Inventory {
+    let (spare_epoch_count, reserve_deficit_epoch_count) = count_spare_epochs(store).unzip();
     Inventory {
         slice_epochs: store.get_slice_epochs(),
         disputed_epoch: store.find_disputed_epoch(),
@@ -286,20 +296,24 @@ fn get_inventory(store: &Store) -> Inventory {
         manifest_epochs: store.get_manifest_epochs(),
         draft_epochs: store.get_draft_epochs(),
         repair_epochs: store.get_repair_epochs(),
-        spare_epoch_count: count_spare_epochs(store),
+        spare_epoch_count,
+        reserve_deficit_epoch_count: reserve_deficit_epoch_count.unwrap_or(0),
     }
 }
 
+/// Counts the epochs that fit beside the reserve, and those of the reserve that do not fit.
+///
 /// Returns `None` if the file system reports no size, as some FUSE file systems do, or has so much room that the
 /// count decides nothing. Other programs' writes then do not change the inventory.
-fn count_spare_epochs(store: &Store) -> Option<u64> {
+fn count_spare_epochs(store: &Store) -> Option<(u64, u64)> {
     let epoch_count = store.get_epoch_count();
     let epoch_bytes = store.get_epoch(epoch_count.checked_sub(1)?)?.body_bytes.max(1);
     let missing_slice_count =
         store.get_slice_epochs().gaps(&(0..epoch_count)).map(|gap| gap.end - gap.start).sum::<u64>();
     let statistics = rustix::fs::statvfs(store.get_directory_path()).ok()?;
     let free_count = statistics.f_bavail.saturating_mul(statistics.f_frsize) / epoch_bytes;
-    let spare_count =
-        free_count.saturating_sub(RESERVED_EPOCH_COUNT + missing_slice_count / SLICES_PER_EPOCH_SIZE);
-    (statistics.f_blocks > 0 && spare_count < 2 * epoch_count).then_some(spare_count)
+    let free_count = free_count.saturating_sub(missing_slice_count / SLICES_PER_EPOCH_SIZE);
+    let spare_count = free_count.saturating_sub(RESERVED_EPOCH_COUNT);
+    let deficit_count = RESERVED_EPOCH_COUNT.saturating_sub(free_count);
+    (statistics.f_blocks > 0 && spare_count < 2 * epoch_count).then_some((spare_count, deficit_count))
 }

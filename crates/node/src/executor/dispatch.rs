@@ -40,6 +40,12 @@ impl Executor {
                     Outcome::BodiesStored { source, heights, result }
                 })
             }
+            Job::VerifyBody { source, height, payload } => {
+                self.spawn_job(&self.chain_worker, move |context| {
+                    let result = finish_peer_job(context, chain::verify_body(context, height, payload));
+                    Outcome::BodiesStored { source, heights: height..height + 1, result }
+                })
+            }
             Job::StorePiece { source, height, index, payload } => {
                 self.spawn_job(&self.chain_worker, move |context| {
                     let result =

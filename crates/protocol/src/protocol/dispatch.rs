@@ -9,7 +9,6 @@ use crate::peers::PeerChange;
 use crate::state::forks;
 use crate::state::holders::record_holdings;
 use crate::state::repair_lists::store_repair_list;
-use crate::sync::BodyFetcher;
 use crate::wire::event::Event;
 use crate::wire::ids::{ConnectionId, Now, RequestId};
 use crate::wire::job::{JobError, Outcome};
@@ -225,7 +224,7 @@ impl Protocol {
             (_, Request::Headers { heights }) => {
                 self.headers.handle_response(context, connection, heights, payload)
             }
-            (Requester::Bodies, _) => BodyFetcher::handle_response(context, &pending, payload),
+            (Requester::Bodies, _) => self.bodies.handle_response(context, &pending, payload),
             (Requester::Certificates, _) => Certificates::handle_response(context, &pending, payload),
             (Requester::Reads, _) => self.reads.handle_response(&pending, Some(payload)),
             (Requester::Manifests, _) => self.manifests.handle_response(context, &pending, payload),

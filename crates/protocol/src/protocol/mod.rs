@@ -208,6 +208,9 @@ impl Protocol {
             return self.run_challenge_pass(epoch);
         }
         let is_review_due = std::mem::take(&mut self.are_needs_outdated) || is_tick;
+        if is_review_due {
+            self.needs.review_headers(&self.context, self.is_tip_stale());
+        }
         let context = &mut self.context;
         self.serving.set_chain(
             context.local.get_next_height(),
@@ -242,6 +245,7 @@ impl Protocol {
                 deferred_epochs,
                 |epoch| self.retention.is_retained(epoch),
             );
+            self.bodies.probe.retain_verified_epochs(context, &mut self.needs.reserve_blocked_epochs);
             self.needs.idle_epochs.extend(self.postponement.get_unavailable_epochs().iter().cloned());
             self.needs.watch_raw_progress(context, &self.bodies);
             self.coverage.review_needs(context, &mut self.needs, &self.streams, &self.rebuild);
@@ -272,7 +276,7 @@ impl Protocol {
             self.announcer
                 .set_load(context, if is_catching_up { Load::Syncing } else { self.load.get_load() });
         }
-        self.bodies.poll(context, &self.streams, &self.needs.raw_epochs, self.load.get_load(), is_review_due);
+        self.bodies.poll(context, &self.streams, &self.needs, self.load.get_load(), is_review_due);
         let is_rebuilding = !self.needs.coded_epochs.is_empty();
         for epoch in self.reads.poll(context, &self.needs.reads, is_rebuilding) {
             self.streams.mark_unreadable(context.get_time(), &context.local, epoch);
@@ -391,7 +395,11 @@ impl Protocol {
             });
             let stall_time =
                 if has_memory { rebuild.get_stall_time(now, epoch) } else { Some(Duration::MAX) };
-            let is_body_requested = Claims::new(context).contains(height);
+            let is_body_requested = Claims::new(context).contains(height)
+                || bodies
+                    .probe
+                    .find_requested_height(context)
+                    .is_some_and(|height| local.find_epoch(height) == epoch);
             let piece_age = bodies.get_piece_age(now, height);
             match stall_time {
                 _ if !is_searched && !is_body_requested => FetchState::Idle,

@@ -44,6 +44,10 @@ impl Claims {
         claims
     }
 
+    pub(super) fn iter_heights(&self) -> impl Iterator<Item = u64> {
+        self.whole_heights.iter().cloned().flatten().chain(self.pieces.keys().copied())
+    }
+
     pub(crate) fn contains(&self, height: u64) -> bool {
         self.whole_heights.contains(&height) || self.pieces.contains_key(&height)
     }
@@ -66,8 +70,15 @@ impl BodyFetcher {
             peer.announcement.raw_heights.last().is_some_and(|heights| heights.end > start)
                 || peer.piece_offers.find_height(&(start..u64::MAX)).is_some()
         });
-        let mut assignment =
-            Assignment { context, claims, holders, partial_bodies: &self.partial_bodies, load, priority };
+        let mut assignment = Assignment {
+            context,
+            claims,
+            holders,
+            partial_bodies: &self.partial_bodies,
+            probe_height: self.probe.get_active_height(),
+            load,
+            priority,
+        };
         gaps.into_iter().for_each(|gap| assignment.request_gap(&mut self.lengths, gap));
     }
 }
@@ -79,6 +90,8 @@ struct Assignment<'a> {
     /// The peers that may offer a missing body. For a new block they are few.
     holders: Vec<ConnectionId>,
     partial_bodies: &'a PartialBodies,
+    /// The body of which only the first piece is needed.
+    probe_height: Option<u64>,
     /// This node's load.
     load: Load,
     priority: Priority,
@@ -159,8 +172,8 @@ impl Assignment<'_> {
     /// Returns whether every piece that a reliable peer offers is now held or requested.
     fn request_pieces(&mut self, height: u64, layout: PieceLayout, due_bytes: u64) -> bool {
         let claimed_pieces = self.claims.pieces.get(&height).copied().unwrap_or(0);
-        let mut missing_pieces =
-            layout.get_full_mask() & !claimed_pieces & !self.partial_bodies.get_pieces(height);
+        let needed_pieces = if self.probe_height == Some(height) { 1 } else { layout.get_full_mask() };
+        let mut missing_pieces = needed_pieces & !claimed_pieces & !self.partial_bodies.get_pieces(height);
         if missing_pieces == 0 {
             return true;
         }

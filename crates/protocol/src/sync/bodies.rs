@@ -7,6 +7,8 @@ use cistern_code::Buffer;
 
 use super::assignment::Claims;
 use super::body_lengths::BodyLengths;
+use super::needs::Needs;
+use super::offer_probe::OfferProbe;
 use super::partial_bodies::PartialBodies;
 use super::raw_budget::may_fetch_unsealed;
 use crate::fetch::{PendingRequest, Priority, Requester};
@@ -21,6 +23,7 @@ use crate::wire::piece::PieceMask;
 pub(crate) struct BodyFetcher {
     pub(super) lengths: BodyLengths,
     pub(super) partial_bodies: PartialBodies,
+    pub(crate) probe: OfferProbe,
     /// The blocks that have appeared while the node was following the headers.
     new_heights: Range<u64>,
     /// What the last poll has left to [`Self::poll_deferred`].
@@ -38,9 +41,12 @@ impl BodyFetcher {
         Some(now - self.partial_bodies.get_updated_at(height)?)
     }
 
-    pub(crate) fn handle_response(context: &mut Context, pending: &PendingRequest, payload: Buffer) {
+    pub(crate) fn handle_response(&self, context: &mut Context, pending: &PendingRequest, payload: Buffer) {
         let source = pending.connection;
         let job = match pending.request.clone() {
+            Request::Bodies { heights } if self.probe.is_probe_request(&pending.request) => {
+                Job::VerifyBody { source, height: heights.start, payload }
+            }
             Request::Bodies { heights } => Job::StoreBodies { source, heights, payload },
             Request::BodyPiece { height, index } => Job::StorePiece { source, height, index, payload },
             request => unreachable!("{request:?} is no request for bodies"),
@@ -56,6 +62,9 @@ impl BodyFetcher {
         request: &Request,
         result: Result<PieceMask, JobError>,
     ) {
+        if result.is_ok() {
+            self.probe.record_verified_response(source, request);
+        }
         if let Some((pieces, byte_count)) =
             context.end_verification((Requester::Bodies, source), request, result)
             && let Request::BodyPiece { height, .. } = *request
@@ -75,12 +84,12 @@ impl BodyFetcher {
         self.lengths.insert(first_height, result.unwrap_or_default());
     }
 
-    /// Requests the missing bodies of `epochs` and of the unsealed blocks. `load` is this node's.
+    /// Requests the missing bodies of `needs.raw_epochs` and of the unsealed blocks. `load` is this node's.
     pub(crate) fn poll(
         &mut self,
         context: &mut Context,
         streams: &Streams,
-        epochs: &[u64],
+        needs: &Needs,
         load: Load,
         is_tick: bool,
     ) {
@@ -98,8 +107,8 @@ impl BodyFetcher {
         if !context.take_poll(Requester::Bodies) {
             return;
         }
-        let is_tail_needed =
-            may_fetch_unsealed(context) || streams.iter_heights().any(|(_, heights)| heights.start >= start);
+        let is_tail_needed = may_fetch_unsealed(context, &needs.raw_epochs, needs.are_headers_pending)
+            || streams.iter_heights().any(|(_, heights)| heights.start >= start);
         let end = if is_tail_needed { end } else { start };
         let is_awaited = streams
             .iter_heights()
@@ -113,10 +122,17 @@ impl BodyFetcher {
         // The last bodies of an epoch that has just been sealed come first.
         let local = &context.local;
         let iter_heights = |are_new: bool| {
-            let epochs = epochs.iter().filter(move |&&epoch| local.lacks_only_new_bodies(epoch) == are_new);
+            let epochs =
+                needs.raw_epochs.iter().filter(move |&&epoch| local.lacks_only_new_bodies(epoch) == are_new);
             epochs.map(|&epoch| local.get_heights(epoch))
         };
-        let ranges = Vec::from_iter(iter_heights(true).chain(Some(middle..end)).chain(iter_heights(false)));
+        let mut ranges =
+            Vec::from_iter(iter_heights(true).chain(Some(middle..end)).chain(iter_heights(false)));
+        if let Some(height) = self.probe.get_active_height()
+            && !ranges.iter().any(|heights| heights.contains(&height))
+        {
+            ranges.push(height..height + 1);
+        }
         self.request_bodies(context, &ranges, load, Priority::Urgent);
     }
 

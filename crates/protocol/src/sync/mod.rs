@@ -7,6 +7,7 @@ mod body_lengths;
 pub(crate) mod headers;
 mod load;
 pub(crate) mod needs;
+mod offer_probe;
 mod partial_bodies;
 pub(crate) mod raw_budget;
 pub(crate) mod readiness;

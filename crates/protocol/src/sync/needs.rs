@@ -28,6 +28,8 @@ const RAW_STALL_TIME: Duration = Duration::from_secs(5);
 const RAW_STALL_LATENCY_COUNT: f64 = 8.0;
 /// For how long after such a stall every epoch is fetched as droplets first.
 const RAW_DISTRUST_TIME: Duration = Duration::from_secs(30);
+/// A claim of further headers counts for this long after the last new one.
+const HEADER_STALL_TIME: Duration = Duration::from_secs(30);
 /// With more partly raw epochs than this, those are completed before older history.
 const MAX_WAITING_PARTIAL_COUNT: usize = 2;
 
@@ -43,6 +45,10 @@ pub(crate) struct Needs {
     pub(crate) reads: ReadNeeds,
     /// Set by the caller before [`Self::update`].
     pub(crate) preemption: Preemption,
+    /// Whether the headers are likely a prefix of a much longer chain.
+    pub(super) are_headers_pending: bool,
+    /// The number of headers, and since when it holds.
+    header_progress: Option<(u64, Duration)>,
     /// Those of both lists that are unavailable, or that only slow consumers claim. Background work ignores them.
     pub(crate) idle_epochs: RangeSet<u64>,
     /// The first epoch that is fetched only raw with its numbers of missing bodies and of pieces, and since when those hold.
@@ -58,6 +64,17 @@ impl Needs {
     /// Whether the node or a consumer waits for one of `epochs`, and may get it.
     pub(crate) fn is_any_urgent(&self, epochs: &[u64]) -> bool {
         epochs.iter().any(|epoch| !self.idle_epochs.contains(epoch))
+    }
+
+    /// A stale tip alone may be that of a halted chain, and a peer's claim alone may be false.
+    pub(crate) fn review_headers(&mut self, context: &Context, is_tip_stale: bool) {
+        let (now, next_height) = (context.get_time(), context.local.get_next_height());
+        self.header_progress.take_if(|(height, _)| *height != next_height);
+        let (_, since) = *self.header_progress.get_or_insert((next_height, now));
+        self.are_headers_pending = is_tip_stale
+            && next_height < context.local.sync_heights.end
+            && now < since + HEADER_STALL_TIME
+            && context.peers.iter().any(|(_, peer)| peer.get_next_height() > next_height);
     }
 
     pub(crate) fn update(
@@ -91,10 +108,11 @@ impl Needs {
                 && !local.lacks_only_new_bodies(epoch)
                 && count_offered_droplets(context, epoch) >= context.config.coding.symbol_count.into();
             // A consumer's epoch may use the reserve, so that it gets its blocks or the error of the full disk.
-            let has_disk_space = !is_reserve_exceeded(context, epoch, &self.raw_epochs)
-                || streams.is_epoch_awaited(local, epoch);
+            let has_disk_space =
+                !is_reserve_exceeded(context, epoch, &self.raw_epochs, self.are_headers_pending)
+                    || streams.is_epoch_awaited(local, epoch);
             if !has_disk_space
-                && is_reserve_exceeded(context, epoch, &[])
+                && is_reserve_exceeded(context, epoch, &[], self.are_headers_pending)
                 && is_offered_raw(context, epoch)
                 && (count_offered_droplets(context, epoch) < context.config.coding.symbol_count.into()
                     || rebuild

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::Claims;
 use super::needs::has_enough_droplets;
 use crate::fetch::Peer;
 use crate::saved_rule::Verdict;
@@ -21,13 +22,23 @@ const MAX_PARTIAL_EPOCH_COUNT: usize = 4;
 /// are sealed, each would else leave a part on its disk.
 ///
 /// An epoch counts only if its claims may save it within the subnet caps, since one host can claim any number of slices.
-pub(super) fn may_fetch_unsealed(context: &Context) -> bool {
+///
+/// While `are_headers_pending`, the blocks may belong to a sealed epoch. The node would complete
+/// that one even within its disk reserve.
+pub(super) fn may_fetch_unsealed(
+    context: &Context,
+    fetched_epochs: &[u64],
+    are_headers_pending: bool,
+) -> bool {
     let local = &context.local;
+    let may_exceed_reserve =
+        are_headers_pending && !has_spare_room(context, local.get_epoch_count(), fetched_epochs);
     let waiting_epochs = (local.iter_partial_raw_epochs())
         .filter(|&epoch| !local.has_slice(epoch) && has_enough_droplets(context, epoch))
         .filter(|&epoch| !has_too_few_claims(context, epoch, context.config.max_holders_per_subnet));
     local.get_inventory().raw_heights.overlaps(&local.get_unsealed_sync_heights())
-        || waiting_epochs.take(MAX_PARTIAL_EPOCH_COUNT).count() < MAX_PARTIAL_EPOCH_COUNT
+        || !may_exceed_reserve
+            && waiting_epochs.take(MAX_PARTIAL_EPOCH_COUNT).count() < MAX_PARTIAL_EPOCH_COUNT
 }
 
 /// Whether the node may store bodies of `epoch` from peers, besides those of `fetched_epochs`.
@@ -46,18 +57,38 @@ pub(crate) fn may_fetch_raw(context: &Context, epoch: u64, fetched_epochs: &[u64
 
 /// Whether starting `epoch` besides `fetched_epochs` would use the disk reserve for a join that cannot end even with it.
 ///
-/// The disk holds at most the spare and the reserved epochs. A join that needs no more of them raw may use the reserve.
-pub(super) fn is_reserve_exceeded(context: &Context, epoch: u64, fetched_epochs: &[u64]) -> bool {
+/// A join that needs no more epochs raw than the disk has room for may use the reserve. While `are_headers_pending`,
+/// that number is unknown.
+pub(super) fn is_reserve_exceeded(
+    context: &Context,
+    epoch: u64,
+    fetched_epochs: &[u64],
+    are_headers_pending: bool,
+) -> bool {
     let local = &context.local;
     let Some(spare_count) = local.get_inventory().spare_epoch_count else { return false };
-    if spare_count > fetched_epochs.len() as u64 || local.get_raw_epochs().contains(&epoch) {
+    if local.get_raw_epochs().contains(&epoch) || has_spare_room(context, epoch, fetched_epochs) {
         return false;
     }
-    let max_count = (spare_count + RESERVED_EPOCH_COUNT) as usize;
+    let max_count =
+        (spare_count + RESERVED_EPOCH_COUNT - local.get_inventory().reserve_deficit_epoch_count) as usize;
     let missing_epochs = local.get_missing_slices().into_iter().flatten();
     let next_epochs =
         missing_epochs.filter(|epoch| !local.get_raw_epochs().contains(epoch)).take(max_count + 1);
-    next_epochs.filter(|&epoch| !has_enough_droplets(context, epoch)).count() > max_count
+    are_headers_pending
+        || next_epochs.filter(|&epoch| !has_enough_droplets(context, epoch)).count() > max_count
+}
+
+/// Whether `epoch` fits outside the disk reserve, besides `fetched_epochs` and the other epochs in progress.
+fn has_spare_room(context: &Context, epoch: u64, fetched_epochs: &[u64]) -> bool {
+    let local = &context.local;
+    let Some(spare_count) = local.get_inventory().spare_epoch_count else { return true };
+    // These will take disk space that `spare_count` still includes.
+    let mut started_epochs = BTreeSet::from_iter(fetched_epochs.iter().copied());
+    started_epochs.extend(local.iter_partial_raw_epochs().filter(|&epoch| !local.has_slice(epoch)));
+    started_epochs.extend(Claims::new(context).iter_heights().map(|height| local.find_epoch(height)));
+    started_epochs.retain(|&started| started != epoch && started < local.get_epoch_count());
+    spare_count > started_epochs.len() as u64
 }
 
 /// Made-up addresses and slices cannot hide this. One subnet is no majority, since it may just have answered first.

@@ -51,6 +51,15 @@ pub enum Job {
         /// The response.
         payload: Buffer,
     },
+    /// Verify the response to a [`Request::Bodies`] for one body, and discard it. Gives [`Outcome::BodiesStored`].
+    VerifyBody {
+        /// The sender.
+        source: ConnectionId,
+        /// The height requested.
+        height: u64,
+        /// The response.
+        payload: Buffer,
+    },
     /// Verify the response to a [`Request::BodyPiece`], and serve it from memory until the last piece completes the
     /// body, which is then stored. Gives [`Outcome::PieceStored`].
     StorePiece {
@@ -205,7 +214,7 @@ pub enum Outcome {
     TipCompared { source: ConnectionId, tip: Tip, is_different: bool },
     /// Answers [`Job::LoadBodyLengths`] with one length for each height.
     BodyLengthsLoaded { first_height: u64, result: Result<Vec<u64>, LocalError> },
-    /// Answers [`Job::StoreBodies`].
+    /// Answers [`Job::StoreBodies`] and [`Job::VerifyBody`].
     BodiesStored { source: ConnectionId, heights: Range<u64>, result: Result<(), JobError> },
     /// Answers [`Job::StorePiece`] with the body's pieces in memory, which are none once it is stored.
     PieceStored { source: ConnectionId, height: u64, index: u8, result: Result<PieceMask, JobError> },
@@ -279,6 +288,8 @@ pub struct Inventory {
     /// The further epochs that fit on the disk beside the reserve for the tail and the missing slices. `None` if all
     /// history would fit twice, or the size is unknown.
     pub spare_epoch_count: Option<u64>,
+    /// The epochs of that reserve for which the disk has no room.
+    pub reserve_deficit_epoch_count: u64,
 }
 
 /// A fault of this host, such as a full disk. It blames no peer, and the job is tried again.

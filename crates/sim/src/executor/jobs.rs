@@ -58,6 +58,11 @@ impl Executor {
                     result.and_then(|()| store_bodies(context, &heights, Payload::from_buffer(&payload)));
                 Outcome::BodiesStored { source, heights, result }
             }
+            Job::VerifyBody { source, height, payload } => {
+                let heights = height..height + 1;
+                let result = verify_bodies(context, &heights, Payload::from_buffer(&payload));
+                Outcome::BodiesStored { source, heights, result }
+            }
             Job::StorePiece { source, height, index, payload } => {
                 let result = disk.map_err(JobError::Local);
                 let result = result
@@ -302,12 +307,17 @@ fn append_headers(context: &mut JobContext, first_height: u64, payload: Payload)
     Ok(())
 }
 
-fn store_bodies(context: &mut JobContext, heights: &Range<u64>, payload: Payload) -> Result<(), JobError> {
+fn verify_bodies(context: &mut JobContext, heights: &Range<u64>, payload: Payload) -> Result<(), JobError> {
     assert!(heights.end <= context.store.header_count, "the bodies of {heights:?} have no stored headers");
     if payload != context.world.chain.encode_bodies(heights) {
         context.counters[Counter::LieBytes] += payload.byte_count;
         return Err(JobError::Lie(format!("false bodies of heights {heights:?}")));
     }
+    Ok(())
+}
+
+fn store_bodies(context: &mut JobContext, heights: &Range<u64>, payload: Payload) -> Result<(), JobError> {
+    verify_bodies(context, heights, payload)?;
     if context.store.has_bodies(heights) {
         context.counters[Counter::DuplicateBytes] += payload.byte_count;
     }

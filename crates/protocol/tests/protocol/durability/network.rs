@@ -348,6 +348,10 @@ impl Network {
                 first_height: heights.start,
                 result: Ok(vec![1; heights.count()]),
             },
+            Job::VerifyBody { source, height, payload } => {
+                let result = if payload[0] == 0 { Ok(()) } else { Err(JobError::Lie("false body".into())) };
+                Outcome::BodiesStored { source, heights: height..height + 1, result }
+            }
             Job::StoreBodies { source, heights, .. } => {
                 if self.is_disk_limited
                     && let Some(count) = &mut self.inventory.spare_epoch_count

@@ -384,3 +384,60 @@ fn a_joiner_without_enough_droplets_uses_its_disk_reserve_if_that_ends_the_join(
         assert_eq!(add_archive_peer(&mut network).run_for(30).get_status().slice_epoch_count, epoch_count);
     }
 }
+
+#[test]
+fn a_joiner_counts_only_the_part_of_its_disk_reserve_that_is_free() {
+    for (epoch_count, expected_raw_count) in [(2, 2), (3, 0)] {
+        let inventory =
+            Inventory { spare_epoch_count: Some(0), reserve_deficit_epoch_count: 2, ..Inventory::default() };
+        let mut network = Network::new(epoch_count, inventory);
+        assert_eq!(count_raw_epochs(add_archive_peer(&mut network).run_for(30)), expected_raw_count);
+    }
+}
+
+#[test]
+fn a_joiner_with_a_stale_tip_uses_its_disk_reserve_only_once_no_headers_are_pending() {
+    for (claimed_block_count, expected_raw_count) in [(40, 3), (12, 6)] {
+        let inventory = Inventory { spare_epoch_count: Some(3), ..Inventory::default() };
+        let mut network = Network::with_config(6, inventory, |config| config.block_interval_ms = 100);
+        network.is_disk_limited = true;
+        let tip = create_stored_state(claimed_block_count, Inventory::default()).tip;
+        network.run_for(3).add_holders(0..1, Silent).edit_announcements(|announcement| {
+            *announcement = Announcement { tip, ..Announcement::default() }
+        });
+        assert_eq!(count_raw_epochs(add_archive_peer(network.run_for(1)).run_for(20)), expected_raw_count);
+        assert_eq!(count_raw_epochs(network.run_for(20)), 6);
+    }
+}
+
+#[test]
+fn only_a_verified_offer_makes_a_joiner_report_its_disk_reserve() {
+    // A dripping response defers the report for 287 s on a large disk too.
+    for (behavior, timeout_s) in [(WithholdsBodies, 150), (Silent, 150), (Corrupt, 150), (Dripping, 300)] {
+        let mut network = Network::new(20, Inventory { spare_epoch_count: Some(0), ..Inventory::default() });
+        add_archive_peer(&mut network).behaviors.insert(ConnectionId(1), behavior);
+        let status = network.run_for(timeout_s).get_status();
+        assert_eq!((status.unavailable_height, status.local_error), (Some(0), None), "{behavior:?}");
+        let status = add_archive_peer(&mut network).run_for(60).get_status();
+        assert_eq!(status.unavailable_height, None, "{behavior:?}");
+        assert!(status.local_error.is_some_and(|error| error.contains("disk reserve")), "{behavior:?}");
+        assert!(network.inventory.raw_heights.is_empty());
+    }
+}
+
+#[test]
+fn a_joiner_without_spare_disk_space_takes_no_prefix_of_the_headers_for_the_tail() {
+    for (claimed_block_count, is_fetch_expected) in [(20, false), (9, true)] {
+        let inventory = Inventory { spare_epoch_count: Some(0), ..Inventory::default() };
+        let mut network = Network::with_config(4, inventory, |config| config.block_interval_ms = 100);
+        let get_tip = |block_count| create_stored_state(block_count, Inventory::default()).tip;
+        network.events.push(Event::Outcome(Outcome::ChainChanged { tip: get_tip(9), sealed: Vec::new() }));
+        network.run_for(3).add_raw_holders(0..1, Silent).edit_announcements(|announcement| {
+            (announcement.tip, announcement.raw_heights) = (get_tip(claimed_block_count), create_set(8..9));
+            announcement.slice_epochs.clear();
+        });
+        add_archive_peer(network.run_for(1))
+            .edit_announcements(|announcement| announcement.raw_heights = create_set(8..9));
+        assert_eq!(network.run_for(20).inventory.raw_heights.contains(&8), is_fetch_expected);
+    }
+}
