@@ -1,7 +1,7 @@
 """Dialable liars that copy the slice ids of honest holders do not stop the rebuild from 120 honest slices.
 
-Of 200 distinct slices, a chosen 40% are lost, so that peeling stalls early. The liars are a third of the holders, each in
-its own subnet. They are real nodes, in whose slice files every droplet is false that peeling cannot verify.
+Of 200 distinct slices, a chosen 40% are lost, so that peeling stalls early. The liars are a third of the holders, each
+in its own subnet. They are real nodes, in whose slice files every droplet is false that peeling cannot verify.
 With CISTERN_CONTROL=1, their files are unchanged.
 """
 
