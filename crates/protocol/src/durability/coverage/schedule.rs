@@ -68,6 +68,8 @@ pub(super) struct AuditSchedule {
     pub(super) recovery_slice_count: Option<u32>,
     /// When to audit because the known peers claim that many.
     recovery_at: Option<Duration>,
+    /// Whether they have, and no audit has finished since. Dials that time out under load lower their number again.
+    is_recovery_pending: bool,
     /// The audits of that kind since the alarm began. Their backoff bounds what false claims cost.
     recovery_attempt_count: u8,
 }
@@ -85,6 +87,7 @@ impl AuditSchedule {
             shortfall: None,
             recovery_slice_count: None,
             recovery_at: None,
+            is_recovery_pending: false,
             recovery_attempt_count: 0,
         }
     }
@@ -105,9 +108,12 @@ impl AuditSchedule {
             }
         }
         match self.recovery_slice_count {
-            None => (self.recovery_at, self.recovery_attempt_count) = (None, 0),
-            Some(slice_count) if count_known_slices(context) < slice_count => self.recovery_at = None,
+            None => {
+                (self.recovery_at, self.is_recovery_pending, self.recovery_attempt_count) = (None, false, 0)
+            }
+            Some(slice_count) if !self.is_recovery_pending && count_known_slices(context) < slice_count => {}
             Some(_) => {
+                self.is_recovery_pending = true;
                 _ = self
                     .recovery_at
                     .get_or_insert_with(|| draw_early_time(context, self.recovery_attempt_count))
@@ -177,6 +183,7 @@ impl AuditSchedule {
         (self.early_at, self.attempt_count) = (None, self.attempt_count.saturating_add(1));
         // An audit that yields to loaded holders costs a few requests, and shows no false claim.
         let is_recovery_attempt = self.recovery_at.take().is_some() && is_finished;
+        self.is_recovery_pending &= !is_finished;
         self.recovery_attempt_count = self.recovery_attempt_count.saturating_add(is_recovery_attempt.into());
     }
 }

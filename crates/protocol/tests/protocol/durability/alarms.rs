@@ -162,6 +162,21 @@ fn the_alarm_ends_soon_after_the_network_has_grown() {
 }
 
 #[test]
+fn postponed_audit_of_a_grown_network_is_repeated_although_dials_have_failed() {
+    let mut network = create_importer();
+    network.answers_pings = true;
+    network.add_holders(0..7, Honest).protocol.request_audit(None);
+    network.run_for(120).behaviors.values_mut().for_each(|behavior| *behavior = Loaded);
+    network.add_holders(7..10, Loaded).add_records(0..10);
+    let coverage = network.run_for(300).get_status().coverage;
+    assert!(coverage.audit_count > 1 && coverage.coverage_alarm.is_some(), "{coverage:?}");
+    network.dial_failure = Some(DialFailure::HandshakeTimeout);
+    network.events.extend(network.behaviors.keys().map(|&connection| Event::Disconnected(connection)));
+    network.run_for(2).add_holders(0..10, Honest);
+    assert_eq!(network.run_for(60).get_status().coverage.coverage_alarm, None);
+}
+
+#[test]
 fn audits_that_a_slow_link_cannot_finish_raise_no_alarm() {
     let inventory = Inventory { saved_epochs: create_set(0..1), ..create_inventory(0..0) };
     let mut network = Network::with_config(1, inventory, |config| config.coding.min_saved_slices = 40);
