@@ -57,7 +57,7 @@ impl From<BlockError> for JobError {
 
 /// Returns the headers of `batch` that the store lacks, starting at its first damaged header if the batch
 /// reaches back that far. A fork that the current validators certified halts the node, unless it is a cleared one.
-/// If `batch` does not show which it is, it halts the node unless `can_probe`: its sender can be asked for more.
+/// If `batch` does not show which it is, it halts the node unless `can_probe`: its sender is a peer, and can be asked for more.
 pub(super) fn verify_headers(
     context: &Context,
     batch: &HeaderBatch,
@@ -67,9 +67,15 @@ pub(super) fn verify_headers(
         return Err(BlockError::ClearedFork { probe_height: None });
     }
     let intact_next_height = context.get_intact_next_height();
-    let pending_cursor = context.pending_headers.get_end_cursor(intact_next_height);
-    if pending_cursor.is_none() || batch.first_height <= intact_next_height {
-        context.pending_headers.clear();
+    for headers in [&context.pending_headers, &context.submitted_headers] {
+        if headers.get_end_cursor(intact_next_height).is_none() {
+            headers.clear();
+        }
+    }
+    let pending_headers = if can_probe { &context.pending_headers } else { &context.submitted_headers };
+    let pending_cursor = pending_headers.get_end_cursor(intact_next_height);
+    if batch.first_height <= intact_next_height {
+        pending_headers.clear();
     }
     let (cursor, follows_pending) = match pending_cursor {
         _ if batch.first_height <= intact_next_height => {
@@ -93,7 +99,7 @@ pub(super) fn verify_headers(
         .then(|| Fork::find(ledger, &context.store, batch))
         .flatten();
     if follows_pending && (fork.is_some() || result.is_err()) {
-        context.pending_headers.clear();
+        pending_headers.clear();
     }
     let describe_difference = || {
         format!(
@@ -125,10 +131,9 @@ pub(super) fn verify_headers(
                 find_probe_height(&context.store, batch.first_height).unwrap_or(batch.first_height);
             Err(BlockError::UncertifiedFork { reason: describe_difference(), held_headers, probe_height })
         }
-        (None, Ok(headers)) if is_restoring => context
-            .pending_headers
-            .confirm_headers(ledger, &context.store, headers)?
-            .ok_or(BlockError::Unconfirmed),
+        (None, Ok(headers)) if is_restoring => {
+            pending_headers.confirm_headers(ledger, &context.store, headers)?.ok_or(BlockError::Unconfirmed)
+        }
         // Either this sender or an earlier one lied.
         (None, Err(error)) if follows_pending => Err(BlockError::Contradicted(error)),
         (None, result) if !is_conflict => Ok(result?),

@@ -64,7 +64,10 @@ struct Published {
 pub(super) struct Context {
     pub(super) genesis: Genesis,
     pub(super) store: Arc<Store>,
+    /// Those of peers.
     pub(super) pending_headers: PendingHeaders,
+    /// Those of the ledger. They are separate, so that no peer can redirect or contradict its submissions.
+    pub(super) submitted_headers: PendingHeaders,
     pub(super) pieces: PieceCache,
     /// Whether a ledger has submitted blocks, of which this node may have the only copy.
     pub(super) has_submissions: AtomicBool,
@@ -114,6 +117,7 @@ impl Context {
             genesis,
             store,
             pending_headers: PendingHeaders::default(),
+            submitted_headers: PendingHeaders::default(),
             pieces: PieceCache::default(),
             has_submissions: AtomicBool::default(),
             output_file: Mutex::default(),

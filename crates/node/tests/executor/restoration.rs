@@ -79,6 +79,19 @@ fn raw_body_keeps_a_fork_from_replacing_damaged_headers() {
 }
 
 #[test]
+fn pending_headers_of_a_peer_do_not_affect_submissions() {
+    let [mut chain, fork] = generate_branches(600, true);
+    let mut harness = start_node(&mut chain, &[]);
+    harness.submit_blocks(chain.encode_stream(0..600)).unwrap();
+    damage_headers(&mut harness, &chain);
+    harness.append_headers(257, fork.encode_headers(257..506)).unwrap();
+    let expected = SubmitError::Gap { first_height: 506, next_height: 257 };
+    assert_eq!(harness.submit_blocks(chain.encode_stream(506..510)), Err(expected));
+    assert_eq!(harness.submit_blocks(chain.encode_stream(257..600)), Ok(600));
+    assert_eq!(harness.next_height, 600);
+}
+
+#[test]
 #[should_panic(expected = "known issue: fork_replaces_damaged_segment")]
 fn fork_does_not_replace_damaged_headers_of_which_nothing_else_is_stored() {
     let [mut chain, fork] = generate_branches(LONG_BLOCK_COUNT, true);
