@@ -441,3 +441,25 @@ fn a_joiner_without_spare_disk_space_takes_no_prefix_of_the_headers_for_the_tail
         assert_eq!(network.run_for(20).inventory.raw_heights.contains(&8), is_fetch_expected);
     }
 }
+
+/// Returns the number of saved epochs that a node fetches from one raw holder, beside `holder_count` other holders.
+fn count_restored_epochs(holder_count: u32, dial_failure: Option<DialFailure>) -> usize {
+    let epochs = create_set(0..20);
+    let inventory = Inventory { saved_epochs: epochs.clone(), slice_epochs: epochs, ..Inventory::default() };
+    let mut network = Network::new(20, inventory);
+    add_archive_peer(&mut network).add_holders(1..1 + holder_count, Honest).add_records(11..20);
+    network.dial_failure = dial_failure;
+    count_raw_epochs(network.run_for(15))
+}
+
+#[test]
+#[should_panic(expected = "known issue: a restored epoch is not fetched")]
+fn a_node_fetches_a_saved_epoch_raw_only_if_the_known_peers_cannot_rebuild_it() {
+    assert_eq!(count_restored_epochs(2, Some(DialFailure::Rejected)), 0);
+    assert_eq!(count_restored_epochs(1, None), 0);
+    assert_eq!(
+        count_restored_epochs(1, Some(DialFailure::Rejected)),
+        20,
+        "known issue: a restored epoch is not fetched"
+    );
+}
