@@ -12,6 +12,7 @@ mod offers;
 mod omission;
 mod omitted;
 mod requests;
+mod restoration;
 mod survey;
 mod sync;
 
@@ -28,6 +29,7 @@ use self::coded::CodedCertificates;
 pub(crate) use self::omission::Consumer;
 use self::omission::Omissions;
 use self::omitted::OmittedCertificates;
+use self::restoration::Restoration;
 use self::sync::{CertificateSync, claims_more};
 use crate::fetch::{ForkCheck, Need, Peer, PendingRequest, Priority, Requester};
 use crate::state::context::Context;
@@ -77,6 +79,7 @@ pub(crate) struct Certificates {
     omissions: Omissions,
     omitted: OmittedCertificates,
     catch_up: CatchUp,
+    restoration: Restoration,
     /// The number of headers that were stored at the start.
     initial_next_height: Option<u64>,
     /// Whether the scan of an output file needs certificates. It reads those of several intervals at once.
@@ -238,8 +241,9 @@ impl Certificates {
     ) {
         match (request, response) {
             (Request::CertificateIndex { intervals }, CertificateResponse::Index(claims)) => {
-                let local = &context.local.certificates;
                 let mut claims = Vec::from_iter(intervals.clone().zip(claims));
+                self.restoration.add_index(context, source, &claims);
+                let local = &context.local.certificates;
                 claims.retain(|(interval, claim)| claim.may_add_to(local.get_weight(*interval)));
                 let coded_claims = claims.iter().filter(|(interval, claim)| {
                     claim.has_pruned && claim.weight > local.get_weight(*interval)
@@ -311,6 +315,7 @@ impl Certificates {
         }
         sync.poll(context, &last_heights, |height| is_needed(needed_heights, height));
         coded.poll(context);
+        self.restoration.poll(context);
     }
 
     /// A weight cannot show that a peer's fewer heights are among those of the node, but its shards list them.

@@ -403,6 +403,20 @@ fn bundle_that_only_the_first_64_witnesses_have_pruned_is_stored_raw() {
 }
 
 #[test]
+fn pruned_certificates_are_fetched_raw_only_if_too_few_nodes_remain() {
+    let bundle = create_bundle(20, 0);
+    for (holder_count, expected_count) in [(5, 20), (100, 0)] {
+        let summary = IntervalSummary { coded_heights: bundle.get_heights(), ..Default::default() };
+        let mut harness = Harness::new(summary, false, &[list_distinct_holders(&bundle, holder_count)]);
+        harness.run_for(2 * RUN_TIME);
+        harness.peers.iter_mut().step_by(2).for_each(|peer| peer.report.raw_heights = bundle.get_heights());
+        (harness.peers[0].behavior, harness.peers[2].behavior) = (Behavior::Dripping, Behavior::Empty);
+        let status = harness.run_for(2 * RUN_TIME).get_status();
+        assert_eq!(status.certificates.raw_certificate_count, expected_count, "{holder_count} holders");
+    }
+}
+
+#[test]
 fn small_bundle_is_adopted_although_most_announcements_are_stale() {
     let bundle = create_bundle(2, 0);
     let summary = IntervalSummary { raw_heights: HeightMask::from_iter([30]), ..Default::default() };
