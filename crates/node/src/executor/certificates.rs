@@ -347,7 +347,11 @@ fn recover_bundle(
     } else {
         store.adopt_bundle(interval, &bundle)
     };
-    result.map(|()| bundle.certificates).map_err(classify_error)
+    result.map_err(classify_error)?;
+    // No summary lists a checkpoint or a handover, so a bundle with one would look like progress in every interval.
+    let held = store.get_interval_summary(interval);
+    let is_held = (bundle.get_heights() - held.raw_heights - held.coded_heights).is_empty();
+    Ok(if is_held { bundle.certificates } else { BTreeMap::new() })
 }
 
 fn classify_error(error: StoreError) -> JobError {
@@ -390,6 +394,20 @@ mod tests {
                 "height {requested_height}: {response:?}"
             );
             assert_eq!(store.get_interval_summary(0).raw_heights.contains(5), is_expected);
+        }
+    }
+
+    #[test]
+    fn bundle_with_a_checkpoint_does_not_count_as_recovered() {
+        let (_directory, _, store, certificate) = create_store();
+        let checkpoint = store.read_certificates(0..1).unwrap().remove(0);
+        for (entries, expected_count) in
+            [(vec![checkpoint, (5, certificate.clone())], 0), (vec![(5, certificate)], 1)]
+        {
+            let bundle = CertificateBundle::encode(entries.into_iter().collect());
+            let shards = (0..64).map(|index| bundle.create_shard(index)).collect();
+            let shard_set = ShardSet { sources: Vec::new(), shards, should_prune: false, should_merge: true };
+            assert_eq!(recover_bundle(&store, 0, &shard_set).unwrap().len(), expected_count);
         }
     }
 
