@@ -363,11 +363,12 @@ impl Omissions {
 /// The budgets of the seeds that have not announced, if those are most seeds. The witnesses are then no random draw,
 /// since a lying seed may have supplied all their addresses.
 fn list_unheard_seed_budgets(context: &Context) -> Vec<Budget> {
-    let seeds = context.peering.list_unannounced_seeds();
+    let seeds = BTreeSet::from_iter(context.peering.list_unannounced_seeds());
     let heard_seeds = (context.peers.iter())
         .filter(|(_, peer)| peer.announcement.clock_unix_ms != 0 && context.peering.is_seed(peer.info.key));
+    let heard_subnets = heard_seeds.map(|(_, peer)| peer.info.subnet);
     // A lying seed is a third at most, so it comes with two honest ones.
-    if seeds.len() < 2 || heard_seeds.take(seeds.len()).count() == seeds.len() {
+    if seeds.len() < 2 || BTreeSet::from_iter(heard_subnets).len() >= seeds.len() {
         return Vec::new();
     }
     seeds.iter().map(|seed| Budget::Subnet(Subnet::from_ip(seed.ip()))).collect()

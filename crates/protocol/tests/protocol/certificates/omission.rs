@@ -271,6 +271,17 @@ fn conclusive_denial_awaits_a_majority_of_unreached_seeds_for_one_budget() {
 }
 
 #[test]
+fn keys_of_one_host_do_not_outvote_two_unreached_seeds() {
+    let mut peers = list_deniers(20);
+    peers[..2].iter_mut().for_each(|peer| peer.shared_subnet = Some(0));
+    let mut harness = start_node(Config { is_full_rebuild: true, ..create_config() }, &[peers]);
+    let seeds =
+        [([127, 2, 0, 1], 1001), ([127, 2, 0, 1], 1002), ([127, 3, 0, 1], 1000), ([127, 3, 1, 1], 1000)];
+    harness.events.push_back(Event::SeedsResolved(Vec::from(seeds.map(Into::into)).into()));
+    assert!((25..=26).contains(&measure_wait_s(&mut harness, StreamId::OUTPUT, READ_HEIGHT)));
+}
+
+#[test]
 fn output_that_has_reached_the_tip_does_not_await_its_seeds() {
     let mut harness = start_node(Config { is_full_rebuild: true, ..create_config() }, &[list_deniers(2)]);
     add_unreachable_seeds(&mut harness, 3, DialFailure::Rejected);
