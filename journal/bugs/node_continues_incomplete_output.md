@@ -15,7 +15,7 @@ That takes about 40 bytes for each interval with such a record. In an unchanged 
 | --- | --- |
 | Refuse the file when `node` first takes it over, and mark it as accepted in the output checkpoint | Built and undone. In the black-box check, a follower that had correctly written a block before its certificate was posted lost its data directory, and then exited 1 at every start. A node also never became ready on a complete file while most of its seeds were gone. |
 | Exit, or pause the output, whenever such a certificate arrives | Rejected. One late certificate would stop every follower. |
-| Truncate the file, or insert the certificate | Rejected. Records would move under their consumers, and one old certificate would rewrite 14 TB. |
+| At a start, truncate the file before the first such record, and write the rest again | Built and undone. The expected failure passed. But after one late certificate and a restart, a consumer with an open descriptor read no valid record of the next 20, against all 20 before. One old certificate would also rewrite 14 TB. An insertion moves records in the same way. |
 | Write a corrected copy, and rename it | Rejected. It needs the space twice, a consumer with an open descriptor gets no further block, and a saved offset points into another record. |
 | Append the record again, or reserve space for each certificate | Rejected. A stream has each height once, and each record has one valid encoding. |
 | Mark the files that were written with `--allow-missing-certificates`, and refuse only those | Rejected. Their operator has accepted the omission, and no file of an earlier release has the mark. |
