@@ -35,6 +35,7 @@ const PAUSE_PER_ANNOUNCEMENT: Duration = Duration::from_millis(4);
 struct SentAnnouncement {
     version: u64,
     sent_at: Duration,
+    certificate_weight: u64,
 }
 
 #[derive(Debug, Default)]
@@ -199,7 +200,8 @@ impl Announcer {
     }
 
     pub(crate) fn send_announcement(&mut self, context: &mut Context, connection: ConnectionId) {
-        self.sent.insert(connection, SentAnnouncement { version: self.version, sent_at: context.get_time() });
+        let (sent_at, certificate_weight) = (context.get_time(), self.current.certificate_weight);
+        self.sent.insert(connection, SentAnnouncement { version: self.version, sent_at, certificate_weight });
         let mut announcement = Announcement {
             clock_unix_ms: context.now.unix_ms,
             is_subscribed: self.subscriptions.contains(&connection),
@@ -216,8 +218,11 @@ impl Announcer {
     /// When to tell a peer, if the current announcement offers it anything that its last one did not.
     fn get_due_time(&self, context: &Context, connection: ConnectionId) -> Option<Duration> {
         let sent = self.sent.get(&connection).filter(|sent| sent.version < self.version)?;
-        let peer = (context.peers.get(connection))
-            .filter(|peer| sent.version < self.slice_version || self.has_blocks_for(peer))?;
+        let peer = (context.peers.get(connection)).filter(|peer| {
+            sent.version < self.slice_version
+                || self.has_blocks_for(peer)
+                || self.has_other_certificates_for(peer, sent)
+        })?;
         let interval = Duration::from_millis(
             context.config.block_interval_ms.saturating_mul(UNSUBSCRIBED_INTERVAL_BLOCKS),
         );
@@ -235,6 +240,14 @@ impl Announcer {
             || self.current.certificate_weight > peer.announcement.certificate_weight
             || last_heights
                 .is_some_and(|heights| peer.announcement.raw_heights.gaps(heights).next().is_some())
+    }
+
+    /// A lower weight may be of other certificates, and only its change voids the index that `peer` has of this node.
+    fn has_other_certificates_for(&self, peer: &Peer, sent: &SentAnnouncement) -> bool {
+        ![sent.certificate_weight, peer.announcement.certificate_weight]
+            .contains(&self.current.certificate_weight)
+            && self.current.load != Load::Syncing
+            && self.current.tip.is_some_and(|tip| tip.height + 1 == peer.get_next_height())
     }
 
     fn schedule_round(&mut self, time: Duration) {

@@ -314,6 +314,22 @@ fn idle_node_fetches_from_a_peer_with_fewer_but_other_certificates() {
 }
 
 #[test]
+fn further_certificate_is_announced_to_a_peer_with_more_other_ones() {
+    let tip = Tip { height: 299, id: BLOCK_ID, timestamp_ms: 0 };
+    for (peer_heights, expected_count) in [(&[1, 2, 3][..], 0), (&[50, 51, 52, 53], 1)] {
+        let config = Config { block_interval_ms: 600_000, ..create_config() };
+        let mut harness = start_node(config, &[list_raw_holders(1, peer_heights, Empty)]);
+        harness.events.push_back(receive_announcement(1, create_announcement(tip, peer_heights, Load::Idle)));
+        harness.run_for(15 * SECOND);
+        harness.announcements.clear();
+        harness
+            .events
+            .push_back(create_outcome(CertificateOutcome::Changed(vec![(0, create_summary(&[1, 2, 3]))])));
+        assert_eq!(harness.run_for(2 * SECOND).announcements.len(), expected_count, "{peer_heights:?}");
+    }
+}
+
+#[test]
 fn further_batches_extend_a_backlog_for_a_bounded_time() {
     let mut harness = start_backlog_read(Load::Syncing);
     for batch_count in 1..=32 {
