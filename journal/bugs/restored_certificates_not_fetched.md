@@ -9,4 +9,5 @@
 - **Rejected:** a higher weight for raw heights. It changes the protocol, and one peer could undo every prune.
 - **Cost:** up to 8 indexes of 1,024 intervals in 20 s in such a network, and the disk space of the raw certificates.
 - **Limit:** addresses count until a dial fails. A node with enough peers may dial none before its next audit, and 64 addresses of liars prevent the fetch.
+  `pruned_certificates_are_fetched_raw_beside_many_nodes_without_a_shard` is an expected failure.
 - **Tests:** `pruned_certificates_are_fetched_raw_only_if_too_few_nodes_remain`, `checks/regressions/restored_certificates_not_fetched.py`.

@@ -417,6 +417,21 @@ fn pruned_certificates_are_fetched_raw_only_if_too_few_nodes_remain() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: restored_certificates_not_fetched")]
+fn pruned_certificates_are_fetched_raw_beside_many_nodes_without_a_shard() {
+    let bundle = create_bundle(20, 0);
+    let summary = IntervalSummary { coded_heights: bundle.get_heights(), ..Default::default() };
+    let mut holders = list_distinct_holders(&bundle, 5);
+    holders[0].report.raw_heights = bundle.get_heights();
+    let mut harness = Harness::new(summary, false, &[holders, vec![ScriptedPeer::default(); 95]]);
+    let status = harness.run_for(4 * RUN_TIME).get_status();
+    assert_eq!(
+        status.certificates.raw_certificate_count, 20,
+        "known issue: restored_certificates_not_fetched"
+    );
+}
+
+#[test]
 fn small_bundle_is_adopted_although_most_announcements_are_stale() {
     let bundle = create_bundle(2, 0);
     let summary = IntervalSummary { raw_heights: HeightMask::from_iter([30]), ..Default::default() };
