@@ -1,15 +1,17 @@
-# A slow sole holder of a slice prolonged a join
+# A slow sole holder of a slice prolongs a join (open)
 
 - **Found by:** a model that read the slice join.
 - **How it showed:** one host was the only holder of the joiner's slice, and sent one true droplet every 5 s. After two minutes the
   joiner had no whole slice, and had started no rebuild. At that rate 14 TB take 38 days.
-- **Cause:** each verified droplet renewed the copy's timeout of 10 s. A liar with the whole history can hold any id.
-- **Fix:** once 12 droplets take over 10 s, a rebuild races the copy (`history/manifests/race.rs`). Every 30 s the faster continues. After
-  a lost race, the next starts only when a slice takes longer than the rebuild would, so staying just above the limit gains a liar nothing.
-  Droplets of a discarded copy count once. Only the rebuilds of the lost round are aborted, so a liar cannot discard a long download.
-- **Rejected:** a minimum rate, which sends the joiners of an honest slow holder into a rebuild of 85 times the bytes.
-- **Result:** with five epochs and a holder at 10 KB/s, the join took 28 s. Before, it had two slices after 90 s.
-- **Cost:** on a slow link, 30 s of a rebuild and its connections, once or twice an hour. A joiner whose honest holders are slower than a
-  rebuild downloads all history. A holder can still take 10 s for each epoch, and no race starts while over a third of the peers are loaded.
-- **Tests:** `joiner_rebuilds_if_the_only_holder_of_its_slice_sends_a_droplet_every_5_s`, `rebuild_continues_while_it_is_faster_than_the_copy`,
-  `rebuild_is_aborted_if_it_is_slower_than_a_slow_copy`; `checks/regressions/slow_sole_slice_holder.py`.
+- **Cause:** each verified droplet renews the copy's timeout of 10 s. The joiner keeps searching for other holders, so it takes an id
+  that has no honest one. A liar with the whole history can hold any id.
+- **Difficulty:** an honest holder on a slow uplink looks the same. A minimum rate would send its joiners into a rebuild of 85
+  times the bytes, and a liar would stay just above it. A fix must rebuild some epochs beside the copy, and compare both rates.
+- **Failed attempt,** undone: once 12 droplets took over 10 s, a rebuild raced the copy, and the faster of each 30 s continued. With five
+  epochs and a holder at 10 KB/s, the join took 28 s; without it, two slices took 90 s. But a joiner whose own link was that slow raced too.
+  A model tester saw 3 of 5 such joiners without any slice after 230 s, against 1 of 5 before, where the others took 82 to 140 s. From the
+  code, the rebuild's many connections take the link from the one holder, so the rebuild wins every round.
+- **Not built:** comparing the copy with the highest rate of the link so far. That needs a large download of headers or manifests, which
+  a restarted joiner lacks.
+- **Tests:** `joiner_rebuilds_if_the_only_holder_of_its_slice_sends_a_droplet_every_5_s` and `checks/regressions/slow_sole_slice_holder.py`,
+  both expected failures.

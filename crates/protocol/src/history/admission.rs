@@ -56,8 +56,6 @@ pub(crate) struct Admission {
 pub(crate) struct Preemption {
     /// The unavailable epochs, which neither the store nor the output may claim now.
     pub(crate) postponed_epochs: RangeSet<u64>,
-    /// The epochs that the store may not claim, since a copy of their slices is faster.
-    pub(crate) aborted_epochs: Vec<u64>,
     /// Whether an audit or a repair runs, which needs the memory of up to one epoch.
     pub(crate) is_coverage_running: bool,
     /// The first epoch whose slice must be rebuilt, and since when. A read that fails later waits for it.
@@ -104,7 +102,6 @@ pub(crate) fn admit_epochs(
             window.is_output || !window.is_slow && epoch - window.next_epoch < local.get_epoch_count() - epoch
         })
     };
-    let store_epochs = store_epochs.filter(|epoch| !preemption.aborted_epochs.contains(epoch));
     let store_claims = store_epochs.enumerate().map(|(index, epoch)| {
         // No consumer repeats the download of an epoch that is nearly raw, and the node's readiness waits for it.
         let is_next = index == 0 && (!is_streamed_soon(epoch) || local.has_most_bodies(epoch));

@@ -233,9 +233,8 @@ impl Protocol {
             self.postponement.review_epochs(context, &self.streams, deferred_epochs);
             let is_coverage_running = self.coverage.is_running();
             let postponed_epochs = self.postponement.get_postponed_epochs(is_coverage_running);
-            let aborted_epochs = self.manifests.join.list_aborted_epochs(&self.rebuild);
             self.needs.preemption =
-                Preemption { postponed_epochs, aborted_epochs, is_coverage_running, ..self.needs.preemption };
+                Preemption { postponed_epochs, is_coverage_running, ..self.needs.preemption };
             self.needs.preemption.update_store_wait(context, &self.rebuild, deferred_epochs);
             self.needs.update(
                 context,

@@ -33,10 +33,6 @@ pub(super) struct Copier {
     storing: BTreeSet<CopyId>,
     /// When the last droplet was verified.
     pub(super) progress_at: Duration,
-    completed_count: u64,
-    /// The most droplets that the open and completed copies have had. A holder can make the node discard a copy, and
-    /// sending its droplets again does not raise this.
-    pub(super) max_droplet_count: u64,
 }
 
 /// Whether `peer` claims `slice` for any epoch.
@@ -91,10 +87,6 @@ impl Copier {
             && let Some(copy) = self.copies.get_mut(&id).filter(|copy| copy.droplet_bytes.is_some())
         {
             (copy.is_verified[droplet.slot as usize], self.progress_at) = (true, context.get_time());
-            let slots = self.copies.values().flat_map(|copy| copy.is_verified);
-            let droplet_count =
-                self.completed_count * u64::from(SLICE_DROPLET_COUNT) + slots.map(u64::from).sum::<u64>();
-            self.max_droplet_count = self.max_droplet_count.max(droplet_count);
         }
     }
 
@@ -168,7 +160,6 @@ impl Copier {
             if id.slice == context.slice {
                 slices.fix_slice();
                 self.storing.insert(id);
-                self.completed_count += 1;
                 run_job(context, ManifestJob::StoreCopy(id));
             } else {
                 run_job(context, ManifestJob::CloseCopy(id));

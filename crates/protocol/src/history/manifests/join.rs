@@ -9,10 +9,8 @@ use std::time::Duration;
 use rangemap::RangeSet;
 
 use super::copy::{Copier, is_holder};
-use super::race::CopyRace;
 use super::sync::{find_offered_manifests, request_manifests};
 use crate::fetch::Requester;
-use crate::history::rebuild::Rebuild;
 use crate::history::slices::{SliceKeeper, are_ids_scarce};
 use crate::peers::{HolderSearch, SearchState};
 use crate::state::context::Context;
@@ -41,7 +39,6 @@ struct Attempt {
     search: Option<HolderSearch>,
     /// When the last search ended.
     last_search: Option<Duration>,
-    race: CopyRace,
 }
 
 #[derive(Debug, Default)]
@@ -65,14 +62,6 @@ impl SliceJoin {
     /// The missing slices that a rebuild must leave alone for now.
     pub(crate) fn get_deferred_epochs(&self) -> &RangeSet<u64> {
         &self.deferred_epochs
-    }
-
-    /// The epochs whose rebuild must end, since the copy has been faster. An older rebuild continues, or a holder could
-    /// discard hours of a slow link's download with one droplet.
-    pub(crate) fn list_aborted_epochs(&self, rebuild: &Rebuild) -> Vec<u64> {
-        let lost_round_at = self.attempt.as_ref().and_then(|attempt| attempt.race.lost_round_at);
-        let epochs = lost_round_at.into_iter().flat_map(|time| rebuild.iter_epochs_opened_since(time));
-        epochs.filter(|epoch| self.deferred_epochs.contains(epoch)).collect()
     }
 
     /// Whether the node copies slices, may be about to, or just has. It then needs few addresses.
@@ -182,19 +171,12 @@ impl SliceJoin {
         }
         let now = context.get_time();
         self.discovery_limited_until = now + LIMITED_DISCOVERY_TIME;
-        let droplet_count = self.copier.max_droplet_count;
-        let attempt = self.attempt.get_or_insert_with(|| Attempt {
-            started_at: now,
-            search: None,
-            last_search: None,
-            race: CopyRace::new(context, droplet_count),
-        });
-        attempt.race.update_state(context, droplet_count, attempt.last_search.is_some());
+        let attempt =
+            self.attempt.get_or_insert(Attempt { started_at: now, search: None, last_search: None });
         let is_stalled =
             has_timed_out(context, attempt.started_at.max(self.copier.progress_at), COPY_TIMEOUT);
-        let expected = if is_stalled || attempt.race.is_running() { RangeSet::new() } else { offered };
-        let is_short = expected != self.certified_epochs || attempt.race.is_copy_slow(context);
-        attempt.poll_search(context, is_short);
+        let expected = if is_stalled { RangeSet::new() } else { offered };
+        attempt.poll_search(context, expected != self.certified_epochs);
         match attempt.last_search {
             None => self.certified_epochs.clone(),
             Some(_) => expected,
@@ -203,7 +185,7 @@ impl SliceJoin {
 }
 
 impl Attempt {
-    /// `is_short` tells whether some epoch has no holder that serves it in time.
+    /// `is_short` tells whether some epoch has no holder that serves it.
     fn poll_search(&mut self, context: &mut Context, is_short: bool) {
         let now = context.get_time();
         let holders =

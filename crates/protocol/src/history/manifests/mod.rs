@@ -5,7 +5,6 @@
 mod copy;
 mod gossip;
 mod join;
-mod race;
 mod sync;
 
 use cistern_code::Buffer;

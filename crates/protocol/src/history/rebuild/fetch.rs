@@ -87,7 +87,6 @@ pub(super) struct EpochFetch {
     /// Whether it is idle, or has missed the deadline of `progress`.
     pub(super) is_stalled: bool,
     pub(super) progress: ProgressWatch,
-    pub(super) created_at: Duration,
     /// When a symbol was last verified.
     pub(super) progress_at: Duration,
 }
@@ -116,7 +115,6 @@ impl EpochFetch {
             is_idle: false,
             is_stalled: false,
             progress: ProgressWatch::default(),
-            created_at: context.get_time(),
             progress_at: context.get_time(),
         };
         context.peers.iter().for_each(|(connection, _)| fetch.update_holder(context, connection));

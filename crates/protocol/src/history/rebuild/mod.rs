@@ -66,10 +66,6 @@ impl Rebuild {
         self.fetches.keys().copied()
     }
 
-    pub(crate) fn iter_epochs_opened_since(&self, time: Duration) -> impl Iterator<Item = u64> {
-        self.fetches.values().filter(move |fetch| fetch.created_at >= time).map(|fetch| fetch.epoch)
-    }
-
     /// The first epoch that is complete here, partly raw, and not proven saved.
     pub(crate) fn find_unproven_partial_epoch(&self, context: &Context) -> Option<u64> {
         (context.local.iter_partial_raw_epochs())
