@@ -52,3 +52,11 @@ fn walkthrough_reaches_a_ready_node_and_reads_blocks() {
     workspace.chain.assert_stream(&workspace.read_file("block.record"), 42..43);
     workspace.chain.assert_stream(&workspace.read_file("part.blocks"), 10..20);
 }
+
+#[test]
+fn version_is_that_of_the_first_changelog_section() {
+    let changelog = read_manual("../CHANGELOG.md");
+    let version = changelog.lines().find_map(|line| line.strip_prefix("## ")).unwrap();
+    let output = create_command("--version").output().unwrap();
+    assert_eq!(String::from_utf8(output.stdout).unwrap(), format!("cistern {version}\n"));
+}
