@@ -15,5 +15,10 @@ The epoch that it had begun and one that awaits its proof come on top: the scrip
 **Cost.** A joiner with an output downloads such an epoch again when the output reaches it. One that is 4 epochs behind relays no
 new bodies.
 
+**Left.** The bound of 4 counts only partial epochs. On 5d9c1eb, the script ended with 9 epochs in one run beside other load: 3 whole
+ones for which the joiner had not yet found 200 holders, and 6 others. On idle cores it ended with 6, and with 5 on e4f6b6a. Each is
+one run, so they do not show whether a commit between the two made it worse. Counting the epochs that await a proof is left to try;
+it must not stop a node whose network cannot save.
+
 **Tests.** `a_joiner_completes_and_prunes_the_epochs_that_are_sealed_during_its_rebuild`,
 `a_joiner_starts_no_unsealed_epoch_while_four_partial_ones_wait_for_droplets`; `checks/regressions/joiner_raw_growth.py`.
