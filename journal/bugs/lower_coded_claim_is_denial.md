@@ -16,3 +16,6 @@
   `shards_of_heights_that_the_node_has_are_a_denial_without_a_decoding`, `checks/regressions/lower_coded_claim_is_denial.py`. For the second fix:
   `small_minority_with_fewer_but_other_certificates_is_awaited`, `outvoted_peer_with_fewer_but_other_raw_certificates_is_asked`, and
   `checks/regressions/lower_minority_omitted.py`, which failed in 2 of 5 runs without it.
+
+**Still open.** The script's `rebuild` exceeded its 90 s and exited 3 in its one run on 5d9c1eb, and in one of three runs shortly before.
+On e4f6b6a it took 44 and 71 s. The cause of that wait was not traced, so the script is an expected failure.

@@ -13,8 +13,8 @@
   without a certificate by 5 s for each of their subnets, and 320 s at most, which exceeds the default timeout of `get`. That time does not
   count toward the ten minutes after which the budgets are renewed.
 - **Left:** holders whose shards take over 5 s each, as 40 KB do below 64 kbit/s, count as [silent](omission_lasting_pause.md). So do all
-  of a minority once false claims have spent its 10 s. On 5d9c1eb, with its 228 nodes on two cores, `slow_shards_omitted.py` still
-  ended without all 1,275 in its one run. The cause was not traced, so that script is an expected failure.
+  of a minority once false claims have spent its 10 s. On 5d9c1eb, `slow_shards_omitted.py` still
+  ended without all 1,275 in both of its runs, on two cores and on six. The cause was not traced, so that script is an expected failure.
 - **Also rejected:** verifying the certificates inside a single shard. Only 64 of the 1,024 shards are
   plain parts of the bundle, so none of the first 16 to arrive is one in a third of the cases. A shard also has no marker at which a
   certificate starts, so one forged shard would cost many signature checks.
