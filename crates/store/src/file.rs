@@ -1,15 +1,19 @@
 //! An open file of a data directory, whose errors name its path.
 
 use std::io;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use crate::error::{Damage, LostData, Result, StoreError, map_io_error};
+use crate::error::{Damage, LostData, Result, StoreError, catch_damage, map_io_error};
 use crate::file_id::FileId;
 use crate::file_system::FileHandle;
 use crate::format::FormatError;
 use crate::read_faults::ReadFaults;
+
+/// Bounds each buffer of a comparison with the device.
+const DEVICE_READ_BYTES: usize = 256 << 10;
 
 pub(crate) struct File {
     pub id: FileId,
@@ -42,6 +46,24 @@ impl File {
 
     pub fn read_cached_bytes(&self, offset: u64, buffer: &mut [u8]) -> bool {
         self.handle.read_cached_bytes(offset, buffer)
+    }
+
+    /// Returns whether the device is known not to return the bytes that a regular read of `offsets` returns.
+    pub fn differs_from_device(&self, offsets: Range<u64>) -> Result<bool> {
+        for offset in offsets.clone().step_by(DEVICE_READ_BYTES) {
+            let mut cached_bytes = vec![0; (offsets.end - offset).min(DEVICE_READ_BYTES as u64) as usize];
+            let mut device_bytes = cached_bytes.clone();
+            if catch_damage(self.read_bytes(offset, &mut cached_bytes))?.is_err() {
+                return Ok(false);
+            }
+            let read = || self.handle.read_device_bytes(offset, &mut device_bytes);
+            match catch_damage(self.faults.run_read("read", (&self.id, &self.path), read))? {
+                Ok(true) if device_bytes == cached_bytes => {}
+                Ok(false) => return Ok(false),
+                Ok(true) | Err(_) => return Ok(true),
+            }
+        }
+        Ok(false)
     }
 
     pub fn write_bytes(&self, offset: u64, bytes: &[u8]) -> Result<()> {

@@ -16,6 +16,10 @@ use rustix::fs::{
 use rustix::io::{Errno, ReadWriteFlags, preadv2};
 
 use crate::file_id::{FileId, FileKind, SUBDIRECTORIES};
+use crate::read_faults::is_media_error;
+
+/// The alignment of the offset, the length and the buffer of an `O_DIRECT` read. It is the largest common sector size.
+const DIRECT_ALIGNMENT_BYTES: usize = 4096;
 
 /// How [`FileSystem::open_file`] opens a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,6 +87,11 @@ pub trait FileHandle: Send + Sync {
     fn read_bytes(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
     /// Fills `buffer` from `offset` without waiting for a device, and returns whether that was possible.
     fn read_cached_bytes(&self, offset: u64, buffer: &mut [u8]) -> bool;
+    /// Fills `buffer` from `offset` with the bytes on the device, and leaves the page cache unchanged. Returns `false` if
+    /// such a read is not possible.
+    fn read_device_bytes(&self, _offset: u64, _buffer: &mut [u8]) -> io::Result<bool> {
+        Ok(false)
+    }
     /// Writes `bytes` at `offset`. A failure may leave any part of them written.
     fn write_bytes(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     /// Returns the file length in bytes.
@@ -363,6 +372,28 @@ impl FileHandle for File {
 
     fn read_cached_bytes(&self, offset: u64, buffer: &mut [u8]) -> bool {
         preadv2(self, &mut [io::IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT) == Ok(buffer.len())
+    }
+
+    fn read_device_bytes(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
+        // `fcntl` would set `O_DIRECT` for the other threads too, so the file is opened again.
+        let (path, flags) = (format!("/proc/self/fd/{}", self.as_raw_fd()), OFlags::DIRECT | OFlags::CLOEXEC);
+        let Ok(file) = openat(CWD, path, flags | OFlags::RDONLY, Mode::empty()).map(File::from) else {
+            return Ok(false);
+        };
+        let start_index = (offset % DIRECT_ALIGNMENT_BYTES as u64) as usize;
+        let end_index = start_index + buffer.len();
+        let aligned_length = end_index.next_multiple_of(DIRECT_ALIGNMENT_BYTES);
+        let mut allocation = vec![0; aligned_length + DIRECT_ALIGNMENT_BYTES];
+        let padding_bytes = allocation.as_ptr().addr().wrapping_neg() % DIRECT_ALIGNMENT_BYTES;
+        let aligned_buffer = &mut allocation[padding_bytes..][..aligned_length];
+        match file.read_at(aligned_buffer, offset - start_index as u64) {
+            Ok(byte_count) if byte_count >= end_index => {
+                buffer.copy_from_slice(&aligned_buffer[start_index..end_index]);
+                Ok(true)
+            }
+            Err(error) if is_media_error(&error) => Err(error),
+            _ => Ok(false),
+        }
     }
 
     fn write_bytes(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -136,6 +136,15 @@ impl RawStore {
         self.remove_absent_heights(epoch).map(drop)
     }
 
+    /// Restores the bodies of `heights` in the log of `epoch` that only the page cache has intact.
+    pub fn repair_device_copies(&self, epoch: u64, heights: Range<u64>) -> Result<()> {
+        let _guard = self.removal_lock.read();
+        let log = self.logs.get_log(epoch)?;
+        let result = log.repair_device_copies(heights);
+        self.logs.track_log(epoch, log);
+        result
+    }
+
     pub fn read_body(&self, height: u64, pool: &BufferPool) -> Result<Option<Buffer>> {
         let is_held = || self.held_heights.read().contains(&height);
         let Some(epoch) = self.headers.find_epoch_index(height).filter(|_| is_held()) else {

@@ -92,8 +92,13 @@ pub(super) fn run_maintenance(context: &Arc<Context>, stop_signal: &Receiver<()>
         let has_submissions = context.has_submissions.load(Ordering::Relaxed);
         let bytes_per_second =
             if has_submissions { SUBMITTED_SCRUB_BYTES_PER_SECOND } else { SCRUB_BYTES_PER_SECOND };
-        let result =
-            unsaved_scrub.scrub_bodies(&context.store, &context.pool, Instant::now(), bytes_per_second);
+        let result = unsaved_scrub.scrub_bodies(
+            &context.store,
+            &context.pool,
+            Instant::now(),
+            bytes_per_second,
+            has_submissions,
+        );
         context.finish_background_task("scrub", result);
         if Instant::now() >= sync_at || context.store.has_unsaved_losses() {
             context.finish_background_task("periodic sync", context.store.sync());

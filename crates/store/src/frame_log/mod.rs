@@ -5,6 +5,7 @@
 //! the only copy of them. The log continues in a file of the next generation, and reads from all of them.
 
 mod detachment;
+mod device_copy;
 mod index;
 mod log_file;
 mod reclaim;

@@ -161,6 +161,15 @@ impl Store {
         Ok(())
     }
 
+    /// Compares the synced bodies among `heights` with the device, and restores those that only the page cache has intact.
+    pub fn repair_device_copies(&self, heights: Range<u64>) -> Result<()> {
+        self.directory.check_writable()?;
+        let find_epoch = |height| self.headers.find_epoch_index(height);
+        let epochs = heights.clone().next_back().and_then(find_epoch).zip(find_epoch(heights.start));
+        let Some((last_epoch, first_epoch)) = epochs else { return Ok(()) };
+        (first_epoch..=last_epoch).try_for_each(|epoch| self.raw.repair_device_copies(epoch, heights.clone()))
+    }
+
     fn read_back_bodies(&self, heights: Range<u64>, pool: &BufferPool) -> Result<()> {
         let (raw_heights, mut checked_epoch) = (self.get_raw_heights(), None);
         for height in heights.clone().filter(|height| raw_heights.contains(height)) {

@@ -350,6 +350,38 @@ fn lost_log_is_reported_although_every_record_of_it_is_lost_too() {
     assert_eq!(heights, [0, 1, 2, 3, 4], "known issue: lost_holdings_hides_loss");
 }
 
+#[test]
+fn damage_that_the_page_cache_hides_is_repaired_before_a_reboot() {
+    let chain = Chain::new(25, 10);
+    let frame_offset = FIRST_FRAME_OFFSET + 3 * (FRAME_HEADER_BYTES + 100);
+    for name in [RAW_LOG, "raw/0000000002.log"] {
+        for (offset, is_overwrite_failing) in [frame_offset, frame_offset + FRAME_HEADER_BYTES]
+            .into_iter()
+            .flat_map(|offset| [(offset, false), (offset, true)])
+        {
+            let file_system = write_chain(&chain);
+            let store = chain.open_store(&file_system);
+            let write_count = file_system.get_write_count();
+            store.repair_device_copies(0..25).unwrap();
+            assert_eq!(file_system.get_write_count(), write_count);
+
+            file_system.edit_device_copy(name, |data| data[offset] ^= 1);
+            let unsyncable_inode = is_overwrite_failing.then(|| file_system.find_inode(name));
+            file_system.set_faults(Faults {
+                unsyncable_inode,
+                evicts_failed_pages: true,
+                ..Default::default()
+            });
+            store.repair_device_copies(0..25).and_then(|()| store.sync()).unwrap();
+            let store = chain.open_store(&file_system.copy_after_power_loss(0.0, 0));
+            store.scrub_bodies(0..25, &BufferPool::new()).unwrap();
+            let context = format!("{name}, {offset}, {is_overwrite_failing}");
+            assert!(store.get_raw_heights().into_iter().flatten().eq(0..25), "{context}");
+            chain.assert_bodies_match(&store);
+        }
+    }
+}
+
 /// These are the calls that precede the `next_height` of a POST of height 9.
 #[test]
 #[should_panic(expected = "known issue: unread_damage_skipped")]

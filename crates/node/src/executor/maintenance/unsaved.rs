@@ -24,12 +24,14 @@ impl UnsavedScrub {
     }
 
     /// Reads the next bodies if they are due: as many as take one second at `bytes_per_second`, and at least one.
+    /// If `reads_device`, it also reads them past the page cache.
     pub(super) fn scrub_bodies(
         &mut self,
         store: &Store,
         pool: &BufferPool,
         now: Instant,
         bytes_per_second: u64,
+        reads_device: bool,
     ) -> Result<(), StoreError> {
         if now < self.step_at {
             return Ok(());
@@ -49,7 +51,9 @@ impl UnsavedScrub {
             }
         }
         self.step_at = now + Duration::from_secs(byte_count / bytes_per_second);
-        store.scrub_bodies(heights.start..self.next_height, pool)
+        let heights = heights.start..self.next_height;
+        store.scrub_bodies(heights.clone(), pool)?;
+        if reads_device { store.repair_device_copies(heights) } else { Ok(()) }
     }
 }
 
@@ -95,7 +99,7 @@ mod tests {
         let mut scrub = UnsavedScrub::new(start);
         let mut count_losses = |seconds: Range<u64>| {
             for second in seconds {
-                scrub.scrub_bodies(&store, &pool, start + Duration::from_secs(second), 2000).unwrap();
+                scrub.scrub_bodies(&store, &pool, start + Duration::from_secs(second), 2000, true).unwrap();
             }
             store.get_lost_raw_heights().len()
         };

@@ -38,7 +38,7 @@ impl Change {
 #[derive(Clone, Default)]
 pub struct Inode {
     pub visible: Vec<u8>,
-    durable: Vec<u8>,
+    pub durable: Vec<u8>,
     unsynced: Vec<Change>,
 }
 

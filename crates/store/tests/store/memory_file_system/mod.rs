@@ -153,6 +153,12 @@ impl MemoryFileSystem {
         state.disk.inodes[inode] = Inode::new(data);
     }
 
+    /// Changes a file only on the device, so that regular reads see the change after a power loss.
+    pub fn edit_device_copy(&self, name: &str, edit: impl FnOnce(&mut Vec<u8>)) {
+        let inode = self.find_inode(name);
+        edit(&mut self.state.lock().disk.inodes[inode].durable);
+    }
+
     pub fn find_inode(&self, name: &str) -> usize {
         self.state.lock().find_inode(&Path::new(ROOT).join(name)).unwrap()
     }
@@ -306,6 +312,13 @@ impl FileHandle for MemoryFile {
 
     fn read_cached_bytes(&self, offset: u64, buffer: &mut [u8]) -> bool {
         self.read_bytes(offset, buffer).is_ok()
+    }
+
+    fn read_device_bytes(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
+        let state = self.file_system.state.lock();
+        let source =
+            state.disk.inodes[self.inode].durable.get(offset as usize..offset as usize + buffer.len());
+        Ok(source.map(|source| buffer.copy_from_slice(source)).is_some())
     }
 
     /// A failed write leaves its first half behind.
