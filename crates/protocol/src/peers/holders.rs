@@ -156,9 +156,34 @@ impl Peering {
 
     /// Whether `key` is connected at the address of a seed, whichever side dialed.
     pub(crate) fn is_seed(&self, key: PeerKey) -> bool {
-        let address =
-            self.connections.find_joined(key).and_then(|(_, connection)| connection.get_listen_address());
-        address.is_some_and(|address| self.book.get_seeds().contains(&address))
+        self.find_seed_address(key).is_some()
+    }
+
+    /// The address of the seed at which `key` is connected, whichever side dialed.
+    pub(crate) fn find_seed_address(&self, key: PeerKey) -> Option<SocketAddr> {
+        let (_, connection) = self.connections.find_joined(key)?;
+        connection.get_listen_address().filter(|address| self.book.get_seeds().contains(address))
+    }
+
+    /// Counts the IP addresses of `seeds`. Of a name with both address families, only the one with more of them counts.
+    pub(crate) fn count_seed_hosts(&self, seeds: &BTreeSet<SocketAddr>) -> usize {
+        let mut seeds = seeds.clone();
+        for families in &self.dual_stack_seeds {
+            let count_listed =
+                |family: &&Vec<SocketAddr>| family.iter().filter(|address| seeds.contains(address)).count();
+            let ignored_addresses = families.iter().min_by_key(count_listed).expect("there are two families");
+            seeds.retain(|address| !ignored_addresses.contains(address));
+        }
+        BTreeSet::from_iter(seeds.iter().map(SocketAddr::ip)).len()
+    }
+
+    /// Maps each of `seeds` to the first address of its name, which identifies that name.
+    pub(crate) fn collect_seed_names(&self, seeds: &BTreeSet<SocketAddr>) -> BTreeSet<SocketAddr> {
+        let find_first_address = |seed: &SocketAddr| {
+            let addresses = self.multi_address_seeds.iter().find(|addresses| addresses.contains(seed));
+            *addresses.and_then(|addresses| addresses.first()).unwrap_or(seed)
+        };
+        seeds.iter().map(find_first_address).collect()
     }
 
     pub(crate) fn count_unresolved_seeds(&self) -> usize {

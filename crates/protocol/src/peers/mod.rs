@@ -129,6 +129,7 @@ pub(crate) struct Peering {
     last_seed_error: Option<(SocketAddr, String)>,
     unresolved_seeds: Vec<UnresolvedSeed>,
     dual_stack_seeds: Vec<[Vec<SocketAddr>; 2]>,
+    multi_address_seeds: Vec<Vec<SocketAddr>>,
     last_mismatch: Option<String>,
 }
 
@@ -166,6 +167,7 @@ impl Peering {
             last_seed_error: None,
             unresolved_seeds: Vec::new(),
             dual_stack_seeds: Vec::new(),
+            multi_address_seeds: Vec::new(),
             last_mismatch: None,
             config,
         };
@@ -187,6 +189,7 @@ impl Peering {
             self.reachability.source_ips = resolution.source_ips;
             self.book.set_seeds(resolution.addresses.into_iter().map(canonicalize_address).collect());
             self.dual_stack_seeds = resolution.dual_stack_seeds;
+            self.multi_address_seeds = resolution.multi_address_seeds;
             self.last_seed_error.take_if(|(address, _)| !self.book.get_seeds().contains(address));
             self.dialer.request_round();
         }

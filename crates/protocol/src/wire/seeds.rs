@@ -13,7 +13,9 @@ pub struct SeedResolution {
     pub addresses: Vec<SocketAddr>,
     /// The IPv4 and the IPv6 addresses of each name that has both.
     pub dual_stack_seeds: Vec<[Vec<SocketAddr>; 2]>,
-    /// The other seeds.
+    /// The addresses of each name that has several.
+    pub multi_address_seeds: Vec<Vec<SocketAddr>>,
+    /// The seeds that have no address.
     pub unresolved_seeds: Vec<UnresolvedSeed>,
     /// The local addresses from which this host would connect to `addresses`.
     pub source_ips: Vec<IpAddr>,
@@ -26,6 +28,9 @@ impl SeedResolution {
             addresses.iter().copied().map(canonicalize_address).partition(SocketAddr::is_ipv4);
         if !ipv4_addresses.is_empty() && !ipv6_addresses.is_empty() {
             self.dual_stack_seeds.push([ipv4_addresses, ipv6_addresses]);
+        }
+        if addresses.len() > 1 {
+            self.multi_address_seeds.push(addresses.iter().copied().map(canonicalize_address).collect());
         }
         self.addresses.extend(addresses);
     }

@@ -360,15 +360,24 @@ impl Omissions {
     }
 }
 
-/// The budgets of the seeds that have not announced, if those are most seeds. The witnesses are then no random draw,
-/// since a lying seed may have supplied all their addresses.
+/// The budgets of the seeds that have not announced, if those are most seeds by address or by name. The witnesses are
+/// then no random draw, since a lying seed may have supplied all their addresses.
 fn list_unheard_seed_budgets(context: &Context) -> Vec<Budget> {
-    let seeds = BTreeSet::from_iter(context.peering.list_unannounced_seeds());
-    let heard_seeds = (context.peers.iter())
-        .filter(|(_, peer)| peer.announcement.clock_unix_ms != 0 && context.peering.is_seed(peer.info.key));
-    let heard_subnets = heard_seeds.map(|(_, peer)| peer.info.subnet);
+    let peering = &context.peering;
+    let seeds = BTreeSet::from_iter(peering.list_unannounced_seeds());
     // A lying seed is a third at most, so it comes with two honest ones.
-    if seeds.len() < 2 || BTreeSet::from_iter(heard_subnets).len() >= seeds.len() {
+    let is_majority = |unheard_count: usize, heard_count: usize| unheard_count > heard_count.max(1);
+    if !is_majority(seeds.len(), 0) {
+        return Vec::new();
+    }
+    let heard_peers = context.peers.iter().filter(|(_, peer)| peer.announcement.clock_unix_ms != 0);
+    let heard_seeds = heard_peers.filter_map(|(_, peer)| peering.find_seed_address(peer.info.key)).collect();
+    // The owner of a name decides how many addresses it has.
+    let heard_names = peering.collect_seed_names(&heard_seeds);
+    let unheard_name_count = peering.collect_seed_names(&seeds).difference(&heard_names).count();
+    if !is_majority(seeds.len(), peering.count_seed_hosts(&heard_seeds))
+        && !is_majority(unheard_name_count, heard_names.len())
+    {
         return Vec::new();
     }
     seeds.iter().map(|seed| Budget::Subnet(Subnet::from_ip(seed.ip()))).collect()

@@ -1,5 +1,6 @@
 //! When a block is delivered without a certificate.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use cistern_code::certificates::{HeightMask, IntervalSummary};
@@ -279,6 +280,52 @@ fn keys_of_one_host_do_not_outvote_two_unreached_seeds() {
         [([127, 2, 0, 1], 1001), ([127, 2, 0, 1], 1002), ([127, 3, 0, 1], 1000), ([127, 3, 1, 1], 1000)];
     harness.events.push_back(Event::SeedsResolved(Vec::from(seeds.map(Into::into)).into()));
     assert!((25..=26).contains(&measure_wait_s(&mut harness, StreamId::OUTPUT, READ_HEIGHT)));
+}
+
+/// Returns the wait of a rebuild beside 20 deniers, the first of which are connected at `heard_addresses`.
+fn measure_seed_wait_s(heard_addresses: &[SocketAddr], seed_names: &[&[SocketAddr]]) -> u32 {
+    let mut harness = start_node(Config { is_full_rebuild: true, ..create_config() }, &[list_deniers(20)]);
+    let addresses = harness.events.iter_mut().filter_map(|event| match event {
+        Event::Connected { address, .. } => Some(address),
+        _ => None,
+    });
+    addresses.zip(heard_addresses).for_each(|(address, heard_address)| *address = *heard_address);
+    let mut resolution = SeedResolution::default();
+    seed_names.iter().for_each(|addresses| resolution.add_seed(addresses.to_vec()));
+    harness.events.push_back(Event::SeedsResolved(resolution));
+    measure_wait_s(&mut harness, StreamId::OUTPUT, READ_HEIGHT)
+}
+
+fn create_ipv4_seed(subnet: u8, host: u8) -> SocketAddr {
+    ([127, 3, subnet, host], 1000).into()
+}
+
+fn create_ipv6_seed(subnet: u16) -> SocketAddr {
+    ([0xfd00, subnet, 0, 0, 0, 0, 0, 1], 1000).into()
+}
+
+#[test]
+fn addresses_of_one_seed_name_do_not_outvote_two_unreached_seeds() {
+    for second_address in [create_ipv6_seed(0), create_ipv4_seed(0, 2), create_ipv4_seed(9, 1)] {
+        let addresses = [create_ipv4_seed(0, 1), second_address];
+        let seed_names = [&addresses[..], &[create_ipv4_seed(1, 1)], &[create_ipv4_seed(2, 1)]];
+        let wait_s = measure_seed_wait_s(&addresses, &seed_names);
+        assert!((25..=26).contains(&wait_s), "{second_address}: {wait_s} s");
+    }
+}
+
+#[test]
+fn dual_stack_host_does_not_outvote_two_unreached_hosts_of_its_name() {
+    let hosts = [0, 1, 2].map(|subnet| [create_ipv4_seed(subnet, 1), create_ipv6_seed(subnet.into())]);
+    let wait_s = measure_seed_wait_s(&hosts[0], &[hosts.as_flattened()]);
+    assert!((25..=26).contains(&wait_s), "{wait_s} s");
+}
+
+#[test]
+fn three_heard_seeds_of_one_subnet_outvote_two_unreached_ones() {
+    let seeds = [1, 2, 3, 4, 5].map(|host| create_ipv4_seed(0, host));
+    assert_eq!(measure_seed_wait_s(&seeds[..3], &Vec::from_iter(seeds.chunks(1))), 1);
+    assert_eq!(measure_seed_wait_s(&seeds[..3], &[&seeds]), 1);
 }
 
 #[test]
