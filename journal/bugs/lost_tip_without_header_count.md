@@ -9,4 +9,5 @@
 - **Cost:** after such damage, the report can include headers that were never durable. It ends when the chain gets there.
 - **Left:** no file then has the exact count, so the report can end early. An emptied log shows nothing, as in
   [upgrade_hides_deleted_file](upgrade_hides_deleted_file.md).
-- **Tests:** `older_tip_is_reported_although_the_blobs_are_lost_with_it`, `lost_tip_is_reported_although_a_truncated_log_no_longer_shows_it`.
+- **Tests:** `older_tip_is_reported_although_the_blobs_are_lost_with_it`, `lost_tip_is_reported_although_a_truncated_log_no_longer_shows_it`,
+  and the expected failure `lost_tip_without_a_header_count_is_reported_until_all_headers_return`.

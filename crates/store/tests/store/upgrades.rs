@@ -402,6 +402,34 @@ fn lost_tip_is_reported_although_a_truncated_log_no_longer_shows_it() {
     assert_eq!(store.find_fault(), None);
 }
 
+/// The first assertion shows why: a chain of 258 blocks leaves the same bytes, apart from the log's synced length.
+#[test]
+#[should_panic(expected = "known issue: lost_tip_without_header_count")]
+fn lost_tip_without_a_header_count_is_reported_until_all_headers_return() {
+    let (chain, prefix) = (Chain::new(300, 1000), MemoryFileSystem::default());
+    chain.open_store(&prefix).append_headers(&chain.verify_headers(0..258)).unwrap();
+    let [longer, shorter] = [300, 258].map(|block_count| {
+        let (chain, file_system) = (Chain::new(block_count, 1000), prefix.copy_after_kill());
+        chain.write_bodies(&chain.open_with_headers(&file_system), 0..block_count);
+        delete_new_records(&file_system);
+        file_system.delete_file("headers/tip");
+        file_system.edit_file("raw/0000000000.log", |data| data.truncate(1000));
+        file_system
+    });
+    let list_files = |file_system: &MemoryFileSystem| {
+        let mut files = file_system.list_files();
+        // The synced length bounds the lost bytes, but the bodies can have any length.
+        files.get_mut("raw/0000000000.log").unwrap()[PREAMBLE_BYTES..][..12].fill(0);
+        files
+    };
+    assert!(list_files(&longer) == list_files(&shorter));
+
+    let store = chain.open_store(&longer);
+    assert!(store.find_fault().is_some());
+    store.append_headers(&chain.verify_headers(257..258)).unwrap();
+    assert!(store.find_fault().is_some(), "known issue: lost_tip_without_header_count");
+}
+
 /// The first assertion shows why: a node that has only received the headers has the same bytes.
 #[test]
 #[should_panic(expected = "known issue: upgrade_hides_deleted_file")]
