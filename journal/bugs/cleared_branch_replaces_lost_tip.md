@@ -8,4 +8,5 @@
 - **Cost:** `import` lists the data directory once for each 256 blocks.
 - **Left:** a part of that branch that ends below both blocks [cannot be recognized](cleared_fork_halts_again.md).
 - **Tests:** `start_of_a_cleared_branch_does_not_replace_lost_headers`, `checks/regressions/cleared_branch_replaces_lost_tip.py`,
-  `checks/regressions/cleared_branch_imported_into_damage.py`.
+  `checks/regressions/cleared_branch_imported_into_damage.py`, and the expected failure
+  `cleared_branch_below_its_evidence_does_not_replace_lost_headers`.

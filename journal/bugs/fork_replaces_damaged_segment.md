@@ -13,7 +13,7 @@
 - **Cost:** one certificate check for each batch that ends within damage. Without stored certificates, it reads up to an epoch of raw bodies.
 - **Left:** the branch is accepted if it begins and ends within the damage and within one epoch, and the node has none of that data for its
   heights. Its blocks are certified, and the held chain then halts the node. `clear-fork` would keep the wrong part. Earlier releases recorded
-  no recent ids. The copy after a late mount does not consult cleared evidence.
+  no recent ids.
 - **Failed attempt:** every replacement had to link to a known id. The expected failure then passes, but no request or archive that ends within
   the damage restores anything. `damaged_headers_are_reported_across_a_restart_until_they_are_posted_again` and
   `vanished_subdirectory_is_reported_until_its_blocks_are_posted_again` got 409 for valid POSTs, and `input_may_end_within_damaged_headers` failed.

@@ -17,12 +17,14 @@
 - **Cost of that:** each retry restarts the node, so its delay doubles, from 2 s. The hidden file system cannot be unmounted meanwhile.
 - **Rejected:** copying beside the running node, whose chain worker would race with the copy for the tip and for the check of a fork.
   Staying down until the copy succeeds, which would also stop the pruning that frees space.
-- **Left:** blocks stay hidden if the node has stopped before the mount. They also do if its process ends before the volume
+- **Fix for a stop before the mount, if `/etc/fstab` lists the volume:** no data directory is created at or below its mount point while that is
+  not mounted and contains no file. An existing directory still opens. The cost is that an obsolete entry must be removed first.
+- **Left:** with any other volume, blocks stay hidden if the node has stopped before the mount. They also do if its process ends before the volume
   can take them: the only process that can read them then has no durable storage for them. They are reported as lost, unless the
   volume cannot take that record either.
 - **Why no fix exists after a stop:** only a process that has the hidden directory open can read it.
   1. The first process sees an empty path, exactly as in a first start on a host without a volume. That start must accept blocks.
-     Only `/etc/fstab` or a mount unit could announce the volume, and `RequiresMountsFor=` covers those.
+     Only `/etc/fstab` or a mount unit can announce the volume, and `RequiresMountsFor=` covers both.
   2. It can leave no record for the second process. It may write only to its data directory, which the mount hides.
   3. The second process sees the volume, exactly as in a run without the first process. Looking below a mount takes a
      non-recursive bind mount of its parent, and so `CAP_SYS_ADMIN`, which the service lacks. The kernel also refused that bind mount
@@ -32,5 +34,6 @@
   `running_node_repeats_a_failed_copy_of_hidden_blocks_once_the_volume_takes_them`,
   `stopping_node_repeats_a_failed_copy_of_hidden_blocks_and_exits_1_if_that_fails`,
   `node_with_hidden_blocks_waits_for_a_volume_that_it_cannot_open`, `repeated_copy_skips_the_epochs_that_were_pruned_since_the_first`,
+  `only_an_empty_mount_point_without_its_volume_is_found`,
   and in `checks/regressions/`: `late_mount_hides_blocks.py`, `late_mount_copy_retry.py`,
-  `late_empty_mount.py`, and the expected failure `late_mount_after_stop.py`.
+  `late_empty_mount.py`, `late_mount_listed_in_fstab.py`, and the expected failure `late_mount_after_stop.py`.

@@ -1,5 +1,7 @@
 //! Opens the data directory of a node or of an import, and the one that a mount has put in its place.
 
+mod fstab;
+
 use std::path::Path;
 
 use cistern_code::SliceId;
@@ -18,6 +20,15 @@ pub(crate) fn open_directory<E: From<StoreError> + From<ForkError>>(
     genesis: &Genesis,
     slice_id: Option<SliceId>,
 ) -> Result<Store, E> {
+    if !Store::is_data_directory(path)
+        && let Some(mount_point) = fstab::find_unmounted_volume(path)
+    {
+        let error = std::io::Error::other(format!(
+            "/etc/fstab lists a volume for {}, whose mount would hide the blocks; mount it, or remove that entry",
+            mount_point.display()
+        ));
+        return Err(StoreError::Io { operation: "create", path: path.to_owned(), error }.into());
+    }
     let store = Store::open_with(path, genesis, StoreOptions { slice_id, ..Default::default() })?;
     fork::prepare_directory::<E>(&store)?;
     if let Err(error) = store.remove_replaced_epochs() {

@@ -22,7 +22,7 @@ use cistern_store::file_system::inherit_owner;
 use cistern_store::{Store, StoreError};
 use rustix::fs::{Mode, OFlags};
 
-pub(crate) use self::cleared::{Branch, appends_abandoned_block};
+pub(crate) use self::cleared::{Branch, appends_abandoned_block, copy_cleared_evidence, find_hidden_fork};
 use self::cleared::{classify_branch, list_abandoned_branches};
 use crate::clock::read_clocks;
 use crate::node::NodeError;

@@ -4,13 +4,14 @@
 //! ancestors, so a peer's header at that height decides whether it is on that branch.
 
 use std::fs::{self, File};
-use std::io::Read;
+use std::io::{self, Read, Write};
 use std::path::Path;
 
-use cistern_ledger::{BlockId, HeaderBatch, Ledger};
-use cistern_store::Store;
+use cistern_ledger::{BlockId, ChainError, HeaderBatch, Ledger};
+use cistern_store::file_system::inherit_owner;
+use cistern_store::{HiddenDirectory, Store};
 
-use super::{ANCESTOR_LABEL, EVIDENCE_FILE_NAME, read_held_id};
+use super::{ANCESTOR_LABEL, EVIDENCE_FILE_NAME, Fork, read_held_id};
 
 /// Exceeds the length of a [`cistern_ledger::ChainError::Conflict`] message and the line of the ancestor.
 const MAX_LINE_BYTES: u64 = 512;
@@ -84,10 +85,52 @@ pub(crate) fn appends_abandoned_block(ledger: &dyn Ledger, store: &Store, batch:
     let mut blocks =
         iter_cleared_conflicts(store).flat_map(|branch| branch.ancestor.into_iter().chain([branch.block]));
     blocks.any(|(height, abandoned_id)| {
-        (height >= store.get_next_height() || store.get_damaged_header_heights().contains(&height))
+        lacks_header(store, height)
             && batch.get_heights().contains(&height)
             && batch.expand_headers(ledger).iter().flatten().any(|header| header.id == abandoned_id)
     })
+}
+
+fn lacks_header(store: &Store, height: u64) -> bool {
+    height >= store.get_next_height() || store.get_damaged_header_heights().contains(&height)
+}
+
+/// Returns the cleared fork of which `hidden` has an abandoned block, at a height at which `store` has lost the header of
+/// the held chain. The copy would find no conflict there.
+pub(crate) fn find_hidden_fork(store: &Store, hidden: &HiddenDirectory) -> Option<Fork> {
+    let is_hidden = |(height, id)| {
+        lacks_header(store, height) && store.read_hidden_block_id(hidden, height).ok() == Some(Some(id))
+    };
+    let AbandonedBranch { block: (height, received_id), held_id, ancestor } =
+        iter_cleared_conflicts(store)
+            .find(|branch| branch.ancestor.into_iter().chain([branch.block]).any(is_hidden))?;
+    Some(Fork {
+        conflict: ChainError::Conflict { height, held_id, received_id },
+        is_certified: true,
+        has_retired_certifiers: false,
+        branch: Branch::Cleared { probe_height: None },
+        held_headers: None,
+        evidence: ancestor
+            .map(|(height, id)| format!("{ANCESTOR_LABEL} {height} {id}\n"))
+            .unwrap_or_default(),
+    })
+}
+
+/// Durably adds the cleared evidence of `hidden` to the directory of `store`, which has taken over its chain.
+pub(crate) fn copy_cleared_evidence(store: &Store, hidden: &HiddenDirectory) -> io::Result<()> {
+    for (name, bytes) in store.read_hidden_files(hidden, |name| is_cleared_evidence(Path::new(name)))? {
+        let path = store.get_directory_path().join(name);
+        let mut file = match File::create_new(path) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => continue,
+            result => result?,
+        };
+        let directory = File::open(store.get_directory_path())?;
+        inherit_owner(&file, &directory)?;
+        file.write_all(&bytes)?;
+        file.sync_all()?;
+        directory.sync_all()?;
+    }
+    Ok(())
 }
 
 /// Skips evidence that is unreadable, or whose held block the store no longer has. That fork then halts again.

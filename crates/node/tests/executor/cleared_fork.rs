@@ -160,3 +160,16 @@ fn start_of_a_cleared_branch_does_not_replace_lost_headers() {
         );
     }
 }
+
+/// Only the header at height 60 tells these headers from those of the held chain.
+#[test]
+#[should_panic(expected = "known issue: cleared_branch_replaces_lost_tip")]
+fn cleared_branch_below_its_evidence_does_not_replace_lost_headers() {
+    let (mut cleared, abandoned) = (Harness::with_headers(&generate_branch(0, 0)), generate_branch(50, 1));
+    offer_header(&mut cleared, &abandoned, 60).unwrap_err();
+    let evidence_path = clear_evidence(&cleared.store).unwrap().unwrap();
+    let mut harness = Harness::new(&abandoned.genesis);
+    std::fs::copy(&evidence_path, harness.directory.path().join(evidence_path.file_name().unwrap())).unwrap();
+    _ = harness.append_headers(0, abandoned.encode_headers(0..55));
+    assert!(harness.store.get_next_height() <= 50, "known issue: cleared_branch_replaces_lost_tip");
+}

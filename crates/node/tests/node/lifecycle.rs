@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::path::PathBuf;
 
-use cistern_node::internal::{has_pending_copy, run_pending_copies};
+use cistern_node::internal::{clear_evidence, has_pending_copy, run_pending_copies};
 use cistern_node::{
     ForkError, Node, NodeConfig, NodeError, NodeHooks, NodeStopped, OutputConfig, OutputTarget, StreamError,
 };
@@ -167,6 +167,60 @@ async fn node_halts_a_directory_that_has_replaced_its_own_and_holds_another_bran
 
     let result = Node::start(network.create_config(1, &[]), NodeHooks::default()).await;
     assert!(matches!(result, Err(NodeError::Fork(ForkError::Uncleared { .. }))));
+}
+
+/// Returns a held and an abandoned branch. Node 1 of the first has 20 blocks, and has cleared the fork.
+async fn create_cleared_fork() -> (Network, Network) {
+    // The validators are the same, and the timestamps differ.
+    let held = Network::new();
+    tokio::time::sleep(std::time::Duration::from_millis(2)).await;
+    let abandoned = Network::new();
+    let node = held.start_node(1, &[]).await;
+    held.submit_records(&node, 0..20).await;
+    node.get_handle().submit_blocks(abandoned.encode_records(0..10)).await.unwrap_err();
+    assert!(matches!(node.wait().await, Err(NodeError::Fork(_))));
+    let store = Store::open(held.create_config(1, &[]).data_directory, &held.genesis).unwrap();
+    clear_evidence(&store).unwrap().unwrap();
+    (held, abandoned)
+}
+
+#[tokio::test]
+async fn hidden_cleared_branch_does_not_replace_the_lost_headers_of_a_volume() {
+    // The second directory has only the first of the two blocks in the evidence.
+    for block_count in [20, 5] {
+        let (held, abandoned) = create_cleared_fork().await;
+        let [volume, path] = [&held, &abandoned].map(|network| network.create_config(1, &[]).data_directory);
+        std::fs::remove_dir_all(volume.join("headers")).unwrap();
+        let node = abandoned.start_node(1, &[]).await;
+        abandoned.submit_records(&node, 0..block_count).await;
+        std::fs::rename(&path, abandoned.directory.path().join("hidden")).unwrap();
+        std::fs::rename(volume, &path).unwrap();
+        assert!(matches!(node.wait().await, Err(NodeError::Fork(ForkError::Recorded { .. }))));
+
+        let store = Store::open(&path, &held.genesis).unwrap();
+        assert_eq!(store.get_next_height(), 0);
+        clear_evidence(&store).unwrap().unwrap();
+        drop(store);
+        let node = abandoned.start_node(1, &[]).await;
+        held.submit_records(&node, 0..20).await;
+        stop_node(node).await;
+    }
+}
+
+#[tokio::test]
+async fn fork_stays_cleared_on_a_volume_that_takes_over_the_chain() {
+    let (held, abandoned) = create_cleared_fork().await;
+    let [path, volume] = [1, 2].map(|index| held.create_config(index, &[]).data_directory);
+    stop_node(held.start_node(2, &[]).await).await;
+    let node = held.start_node(1, &[]).await;
+    std::fs::rename(&path, held.directory.path().join("hidden")).unwrap();
+    std::fs::rename(volume, &path).unwrap();
+    assert!(matches!(node.wait().await, Err(NodeError::Store(_))));
+
+    let node = held.start_node(1, &[]).await;
+    let error = node.get_handle().submit_blocks(abandoned.encode_records(0..10)).await.unwrap_err();
+    assert!(error.to_string().contains("`cistern clear-fork` has kept"), "{error}");
+    stop_node(node).await;
 }
 
 #[tokio::test]

@@ -1,17 +1,19 @@
 //! Copies the blocks of a data directory that a late mount has hidden.
 
+use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
 use cistern_code::certificates::{HeightMask, get_interval_heights};
 use cistern_code::{BufferPool, VerifiedManifest};
-use cistern_ledger::{CHECKPOINT_INTERVAL, HeaderBatch, VerifiedBody, verify_batch};
+use cistern_ledger::{BlockId, CHECKPOINT_INTERVAL, HeaderBatch, VerifiedBody, verify_batch};
 use rangemap::RangeSet;
 
 use super::Store;
 use super::bundle_ids::find_last_height;
 use crate::certificates::IntervalRecord;
 use crate::error::{HiddenDirectory, Result, StoreError, catch_damage};
+use crate::file_system::OpenMode;
 use crate::format::FormatError;
 use crate::headers::segment::split_heights;
 use crate::options::{AccessMode, StoreOptions};
@@ -72,6 +74,29 @@ impl Store {
             }
         }
         source.read_header_batch(height..height + 1)
+    }
+
+    /// Returns the id of the block of `hidden` at `height`, or `None` beyond its tip.
+    pub fn read_hidden_block_id(&self, hidden: &HiddenDirectory, height: u64) -> Result<Option<BlockId>> {
+        self.open_hidden_store(hidden)?.read_block_id(height)
+    }
+
+    /// Returns the name and the contents of each file in the root of `hidden` whose name `is_selected`.
+    pub fn read_hidden_files(
+        &self,
+        hidden: &HiddenDirectory,
+        is_selected: impl Fn(&str) -> bool,
+    ) -> io::Result<Vec<(String, Vec<u8>)>> {
+        let (root, mut names) = (&self.directory.root, Vec::new());
+        hidden.file_system.list_directory(root, &mut |name, _| {
+            names.extend(is_selected(name).then(|| name.to_owned()));
+        })?;
+        let read_file = |name: String| {
+            let file = hidden.file_system.open_file(&root.join(&name), OpenMode::Read)?;
+            let mut bytes = vec![0; file.get_length()? as usize];
+            file.read_bytes(0, &mut bytes).map(|()| (name, bytes))
+        };
+        names.into_iter().map(read_file).collect()
     }
 
     fn open_hidden_store(&self, hidden: &HiddenDirectory) -> Result<Self> {
