@@ -29,6 +29,10 @@
   3. The second process sees the volume, exactly as in a run without the first process. Looking below a mount takes a
      non-recursive bind mount of its parent, and so `CAP_SYS_ADMIN`, which the service lacks. The kernel also refused that bind mount
      in a new user namespace.
+- **Failed attempt after a stop:** at each start, the node looked below the mounts on its path with `open_tree`, and copied the directory that it found.
+  `late_mount_after_stop.py` then passed as root. Without `CAP_SYS_ADMIN`, as under the systemd unit, the call failed with `EPERM` and the blocks got 404.
+  The hidden directory also stays for good: one on another branch halted the node again after each of three `clear-fork` commands, where it
+  otherwise runs. A record of finished copies would end that, but not help the service. The attempt was undone.
 - **Tests:** `blocks_of_a_hidden_directory_are_copied_unless_they_are_on_another_branch`,
   `node_that_stops_right_after_a_mount_copies_the_hidden_blocks`, `next_node_repeats_a_failed_copy_of_hidden_blocks`,
   `running_node_repeats_a_failed_copy_of_hidden_blocks_once_the_volume_takes_them`,

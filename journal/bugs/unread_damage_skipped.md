@@ -9,6 +9,8 @@
 - **Why no full fix exists:** damage shows only in a read, and a bit can flip between the last read and the response. Reading
   all unsaved bodies for each POST would only shorten the window. It would also take 2 GB every 5 s, or all history in a
   network that cannot save.
+- **Failed attempt:** each POST read all raw bodies before its response. With 1 GB of them in the page cache, a POST of one block took 109 to 144 ms instead
+  of 16 to 31 ms. That time grows with the unsaved history, so a ledger would fall behind for good in a network that cannot save. The attempt was undone.
 - **The page cache** hid damage without a time limit. That is [fixed](cached_damage_unrepaired.md).
 - **Tests:** the expected failure `confirmation_of_a_block_finds_the_damage_of_an_earlier_body`,
   `body_that_decays_after_a_pass_is_found_by_the_next_one_at_the_given_rate`,
