@@ -1,11 +1,17 @@
-# Restored bodies stay on the node that got the POST (open)
+# Restored bodies stayed on the node that got the POST
 
 - **Found by:** a model tester.
 - **How it showed:** 130 nodes pruned an epoch, and 6 remained. The ledger posted the epoch again to one of them. After 70 s the other 5 had
-  fetched no body, although their audits had raised the alarm. They fetch it only when a client reads it.
-- **Cause:** `Retention::review_epochs` excludes every epoch that was once marked saved, and nothing removes that mark.
-- **An attempt:** retention also took the saved epochs that a peer offers raw, once discovery had finished and all known peers had fewer
-  droplets than the epoch has symbols. In the test below the node then fetched 8 of 20 epochs instead of none. The cause of the rest was not
-  found, and the change was not run on processes, so it is not included.
-- **Left to try:** completing that change. It must not make a node that a partition leaves beside one archive store all saved history.
-- **Test:** `a_node_fetches_a_saved_epoch_raw_only_if_the_known_peers_cannot_rebuild_it`, an expected failure.
+  fetched no body, although their audits had raised the alarm. Once that node had stopped, the epoch was lost again.
+- **Cause:** `Retention::review_epochs` excluded every epoch that was once marked or estimated as saved, and nothing removes that mark.
+- **Fix:** retention also selects such an epoch if a peer offers it raw, discovery has finished, and all known peers have fewer droplets
+  than it has symbols (`has_lost_holders`). Suspects and addresses that were not dialed count as holders. The subnet caps apply, so
+  that one host's claims cannot prevent the fetch. With the fix, the 5 nodes had 12 epochs after 4 s.
+- **A failed attempt** fetched 8 of 20 epochs in the test. Each fetch raises the demand for peers, which restarts discovery and so ended the
+  selection for some seconds. A selected epoch now stays selected while its holders are too few.
+- **Cost:** a partition that leaves a node with under 86 slices and a raw holder looks the same, since departed hosts time out too. The node
+  then stores what that holder offers, up to its disk reserve, and prunes it with a new proof once the partition ends.
+- **Limit:** made-up addresses in 86 subnets delay the fetch until their dials have failed. Liars that answer from that many prevent it.
+- **Tests:** `a_node_fetches_a_saved_epoch_raw_only_if_the_known_peers_cannot_rebuild_it`,
+  `restored_epochs_keep_the_disk_reserve_and_are_pruned_once_their_holders_return`,
+  `a_node_fetches_no_saved_epoch_again_that_a_low_min_saved_slices_saves`; `checks/regressions/restored_bodies_not_fetched.py`.

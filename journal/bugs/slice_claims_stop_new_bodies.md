@@ -8,5 +8,5 @@
 - **Fix:** an epoch counts only if its claims could also save it within the subnet caps. Any other epoch is unsaved history, which
   the storage cap exempts.
 - **Not changed:** the same claims make a node try droplets before raw bodies. That attempt has a deadline.
-- **Cost:** a joiner that reaches too few holders for a proof has no bound on its partial epochs.
+- **Cost:** a joiner that reaches too few holders for a proof is bounded only by the [limit of 8 raw epochs](joiner_raw_growth.md).
 - **Test:** `slice_claims_of_one_host_do_not_keep_a_joiner_from_new_bodies`.

@@ -20,7 +20,7 @@ use crate::fetch::Peer;
 use crate::history::availability::has_unknown_peer;
 use crate::state::context::Context;
 use crate::state::holders::has_too_few_claims;
-use crate::sync::raw_budget::{MAX_RETAINED_EPOCH_COUNT, has_too_few_holders};
+use crate::sync::raw_budget::{MAX_RETAINED_EPOCH_COUNT, has_lost_holders, has_too_few_holders};
 
 /// This many are drawn uniformly, which false offers cannot bias. The others are those with the fewest offers.
 const UNIFORM_EPOCH_COUNT: usize = MAX_RETAINED_EPOCH_COUNT / 2;
@@ -42,6 +42,8 @@ pub(crate) struct Retention {
     epochs: BTreeSet<u64>,
     /// The same for epochs that the network has evidently not saved. No budget applies to them.
     unsaved_epochs: RangeSet<u64>,
+    /// The epochs that were found saved, and have since lost too many holders. They are added to `unsaved_epochs`.
+    restored_epochs: RangeSet<u64>,
     /// Those of `unsaved_epochs` that most holders keep raw.
     majority_epochs: RangeSet<u64>,
     /// `majority_epochs`, those whose majority is one subnet while other peers are being dialed, and those of
@@ -130,14 +132,36 @@ impl Retention {
         let estimated_epochs = context.proofs.estimated_epochs.iter().cloned();
         excluded_epochs.chain(estimated_epochs).for_each(|epochs| unproven_epochs.remove(epochs));
         self.is_limited_by_disk = false;
+        self.restored_epochs = self.find_restored_epochs(context, &unproven_epochs);
         if unproven_epochs.is_empty() {
-            return self.clear_selection();
+            self.clear_selection();
+        } else {
+            let offers = collect_offers(context, |peer| !peer.info.is_introduced, |peer| !peer.is_suspect());
+            self.select_unsaved_epochs(context, &offers, &unproven_epochs);
+            self.await_offered_epochs(context, &unproven_epochs);
+            self.select_within_budget(context, &offers, unproven_epochs, audited_epoch_count);
         }
-        let offers = collect_offers(context, |peer| !peer.info.is_introduced, |peer| !peer.is_suspect());
-        self.select_unsaved_epochs(context, &offers, &unproven_epochs);
-        self.await_offered_epochs(context, &unproven_epochs);
-        self.select_within_budget(context, &offers, unproven_epochs, audited_epoch_count);
+        self.unsaved_epochs.extend(self.restored_epochs.iter().cloned());
         self.limit_to_disk(context, output_heights.unwrap_or_default());
+    }
+
+    /// The epochs outside `unproven_epochs` that a peer offers raw, and that all known peers can no longer rebuild.
+    ///
+    /// A mark or an estimate that an epoch is saved outlasts its holders, and must not keep restored bodies on one node.
+    fn find_restored_epochs(&self, context: &Context, unproven_epochs: &RangeSet<u64>) -> RangeSet<u64> {
+        let local = &context.local;
+        // A fetch restarts discovery, which must not end the selection.
+        let candidates = if context.peering.has_finished_discovery() {
+            &local.get_inventory().slice_epochs
+        } else {
+            &self.restored_epochs
+        };
+        let peers = context.peers.iter().filter(|(_, peer)| !peer.info.is_introduced && !peer.is_suspect());
+        let offered_epochs =
+            peers.flat_map(|(_, peer)| local.iter_contained_epochs(&peer.announcement.raw_heights));
+        let mut epochs = &RangeSet::from_iter(offered_epochs) & candidates;
+        unproven_epochs.union(local.get_complete_raw_epochs()).for_each(|excluded| epochs.remove(excluded));
+        if epochs.is_empty() { epochs } else { filter_runs(context, &epochs, has_lost_holders) }
     }
 
     /// Makes a joiner wait for each copied epoch that any peer has offered, and that the network cannot save.
@@ -385,13 +409,23 @@ impl Retention {
 
 /// Those of `epochs` for which all known peers are too few holders, within the first `MAX_COUNTED_RUN_COUNT` runs.
 fn find_unsavable_epochs(context: &Context, epochs: &RangeSet<u64>) -> RangeSet<u64> {
+    filter_runs(context, epochs, has_too_few_holders)
+}
+
+/// Splits `epochs` into runs with equal numbers of claims, and returns those of the first `MAX_COUNTED_RUN_COUNT`
+/// whose first epoch satisfies `predicate`.
+fn filter_runs(
+    context: &Context,
+    epochs: &RangeSet<u64>,
+    predicate: fn(&Context, u64) -> bool,
+) -> RangeSet<u64> {
     let claims = context.peers.iter().map(|(_, peer)| (&peer.announcement.slice_epochs, 1));
     let claim_counts = sum_overlaps(claims, context.local.get_epoch_count());
     let runs = epochs.iter().flat_map(|offered| {
         let overlapping = claim_counts.overlapping(offered);
         overlapping.map(|(run, _)| run.start.max(offered.start)..run.end.min(offered.end))
     });
-    runs.take(MAX_COUNTED_RUN_COUNT).filter(|run| has_too_few_holders(context, run.start)).collect()
+    runs.take(MAX_COUNTED_RUN_COUNT).filter(|run| predicate(context, run.start)).collect()
 }
 
 /// The epochs that over one in `divisor` of the subnets that hold them keep raw, and those of them that several do.

@@ -107,7 +107,7 @@ impl BodyFetcher {
         if !context.take_poll(Requester::Bodies) {
             return;
         }
-        let is_tail_needed = may_fetch_unsealed(context, &needs.raw_epochs, needs.are_headers_pending)
+        let is_tail_needed = may_fetch_unsealed(context, needs)
             || streams.iter_heights().any(|(_, heights)| heights.start >= start);
         let end = if is_tail_needed { end } else { start };
         let is_awaited = streams

@@ -2,10 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use cistern_code::SLICE_DROPLET_COUNT;
+
 use super::Claims;
-use super::needs::has_enough_droplets;
+use super::needs::{Needs, has_enough_droplets};
 use crate::fetch::Peer;
-use crate::saved_rule::Verdict;
+use crate::saved_rule::{Tally, Verdict};
 use crate::state::context::Context;
 use crate::state::holders::{describe_claim, describe_record, has_too_few_claims};
 
@@ -23,22 +25,48 @@ const MAX_PARTIAL_EPOCH_COUNT: usize = 4;
 ///
 /// An epoch counts only if its claims may save it within the subnet caps, since one host can claim any number of slices.
 ///
-/// While `are_headers_pending`, the blocks may belong to a sealed epoch. The node would complete
+/// While `needs.are_headers_pending`, the blocks may belong to a sealed epoch. The node would complete
 /// that one even within its disk reserve.
-pub(super) fn may_fetch_unsealed(
-    context: &Context,
-    fetched_epochs: &[u64],
-    are_headers_pending: bool,
-) -> bool {
+pub(super) fn may_fetch_unsealed(context: &Context, needs: &Needs) -> bool {
     let local = &context.local;
     let may_exceed_reserve =
-        are_headers_pending && !has_spare_room(context, local.get_epoch_count(), fetched_epochs);
+        needs.are_headers_pending && !has_spare_room(context, local.get_epoch_count(), &needs.raw_epochs);
     let waiting_epochs = (local.iter_partial_raw_epochs())
         .filter(|&epoch| !local.has_slice(epoch) && has_enough_droplets(context, epoch))
         .filter(|&epoch| !has_too_few_claims(context, epoch, context.config.max_holders_per_subnet));
     local.get_inventory().raw_heights.overlaps(&local.get_unsealed_sync_heights())
         || !may_exceed_reserve
             && waiting_epochs.take(MAX_PARTIAL_EPOCH_COUNT).count() < MAX_PARTIAL_EPOCH_COUNT
+            && !is_join_budget_spent(context, needs)
+}
+
+/// Whether the node still lacks available history, and has `MAX_RETAINED_EPOCH_COUNT` whole, partial or requested raw
+/// epochs, of which the network may have saved one.
+///
+/// A slow joiner has too few connections for a proof, so the peers that it has not dialed and the suspects count too.
+fn is_join_budget_spent(context: &Context, needs: &Needs) -> bool {
+    let local = &context.local;
+    let mut raw_epochs = local.get_raw_epochs().clone();
+    let claims = Claims::new(context);
+    let requested_epochs = claims.iter_heights().map(|height| local.find_epoch(height));
+    raw_epochs.extend(requested_epochs.map(|epoch| epoch..epoch + 1));
+    raw_epochs.remove(local.get_epoch_count()..u64::MAX);
+    let newest_epochs =
+        Vec::from_iter(raw_epochs.iter().cloned().flatten().rev().take(MAX_RETAINED_EPOCH_COUNT));
+    let lacks_history = || {
+        let missing_slices = local.get_missing_slices();
+        (missing_slices.iter().flat_map(|epochs| needs.idle_epochs.gaps(epochs)).flatten())
+            .any(|epoch| !local.has_all_bodies(epoch) && !local.lacks_only_new_bodies(epoch))
+    };
+    let may_be_saved = |epoch| {
+        !is_kept_raw_by_most_holders(context, epoch, |peer| !peer.info.is_introduced)
+            && !is_kept_raw_by_most_holders(context, epoch, |peer| peer.info.is_outbound)
+            && count_possible_holders(context, epoch, |_| true).get_verdict(&context.config.coding)
+                != Verdict::NotSaved
+    };
+    newest_epochs.len() == MAX_RETAINED_EPOCH_COUNT
+        && lacks_history()
+        && newest_epochs.into_iter().any(may_be_saved)
 }
 
 /// Whether the node may store bodies of `epoch` from peers, besides those of `fetched_epochs`.
@@ -105,16 +133,31 @@ fn is_kept_raw_by_most_holders(context: &Context, epoch: u64, is_witness: fn(&Pe
 
 /// Whether `epoch` is not saved even if every address that remains to be dialed is a holder.
 pub(crate) fn has_too_few_holders(context: &Context, epoch: u64) -> bool {
+    let tally = count_possible_holders(context, epoch, |peer| !peer.is_suspect());
+    tally.get_verdict(&context.config.coding) == Verdict::NotSaved
+}
+
+/// Whether the same peers, and the suspects, have fewer droplets of `epoch` than it has symbols.
+///
+/// A saturated local link makes every holder a suspect. An epoch that a low `min_saved_slices` saves is excluded, since
+/// the node would prune it and fetch it again.
+pub(crate) fn has_lost_holders(context: &Context, epoch: u64) -> bool {
+    let (coding, tally) = (&context.config.coding, count_possible_holders(context, epoch, |_| true));
+    tally.claimed_count < coding.min_saved_slices
+        && tally.claimed_count * SLICE_DROPLET_COUNT < coding.symbol_count.into()
+}
+
+/// Counts the connected holders of `epoch` that `is_counted` accepts, and every address that remains to be dialed.
+fn count_possible_holders(context: &Context, epoch: u64, is_counted: fn(&Peer) -> bool) -> Tally {
     let claimants = context
         .peers
         .iter()
-        .filter(|(_, peer)| peer.has_durable_slice(epoch) && !peer.is_suspect() && !peer.info.is_introduced);
+        .filter(|(_, peer)| peer.has_durable_slice(epoch) && is_counted(peer) && !peer.info.is_introduced);
     let mut holders = Vec::from_iter(claimants.map(|(_, peer)| describe_claim(context, peer)));
     let records =
         context.peering.iter_undialed_records().chain(context.peering.iter_congested_records(context.now));
     holders.extend(
         BTreeMap::from_iter(records.map(|record| (record.key, describe_record(record)))).into_values(),
     );
-    context.config.get_saved_rule().count_holders(&holders).get_verdict(&context.config.coding)
-        == Verdict::NotSaved
+    context.config.get_saved_rule().count_holders(&holders)
 }

@@ -6,7 +6,7 @@ use cistern_protocol::*;
 
 use super::network::Behavior::*;
 use super::network::*;
-use crate::common::create_stored_state;
+use crate::common::{create_stored_state, receive_announcement};
 
 #[test]
 fn a_joiner_keeps_an_epoch_raw_although_one_host_offers_enough_droplets() {
@@ -453,13 +453,103 @@ fn count_restored_epochs(holder_count: u32, dial_failure: Option<DialFailure>) -
 }
 
 #[test]
-#[should_panic(expected = "known issue: a restored epoch is not fetched")]
 fn a_node_fetches_a_saved_epoch_raw_only_if_the_known_peers_cannot_rebuild_it() {
     assert_eq!(count_restored_epochs(2, Some(DialFailure::Rejected)), 0);
     assert_eq!(count_restored_epochs(1, None), 0);
-    assert_eq!(
-        count_restored_epochs(1, Some(DialFailure::Rejected)),
-        20,
-        "known issue: a restored epoch is not fetched"
-    );
+    assert_eq!(count_restored_epochs(1, Some(DialFailure::Rejected)), 20);
+}
+
+#[test]
+fn a_node_fetches_no_saved_epoch_again_that_a_low_min_saved_slices_saves() {
+    let epochs = create_set(0..20);
+    let inventory = Inventory { saved_epochs: epochs.clone(), slice_epochs: epochs, ..Inventory::default() };
+    let mut network = Network::with_config(20, inventory, |config| config.coding.min_saved_slices = 1);
+    add_archive_peer(&mut network).add_holders(1..2, Honest);
+    assert_eq!(network.run_for(30).requests, []);
+}
+
+#[test]
+fn restored_epochs_keep_the_disk_reserve_and_are_pruned_once_their_holders_return() {
+    let epochs = create_set(0..20);
+    let inventory = Inventory {
+        saved_epochs: epochs.clone(),
+        slice_epochs: epochs,
+        spare_epoch_count: Some(10),
+        ..Inventory::default()
+    };
+    let mut network = Network::new(20, inventory);
+    network.is_disk_limited = true;
+    assert_eq!(count_raw_epochs(add_archive_peer(&mut network).run_for(30)), 10);
+    assert!(network.get_status().tail_alarm.is_some_and(|alarm| alarm.contains("the disk has no room")));
+    network.inventory.spare_epoch_count = None;
+    network.add_holders(1..10, Honest).publish_inventory();
+    assert_eq!(count_raw_epochs(network.run_for(30)), 0);
+    assert_eq!(network.pruned_epochs.len(), 10);
+}
+
+/// Returns a joiner and its tip at the unsealed height 120. It holds the last `raw_count` of 60 sealed epochs raw, and
+/// lacks the slices of the others.
+fn create_joiner_with_raw_epochs(raw_count: u64) -> (Network, Option<Tip>) {
+    let inventory = Inventory {
+        raw_heights: create_set((60 - raw_count) * BLOCKS_PER_EPOCH..120),
+        slice_epochs: create_set(60 - raw_count..60),
+        ..Inventory::default()
+    };
+    let mut network = Network::new(60, inventory);
+    let tip = create_stored_state(121, Inventory::default()).tip;
+    network.events.push(Event::Outcome(Outcome::ChainChanged { tip, sealed: Vec::new() }));
+    network.answers_pings = true;
+    (network, tip)
+}
+
+#[test]
+fn a_joiner_starts_no_unsealed_epoch_while_eight_raw_ones_await_a_proof() {
+    // With 4 holders, only the addresses that remain to be dialed can save an epoch.
+    for (raw_count, holder_count, known_slices, offered_heights, is_fetch_expected) in [
+        (8, 10, 0..0, 120..121, false),
+        (8, 4, 10..20, 120..121, false),
+        (7, 10, 0..0, 120..121, true),
+        (8, 4, 0..0, 120..121, true),
+        (8, 10, 0..0, 104..121, true),
+    ] {
+        let (mut network, tip) = create_joiner_with_raw_epochs(raw_count);
+        network.check_delay = Duration::from_secs(20);
+        network.add_records(known_slices.clone());
+        network
+            .add_holders(0..holder_count, Late(Duration::from_secs(1)))
+            .edit_announcements(|announcement| announcement.tip = tip);
+        // The tail is offered once the node has learned the addresses.
+        network.run_for(2);
+        for index in 0..holder_count {
+            let announcement = Announcement {
+                tip,
+                slice: index,
+                slice_epochs: create_set(0..60),
+                raw_heights: create_set(offered_heights.clone()),
+                ..Announcement::default()
+            };
+            network.events.push(receive_announcement(index as u8 + 1, announcement));
+        }
+        let is_fetched = network.run_for(8).inventory.raw_heights.contains(&120);
+        let case = format!("{raw_count}, {holder_count}, {known_slices:?}, {offered_heights:?}");
+        assert_eq!(is_fetched, is_fetch_expected, "{case}");
+        assert!(network.run_for(400).inventory.raw_heights.contains(&120), "{case}");
+    }
+}
+
+#[test]
+fn eight_unproven_raw_epochs_stop_no_new_bodies_once_no_available_history_is_missing() {
+    // The holders lack epoch 0 in the second case.
+    for first_held_epoch in [0, 1] {
+        let (mut network, tip) = create_joiner_with_raw_epochs(8);
+        network.inventory.slice_epochs.insert(first_held_epoch..60);
+        network.publish_inventory();
+        network.check_delay = Duration::from_hours(1);
+        network.add_holders(0..10, Honest).edit_announcements(|announcement| {
+            (announcement.tip, announcement.clock_unix_ms) = (tip, 1);
+            announcement.slice_epochs = create_set(first_held_epoch..60);
+            announcement.raw_heights = create_set(120..121);
+        });
+        assert_eq!(network.run_for(90).inventory.raw_heights, create_set(104..121), "{first_held_epoch}");
+    }
 }
