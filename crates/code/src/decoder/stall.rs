@@ -55,7 +55,10 @@ impl Decoder {
                     result.needed = if event_count > 0 { self.search.plan_fetch(round) } else { needed };
                     return Ok(false);
                 }
-                Step::Fingerprint => round.fingerprints = self.compute_fingerprints(&round.candidates)?,
+                Step::Fingerprint => {
+                    let fingerprints = self.compute_fingerprints(&round.candidates)?;
+                    self.search.record_fingerprints(round, fingerprints);
+                }
                 Step::Test(combinations) => {
                     for combination in &combinations {
                         if self.test_combination(combination, &round.candidates, &mut result.events)?

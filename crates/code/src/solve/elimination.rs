@@ -8,7 +8,7 @@ use super::{Candidate, Combination};
 use crate::SymbolIndex;
 
 /// Droplets of a higher degree are ordered by cost alone, so that dense droplets of one source stay together.
-const MAX_WEIGHTED_DEGREE: usize = 8;
+pub(super) const MAX_WEIGHTED_DEGREE: usize = 8;
 
 /// Returns all candidates, cheap and sparse ones first.
 pub(super) fn order_by_cost(candidates: &[Candidate], costs: &[f64]) -> Vec<usize> {

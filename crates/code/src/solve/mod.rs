@@ -6,6 +6,7 @@
 //! `journal/stalled-peel.md` has the alternatives and the measurements behind the constants.
 
 mod basis;
+mod copies;
 mod elimination;
 mod lookahead;
 mod parity;
@@ -33,6 +34,8 @@ const GENERATION_WORK: usize = 1_000;
 const MAX_STALE_BATCHES: usize = 16;
 /// Failed batches in a round after which parity checks are worth a pass over the retained payloads.
 const BATCHES_BEFORE_PARITY: usize = 2;
+/// Failed batches in a round after which the other copies of the retained droplets are fetched.
+const BATCHES_BEFORE_COPIES: usize = 8;
 /// Failed batches in a round after which more droplets are fetched, and how many.
 const BATCHES_BEFORE_WIDENING: usize = 16;
 const WIDENING_DROPLET_COUNT: usize = 64;
@@ -84,7 +87,7 @@ pub(crate) enum Step {
     /// Test these combinations of retained droplets, in order.
     Test(Vec<Combination>),
     Fetch(Vec<(DropletId, SourceId)>),
-    /// Fill in [`Round::fingerprints`].
+    /// Call [`Search::record_fingerprints`].
     Fingerprint,
     Exhausted,
 }
@@ -93,7 +96,9 @@ pub(crate) enum Step {
 pub(crate) struct Round {
     pub(crate) candidates: Vec<Candidate>,
     /// By candidate. Empty until ordering by cost has failed.
-    pub(crate) fingerprints: BTreeMap<usize, Fingerprint>,
+    fingerprints: BTreeMap<usize, Fingerprint>,
+    /// Whether two of `fingerprints` differ for the same droplet.
+    has_conflicts: bool,
     has_generated: bool,
     tested_batch_count: usize,
     symbol_count: usize,
@@ -111,6 +116,7 @@ pub(crate) struct Search {
     missed_fetch_counts: BTreeMap<SourceId, u32>,
     reported_suspicions: BTreeMap<SourceId, u32>,
     withholding_sources: BTreeSet<SourceId>,
+    has_seen_conflicts: bool,
     generator: SplitMix64,
 }
 
@@ -134,6 +140,18 @@ impl Search {
     pub(crate) fn record_failure(&mut self, candidates: &[Candidate], combination: &Combination) {
         self.failed_digests.insert(combination.compute_digest(candidates));
         self.risk.record_failure(combination.list_sources(candidates));
+    }
+
+    pub(crate) fn record_fingerprints(
+        &mut self,
+        round: &mut Round,
+        fingerprints: BTreeMap<usize, Fingerprint>,
+    ) {
+        round.fingerprints = fingerprints;
+        let conflicts = copies::list_conflicts(round);
+        round.has_conflicts = !conflicts.is_empty();
+        self.has_seen_conflicts |= round.has_conflicts;
+        conflicts.into_iter().for_each(|sources| self.risk.record_failure(sources));
     }
 
     pub(crate) fn start_round(
@@ -163,6 +181,7 @@ impl Search {
         Round {
             candidates,
             fingerprints: BTreeMap::new(),
+            has_conflicts: false,
             has_generated: false,
             tested_batch_count: 0,
             symbol_count,
@@ -186,18 +205,28 @@ impl Search {
         if round.tested_batch_count == BATCHES_BEFORE_PARITY && round.fingerprints.is_empty() {
             return Step::Fingerprint;
         }
+        if round.tested_batch_count == BATCHES_BEFORE_COPIES {
+            let missing = copies::list_missing_copies(round);
+            if !missing.is_empty() {
+                return Step::Fetch(self.await_droplets(missing));
+            }
+        }
         if round.tested_batch_count == BATCHES_BEFORE_WIDENING {
             let unused = self.list_unused_offers(&round.candidates);
             if !unused.is_empty() {
                 return Step::Fetch(self.await_droplets(unused));
             }
         }
-        for _ in 0..MAX_STALE_BATCHES {
+        for stale_count in 0..MAX_STALE_BATCHES {
             if round.work > MAX_CALL_WORK {
                 break;
             }
             round.work += GENERATION_WORK;
-            let mut ranked = self.generate_combinations(round);
+            // Copies take most of the droplets that a decoder may retain, so they are tried before any further fetch.
+            let prefers_retained = self.has_seen_conflicts
+                && stale_count == 0
+                && round.tested_batch_count < BATCHES_BEFORE_WIDENING;
+            let mut ranked = self.generate_combinations(round, prefers_retained);
             if ranked.is_empty() {
                 break;
             }
@@ -234,18 +263,30 @@ impl Search {
     }
 
     /// Returns distinct combinations with their costs, cheapest first; none only if none exists.
-    fn generate_combinations(&mut self, round: &mut Round) -> Vec<(f64, Combination)> {
+    fn generate_combinations(
+        &mut self,
+        round: &mut Round,
+        prefers_retained: bool,
+    ) -> Vec<(f64, Combination)> {
         let candidates = &round.candidates;
         let (source_costs, costs) = self.sample_costs(candidates);
         let mut order = elimination::order_by_cost(candidates, &costs);
         // The first batch follows the plan, which needs no further download.
-        if !std::mem::replace(&mut round.has_generated, true) {
+        if !std::mem::replace(&mut round.has_generated, true) || prefers_retained {
             order.sort_by_key(|&index| {
                 let candidate = &candidates[index];
                 candidate.retained_index.is_none() || self.risk.is_suspected(candidate.source)
             });
         }
+        let (copy_order, copy_work) = if round.has_conflicts {
+            copies::select_copies(round, &order, &mut self.generator)
+        } else {
+            Default::default()
+        };
+        // The cap lets each call reach the batch that fetches more droplets.
+        round.work += copy_work.min(MAX_CALL_WORK / (2 * BATCHES_BEFORE_WIDENING));
         let orders = [
+            copy_order,
             order,
             parity::order_by_consistency(candidates, &costs, &round.fingerprints, round.symbol_count),
         ];

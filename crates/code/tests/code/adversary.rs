@@ -83,6 +83,8 @@ pub struct Rebuild {
     pub download_count: usize,
     /// Batches of requests made for the solver.
     pub solver_fetch_count: usize,
+    /// The most droplets that the decoder retained or asked for at a time.
+    pub max_retained_count: usize,
     attack: Attack,
     offers: Vec<Offer>,
     is_requested: Vec<bool>,
@@ -140,6 +142,7 @@ impl Rebuild {
             rejected: BTreeSet::new(),
             download_count: 0,
             solver_fetch_count: 0,
+            max_retained_count: 0,
             epoch,
             rng,
             attack,
@@ -149,6 +152,41 @@ impl Rebuild {
             peel_graph,
             error_basis,
             symbol_errors,
+        }
+    }
+
+    /// Removes the liars of `Attack::selection`, and adds `copy_count` liars for each of the `slice_count` remaining
+    /// slices with the most droplets of two or three symbols of the stopping set. Those withhold nothing.
+    #[allow(dead_code, reason = "`experiments/stalled-peel` does not use it")]
+    pub fn replace_liars_by_copies(&mut self, slice_count: usize, copy_count: usize) {
+        let list_indices = |source: usize| {
+            (0..SLICE_DROPLET_COUNT as usize).map(move |slot| source * SLICE_DROPLET_COUNT as usize + slot)
+        };
+        let (lost, mut remaining): (Vec<_>, Vec<_>) =
+            (0..self.is_liar.len()).partition(|&source| self.is_liar[source]);
+        lost.into_iter().flat_map(list_indices).for_each(|index| self.is_requested[index] = true);
+        let score_droplet = |index: usize| {
+            let neighbors = self.peel_graph.get_neighbors(index as u32).iter();
+            match neighbors.filter(|&&symbol| self.is_in_stopping_set[usize::from(symbol)]).count() {
+                2 => 10,
+                3 => 3,
+                _ => 0,
+            }
+        };
+        remaining.sort_by_key(|&source| -list_indices(source).map(score_droplet).sum::<i32>());
+        for &original in remaining[..slice_count].iter().cycle().take(slice_count * copy_count) {
+            for index in list_indices(original) {
+                let neighbors = self.peel_graph.get_neighbors(index as u32).to_vec();
+                self.peel_graph.add_droplet(&neighbors);
+                self.offers.push(Offer { source: self.is_liar.len() as SourceId, ..self.offers[index] });
+                self.is_requested.push(false);
+            }
+            // The solver breaks ties by source id, which must not tell who lies.
+            let copy = self.is_liar.len();
+            self.is_liar.push(true);
+            if self.rng.random() {
+                self.is_liar.swap(original, copy);
+            }
         }
     }
 
@@ -172,6 +210,8 @@ impl Rebuild {
                 return false;
             }
             self.handle_events(&result.events);
+            self.max_retained_count =
+                self.max_retained_count.max(self.decoder.get_retained_count() + result.needed.len());
             self.solver_fetch_count += usize::from(!result.needed.is_empty());
             for &(droplet, source) in &result.needed {
                 if !self.rejected.contains(&source) {

@@ -114,6 +114,67 @@ fn a_search_that_keeps_failing_fetches_more_droplets() {
     );
 }
 
+/// Rebuilds after a chosen loss of 40%, beside `copy_count` liars for each of `slice_count` remaining slices. Fails
+/// where a node would restart its decoder.
+fn check_rebuild_beside_copies(
+    errors: Errors,
+    (slice_count, copy_count): (usize, usize),
+    hidden_liar_count: usize,
+    seed: u64,
+) {
+    let (liar_count, selection) = (80 - hidden_liar_count, Selection::StoppingSet(20_000));
+    let attack = Attack { liar_count, hidden_liar_count, selection, errors, ..HONEST_NETWORK };
+    let mut rebuild = Rebuild::new(attack, seed);
+    rebuild.replace_liars_by_copies(slice_count, copy_count);
+    assert!(!rebuild.run_with(|_| false), "{attack:?}, seed {seed}: peeling did not stall");
+    assert!(
+        rebuild.run_with(Rebuild::solve_with_decoder),
+        "copies stopped the solver: {attack:?}, seed {seed}"
+    );
+    assert_eq!(rebuild.rejected, rebuild.corrupt_sources, "{attack:?}, seed {seed}");
+    assert!(
+        rebuild.max_retained_count <= usize::from(SYMBOL_COUNT) * 3 / 2,
+        "{attack:?}, seed {seed}: {} droplets",
+        rebuild.max_retained_count
+    );
+}
+
+#[test]
+fn liars_that_copy_honest_slice_ids_are_overcome() {
+    (0..6).for_each(|seed| check_rebuild_beside_copies(Errors::LowRank(16), (60, 1), 0, seed));
+    for (seed, errors) in (0..).zip(ALL_ERRORS) {
+        check_rebuild_beside_copies(errors, (80, 1), 0, seed);
+    }
+}
+
+/// With seed 12, the retained droplets yield no new combination before their copies are fetched.
+#[test]
+fn several_liars_that_copy_one_slice_id_are_overcome() {
+    for seed in [0, 1, 12] {
+        check_rebuild_beside_copies(Errors::LowRank(16), (27, 3), 0, seed);
+    }
+}
+
+#[test]
+fn liars_that_copy_slice_ids_beside_hidden_liars_are_overcome() {
+    for hidden_liar_count in [3, 8, 15] {
+        (0..3).for_each(|seed| {
+            check_rebuild_beside_copies(Errors::LowRank(16), (60, 1), hidden_liar_count, seed)
+        });
+    }
+}
+
+/// The slowest of seeds 0 to 19, which exhausts the search five times.
+#[test]
+fn exhausted_search_beside_copies_and_hidden_liars_resumes() {
+    let (selection, errors) = (Selection::StoppingSet(20_000), Errors::LowRank(16));
+    let attack = Attack { liar_count: 72, hidden_liar_count: 8, selection, errors, ..HONEST_NETWORK };
+    let mut rebuild = Rebuild::new(attack, 7);
+    rebuild.replace_liars_by_copies(60, 1);
+    assert!((0..10).any(|_| rebuild.run_with(Rebuild::solve_with_decoder)));
+    assert_eq!(rebuild.rejected, rebuild.corrupt_sources);
+}
+
 #[test]
 fn too_few_slices_exhaust_the_solver_and_blame_nobody() {
     let mut rebuild = Rebuild::new(Attack { honest_count: 70, ..HONEST_NETWORK }, 0);
