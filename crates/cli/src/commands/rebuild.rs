@@ -214,6 +214,7 @@ impl Monitor {
             && status.held_height < status.header_height
             && status.local_error.is_none();
         let is_complete = status.missing_slice_count <= u64::from(may_lack_last_slice)
+            && status.unverified_epoch_count == 0
             && status.unverified_output_bytes == 0;
         match self.until_height {
             None => status.ready && status.delivered_height >= self.min_height && is_complete,
@@ -251,6 +252,9 @@ impl Monitor {
             causes.push(format!("the first unavailable height is {height}"));
         } else if self.until_height.is_some() || status.header_height.is_none_or(|tip| tip >= next_height) {
             causes.push(format!("the first missing height is {next_height}"));
+        }
+        if status.unverified_epoch_count > 0 {
+            causes.push(format!("the bodies of {} epochs are not verified", status.unverified_epoch_count));
         }
         if status.header_height < self.min_height {
             causes.push(format!("--from-height is above the tip, {}", format_height(status.header_height)));
@@ -297,6 +301,17 @@ mod tests {
         let status = Status { ready: true, ..create_status(100, 100) };
         assert!(!monitor.check_done(&Status { missing_slice_count: 1, ..status.clone() }, SECOND).unwrap());
         assert!(monitor.check_done(&status, SECOND).unwrap());
+    }
+
+    #[test]
+    fn rebuild_waits_for_the_bodies_of_copied_epochs() {
+        for until_height in [None, Some(50)] {
+            let mut monitor = Monitor::new(until_height, Some(SECOND));
+            let status = Status { ready: true, unverified_epoch_count: 2, ..create_status(100, 100) };
+            assert!(!monitor.check_done(&status, Duration::ZERO).unwrap());
+            let error = monitor.check_done(&status, SECOND).unwrap_err();
+            assert!(error.is::<Unavailable>() && error.to_string().contains("bodies of 2 epochs"), "{error}");
+        }
     }
 
     #[test]

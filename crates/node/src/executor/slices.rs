@@ -48,12 +48,12 @@ pub(crate) fn store_slice(
     slice: SliceId,
     droplets: &[VerifiedDroplet],
 ) -> Result<(), StoreError> {
-    if store.confirm_slice(epoch, droplets)? {
-        return Ok(());
-    }
+    let is_confirmed = store.confirm_slice(epoch, droplets)?;
     // An epoch with a slice is not read again, so the mark must not be the write that a crash loses.
-    store.mark_epochs_verified(epoch..epoch + 1)?;
-    write_slice(store, epoch, slice, droplets)
+    if !is_confirmed || !store.get_verified_epochs().contains(&epoch) {
+        store.mark_epochs_verified(epoch..epoch + 1)?;
+    }
+    if is_confirmed { Ok(()) } else { write_slice(store, epoch, slice, droplets) }
 }
 
 /// Durably stores a slice with its droplet hashes, which a peer that copies it asks for.

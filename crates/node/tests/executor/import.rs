@@ -536,6 +536,20 @@ fn repeated_import_restores_the_verified_marks_of_whole_epochs() {
     importer.assert_holds_prefix(BLOCK_COUNT, &[]);
 }
 
+#[test]
+fn import_marks_the_equal_slices_of_an_earlier_release_as_verified() {
+    let importer = Importer::new();
+    importer.import_range(0..BLOCK_COUNT).unwrap();
+    importer.invert_middle_byte("state");
+    // Commit ddf3207 records no epoch ids, so its slices are unchecked.
+    let blob_paths = fs::read_dir(importer.data_directory.path().join("blobs")).unwrap();
+    (blob_paths.map(|entry| entry.unwrap().path()))
+        .filter(|path| path.to_string_lossy().contains("epoch-ids-"))
+        .for_each(|path| fs::remove_file(path).unwrap());
+    importer.import_range(0..BLOCK_COUNT).unwrap();
+    importer.assert_holds_prefix(BLOCK_COUNT, &[]);
+}
+
 /// The headers below height 769 are damaged, and the current validators certify those from height 600 on.
 #[test]
 fn current_certificate_confirms_earlier_checkpoints_unless_stored_data_conflicts() {

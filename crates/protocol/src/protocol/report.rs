@@ -9,6 +9,7 @@ use super::status::{HistoryVerification, Status};
 use crate::durability::SUBNET_CAP_CAUSE;
 use crate::state::forks;
 use crate::sync::headers::has_unmatched_longer_chain;
+use crate::sync::needs::list_unverified_epochs;
 use crate::sync::raw_budget::RESERVED_EPOCH_COUNT;
 use crate::wire::ids::Now;
 
@@ -87,6 +88,7 @@ impl Protocol {
             slice_epoch_count: epoch_count
                 - inventory.slice_epochs.gaps(&(0..epoch_count)).map(|gap| gap.end - gap.start).sum::<u64>(),
             missing_slice_count: missing_slices.iter().map(|gap| gap.end - gap.start).sum(),
+            unverified_epoch_count: list_unverified_epochs(&self.context).into_iter().map(count_epochs).sum(),
             unsaved_epoch_count,
             tail_alarm: self.describe_tail_alarm(unsaved_epoch_count),
             sealed_bytes: local.get_bytes_before(epoch_count),
@@ -178,6 +180,7 @@ impl Protocol {
     fn count_remaining_bytes(&self) -> u64 {
         let local = &self.context.local;
         let mut epochs: RangeSet<u64> = local.get_missing_slices().into_iter().collect();
+        epochs.extend(list_unverified_epochs(&self.context));
         if let Some(heights) = self.streams.get_output_heights().filter(|heights| !heights.is_empty()) {
             epochs.insert(local.find_epoch(heights.start)..local.find_epoch(heights.end - 1) + 1);
         }

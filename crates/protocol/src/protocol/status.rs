@@ -53,6 +53,9 @@ pub struct Status {
     pub slice_epoch_count: u64,
     /// The number of sealed epochs whose slice the node lacks and will fetch.
     pub missing_slice_count: u64,
+    /// The number of epochs with a slice whose bodies a full rebuild has yet to verify. It is not part of the HTTP API.
+    #[serde(skip)]
+    pub unverified_epoch_count: u64,
     /// The number of sealed epochs that the node keeps raw because they are not saved yet.
     pub unsaved_epoch_count: u64,
     /// Why the raw tail keeps growing, once several epochs in a row are not saved.

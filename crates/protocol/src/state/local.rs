@@ -185,12 +185,26 @@ impl LocalChain {
         heights.start..heights.end.min(self.sync_heights.end).max(heights.start)
     }
 
-    /// The ranges of sealed epochs that overlap `sync_heights` and whose slice is not stored.
-    pub(crate) fn get_missing_slices(&self) -> Vec<Range<u64>> {
+    /// The sealed epochs that overlap `sync_heights`.
+    fn get_sync_epochs(&self) -> Range<u64> {
         let end_epoch =
             self.epochs.partition_point(|epoch| epoch.first_height < self.sync_heights.end) as u64;
-        let epochs = self.find_epoch(self.sync_heights.start).min(end_epoch)..end_epoch;
-        self.inventory.slice_epochs.gaps(&epochs).collect()
+        self.find_epoch(self.sync_heights.start).min(end_epoch)..end_epoch
+    }
+
+    /// The ranges of sealed epochs that overlap `sync_heights` and whose slice is not stored.
+    pub(crate) fn get_missing_slices(&self) -> Vec<Range<u64>> {
+        self.inventory.slice_epochs.gaps(&self.get_sync_epochs()).collect()
+    }
+
+    /// The ranges of sealed epochs that overlap `sync_heights`, and whose slice is stored although their bodies are
+    /// not verified. Whole raw epochs are excluded, because they get their mark only when they are pruned.
+    pub(crate) fn get_unverified_slices(&self) -> Vec<Range<u64>> {
+        let unmarked_epochs =
+            RangeSet::from_iter(self.inventory.verified_epochs.gaps(&self.get_sync_epochs()));
+        (unmarked_epochs.intersection(&self.inventory.slice_epochs))
+            .flat_map(|epochs| Vec::from_iter(self.get_complete_raw_epochs().gaps(&epochs)))
+            .collect()
     }
 
     /// The first height from the start of `sync_heights` that the node holds neither raw nor as its slice.

@@ -1,5 +1,6 @@
 //! Which sealed epochs the node needs next, and whether to fetch each raw or as droplets.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use cistern_code::SLICE_DROPLET_COUNT;
@@ -195,6 +196,11 @@ impl Needs {
     }
 }
 
+/// The ranges of epochs that the node rebuilds only to verify their bodies.
+pub(crate) fn list_unverified_epochs(context: &Context) -> Vec<Range<u64>> {
+    if context.config.is_full_rebuild { context.local.get_unverified_slices() } else { Vec::new() }
+}
+
 /// The epochs that the store needs, in order.
 ///
 /// The slices of `deferred_epochs` are being copied. A rebuild of one that has started continues.
@@ -212,11 +218,7 @@ fn iter_store_epochs(
         Vec::from_iter(undeferred_ranges.iter().flat_map(|epochs| postponed_epochs.gaps(epochs)));
     let started_epochs = rebuild.iter_open_epochs().filter(|epoch| deferred_epochs.contains(epoch));
     // A full rebuild also verifies the epochs whose slice an earlier run copied.
-    let copied_epochs = (inventory.slice_epochs.iter().filter(|_| context.config.is_full_rebuild))
-        .flat_map(|epochs| inventory.verified_epochs.gaps(epochs))
-        .flatten()
-        // These are marked only when they are pruned, and must not keep later ones from being listed.
-        .filter(|&epoch| !local.has_all_bodies(epoch));
+    let copied_epochs = list_unverified_epochs(context).into_iter().flatten();
     // Parts of epochs would else accumulate on disk until the rebuild of history reaches them.
     let unencoded_epochs = Vec::from_iter(
         (local.iter_partial_raw_epochs())

@@ -130,6 +130,24 @@ fn a_full_rebuild_continues_past_copied_epochs_that_it_holds_raw() {
     assert_eq!(opened_epochs, [100]);
 }
 
+#[test]
+fn a_full_rebuild_reports_the_copied_epochs_that_it_has_yet_to_verify() {
+    // Each epoch has one block. Epochs 0 and 1 are verified, epoch 2 is raw, and epochs 3 to 5 have only a slice.
+    for (is_full_rebuild, sync_heights, expected) in
+        [(true, 0..u64::MAX, 3), (true, 0..4, 1), (true, 0..3, 0), (false, 0..u64::MAX, 0)]
+    {
+        let inventory = Inventory {
+            slice_epochs: create_set(0..6),
+            verified_epochs: create_set(0..2),
+            raw_heights: create_set(2..3),
+            ..Inventory::default()
+        };
+        let node = create_protocol(Config { is_full_rebuild, sync_heights, ..create_config() }, 6, inventory);
+        let status = node.get_status(get_clocks(Duration::ZERO));
+        assert_eq!((status.unverified_epoch_count, status.remaining_bytes > 0), (expected, expected > 0));
+    }
+}
+
 /// Returns how often a stalled epoch is opened if its decoder retains `retained_count` droplets of former peers.
 fn count_decoder_starts(retained_count: u64) -> usize {
     let announcement = Announcement { slice_epochs: create_set(0..1), ..Announcement::default() };
