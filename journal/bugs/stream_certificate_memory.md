@@ -8,4 +8,4 @@
   The script's peak is 39 MiB.
 - **Cost:** with over about 60 validators, and with the rotating ledger, a stream reads each file of certificates several times.
 - **Tests:** `stream_reads_large_certificates_only_as_its_consumer_takes_them`, `scrub_memory_does_not_grow_with_the_certificates_of_an_epoch`,
-  `checks/regressions/stream_certificate_memory.py`. None measures the memory of a repair.
+  `repair_of_one_record_reads_only_the_large_certificates_near_it`, `checks/regressions/stream_certificate_memory.py`.

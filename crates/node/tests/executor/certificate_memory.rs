@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use cistern_ledger::{ChainParameters, reference};
 use cistern_node::internal::create_channel_sink;
 use cistern_protocol::{BlockOrigin, Job, StreamId};
 
@@ -12,11 +11,7 @@ use crate::harness::Harness;
 
 #[test]
 fn stream_reads_large_certificates_only_as_its_consumer_takes_them() {
-    let parameters = ChainParameters { validator_count: 150, ..Default::default() };
-    let mut builder = reference::ChainBuilder::new(&parameters).unwrap();
-    let records = (0..BLOCK_COUNT).map(|height| builder.append_block(height * 5000, vec![1].into(), true));
-    let chain =
-        Chain { records: records.collect(), genesis: builder.get_genesis().clone(), epochs: Vec::new() };
+    let chain = Chain::generate_with_large_certificates();
     let (mut harness, (sink, receiver)) = (Harness::with_blocks(&chain), create_channel_sink());
     let open_count = Arc::new(AtomicUsize::new(0));
     let hook_count = open_count.clone();

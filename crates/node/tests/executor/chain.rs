@@ -71,6 +71,15 @@ impl Chain {
         Self::from_records(builder.get_genesis().clone(), records)
     }
 
+    /// A chain whose blocks each have one byte, and a certificate of 150 validators.
+    pub fn generate_with_large_certificates() -> Self {
+        let parameters = ChainParameters { validator_count: 150, ..Default::default() };
+        let mut builder = reference::ChainBuilder::new(&parameters).unwrap();
+        let records =
+            (0..BLOCK_COUNT).map(|height| builder.append_block(height * 5000, vec![1].into(), true));
+        Self { records: records.collect(), genesis: builder.get_genesis().clone(), epochs: Vec::new() }
+    }
+
     pub fn generate_single_block(body_bytes: u32) -> Self {
         let mut builder = reference::ChainBuilder::new(&create_parameters(0, body_bytes)).unwrap();
         let body = StdRng::seed_from_u64(0).random_iter::<u8>().take(body_bytes as usize).collect();

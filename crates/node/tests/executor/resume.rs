@@ -4,6 +4,8 @@ use std::fs::{self, File};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::SystemTime;
 
 use cistern_ledger::Record;
@@ -449,4 +451,26 @@ fn flipped_bit_in_a_last_record_without_body_and_certificate_is_repaired() {
         content[fixture.get_offset(3) + index] ^= 1;
         assert_eq!(fixture.assert_completed(&content, 0..4), [3]);
     }
+}
+
+#[test]
+fn repair_of_one_record_reads_only_the_large_certificates_near_it() {
+    const DAMAGED_HEIGHT: u64 = 5;
+    let mut fixture = OutputFixture::new(Chain::generate_with_large_certificates(), Harness::with_blocks);
+    let mut content = fixture.chain.encode_stream(0..20);
+    // The middle of the record is within a signature.
+    content[fixture.get_offset(DAMAGED_HEIGHT).midpoint(fixture.get_offset(DAMAGED_HEIGHT + 1))] ^= 1;
+    fs::write(&fixture.path, content).unwrap();
+    let open_count = Arc::new(AtomicUsize::new(0));
+    let hook_count = open_count.clone();
+    let count_open = move || _ = hook_count.fetch_add(1, Ordering::SeqCst);
+    assert!(fixture.harness.file_system.open_hook.set(Box::new(count_open)).is_ok());
+
+    fixture.open_file().unwrap();
+    let repair_heights = DAMAGED_HEIGHT..DAMAGED_HEIGHT + 1;
+    let has_plan = |needs: &OutputNeeds| needs.heights == repair_heights;
+    fixture.harness.wait_until(|harness| harness.output_needs.as_ref().is_some_and(has_plan));
+    assert_eq!(open_count.load(Ordering::SeqCst), 1, "the plan needs one of the four certificate files");
+    fixture.deliver_needs(20).unwrap();
+    fixture.chain.assert_stream(&fs::read(&fixture.path).unwrap(), 0..20);
 }
