@@ -458,7 +458,7 @@ impl Certificates {
         let missing_heights = heights.filter(|&height| !deliverable_heights.contains(height));
         let denied_end = (missing_heights.clone().find(|&height| !coded_heights.contains(height)))
             .map_or(0, |height| {
-                self.omissions.find_denied_end(context, &self.sync, (interval, height), consumer)
+                self.omissions.find_denied_end(context, &mut self.sync, (interval, height), consumer)
             });
         let mut awaited =
             missing_heights.filter(|&height| height >= denied_end || coded_heights.contains(height));

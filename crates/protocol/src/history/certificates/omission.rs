@@ -23,6 +23,8 @@ use crate::witnesses::Votes;
 pub(super) const WAIT_BUDGET: Duration = Duration::from_secs(25);
 /// That of all claimants together after a conclusive denial. A large network has new lying subnets without end.
 const MINORITY_WAIT_BUDGET: Duration = Duration::from_secs(10);
+/// That of all outvoted peers with a lower weight. One subnet, and one query, spends at most `MINORITY_WAIT_BUDGET` of it.
+const LOWER_WEIGHTS_WAIT_BUDGET: Duration = Duration::from_secs(30);
 const BUDGET_RENEWAL_INTERVAL: Duration = Duration::from_secs(600);
 /// A longer time between two polls is a pause of this process, which is charged to no peer.
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -38,6 +40,8 @@ enum Budget {
     Minority,
     /// Outvoted peers with fewer certificates, which may be other ones. They are common, so they must not spend `Minority`.
     LowerWeights,
+    /// The part of `LowerWeights` that one subnet has spent. No background fetch soon replaces the wait for such a peer.
+    LowerSubnet(Subnet),
     FurtherWitnesses,
     /// It replaces the others while shards arrive, since none is verified before there are 64. The survey sets its limit.
     Shards,
@@ -46,7 +50,8 @@ enum Budget {
 impl Budget {
     fn has_time(&self, spent_times: &BTreeMap<Self, Duration>) -> bool {
         let limit = match self {
-            Self::Minority | Self::LowerWeights => MINORITY_WAIT_BUDGET,
+            Self::Minority | Self::LowerSubnet(_) => MINORITY_WAIT_BUDGET,
+            Self::LowerWeights => LOWER_WEIGHTS_WAIT_BUDGET,
             _ => WAIT_BUDGET,
         };
         spent_times.get(self).is_none_or(|&spent| spent < limit)
@@ -134,7 +139,7 @@ impl Omissions {
     pub(super) fn find_denied_end(
         &mut self,
         context: &mut Context,
-        sync: &CertificateSync,
+        sync: &mut CertificateSync,
         (interval, height): (u64, u64),
         consumer: Consumer,
     ) -> u64 {
@@ -146,6 +151,7 @@ impl Omissions {
             let (started_at, awaits_seeds) = (context.get_time(), needs_peer && !self.has_reached_tip);
             self.queries
                 .insert(key, Query { end_height, started_at, needs_peer, awaits_seeds, ..Query::default() });
+            sync.expire_lower_indexes(context);
             self.review_query(context, sync, key);
             context.requests.polls.schedule_poll(Requester::Certificates);
         }
@@ -172,7 +178,7 @@ impl Omissions {
         let is_relayed = queries.clone().any(|(_, query)| query.denier_subnets.contains(&subnet));
         let is_kept = |budget: &Budget| match *budget {
             Budget::Subnet(other) => other != subnet && !is_relayed,
-            Budget::Minority | Budget::LowerWeights => !is_minority,
+            Budget::Minority | Budget::LowerWeights | Budget::LowerSubnet(_) => !is_minority,
             Budget::FurtherWitnesses => true,
             Budget::Shards => false,
         };
@@ -303,11 +309,23 @@ impl Omissions {
             .is_conclusive()
         {
             dissenters.retain(|(budget, _)| has_time(budget));
-            let budgets = (dissenters.iter())
-                .map(|(_, answer)| if answer.is_claim() { Budget::Minority } else { Budget::LowerWeights });
+            let awaits_lower_weights = has_time(&Budget::LowerWeights)
+                && query
+                    .spent_times
+                    .get(&Budget::LowerWeights)
+                    .is_none_or(|&time| time < MINORITY_WAIT_BUDGET);
+            let budgets = dissenters.iter().filter_map(|&(budget, answer)| match budget {
+                Budget::Subnet(subnet) if !answer.is_claim() => {
+                    awaits_lower_weights.then_some(Budget::LowerSubnet(subnet))
+                }
+                _ => Some(Budget::Minority),
+            });
             let seed_budgets =
                 if query.awaits_seeds { list_unheard_seed_budgets(context) } else { Vec::new() };
-            let budgets = Vec::from_iter(budgets.chain(seed_budgets).filter(has_time));
+            let mut budgets = Vec::from_iter(budgets.chain(seed_budgets).filter(has_time));
+            if budgets.iter().any(|budget| matches!(budget, Budget::LowerSubnet(_))) {
+                budgets.push(Budget::LowerWeights);
+            }
             query.is_denied = budgets.is_empty();
             query.conclusive_since.get_or_insert(context.get_time());
             return budgets;

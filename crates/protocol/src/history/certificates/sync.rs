@@ -35,6 +35,8 @@ const MAX_CLAIM_COUNT: usize = 512;
 const INDEXED_INTERVALS_PER_S: u64 = 4096;
 /// A peer with a lower sum fetches from this node until its sum is higher, unless it cannot. One is asked this often.
 const LOWER_INDEX_INTERVAL: Duration = Duration::from_secs(60);
+/// A peer that is catching up announces no new certificate to a higher sum, so its index denies a new query only this long.
+const MAX_SYNCING_INDEX_AGE: Duration = Duration::from_secs(10);
 const MAX_INDEX_DELAY: Duration = Duration::from_secs(1024);
 
 /// Whether a peer has a certificate of one interval that this node lacks.
@@ -68,6 +70,8 @@ struct Source {
     was_syncing: bool,
     /// The next height and the weight in its announcement, when `indexed_heights` was last known to be current.
     announced_state: (u64, u64),
+    /// The weight in its announcement when the oldest page of `indexed_heights` arrived, and that time.
+    oldest_page: (u64, Duration),
     /// The claims of its next whole index are taken from this interval on, so that none is left out for ever.
     next_interval: u64,
     has_had_request: bool,
@@ -98,10 +102,14 @@ impl Source {
 
     fn expire_index(&mut self, peer: &Peer) {
         if self.has_gained_certificates(peer) || self.has_lowered_weight(peer) {
-            self.indexed_heights.clear();
-            self.reindexed_heights.clear();
+            self.clear_index();
         }
         self.announced_state = (peer.get_next_height(), peer.announcement.certificate_weight);
+    }
+
+    fn clear_index(&mut self) {
+        self.indexed_heights.clear();
+        self.reindexed_heights.clear();
     }
 
     fn add_claims(&mut self, claims: impl Iterator<Item = (u64, IntervalClaim)>) {
@@ -202,6 +210,22 @@ impl CertificateSync {
         }
     }
 
+    /// Voids, for a new query, the index of each peer with a lower sum that may have gained a certificate. New headers
+    /// can explain the weight of a late one, and such a peer is rarely asked otherwise.
+    pub(super) fn expire_lower_indexes(&mut self, context: &Context) {
+        for (&connection, source) in &mut self.sources {
+            let Some(peer) = context.peers.get(connection) else { continue };
+            let (weight, (indexed_weight, indexed_at)) =
+                (peer.announcement.certificate_weight, source.oldest_page);
+            if weight < context.local.certificates.total_weight
+                && (weight != indexed_weight
+                    || peer.is_syncing() && context.get_time() >= indexed_at + MAX_SYNCING_INDEX_AGE)
+            {
+                source.clear_index();
+            }
+        }
+    }
+
     /// When a peer that claims further raw certificates last supplied one.
     pub(super) fn find_last_supply_time(&self) -> Option<Duration> {
         let sources =
@@ -263,6 +287,9 @@ impl CertificateSync {
             return source.add_claims(claims.into_iter());
         }
         context.peers.get(connection).into_iter().for_each(|peer| source.expire_index(peer));
+        if source.indexed_heights.is_empty() {
+            source.oldest_page = (source.announced_state.1, context.get_time());
+        }
         source.add_claims(claims.into_iter());
         let [start, end] =
             [intervals.start, intervals.end].map(|interval| get_interval_heights(interval).start);

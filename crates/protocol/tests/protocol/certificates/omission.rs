@@ -154,6 +154,57 @@ fn peers_with_fewer_certificates_delay_a_block_for_a_bounded_time_and_leave_clai
     }
 }
 
+/// Gives the peer `index` the certificates of `heights`, and announces their weight.
+fn announce_raw_heights(harness: &mut Harness, index: u8, heights: &[u64], behavior: Behavior) {
+    let peer = list_raw_holders(1, heights, behavior).remove(0);
+    let summary = IntervalSummary { raw_heights: peer.report.raw_heights, ..Default::default() };
+    let certificate_weight = summary.compute_weight(0).into();
+    let announcement = Announcement { certificate_weight, clock_unix_ms: 1, ..Default::default() };
+    harness.peers[usize::from(index) - 1] = peer;
+    harness.events.push_back(receive_announcement(index, announcement));
+    harness.run_for(SECOND);
+}
+
+/// Whether a read returns the certificate of an outvoted peer, after `liar_count` subnets have each delayed another one.
+fn is_lower_weight_awaited(liar_count: u8) -> bool {
+    let mut harness = start_node(create_config(), &[list_deniers(40)]);
+    for liar_index in 1..=liar_count {
+        announce_raw_heights(&mut harness, liar_index, &[1], Silent);
+        let waits_s = [1, 2].map(|stream| measure_wait_s(&mut harness, StreamId(stream), READ_HEIGHT));
+        assert!(waits_s[0] <= 11 && waits_s[1] == 1, "liar {liar_index}: {waits_s:?}");
+    }
+    announce_raw_heights(&mut harness, liar_count + 1, &[READ_HEIGHT], Honest);
+    harness.open_read(StreamId(3), READ_HEIGHT).run_for(SECOND).has_delivered_certificate
+}
+
+#[test]
+fn silent_subnets_with_fewer_certificates_leave_an_honest_one_its_waiting_time() {
+    assert!(is_lower_weight_awaited(1));
+    assert!(is_lower_weight_awaited(2));
+}
+
+#[test]
+#[should_panic(expected = "known issue: liar_spends_lower_weight_budget")]
+fn three_silent_subnets_with_fewer_certificates_leave_an_honest_one_its_waiting_time() {
+    assert!(is_lower_weight_awaited(3), "known issue: liar_spends_lower_weight_budget");
+}
+
+#[test]
+fn staggered_subnets_with_fewer_certificates_delay_one_block_and_all_blocks_for_a_bounded_time() {
+    let mut harness = start_node(create_config(), &[list_deniers(120)]);
+    announce_raw_heights(&mut harness, 1, &[1], Silent);
+    harness.open_read(StreamId(1), READ_HEIGHT);
+    (2..=12).for_each(|index| announce_raw_heights(&mut harness, index, &[1], Silent));
+    assert!(harness.has_delivered);
+    harness.events.push_back(Event::StreamClosed(StreamId(1)));
+
+    let delays_s = Vec::from_iter((13..=24).map(|index| {
+        announce_raw_heights(&mut harness, index, &[1], Silent);
+        measure_wait_s(&mut harness, StreamId(index.into()), READ_HEIGHT) - 1
+    }));
+    assert!(delays_s.iter().sum::<u32>() <= 20, "{delays_s:?}");
+}
+
 #[test]
 fn lost_certificate_is_awaited_from_peers_that_had_the_same_ones() {
     let create_summary = |heights: &[u64]| IntervalSummary {

@@ -330,6 +330,35 @@ fn further_certificate_is_announced_to_a_peer_with_more_other_ones() {
 }
 
 #[test]
+fn index_of_a_peer_with_fewer_certificates_does_not_deny_a_later_one() {
+    let tip = Tip { height: 299, id: BLOCK_ID, timestamp_ms: 0 };
+    // A peer that is catching up announces nothing without a new header.
+    for (load, has_new_header) in [(Load::Idle, true), (Load::Syncing, true), (Load::Syncing, false)] {
+        let config = Config { block_interval_ms: 600_000, ..create_config() };
+        let peers = [list_raw_holders(1, &[1], Honest), list_raw_holders(2, &[1, 2, 3], Honest)];
+        let mut harness = Harness::with_config(config, create_summary(&[1, 2, 3]), true, &peers);
+        harness.events.push_back(receive_announcement(1, create_announcement(tip, &[1], load)));
+        let read_block = |harness: &mut Harness, stream| {
+            harness.open_read(stream, READ_HEIGHT).deliveries.clear();
+            assert_eq!(harness.run_for(SECOND).deliveries.len(), 1);
+            harness.events.push_back(Event::StreamClosed(stream));
+            harness.run_for(SECOND).index_request_count
+        };
+        let request_count = read_block(&mut harness, StreamId(1));
+        assert_eq!(read_block(&mut harness, StreamId(2)), request_count, "the index is still current");
+
+        harness.peers[0] = list_raw_holders(1, &[1, READ_HEIGHT], Honest).remove(0);
+        if has_new_header {
+            let announcement = create_announcement(Tip { height: 300, ..tip }, &[1, READ_HEIGHT], load);
+            harness.events.push_back(receive_announcement(1, announcement));
+        }
+        harness.run_for(if has_new_header { SECOND } else { 10 * SECOND });
+        read_block(&mut harness, StreamId(3));
+        assert!(harness.has_delivered_certificate, "{load:?}, has_new_header={has_new_header}");
+    }
+}
+
+#[test]
 fn further_batches_extend_a_backlog_for_a_bounded_time() {
     let mut harness = start_backlog_read(Load::Syncing);
     for batch_count in 1..=32 {
