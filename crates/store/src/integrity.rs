@@ -80,7 +80,7 @@ impl Store {
         }
         report.collect_damage(self.read_holdings_copy())?;
         self.check_files_beyond_headers(&mut report)?;
-        for loss in self.list_losses() {
+        for loss in self.list_losses().into_iter().chain(self.list_deleted_records()?) {
             if report.damage.iter().all(|damage| damage.path != loss.path) {
                 report.damage.push(loss);
             }

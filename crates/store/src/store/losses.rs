@@ -7,6 +7,7 @@
 //! blobs/holding-details   | absent raw heights | (interval, presumed loss)* | verified intervals | header count |
 //!                         | raw heights | intervals with certificates | recent block ids |
 //!                         | (interval, heights with a certificate in the tip) |
+//! blobs/manifest-epochs   | the epochs with a manifest at the last sync |
 //! blobs/no-rollback.tmp   empty; it exists while the details are current
 //! ```
 //!
@@ -35,6 +36,7 @@ use crate::node_state::get_blob_id;
 
 pub(super) const HOLDINGS_BLOB: &str = "holdings";
 pub(super) const DETAILS_BLOB: &str = "holding-details";
+const MANIFEST_EPOCHS_BLOB: &str = "manifest-epochs";
 
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Holdings {
@@ -152,6 +154,30 @@ impl Store {
             first_height = get_interval_heights(interval).end;
         }
         losses
+    }
+
+    /// Describes the deleted `identity.key`, `state` and manifests. As with damage to them, a writable open ends the report.
+    pub(crate) fn list_deleted_records(&self) -> Result<Vec<Damage>> {
+        let directory = &self.directory;
+        // The creation of a directory writes these two records before any other file but `format`.
+        let kinds = [FileKind::Identity, FileKind::State].into_iter();
+        let ids = kinds
+            .filter(|&kind| directory.is_established() && !directory.has_files(&[kind]))
+            .map(FileId::from);
+        let (recorded_epochs, held_epochs) =
+            (read_blob_value::<RangeSet<u64>>(directory, MANIFEST_EPOCHS_BLOB)?, self.get_manifest_epochs());
+        let epochs = recorded_epochs.iter().flat_map(|epochs| held_epochs.gaps(epochs)).flatten();
+        let ids = ids.chain(epochs.map(|epoch| FileId::new(FileKind::Manifest, epoch)));
+        let paths =
+            ids.map(|id| directory.get_path(&id)).filter(|path| directory.file_system.is_missing(path));
+        Ok(paths
+            .map(|path| Damage { path, cause: FormatError::MissingFile, lost: LostData::Contents })
+            .collect())
+    }
+
+    pub(super) fn save_manifest_epochs(&self) -> Result<()> {
+        let epochs = self.get_manifest_epochs();
+        self.save_record(&get_blob_id(MANIFEST_EPOCHS_BLOB)?, &epochs, &epochs).map(drop)
     }
 
     /// Stops counting the certificates of `heights` as lost, because the ledger has supplied all that it has.

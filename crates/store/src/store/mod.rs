@@ -235,6 +235,8 @@ impl Store {
         let holdings = self.collect_holdings();
         self.sync_blocks()?;
         self.save_holdings(holdings, &mut saved_holdings)?;
+        // Only `check_integrity` reads this record, so a full disk must not fail the sync for it.
+        _ = self.save_manifest_epochs();
         self.headers.certificates.save_summaries()
     }
 

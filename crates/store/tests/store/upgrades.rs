@@ -444,3 +444,22 @@ fn raw_log_that_is_deleted_without_holdings_is_reported() {
     let lost_heights = chain.open_store(&file_system).get_lost_raw_heights();
     assert!(!lost_heights.is_empty(), "known issue: upgrade_hides_deleted_file");
 }
+
+#[test]
+fn integrity_check_reports_a_deleted_record_until_a_writable_store_has_synced() {
+    let chain = Chain::new(20, 10);
+    let original = create_old_manifest(&chain, &sign_epoch(&chain, &chain.encode_slice(1)));
+    let list_damaged_paths = |file_system: &MemoryFileSystem| {
+        let options = StoreOptions { mode: AccessMode::ReadOnly, ..build_options(file_system) };
+        let report = Store::open_with(ROOT, &chain.genesis, options).unwrap().check_integrity().unwrap();
+        Vec::from_iter(report.damage.iter().map(|damage| damage.path.display().to_string()))
+    };
+    assert!(list_damaged_paths(&original).is_empty());
+    for name in ["state", "identity.key", MANIFEST_FILE] {
+        let file_system = original.copy_after_kill();
+        file_system.delete_file(name);
+        assert_eq!(list_damaged_paths(&file_system), [format!("{ROOT}/{name}")]);
+        drop(chain.open_store(&file_system));
+        assert!(list_damaged_paths(&file_system).is_empty(), "{name}");
+    }
+}
