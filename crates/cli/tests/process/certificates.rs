@@ -208,5 +208,8 @@ fn certificates_over_the_cap_are_coded_and_survive_a_40_percent_loss() {
     run_expecting(&mut workspace.create_node_command(&arguments), 0, "");
     assert!(workspace.read_file("out") == stream);
     workspace.chain.assert_stream(&holders[1].get_bytes("/v1/blocks/309"), 309..310);
-    assert_eq!(start_node(&workspace, "new", None).get_status()["coded_certificate_count"], 102);
+    // The remaining holders are too few to save a bundle, so the newcomer has stored its certificates raw.
+    let status = start_node(&workspace, "new", None).get_status();
+    assert_eq!(status["coded_certificate_count"], 0);
+    assert_eq!(status["raw_certificate_count"], 103);
 }

@@ -132,6 +132,9 @@ pub(super) struct Survey {
     drawn_peers: BTreeSet<ConnectionId>,
     /// Those that have been neither late nor busy.
     awaited_peers: BTreeSet<ConnectionId>,
+    /// The peers that the last draw selected, and those that it skipped. The former are a random sample of both.
+    sampled_peers: BTreeSet<ConnectionId>,
+    skipped_peers: BTreeSet<ConnectionId>,
     pub(super) responses: BTreeMap<ConnectionId, SurveyResponse>,
     quota: Quota,
     pub(super) has_new_responses: bool,
@@ -153,6 +156,8 @@ impl Survey {
             request,
             drawn_peers,
             awaited_peers,
+            sampled_peers: BTreeSet::new(),
+            skipped_peers: BTreeSet::new(),
             responses,
             quota,
             has_new_responses,
@@ -282,8 +287,9 @@ impl Survey {
         if self.awaited_peers.is_empty() {
             let is_new =
                 |source| !self.drawn_peers.contains(&source) && !self.responses.contains_key(&source);
-            self.awaited_peers
-                .extend(draw_peers(context, |_, source, _| is_new(source)).iter().take(peer_count));
+            let mut new_peers = draw_peers(context, |_, source, _| is_new(source)).into_iter();
+            self.awaited_peers.extend(new_peers.by_ref().take(peer_count));
+            (self.sampled_peers, self.skipped_peers) = (self.awaited_peers.clone(), new_peers.collect());
             self.drawn_peers.extend(&self.awaited_peers);
         }
         for &source in &self.drawn_peers {
@@ -303,7 +309,8 @@ impl Survey {
 
     /// Whether more of the asked witnesses hold `group` only as a shard than can be liars. An honest node does so only
     /// for a bundle that the network has saved. A lying seed selects the first witnesses of a node, so they must also be
-    /// enough to restore the bundle.
+    /// enough to restore the bundle, and to save it. Those that the last draw skipped count toward that only if its sample
+    /// is conclusive.
     pub(super) fn is_pruned_by_honest_peer(
         &self,
         context: &Context,
@@ -313,16 +320,24 @@ impl Survey {
         let pruners = BTreeSet::from_iter(self.iter_reports(interval).filter_map(|(source, report)| {
             (!(group.shards.get(&source)?.heights - report.raw_heights).is_empty()).then_some(source)
         }));
-        let asked_peers = self.responses.keys().chain(&self.drawn_peers);
-        let answers = asked_peers.filter_map(|&source| {
+        let get_answer = |&source: &ConnectionId| {
             let peer = context.peers.get(source)?;
             (is_witness(context, peer, interval) && is_dialable(context, peer))
                 .then(|| (peer.info.address.ip(), pruners.contains(&source)))
-        });
-        let mut quota = Quota::new(context.config.max_holders_per_subnet);
+        };
+        let subnet_cap = context.config.max_holders_per_subnet;
+        let answers = self.responses.keys().chain(&self.drawn_peers).filter_map(get_answer);
+        let mut quota = Quota::new(subnet_cap);
         let counted_pruners = answers.clone().filter(|&(ip, has_pruned)| has_pruned && quota.admit_peer(ip));
+        let is_sample_conclusive =
+            Votes::count_answers(subnet_cap, self.sampled_peers.iter().filter_map(get_answer))
+                .is_conclusive();
         counted_pruners.count() >= DATA_SHARD_COUNT
-            && Votes::count_answers(context.config.max_holders_per_subnet, answers).exceeds_liar_fraction()
+            && Votes::count_answers(subnet_cap, answers).exceeds_liar_fraction()
+            && are_holders_sufficient(context, interval, |source| {
+                group.shards.contains_key(&source)
+                    || is_sample_conclusive && self.skipped_peers.contains(&source)
+            })
     }
 
     pub(super) fn has_several_roots(&self, interval: u64) -> bool {

@@ -363,7 +363,7 @@ fn bundle_that_only_liars_have_pruned_is_stored_raw() {
     }
     for (holders, coded_heights, expected_heights) in [
         (share_four_subnets(holders.clone()), HeightMask::default(), bundle.get_heights()),
-        (holders.clone(), HeightMask::default(), HeightMask::default()),
+        (list_distinct_holders(&bundle, MIN_SAVED_SLICES + 20), HeightMask::default(), HeightMask::default()),
         // Liars complete the shards of a network that is too small to save the bundle.
         (raw_holders, HeightMask::default(), bundle.get_heights()),
         // A read of a bundle that the node has pruned stores nothing.
@@ -379,10 +379,12 @@ fn bundle_that_only_liars_have_pruned_is_stored_raw() {
 }
 
 #[test]
-fn bundle_is_stored_raw_unless_64_dialable_subnets_have_pruned_it() {
+fn bundle_is_stored_raw_unless_its_dialable_holders_suffice_to_save_it() {
     let bundle = create_bundle(20, 0);
-    for (dialable_count, expects_raw) in [(1, true), (20, true), (63, true), (64, false)] {
-        let mut holders = list_distinct_holders(&bundle, 64);
+    let saved_count = usize::from(MIN_SAVED_SLICES);
+    for dialable_count in [1, 20, 63, 64, saved_count - 1, saved_count] {
+        let (mut holders, expects_raw) =
+            (list_distinct_holders(&bundle, MIN_SAVED_SLICES), dialable_count < saved_count);
         holders[dialable_count..].iter_mut().for_each(|holder| holder.is_inbound = true);
         let summary = IntervalSummary { raw_heights: HeightMask::from_iter([30]), ..Default::default() };
         for (holders, expects_raw) in [(holders.clone(), expects_raw), (share_four_subnets(holders), true)] {
@@ -394,12 +396,55 @@ fn bundle_is_stored_raw_unless_64_dialable_subnets_have_pruned_it() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: lying_seed_replaces_certificates")]
 fn bundle_that_only_the_first_64_witnesses_have_pruned_is_stored_raw() {
     let summary = IntervalSummary { raw_heights: HeightMask::from_iter([30]), ..Default::default() };
     let peers = [list_distinct_holders(&create_bundle(20, 0), 64), vec![ScriptedPeer::default(); 2]];
     let merged_heights = Harness::new(summary, true, &peers).open_stream().run_for(RUN_TIME).merged_heights;
-    assert!(!merged_heights.is_empty(), "known issue: lying_seed_replaces_certificates");
+    assert!(!merged_heights.is_empty());
+}
+
+#[test]
+#[should_panic(expected = "known issue: lying_seed_replaces_certificates")]
+fn bundle_is_stored_raw_if_a_conclusive_sample_of_too_few_holders_has_pruned_it() {
+    let summary = IntervalSummary { raw_heights: HeightMask::from_iter([30]), ..Default::default() };
+    let liars = list_distinct_holders(&create_bundle(20, 0), MIN_SAVED_SLICES - 1);
+    let peers = [liars, vec![ScriptedPeer::default(); 31]];
+    let mut harness = Harness::new(summary, true, &peers).open_stream();
+    assert!((0..400).any(|_| !harness.run_for(STEP).decoded_bundles.is_empty()));
+    assert!(!harness.merged_heights.is_empty(), "known issue: lying_seed_replaces_certificates");
+}
+
+#[test]
+fn asked_witnesses_without_a_shard_do_not_count_as_holders() {
+    let bundle = create_bundle(20, 0);
+    let summary = IntervalSummary { raw_heights: HeightMask::from_iter([30]), ..Default::default() };
+    for behavior in [Behavior::Honest, Behavior::Silent] {
+        let peers =
+            [list_distinct_holders(&bundle, 80), vec![ScriptedPeer { behavior, ..Default::default() }; 40]];
+        let mut harness = Harness::new(summary, true, &peers).open_stream();
+        assert_eq!(harness.run_for(RUN_TIME).merged_heights, bundle.get_heights(), "{behavior:?}");
+    }
+}
+
+#[test]
+fn witnesses_that_connect_after_the_liars_were_drawn_do_not_count_as_holders() {
+    let bundle = create_bundle(20, 0);
+    let summary = IntervalSummary { raw_heights: HeightMask::from_iter([30]), ..Default::default() };
+    for (last_latency_steps, delay_steps) in (0..10).map(|delay_steps| (0, delay_steps)).chain([(60, 20)]) {
+        let mut liars = list_distinct_holders(&bundle, 65);
+        liars[63..].iter_mut().for_each(|liar| liar.shard_latency = last_latency_steps * STEP);
+        let peers = [liars, vec![ScriptedPeer::default(); 150]];
+        let mut harness = Harness::new(summary, true, &peers);
+        let is_first_honest_peer =
+            |event: &Event| matches!(event, Event::Connected { connection, .. } if connection.0 == 66);
+        let index = harness.events.iter().position(is_first_honest_peer).unwrap();
+        let honest_events = harness.events.split_off(index);
+        harness = harness.open_stream();
+        harness.run_for(delay_steps * STEP);
+        harness.events.extend(honest_events);
+        assert!((0..400).any(|_| !harness.run_for(STEP).decoded_bundles.is_empty()));
+        assert_eq!(harness.merged_heights, bundle.get_heights(), "{delay_steps} steps");
+    }
 }
 
 #[test]
