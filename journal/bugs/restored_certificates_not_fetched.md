@@ -11,3 +11,6 @@
 - **Limit:** addresses count until a dial fails. A node with enough peers may dial none before its next audit, and 64 addresses of liars prevent the fetch.
   `pruned_certificates_are_fetched_raw_beside_many_nodes_without_a_shard` is an expected failure.
 - **Tests:** `pruned_certificates_are_fetched_raw_only_if_too_few_nodes_remain`, `checks/regressions/restored_certificates_not_fetched.py`.
+
+The first of those tests had failed with 64 holders, and was given 100. That was no fault of the fix: at its start the node drops 5% of its
+peers in search of a newer tip, the harness fails every dial, and so 61 remained. The test now has both sides of the limit, 63 and 64 connected peers.

@@ -40,6 +40,8 @@ const MIN_PROBED_WAIT_S: f64 = 3.0;
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// A request that is older than this is slow, whatever the typical latency is.
 const SLOW_REQUEST_S: f64 = 10.0;
+/// The time in which 40 KB of shards arrive at the least rate that the cap on concurrent responses leaves to each.
+const SHARD_RESPONSE_TIME_S: f64 = 20.0;
 
 fn get_lag_time_s(typical: Speed, byte_count: u64) -> f64 {
     LAG_FACTOR * typical.get_latency_s(byte_count) + LAG_MARGIN_S
@@ -109,6 +111,23 @@ impl Requests {
     /// The responses that can share a very slow link without a timeout.
     pub(super) fn get_max_response_count(&self) -> f64 {
         self.window.get_max_response_count()
+    }
+
+    /// How many further requests for shards the cap on concurrent responses admits.
+    ///
+    /// Their responses can be many times the estimate, so the window does not limit them. A cancelled one counts, since
+    /// its response is usually under way. Each address group counts once, for `SHARD_RESPONSE_TIME_S` at most.
+    pub(crate) fn count_admitted_shard_requests(&self, now: Duration, peers: &Peers) -> usize {
+        let max_count = self.get_max_response_count();
+        if max_count.is_infinite() {
+            return usize::MAX;
+        }
+        let requests = self.pending.values().filter(|pending| {
+            matches!(pending.request, Request::CertificateShards { .. })
+                && now.as_secs_f64() < pending.sent_at_s + SHARD_RESPONSE_TIME_S
+        });
+        let groups = requests.filter_map(|pending| Some(peers.get(pending.connection)?.group));
+        (max_count as usize).saturating_sub(BTreeSet::from_iter(groups).len())
     }
 
     /// Whether the link's window has lately been the limit, and not the peers.

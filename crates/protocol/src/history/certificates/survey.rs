@@ -144,6 +144,8 @@ pub(super) struct Survey {
     /// The admitted peers that have sent a shard of heights which the node lacks, and when the last one did.
     supplier_count: usize,
     supplied_at: Duration,
+    /// Whether the local link's cap on concurrent responses keeps a drawn peer from being asked.
+    is_throttled: bool,
 }
 
 impl Survey {
@@ -165,6 +167,7 @@ impl Survey {
             progress_at,
             supplier_count: 0,
             supplied_at: progress_at,
+            is_throttled: false,
         }
     }
 
@@ -269,8 +272,11 @@ impl Survey {
     }
 
     /// The total time for which deliveries may have waited for shards. It is zero unless responses are due, and keep
-    /// arriving from further address groups although the prompt ones are past.
+    /// arriving from further address groups although the prompt ones are past, or the node itself delays its requests.
     pub(super) fn get_wait_budget(&self, now: Duration) -> Duration {
+        if self.is_throttled {
+            return SHARD_WAIT_BUDGET * DATA_SHARD_COUNT as u32;
+        }
         let is_receiving = |received_at: Duration, timeout: Duration| {
             !self.drawn_peers.is_empty()
                 && received_at >= self.started_at + MAX_RESPONSE_INTERVAL
@@ -292,7 +298,19 @@ impl Survey {
             (self.sampled_peers, self.skipped_peers) = (self.awaited_peers.clone(), new_peers.collect());
             self.drawn_peers.extend(&self.awaited_peers);
         }
-        for &source in &self.drawn_peers {
+        let mut sources = Vec::from_iter(self.drawn_peers.iter().copied());
+        let max_count = context.requests.count_admitted_shard_requests(context.get_time(), &context.peers);
+        if sources.len() > max_count {
+            sources = draw_peers(context, |context, source, peer| {
+                let mut claims =
+                    context.requests.iter_source_claims(Requester::Certificates, source..=source);
+                self.drawn_peers.contains(&source)
+                    && peer.has_credit()
+                    && claims.all(|claim| claim.request != self.request)
+            });
+        }
+        self.is_throttled = sources.len() > max_count;
+        for source in sources.into_iter().take(max_count) {
             context.get_engine().fetch_from(create_need(self.request.clone()), source);
         }
     }

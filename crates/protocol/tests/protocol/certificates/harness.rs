@@ -228,6 +228,11 @@ impl Harness {
         self.now
     }
 
+    /// The responses that are under way.
+    pub fn count_transfers(&self) -> usize {
+        self.transfers.len()
+    }
+
     pub fn get_status(&self) -> Status {
         self.protocol.get_status(get_clocks(self.now))
     }

@@ -1,5 +1,8 @@
 //! What the shards of peers allow.
 
+use std::num::NonZeroU64;
+use std::time::Duration;
+
 use cistern_code::certificates::{CertificateBundle, CertificateShard, HeightMask, IntervalSummary};
 use cistern_ledger::Certificate;
 use cistern_protocol::peers::TEMPORARY_PEER_FLAG;
@@ -8,7 +11,8 @@ use cistern_protocol::{
 };
 
 use super::harness::*;
-use crate::common::{STEP, get_clocks, receive_announcement};
+use super::omission::{SECOND, list_deniers, start_node};
+use crate::common::{STEP, create_config, get_clocks, receive_announcement};
 
 #[test]
 fn raw_certificates_are_pruned_only_for_a_bundle_that_survives_any_40_percent_loss() {
@@ -450,13 +454,17 @@ fn witnesses_that_connect_after_the_liars_were_drawn_do_not_count_as_holders() {
 #[test]
 fn pruned_certificates_are_fetched_raw_only_if_too_few_nodes_remain() {
     let bundle = create_bundle(20, 0);
-    for (holder_count, expected_count) in [(5, 20), (100, 0)] {
+    // At its start the node drops 5% of its peers in search of a newer tip, and every dial of the harness fails.
+    for (holder_count, connected_count, expected_count) in
+        [(5, 5, 20), (66, 63, 20), (67, 64, 0), (100, 95, 0)]
+    {
         let summary = IntervalSummary { coded_heights: bundle.get_heights(), ..Default::default() };
         let mut harness = Harness::new(summary, false, &[list_distinct_holders(&bundle, holder_count)]);
         harness.run_for(2 * RUN_TIME);
         harness.peers.iter_mut().step_by(2).for_each(|peer| peer.report.raw_heights = bundle.get_heights());
         (harness.peers[0].behavior, harness.peers[2].behavior) = (Behavior::Dripping, Behavior::Empty);
         let status = harness.run_for(2 * RUN_TIME).get_status();
+        assert_eq!(status.peering.connected_peer_count, connected_count);
         assert_eq!(status.certificates.raw_certificate_count, expected_count, "{holder_count} holders");
     }
 }
@@ -524,4 +532,36 @@ fn paused_stream_does_not_hide_a_later_bundle_of_its_interval() {
     };
     harness.events.extend((1..=70).map(|index| receive_announcement(index, announcement.clone())));
     assert!(harness.run_for(RUN_TIME / 4).decoded_bundles.contains(&(bundles[1].get_root(), false)));
+}
+
+/// Starts a read at 250 kbit/s, at which the cap admits 15 concurrent responses.
+fn start_limited_read(peers: &[Vec<ScriptedPeer>]) -> Harness {
+    let mut config = create_config();
+    config.payload_limits.download_bytes_per_s = NonZeroU64::new(31_250);
+    start_node(config, peers).open_stream()
+}
+
+fn list_slow_holders(bundle: &CertificateBundle, count: u8, shard_latency: Duration) -> Vec<ScriptedPeer> {
+    let holders = list_distinct_holders(bundle, count).into_iter();
+    holders.map(|holder| ScriptedPeer { shard_latency, ..holder }).collect()
+}
+
+#[test]
+fn shards_of_a_minority_are_requested_within_the_cap_of_a_download_limit() {
+    let holders = list_slow_holders(&create_bundle(20, 0), 70, 12 * SECOND);
+    let mut harness = start_limited_read(&[holders, list_deniers(150)]);
+    let max_transfer_count = (0..120).map(|_| harness.run_for(SECOND).count_transfers()).max();
+    assert_eq!((harness.has_delivered_certificate, max_transfer_count), (true, Some(15)));
+}
+
+#[test]
+fn dripping_shards_hold_the_cap_of_a_download_limit_for_a_bounded_time() {
+    let liars = list_slow_holders(&create_bundle(200, FORGED_VARIANT), 40, 1000 * SECOND);
+    let holders = list_distinct_holders(&create_bundle(20, 0), 70);
+    for (liars, max_wait) in [(liars.clone(), 90 * SECOND), (share_four_subnets(liars), RUN_TIME)] {
+        let mut harness = start_limited_read(&[liars.clone(), holders.clone(), list_deniers(110)]);
+        assert!(harness.run_for(max_wait).has_delivered_certificate, "{max_wait:?}");
+        let mut harness = start_limited_read(&[liars, list_deniers(110)]);
+        assert!(harness.run_for(max_wait).has_delivered && !harness.is_unavailable, "{max_wait:?}");
+    }
 }
