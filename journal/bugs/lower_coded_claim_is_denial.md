@@ -16,6 +16,9 @@
   `shards_of_heights_that_the_node_has_are_a_denial_without_a_decoding`, `checks/regressions/lower_coded_claim_is_denial.py`. For the second fix:
   `small_minority_with_fewer_but_other_certificates_is_awaited`, `outvoted_peer_with_fewer_but_other_raw_certificates_is_asked`, and
   `checks/regressions/lower_minority_omitted.py`, which failed in 2 of 5 runs without it.
-
-**Still open.** The script's `rebuild` exceeded its 90 s and exited 3 in its one run on 5d9c1eb, and in one of three runs shortly before.
-On e4f6b6a it took 44 and 71 s. The cause of that wait was not traced, so the script is an expected failure.
+- **Third fix:** the script's `rebuild` later exceeded its 90 s in some runs. A trace showed that it had the 42 after 22 s, and then waited at height 43,
+  which has no certificate. The 205 peers were fetching its 150 certificates over 1 Mbit/s. Each gain voided that peer's denial, so the
+  deniers swung between 5 and 192, and the budgets were spent only while they were a majority. A witness that has denied a query now keeps its vote
+  in it while its announced weight is below the node's. It is still asked again, and awaited as a dissenter.
+- **Its cost:** a certificate that most peers gain during a wait, after they have denied it, is awaited only as long as a minority's.
+- **Its test:** `peers_that_keep_fetching_the_certificates_of_the_node_do_not_withdraw_their_denial`.

@@ -84,6 +84,8 @@ pub(super) struct Query {
     claimants: Claimants,
     /// The subnets of the witnesses that have denied it at any time.
     denier_subnets: BTreeSet<Subnet>,
+    /// The connected witnesses that voted for the denial at the last review.
+    denier_connections: BTreeSet<ConnectionId>,
 }
 
 /// A claimant of each subnet, and its announced weight. A claimant that disconnects refutes nothing.
@@ -278,6 +280,7 @@ impl Omissions {
         let (mut witnesses, mut dissenters) = (Vec::new(), Vec::new());
         let mut needs_settled_denier =
             sync.backlog.needs_settled_denier(context.get_time(), query.end_height);
+        let earlier_deniers = std::mem::take(&mut query.denier_connections);
         for (connection, peer) in context.peers.iter().filter(|(_, peer)| shares_branch(peer)) {
             let answer = sync.get_answer(context, (connection, peer), query.end_height - 1);
             if answer != Answer::Denial {
@@ -286,7 +289,13 @@ impl Omissions {
             let denies = answer == Answer::Denial && peer.announcement != Announcement::default();
             needs_settled_denier &= !denies || !sync.backlog.is_settled(peer);
             if !denies || is_witness(context, peer, interval) {
-                witnesses.push((&peer.info, denies));
+                // Each certificate that a peer fetches from this node voids its answer. While its weight is the lower one,
+                // it keeps its vote, and is awaited as a dissenter.
+                let keeps_vote = earlier_deniers.contains(&connection)
+                    && is_witness(context, peer, interval)
+                    && peer.announcement.certificate_weight < context.local.certificates.total_weight;
+                witnesses.push((&peer.info, denies || keeps_vote));
+                query.denier_connections.extend((denies || keeps_vote).then_some(connection));
                 if denies && query.denier_subnets.len() < MAX_REMEMBERED_CLAIMANT_COUNT {
                     query.denier_subnets.insert(peer.info.subnet);
                 }

@@ -565,3 +565,32 @@ fn dripping_shards_hold_the_cap_of_a_download_limit_for_a_bounded_time() {
         assert!(harness.run_for(max_wait).has_delivered && !harness.is_unavailable, "{max_wait:?}");
     }
 }
+
+#[test]
+fn peers_that_keep_fetching_the_certificates_of_the_node_do_not_withdraw_their_denial() {
+    let summary = IntervalSummary { raw_heights: (1..9).chain(10..256).collect(), ..Default::default() };
+    let mut harness = Harness::new(summary, true, &[list_distinct_holders(&create_bundle(5, 0), 100)]);
+    harness.open_read(StreamId(1), READ_HEIGHT);
+    // Each peer gains one certificate in each second.
+    for step in 0..800 {
+        for index in (step % 20..100).step_by(20) {
+            let report = &mut harness.peers[index].report;
+            report.raw_heights = (10..11 + step as u64 / 20).collect();
+            let summary = IntervalSummary {
+                raw_heights: report.raw_heights,
+                coded_heights: (1..=5).collect(),
+                excess_bytes: 0,
+            };
+            let announcement = Announcement {
+                slice: index as u32,
+                slice_epochs: [0..300; 1].into(),
+                certificate_weight: summary.compute_weight(0).into(),
+                clock_unix_ms: 1,
+                ..Default::default()
+            };
+            harness.events.push_back(receive_announcement(index as u8 + 1, announcement));
+        }
+        harness.run_for(STEP);
+    }
+    assert!(harness.has_delivered && !harness.is_unavailable);
+}
