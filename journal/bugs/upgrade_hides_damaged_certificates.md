@@ -5,7 +5,7 @@
   `next_height` skipped them.
 - **Cause:** only `holdings` and the summaries list the heights of a file, and that directory has neither.
 - **Fix:** every height of such a file's interval counts as lost, and the open records that at once. If an adjacent interval
-  is wholly certified, the loss lasts until each height has a certificate. Otherwise it lasts until the interval has as many
+  is wholly certified and the file's [count is unknown](presumed_loss_never_ends.md), the loss lasts until each height has a certificate. Otherwise it lasts until the interval has as many
   as the file is known to have had. That is the count at the start of its payload if the bytes around it are intact, and one
   more than the intact entries if the first entry is lost. A POST of the blocks ends it in any case.
 - **Failed attempt:** the first fix had only the rule for wholly certified chains.

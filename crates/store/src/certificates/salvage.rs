@@ -35,14 +35,19 @@ impl CertificateFiles {
         Ok(())
     }
 
-    /// Returns a lower bound on the heights that the damaged or unreadable file of `interval` had.
-    pub fn count_former_heights(&self, interval: u64, is_valid: impl Fn(u64, Certificate) -> bool) -> u32 {
+    /// Returns a lower bound on the heights that the damaged or unreadable file of `interval` had, and whether that is
+    /// the stored count of its raw certificates.
+    pub fn count_former_heights(
+        &self,
+        interval: u64,
+        is_valid: impl Fn(u64, Certificate) -> bool,
+    ) -> (u32, bool) {
         let files = self.directory.read_preserved_files(&get_file_id(interval));
         files
             .into_iter()
             .map(|bytes| self.count_file_heights(interval, bytes.into(), &is_valid))
             .max()
-            .unwrap_or(1)
+            .unwrap_or((1, false))
     }
 
     fn count_file_heights(
@@ -50,7 +55,7 @@ impl CertificateFiles {
         interval: u64,
         bytes: Bytes,
         is_valid: impl Fn(u64, Certificate) -> bool,
-    ) -> u32 {
+    ) -> (u32, bool) {
         let (mut intact_count, mut first_offset, mut last_height) = (0, None, None);
         for (offset, height, certificate) in find_entries(interval, bytes.clone()) {
             // A shard can repeat earlier entries.
@@ -63,16 +68,18 @@ impl CertificateFiles {
             first_offset.filter(|offset| (COUNT_OFFSET..=COUNT_OFFSET + 2).contains(offset))
         else {
             // The first entry is lost.
-            return intact_count + 1;
+            return (intact_count + 1, false);
         };
         // The stored count has no checksum of its own. It is used if the bytes on both sides are intact, unless it is the
         // only damage.
         let repaired =
             [&bytes[..COUNT_OFFSET], &format::encode_value(&intact_count), &bytes[first_offset..]].concat();
-        let is_count_usable = format::parse_record_length(&bytes).is_ok()
-            && format::parse_record(&repaired, &self.directory.get_preamble(&get_file_id(interval))).is_err();
+        if format::parse_record(&repaired, &self.directory.get_preamble(&get_file_id(interval))).is_ok() {
+            return (intact_count, true);
+        }
         let stored_count = format::parse_value::<u32>(&bytes[COUNT_OFFSET..first_offset]).ok();
-        stored_count.filter(|_| is_count_usable).unwrap_or(intact_count)
+        let stored_count = stored_count.filter(|_| format::parse_record_length(&bytes).is_ok());
+        stored_count.map_or((intact_count, false), |count| (count, count >= intact_count))
     }
 }
 

@@ -43,9 +43,9 @@ impl HeaderStore {
         })
     }
 
-    /// Returns a lower bound on the certificates that the damaged file of `interval` had. It needs a header after the
-    /// interval's checkpoint.
-    pub fn count_damaged_certificates(&self, interval: u64) -> Result<u32> {
+    /// Returns a lower bound on the certificates that the damaged file of `interval` had, and whether that is the stored
+    /// count of its raw ones. It needs a header after the interval's checkpoint.
+    pub fn count_damaged_certificates(&self, interval: u64) -> Result<(u32, bool)> {
         Ok(self.certificates.count_former_heights(interval, self.load_verifier(interval)?))
     }
 

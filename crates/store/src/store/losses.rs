@@ -231,9 +231,9 @@ impl Store {
         self.directory.has_files(&[FileKind::RollbackMarker])
     }
 
-    /// Nothing lists the heights of a damaged file that an earlier release wrote. If every block of an adjacent interval
-    /// is certified, all of its heights count as lost. On any other chain no peer could end such a loss, so it ends
-    /// once as many certificates are held as the file is known to have had.
+    /// Nothing lists the heights of a damaged file that an earlier release wrote. All of its heights count as lost, until
+    /// as many certificates are held as the file is known to have had. If that count is only a lower bound and every block
+    /// of an adjacent interval is certified, the loss lasts until each height has one.
     /// The same applies to each of `recorded_intervals` whose file was lost together with the summaries.
     fn infer_lost_certificates(&self, recorded_intervals: RangeSet<u64>) -> Result<()> {
         let files = &self.headers.certificates;
@@ -252,13 +252,19 @@ impl Store {
             {
                 continue;
             }
+            let mut has_count = false;
             if let Some(heights) = self.find_uncertified_heights(interval)?
-                && let Ok(min_count) = catch_damage(self.headers.count_damaged_certificates(interval))?
+                && let Ok((min_count, is_stored_count)) =
+                    catch_damage(self.headers.count_damaged_certificates(interval))?
             {
                 presumed_losses.insert(interval, PresumedLoss { heights, min_count });
+                has_count = is_stored_count;
             }
             for neighbor in interval.checked_sub(1).into_iter().chain([interval + 1]) {
-                if self.find_uncertified_heights(neighbor)?.is_some_and(|heights| heights.is_empty()) {
+                // The count omits the heights that only a shard has. The file may have had some if its neighbor has.
+                if self.find_uncertified_heights(neighbor)?.is_some_and(|heights| heights.is_empty())
+                    && !(has_count && files.get_summary(neighbor).get_pruned_heights().is_empty())
+                {
                     lost_heights
                         .extend(self.find_uncertified_heights(interval)?.map(|heights| (interval, heights)));
                 }

@@ -463,3 +463,31 @@ fn integrity_check_reports_a_deleted_record_until_a_writable_store_has_synced() 
         assert!(list_damaged_paths(&file_system).is_empty(), "{name}");
     }
 }
+
+/// Returns the first lost certificate after `edit`, and after a peer has supplied all but that of the uncertified height 300.
+fn repair_nearly_certified_interval(edit: fn(&mut Vec<u8>)) -> [Option<u64>; 2] {
+    let mut chain = Chain::new(800, 1000);
+    chain.records[300].certificate = None;
+    let file_system = create_old_directory(&chain);
+    file_system.edit_file("headers/0000000001.certificates", edit);
+    let first_height = chain.open_store(&file_system).find_lost_certificate(0..u64::MAX);
+    drop(chain.open_with_headers(&file_system));
+    [first_height, chain.open_store(&file_system).find_lost_certificate(0..u64::MAX)]
+}
+
+#[test]
+fn stored_count_ends_the_loss_of_a_damaged_file_beside_a_wholly_certified_interval() {
+    let edits: [fn(&mut Vec<u8>); 2] = [|data| data[10_000] ^= 1, |data| data.truncate(10_000)];
+    for edit in edits {
+        assert_eq!(repair_nearly_certified_interval(edit), [Some(300), None]);
+    }
+    assert_eq!(repair_nearly_certified_interval(|data| data[PAYLOAD_OFFSET] ^= 1), [None, None]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: presumed_loss_never_ends")]
+fn loss_of_an_emptied_file_beside_a_wholly_certified_interval_ends_once_its_certificates_return() {
+    let [first_height, last_height] = repair_nearly_certified_interval(Vec::clear);
+    assert_eq!(first_height, Some(257));
+    assert_eq!(last_height, None, "known issue: presumed_loss_never_ends");
+}
