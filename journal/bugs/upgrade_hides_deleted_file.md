@@ -1,21 +1,14 @@
-# A certificate file that is deleted before an upgrade goes unreported (partly open)
+# A certificate file that is deleted before an upgrade goes unreported (open)
 
 - **Found by:** the authors, who listed it as a known limit.
 - **How it showed:** 43f87ef stopped, a certificate file was deleted, and the new release returned 255 blocks without
   certificates and set no `local_error`.
 - **Cause:** 43f87ef kept no record of which certificates it held until it had 256 files.
-- **Fix:** a removal leaves the `mtime` of its subdirectory later than the `ctime` of every remaining file. A directory without any record of its
-  holdings is checked for that before the open changes it (`store/removals.rs`). After a removal in `headers/`, an interval without a file is lost if
-  an adjacent one is wholly certified. After one in `raw/`, an epoch without a log is lost if it is unsealed or next to a sealed one with a log,
-  unless any epoch is saved.
-- **Cost:** one more listing at the first open. If the last change was the removal of an unrelated file, such an interval or epoch is reported
-  although it was never held, until it is posted or fetched.
-- **Left:** a later write to that subdirectory, a copy or a `chown -R` erases the evidence. Of several adjacent files, only the outer ones are found.
-- **Why the contents alone allow no fix:** 43f87ef was run twice on one chain. The first run got every certificate, and the file of
+- **Why no local fix exists:** 43f87ef was run twice on one chain. The first run got every certificate, and the file of
   interval 0 was then deleted. The second got that interval without optional certificates. Of 16 files, only
   `identity.key` differed. Any rule that reports the first directory also reports the second, which is intact, and whose
   blocks would then get 503 for good on a follower.
-- **Rejected:** inferring the loss from a wholly certified adjacent interval alone, as for a damaged file. That is also what a
+- **Rejected:** inferring the loss from a wholly certified adjacent interval, as for a damaged file. That is also what a
   sparse archive followed by live posts looks like. Lowering only `next_height` would send the ledger of each intact directory
   back to blocks that it may have deleted, and no peer could end that.
 - **The same for a destroyed file:** if its start is lost, nothing shows how many certificates it had. On a chain that is not wholly
@@ -33,10 +26,13 @@
 - **The same for a raw log,** found by a model tester. Without the unsealed log, the directory equals that of a node that has only the headers;
   `next_height` still returns to those bodies. If the tip is gone too, its blocks get 404. Without a sealed log and its marker, the directory is that
   of an importer, and `next_height` skips the epoch. A marker without its log is reported.
+- **Attempt with timestamps:** a removal leaves the `mtime` of its subdirectory later than the `ctime` of every remaining file. After such a removal, an
+  interval without a file counted as lost if an adjacent one was wholly certified. So did an epoch without a log, if it was unsealed or next to a sealed one
+  with a log, and no epoch was saved. Both scripts then passed. But [a failed write leaves the same timestamps](full_disk_fakes_deleted_file.md), and an
+  intact directory withheld 255 blocks for good. The attempt was undone, for `raw/` too, where a prune or a removed marker leaves them.
 - **What remains:** a node with peers fetches the certificates that they claim. For a sole holder, post the blocks again
   after the upgrade.
-- **Tests:** `crates/store/tests/store/removals.rs`, `checks/regressions/upgrade_hides_deleted_file.py` and `upgrade_hides_deleted_log.py`.
-  Without timestamps: `certificate_file_that_is_deleted_without_holdings_is_reported`,
+- **Tests:** `checks/regressions/upgrade_hides_deleted_file.py`, `upgrade_hides_deleted_log.py`, `certificate_file_that_is_deleted_without_holdings_is_reported`,
   `raw_log_that_is_deleted_without_holdings_is_reported`,
-  and `emptied_certificate_file_without_holdings_is_reported_until_all_certificates_return`, all expected failures. These also
+  and `emptied_certificate_file_without_holdings_is_reported_until_all_certificates_return`, all expected failures. The Rust tests also
   assert that the two directories are equal.

@@ -7,7 +7,6 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::os::unix::fs::{FileExt, MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, UNIX_EPOCH};
 
 use parking_lot::Mutex;
 use rustix::fs::{
@@ -21,8 +20,6 @@ use crate::read_faults::is_media_error;
 
 /// The alignment of the offset, the length and the buffer of an `O_DIRECT` read. It is the largest common sector size.
 const DIRECT_ALIGNMENT_BYTES: usize = 4096;
-/// The timestamps of one operation can differ by a tick of the kernel, which is at most 10 ms.
-const TIMESTAMP_TOLERANCE: Duration = Duration::from_millis(20);
 
 /// How [`FileSystem::open_file`] opens a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,11 +73,6 @@ pub trait FileSystem: Send + Sync {
     }
     /// Returns whether `path` is known not to exist.
     fn is_missing(&self, _path: &Path) -> bool {
-        false
-    }
-    /// Returns whether the timestamps of the directory `path` show that an entry was removed after the last change of
-    /// every remaining one.
-    fn has_removed_entry(&self, _path: &Path) -> bool {
         false
     }
     /// Fails if the whole device of the pinned directory is absent or has failed.
@@ -350,28 +342,6 @@ impl FileSystem for OsFileSystem {
     fn is_missing(&self, path: &Path) -> bool {
         let (directory, path) = self.resolve_path(path);
         statat(directory, path, AtFlags::SYMLINK_NOFOLLOW).is_err_and(|error| error == Errno::NOENT)
-    }
-
-    // A creation and a rename set the `ctime` of an entry together with the `mtime` of its directory.
-    fn has_removed_entry(&self, path: &Path) -> bool {
-        let compare_times = || {
-            let directory = self.open_path(path, OFlags::DIRECTORY).ok()?.metadata().ok()?;
-            let mut names = Vec::new();
-            self.list_directory(path, &mut |name, _| names.push(name.to_owned())).ok()?;
-            let mut change_time = directory.created().ok();
-            for name in names {
-                let entry = self
-                    .open_path(&path.join(name), OFlags::PATH | OFlags::NOFOLLOW)
-                    .ok()?
-                    .metadata()
-                    .ok()?;
-                let offset =
-                    Duration::new(entry.ctime().try_into().ok()?, entry.ctime_nsec().try_into().ok()?);
-                change_time = change_time.max(Some(UNIX_EPOCH.checked_add(offset)?));
-            }
-            Some(directory.modified().ok()?.duration_since(change_time?).ok()? > TIMESTAMP_TOLERANCE)
-        };
-        compare_times().unwrap_or(false)
     }
 
     // Reads files past the page cache until one is readable. An `fsync` of a clean directory may do no I/O.

@@ -62,10 +62,6 @@ impl FileSystem for MonitoredFileSystem {
         self.pending_calls.run_call("stat", || self.inner.is_missing(path))
     }
 
-    fn has_removed_entry(&self, path: &Path) -> bool {
-        self.pending_calls.run_call("stat", || self.inner.has_removed_entry(path))
-    }
-
     fn check_device(&self) -> io::Result<()> {
         self.pending_calls.run_call("read", || self.inner.check_device())
     }

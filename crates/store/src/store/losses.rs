@@ -25,7 +25,6 @@ use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 use super::recent_ids::RecentIds;
-use super::removals::Removals;
 use super::{Store, insert_range, read_blob_value, truncate_set};
 use crate::certificates::PresumedLoss;
 use crate::directory::Directory;
@@ -34,8 +33,8 @@ use crate::file_id::{FileId, FileKind};
 use crate::format::{self, FormatError};
 use crate::node_state::get_blob_id;
 
-pub(super) const HOLDINGS_BLOB: &str = "holdings";
-pub(super) const DETAILS_BLOB: &str = "holding-details";
+const HOLDINGS_BLOB: &str = "holdings";
+const DETAILS_BLOB: &str = "holding-details";
 const MANIFEST_EPOCHS_BLOB: &str = "manifest-epochs";
 
 #[derive(Default, PartialEq, Serialize, Deserialize)]
@@ -185,12 +184,7 @@ impl Store {
         self.headers.certificates.forget_missing_heights(heights);
     }
 
-    pub(super) fn load_holdings(
-        &self,
-        mut details: HoldingDetails,
-        is_raw_missing: bool,
-        removals: &Removals,
-    ) -> Result<()> {
+    pub(super) fn load_holdings(&self, mut details: HoldingDetails, is_raw_missing: bool) -> Result<()> {
         if !self.has_rollback_marker() {
             details.clear_exemptions();
         }
@@ -201,9 +195,7 @@ impl Store {
         // A saved epoch may have been pruned since the last sync.
         let raw_heights = truncate_set(details.raw_heights.clone(), self.get_next_height());
         self.remove_saved_heights(raw_heights).into_iter().for_each(|heights| self.raw.mark_lost(heights));
-        self.mark_deleted_logs(removals);
-        let certificate_intervals =
-            &details.certificate_intervals | &self.list_deleted_intervals(removals)?;
+        let certificate_intervals = details.certificate_intervals.clone();
         let (interval, tip_heights) = details.tip_certificates;
         *self.recent_ids.lock() = details.recent_ids.clone();
         self.holdings.lock().details = details;
@@ -280,7 +272,7 @@ impl Store {
     }
 
     /// Returns `None` if `interval` has no intact headers, apart from a checkpoint.
-    pub(super) fn find_uncertified_heights(&self, interval: u64) -> Result<Option<HeightMask>> {
+    fn find_uncertified_heights(&self, interval: u64) -> Result<Option<HeightMask>> {
         let heights = get_interval_heights(interval);
         let heights = heights.start..heights.end.min(self.get_next_height());
         let Ok(certificates) = catch_damage(self.headers.read_certificates(heights.clone()))? else {

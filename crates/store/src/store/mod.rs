@@ -14,7 +14,6 @@ mod manifests;
 mod recent_ids;
 mod recovery;
 mod refusals;
-mod removals;
 mod replacements;
 
 use std::any::Any;
@@ -38,7 +37,6 @@ use self::losses::{HoldingDetails, Holdings};
 use self::manifests::ManifestFiles;
 use self::recent_ids::RecentIds;
 use self::refusals::RefusedWrite;
-use self::removals::Removals;
 use crate::directory::Directory;
 use crate::error::{Damage, Result, StoreError, catch_damage};
 use crate::file_id::FileKind;
@@ -134,7 +132,6 @@ impl Store {
             directory.is_writable().then(|| ownership::lock_directory(&directory)).transpose()?;
         let mut startup_damage = Vec::from_iter(ownership::claim_directory(&directory, genesis)?);
         let is_raw_missing = directory.is_subdirectory_missing(FileKind::RawLog);
-        let removals = Removals::detect(&directory)?;
         let unlisted_subdirectories = directory.scan_files()?;
         // Read before the tip, which a running node advances while a read-only store opens.
         let details = HoldingDetails::read(&directory)?;
@@ -206,7 +203,7 @@ impl Store {
             recent_ids: Mutex::default(),
             _directory_lock: directory_lock,
         };
-        store.load_holdings(details, is_raw_missing, &removals)?;
+        store.load_holdings(details, is_raw_missing)?;
         // A store must open read-only and on a full disk too. A running node repeats this work.
         _ = store.recover_files();
         _ = store.record_epoch_ids();

@@ -17,7 +17,6 @@ mod media_errors;
 mod memory_file_system;
 mod mounts;
 mod records;
-mod removals;
 mod slices;
 mod upgrades;
 mod workload;
