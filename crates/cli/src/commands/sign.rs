@@ -17,6 +17,7 @@ use crate::client::ClientOptions;
 use crate::genesis::read_genesis;
 use crate::input::read_text_file;
 use crate::options::is_standard_stream;
+use crate::paths::create_path_parser;
 
 const MAX_KEY_FILE_SIZE: ByteSize = ByteSize::kib(4);
 const READ_BUFFER_BYTES: usize = 1 << 20;
@@ -24,11 +25,11 @@ const READ_BUFFER_BYTES: usize = 1 << 20;
 #[derive(Debug, clap::Args)]
 pub(crate) struct SignOptions {
     /// The network's genesis file
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", value_parser = create_path_parser())]
     genesis: PathBuf,
 
     /// A validator's secret key, as `init-network` writes it. Repeat it to sign for several validators
-    #[arg(long = "key", value_name = "FILE", required = true)]
+    #[arg(long = "key", value_name = "FILE", required = true, value_parser = create_path_parser())]
     keys: Vec<PathBuf>,
 
     /// Skip the epochs before this one. Epochs that have a manifest are always skipped

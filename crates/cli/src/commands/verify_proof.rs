@@ -11,6 +11,7 @@ use cistern_ledger::verify_proof;
 use super::write_output;
 use crate::genesis::read_genesis;
 use crate::input::read_bytes;
+use crate::paths::create_path_parser;
 
 /// The most bytes of a proof besides its body. That is over 40,000 handovers with 100 validators each.
 const MAX_HEADER_SIZE: ByteSize = ByteSize::mib(320);
@@ -18,7 +19,7 @@ const MAX_HEADER_SIZE: ByteSize = ByteSize::mib(320);
 #[derive(Debug, clap::Args)]
 pub(crate) struct ProofOptions {
     /// The genesis file
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", value_parser = create_path_parser())]
     genesis: PathBuf,
 
     /// Fail unless the proof is that of this height

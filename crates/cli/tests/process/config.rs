@@ -55,6 +55,20 @@ fn tilde_is_the_home_directory_unless_a_directory_of_that_name_has_the_path() {
 }
 
 #[test]
+fn commands_without_a_data_directory_expand_a_tilde() {
+    let workspace = Workspace::new(0);
+    for (arguments, expected_name) in [
+        ("verify-proof --genesis=~/missing.toml proof", "missing.toml"),
+        ("sign-manifests --genesis=~/missing.toml --key=key", "missing.toml"),
+        ("sign-manifests --genesis=genesis.toml --key=~/missing.key", "missing.key"),
+    ] {
+        let mut command = workspace.create_command(arguments);
+        command.env("HOME", workspace.get_path(""));
+        run_expecting(&mut command, 1, workspace.get_path(expected_name).to_str().unwrap());
+    }
+}
+
+#[test]
 fn invalid_file_is_a_usage_error() {
     let workspace = Workspace::new(0);
     let mut command = workspace.create_node_command("node --data-dir data --config cistern.toml");

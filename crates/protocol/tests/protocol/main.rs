@@ -7,6 +7,7 @@ mod certificates;
 mod common;
 mod durability;
 mod forks;
+mod gossip;
 mod history;
 mod join;
 mod memory;

@@ -4,10 +4,10 @@
 //! but a duplicate filter. The drafts are durable and their signatures are sent again, so validators may sign
 //! an epoch days apart, and any signature may be dropped.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use rand::seq::IteratorRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 
 use super::run_job;
 use crate::state::context::Context;
@@ -28,6 +28,11 @@ const MAX_CHECK_COUNT: usize = 256;
 const MIN_RESEND_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_RESEND_INTERVAL: Duration = Duration::from_secs(60);
 const DRAFTS_PER_RESEND: usize = 16;
+/// A receiver drops what exceeds `MAX_CHECKS_PER_PEER`, so own signatures are sent in batches below that.
+const BATCH_SIGNATURE_COUNT: usize = MAX_CHECKS_PER_PEER / 2;
+const BATCH_INTERVAL: Duration = Duration::from_millis(100);
+/// Further own signatures wait for the next resend of their draft.
+const MAX_QUEUED_COUNT: usize = 4096;
 
 /// An epoch and a validator index. A validator that signs many roots is thus relayed only once.
 type SignatureKey = (u64, u16);
@@ -38,6 +43,8 @@ pub(crate) struct SignatureGossip {
     recent: BTreeMap<SignatureKey, Duration>,
     /// Keyed by sender, so that a false signature in progress cannot displace the true one.
     checking: BTreeSet<(ConnectionId, SignatureKey)>,
+    queued_signatures: VecDeque<ManifestSignature>,
+    next_batch_at: Duration,
     resend_at: Duration,
     resend_interval: Duration,
     next_draft_epoch: u64,
@@ -89,25 +96,46 @@ impl SignatureGossip {
         }
     }
 
-    pub(super) fn send_own_signatures(&mut self, context: &mut Context, signatures: Vec<ManifestSignature>) {
-        signatures.iter().for_each(|signature| send_signature(context, signature, None));
+    /// The order is random, so that a slow receiver drops other signatures at each resend.
+    pub(super) fn send_own_signatures(
+        &mut self,
+        context: &mut Context,
+        mut signatures: Vec<ManifestSignature>,
+    ) {
+        signatures.shuffle(&mut context.rng);
+        self.queued_signatures.extend(signatures);
+        self.queued_signatures.truncate(MAX_QUEUED_COUNT);
+        self.send_due_batch(context);
+    }
+
+    fn send_due_batch(&mut self, context: &mut Context) {
+        if !self.queued_signatures.is_empty() && context.get_time() >= self.next_batch_at {
+            self.next_batch_at = context.get_time() + BATCH_INTERVAL;
+            let batch =
+                self.queued_signatures.drain(..self.queued_signatures.len().min(BATCH_SIGNATURE_COUNT));
+            batch.for_each(|signature| send_signature(context, &signature, None));
+        }
     }
 
     pub(super) fn poll(&mut self, context: &mut Context) {
         let now = context.get_time();
         self.recent.retain(|_, expires_at| now < *expires_at);
+        self.send_due_batch(context);
         let drafts = &context.local.get_inventory().draft_epochs;
         if drafts.is_empty() {
             self.resend_interval = MIN_RESEND_INTERVAL;
             self.resend_at = now + MIN_RESEND_INTERVAL;
-        } else if now >= self.resend_at {
+        } else if now >= self.resend_at && self.queued_signatures.is_empty() {
             self.resend_interval = (self.resend_interval * 2).clamp(MIN_RESEND_INTERVAL, MAX_RESEND_INTERVAL);
             self.resend_at = now + self.resend_interval;
             let epochs = || drafts.iter().cloned().flatten();
             let is_next = |epoch: &u64| *epoch >= self.next_draft_epoch;
             let in_turn = epochs().filter(is_next).chain(epochs().filter(|epoch| !is_next(epoch)));
-            for epoch in in_turn.take(DRAFTS_PER_RESEND).collect::<Vec<_>>() {
-                self.next_draft_epoch = epoch + 1;
+            let mut resent_epochs = Vec::from_iter(in_turn.take(DRAFTS_PER_RESEND));
+            self.next_draft_epoch = resent_epochs.last().map_or(0, |epoch| epoch + 1);
+            // The first draft can fill the checks of a slow receiver, and may never reach a quorum.
+            resent_epochs.shuffle(&mut context.rng);
+            for epoch in resent_epochs {
                 run_job(context, ManifestJob::LoadSignatures(epoch));
             }
         }
