@@ -474,3 +474,29 @@ fn repair_of_one_record_reads_only_the_large_certificates_near_it() {
     fixture.deliver_needs(20).unwrap();
     fixture.chain.assert_stream(&fs::read(&fixture.path).unwrap(), 0..20);
 }
+
+#[test]
+fn own_file_is_continued_after_outputs_to_seven_other_files() {
+    let mut fixture = OutputFixture::with_blocks();
+    let own_path = fixture.path.clone();
+    fixture.from_height = Some(50);
+    fixture.complete_file(61).unwrap();
+    fixture.from_height = None;
+    let export_files = |fixture: &mut OutputFixture, indexes: &[u8]| {
+        for index in indexes {
+            fixture.path = own_path.with_extension(index.to_string());
+            fixture.complete_file(10).unwrap();
+        }
+        fixture.path = own_path.clone();
+    };
+
+    // A repeated path takes no further entry.
+    export_files(&mut fixture, &[0, 1, 2, 3, 4, 5, 6, 6, 0]);
+    let mut content = fixture.chain.encode_stream(50..63);
+    content.truncate(content.len() - 3);
+    content.extend([0; 100_000]);
+    fixture.assert_completed(&content, 50..70);
+
+    export_files(&mut fixture, &[0, 1, 2, 3, 4, 5, 6, 7]);
+    assert!(fixture.open_file().unwrap_err().contains("starts at height 50"));
+}

@@ -13,7 +13,9 @@ use super::OutputFault;
 use crate::executor::context::Context;
 use crate::executor::worker::Worker;
 
+/// The checkpoints of the last output files, newest first. Release 0.1.0 reads only the first.
 const CHECKPOINT_BLOB: &str = "verified-output";
+const MAX_CHECKPOINT_COUNT: usize = 8;
 
 /// The start of a record in the output file.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -58,11 +60,20 @@ pub(super) struct Checkpoint {
 }
 
 impl Checkpoint {
-    /// Returns `None` also for a damaged checkpoint: without one, resuming is only slower.
-    pub(super) fn load(store: &Store) -> Option<Self> {
-        let bytes = store.read_blob(CHECKPOINT_BLOB).ok()??;
-        let (checkpoint, remainder) = postcard::take_from_bytes(&bytes).ok()?;
-        Some(Self { scrub_cursor: postcard::from_bytes(remainder).unwrap_or(None), ..checkpoint })
+    /// Returns none for a damaged blob: without a checkpoint, resuming is only slower.
+    pub(super) fn load_all(store: &Store) -> Vec<Self> {
+        let blob = store.read_blob(CHECKPOINT_BLOB).ok().flatten().unwrap_or_default();
+        let (mut checkpoints, mut bytes) = (Vec::new(), &blob[..]);
+        while let Ok((checkpoint, remainder)) = postcard::take_from_bytes(bytes) {
+            let scrub_cursor;
+            (scrub_cursor, bytes) = postcard::take_from_bytes(remainder).unwrap_or_default();
+            checkpoints.push(Self { scrub_cursor, ..checkpoint });
+        }
+        checkpoints
+    }
+
+    fn encode_entry(&self) -> Vec<u8> {
+        postcard::to_vec(&(self, self.scrub_cursor)).expect("a Checkpoint has no unserializable field")
     }
 }
 
@@ -75,14 +86,21 @@ pub(super) struct Checkpointer {
 struct SyncState {
     file: Arc<File>,
     pending_checkpoint: Mutex<Option<Checkpoint>>,
+    /// Those of other files, which are saved again with each checkpoint of `file`.
+    other_checkpoints: Vec<Checkpoint>,
     /// After a failed sync, a later one can succeed although the kernel has dropped the unwritten pages. It is
     /// locked during a sync, since only one of two concurrent syncs gets the error.
     has_failed: Mutex<bool>,
 }
 
 impl Checkpointer {
-    pub(super) fn new(file: Arc<File>) -> Self {
-        let state = SyncState { file, pending_checkpoint: Mutex::default(), has_failed: Mutex::default() };
+    pub(super) fn new(file: Arc<File>, other_checkpoints: Vec<Checkpoint>) -> Self {
+        let state = SyncState {
+            file,
+            other_checkpoints,
+            pending_checkpoint: Mutex::default(),
+            has_failed: Mutex::default(),
+        };
         Self { state: Arc::new(state), worker: Worker::new("output-sync", 1) }
     }
 
@@ -117,8 +135,9 @@ impl SyncState {
         if let Err(error) = pending_calls.run_external_call("the output file", "sync", || self.sync_file()) {
             context.report_fatal(error.to_string());
         } else if !*self.has_failed.lock() {
-            let bytes = postcard::to_vec(&(&checkpoint, checkpoint.scrub_cursor))
-                .expect("a Checkpoint has no unserializable field");
+            let checkpoints = [&checkpoint].into_iter().chain(&self.other_checkpoints);
+            let bytes =
+                Vec::from_iter(checkpoints.take(MAX_CHECKPOINT_COUNT).flat_map(Checkpoint::encode_entry));
             let result = context.store.write_blob(CHECKPOINT_BLOB, &bytes);
             context.finish_background_task("saving the output checkpoint", result);
         }

@@ -66,7 +66,9 @@ impl FileSink {
         // A standard output that is an unlinked file has no canonical path.
         let canonical_path = path.canonicalize().unwrap_or_else(|_| path.into()).into_os_string();
         sync_parent_directory(canonical_path.as_ref()).map_err(OutputFault::Sync)?;
-        let saved = Checkpoint::load(store).filter(|saved| saved.canonical_path == canonical_path);
+        let mut other_checkpoints = Checkpoint::load_all(store);
+        let saved = (other_checkpoints.iter().position(|saved| saved.canonical_path == canonical_path))
+            .map(|index| other_checkpoints.remove(index));
         let (version, file) = (FileVersion::read(&file)?, Arc::new(file));
         let is_own_file = saved.as_ref().is_some_and(|saved| saved.is_own_file);
         let saved_height =
@@ -100,7 +102,7 @@ impl FileSink {
         };
         Ok(Self {
             appender: DescriptorSink::new(file.clone()),
-            checkpointer: Checkpointer::new(file.clone()),
+            checkpointer: Checkpointer::new(file.clone(), other_checkpoints),
             file,
             scanner,
             is_scanned: false,
