@@ -12,6 +12,13 @@ rebuilding node receives the same bytes at the same times in both: no header com
 verify differs. With a third of its peers lying it must finish in the second, so it finishes in the first. A longer wait only
 moves the limit, and an unbounded one lets one silent seed veto every rebuild.
 
+**Failed attempt.** A rebuild accepted no denial while a seed accepted its connections and let the handshake time out, which is all
+that tells a paused seed from a retired one. `omission_lasting_pause.py` then passed: exit 3, and no record without its certificate.
+`checks/regressions/silent_seed_does_not_veto_rebuild.py` is the second network above, with a paused node as the liar. It failed:
+exit 3 at the timeout after the first block of 600, where the present rule finishes. So did
+`unreached_minority_seed_delays_the_output_for_one_budget`. One silent seed could thus veto every rebuild of a chain with an
+uncertified block, and the change was undone. Any further attempt must pass both scripts.
+
 **Seeds that refuse connections.** A restarted follower [waits for those that have claimed more](restarted_follower_forgets_holders.md) since
 its start. The others may be down with certificates, or retired for good. In both cases it has the same directory, gets the same resets
 from them, and the same denials from the rest. Waiting for them was the rule once, and
