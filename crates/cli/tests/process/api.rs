@@ -127,6 +127,19 @@ fn following_stream_waits_for_new_blocks_and_is_aborted_by_a_shutdown() {
 }
 
 #[test]
+fn stream_turns_off_the_buffering_of_a_proxy() {
+    let workspace = Workspace::new(1);
+    let node = start_node(&workspace);
+    for target in ["/v1/blocks?from=0&follow=true", "/v1/blocks?from=0&until=0&follow=true"] {
+        assert_eq!(
+            node.send_request("GET", target, &[], ()).headers()["x-accel-buffering"],
+            "no",
+            "{target}"
+        );
+    }
+}
+
+#[test]
 fn unavailable_block_gives_503_and_aborts_a_stream() {
     let workspace = Workspace::new(140);
     workspace.write_file("chain.blocks", workspace.chain.encode_records(0..140));

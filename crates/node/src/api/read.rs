@@ -26,6 +26,9 @@ use crate::single_read::{LoadedRecord, STREAM_STALL_TIME};
 const STREAM_CLOSE_TIME: Duration = Duration::from_millis(100);
 
 pub(super) const OCTET_STREAM: [(HeaderName, &str); 1] = [(CONTENT_TYPE, "application/octet-stream")];
+/// Without the second header, nginx withholds the end of a block until the next one fills its buffer.
+const STREAM_HEADERS: [(HeaderName, &str); 2] =
+    [(CONTENT_TYPE, "application/octet-stream"), (HeaderName::from_static("x-accel-buffering"), "no")];
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -122,7 +125,7 @@ pub(super) async fn stream_blocks(
             drop(guard);
             Ok(record.send_bytes(&sender, || connection.record_activity()).await?)
         });
-        return Ok((OCTET_STREAM, body));
+        return Ok((STREAM_HEADERS, body));
     }
     let mut pieces = match node.open_stream(from, until, follow).await {
         Err(StreamError::LimitReached { .. }) => {
@@ -147,7 +150,7 @@ pub(super) async fn stream_blocks(
             }
         }
     });
-    Ok((OCTET_STREAM, body))
+    Ok((STREAM_HEADERS, body))
 }
 
 /// Returns once `contention` is notified while the client has accepted nothing for `STREAM_STALL_TIME`. The duration

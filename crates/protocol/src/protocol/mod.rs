@@ -355,7 +355,7 @@ impl Protocol {
             let (local, now) = (&context.local, context.get_time());
             let epoch = local.find_epoch(height);
             let coded_index = needs.coded_epochs.iter().position(|&coded_epoch| coded_epoch == epoch);
-            if height >= local.get_next_height().min(local.sync_heights.end)
+            if height >= local.get_next_height()
                 || local.get_inventory().raw_heights.contains(&height)
                 || context.slice_backlog.contains(epoch)
                 || rebuild.is_complete(epoch)
@@ -419,9 +419,17 @@ impl Protocol {
                 ),
             }
         };
+        // Only a stream needs a block above `sync_heights`.
+        let get_sync_state = |context: &Context, height: u64| {
+            if height < context.local.sync_heights.end {
+                get_fetch_state(context, height)
+            } else {
+                FetchState::Idle
+            }
+        };
         let height = self.context.local.get_first_missing_height();
-        self.missing_watch.update(self.context.get_time(), height, get_fetch_state(&self.context, height));
-        self.postponement.watch_next_epoch(&self.context, get_fetch_state);
+        self.missing_watch.update(self.context.get_time(), height, get_sync_state(&self.context, height));
+        self.postponement.watch_next_epoch(&self.context, get_sync_state);
         self.streams.report_unavailable(&mut self.context, get_fetch_state);
     }
 

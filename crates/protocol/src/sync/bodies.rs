@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use cistern_code::Buffer;
+use rangemap::RangeSet;
 
 use super::assignment::Claims;
 use super::body_lengths::BodyLengths;
@@ -12,6 +13,7 @@ use super::offer_probe::OfferProbe;
 use super::partial_bodies::PartialBodies;
 use super::raw_budget::may_fetch_unsealed;
 use crate::fetch::{PendingRequest, Priority, Requester};
+use crate::history::certificates::Consumer;
 use crate::history::streams::Streams;
 use crate::state::context::Context;
 use crate::wire::ids::ConnectionId;
@@ -107,6 +109,11 @@ impl BodyFetcher {
         if !context.take_poll(Requester::Bodies) {
             return;
         }
+        // A read may need unsealed blocks above `sync_heights`.
+        let read_heights = (streams.iter_heights())
+            .filter(|(consumer, heights)| *consumer == Consumer::Read && heights.start >= end)
+            .map(|(_, heights)| heights.start..heights.end.min(context.local.get_next_height()));
+        let read_heights = RangeSet::from_iter(read_heights.filter(|heights| !heights.is_empty()));
         let is_tail_needed = may_fetch_unsealed(context, needs)
             || streams.iter_heights().any(|(_, heights)| heights.start >= start);
         let end = if is_tail_needed { end } else { start };
@@ -128,6 +135,7 @@ impl BodyFetcher {
         };
         let mut ranges =
             Vec::from_iter(iter_heights(true).chain(Some(middle..end)).chain(iter_heights(false)));
+        ranges.extend(read_heights);
         if let Some(height) = self.probe.get_active_height()
             && !ranges.iter().any(|heights| heights.contains(&height))
         {

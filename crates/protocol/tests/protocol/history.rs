@@ -220,3 +220,54 @@ fn a_solver_that_fails_locally_is_retried_with_backoff_and_reports_no_unavailabl
     assert!((3..10).contains(&solve_count), "{solve_count} calls of the solver");
     assert_eq!(status.unwrap().local_error.as_deref(), Some("disk full"));
 }
+
+/// Reads `height` on a node with 5 sealed and 15 unsealed blocks that syncs the first 3, beside a peer that refuses every
+/// request. Returns the heights of the requested bodies, and whether the block is reported unavailable.
+fn read_above_sync_heights(height: u64, announcement: Announcement) -> (RangeSet<u64>, bool) {
+    let config = Config { sync_heights: 0..3, allows_missing_certificates: true, ..create_config() };
+    let inventory = Inventory { slice_epochs: create_set(0..3), ..Inventory::default() };
+    let tip = Some(Tip { height: 19, id: BLOCK_ID, timestamp_ms: 0 });
+    let now = get_clocks(Duration::ZERO);
+    let mut node = Protocol::new(now, config, StoredState { tip, ..create_stored_state(5, inventory) });
+    node.handle_event(now, Event::SeedsResolved(vec![get_address(1)].into()));
+    node.handle_event(now, Event::StreamOpened { stream: StreamId(1), heights: height..height + 1 });
+    let (mut requested_heights, mut is_unavailable) = (RangeSet::new(), false);
+    run_node(node, announcement, Duration::from_secs(60), |action| match action {
+        Action::Run(Job::LoadBodyLengths(heights)) => {
+            let result = Ok(vec![100; heights.clone().count()]);
+            Some(Event::Outcome(Outcome::BodyLengthsLoaded { first_height: heights.start, result }))
+        }
+        Action::Run(Job::OpenDecoder { epoch, .. }) => {
+            let result = Ok(OpenedDecoder { symbol_bytes: 1, known_symbols: Vec::new() });
+            Some(Event::Outcome(Outcome::DecoderOpened { epoch, result }))
+        }
+        Action::Run(Job::Solve { epoch, .. }) => {
+            Some(Event::Outcome(Outcome::Solved { epoch, result: Ok(SolveResult::default()) }))
+        }
+        Action::Request { id, request, .. } => {
+            if let Request::Bodies { heights } = request {
+                requested_heights.insert(heights);
+            }
+            refuse_request(id, Refusal::Unavailable)
+        }
+        action => {
+            is_unavailable |= matches!(action, Action::ReportUnavailable { .. });
+            None
+        }
+    });
+    (requested_heights, is_unavailable)
+}
+
+#[test]
+fn read_above_sync_heights_requests_its_unsealed_body() {
+    let announcement = Announcement { raw_heights: create_set(5..20), ..Announcement::default() };
+    assert_eq!(read_above_sync_heights(15, announcement).0, create_set(15..16));
+}
+
+#[test]
+fn read_above_sync_heights_is_unavailable_without_a_holder() {
+    for height in [4, 15] {
+        let announcement = Announcement { clock_unix_ms: 1, ..Announcement::default() };
+        assert!(read_above_sync_heights(height, announcement).1, "height {height}");
+    }
+}
