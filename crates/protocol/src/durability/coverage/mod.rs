@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cistern_code::Buffer;
+use cistern_ledger::CodingParameters;
 use rand::RngExt;
 use rangemap::RangeSet;
 
@@ -308,17 +309,33 @@ impl Coverage {
             AuditKind::Sampling => is_coverage_low(&coding, tally, is_shortfall_persistent),
             AuditKind::Census => tally.get_verdict(&coding) == Verdict::NotSaved,
         });
-        self.alarm = Some((low_tallies.collect(), kind));
-        let lowest = self.alarm.as_ref().and_then(|(tallies, _)| find_lowest_coded(context, tallies));
-        self.schedule.recovery_slice_count = lowest.map(|(_, tally)| match kind {
-            AuditKind::Sampling => tally.get_required_count(&coding).max(get_alarm_slice_count(&coding)),
-            AuditKind::Census => tally.get_required_count(&coding),
+        let mut low_tallies: Tallies = low_tallies.collect();
+        // Claims raise no alarm, but neither do they end one that samples have raised.
+        let sampled_alarm = self.alarm.take_if(|(_, kind)| had_alarm && *kind == AuditKind::Sampling);
+        let mut is_inconclusive = false;
+        let (tallies, alarm_kind) = self.alarm.insert(match sampled_alarm {
+            Some(alarm) if kind == AuditKind::Census => alarm,
+            Some((previous_tallies, _)) => {
+                let unverified_tallies = select_unverified(&coding, &coded_tallies, &previous_tallies);
+                is_inconclusive = low_tallies.is_empty() && !unverified_tallies.is_empty();
+                low_tallies.extend(unverified_tallies);
+                (low_tallies, kind)
+            }
+            None => (low_tallies, kind),
         });
+        self.schedule.recovery_slice_count =
+            find_lowest_coded(context, tallies).map(|(_, tally)| match alarm_kind {
+                AuditKind::Sampling => tally.get_required_count(&coding).max(get_alarm_slice_count(&coding)),
+                AuditKind::Census => tally.get_required_count(&coding),
+            });
         self.is_limited_by_subnet_cap = is_limited_by_subnet_cap(context, epoch);
         if kind == AuditKind::Sampling {
             tracing::info!(epoch, live_slice_count, "audited an epoch");
             self.record_saved_epochs(context, audit, select_verdict(Verdict::Saved));
-            self.repairer.plan_repairs(context, &result.summary, &coded_tallies, is_shortfall_persistent);
+            // The repairs of the last conclusive audit continue. More would add to the load of busy holders.
+            if !is_inconclusive {
+                self.repairer.plan_repairs(context, &result.summary, &coded_tallies, is_shortfall_persistent);
+            }
             (self.result, self.coded_tallies) = (Some(Arc::new(result)), coded_tallies);
         }
         match self.describe_alarm(context) {
@@ -387,6 +404,14 @@ impl Coverage {
     pub(crate) fn take_snapshot(&self, context: &Context, epochs: Range<u64>) -> CoverageSnapshot {
         CoverageSnapshot::new(context, self.get_status(context), self.result.clone(), epochs)
     }
+}
+
+/// The `tallies` with too few verified slices to end an alarm, for the epochs of `alarm_tallies`.
+fn select_unverified(coding: &CodingParameters, tallies: &Tallies, alarm_tallies: &Tallies) -> Tallies {
+    let unverified = tallies.clone().into_iter().filter(|(_, tally)| is_coverage_low(coding, tally, true));
+    let mut unverified: Tallies = unverified.collect();
+    alarm_tallies.gaps(&(0..u64::MAX)).for_each(|epochs| unverified.remove(epochs));
+    unverified
 }
 
 /// The lowest unconfirmed epoch that an audit of another epoch has estimated to be saved.

@@ -340,3 +340,21 @@ fn an_audit_raises_no_alarm_for_another_epoch_that_is_pruned_while_it_runs() {
     network.publish_inventory();
     assert_eq!(finish_audit(&mut network).coverage_alarm, None);
 }
+
+#[test]
+fn only_verified_holders_end_an_alarm() {
+    for behavior in [Busy, Dripping] {
+        let mut network = create_auditor(MIN_SAVED_SLICES);
+        network.add_holders(0..5, Honest).add_holders(5..9, WithholdsEpoch(0));
+        assert!(run_audit(&mut network).coverage_alarm.is_some());
+        let liars = network.behaviors.values_mut().filter(|behavior| **behavior != Honest);
+        liars.for_each(|liar| *liar = behavior);
+        for _ in 0..4 {
+            let coverage = run_audit(&mut network);
+            assert!(coverage.coverage_alarm.is_some(), "{behavior:?}: {coverage:?}");
+        }
+        // The liars remain, and cannot keep the alarm of a network that has grown.
+        let coverage = run_audit(network.add_holders(9..12, Honest));
+        assert_eq!((coverage.coverage_alarm, coverage.live_slice_count), (None, Some(8)), "{behavior:?}");
+    }
+}
