@@ -34,6 +34,8 @@ pub(crate) struct KnownHolder {
     /// Consecutive dials that failed, a slow one in progress included.
     pub failure_count: u32,
     pub is_dialing: bool,
+    /// The duration so far of a dial in progress, unless the previous dial failed.
+    pub first_dial_time: Option<Duration>,
 }
 
 impl Peering {
@@ -60,6 +62,9 @@ impl Peering {
                     + u32::from(entry.ban_count)
                     + u32::from(is_slow),
                 is_dialing: dialed_at.is_some(),
+                first_dial_time: dialed_at
+                    .filter(|_| entry.failure_count == 0)
+                    .map(|dialed_at| now - dialed_at),
             })
         })
     }

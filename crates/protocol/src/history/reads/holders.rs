@@ -17,6 +17,9 @@ const UNPROVEN_ATTEMPT_COUNT: f64 = 1.2;
 /// The same for a read that has taken `URGENT_AGE_LATENCIES` typical latencies, and must not fail again.
 const URGENT_ATTEMPT_COUNT: f64 = 2.2;
 const URGENT_AGE_LATENCIES: f64 = 2.0;
+/// A plan omits a holder whose dial has taken both this long and this many typical latencies.
+const MIN_DIAL_TIMEOUT_S: f64 = 2.0;
+const DIAL_TIMEOUT_LATENCIES: f64 = 4.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Holder {
@@ -68,11 +71,14 @@ impl HolderTable {
                 table.repair_droplets.extend(droplets.iter().map(|&droplet| (droplet, holder)));
             }
         }
+        // A silent host takes 15 s to fail a dial, and is then dialed again. A plan that waits for it never fails.
+        let dial_timeout_s = MIN_DIAL_TIMEOUT_S.max(DIAL_TIMEOUT_LATENCIES * typical_latency_s);
         for known in context.peering.iter_known_holders(context.now) {
             if !announced_keys.contains(&known.key)
                 && !announced_addresses.contains(&known.address)
                 && known.slice < context.config.coding.slice_count
-                && (known.failure_count == 0 || known.is_dialing)
+                && (known.failure_count == 0
+                    || known.first_dial_time.is_some_and(|time| time.as_secs_f64() < dial_timeout_s))
             {
                 // A handshake takes about half as long as a droplet.
                 let finish_s = typical_latency_s * if known.is_dialing { 1.3 } else { 1.6 };

@@ -4,7 +4,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use cistern_code::DecodeEvent;
+use cistern_protocol::peers::{PeerRecord, PeeringMessage};
 use cistern_protocol::*;
+use ed25519_dalek::SigningKey;
 use rangemap::RangeSet;
 
 use super::harness::*;
@@ -17,6 +19,12 @@ const EPOCH_BYTES: u64 = 1024 * SYMBOL_BYTES;
 
 /// Returns a node that has only the first `slice_count` slices, and whose reads have the memory of `read_symbol_count` symbols.
 fn create_reader(slice_count: u64, read_symbol_count: u64) -> Network {
+    let mut network = connect_reader(slice_count, read_symbol_count, 205);
+    network.run_for(1.0, answer_action);
+    network
+}
+
+fn connect_reader(slice_count: u64, read_symbol_count: u64, holder_count: u32) -> Network {
     let epochs = RangeSet::from_iter(Some(0..EPOCH_COUNT));
     let inventory = Inventory {
         slice_epochs: RangeSet::from_iter(Some(0..slice_count)),
@@ -34,10 +42,9 @@ fn create_reader(slice_count: u64, read_symbol_count: u64) -> Network {
     config.read_budget_bytes = read_symbol_count * SYMBOL_BYTES;
     let announcement = Announcement { tip: stored.tip, slice_epochs: epochs, ..Announcement::default() };
     let mut network = Network::new(config, stored);
-    for slice in 0..205 {
+    for slice in 0..holder_count {
         network.connect_peer(false, Announcement { slice, ..announcement.clone() });
     }
-    network.run_for(1.0, answer_action);
     network
 }
 
@@ -187,4 +194,48 @@ fn stream_does_not_evict_the_epoch_of_a_read_that_failed_earlier() {
 #[test]
 fn stream_does_not_evict_the_epoch_of_a_missing_slice() {
     assert_eq!(list_epochs_beside_stream(create_reader(2, 1)).first(), Some(&2));
+}
+
+/// Of 200 holders, 80 accept connections and then stay silent. Peeling reaches few blocks without them.
+#[test]
+fn reads_wait_for_no_dial_to_a_silent_holder() {
+    let mut network = connect_reader(EPOCH_COUNT, 1024, 120);
+    let mut records = Vec::from_iter((120..200).map(|slice: u8| {
+        let address = ([127, 2, slice, 1], 1000).into();
+        PeerRecord::sign(&SigningKey::from_bytes(&[slice; 32]), address, slice.into(), 0)
+    }));
+    let mut handle_action = |network: &mut Network, action| match action {
+        Action::Send {
+            connection,
+            message: Message::Control(Control::Peering(PeeringMessage::Query(_))),
+        } => {
+            let records = records.drain(..records.len().min(20)).map(Into::into).collect();
+            network.send_control(
+                Duration::ZERO,
+                connection,
+                Control::Peering(PeeringMessage::Records(records)),
+            );
+        }
+        Action::Dial(address) => {
+            let event =
+                Event::DialFailed { address, kind: DialFailure::HandshakeTimeout, cause: String::new() };
+            network.schedule_event(Duration::from_secs(10), event);
+        }
+        action => answer_action(network, action),
+    };
+    network.run_for(2.0, &mut handle_action);
+    assert!(network.node.get_status(get_clocks(network.elapsed)).peering.known_address_count >= 80);
+    let mut durations = Vec::new();
+    for height in (0..EPOCH_COUNT * EPOCH_BLOCK_COUNT).step_by(37) {
+        open_read(&mut network, height);
+        let (start_time, mut is_delivered) = (network.elapsed, false);
+        while !is_delivered && network.elapsed < start_time + Duration::from_secs(120) {
+            network.run_for(0.1, |network, action| {
+                is_delivered |= matches!(action, Action::Run(Job::Deliver { .. }));
+                handle_action(network, action);
+            });
+        }
+        durations.push(network.elapsed - start_time);
+    }
+    assert!(durations.iter().all(|&duration| duration < Duration::from_secs(10)), "{durations:?}");
 }
