@@ -291,3 +291,29 @@ fn many_connections_of_one_host_count_once_in_the_typical_speed_and_the_load() {
     assert!(client.peers.typical.seconds_per_byte < 1e-6, "{:?}", client.peers.typical);
     assert!(!client.peers.are_loaded());
 }
+
+#[test]
+fn every_dripping_claim_is_replaced_as_soon_as_another_peer_is_faster() {
+    const DRIPPER_COUNT: usize = 40;
+    let mut client = Client::new(1e9, [vec![2e3; DRIPPER_COUNT], vec![10e6; 2 * DRIPPER_COUNT]].concat());
+    for index in 0..DRIPPER_COUNT {
+        client.send_request(index, Requester::Manifests, Request::Manifest { epoch: index as u64 });
+    }
+    client.advance_time(Duration::from_secs(10));
+    for index in DRIPPER_COUNT..3 * DRIPPER_COUNT {
+        let peer = client.peers.get_mut(ConnectionId(index as u64)).unwrap();
+        peer.announcement.manifest_epochs.insert(0..DRIPPER_COUNT as u64);
+    }
+    client.send_request(DRIPPER_COUNT, Requester::Rebuild, DROPLET);
+    client.advance_time(3 * TICK);
+    let (Client { now, peers, requests, .. }, rng) = (&mut client, &mut Xoshiro256PlusPlus::seed_from_u64(0));
+    Engine { now: *now, peers, requests, rng, actions: &mut Actions::default() }.hedge_late_requests();
+    let claims = client.requests.iter_claims(Requester::Manifests);
+    let replacements = Vec::from_iter(claims.filter(|claim| claim.connection.0 >= DRIPPER_COUNT as u64));
+    for epoch in 0..DRIPPER_COUNT as u64 {
+        assert!(
+            replacements.iter().any(|claim| claim.request == Request::Manifest { epoch }),
+            "epoch {epoch}"
+        );
+    }
+}

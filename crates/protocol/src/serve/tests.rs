@@ -211,6 +211,20 @@ fn overload_starves_no_request() {
     assert!(clients.iter().all(|client| !client.was_refused));
 }
 
+/// A client with one request has no queue of its own, so its whole wait is the server's doing.
+#[test]
+fn overload_delays_no_request_by_more_than_one_round_of_the_other_clients() {
+    let mut clients: Vec<_> =
+        (0..100).map(|index| create_client(if index < 90 { 4 } else { 1 }, 1e12)).collect();
+    run_server(12.5e6, &mut clients, Duration::from_millis(2), 15_000);
+    let round_time = Duration::from_secs_f64(100.0 * DROPLET_BYTES as f64 / 12.5e6);
+    for client in &clients[90..] {
+        let ages = client.outstanding.values().map(|&time| Duration::from_secs(30) - time);
+        let max_latency = client.latencies.iter().copied().chain(ages).max().unwrap();
+        assert!(max_latency < round_time + MAX_LATENCY, "{max_latency:?}");
+    }
+}
+
 #[test]
 fn overload_does_not_delay_clients_below_their_share() {
     let create_light_client = |index| TestClient {
@@ -221,8 +235,8 @@ fn overload_does_not_delay_clients_below_their_share() {
     let mut clients: Vec<_> = (0..100).map(|_| create_client(4, 1e12)).collect();
     clients.extend((10..20).map(create_light_client));
     run_server(12.5e6, &mut clients, Duration::from_millis(2), 15_000);
-    let p90_latency = compute_p90(clients[100..].iter().flat_map(|client| &client.latencies));
-    assert!(p90_latency < MAX_LATENCY, "{p90_latency:?}");
+    let max_latency = *clients[100..].iter().flat_map(|client| &client.latencies).max().unwrap();
+    assert!(max_latency < MAX_LATENCY, "{max_latency:?}");
     assert!(clients[100..].iter().all(|client| client.latencies.len() >= 4));
 }
 
@@ -480,6 +494,45 @@ fn client_gets_half_of_its_share_beside_greedy_ones_with_four_shares() {
             queue.pop(key);
             served_count += u32::from(key.0 == ConnectionId(0));
         }
+        assert!((50..=100).contains(&served_count), "{served_count} of 100 beside {greedy_count} clients");
+    }
+}
+
+#[test]
+fn overflowing_queues_leave_a_client_half_of_its_share_beside_greedy_ones_with_four_shares() {
+    for greedy_count in [3, 40] {
+        let (mut server, actions) = (ServeQueue::new(MAX_UNSENT_BYTES), &mut Actions::default());
+        // The droplets of the last quarter of the epochs have a weight of 4, once for each host.
+        let (epoch_count, mut now) = (4_000_000_000, Duration::ZERO);
+        server.set_chain(1000, epoch_count, Load::Idle);
+        // By request id.
+        let mut senders = Vec::new();
+        let (mut started, mut is_waiting, mut served_count, mut refused_count) =
+            (VecDeque::new(), false, 0, 0);
+        for step in 0..100 * (4 * greedy_count + 1) {
+            let is_due = step % 3 == 0 && !std::mem::replace(&mut is_waiting, true);
+            for index in (1..=greedy_count).chain(is_due.then_some(0)) {
+                let (connection, id) = (ConnectionId(index), RequestId::new(senders.len() as u64, false));
+                let epoch = if index == 0 { 0 } else { epoch_count * 3 / 4 + step };
+                let request = Request::Droplet { epoch, droplet: DropletId { slice: 0, slot: 0 } };
+                senders.push((id, connection));
+                server.handle_request(now, (connection, &create_peer(connection)), id, request, actions);
+            }
+            let find_key = |id: u64| senders[senders.partition_point(|sender| sender.0.0 < id)];
+            let (started_ids, refusals) = drain_actions(actions);
+            assert!(
+                refusals.iter().all(|&(id, refusal)| refusal == BUSY && find_key(id).1 != ConnectionId(0))
+            );
+            refused_count += refusals.len();
+            started.extend(started_ids);
+            let (id, connection) = find_key(started.pop_front().unwrap());
+            server.responses.finish_response(now, (connection, id));
+            now += Duration::from_secs(60);
+            poll_server(&mut server, now, 0, actions);
+            served_count += u32::from(connection == ConnectionId(0));
+            is_waiting &= connection != ConnectionId(0);
+        }
+        assert!(refused_count > 0);
         assert!((50..=100).contains(&served_count), "{served_count} of 100 beside {greedy_count} clients");
     }
 }

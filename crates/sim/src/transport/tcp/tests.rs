@@ -157,3 +157,15 @@ fn busy_connections_share_a_long_buffered_link_equally() {
     assert!(actual.utilization > 0.97, "{actual:?}");
     assert!(actual.relative_shares.iter().all(|share| (0.85..1.15).contains(share)), "{actual:?}");
 }
+
+#[test]
+#[should_panic(expected = "known issue: weakened_tests")]
+fn busy_connections_share_a_short_buffered_link_as_on_linux() {
+    // The largest share on Linux was 1.5 to 2.
+    let actual = measure_link(55, 11.3, 8, 8, 4 << 20);
+    assert!(actual.utilization > 0.97, "{actual:?}");
+    assert!(
+        actual.relative_shares.iter().all(|share| *share < 2.0),
+        "known issue: weakened_tests: {actual:?}"
+    );
+}
