@@ -11,6 +11,11 @@
 - **A failed attempt:** nodes that mint their slices waited too. A third of liars then delayed nodes that returned after a seal
   (`false_raw_offers_do_not_keep_a_returning_node_from_droplets`: ready after 19 s instead of under 12 s). Such a node has
   either stored the epoch raw or decoded it, so the raw holder's departure leaves it rebuildable, [without a bound](unsaved_history_not_raw.md).
+- **A failed attempt for the late holder:** a joiner awaited every copied epoch that the known peers cannot save, with no offer. The test of the
+  late holder then passed. But each start beside importers alone took 120 s, `abstention_lets_dead_seed_delay.py` and three tests of
+  readiness failed, and a holder that connects after 121 s was still missed. Until it connects, its network looks like one without a raw
+  holder, so only a joiner that is never ready there would be safe. Withdrawing readiness at the offer was not built: the operator may have acted
+  on it already, and one liar could make every such node unready.
 - **Cost,** only while the known peers are too few and the node lacks the epoch:
   - One liar without the bodies delays each start of a slice joiner by 120 s.
   - The only peer with the bodies can delay it by 10 minutes, plus the time of the stored epochs and one more at 64 KiB/s. One default epoch

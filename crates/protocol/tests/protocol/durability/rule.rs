@@ -111,6 +111,18 @@ fn skewed_holder_counts_are_not_saved_although_most_ids_are_held() {
 }
 
 #[test]
+fn duplicates_beside_205_distinct_slices_leave_too_few_after_the_worst_loss() {
+    // 85 slices have 1,020 droplets for 1,024 symbols. The solver was tested with liars beside 120 honest slices.
+    for (duplicate_count, surviving_slice_count) in [(10, 119), (95, 85)] {
+        assert_eq!(205 - (205 + duplicate_count) * 2 / 5, surviving_slice_count);
+        assert_eq!(judge_histogram(&[(204, 1), (1, 1 + duplicate_count)]), Verdict::NotSaved);
+        let mut holder_counts = [1; 205];
+        holder_counts[0] += duplicate_count as u32;
+        assert!(!is_loss_tolerated(&CodingParameters::default(), &holder_counts));
+    }
+}
+
+#[test]
 fn disconnected_duplicates_count_although_they_are_at_most_100() {
     // The loss of 120 of these 300 holders leaves 80 ids, and a rebuild needs 86.
     let mut groups = vec![(0..1, Reached); 100];
