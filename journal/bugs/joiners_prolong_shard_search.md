@@ -7,5 +7,7 @@
   by one of the new bundle (`encode_excess`), so under 128 holders neither bundle may have 64 shards. A pruned node fetches raw certificates only after
   its survey has failed (`merge_raw_certificates`), which takes 10 s without a response from a further subnet. A joiner's response renews
   that time although it has no shard (`Survey::add_response`). Reads share one survey, so other intervals wait too.
-- **Fix:** none yet.
+- **Partial fix:** a survey also fails after 20 s in which no further subnet has sent a shard
+  (`responses_of_joiners_do_not_delay_the_fetch_of_raw_certificates`). In one run of the script the read then succeeded after 21 s.
+- **Left:** the other run still got 503 after 30 s, and was not traced. Any holder that connects 10 s into the survey would cause that.
 - **Test:** `checks/regressions/joiners_prolong_shard_search.py`, an expected failure.

@@ -12,9 +12,7 @@ use rangemap::RangeSet;
 
 use super::adoption::MinorityOffers;
 use super::offers::SubnetOffers;
-use super::survey::{
-    SURVEY_TIMEOUT, ShardGroup, Survey, are_holders_sufficient, count_holders, poll_witnesses,
-};
+use super::survey::{ShardGroup, Survey, are_holders_sufficient, count_holders, poll_witnesses};
 use super::sync::claims_more;
 use super::{check_dialability, create_need, draw_peers, run_job};
 use crate::fetch::Requester;
@@ -67,6 +65,8 @@ pub(super) struct CodedCertificates {
     /// The most bytes that were recovered of one interval.
     pub(super) max_interval_bytes: usize,
     surveys: BTreeMap<Goal, Survey>,
+    /// Those of `read_intervals` at which a failed survey for a stream has started.
+    failed_read_intervals: BTreeSet<u64>,
     /// Intervals take turns, so that one that fails does not hold back the others.
     next_intervals: [u64; GOALS.len()],
 }
@@ -127,6 +127,11 @@ impl CodedCertificates {
         })
     }
 
+    /// Whether a stream needs a survey of `interval`, and none has failed yet.
+    pub(super) fn is_read_queued(&self, context: &Context, interval: u64) -> bool {
+        self.is_needed(context, Goal::Read, interval) && !self.failed_read_intervals.contains(&interval)
+    }
+
     pub(super) fn get_cached_heights(&self, interval: u64) -> HeightMask {
         self.cached_intervals
             .iter()
@@ -180,10 +185,14 @@ impl CodedCertificates {
             self.cached_intervals.retain(|entry| entry.0 != interval);
             run_job(context, CertificateJob::Evict(interval));
         }
+        self.failed_read_intervals.retain(|interval| self.read_intervals.contains(interval));
         self.review_offers(context);
         for goal in GOALS {
             if let Some(failed) = self.review_survey(context, goal).filter(|_| goal != Goal::Archive) {
                 self.merge_raw_certificates(context, goal, &failed);
+                if goal == Goal::Read {
+                    self.failed_read_intervals.insert(failed.intervals.start);
+                }
                 if goal == Goal::Adopt {
                     self.subnet_offers.handle_failure(failed.intervals.start);
                 }
@@ -333,7 +342,7 @@ impl CodedCertificates {
         if !self.is_needed(context, goal, start) && !self.busy_intervals.contains(&start) {
             return None;
         }
-        if is_round_complete && context.get_time() >= survey.progress_at + SURVEY_TIMEOUT {
+        if is_round_complete && survey.has_timed_out(context.get_time()) {
             return Some(survey);
         }
         self.surveys.insert(goal, survey)

@@ -200,7 +200,16 @@ impl Certificates {
                 }
             }
             CertificateOutcome::Recovered { interval, liars, result } => {
+                let cached_heights = self.coded.get_cached_heights(interval);
                 self.coded.handle_recovered(context, interval, liars, result);
+                // Streams share one survey, so its progress renews the wait of those that have not had their turn.
+                if self
+                    .find_needed_height(interval, self.coded.get_cached_heights(interval) - cached_heights)
+                    .is_some()
+                {
+                    self.wait_start_times
+                        .retain(|&(_, height), _| !self.coded.is_read_queued(context, get_interval(height)));
+                }
                 let raw_heights = self.get_deliverable_heights(context, interval);
                 let summary =
                     IntervalSummary { raw_heights, ..context.local.certificates.get_summary(interval) };

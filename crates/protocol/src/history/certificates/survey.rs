@@ -28,7 +28,10 @@ const SHARD_OVERHEAD_BYTES: usize = 512;
 /// The longest time between two responses of a survey that counts as receiving.
 const MAX_RESPONSE_INTERVAL: Duration = Duration::from_secs(2);
 /// A survey fails once no further address group has responded for this long.
-pub(super) const SURVEY_TIMEOUT: Duration = Duration::from_secs(10);
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(10);
+/// It also fails once none has sent a shard for this long, since joiners can keep responding without one. A read then has
+/// 10 s of `DELIVERY_TIMEOUT` left for raw certificates.
+const SHARD_TIMEOUT: Duration = Duration::from_secs(20);
 /// The waiting time that each shard of unknown heights earns: that of a response of 40 KB at 64 kbit/s. With 64 forged
 /// ones, the total must stay below the ten minutes without progress after which a rebuild gives up.
 const SHARD_WAIT_BUDGET: Duration = Duration::from_secs(5);
@@ -140,7 +143,9 @@ pub(super) struct Survey {
     pub(super) has_new_responses: bool,
     started_at: Duration,
     /// When the survey started, or `quota` last admitted a peer.
-    pub(super) progress_at: Duration,
+    progress_at: Duration,
+    /// When it started, or an admitted peer last sent any shard.
+    shard_received_at: Duration,
     /// The admitted peers that have sent a shard of heights which the node lacks, and when the last one did.
     supplier_count: usize,
     supplied_at: Duration,
@@ -165,6 +170,7 @@ impl Survey {
             has_new_responses,
             started_at: progress_at,
             progress_at,
+            shard_received_at: progress_at,
             supplier_count: 0,
             supplied_at: progress_at,
             is_throttled: false,
@@ -192,6 +198,9 @@ impl Survey {
             self.limit_memory(context);
             self.has_new_responses = true;
             self.progress_at = if is_admitted { context.get_time() } else { self.progress_at };
+            if is_admitted && reports.iter().any(|report| !report.shards.is_empty()) {
+                self.shard_received_at = context.get_time();
+            }
             let has_unknown_heights = self.intervals.clone().zip(reports).any(|(interval, report)| {
                 let held = context.local.certificates.get_summary(interval);
                 report
@@ -269,6 +278,11 @@ impl Survey {
                 && requests.all(|pending| pending.lateness == Lateness::OnTime && !pending.is_expired)
         });
         self.awaited_peers.is_empty()
+    }
+
+    pub(super) fn has_timed_out(&self, now: Duration) -> bool {
+        now >= self.progress_at + SURVEY_TIMEOUT
+            || now >= self.shard_received_at + SHARD_TIMEOUT && !self.is_throttled
     }
 
     /// The total time for which deliveries may have waited for shards. It is zero unless responses are due, and keep

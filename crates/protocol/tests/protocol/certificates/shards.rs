@@ -594,3 +594,63 @@ fn peers_that_keep_fetching_the_certificates_of_the_node_do_not_withdraw_their_d
     }
     assert!(harness.has_delivered && !harness.is_unavailable);
 }
+
+#[test]
+fn responses_of_joiners_do_not_delay_the_fetch_of_raw_certificates() {
+    let bundle = create_bundle(20, 0);
+    let summary = IntervalSummary { coded_heights: bundle.get_heights(), ..Default::default() };
+    let report = IntervalReport { raw_heights: bundle.get_heights(), ..Default::default() };
+    let raw_holders = vec![ScriptedPeer { report, ..Default::default() }; 50];
+    let peers = [list_distinct_holders(&bundle, 50), raw_holders, vec![ScriptedPeer::default(); 6]];
+    let mut harness = Harness::new(summary, true, &peers);
+    // Each peer has two events of its handshake, and an announcement.
+    let mut joiner_events = harness.events.split_off(harness.events.len() - 6 * 3);
+    harness.open_read(StreamId(1), READ_HEIGHT);
+    while !joiner_events.is_empty() {
+        harness.run_for(5 * SECOND);
+        harness.events.extend(joiner_events.drain(..3));
+    }
+    assert!(harness.has_delivered_certificate && !harness.is_unavailable);
+}
+
+#[test]
+fn recoveries_for_other_reads_renew_the_wait_of_a_read_until_its_survey_has_failed() {
+    let bundle = create_bundle(20, 0);
+    let summary = IntervalSummary { coded_heights: bundle.get_heights(), ..Default::default() };
+    let intervals = (2..=24).step_by(2);
+    for reads_undecodable_interval in [false, true] {
+        let peers = [list_distinct_holders(&bundle, 10)];
+        let mut harness = Harness::with_epoch_count(26 * 256, create_config(), summary, true, &peers);
+        let summaries = intervals.clone().map(|interval| (interval, summary)).collect();
+        harness.events.push_back(create_outcome(CertificateOutcome::Changed(summaries)));
+        for interval in intervals.clone().chain(reads_undecodable_interval.then_some(0)) {
+            harness.open_read(StreamId(1 + interval), 256 * interval + READ_HEIGHT);
+        }
+        for interval in intervals.clone() {
+            harness.run_for(5 * SECOND);
+            let entries = bundle.certificates.iter();
+            let result =
+                Ok(entries.map(|(height, entry)| (256 * interval + height, entry.clone())).collect());
+            let outcome = CertificateOutcome::Recovered { interval, liars: Vec::new(), result };
+            harness.events.push_back(create_outcome(outcome));
+        }
+        assert_eq!(harness.run_for(SECOND).deliveries.len(), 12);
+        assert_eq!(harness.is_unavailable, reads_undecodable_interval);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: survey_evicts_honest_shards")]
+fn large_responses_of_honest_holders_outlast_smaller_ones_of_liars() {
+    let bundle = create_bundle(20, 0);
+    let (mut holders, mut liars) = (list_distinct_holders(&bundle, 120), vec![ScriptedPeer::default(); 40]);
+    add_large_shards(&mut holders, |_| 255);
+    add_large_shards(&mut liars, |index| index);
+    let raw_heights = bundle.get_heights();
+    let summary = IntervalSummary { raw_heights, coded_heights: raw_heights, excess_bytes: 1 << 20 };
+    let has_pruned = |peers: &[Vec<ScriptedPeer>]| {
+        !Harness::new(summary, false, peers).run_for(2 * RUN_TIME).decoded_bundles.is_empty()
+    };
+    assert!(has_pruned(&[holders.clone()]));
+    assert!(has_pruned(&[liars, holders]), "known issue: survey_evicts_honest_shards");
+}
