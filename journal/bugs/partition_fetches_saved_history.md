@@ -1,0 +1,10 @@
+# A partition beside a raw holder makes a node store saved history raw (open)
+
+- **Found by:** a model tester, on real processes of d502648. It is a regression: 14a71fa fetched nothing in the same partition.
+- **How it showed:** 130 nodes held the slices of 30 saved epochs. A partition left four nodes with one peer that kept every epoch raw.
+  After about 45 s, the three with the fix of [restored_bodies_not_fetched](restored_bodies_not_fetched.md) downloaded all 30, with no alarm and an
+  `unsaved_epoch_count` of 0. They had pruned them again 25 s after the partition. After a total outage of 80 s, one of the three fetched one epoch.
+- **Cause:** `has_lost_holders` counts no holder whose dial has failed, so `Retention::find_restored_epochs` takes unreachable holders for departed
+  ones. One raw offer, also a liar's, then selects all history, up to the disk reserve.
+- **Fix:** none. A node cannot tell the two cases apart, and undoing that fix would leave restored history on one node.
+- **Test:** `checks/regressions/partition_fetches_saved_history.py`, an expected failure.
