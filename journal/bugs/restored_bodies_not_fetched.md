@@ -11,6 +11,10 @@
   selection for some seconds. A selected epoch now stays selected while its holders are too few.
 - **Cost:** a partition that leaves a node with under 86 slices and a raw holder looks the same, since departed hosts time out too. The node
   then stores what that holder offers, up to its disk reserve, and prunes it with a new proof once the partition ends.
+- **A bug in the fix:** a model tester's partitioned nodes so stored all 30 epochs, while `unsaved_epoch_count` was 0 and no alarm was raised.
+  That count and `tail_alarm` now include raw epochs with a saved mark that the known peers cannot rebuild
+  (`restored_epochs_count_as_unsaved_and_raise_the_tail_alarm_also_after_a_restart`). The fetch itself stays. The raw holder's own mark
+  cannot tell the cases apart, since a node that got the POST has it too, and ignoring timeouts would lose history whose hosts were switched off.
 - **Limit:** made-up addresses in 86 subnets delay the fetch until their dials have failed. Liars that answer from that many prevent it.
 - **Tests:** `a_node_fetches_a_saved_epoch_raw_only_if_the_known_peers_cannot_rebuild_it`,
   `restored_epochs_keep_the_disk_reserve_and_are_pruned_once_their_holders_return`,

@@ -44,6 +44,8 @@ pub(crate) struct Retention {
     unsaved_epochs: RangeSet<u64>,
     /// The epochs that were found saved, and have since lost too many holders. They are added to `unsaved_epochs`.
     restored_epochs: RangeSet<u64>,
+    /// The wholly raw epochs that are marked saved, although the known peers cannot rebuild them.
+    lost_raw_epochs: RangeSet<u64>,
     /// Those of `unsaved_epochs` that most holders keep raw.
     majority_epochs: RangeSet<u64>,
     /// `majority_epochs`, those whose majority is one subnet while other peers are being dialed, and those of
@@ -75,6 +77,16 @@ impl Retention {
     /// Whether the node fetches `epoch` raw when it needs it for its slice or for a consumer.
     pub(crate) fn is_retained(&self, epoch: u64) -> bool {
         !self.is_sequential && (self.epochs.contains(&epoch) || self.unsaved_epochs.contains(&epoch))
+    }
+
+    /// The wholly raw epochs that are not marked saved, or have lost their holders since.
+    pub(crate) fn count_unsaved_epochs(&self, context: &Context) -> u64 {
+        let mut epochs = context.local.get_complete_raw_epochs().clone();
+        let saved_epochs = context.local.get_inventory().saved_epochs.iter();
+        saved_epochs
+            .flat_map(|saved| self.lost_raw_epochs.gaps(saved))
+            .for_each(|saved| epochs.remove(saved));
+        epochs.iter().map(|epochs| epochs.end - epochs.start).sum()
     }
 
     /// Makes the next call of [`Self::review_epochs`] use the current offers.
@@ -133,6 +145,7 @@ impl Retention {
         excluded_epochs.chain(estimated_epochs).for_each(|epochs| unproven_epochs.remove(epochs));
         self.is_limited_by_disk = false;
         self.restored_epochs = self.find_restored_epochs(context, &unproven_epochs);
+        self.lost_raw_epochs = find_lost_raw_epochs(context);
         if unproven_epochs.is_empty() {
             self.clear_selection();
         } else {
@@ -410,6 +423,11 @@ impl Retention {
 /// Those of `epochs` for which all known peers are too few holders, within the first `MAX_COUNTED_RUN_COUNT` runs.
 fn find_unsavable_epochs(context: &Context, epochs: &RangeSet<u64>) -> RangeSet<u64> {
     filter_runs(context, epochs, has_too_few_holders)
+}
+
+fn find_lost_raw_epochs(context: &Context) -> RangeSet<u64> {
+    let epochs = context.local.get_complete_raw_epochs() & &context.local.get_inventory().saved_epochs;
+    if epochs.is_empty() { epochs } else { filter_runs(context, &epochs, has_lost_holders) }
 }
 
 /// Splits `epochs` into runs with equal numbers of claims, and returns those of the first `MAX_COUNTED_RUN_COUNT`

@@ -42,7 +42,6 @@ impl Protocol {
             )),
         };
         let missing_slices = local.get_missing_slices();
-        let raw_epochs = local.get_complete_raw_epochs().iter();
         let count_epochs = |epochs: Range<u64>| epochs.end - epochs.start;
         let mut unverified_epochs: RangeSet<u64> =
             inventory.verified_epochs.gaps(&(0..epoch_count)).collect();
@@ -60,9 +59,7 @@ impl Protocol {
         } else {
             HistoryVerification::Manifests
         };
-        let unsaved_epoch_count = (raw_epochs.flat_map(|epochs| inventory.saved_epochs.gaps(epochs)))
-            .map(|gap| gap.end - gap.start)
-            .sum();
+        let unsaved_epoch_count = self.retention.count_unsaved_epochs(&self.context);
         Status {
             ready: not_ready_reason.is_none(),
             not_ready_reason: not_ready_reason.map(|reason| {

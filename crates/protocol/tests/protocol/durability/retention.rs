@@ -469,6 +469,22 @@ fn a_node_fetches_no_saved_epoch_again_that_a_low_min_saved_slices_saves() {
 }
 
 #[test]
+fn restored_epochs_count_as_unsaved_and_raise_the_tail_alarm_also_after_a_restart() {
+    let epochs = create_set(0..20);
+    let inventory = Inventory { saved_epochs: epochs.clone(), slice_epochs: epochs, ..Inventory::default() };
+    let mut network = Network::new(20, inventory);
+    let statuses = [
+        add_archive_peer(&mut network).run_for(30).get_status(),
+        network.restart_node().run_for(5).get_status(),
+    ];
+    for status in statuses {
+        assert_eq!((status.unsaved_epoch_count, status.tail_alarm.is_some()), (20, true));
+    }
+    let status = network.add_holders(1..10, Honest).run_for(30).get_status();
+    assert_eq!((status.unsaved_epoch_count, status.tail_alarm), (0, None));
+}
+
+#[test]
 fn restored_epochs_keep_the_disk_reserve_and_are_pruned_once_their_holders_return() {
     let epochs = create_set(0..20);
     let inventory = Inventory {
