@@ -10,3 +10,7 @@ fourfold with each such audit.
 **Cost.** False claims can cause a few more audits.
 
 **Tests.** `the_alarm_ends_soon_after_the_network_has_grown`; `checks/regressions/stale_alarm.py`.
+
+**Suspected.** The script failed 3 of 3 runs of a development build on 4 to 6 cores, with 9 to 45 alarms left. That build had the fix of
+[inconclusive_audit_ends_alarm](inconclusive_audit_ends_alarm.md), and none without it was run. In the one run that was examined, none of
+the 45 nodes had audited a second time, so that fix was not involved. Their dials may have timed out, which lowers the known claims.

@@ -10,8 +10,8 @@ A model that reviewed the history of the tests found these.
 | The `output-files` check | Every prefix got all certificates. | That is right, since a refusal for certificates would hide an accepted forgery. But no case required completing a file that lacks only certificates that no node has. One does now, and a refused file must be unchanged. |
 | `overload_keeps_the_uplink_full_and_the_latency_bounded` | Its p90 no longer includes the wait in the queue. | Replaced. The old figure needed refusals, which restarted the clock; by Little's law no server meets it without them. The whole wait is now bounded for every request: by 700 ms for a client below its share, no longer only at p90 (`overload_does_not_delay_clients_below_their_share`); by one round of the other clients plus 700 ms for a busy client with one request (`overload_delays_no_request_by_more_than_one_round_of_the_other_clients`); and by `overload_starves_no_request` for the rest. |
 | `short_queue_gives_a_client_half_of_its_share…` | Its queue no longer overflows. | Replaced by `overflowing_queues_leave_a_client_half_of_its_share…`: the same workload and bounds on the whole server, whose queues overflow by refusing the greedy clients. |
-| `dripping_peers_pass_for_a_slow_link…` | It expects `Lagging`, not `Overdue`. | Replaced, since only silence is overdue now. `every_dripping_claim_is_replaced_as_soon_as_another_peer_is_faster` asserts what `Overdue` stood for: all 40 needs go to other peers within the same three ticks. It covers the engine's hedges; the `stalls` cases cover a rebuild's own. |
-| `connections_share_the_rate_equally` | Replaced for long buffers only. | The round-robin link is gone. `busy_connections_share_a_short_buffered_link_as_on_linux` adds short buffers, and **is expected to fail**: one of eight connections takes 5.8 times its share, against at most 2 on Linux. That is an error of the simulator alone. Its [known correction](../simulated-tcp.md) failed three other tests, and was not tried again. |
+| `dripping_peers_pass_for_a_slow_link…` | It expects `Lagging`, not `Overdue`. | Replaced, since only silence is overdue now. Two tests assert what `Overdue` stood for. After 10 s, all 40 needs go to other peers three ticks after a fast request, and only a part without it (`every_dripping_claim_is_replaced…`). After 1 s none does, until three ticks after a fast request; then 32 do, which fills the window (`replacements_of_dripping_claims_fill_the_window…`). They cover the engine's hedges; the `stalls` cases cover a rebuild's own. |
+| `connections_share_the_rate_equally` | Replaced for long buffers only. | Not restored. The round-robin link is gone. `busy_connections_share_a_short_buffered_link_as_on_linux` adds short buffers, and **is expected to fail**: one of eight connections takes 5.8 times its share, against at most 2 on Linux. That is an error of the simulator alone. Its [known correction](../simulated-tcp.md) failed three other tests, and was not tried again. |
 
 **Why greedy cases did not end.** Each key of the host has its own link, which could be unlimited, and the keys are greedy toward each
 other too. The cost of a run grows with its bytes, so the `lying-host` cases limit those links to 100 Mbit/s. This cause was read in

@@ -292,28 +292,53 @@ fn many_connections_of_one_host_count_once_in_the_typical_speed_and_the_load() {
     assert!(!client.peers.are_loaded());
 }
 
-#[test]
-fn every_dripping_claim_is_replaced_as_soon_as_another_peer_is_faster() {
-    const DRIPPER_COUNT: usize = 40;
-    let mut client = Client::new(1e9, [vec![2e3; DRIPPER_COUNT], vec![10e6; 2 * DRIPPER_COUNT]].concat());
-    for index in 0..DRIPPER_COUNT {
+const DRIPPING_CLAIM_COUNT: usize = 40;
+
+/// Returns a client whose claims have dripped for `duration`, beside fast holders that it has not asked.
+fn create_dripping_claims(duration: Duration) -> Client {
+    let uplinks = [vec![2e3; DRIPPING_CLAIM_COUNT], vec![10e6; 2 * DRIPPING_CLAIM_COUNT]].concat();
+    let mut client = Client::new(1e9, uplinks);
+    for index in 0..DRIPPING_CLAIM_COUNT {
         client.send_request(index, Requester::Manifests, Request::Manifest { epoch: index as u64 });
     }
-    client.advance_time(Duration::from_secs(10));
-    for index in DRIPPER_COUNT..3 * DRIPPER_COUNT {
+    client.advance_time(duration);
+    for index in DRIPPING_CLAIM_COUNT..3 * DRIPPING_CLAIM_COUNT {
         let peer = client.peers.get_mut(ConnectionId(index as u64)).unwrap();
-        peer.announcement.manifest_epochs.insert(0..DRIPPER_COUNT as u64);
+        peer.announcement.manifest_epochs.insert(0..DRIPPING_CLAIM_COUNT as u64);
     }
-    client.send_request(DRIPPER_COUNT, Requester::Rebuild, DROPLET);
-    client.advance_time(3 * TICK);
-    let (Client { now, peers, requests, .. }, rng) = (&mut client, &mut Xoshiro256PlusPlus::seed_from_u64(0));
+    client
+}
+
+/// Hedges once, and returns the requests to the fast holders.
+fn list_replacements(Client { now, peers, requests, .. }: &mut Client) -> Vec<Request> {
+    let rng = &mut Xoshiro256PlusPlus::seed_from_u64(0);
     Engine { now: *now, peers, requests, rng, actions: &mut Actions::default() }.hedge_late_requests();
-    let claims = client.requests.iter_claims(Requester::Manifests);
-    let replacements = Vec::from_iter(claims.filter(|claim| claim.connection.0 >= DRIPPER_COUNT as u64));
-    for epoch in 0..DRIPPER_COUNT as u64 {
-        assert!(
-            replacements.iter().any(|claim| claim.request == Request::Manifest { epoch }),
-            "epoch {epoch}"
-        );
+    let claims = requests.iter_claims(Requester::Manifests);
+    let replacements = claims.filter(|claim| claim.connection.0 >= DRIPPING_CLAIM_COUNT as u64);
+    replacements.map(|claim| claim.request.clone()).collect()
+}
+
+#[test]
+fn every_dripping_claim_is_replaced_as_soon_as_another_peer_is_faster() {
+    let create_client = || create_dripping_claims(Duration::from_secs(10));
+    // The deadline on verified progress alone replaces only a part.
+    assert!(list_replacements(&mut create_client()).len() < DRIPPING_CLAIM_COUNT);
+    let mut client = create_client();
+    client.send_request(DRIPPING_CLAIM_COUNT, Requester::Rebuild, DROPLET);
+    client.advance_time(3 * TICK);
+    let replacements = list_replacements(&mut client);
+    for epoch in 0..DRIPPING_CLAIM_COUNT as u64 {
+        assert!(replacements.contains(&Request::Manifest { epoch }), "epoch {epoch}");
     }
+}
+
+#[test]
+fn replacements_of_dripping_claims_fill_the_window_as_soon_as_another_peer_is_faster() {
+    let mut client = create_dripping_claims(Duration::from_secs(1));
+    assert_eq!(list_replacements(&mut client), []);
+    client.send_request(DRIPPING_CLAIM_COUNT, Requester::Rebuild, DROPLET);
+    client.advance_time(3 * TICK);
+    assert!(client.requests.has_capacity());
+    assert!(list_replacements(&mut client).len() >= 32);
+    assert!(!client.requests.has_capacity());
 }
