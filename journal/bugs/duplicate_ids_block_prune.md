@@ -33,8 +33,8 @@ It was built and undone. Up to 100 duplicates, `is_loss_tolerated` could replace
 | 60 | 260 | 261 | 9e-15 |
 | 100 | 300 | 309 | 3e-13 |
 
-- The script has 206 ids with the node's own, and still did not prune in 90 s. The exact test saves about 4 nodes at best, so the surcharge is
-  nearly tight.
+- The script has 206 ids with the node's own, and still did not prune in 90 s. They leave exactly 120 slices, and the margin of the Chernoff
+  exponent refuses them. That test is sufficient, not exact, so it does not show that 10 duplicates are unsafe. It saves about 4 nodes at best.
 - For duplicates that are spread over many ids, that test proves only 1e-9, and the manual states 2e-11.
 - The node's own slice took the place of a holder that was undialable or had sent a false sample, which tests of the challenge caught.
 
