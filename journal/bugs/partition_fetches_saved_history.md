@@ -6,5 +6,6 @@
   `unsaved_epoch_count` of 0. They had pruned them again 25 s after the partition. After a total outage of 80 s, one of the three fetched one epoch.
 - **Cause:** `has_lost_holders` counts no holder whose dial has failed, so `Retention::find_restored_epochs` takes unreachable holders for departed
   ones. One raw offer, also a liar's, then selects all history, up to the disk reserve.
-- **Fix:** none. A node cannot tell the two cases apart, and undoing that fix would leave restored history on one node.
+- **Fix:** only of the report: those epochs now count toward `unsaved_epoch_count` and `tail_alarm`.
+  A node cannot tell the two cases apart, and undoing that fix would leave restored history on one node.
 - **Test:** `checks/regressions/partition_fetches_saved_history.py`, an expected failure.
