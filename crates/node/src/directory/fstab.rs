@@ -3,7 +3,8 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-/// Returns the empty mount point at or above `path` that `/etc/fstab` lists, if nothing is mounted on it.
+/// Returns the empty mount point at or above `path` that `/etc/fstab` lists, if nothing is mounted on it or
+/// between it and `path`.
 pub(super) fn find_unmounted_volume(path: &Path) -> Option<PathBuf> {
     let read_table = |path| Some(String::from_utf8_lossy(&fs::read(path).ok()?).into_owned());
     find_unmounted_entry(path, &read_table("/etc/fstab")?, &read_table("/proc/self/mounts")?)
@@ -14,7 +15,8 @@ fn find_unmounted_entry(path: &Path, fstab: &str, mounts: &str) -> Option<PathBu
     let path = resolve_path(path)?;
     iter_mount_points(fstab).filter_map(|mount_point| resolve_path(&mount_point)).find(|mount_point| {
         path.starts_with(mount_point)
-            && !iter_mount_points(mounts).any(|mounted| mounted == *mount_point)
+            && !iter_mount_points(mounts)
+                .any(|mounted| mounted.starts_with(mount_point) && path.starts_with(mounted))
             && has_no_file(mount_point)
     })
 }
@@ -23,7 +25,12 @@ fn find_unmounted_entry(path: &Path, fstab: &str, mounts: &str) -> Option<PathBu
 fn iter_mount_points(table: &str) -> impl Iterator<Item = PathBuf> {
     let lines = table.lines().filter(|line| !line.trim_start().starts_with('#'));
     let fields = lines.filter_map(|line| line.split_ascii_whitespace().nth(1));
-    fields.filter(|field| field.starts_with('/')).map(|field| field.replace("\\040", " ").into())
+    fields.filter(|field| field.starts_with('/')).map(|field| unescape_field(field).into())
+}
+
+/// Decodes the four escapes of getmntent(3).
+fn unescape_field(field: &str) -> String {
+    field.replace("\\040", " ").replace("\\011", "\t").replace("\\012", "\n").replace("\\134", "\\")
 }
 
 /// Resolves the symbolic links in the part of `path` that exists.
@@ -67,6 +74,9 @@ mod tests {
             assert_eq!(find_entry(name, ""), Some(mount_point.clone()), "{name}");
             assert_eq!(find_entry(name, &entry), None, "{name}");
         }
+        let lower_entry = entry.replace("volume ", "volume/data\\134 ");
+        assert_eq!(find_entry("a volume/data\\/node", &lower_entry), None);
+        assert_eq!(find_entry("a volume/other", &lower_entry), Some(mount_point.clone()));
         assert_eq!(find_entry("a volume 2/data", ""), None);
         assert_eq!(find_unmounted_entry(&mount_point, &format!(" #{entry}"), ""), None);
         fs::write(mount_point.join("data/file"), "").unwrap();
