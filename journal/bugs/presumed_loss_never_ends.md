@@ -5,7 +5,7 @@
   After the upgrade a peer restored the damaged certificate, but streams aborted at height 300, and `local_error` named it for good.
 - **Cause:** if an adjacent interval is wholly certified, `infer_lost_certificates` [expected a certificate for every height](upgrade_hides_damaged_certificates.md),
   whatever count the damaged file shows. No peer can supply that one, and only a POST of the block ends the loss.
-- **Fix:** if the count at the start of the file is readable, the loss ends at that count, as on a sparse chain. The count omits pruned heights, so
+- **Fix:** if the intact entries [confirm](damaged_count_ends_loss.md) the count at the start of the file, the loss ends at that count, as on a sparse chain. The count omits pruned heights, so
   this does not apply if the wholly certified neighbor has any.
 - **Cost:** none.
 - **Left:** nothing has the count of a file whose start is destroyed. Ending its loss

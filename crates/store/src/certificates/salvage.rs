@@ -79,7 +79,10 @@ impl CertificateFiles {
         }
         let stored_count = format::parse_value::<u32>(&bytes[COUNT_OFFSET..first_offset]).ok();
         let stored_count = stored_count.filter(|_| format::parse_record_length(&bytes).is_ok());
-        stored_count.map_or((intact_count, false), |count| (count, count >= intact_count))
+        // The count may be damaged too, so it is exact only if the intact entries of a whole file confirm it.
+        let is_whole = format::parse_record_length(&bytes).is_ok_and(|length| length == bytes.len() as u64);
+        let count = stored_count.unwrap_or(intact_count);
+        (count, is_whole && count == intact_count + 1)
     }
 }
 
