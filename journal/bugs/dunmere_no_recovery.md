@@ -11,4 +11,4 @@ that later ones overtook at one peer had no deadline.
 **Result.** With both repairs, one run of the scenario's own seed has no violation. The holders' lag is 6 blocks at p99 and 12 at most,
 so the margin is 3 blocks. The last joiner is ready after 226 s. Other seeds were not run.
 
-**Test.** Only that command, which takes about 12 minutes on 6 cores of a loaded host.
+**Test.** That command, which CI runs. It takes about 18 CPU minutes.

@@ -8,7 +8,8 @@
 - **Fix:** if the intact entries [confirm](damaged_count_ends_loss.md) the count at the start of the file, the loss ends at that count, as on a sparse chain. The count omits pruned heights, so
   this does not apply if the wholly certified neighbor has any.
 - **Cost:** none.
-- **Left:** nothing has the count of a file whose start is destroyed. Ending its loss
-  at the lower bound would return blocks without their certificates once a peer has supplied a single one.
+- **Left:** nothing has the count of a file whose start is destroyed, and nothing confirms it if several entries are lost. Ending
+  such a loss at the lower bound would return blocks without their certificates once a peer has supplied a single one.
 - **Tests:** `stored_count_ends_the_loss_of_a_damaged_file_beside_a_wholly_certified_interval`, `checks/regressions/presumed_loss_never_ends.py`, and
-  the expected failure `loss_of_an_emptied_file_beside_a_wholly_certified_interval_ends_once_its_certificates_return`.
+  the expected failures `loss_of_an_emptied_file_beside_a_wholly_certified_interval_ends_once_its_certificates_return` and its twin for a
+  truncated file.
