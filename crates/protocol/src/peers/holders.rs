@@ -141,12 +141,26 @@ impl Peering {
         let count_reached =
             |addresses: &[SocketAddr]| addresses.iter().filter(|address| !is_unreached(address)).count();
         let mut seeds = Vec::from_iter(self.book.get_seeds().iter().copied().filter(is_unreached));
-        for [ipv4_addresses, ipv6_addresses] in &self.dual_stack_seeds {
-            let uses_ipv6 = count_reached(ipv6_addresses) > count_reached(ipv4_addresses);
-            let ignored_addresses = if uses_ipv6 { ipv4_addresses } else { ipv6_addresses };
-            seeds.retain(|address| !ignored_addresses.contains(address));
-        }
+        self.retain_counted_families(&mut seeds, count_reached);
         seeds
+    }
+
+    /// Keeps, of each name, the address family with the higher `count_addresses`. A name removes no address that
+    /// another one keeps, since its owner can list any.
+    fn retain_counted_families(
+        &self,
+        seeds: &mut Vec<SocketAddr>,
+        count_addresses: impl Fn(&[SocketAddr]) -> usize,
+    ) {
+        let (mut counted_addresses, mut ignored_addresses) = (Vec::new(), Vec::new());
+        for families @ [ipv4_addresses, ipv6_addresses] in &self.seed_names {
+            let uses_ipv6 = ipv4_addresses.is_empty()
+                || !ipv6_addresses.is_empty()
+                    && count_addresses(ipv6_addresses) > count_addresses(ipv4_addresses);
+            counted_addresses.extend_from_slice(&families[usize::from(uses_ipv6)]);
+            ignored_addresses.extend_from_slice(&families[usize::from(!uses_ipv6)]);
+        }
+        seeds.retain(|address| !ignored_addresses.contains(address) || counted_addresses.contains(address));
     }
 
     /// The unreached seeds, and the connected ones that have not announced yet.
@@ -172,23 +186,18 @@ impl Peering {
 
     /// Counts the IP addresses of `seeds`. Of a name with both address families, only the one with more of them counts.
     pub(crate) fn count_seed_hosts(&self, seeds: &BTreeSet<SocketAddr>) -> usize {
-        let mut seeds = seeds.clone();
-        for families in &self.dual_stack_seeds {
-            let count_listed =
-                |family: &&Vec<SocketAddr>| family.iter().filter(|address| seeds.contains(address)).count();
-            let ignored_addresses = families.iter().min_by_key(count_listed).expect("there are two families");
-            seeds.retain(|address| !ignored_addresses.contains(address));
-        }
-        BTreeSet::from_iter(seeds.iter().map(SocketAddr::ip)).len()
+        let count_listed =
+            |family: &[SocketAddr]| family.iter().filter(|address| seeds.contains(address)).count();
+        let mut counted_seeds = Vec::from_iter(seeds.iter().copied());
+        self.retain_counted_families(&mut counted_seeds, count_listed);
+        BTreeSet::from_iter(counted_seeds.iter().map(SocketAddr::ip)).len()
     }
 
-    /// Maps each of `seeds` to the first address of its name, which identifies that name.
-    pub(crate) fn collect_seed_names(&self, seeds: &BTreeSet<SocketAddr>) -> BTreeSet<SocketAddr> {
-        let find_first_address = |seed: &SocketAddr| {
-            let addresses = self.multi_address_seeds.iter().find(|addresses| addresses.contains(seed));
-            *addresses.and_then(|addresses| addresses.first()).unwrap_or(seed)
-        };
-        seeds.iter().map(find_first_address).collect()
+    /// Returns the index of each seed name that lists any of `seeds`.
+    pub(crate) fn collect_seed_names(&self, seeds: &BTreeSet<SocketAddr>) -> BTreeSet<usize> {
+        let lists_seed =
+            |&index: &usize| self.seed_names[index].iter().flatten().any(|address| seeds.contains(address));
+        (0..self.seed_names.len()).filter(lists_seed).collect()
     }
 
     pub(crate) fn count_unresolved_seeds(&self) -> usize {

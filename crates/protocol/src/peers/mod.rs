@@ -128,8 +128,7 @@ pub(crate) struct Peering {
     dropped_peers: VecDeque<PeerReport>,
     last_seed_error: Option<(SocketAddr, String)>,
     unresolved_seeds: Vec<UnresolvedSeed>,
-    dual_stack_seeds: Vec<[Vec<SocketAddr>; 2]>,
-    multi_address_seeds: Vec<Vec<SocketAddr>>,
+    seed_names: Vec<[Vec<SocketAddr>; 2]>,
     last_mismatch: Option<String>,
 }
 
@@ -166,8 +165,7 @@ impl Peering {
             dropped_peers: VecDeque::new(),
             last_seed_error: None,
             unresolved_seeds: Vec::new(),
-            dual_stack_seeds: Vec::new(),
-            multi_address_seeds: Vec::new(),
+            seed_names: Vec::new(),
             last_mismatch: None,
             config,
         };
@@ -188,8 +186,7 @@ impl Peering {
                 || self.reachability.source_ips != resolution.source_ips;
             self.reachability.source_ips = resolution.source_ips;
             self.book.set_seeds(resolution.addresses.into_iter().map(canonicalize_address).collect());
-            self.dual_stack_seeds = resolution.dual_stack_seeds;
-            self.multi_address_seeds = resolution.multi_address_seeds;
+            self.seed_names = resolution.seed_names;
             self.last_seed_error.take_if(|(address, _)| !self.book.get_seeds().contains(address));
             self.dialer.request_round();
         }

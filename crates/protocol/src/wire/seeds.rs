@@ -11,10 +11,8 @@ use crate::address::canonicalize_address;
 pub struct SeedResolution {
     /// The addresses of all seeds that have any.
     pub addresses: Vec<SocketAddr>,
-    /// The IPv4 and the IPv6 addresses of each name that has both.
-    pub dual_stack_seeds: Vec<[Vec<SocketAddr>; 2]>,
-    /// The addresses of each name that has several.
-    pub multi_address_seeds: Vec<Vec<SocketAddr>>,
+    /// The IPv4 and the IPv6 addresses of each seed name. Several names may list an address.
+    pub seed_names: Vec<[Vec<SocketAddr>; 2]>,
     /// The seeds that have no address.
     pub unresolved_seeds: Vec<UnresolvedSeed>,
     /// The local addresses from which this host would connect to `addresses`.
@@ -24,13 +22,12 @@ pub struct SeedResolution {
 impl SeedResolution {
     /// Adds the `addresses` of one seed.
     pub fn add_seed(&mut self, addresses: Vec<SocketAddr>) {
-        let (ipv4_addresses, ipv6_addresses): (Vec<_>, Vec<_>) =
-            addresses.iter().copied().map(canonicalize_address).partition(SocketAddr::is_ipv4);
-        if !ipv4_addresses.is_empty() && !ipv6_addresses.is_empty() {
-            self.dual_stack_seeds.push([ipv4_addresses, ipv6_addresses]);
-        }
-        if addresses.len() > 1 {
-            self.multi_address_seeds.push(addresses.iter().copied().map(canonicalize_address).collect());
+        let mut canonical_addresses = Vec::from_iter(addresses.iter().copied().map(canonicalize_address));
+        canonical_addresses.sort();
+        let families: (Vec<_>, Vec<_>) = canonical_addresses.into_iter().partition(SocketAddr::is_ipv4);
+        let families = families.into();
+        if !self.seed_names.contains(&families) {
+            self.seed_names.push(families);
         }
         self.addresses.extend(addresses);
     }

@@ -366,6 +366,17 @@ fn addresses_of_one_seed_name_do_not_outvote_two_unreached_seeds() {
 }
 
 #[test]
+fn seed_name_that_lists_two_unreached_seeds_does_not_outvote_them() {
+    let [first_seed, second_seed] = [1, 2].map(|subnet| create_ipv4_seed(subnet, 1));
+    let ipv4_addresses = [1, 2].map(|host| create_ipv4_seed(0, host));
+    let waits_s = [&ipv4_addresses[..], &[create_ipv6_seed(0)]].map(|heard_addresses| {
+        let addresses = [heard_addresses, &[first_seed, second_seed]].concat();
+        measure_seed_wait_s(heard_addresses, &[&addresses, &[first_seed], &[second_seed]])
+    });
+    assert!(waits_s.iter().all(|wait_s| (25..=26).contains(wait_s)), "{waits_s:?}");
+}
+
+#[test]
 fn dual_stack_host_does_not_outvote_two_unreached_hosts_of_its_name() {
     let hosts = [0, 1, 2].map(|subnet| [create_ipv4_seed(subnet, 1), create_ipv6_seed(subnet.into())]);
     let wait_s = measure_seed_wait_s(&hosts[0], &[hosts.as_flattened()]);
