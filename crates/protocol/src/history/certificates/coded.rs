@@ -132,6 +132,12 @@ impl CodedCertificates {
         self.is_needed(context, Goal::Read, interval) && !self.failed_read_intervals.contains(&interval)
     }
 
+    /// Whether a stream needs a survey of `interval`, and the local link's cap delays the requests of the current one.
+    pub(super) fn is_read_throttled(&self, context: &Context, interval: u64) -> bool {
+        self.surveys.get(&Goal::Read).is_some_and(|survey| survey.is_throttled)
+            && self.is_needed(context, Goal::Read, interval)
+    }
+
     pub(super) fn get_cached_heights(&self, interval: u64) -> HeightMask {
         self.cached_intervals
             .iter()
@@ -325,7 +331,13 @@ impl CodedCertificates {
     fn review_survey(&mut self, context: &mut Context, goal: Goal) -> Option<Survey> {
         let mut survey = self.surveys.remove(&goal)?;
         let is_round_complete = survey.check_round_complete(context);
-        if is_round_complete && std::mem::take(&mut survey.has_new_responses) {
+        // Slow peers can make a throttled round last for minutes, and a decoding verifies the shards that a stream needs.
+        // A node that lacks the bundle awaits the round, since unanswered requests would make it store that raw.
+        let is_pruned =
+            |interval| !context.local.certificates.get_summary(interval).get_pruned_heights().is_empty();
+        let may_decode = is_round_complete
+            || goal == Goal::Read && survey.is_throttled && survey.intervals.clone().all(is_pruned);
+        if may_decode && std::mem::take(&mut survey.has_new_responses) {
             for interval in survey.intervals.clone() {
                 if !self.is_needed(context, goal, interval) {
                     continue;

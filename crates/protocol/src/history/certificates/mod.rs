@@ -48,6 +48,8 @@ const READ_AHEAD_INTERVAL_COUNT: u64 = 8;
 const MIN_READ_AHEAD_BYTES: u64 = 4 << 20;
 /// Blocks are reported unavailable once no awaited certificate has arrived for this long. They are still awaited.
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(30);
+/// Liars can keep a survey throttled, so only this much of that time is added to `DELIVERY_TIMEOUT`.
+const MAX_THROTTLED_TIME: Duration = Duration::from_secs(320);
 /// A node that lacks at most this many blocks or certificates only follows the tip.
 const MAX_FOLLOWING_LAG: u64 = 20;
 /// A query that takes longer makes the node dial hundreds of witnesses.
@@ -90,6 +92,9 @@ pub(crate) struct Certificates {
     handovers: BTreeMap<u64, (HeightMask, u64)>,
     /// Since when the next block of each stream has waited with no awaited certificate arriving.
     wait_start_times: BTreeMap<(Consumer, u64), Duration>,
+    /// The part of each of those waits for which the local link's cap has delayed a survey.
+    throttled_times: BTreeMap<(Consumer, u64), Duration>,
+    polled_at: Duration,
 }
 
 impl Certificates {
@@ -311,7 +316,19 @@ impl Certificates {
         let Self { coded, omissions, sync, needed_heights, wait_start_times, .. } = self;
         let shard_time = omissions.poll(context, sync, coded.get_shard_wait_budget(context.get_time()));
         // Neither this time nor a suspension counts toward `DELIVERY_TIMEOUT`, which only exceeds the other budgets.
-        wait_start_times.values_mut().for_each(|started_at| *started_at += shard_time);
+        // Nor does a delay by the local link's cap, which a read of a pruned certificate charges to no budget.
+        let now = context.get_time();
+        let elapsed = now - std::mem::replace(&mut self.polled_at, now);
+        self.throttled_times.retain(|key, _| wait_start_times.contains_key(key));
+        for (&key, started_at) in wait_start_times.iter_mut() {
+            let throttled_time = self.throttled_times.entry(key).or_default();
+            if *throttled_time < MAX_THROTTLED_TIME && coded.is_read_throttled(context, get_interval(key.1)) {
+                *throttled_time += elapsed;
+                *started_at += elapsed;
+            } else {
+                *started_at += shard_time;
+            }
+        }
         wait_start_times.retain(|&(consumer, height), _| {
             omissions.queries.get(&(get_interval(height), consumer)).is_none_or(|query| !query.is_suspended)
         });

@@ -150,7 +150,7 @@ pub(super) struct Survey {
     supplier_count: usize,
     supplied_at: Duration,
     /// Whether the local link's cap on concurrent responses keeps a drawn peer from being asked.
-    is_throttled: bool,
+    pub(super) is_throttled: bool,
 }
 
 impl Survey {

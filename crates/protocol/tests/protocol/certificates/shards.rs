@@ -654,3 +654,21 @@ fn large_responses_of_honest_holders_outlast_smaller_ones_of_liars() {
     assert!(has_pruned(&[holders.clone()]));
     assert!(has_pruned(&[liars, holders]), "known issue: survey_evicts_honest_shards");
 }
+
+#[test]
+fn dripping_shards_do_not_make_a_pruned_certificate_unavailable_under_a_download_limit() {
+    let bundle = create_bundle(20, 0);
+    let summary = IntervalSummary { coded_heights: bundle.get_heights(), ..Default::default() };
+    let peers = [list_slow_holders(&bundle, 80, 1000 * SECOND), list_distinct_holders(&bundle, 160)];
+    for (bytes_per_s, max_wait) in [(31_250, 90 * SECOND), (8000, 300 * SECOND)] {
+        let mut config = create_config();
+        config.payload_limits.download_bytes_per_s = NonZeroU64::new(bytes_per_s);
+        let mut harness = Harness::with_config(config, summary, true, &peers);
+        harness.open_read(StreamId(1), READ_HEIGHT).run_for(max_wait);
+        assert_eq!(
+            (harness.has_delivered_certificate, harness.is_unavailable),
+            (true, false),
+            "{bytes_per_s} B/s"
+        );
+    }
+}
