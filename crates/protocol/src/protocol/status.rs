@@ -30,6 +30,7 @@ pub struct Status {
     /// The newest certified header.
     pub header_height: Option<u64>,
     /// The last block written to the output or, with no output, the end of the gapless prefix held.
+    /// Blocks below the first height of the output count as written.
     pub delivered_height: Option<u64>,
     /// The end of the gapless prefix that the node holds raw or as its slice.
     pub held_height: Option<u64>,
