@@ -10,5 +10,6 @@
   decoded before its round ends. Without that, a read at 64 kbit/s had no answer after 300 s.
 - **Rejected:** freeing a response's share while the link looks idle. An overloaded link, on which no TLS record completes, looks the same.
 - **Cost:** the read still waits up to 20 s for each 15 lying subnets that it draws at 250 kbit/s, and for each 4 at 64 kbit/s.
+  In one run the script's reads took 23, 40 and 81 s. Its timeout is 90 s, so it stays an expected failure.
 - **Tests:** `dripping_shards_do_not_make_a_pruned_certificate_unavailable_under_a_download_limit`,
   `checks/regressions/dripping_shards_fill_response_cap.py`.

@@ -9,6 +9,7 @@
 - **Fix:** a bundle that is recovered for one stream restarts the timeout of each other one that needs a survey, until a survey of its own
   interval has failed. The 128 reads of the script then all succeeded, in 73 s.
 - **Cost:** a read whose shards cannot be decoded gets its 503 up to 30 s after its turn.
-- **Left:** a failed survey takes 10 s and restarts no timeout, so a read behind three of them still gets 503. That was read in the code.
+- **Left:** a failed survey takes 10 s and restarts no timeout, so a read behind three of them still gets 503.
+  `read_behind_undecodable_intervals_is_delivered_before_its_timeout` is an expected failure.
 - **Test:** `checks/regressions/queued_surveys_refuse_reads.py`, with a round trip of 500 ms, at which 19 reads got 503.
   The Rust test is `recoveries_for_other_reads_renew_the_wait_of_a_read_until_its_survey_has_failed`.

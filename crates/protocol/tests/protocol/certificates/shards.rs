@@ -672,3 +672,28 @@ fn dripping_shards_do_not_make_a_pruned_certificate_unavailable_under_a_download
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: queued_surveys_refuse_reads")]
+fn read_behind_undecodable_intervals_is_delivered_before_its_timeout() {
+    let bundle = create_bundle(20, 0);
+    let summary = IntervalSummary { coded_heights: bundle.get_heights(), ..Default::default() };
+    let peers = [list_distinct_holders(&bundle, 70)];
+    let mut harness = Harness::with_epoch_count(10 * 256, create_config(), summary, true, &peers);
+    // No peer has a shard of height 30.
+    let undecodable_summary = IntervalSummary {
+        raw_heights: bundle.get_heights(),
+        coded_heights: HeightMask::from_iter([30]),
+        excess_bytes: 0,
+    };
+    for interval in [2, 4, 6, 8] {
+        let outcome = CertificateOutcome::Changed(vec![(interval, undecodable_summary)]);
+        harness.events.push_back(create_outcome(outcome));
+        harness.open_read(StreamId(interval), 256 * interval + 30);
+    }
+    harness.run_for(SECOND);
+    let is_timely =
+        harness.open_read(StreamId(1), READ_HEIGHT).run_for(30 * SECOND).has_delivered_certificate;
+    assert!(harness.run_for(RUN_TIME).has_delivered_certificate);
+    assert!(is_timely, "known issue: queued_surveys_refuse_reads");
+}
