@@ -11,5 +11,6 @@
 - **Rejected:** freeing a response's share while the link looks idle. An overloaded link, on which no TLS record completes, looks the same.
 - **Cost:** the read still waits up to 20 s for each 15 lying subnets that it draws at 250 kbit/s, and for each 4 at 64 kbit/s.
   In one run the script's reads took 23, 40 and 81 s. Its timeout is 90 s, so it stays an expected failure.
+  Liars can also delay the 503 for an undecodable certificate: a model tester measured 55 s beside 25 of them, and 355 s if they reconnect, against 35 s.
 - **Tests:** `dripping_shards_do_not_make_a_pruned_certificate_unavailable_under_a_download_limit`,
   `checks/regressions/dripping_shards_fill_response_cap.py`.
