@@ -11,6 +11,10 @@ fourfold with each such audit.
 
 **Tests.** `the_alarm_ends_soon_after_the_network_has_grown`; `checks/regressions/stale_alarm.py`.
 
-**Suspected.** The script failed 3 of 3 runs of a development build on 4 to 6 cores, with 9 to 45 alarms left. That build had the fix of
-[inconclusive_audit_ends_alarm](inconclusive_audit_ends_alarm.md), and none without it was run. In the one run that was examined, none of
-the 45 nodes had audited a second time, so that fix was not involved. Their dials may have timed out, which lowers the known claims.
+**A second cause.** On 4 or 5 cores the script failed in 8 of 9 runs of release builds, two of them before the fix of
+[inconclusive_audit_ends_alarm](inconclusive_audit_ends_alarm.md). The nodes with an alarm knew all 269 addresses, so slow peer exchange was
+not the cause. They did not count a holder whose last dial had failed. Dials time out under load, and an idle node does not repeat them.
+A holder now counts until two dials in a row have failed, and the script passed 4 of 4 runs on 5 cores.
+
+- **Cost.** After a real loss, a node can run one more background audit. Its dials are the second failure.
+- **Test.** `holders_with_one_failed_dial_count_toward_the_growth_that_ends_an_alarm`.

@@ -212,9 +212,10 @@ fn can_confirm_epochs(context: &Context) -> bool {
     slices.len() >= context.config.coding.min_saved_slices as usize
 }
 
-/// The distinct slices of the known peers whose last dial, if any, did not fail.
+/// The distinct slices of the known peers that have not failed two dials in a row. A single dial also fails under load,
+/// and only an audit may repeat it.
 fn count_known_slices(context: &Context) -> u32 {
-    let holders = context.peering.iter_known_holders(context.now).filter(|known| known.failure_count == 0);
+    let holders = context.peering.iter_known_holders(context.now).filter(|known| known.failure_count < 2);
     BTreeSet::from_iter(holders.map(|known| known.slice)).len() as u32
 }
 

@@ -9,7 +9,7 @@ use cistern_protocol::{Announcement, DialFailure, Event, Inventory, StreamId};
 use super::network::Behavior::*;
 use super::network::*;
 use super::reached_peers::add_advertised_peer;
-use crate::common::{create_stored_state, receive_announcement};
+use crate::common::{STEP, create_stored_state, receive_announcement};
 
 fn create_importer() -> Network {
     Network::new(1, create_inventory(0..0))
@@ -158,6 +158,21 @@ fn the_alarm_ends_soon_after_the_network_has_grown() {
     assert!(status.coverage.coverage_alarm.is_some() && status.saved_height.is_some(), "{status:?}");
     assert_eq!(status.coverage.audit_count, 1);
     network.add_holders(7..10, Honest).add_records(0..10).dial_failure = None;
+    assert_eq!(network.run_for(300).get_status().coverage.coverage_alarm, None);
+}
+
+#[test]
+fn holders_with_one_failed_dial_count_toward_the_growth_that_ends_an_alarm() {
+    let mut network = create_importer();
+    network.answers_pings = true;
+    network.add_holders(0..7, Honest).protocol.request_audit(None);
+    assert!(network.run_for(120).get_status().coverage.coverage_alarm.is_some());
+    network.dial_failure = Some(DialFailure::HandshakeTimeout);
+    // Eight known slices start an audit. The node dials the first two addresses only while it has under 10 peers.
+    network.add_holders(7..8, Honest).add_records(20..22);
+    let is_failure = |event: &Event| matches!(event, Event::DialFailed { .. });
+    assert!((0..10_000).any(|_| network.run_steps(STEP).events.iter().any(is_failure)));
+    network.add_holders(8..11, Honest).run_for(30).add_holders(11..12, Honest).add_records(22..28);
     assert_eq!(network.run_for(300).get_status().coverage.coverage_alarm, None);
 }
 
