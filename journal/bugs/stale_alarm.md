@@ -11,7 +11,7 @@ fourfold with each such audit.
 
 **Tests.** `the_alarm_ends_soon_after_the_network_has_grown`; `checks/regressions/stale_alarm.py`.
 
-**A second cause.** On 4 or 5 cores the script failed in 8 of 9 runs of release builds, two of them before the fix of
+**A second cause.** On 4 to 6 cores the script failed in 8 of 9 runs of release builds, two of them before the fix of
 [inconclusive_audit_ends_alarm](inconclusive_audit_ends_alarm.md). The nodes with an alarm knew all 269 addresses, so slow peer exchange was
 not the cause. They did not count a holder whose last dial had failed. Dials time out under load, and an idle node does not repeat them.
 A holder now counts until two dials in a row have failed, and the script passed 4 of 4 runs on 5 cores.
