@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
 use crate::{
-    ChainId, Ledger, ValidatorSetError,
+    CertificateSchedule, ChainId, Declarations, Ledger, ManifestKeys, PinError, ValidatorSetError,
     reference::{self, ReferenceLedger},
     rotating::{self, RotatingLedger},
 };
@@ -45,6 +45,8 @@ pub enum GenesisError {
     InvalidHex { index: usize, reason: hex::FromHexError },
     #[error(transparent)]
     Validators(#[from] ValidatorSetError),
+    #[error(transparent)]
+    Pin(#[from] PinError),
 }
 
 /// The unvalidated content of the genesis file of a built-in ledger.
@@ -62,9 +64,15 @@ pub struct GenesisFile {
     pub max_block_bytes: u32,
     /// The ed25519 public keys of the validators at height 0, in hexadecimal.
     pub validators: Vec<String>,
+    /// A block that the chain must contain, as `HEIGHT:ID`.
+    pub pin: Option<String>,
     /// The `[coding]` table.
     #[serde(default)]
     pub coding: CodingParameters,
+    /// The `[certificates]` table.
+    pub certificates: Option<CertificateSchedule>,
+    /// The `[manifests]` table.
+    pub manifests: Option<ManifestKeys>,
 }
 
 fn get_default_ledger() -> String {
@@ -96,6 +104,14 @@ impl GenesisFile {
             _ => return Err(GenesisError::UnknownLedger { name: self.ledger.clone() }),
         };
         Ok(Genesis { ledger, coding: self.coding })
+    }
+
+    pub(crate) fn build_declarations(&self) -> Result<Declarations, GenesisError> {
+        Ok(Declarations {
+            certificates: self.certificates.clone(),
+            pin: self.pin.as_deref().map(str::parse).transpose()?,
+            manifests: self.manifests.clone(),
+        })
     }
 
     pub(crate) fn decode_validators(&self) -> Result<Vec<[u8; 32]>, GenesisError> {
@@ -143,6 +159,11 @@ impl Genesis {
     /// Parses and validates the genesis file of a built-in ledger.
     pub fn parse(text: &str) -> Result<Self, GenesisError> {
         toml::from_str::<GenesisFile>(text).map_err(GenesisError::Syntax)?.build_genesis()
+    }
+
+    /// Returns what the genesis file declares about the chain.
+    pub fn get_declarations(&self) -> &Declarations {
+        self.ledger.get_declarations()
     }
 
     /// Returns the (key, value) pairs that peers must share. The chain id is last, so that the first

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlockId, BodyError, Certificate, ChainId, FormatError, Header, LazyBytes, LocatedRange, Parsed,
-    QuorumError, RecordPrefix,
+    BlockId, BodyError, Certificate, ChainId, Declarations, FormatError, Header, LazyBytes, LocatedRange,
+    Parsed, QuorumError, RecordPrefix,
 };
 
 /// A ledger's encoding of the validators in force at some height. It is empty if they never change.
@@ -47,6 +47,11 @@ pub trait Ledger: Debug + Send + Sync {
 
     /// Returns the genesis values as (key, value) pairs, so that a mismatch between peers can be named.
     fn describe(&self) -> Vec<(String, String)>;
+
+    /// Returns what the network's genesis file declares about the chain. Default: nothing.
+    fn get_declarations(&self) -> &Declarations {
+        Declarations::NONE
+    }
 
     /// Parses the compact header at the start of `bytes` and computes its id.
     ///

@@ -7,6 +7,7 @@
 mod batch;
 mod block;
 mod chain;
+mod declarations;
 mod error;
 mod genesis;
 mod ledger;
@@ -21,6 +22,7 @@ mod test_chain;
 pub use batch::{HeaderBatch, verify_batch, verify_records};
 pub use block::{BlockId, Certificate, ChainId, CompactHeader, Header, Record, VerifiedBody};
 pub use chain::{CHECKPOINT_INTERVAL, ChainCursor, ChainVerifier, VerifiedCertificate, VerifiedHeaders};
+pub use declarations::*;
 pub use error::{BodyError, ChainError, FormatError, QuorumError};
 pub use genesis::{CodingParameters, Genesis, GenesisError, GenesisFile};
 pub use ledger::{Ledger, ValidatorSignature, ValidatorState};

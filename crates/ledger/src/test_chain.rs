@@ -1,6 +1,6 @@
 //! What the chain builders of the built-in ledgers share.
 
-use crate::{CodingParameters, GenesisFile, ValidatorKey};
+use crate::{CodingParameters, Declarations, GenesisFile, ValidatorKey};
 
 /// The inputs of a chain builder. Equal parameters give equal keys and an equal genesis file.
 #[derive(Clone, Debug)]
@@ -15,12 +15,21 @@ pub struct ChainParameters {
     pub max_block_bytes: u32,
     /// Copied to the genesis file.
     pub coding: CodingParameters,
+    /// Copied to the genesis file. Default: none.
+    pub declarations: Declarations,
 }
 
 impl Default for ChainParameters {
     fn default() -> Self {
         let coding = CodingParameters::default();
-        Self { seed: 0, validator_count: 4, block_interval_ms: 5000, max_block_bytes: 2_000_000, coding }
+        Self {
+            seed: 0,
+            validator_count: 4,
+            block_interval_ms: 5000,
+            max_block_bytes: 2_000_000,
+            coding,
+            declarations: Declarations::default(),
+        }
     }
 }
 
@@ -44,7 +53,10 @@ impl ChainParameters {
             block_interval_ms: self.block_interval_ms,
             max_block_bytes: self.max_block_bytes,
             validators: self.derive_keys(0).iter().map(|key| hex::encode(key.get_public_key())).collect(),
+            pin: self.declarations.pin.map(|pin| pin.to_string()),
             coding: self.coding,
+            certificates: self.declarations.certificates.clone(),
+            manifests: self.declarations.manifests.clone(),
         }
     }
 }

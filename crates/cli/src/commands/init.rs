@@ -6,7 +6,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
-use cistern_ledger::{CodingParameters, GenesisFile, ValidatorKey};
+use cistern_ledger::{CertificateSchedule, CodingParameters, GenesisFile, ValidatorKey};
 use rand::TryRng;
 use rand::rngs::SysRng;
 
@@ -39,6 +39,10 @@ pub(crate) struct InitOptions {
     /// The least time between two blocks
     #[arg(long, value_name = "MILLISECONDS", default_value_t = 5000)]
     block_interval_ms: u64,
+
+    /// Each height that is a multiple of this has a certificate
+    #[arg(long, value_name = "BLOCKS", default_value_t = 1)]
+    certificate_interval: u64,
 
     /// The largest block body
     #[arg(long, value_name = "SIZE", default_value = "2MB")]
@@ -106,6 +110,9 @@ fn create_genesis_file(options: &InitOptions, keys: &[ValidatorKey]) -> Result<G
             epoch_bytes: options.epoch_bytes.map_or(defaults.epoch_bytes, |size| size.byte_count),
             ..defaults
         },
+        pin: None,
+        certificates: Some(CertificateSchedule::from_interval(options.certificate_interval)?),
+        manifests: None,
     };
     let genesis = file.build_genesis()?;
     cistern_code::validate_coding(&genesis)?;

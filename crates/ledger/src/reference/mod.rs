@@ -17,8 +17,9 @@ use bytes::Buf;
 
 use self::{node_hasher::hash_nodes, range_proof::Span};
 use crate::{
-    BlockId, BodyError, Certificate, ChainId, CompactHeader, FormatError, GenesisError, GenesisFile, Header,
-    LazyBytes, Ledger, LocatedRange, Parsed, QuorumError, RecordPrefix, ValidatorSignature, ValidatorState,
+    BlockId, BodyError, Certificate, ChainId, CompactHeader, Declarations, FormatError, GenesisError,
+    GenesisFile, Header, LazyBytes, Ledger, LocatedRange, Parsed, QuorumError, RecordPrefix,
+    ValidatorSignature, ValidatorState,
     ledger::check_range,
     quorum::{self, ValidatorSet},
 };
@@ -37,6 +38,7 @@ pub(crate) struct ReferenceLedger {
     max_block_bytes: u64,
     validators: ValidatorSet,
     description: Vec<(String, String)>,
+    declarations: Declarations,
 }
 
 impl ReferenceLedger {
@@ -49,6 +51,7 @@ impl ReferenceLedger {
             max_block_bytes: file.max_block_bytes.into(),
             validators: ValidatorSet::new(chain_id, &public_keys, u16::MAX.into())?,
             description: file.describe(&public_keys),
+            declarations: file.build_declarations()?,
         })
     }
 }
@@ -116,6 +119,10 @@ impl Ledger for ReferenceLedger {
 
     fn get_max_prefix_bytes(&self) -> u64 {
         (HEADER_BYTES + quorum::get_certificate_length(self.validators.get_count())) as u64
+    }
+
+    fn get_declarations(&self) -> &Declarations {
+        &self.declarations
     }
 
     fn describe(&self) -> Vec<(String, String)> {

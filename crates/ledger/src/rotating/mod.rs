@@ -18,8 +18,8 @@ use bytes::{Buf, BufMut, Bytes};
 use sha2::{Digest, Sha256};
 
 use crate::{
-    BlockId, BodyError, Certificate, ChainId, CompactHeader, FormatError, GenesisError, GenesisFile, Header,
-    Ledger, Parsed, QuorumError, RecordPrefix, ValidatorSignature, ValidatorState,
+    BlockId, BodyError, Certificate, ChainId, CompactHeader, Declarations, FormatError, GenesisError,
+    GenesisFile, Header, Ledger, Parsed, QuorumError, RecordPrefix, ValidatorSignature, ValidatorState,
     quorum::{self, ValidatorSet},
 };
 
@@ -40,6 +40,7 @@ pub(crate) struct RotatingLedger {
     max_block_bytes: u64,
     initial_validators: ValidatorState,
     description: Vec<(String, String)>,
+    declarations: Declarations,
 }
 
 impl RotatingLedger {
@@ -53,6 +54,7 @@ impl RotatingLedger {
             max_block_bytes: file.max_block_bytes.into(),
             initial_validators: ValidatorState(public_keys.concat().into()),
             description: file.describe(&public_keys),
+            declarations: file.build_declarations()?,
         })
     }
 
@@ -110,6 +112,10 @@ impl Ledger for RotatingLedger {
     fn get_max_prefix_bytes(&self) -> u64 {
         let max_header_bytes = LINK_BYTES + FIXED_BYTES + MAX_VALIDATOR_COUNT * KEY_BYTES;
         (max_header_bytes + quorum::get_certificate_length(MAX_VALIDATOR_COUNT)) as u64
+    }
+
+    fn get_declarations(&self) -> &Declarations {
+        &self.declarations
     }
 
     fn describe(&self) -> Vec<(String, String)> {

@@ -25,6 +25,21 @@ pub const TEMPORARY_PEERS_CAPABILITY: u64 = 4;
 /// The bit of [`Hello::capabilities`] for a sender that exits by design, and must not count as a holder.
 pub const TEMPORARY_PEER_FLAG: u64 = 8;
 
+/// The bit of [`Hello::capabilities`] for the messages of a node that is draining.
+pub const DRAIN_CAPABILITY: u64 = 1 << 4;
+
+/// The bit of [`Hello::capabilities`] for manifests that the genesis file's manifest keys have signed.
+pub const MANIFEST_KEYS_CAPABILITY: u64 = 1 << 5;
+
+/// The bit of [`Hello::capabilities`] for the offers of an archive.
+pub const ARCHIVE_CAPABILITY: u64 = 1 << 6;
+
+/// The bit of [`Hello::capabilities`] for signed roots of certificate bundles.
+pub const BUNDLE_ROOTS_CAPABILITY: u64 = 1 << 7;
+
+/// The bit of [`Hello::capabilities`] for introductions that name a slice id.
+pub const SLICE_INTRODUCTIONS_CAPABILITY: u64 = 1 << 8;
+
 /// The largest number of records in [`PeeringMessage::Records`].
 pub const MAX_RECORDS_PER_MESSAGE: usize = 512;
 
