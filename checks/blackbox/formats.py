@@ -14,6 +14,8 @@ HEADER = struct.Struct("<QQI32s32s")
 SIGNATURE_COUNT = struct.Struct("<H")
 SIGNATURE_ENTRY = struct.Struct("<H64s")
 CHECKPOINT_INTERVAL = 256
+# The genesis file schedules its multiples, which include the checkpoints.
+CERTIFICATE_INTERVAL = 2
 MIN_SAVED_SLICES = 200
 
 
@@ -50,6 +52,7 @@ class Genesis:
             f"max_block_bytes = {self.max_block_bytes}\n"
             f"validators = {[key.hex() for key in self.validators]}\n"
             f"[coding]\nepoch_bytes = {self.epoch_bytes}\n"
+            f"[certificates]\ninterval = {CERTIFICATE_INTERVAL}\n"
         )
 
 

@@ -9,7 +9,7 @@ from blake3 import blake3
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from .events import EventWriter, Produced
-from .formats import CHECKPOINT_INTERVAL, HEADER, Genesis, compute_digest, encode_certificate
+from .formats import CERTIFICATE_INTERVAL, HEADER, Genesis, compute_digest, encode_certificate
 
 MAX_BLOCK_BYTES = 500_000
 # Every node stores the blocks after the last epoch raw, so their size decides the disk use of a run.
@@ -71,14 +71,19 @@ class Ledger:
         return (int(time.time() * 1000) - self.origin_ms) // self.genesis.block_interval_ms
 
     def encode_stream(
-        self, first_height: int, last_height: int, generator: random.Random, certified_fraction: float = 0.5
+        self,
+        first_height: int,
+        last_height: int,
+        generator: random.Random,
+        certified_fraction: float = 0.5,
+        certificate_interval: int = CERTIFICATE_INTERVAL,
     ) -> bytes:
-        """Encodes the inclusive range, with about `certified_fraction` of the optional certificates."""
+        """Encodes the inclusive range, with about `certified_fraction` of the unscheduled certificates."""
         parts = []
         for height in range(first_height, last_height + 1):
             block = self.get_block(height)
             is_certified = (
-                height == last_height or height % CHECKPOINT_INTERVAL == 0 or generator.random() < certified_fraction
+                height == last_height or height % certificate_interval == 0 or generator.random() < certified_fraction
             )
             parts += [block.header, block.certificate if is_certified else encode_certificate([]), block.body]
         return b"".join(parts)

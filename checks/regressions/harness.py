@@ -22,6 +22,7 @@ import struct
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 import traceback
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -42,6 +43,7 @@ LONG_SCRIPT_TIMEOUT_S = 235
 OLD_BINARIES_VARIABLE = "CISTERN_OLD_BINARIES"
 ISOLATION_VARIABLE = "CISTERN_REGRESSION_ISOLATED"
 RESULT_FILE_NAME = "result.json"
+SCHEDULE_KEY = "certificates."
 ERROR_EXIT_CODES = (1, 2, 3)
 TESTNET_NODE_COUNT = 205
 
@@ -227,7 +229,62 @@ class StreamComparison:
         return f"valid_record_count={self.valid_record_count}, stream_error={self.error!r}"
 
 
-class Chain:
+class ScheduledChain:
+    """A chain whose certificate schedule is written to its genesis file before each command.
+
+    The schedule has every certificate of `blocks`, and the multiples of `future_certificate_interval` after them. With
+    `has_schedule` false, the genesis file declares none.
+    """
+
+    blocks: list[Any]
+    genesis_path: Path
+    has_schedule = True
+    future_certificate_interval = 1
+
+    def register_genesis(self, genesis_path: Path) -> None:
+        self.genesis_path = genesis_path
+        _scheduled_chains[genesis_path] = self
+
+    def format_schedule(self) -> str:
+        if not self.has_schedule:
+            return ""
+        flags = "".join("1" if len(block.certificate) > 2 else "0" for block in reversed(self.blocks))
+        if not flags or ("0" not in flags and self.future_certificate_interval == 1):
+            return f"{SCHEDULE_KEY}interval = {self.future_certificate_interval}\n"
+        bitmap = int(flags, 2).to_bytes((len(flags) + 7) // 8, "little")
+        past = f'{{ from_height = 0, bitmap = "{bitmap.hex()}" }}'
+        future = f"{{ from_height = {len(flags)}, interval = {self.future_certificate_interval} }}"
+        return f"{SCHEDULE_KEY}schedule = [{past}, {future}]\n"
+
+
+_scheduled_chains: dict[Path, ScheduledChain] = {}
+_genesis_lock = threading.Lock()
+
+
+def _copy_genesis(source_path: Path, target_path: Path, schedule: str) -> Path:
+    """Atomically writes `source_path` to `target_path`, with the line `schedule` instead of its own schedule."""
+    with _genesis_lock:
+        lines = source_path.read_text().splitlines(keepends=True)
+        text = schedule + "".join(line for line in lines if not line.startswith(SCHEDULE_KEY))
+        if not target_path.exists() or target_path.read_text() != text:
+            temporary_path = target_path.with_suffix(".new")
+            temporary_path.write_text(text)
+            temporary_path.replace(target_path)
+    return target_path
+
+
+def update_schedule(genesis_path: Path) -> Path:
+    """Writes the present schedule of the chain of `genesis_path`, if it has one, and returns `genesis_path`."""
+    chain = _scheduled_chains.get(genesis_path)
+    return _copy_genesis(genesis_path, genesis_path, chain.format_schedule()) if chain else genesis_path
+
+
+def write_released_genesis(genesis_path: Path) -> Path:
+    """Returns a copy of `genesis_path` without the schedule, which released builds refuse."""
+    return _copy_genesis(genesis_path, genesis_path.with_suffix(".released.toml"), "")
+
+
+class Chain(ScheduledChain):
     """A chain of the reference ledger whose bodies all have `body_bytes` bytes. Writes its genesis file."""
 
     def __init__(
@@ -250,7 +307,7 @@ class Chain:
             + struct.pack("<QIH", block_interval_ms, body_bytes, VALIDATOR_COUNT)
             + b"".join(public_keys)
         ).digest()
-        self.genesis_path = Path("genesis.toml")
+        self.register_genesis(Path("genesis.toml"))
         self.genesis_path.write_text(
             f'network = "{network}"\n'
             f"block_interval_ms = {block_interval_ms}\n"
@@ -357,7 +414,7 @@ class Node:
         self.log_path = Path(f"node-{index}.log")
 
     def build_command(self, subcommand: str, *arguments: object) -> list[str]:
-        common_arguments = ("--genesis", self.genesis_path, "--data-dir", self.data_directory)
+        common_arguments = ("--genesis", update_schedule(self.genesis_path), "--data-dir", self.data_directory)
         return [get_binary_path(), subcommand, *map(str, common_arguments + arguments)]
 
     def start_process(
@@ -603,6 +660,9 @@ class CustomCommandNode(Node):
 
     def build_command(self, subcommand: str, *arguments: object) -> list[str]:
         binary_path, *remaining_arguments = super().build_command(subcommand, *arguments)
+        if any(Path(word).name == "cistern" and word != binary_path for word in self.base_command):
+            index = remaining_arguments.index("--genesis") + 1
+            remaining_arguments[index] = str(write_released_genesis(self.genesis_path))
         return [*(self.base_command or [binary_path]), *remaining_arguments]
 
 
@@ -613,7 +673,7 @@ def import_distinct_slices(nodes: Sequence[Node], archive_path: Path) -> None:
 
 
 def run_archive_verify(chain: Chain, archive_path: Path, seed_address: str) -> CommandResult:
-    arguments = ("--genesis", chain.genesis_path, "--archive", archive_path, "--peer", seed_address)
+    arguments = ("--genesis", update_schedule(chain.genesis_path), "--archive", archive_path, "--peer", seed_address)
     result = subprocess.run([get_binary_path(), "verify", *arguments], capture_output=True, text=True, check=False)
     return CommandResult(result.returncode, result.stderr + result.stdout)
 

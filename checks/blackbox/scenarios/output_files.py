@@ -57,7 +57,7 @@ def generate_cases(driver: Driver, tip_height: int, posted_prefix: bytes) -> Ite
         yield OutputCase(description, content, is_foreign=is_certified)
     yield OutputCase("a text file", b"account,balance\n", is_foreign=True)
     yield OutputCase("a disk image", bytes(32768) + generator.randbytes(1 << 20), is_foreign=True)
-    content = ledger.encode_stream(0, CHECKPOINT_INTERVAL, generator)
+    content = ledger.encode_stream(0, CHECKPOINT_INTERVAL, generator, certificate_interval=CHECKPOINT_INTERVAL)
     yield OutputCase("a true prefix without some certificates", content, is_foreign=True, lacks_certificates=True)
 
 

@@ -15,7 +15,10 @@ use std::{
 
 use anyhow::Context;
 use bytes::Bytes;
-use cistern_ledger::{ChainParameters, CodingParameters, Genesis, Record, reference, rotating, write_record};
+use cistern_ledger::{
+    CHECKPOINT_INTERVAL, CertificateSchedule, ChainParameters, CodingParameters, Declarations, Genesis,
+    Record, ScheduleError, ScheduleRange, reference, rotating, write_record,
+};
 use clap::{Parser, ValueEnum};
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -99,6 +102,23 @@ fn write_chain(
     Ok(())
 }
 
+/// Returns the schedule that has every certificate of the generated chain.
+fn build_schedule(arguments: &Arguments) -> Result<CertificateSchedule, ScheduleError> {
+    let create_range = |(from_height, interval)| ScheduleRange {
+        from_height,
+        interval: Some(interval),
+        ..Default::default()
+    };
+    match arguments.block_count.get() - 1 {
+        _ if arguments.certify_all => CertificateSchedule::from_interval(1),
+        0 => CertificateSchedule::from_interval(CHECKPOINT_INTERVAL),
+        last_height => {
+            let ranges = [(0, CHECKPOINT_INTERVAL), (last_height, 1), (last_height + 1, CHECKPOINT_INTERVAL)];
+            CertificateSchedule::from_ranges(ranges.map(create_range).into())
+        }
+    }
+}
+
 fn main() -> anyhow::Result<()> {
     let arguments = Arguments::parse();
     let parameters = ChainParameters {
@@ -106,6 +126,7 @@ fn main() -> anyhow::Result<()> {
         block_interval_ms: arguments.block_interval_ms,
         max_block_bytes: arguments.max_block_bytes,
         coding: CodingParameters { epoch_bytes: arguments.epoch_bytes, ..CodingParameters::default() },
+        declarations: Declarations { certificates: Some(build_schedule(&arguments)?), ..Default::default() },
         ..ChainParameters::default()
     };
     match arguments.ledger {

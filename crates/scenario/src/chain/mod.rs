@@ -7,6 +7,7 @@ mod body;
 mod encoding;
 mod hash_cache;
 
+use std::num::NonZeroU64;
 use std::ops::Range;
 use std::path::Path;
 use std::time::{Instant, SystemTime};
@@ -17,8 +18,8 @@ use bytesize::ByteSize;
 use cistern_code::{EpochSealer, EpochSummary};
 use cistern_ledger::reference::ChainBuilder;
 use cistern_ledger::{
-    CHECKPOINT_INTERVAL, Certificate, ChainCursor, ChainParameters, ChainVerifier, Genesis, Header,
-    ValidatorKey, VerifiedBody, VerifiedHeaders,
+    CHECKPOINT_INTERVAL, Certificate, CertificateSchedule, ChainCursor, ChainParameters, ChainVerifier,
+    Genesis, Header, ScheduleRange, ValidatorKey, VerifiedBody, VerifiedHeaders,
 };
 pub use encoding::{EpochEncoder, encode_streamed};
 use parking_lot::RwLock;
@@ -58,6 +59,7 @@ pub struct TrueChain {
     seed: u64,
     spec: LedgerSpec,
     genesis: Genesis,
+    genesis_text: String,
     bodies: BodyGenerator,
     hash_body: BodyHasher,
     history_block_count: u64,
@@ -75,6 +77,7 @@ struct ChainState {
     body_offsets: Vec<u64>,
     epochs: Vec<TrueEpoch>,
     certificate_interval_bytes: u64,
+    certificate_interval: Option<NonZeroU64>,
 }
 
 impl TrueChain {
@@ -107,7 +110,8 @@ impl TrueChain {
         hash_body: BodyHasher,
         cache_path: Option<&Path>,
     ) -> Result<Self> {
-        let builder = ChainBuilder::new(&build_parameters(seed, spec)?)?;
+        let mut parameters = build_parameters(seed, spec)?;
+        let builder = ChainBuilder::new(&parameters)?;
         let genesis = builder.get_genesis().clone();
         let (body_lengths, history_block_count) =
             sample_body_lengths(seed, spec, genesis.coding.epoch_bytes)?;
@@ -140,17 +144,22 @@ impl TrueChain {
             blocks: Vec::new(),
             body_offsets: vec![0],
             certificate_interval_bytes: genesis.coding.epoch_bytes.div_ceil(CERTIFICATES_PER_EPOCH),
+            certificate_interval: spec.certificate_interval,
             epochs: Vec::new(),
         };
         for (height, (&body_length, body_hash)) in (0..).zip(body_lengths.iter().zip(body_hashes)) {
             let timestamp_ms = FIRST_TIMESTAMP_MS + height * spec.block_interval_ms;
             state.append_block(timestamp_ms, body_length, body_hash, height + 1 == initial_block_count);
         }
+        // The schedule is not part of the chain id, so the blocks stay valid.
+        parameters.declarations.certificates = Some(state.build_schedule()?);
+        let builder = ChainBuilder::new(&parameters)?;
         let state = RwLock::new(state);
         Ok(Self {
             seed,
             spec: spec.clone(),
-            genesis,
+            genesis: builder.get_genesis().clone(),
+            genesis_text: builder.get_genesis_text().to_owned(),
             bodies,
             hash_body,
             history_block_count,
@@ -175,7 +184,7 @@ impl TrueChain {
 
     /// Returns the genesis file.
     pub fn get_genesis_text(&self) -> String {
-        self.state.read().builder.get_genesis_text().to_owned()
+        self.genesis_text.clone()
     }
 
     /// Returns whether the validators sign manifests.
@@ -269,7 +278,23 @@ impl TrueChain {
 }
 
 impl ChainState {
-    /// Certifies at least `CERTIFICATES_PER_EPOCH` blocks of an epoch, at which a `behind` node's headers can end.
+    /// Returns the schedule that has every certificate of `blocks`, and every later block.
+    fn build_schedule(&self) -> Result<CertificateSchedule> {
+        let mut past =
+            ScheduleRange { interval: self.certificate_interval.map(u64::from), ..Default::default() };
+        let tip_height = self.blocks.len().saturating_sub(1);
+        if past.interval.is_none() {
+            let pack_flags = |blocks: &[TrueBlock]| {
+                blocks.iter().rfold(0, |byte, block| byte << 1 | u8::from(block.certificate.is_some()))
+            };
+            past.bitmap = self.blocks[..tip_height].chunks(8).map(pack_flags).collect();
+        }
+        let future =
+            ScheduleRange { from_height: tip_height as u64, interval: Some(1), ..Default::default() };
+        Ok(CertificateSchedule::from_ranges(if tip_height == 0 { vec![future] } else { vec![past, future] })?)
+    }
+
+    /// By default, it certifies at least `CERTIFICATES_PER_EPOCH` blocks of an epoch, at which a `behind` node's headers can end.
     fn append_block(&mut self, timestamp_ms: u64, body_length: u64, body_hash: blake3::Hash, is_tip: bool) {
         let header = self.builder.append_header(timestamp_ms, body_length as u32, body_hash.as_bytes());
         let body_offset = self.body_offsets[header.height as usize];
@@ -279,8 +304,9 @@ impl ChainState {
         let sealed_epoch = self.sealer.push_header(&header);
         self.epochs.extend(sealed_epoch.map(|summary| TrueEpoch { summary, sealed_at: Instant::now() }));
         let is_certified = is_tip
-            || is_interval_end
-            || sealed_epoch.is_some()
+            || self
+                .certificate_interval
+                .map_or(is_interval_end || sealed_epoch.is_some(), |interval| header.height % interval == 0)
             || header.height.is_multiple_of(CHECKPOINT_INTERVAL);
         let certificate = is_certified.then(|| self.builder.certify_header(&header));
         self.blocks.push(TrueBlock { header, certificate });
@@ -304,6 +330,7 @@ fn build_parameters(seed: u64, spec: &LedgerSpec) -> Result<ChainParameters> {
         max_block_bytes: u32::try_from(max_block_bytes.as_u64().max(1))
             .with_context(|| format!("a block of {max_block_bytes} is 4 GiB or more"))?,
         coding: spec.get_coding_parameters(),
+        validator_count: spec.validator_count.unwrap_or(ChainParameters::default().validator_count),
         ..ChainParameters::default()
     })
 }

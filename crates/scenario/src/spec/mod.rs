@@ -108,6 +108,10 @@ pub struct LedgerSpec {
     pub slice_count: Option<u32>,
     /// The number of distinct slices at which an epoch is saved.
     pub min_saved_slices: Option<u32>,
+    /// The number of validators, of which the smallest quorum signs each certificate. Default: 4.
+    pub validator_count: Option<u16>,
+    /// The multiples of this have a certificate, as do the tip and all live blocks. Default: 32 blocks of each epoch.
+    pub certificate_interval: Option<std::num::NonZeroU64>,
     /// Whether validators sign manifests.
     #[serde(default)]
     pub manifests: bool,
