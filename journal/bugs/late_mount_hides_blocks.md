@@ -41,3 +41,15 @@
   `only_an_empty_mount_point_without_its_volume_is_found`,
   and in `checks/regressions/`: `late_mount_hides_blocks.py`, `late_mount_copy_retry.py`,
   `late_empty_mount.py`, `late_mount_listed_in_fstab.py`, and the expected failure `late_mount_after_stop.py`.
+
+## The gaps of the `fstab` guard
+
+The guard read `/proc/self/mounts`, where a bind mount of a directory onto itself looks like a volume. systemd creates one for
+`ReadWritePaths=`, so the documented unit defeated the guard. It now reads `mountinfo`, and ignores a mount whose device and root
+are what an outer mount has at that path anyway. Comparing `st_dev` with the parent directory's would be shorter, but would
+refuse a true bind mount from the same file system.
+
+It also followed getmntent(3), with four escapes and lossy UTF-8. libmount decodes any three octal digits, splits only at spaces
+and tabs, keeps bytes, and drops a line without a type or with a fifth or sixth field that is no number. The parser now does
+the same. Running `findmnt` or linking libmount would be exact by construction, but adds a subprocess or a C library to every
+program that embeds a node.

@@ -1,6 +1,7 @@
 //! Opens the data directory of a node or of an import, and the one that a mount has put in its place.
 
 mod fstab;
+mod mount_tables;
 
 use std::path::Path;
 

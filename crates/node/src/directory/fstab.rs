@@ -3,34 +3,30 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use super::mount_tables::{parse_fstab, parse_mountinfo};
+
 /// Returns the empty mount point at or above `path` that `/etc/fstab` lists, if nothing is mounted on it or
 /// between it and `path`.
 pub(super) fn find_unmounted_volume(path: &Path) -> Option<PathBuf> {
-    let read_table = |path| Some(String::from_utf8_lossy(&fs::read(path).ok()?).into_owned());
-    find_unmounted_entry(path, &read_table("/etc/fstab")?, &read_table("/proc/self/mounts")?)
+    find_unmounted_entry(path, &fs::read("/etc/fstab").ok()?, &fs::read("/proc/self/mountinfo").ok()?)
 }
 
 /// A mount point with any file is in use without its volume, so its entry in `fstab` may be obsolete.
-fn find_unmounted_entry(path: &Path, fstab: &str, mounts: &str) -> Option<PathBuf> {
+fn find_unmounted_entry(path: &Path, fstab: &[u8], mountinfo: &[u8]) -> Option<PathBuf> {
     let path = resolve_path(path)?;
-    iter_mount_points(fstab).filter_map(|mount_point| resolve_path(&mount_point)).find(|mount_point| {
-        path.starts_with(mount_point)
-            && !iter_mount_points(mounts)
-                .any(|mounted| mounted.starts_with(mount_point) && path.starts_with(mounted))
-            && has_no_file(mount_point)
+    let mounts =
+        Vec::from_iter(parse_mountinfo(mountinfo).filter(|mount| path.starts_with(&mount.mount_point)));
+    let volumes =
+        Vec::from_iter(mounts.iter().filter(|mount| !mounts.iter().any(|outer| mount.is_self_bind(outer))));
+    parse_fstab(fstab).find_map(|(source, mount_point)| {
+        // An entry that binds a directory onto itself hides nothing.
+        resolve_path(&mount_point).filter(|resolved_path| {
+            source != mount_point
+                && path.starts_with(resolved_path)
+                && !volumes.iter().any(|volume| volume.mount_point.starts_with(resolved_path))
+                && has_no_file(resolved_path)
+        })
     })
-}
-
-/// Returns the absolute paths in the second column of `table`, which has the format of fstab(5).
-fn iter_mount_points(table: &str) -> impl Iterator<Item = PathBuf> {
-    let lines = table.lines().filter(|line| !line.trim_start().starts_with('#'));
-    let fields = lines.filter_map(|line| line.split_ascii_whitespace().nth(1));
-    fields.filter(|field| field.starts_with('/')).map(|field| unescape_field(field).into())
-}
-
-/// Decodes the four escapes of getmntent(3).
-fn unescape_field(field: &str) -> String {
-    field.replace("\\040", " ").replace("\\011", "\t").replace("\\012", "\n").replace("\\134", "\\")
 }
 
 /// Resolves the symbolic links in the part of `path` that exists.
@@ -62,23 +58,39 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let root = directory.path().canonicalize().unwrap();
         let mount_point = root.join("a volume");
-        let entry =
-            format!("/dev/sdb {} ext4 nofail 0 2\n", mount_point.to_str().unwrap().replace(' ', "\\040"));
+        let field = mount_point.to_str().unwrap().replace(' ', "\\040");
+        let entry = format!("/dev/sdb {field} ext4 nofail 0 2\n");
+        let mount = format!("2 1 8:16 / {field} rw - ext4 /dev/sdb rw\n");
         let fstab = format!("/dev/sda / ext4 defaults 0 1\n/dev/sdc none swap sw 0 0\n\n{entry}");
-        let find_entry = |name, mounts| find_unmounted_entry(&root.join(name), &fstab, mounts);
+        let find_entry =
+            |name, mounts: &str| find_unmounted_entry(&root.join(name), fstab.as_bytes(), mounts.as_bytes());
         assert_eq!(find_entry("a volume/data", ""), Some(mount_point.clone()));
 
         fs::create_dir_all(mount_point.join("data")).unwrap();
         std::os::unix::fs::symlink(&mount_point, root.join("link")).unwrap();
         for name in ["a volume", "a volume/data", "link/other/data"] {
             assert_eq!(find_entry(name, ""), Some(mount_point.clone()), "{name}");
-            assert_eq!(find_entry(name, &entry), None, "{name}");
+            assert_eq!(find_entry(name, &mount), None, "{name}");
         }
-        let lower_entry = entry.replace("volume ", "volume/data\\134 ");
+        let lower_entry = mount.replace("volume ", "volume/data\\134 ");
         assert_eq!(find_entry("a volume/data\\/node", &lower_entry), None);
         assert_eq!(find_entry("a volume/other", &lower_entry), Some(mount_point.clone()));
         assert_eq!(find_entry("a volume 2/data", ""), None);
-        assert_eq!(find_unmounted_entry(&mount_point, &format!(" #{entry}"), ""), None);
+        assert_eq!(find_unmounted_entry(&mount_point, format!(" #{entry}").as_bytes(), b""), None);
+
+        let self_bind = format!(
+            "1 0 8:0 /@ / rw\n3 1 8:0 /@{field} {field} rw\n4 3 8:0 /@{field}/data {field}/data rw\n"
+        );
+        assert_eq!(find_entry("a volume/data", &self_bind), Some(mount_point.clone()));
+        assert_eq!(find_entry("a volume/data", &format!("{self_bind}{mount}{mount}")), None);
+        assert_eq!(
+            find_entry("a volume/data", &format!("1 0 8:0 / / rw\n3 1 8:0 /other {field} rw\n")),
+            None
+        );
+        assert_eq!(
+            find_unmounted_entry(&mount_point, format!("{field} {field} none bind").as_bytes(), b""),
+            None
+        );
         fs::write(mount_point.join("data/file"), "").unwrap();
         assert_eq!(find_entry("a volume/other", ""), None);
     }
