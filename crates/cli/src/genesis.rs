@@ -10,7 +10,7 @@ use cistern_ledger::Genesis;
 use crate::input::read_text_file;
 
 /// The largest set of validators, 65,535 keys, takes under 5 MiB.
-const MAX_GENESIS_SIZE: ByteSize = ByteSize::mib(8);
+pub(crate) const MAX_GENESIS_SIZE: ByteSize = ByteSize::mib(8);
 
 /// Turns the text of a genesis file into a network's definition.
 pub type GenesisParser = fn(&str) -> Result<Genesis>;

@@ -79,6 +79,8 @@ enum Command {
     SignManifests(sign::SignOptions),
     /// Write a genesis file and validator keys for a new network
     InitNetwork(init::InitOptions),
+    /// Print the `[certificates]` table of a genesis file for block streams, or for a directory with all certificates
+    CertificateSchedule(commands::certificate_schedule::ScheduleOptions),
     /// Write a shell completion script to standard output
     Completions {
         /// The shell that will load the script
@@ -171,6 +173,7 @@ fn run_command(matches: &ArgMatches, hooks: NodeHooks) -> Result<()> {
         Command::VerifyProof(options) => verify_proof::verify_proof_file(&options),
         Command::SignManifests(options) => sign::sign_manifests(&options),
         Command::InitNetwork(options) => init::init_network(&options),
+        Command::CertificateSchedule(options) => commands::certificate_schedule::print_schedule(options),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Arguments::command(), "cistern", &mut script);

@@ -166,13 +166,17 @@ impl NodeOptions {
 
     /// Returns the parsed genesis file and the data directory, which every command with a store requires.
     pub(crate) fn load_genesis_and_directory(&self) -> Result<(Genesis, &Path)> {
-        let genesis_path = require_path(&self.genesis, "genesis")?;
+        require_path(&self.genesis, "genesis")?;
         let data_directory = require_path(&self.data_dir, "data-dir")?;
-        let mut genesis = read_genesis(genesis_path)?;
+        Ok((self.load_genesis()?, data_directory))
+    }
+
+    pub(crate) fn load_genesis(&self) -> Result<Genesis> {
+        let mut genesis = read_genesis(require_path(&self.genesis, "genesis")?)?;
         if let Some(count) = self.min_saved_slices {
             genesis.coding.min_saved_slices = count.get();
         }
-        Ok((genesis, data_directory))
+        Ok(genesis)
     }
 
     /// Checks the settings and reads the genesis file.

@@ -1,6 +1,6 @@
 //! The declarations of a genesis file.
 
-use cistern_ledger::{Genesis, GenesisFile};
+use cistern_ledger::{CertificateSchedule, Genesis, GenesisFile, ScheduleBuilder, ScheduleRange};
 
 const TEXT: &str = include_str!("vectors/genesis.toml");
 const KEY: &str = "0c51c67faa93d3fd677edc222df5d8346af23f780df3cb3a5f8dca3537b8cddd";
@@ -51,4 +51,32 @@ fn invalid_declarations_name_their_cause() {
         let message = Genesis::parse(&format!("{declarations}\n{TEXT}")).unwrap_err().to_string();
         assert!(message.contains(expected), "{message}");
     }
+}
+
+proptest::proptest! {
+    #[test]
+    fn derived_schedule_has_exactly_the_certificates_of_the_chain(
+        phases in proptest::collection::vec((1..900_usize, 1..20_usize, 2..400_usize), 1..6),
+    ) {
+        let flags = Vec::from_iter(phases.into_iter().flat_map(|(block_count, interval, flip_interval)| {
+            (0..block_count).map(move |index| (index % interval == 0) != (index % flip_interval == 1))
+        }));
+        let builder = ScheduleBuilder::from_iter(flags.iter().copied());
+        let schedule = builder.build_schedule(ScheduleRange { interval: Some(3), ..Default::default() });
+        for height in 0..flags.len() + 10 {
+            let expected = height % 256 == 0 || flags.get(height).copied().unwrap_or(height % 3 == 0);
+            assert_eq!(schedule.requires_certificate(height as u64), expected, "height {height}");
+        }
+    }
+}
+
+#[test]
+fn only_a_rule_without_recent_exceptions_is_continued() {
+    for interval in [1, 7, 100] {
+        let builder = ScheduleBuilder::from_iter((0..100_000).map(|height| height % interval == 0));
+        let schedule = builder.build_schedule(builder.infer_future_range().unwrap());
+        assert_eq!(schedule, CertificateSchedule::from_interval(interval).unwrap());
+    }
+    let builder = ScheduleBuilder::from_iter((0..100_000).map(|height| height % 997 != 5));
+    assert_eq!(builder.infer_future_range(), None);
 }

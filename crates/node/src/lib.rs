@@ -49,6 +49,7 @@ pub mod internal {
     pub use crate::import::{
         ArchiveReader, BlockRun, ImportConfig, ImportError, ImportInput, ImportProgress, ImportSummary,
         PipeRelay, RecordFault, Spool, StopFlag, import_blocks, import_blocks_until,
+        scan_stored_certificates, scan_stream_certificates,
     };
     pub use crate::pending_copies::{has_hidden_blocks, has_pending_copy, run_pending_copies};
     pub use crate::transport::{MessageSender, SocketLimits, TlsEndpoint, Transport, TransportConfig};

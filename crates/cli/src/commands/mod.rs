@@ -1,5 +1,6 @@
 //! One module for each command that is more than a library call.
 
+pub(crate) mod certificate_schedule;
 pub(crate) mod clear_fork;
 pub(crate) mod coverage;
 pub(crate) mod import;

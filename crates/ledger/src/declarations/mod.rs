@@ -3,10 +3,12 @@
 mod manifest_keys;
 mod pin;
 mod schedule;
+mod schedule_builder;
 
 pub use manifest_keys::{ManifestKeys, ManifestKeysError, ManifestsTable};
 pub use pin::{BlockPin, PinError};
 pub use schedule::{CertificateSchedule, ScheduleError, ScheduleRange};
+pub use schedule_builder::{Certification, ScheduleBuilder};
 
 /// What the author of a genesis file declares about a chain.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -10,9 +10,11 @@ use crate::CHECKPOINT_INTERVAL;
 pub struct ScheduleRange {
     /// The first height of the range.
     pub from_height: u64,
-    /// Each multiple of this has a certificate.
+    /// Each multiple of this, plus `offset`, has a certificate.
     pub interval: Option<u64>,
-    /// The multiples of `interval` that have no certificate, in ascending order.
+    /// Below `interval`. Default: 0.
+    pub offset: Option<u64>,
+    /// The heights on the interval that have no certificate, in ascending order.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub exceptions: Vec<u64>,
     /// One bit for each height of the range, least significant first. A genesis file has it in hexadecimal.
@@ -21,12 +23,14 @@ pub struct ScheduleRange {
 }
 
 impl ScheduleRange {
+    pub(super) fn is_on_interval(&self, height: u64) -> bool {
+        self.interval.is_some_and(|interval| height % interval == self.offset.unwrap_or(0))
+    }
+
     fn contains_height(&self, height: u64) -> bool {
         let offset = height - self.from_height;
         match self.interval {
-            Some(interval) => {
-                height.is_multiple_of(interval) && self.exceptions.binary_search(&height).is_err()
-            }
+            Some(_) => self.is_on_interval(height) && self.exceptions.binary_search(&height).is_err(),
             None => self.bitmap[(offset / 8) as usize] >> (offset % 8) & 1 == 1,
         }
     }
@@ -37,19 +41,21 @@ impl ScheduleRange {
         match self.interval {
             _ if heights.is_empty() => Err("from_height must be below that of the next range".into()),
             Some(0) => Err("interval is 0; expected at least 1".into()),
+            Some(interval) if self.offset >= Some(interval) => {
+                Err(format!("offset must be below interval {interval}"))
+            }
             Some(_) if !self.bitmap.is_empty() => Err("expected either interval or bitmap".into()),
             Some(_) if !self.exceptions.is_sorted() => Err("exceptions are not in ascending order".into()),
             Some(interval) => {
-                let is_invalid =
-                    |height: &&u64| !heights.contains(height) || !height.is_multiple_of(interval);
+                let is_invalid = |height: &&u64| !heights.contains(height) || !self.is_on_interval(**height);
                 self.exceptions.iter().find(is_invalid).map_or(Ok(()), |height| {
-                    Err(format!(
-                        "exception {height} is not a multiple of interval {interval} within the range"
-                    ))
+                    Err(format!("exception {height} is not on interval {interval} within the range"))
                 })
             }
             None if end_height.is_none() => Err("the last range needs an interval".into()),
-            None if !self.exceptions.is_empty() => Err("exceptions need an interval".into()),
+            None if !self.exceptions.is_empty() || self.offset.is_some() => {
+                Err("exceptions and offset need an interval".into())
+            }
             None => match (self.bitmap.len() as u64, (heights.end - heights.start).div_ceil(8)) {
                 (length, expected) if length == expected => Ok(()),
                 (length, expected) => Err(format!("bitmap has {length} bytes; expected {expected}")),
