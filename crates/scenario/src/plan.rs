@@ -21,7 +21,6 @@ use crate::spec::{Distribution, GroupSpec, InitialState, JoinMode, Scenario, See
 pub const NODES_DIRECTORY_NAME: &str = "nodes";
 /// The number of addresses that liars may list as made-up peers.
 pub const UNUSED_ADDRESS_COUNT: usize = 1024;
-const DEFAULT_HOLE_PUNCH_FRACTION: f64 = 0.5;
 /// For a group without `seed_peers`. The liars make a third of the seeds, and connect the honest nodes to them.
 pub const DEFAULT_SEED_PEERS: SeedPeers = SeedPeers { honest: 2, liars: 1 };
 /// The number of nodes that receive each block from the ledger. The others depend on gossip.
@@ -123,7 +122,7 @@ pub fn sample_plans(
                 downlink_mbit: sample(&group.downlink_mbit),
                 rtt_ms: group.rtt_ms.sample(&mut rng),
                 inbound: group.inbound,
-                hole_punch_fraction: scenario.hole_punch_fraction.unwrap_or(DEFAULT_HOLE_PUNCH_FRACTION),
+                hole_punch_fraction: scenario.get_hole_punch_fraction(),
                 scenario_seed: scenario.seed,
                 has_link_faults,
                 clock_offset_s: group.clock_offset_s,

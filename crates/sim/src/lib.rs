@@ -23,6 +23,7 @@ mod signatures;
 mod simulation;
 mod stall_fuzz;
 mod store;
+pub mod supply_model;
 pub mod sweep;
 mod time;
 mod timeline;

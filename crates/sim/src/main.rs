@@ -10,6 +10,7 @@ use cistern_scenario::report::ReportTarget;
 use cistern_scenario::spec::Scenario;
 use cistern_sim::churn_model::{ModelCosts, run_churn_model};
 use cistern_sim::fuzz::{CaseKind, FuzzCase};
+use cistern_sim::supply_model::{SupplyOptions, run_supply_model};
 use cistern_sim::sweep::{SeedResult, SweepCase, SweepReport};
 use cistern_sim::{Options, run_simulation};
 use clap::{Args, Parser, Subcommand, ValueEnum};
@@ -41,6 +42,13 @@ enum Command {
         scenario: PathBuf,
         #[command(flatten)]
         costs: ModelCosts,
+    },
+    /// Model the slice joins of a scenario's [churn] on its links; exit with 1 if an id loses all honest holders
+    Supply {
+        /// The scenario file
+        scenario: PathBuf,
+        #[command(flatten)]
+        options: SupplyOptions,
     },
     /// Run and check small random scenarios; exit with 1 if any fails
     Fuzz {
@@ -127,6 +135,11 @@ fn run_command(arguments: Arguments) -> Result<bool> {
             let report = run_churn_model(&Scenario::read_file(&scenario)?, costs)?;
             println!("{report}");
             Ok(report.has_passed())
+        }
+        Command::Supply { scenario, options } => {
+            let report = run_supply_model(&Scenario::read_file(&scenario)?, options)?;
+            println!("{report}");
+            Ok(report.min_holder_count > 0)
         }
         Command::Fuzz { seeds, cases } => Ok(run_fuzz_seeds(seeds, &cases)),
         Command::Sweep(arguments) => run_sweep(arguments),

@@ -19,6 +19,8 @@ use serde::Deserialize;
 
 use crate::text_file::read_text_file;
 
+const DEFAULT_HOLE_PUNCH_FRACTION: f64 = 0.5;
+
 /// The reason why a scenario was refused.
 #[derive(Debug, thiserror::Error)]
 pub enum ScenarioError {
@@ -69,6 +71,11 @@ impl Scenario {
         validation::validate_scenario(&scenario).map_err(ScenarioError::Invalid)?;
         scenario.expand_churn().map_err(ScenarioError::Invalid)?;
         Ok(scenario)
+    }
+
+    /// Returns `hole_punch_fraction`, or its default.
+    pub fn get_hole_punch_fraction(&self) -> f64 {
+        self.hole_punch_fraction.unwrap_or(DEFAULT_HOLE_PUNCH_FRACTION)
     }
 
     /// Returns the index in `groups` of the group called `name`.
