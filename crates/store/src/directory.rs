@@ -273,7 +273,10 @@ impl Directory {
     }
 
     pub fn sync_subdirectory(&self, kind: FileKind) -> Result<()> {
-        self.sync_path(&self.root.join(kind.get_subdirectory()))?;
+        self.sync_path(&self.root.join(kind.get_subdirectory())).inspect_err(|_| {
+            // A copy of the superblock is overwritten later, which does not make its name durable.
+            self.unsynced_subdirectories.lock().extend((kind == FileKind::Superblock).then_some(""));
+        })?;
         self.unsynced_subdirectories.lock().remove(kind.get_subdirectory());
         Ok(())
     }

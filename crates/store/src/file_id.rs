@@ -51,10 +51,11 @@ pub(crate) enum FileKind {
     HoldingsCopy = 16,
     StateReserve = 17,
     RollbackMarker = 18,
+    Superblock = 19,
 }
 
 impl FileKind {
-    pub const ALL: [Self; 19] = [
+    pub const ALL: [Self; 20] = [
         Self::Format,
         Self::Identity,
         Self::State,
@@ -74,6 +75,7 @@ impl FileKind {
         Self::HoldingsCopy,
         Self::StateReserve,
         Self::RollbackMarker,
+        Self::Superblock,
     ];
 
     /// The records that identify a directory. Every release accepts any of them in place of a lost `format`, so
@@ -85,6 +87,7 @@ impl FileKind {
         match self {
             Self::Format => ("", "format"),
             Self::Identity => ("", "identity.key"),
+            Self::Superblock => ("", "superblock"),
             Self::State => ("", "state"),
             Self::Blob => ("blobs", ""),
             Self::HeaderPack => ("headers", ".pack"),

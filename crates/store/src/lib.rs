@@ -25,6 +25,7 @@ mod read_faults;
 mod slice_file;
 mod slices;
 mod store;
+mod superblock;
 
 pub use certificates::IntervalRecord;
 pub use error::{Damage, HiddenDirectory, LostData, StoreError};
@@ -32,3 +33,4 @@ pub use integrity::IntegrityReport;
 pub use options::{AccessMode, StoreOptions};
 pub use pending_calls::PendingCalls;
 pub use store::{StorageUsage, Store, StoreFault};
+pub use superblock::{SliceStatus, Superblock};

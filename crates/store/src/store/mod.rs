@@ -15,6 +15,7 @@ mod recent_ids;
 mod recovery;
 mod refusals;
 mod replacements;
+mod superblock;
 
 use std::any::Any;
 use std::collections::BTreeSet;
@@ -47,6 +48,7 @@ use crate::options::{AccessMode, StoreOptions};
 use crate::ownership;
 use crate::raw::RawStore;
 use crate::slices::{SliceStore, read_slice_ids};
+use crate::superblock::{Copies, SliceStatus, SuperblockStore};
 
 const MAX_OPEN_SLICES: usize = 32;
 /// Each repair file holds a fraction of the droplets of a slice, and gets as few of the requests.
@@ -74,6 +76,7 @@ pub struct Store {
     /// The epochs whose slice is older than their recorded id. Never locked during I/O.
     unchecked_epochs: Mutex<RangeSet<u64>>,
     pub(crate) node_state: Arc<NodeStateStore>,
+    superblock: Arc<SuperblockStore>,
     /// Shared by slice writes, exclusive for a change of the slice id.
     slice_id_lock: RwLock<()>,
     /// Serializes the updates of the epoch ids.
@@ -159,6 +162,12 @@ impl Store {
         let node_state =
             Arc::new(NodeStateStore::open(directory.clone(), initial_slice_id, &mut startup_damage)?);
         required_slice_id.into_iter().try_for_each(|slice_id| node_state.adopt_slice_id(slice_id))?;
+        let (copies, superblock) = Copies::read(&directory, &mut startup_damage)?;
+        let mut superblock = superblock.unwrap_or_default();
+        if options.slice_id.is_some() {
+            superblock.slice_status = SliceStatus::Assigned;
+        }
+        let superblock = Arc::new(SuperblockStore::new(directory.clone(), copies, superblock));
         let slices =
             SliceStore::open(directory.clone(), node_state.clone(), FileKind::Slice, MAX_OPEN_SLICES);
         let foreign_slices =
@@ -186,6 +195,7 @@ impl Store {
             raw,
             slices,
             node_state,
+            superblock,
             verified_manifest_epochs: Mutex::default(),
             disputed_epochs: Mutex::default(),
             unchecked_epochs: Mutex::default(),
@@ -229,8 +239,9 @@ impl Store {
         let mut saved_holdings = self.holdings.lock();
         self.update_recent_ids();
         // Taken first, so that everything that it lists is durable before it is.
-        let holdings = self.collect_holdings();
+        let (holdings, cursor) = (self.collect_holdings(), self.get_cursor());
         self.sync_blocks()?;
+        self.superblock.update(|superblock| superblock.advance_tip(&cursor))?;
         self.save_holdings(holdings, &mut saved_holdings)?;
         // Only `check_integrity` reads this record, so a full disk must not fail the sync for it.
         _ = self.save_manifest_epochs();

@@ -154,6 +154,7 @@ impl Store {
         }
         let intervals = self.headers.certificates.list_damaged_intervals();
         intervals.into_iter().try_for_each(|interval| self.salvage_certificates(interval))?;
-        self.find_sync_failure().map_or(Ok(()), |_| self.headers.sync())
+        self.find_sync_failure().map_or(Ok(()), |_| self.headers.sync())?;
+        self.superblock.repair_copies()
     }
 }

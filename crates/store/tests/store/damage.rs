@@ -139,7 +139,11 @@ fn integrity_check_names_the_damaged_file_and_changes_nothing() {
     assert_eq!((report.header_count, report.body_count, report.slice_count), (BLOCK_COUNT, 4, 4));
     assert_eq!(Vec::from_iter(report.missing_slice_epochs), [0..3, 4..254, 257..259]);
     assert_eq!(report.damage, []);
-    for (name, data) in original.list_files().into_iter().filter(|file| !file.1.is_empty()) {
+    for (name, data) in original
+        .list_files()
+        .into_iter()
+        .filter(|file| !file.1.is_empty() && !file.0.starts_with("superblock"))
+    {
         for fault in [Fault::FlipBit(data.len() - 1), Fault::Truncate(data.len() - 1)] {
             let file_system = original.copy_after_kill();
             fault.apply(&file_system, &name);

@@ -43,6 +43,9 @@ fn encoding_is_pinned() {
             assert_eq!(hex::encode(&payload[..11]), "490181028402000200feff");
             continue;
         }
+        if name.starts_with("superblock") {
+            continue;
+        }
         if name == "blobs/no-rollback.tmp" {
             assert!(data.is_empty());
             continue;

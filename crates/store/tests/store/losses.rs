@@ -345,7 +345,10 @@ fn lost_log_is_reported_although_every_record_of_it_is_lost_too() {
     chain.write_bodies(&chain.open_store(&damaged), 0..5);
     let names = damaged.list_files().into_keys().filter(|name| name.starts_with("blobs/"));
     names.chain([RAW_LOG.into(), "holdings".into()]).for_each(|name| damaged.delete_file(&name));
-    assert!(damaged.list_files() == intact.list_files());
+    let is_other_file = |file: &(String, Vec<u8>)| !file.0.starts_with("superblock");
+    let [damaged_files, intact_files] =
+        [&damaged, &intact].map(|disk| disk.list_files().into_iter().filter(is_other_file));
+    assert!(damaged_files.eq(intact_files));
     let heights = list_lost_heights(&chain.open_store(&damaged));
     assert_eq!(heights, [0, 1, 2, 3, 4], "known issue: lost_holdings_hides_loss");
 }

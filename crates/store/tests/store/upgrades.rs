@@ -19,7 +19,12 @@ const PAYLOAD_OFFSET: usize = PREAMBLE_BYTES + FRAME_HEADER_BYTES;
 fn delete_new_records(file_system: &MemoryFileSystem) {
     let names = file_system.list_files().into_keys();
     names
-        .filter(|name| name.contains("holding") || name.contains("-ids-") || name.ends_with(".tmp"))
+        .filter(|name| {
+            name.contains("holding")
+                || name.starts_with("superblock")
+                || name.contains("-ids-")
+                || name.ends_with(".tmp")
+        })
         .for_each(|name| file_system.delete_file(&name));
 }
 

@@ -1,0 +1,111 @@
+//! The files of the superblock.
+//!
+//! ```text
+//! superblock, superblock.1, superblock.2   record: | sequence number | superblock |, and then spare bytes
+//! ```
+//!
+//! Crash behavior: an update overwrites and syncs one copy after the other, the newest one last. A power loss
+//! therefore tears at most one, and the valid copy with the highest sequence number is the old or the new state.
+
+use super::Superblock;
+use crate::directory::Directory;
+use crate::error::{Damage, Result, catch_damage};
+use crate::file_id::{FileId, FileKind};
+use crate::file_system::OpenMode;
+use crate::format::{self, FormatError};
+
+const COPY_COUNT: usize = 3;
+/// The initial length of a copy. It doubles whenever the record fills half of it.
+const MIN_COPY_BYTES: usize = 8 << 10;
+
+/// The sequence number of each copy, or `None` for one that is not known to be valid.
+#[derive(Default)]
+pub(crate) struct Copies {
+    sequence_numbers: [Option<u64>; COPY_COUNT],
+    next_sequence_number: u64,
+}
+
+impl Copies {
+    /// Also returns the newest valid superblock. If copies exist and none is valid, it adds their damage to `damage`.
+    pub fn read(directory: &Directory, damage: &mut Vec<Damage>) -> Result<(Self, Option<Superblock>)> {
+        let (mut copies, mut newest, mut copy_damage) = (Self::default(), None, Vec::new());
+        for index in 0..COPY_COUNT {
+            match catch_damage(directory.read_record::<(u64, Superblock)>(&get_copy_id(index)))? {
+                Ok(Some((sequence_number, superblock))) => {
+                    copies.sequence_numbers[index] = Some(sequence_number);
+                    if sequence_number >= copies.next_sequence_number {
+                        copies.next_sequence_number = sequence_number.saturating_add(1);
+                        newest = Some(superblock);
+                    }
+                }
+                Ok(None) => {}
+                Err(damage) => copy_damage.push(damage),
+            }
+        }
+        damage.extend(copy_damage.into_iter().filter(|_| newest.is_none()));
+        Ok((copies, newest))
+    }
+
+    /// Writes every copy, and succeeds if any has `superblock` durably.
+    pub fn write(&mut self, directory: &Directory, superblock: &Superblock) -> Result<()> {
+        let sequence_number = self.next_sequence_number;
+        self.next_sequence_number = sequence_number.saturating_add(1);
+        let record = encode_copy(directory, sequence_number, superblock);
+        let mut indices: [usize; COPY_COUNT] = std::array::from_fn(|index| index);
+        indices.sort_by_key(|&index| self.sequence_numbers[index]);
+        let mut first_error = None;
+        for index in indices {
+            // After a failed overwrite, a second one could tear the last valid copy.
+            let is_last_valid =
+                self.sequence_numbers[index].is_some() && self.sequence_numbers.iter().flatten().count() == 1;
+            if is_last_valid && first_error.is_some() && has_other_file(directory, index) {
+                break;
+            }
+            let result = write_copy(directory, &get_copy_id(index), &record);
+            self.sequence_numbers[index] = result.is_ok().then_some(sequence_number);
+            first_error = first_error.or(result.err());
+        }
+        first_error.filter(|_| !self.sequence_numbers.contains(&Some(sequence_number))).map_or(Ok(()), Err)
+    }
+
+    /// Returns whether every copy exists, and has the result of the last write.
+    pub fn is_complete(&self, directory: &Directory) -> bool {
+        (0..COPY_COUNT).all(|index| {
+            self.sequence_numbers[index].is_some_and(|number| number + 1 == self.next_sequence_number)
+                && directory.has_intact_record(&get_copy_id(index)).unwrap_or(false)
+        })
+    }
+}
+
+pub(crate) fn get_copy_id(index: usize) -> FileId {
+    FileId::from(FileKind::Superblock).with_generation(index as u32)
+}
+
+fn has_other_file(directory: &Directory, index: usize) -> bool {
+    (0..COPY_COUNT).any(|other| other != index && directory.get_file_length(&get_copy_id(other)).is_some())
+}
+
+fn encode_copy(directory: &Directory, sequence_number: u64, superblock: &Superblock) -> Vec<u8> {
+    let payload = format::encode_value(&(sequence_number, superblock));
+    format::encode_record(&directory.get_preamble(&get_copy_id(0)), &payload)
+}
+
+/// Replaces a copy that lacks spare bytes or cannot be overwritten. Only a replacement needs free space.
+fn write_copy(directory: &Directory, id: &FileId, record: &[u8]) -> Result<()> {
+    let byte_count = (2 * record.len()).next_power_of_two().max(MIN_COPY_BYTES);
+    let replace_file = || {
+        directory.stage_file(id, &[record, &vec![0; byte_count - record.len()]])?.commit()?;
+        directory.sync_subdirectory(id.kind)
+    };
+    let overwrite_file = || {
+        let file = directory.open_file(id, OpenMode::ReadWrite)?;
+        let file = file.ok_or_else(|| directory.describe_damage(id, FormatError::MissingFile))?;
+        file.write_bytes(0, record).and_then(|()| file.sync_data())?;
+        if directory.is_subdirectory_synced(id.kind) { Ok(()) } else { directory.sync_subdirectory(id.kind) }
+    };
+    if directory.get_file_length(id) >= Some(byte_count as u64) {
+        overwrite_file().or_else(|_| replace_file())
+    } else {
+        replace_file().or_else(|error| overwrite_file().map_err(|_| error))
+    }
+}
