@@ -78,7 +78,9 @@ class StreamParser:
         return blocks, len(stream) - offset
 
     def list_certified_heights(self, stream: bytes) -> list[int]:
-        return [block.height for block in self.parse_stream(stream)[0] if block.certificate == "valid"]
+        """Returns the scheduled heights of which `stream` has a valid certificate."""
+        heights = (block.height for block in self.parse_stream(stream)[0] if block.certificate == "valid")
+        return [height for height in heights if height % CERTIFICATE_INTERVAL == 0]
 
     def _classify_certificate(self, header: bytes, entries: bytes) -> Literal["absent", "valid", "invalid"]:
         if not entries:

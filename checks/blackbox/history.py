@@ -6,7 +6,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from typing import TypeVar
 
-from .events import BaseEvent, Event, Exchange, Fault, Import, Produced, Setup, Status, StatusProbe, Submission
+from .events import BaseEvent, Event, Exchange, Fault, Produced, Setup, Status, StatusProbe, Submission
 from .formats import MIN_SAVED_SLICES
 
 EventType = TypeVar("EventType", bound=BaseEvent)
@@ -62,18 +62,6 @@ class History:
             return []
         wipe_s = self.get_last_fault_s(exchange.node, "wipe", exchange.end_s)
         return [s for s in self._acknowledgments[exchange.node] if wipe_s < s.start_s and s.end_s < exchange.start_s]
-
-    def list_always_certified_heights(self) -> set[int]:
-        """Returns the heights that were imported with a certificate, or were never posted without one."""
-        certified_heights, bare_heights = set[int](), set(range(self.setup.imported_block_count))
-        for submission in self.select_events(Submission):
-            if submission.code == 200:
-                certified_heights.update(submission.certified_heights)
-            if submission.forgery is None:
-                heights = range(submission.first_height, submission.last_height + 1)
-                bare_heights |= set(heights).difference(submission.certified_heights)
-        imported_heights = (event.certified_heights for event in self.select_events(Import))
-        return (certified_heights - bare_heights).union(*imported_heights)
 
     def get_process_statuses(self, node: str, time_s: float) -> list[tuple[StatusProbe, Status]]:
         """Returns the statuses that certainly came from the last process that started before `time_s`."""

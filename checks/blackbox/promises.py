@@ -19,7 +19,7 @@ from .events import (
     Submission,
     UnexpectedExit,
 )
-from .formats import CHECKPOINT_INTERVAL, MIN_SAVED_SLICES
+from .formats import CERTIFICATE_INTERVAL, CHECKPOINT_INTERVAL, MIN_SAVED_SLICES
 from .history import History
 
 Breaches = Iterator[tuple[BaseEvent, str]]
@@ -104,11 +104,10 @@ def check_next_heights(history: History) -> Breaches:
 
 
 def check_certificates(history: History) -> Breaches:
-    required_heights = history.list_always_certified_heights()
     for delivery in select_deliveries(history):
         for block in delivery.blocks:
-            if block.certificate == "absent" and block.height in required_heights:
-                yield delivery, f"height {block.height} lacks the certificate with which it entered the network"
+            if block.certificate == "absent" and block.height % CERTIFICATE_INTERVAL == 0:
+                yield delivery, f"height {block.height} lacks its scheduled certificate"
     for read in history.select_events(Read):
         if read.requirement == "certified" and not read.is_certified():
             yield read, "the network does not return a certificate that it was given"

@@ -86,9 +86,12 @@ def check_routers(arguments: argparse.Namespace, directory: Path) -> bool:
     binary, genesis, chain = arguments.target_directory / "cistern", directory / "genesis.toml", directory / "chain"
     generator = arguments.target_directory / "examples/generate_chain"
     subprocess.check_output([generator, *CHAIN_ARGUMENTS, "--genesis", genesis, "--output", chain])
+    released_genesis = directory / "released-genesis.toml"
+    released_genesis.write_text(genesis.read_text().partition("[certificates]")[0])
 
     def start_node(host: Namespace, node_binary: Path) -> subprocess.Popen[bytes]:
-        paths = ["--genesis", genesis, "--data-dir", directory / str(host.process_id)]
+        node_genesis = genesis if node_binary == binary else released_genesis
+        paths = ["--genesis", node_genesis, "--data-dir", directory / str(host.process_id)]
         addresses = ["--listen", f"0.0.0.0:{PEER_PORT}", "--peer", f"10.1.0.2:{PEER_PORT}"]
         with (directory / f"{host.process_id}.log").open("w") as log:
             command = host.build_command(node_binary, "node", *paths, *addresses)

@@ -7,15 +7,17 @@
 //! record  = u64 height | parent_id | compact | u8 is_certified | 64-byte signature if certified | body
 //! ```
 //!
-//! The genesis file has `authority`, an ed25519 public key in hexadecimal, and an optional `[coding]` table.
+//! The genesis file has `authority`, an ed25519 public key in hexadecimal, and the optional tables `[coding]` and
+//! `[certificates]`.
 
 use std::process::ExitCode;
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
 use cistern_ledger::{
-    BlockId, BodyError, Certificate, ChainId, CodingParameters, FormatError, Genesis, Header, Ledger, Parsed,
-    QuorumError, RecordPrefix, ValidatorSignature, ValidatorState,
+    BlockId, BodyError, Certificate, CertificateSchedule, ChainId, CodingParameters, Declarations,
+    FormatError, Genesis, Header, Ledger, Parsed, QuorumError, RecordPrefix, ValidatorSignature,
+    ValidatorState,
 };
 use cistern_node::NodeHooks;
 use ed25519_dalek::{SIGNATURE_LENGTH, Signature, VerifyingKey};
@@ -33,6 +35,7 @@ const MANIFEST_DOMAIN: &[u8] = b"authority/manifest/v1";
 #[derive(Debug)]
 struct AuthorityLedger {
     authority: VerifyingKey,
+    declarations: Declarations,
 }
 
 impl AuthorityLedger {
@@ -68,6 +71,10 @@ impl Ledger for AuthorityLedger {
 
     fn describe(&self) -> Vec<(String, String)> {
         vec![("authority".to_owned(), hex::encode(self.authority))]
+    }
+
+    fn get_declarations(&self) -> &Declarations {
+        &self.declarations
     }
 
     fn expand_header(&self, height: u64, parent_id: BlockId, bytes: &[u8]) -> Result<Header, FormatError> {
@@ -152,12 +159,14 @@ struct GenesisFile {
     authority: [u8; 32],
     #[serde(default)]
     coding: CodingParameters,
+    certificates: Option<CertificateSchedule>,
 }
 
 fn parse_genesis(text: &str) -> anyhow::Result<Genesis> {
-    let GenesisFile { authority, coding } = toml::from_str(text)?;
+    let GenesisFile { authority, coding, certificates } = toml::from_str(text)?;
+    let declarations = Declarations { certificates, ..Default::default() };
     Ok(Genesis {
-        ledger: Arc::new(AuthorityLedger { authority: VerifyingKey::from_bytes(&authority)? }),
+        ledger: Arc::new(AuthorityLedger { authority: VerifyingKey::from_bytes(&authority)?, declarations }),
         coding,
     })
 }
@@ -199,7 +208,8 @@ mod tests {
     #[test]
     fn record_with_a_flipped_bit_in_is_certified_is_refused() {
         let key = SigningKey::from_bytes(&[7; 32]);
-        let ledger = AuthorityLedger { authority: key.verifying_key() };
+        let ledger =
+            AuthorityLedger { authority: key.verifying_key(), declarations: Declarations::default() };
         let mut stream = sign_chain(&key, &ledger, 1);
         stream[FIXED_PREFIX_BYTES - 1] ^= 2;
         assert!(matches!(
@@ -214,7 +224,8 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         std::env::set_current_dir(&directory).unwrap();
         let key = SigningKey::from_bytes(&[7; 32]);
-        let genesis_text = format!("authority = \"{}\"", hex::encode(key.verifying_key()));
+        let genesis_text =
+            format!("authority = \"{}\"\n[certificates]\ninterval = 49", hex::encode(key.verifying_key()));
         let stream = sign_chain(&key, &*parse_genesis(&genesis_text).unwrap().ledger, 50);
         fs::write("genesis.toml", genesis_text).unwrap();
         fs::write("chain.blocks", &stream).unwrap();

@@ -86,6 +86,8 @@ pub enum ChainError {
     EarlyTimestamp { height: u64, timestamp_ms: u64, parent_timestamp_ms: u64, block_interval_ms: u64 },
     #[error("height {height}: a checkpoint or validator handover requires a certificate")]
     MissingCertificate { height: u64 },
+    #[error("height {height} has no certificate, but the genesis file's [certificates] table schedules one")]
+    MissingScheduledCertificate { height: u64 },
     #[error("height {height}: the last header requires a certificate")]
     UncertifiedEnd { height: u64 },
     #[error("height {height}: invalid certificate: {reason}")]

@@ -47,6 +47,8 @@ pub enum ArchiveVerdict {
         epoch_count: u64,
         /// The archive's blocks after them, which were not checked. It may be empty.
         unsealed_heights: Range<u64>,
+        /// The archive's certificates outside the schedule, which the network does not keep.
+        unscheduled_certificate_count: u64,
     },
     /// The check stopped at the first epoch that is not saved.
     Unsaved {
@@ -117,6 +119,7 @@ pub fn check_archive(
     Ok(ArchiveVerdict::Saved {
         epoch_count,
         unsealed_heights: next_height..reader.get_uncertified_heights().end,
+        unscheduled_certificate_count: reader.get_unscheduled_count(),
     })
 }
 

@@ -30,6 +30,12 @@ pub enum StreamError {
         /// The first block that is missing.
         height: u64,
     },
+    /// No peer supplies a certificate of a block, and the chain declares no schedule by which it would need none.
+    #[error("the block at height {height} is unavailable: {}", cistern_ledger::MISSING_SCHEDULE_ADVICE)]
+    MissingSchedule {
+        /// The first block without a certificate.
+        height: u64,
+    },
     /// A lasting fault of this host, such as a full disk, keeps the node from fetching or delivering a block.
     #[error("a fault of this host withholds the block at height {height}: {cause}")]
     LocalFault {
@@ -57,8 +63,8 @@ pub(crate) struct BodyInfo {
     pub(crate) byte_count: u64,
     /// Whether the body is stored raw.
     pub(crate) is_stored: bool,
-    /// Whether a certificate is stored raw. Otherwise the read may wait for peers to supply or deny one.
-    pub(crate) has_certificate: bool,
+    /// Whether the read may wait for peers to supply a certificate.
+    pub(crate) needs_certificate: bool,
 }
 
 /// The arguments of [`crate::NodeHandle::open_stream`].

@@ -201,7 +201,7 @@ impl NodeConfig {
             coverage: self.coverage,
             has_seeds: !self.seeds.is_empty(),
             is_full_rebuild: self.is_full_rebuild || self.output.is_some(),
-            is_follower: !self.is_full_rebuild,
+            certificate_schedule: self.genesis.get_declarations().certificates.clone(),
             allows_missing_certificates: self.allows_missing_certificates,
             random_seed: rand::random(),
         }

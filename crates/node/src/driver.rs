@@ -273,6 +273,11 @@ impl Driver {
                 // The protocol would repeat a delivery that wrote nothing.
                 Action::Run(Job::Deliver { stream: StreamId::OUTPUT, .. }) if self.is_output_closed => {}
                 Action::Run(job) => self.node.executor.run_job(job),
+                Action::ReportUnavailable { stream, height }
+                    if self.node.protocol.awaits_undeclared_certificate(stream) =>
+                {
+                    self.close_stream(stream, Err(StreamError::MissingSchedule { height }));
+                }
                 Action::ReportUnavailable { stream, height } => {
                     self.close_stream(stream, Err(StreamError::Unavailable { height }));
                 }

@@ -40,6 +40,7 @@ pub use self::stop::StopFlag;
 use self::writer::RunWriter;
 use crate::directory::open_directory;
 use crate::executor::layout::MAX_RESIDENT_HEADER_COUNT;
+use crate::first_hand::add_first_hand_heights;
 use crate::fork::{Fork, ForkError};
 
 /// Each thread holds one body and one slice in memory. More than this outrun any disk that holds an archive.
@@ -89,6 +90,8 @@ pub struct ImportSummary {
     pub next_height: u64,
     /// The blocks after the last certificate, which were left out. It may be empty.
     pub uncertified_heights: Range<u64>,
+    /// The certificates outside the schedule, which are not kept once a scheduled one follows them.
+    pub unscheduled_certificate_count: u64,
     /// The sealed epochs that the directory holds raw. The node prunes each once the network has saved it.
     pub raw_epoch_count: usize,
     /// The size of the directory.
@@ -193,6 +196,7 @@ pub fn import_blocks_until(
         result => result?,
     }
     sync_result?;
+    reader.get_first_hand_heights().map_or(Ok(()), |heights| add_first_hand_heights(&store, heights))?;
     store.check_directory()?;
     let raw_heights = store.get_raw_heights();
     let raw_epoch_count =
@@ -202,6 +206,7 @@ pub fn import_blocks_until(
         slice_id: store.get_slice_id(),
         next_height: store.get_next_height(),
         uncertified_heights: reader.get_uncertified_heights(),
+        unscheduled_certificate_count: reader.get_unscheduled_count(),
         raw_epoch_count,
         stored_bytes: store.get_stored_bytes(),
     })

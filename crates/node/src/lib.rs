@@ -11,6 +11,7 @@ mod directory;
 mod driver;
 mod epoch_collector;
 mod executor;
+mod first_hand;
 mod fork;
 mod handle;
 mod hooks;

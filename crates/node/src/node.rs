@@ -143,10 +143,6 @@ fn create_components(mut config: NodeConfig, hooks: NodeHooks) -> Result<Compone
     if let Some((output_config, (sink, _))) = config.output.as_mut().zip(output.as_ref()) {
         output_config.from_height = output_config.from_height.or(sink.get_from_height());
     }
-    // A certificate may be posted after its block, which must not keep a follower from restarting.
-    if config.is_full_rebuild && !config.allows_missing_certificates {
-        output.iter_mut().for_each(|(sink, _)| sink.require_certificates());
-    }
     if config.verifies_whole_output {
         output.iter_mut().for_each(|(sink, _)| sink.require_whole_scan());
     }

@@ -114,7 +114,7 @@ impl LoadedRecord {
             tokio::select! {
                 biased;
                 result = Self::load_reserved(node.clone(), height, info, budget.clone(), reservation) => return result,
-                () = budget.wait_for_contention(CERTIFICATE_WAIT_TIME), if !info.has_certificate => {}
+                () = budget.wait_for_contention(CERTIFICATE_WAIT_TIME), if info.needs_certificate => {}
             }
             Some(limits.certificate_budget.reserve_bytes(info.byte_count).await)
         } else {

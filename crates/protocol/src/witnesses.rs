@@ -91,11 +91,6 @@ impl Votes {
         })
     }
 
-    /// Adds one vote for each of `witness_count` agreeing witnesses whose address is unknown.
-    pub(crate) fn add_agreeing(self, witness_count: usize) -> Self {
-        Self { agreeing: self.agreeing + witness_count as f64, total: self.total + witness_count as f64 }
-    }
-
     /// Whether an honest group agrees, if the witnesses are the whole network.
     pub(crate) fn exceeds_liar_fraction(self) -> bool {
         self.agreeing > MAX_LIAR_FRACTION * self.total + VOTE_TOLERANCE

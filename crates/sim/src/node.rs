@@ -343,7 +343,10 @@ impl Node {
             sync_heights: 0..u64::MAX,
             has_seeds,
             is_full_rebuild: plan.is_rebuilding(),
-            is_follower: false,
+            certificate_schedule: cistern_ledger::CertificateSchedule::from_interval(
+                cistern_ledger::CHECKPOINT_INTERVAL,
+            )
+            .ok(),
             allows_missing_certificates: false,
             read_budget_bytes: budget.read_bytes,
             decode_budget_bytes: budget.decode_bytes,

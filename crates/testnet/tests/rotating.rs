@@ -10,7 +10,9 @@ use std::thread;
 use std::time::Duration;
 
 use cistern_ledger::rotating::ChainBuilder;
-use cistern_ledger::{ChainParameters, CodingParameters, write_record};
+use cistern_ledger::{
+    CHECKPOINT_INTERVAL, CertificateSchedule, ChainParameters, CodingParameters, write_record,
+};
 use cistern_scenario::profile::NodeProfile;
 use cistern_scenario::random::derive_rng;
 use cistern_scenario::shared::{AddressList, CodingState, RunProgress, SharedDirectory};
@@ -41,7 +43,8 @@ fn write_chain(directory: &Path, epoch_bytes: u64) -> u64 {
     // With a flat hash, the storage cap admits no block larger than about this.
     let max_block_bytes = (epoch_bytes / 3700) as u32;
     let coding = CodingParameters { epoch_bytes, ..Default::default() };
-    let parameters = ChainParameters { max_block_bytes, coding, ..Default::default() };
+    let mut parameters = ChainParameters { max_block_bytes, coding, ..Default::default() };
+    parameters.declarations.certificates = CertificateSchedule::from_interval(CHECKPOINT_INTERVAL).ok();
     let mut builder = ChainBuilder::new(&parameters, HANDOVER_INTERVAL.try_into().unwrap()).unwrap();
     fs::write(directory.join("genesis.toml"), builder.get_genesis_text()).unwrap();
     let ledger = builder.get_genesis().ledger.clone();

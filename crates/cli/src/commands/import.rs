@@ -86,6 +86,13 @@ fn log_summary(summary: &ImportSummary) {
             uncertified.end - 1,
         );
     }
+    if summary.unscheduled_certificate_count > 0 {
+        tracing::warn!(
+            "{} certificates are outside the genesis file's [certificates] table, and are not kept once a scheduled \
+             one follows them; `cistern certificate-schedule` prints a table that has them all",
+            summary.unscheduled_certificate_count,
+        );
+    }
     tracing::info!(
         "imported through height {} as slice {}: {} epochs encoded, {} already held; {} read, {} stored",
         format_height(summary.next_height.checked_sub(1)),

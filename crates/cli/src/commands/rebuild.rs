@@ -164,16 +164,6 @@ impl Monitor {
     }
 
     fn check_done(&mut self, status: &Status, now: Duration) -> Result<bool> {
-        // The scan of an existing file refuses it with an error that also names the offset.
-        if let Some(height) =
-            status.omitted_certificate_height.filter(|_| status.unverified_output_bytes == 0)
-        {
-            bail!(
-                "the output lacks the certificate of height {height}, which a peer supplied after its record was \
-                 written; for a file, the same command names the offset at which to truncate it, and \
-                 --allow-missing-certificates accepts it"
-            );
-        }
         if self.has_progressed(status) {
             self.last_progress_time = now;
         }
@@ -192,8 +182,7 @@ impl Monitor {
         if self.has_reached_goal(status, is_idle) {
             let ready_duration = now - *self.first_ready_time.get_or_insert(now);
             let is_at_end = self.until_height.is_some() || status.delivered_height == status.header_height;
-            let is_checked = !status.is_checking_certificates
-                && (!status.is_checking_tips || ready_duration >= FORK_CHECK_TIMEOUT);
+            let is_checked = !status.is_checking_tips || ready_duration >= FORK_CHECK_TIMEOUT;
             let is_compared = !status.is_comparing_branches || ready_duration >= BRANCH_COMPARISON_TIMEOUT;
             return Ok(
                 is_expired || is_compared && (is_at_end && is_checked || ready_duration >= TIP_WAIT_TIMEOUT)
@@ -365,24 +354,6 @@ mod tests {
         for elapsed_s in 0..60 {
             assert!(!monitor.check_done(&status, elapsed_s * SECOND).unwrap(), "known issue: fork_slow_peer");
         }
-    }
-
-    #[test]
-    fn output_that_lacks_a_held_certificate_is_an_error() {
-        let status = Status { ready: true, omitted_certificate_height: Some(7), ..create_status(100, 100) };
-        let error = Monitor::new(None, None).check_done(&status, SECOND).unwrap_err();
-        assert!(
-            !error.is::<Unavailable>() && error.to_string().contains("certificate of height 7"),
-            "{error}"
-        );
-    }
-
-    #[test]
-    fn complete_rebuild_waits_a_bounded_time_for_claimed_certificates() {
-        let mut monitor = Monitor::new(None, None);
-        let status = Status { ready: true, is_checking_certificates: true, ..create_status(100, 100) };
-        assert!(!monitor.check_done(&status, SECOND).unwrap());
-        assert!(monitor.check_done(&status, SECOND + TIP_WAIT_TIMEOUT).unwrap());
     }
 
     #[test]

@@ -69,7 +69,7 @@ fn describe_verdict(verdict: ArchiveVerdict, min_count: u32) -> Result<String, U
         ArchiveVerdict::Saved { epoch_count: 0, .. } => {
             Err(Unavailable("not saved: the archive has no sealed epoch. Keep the archive".into()))
         }
-        ArchiveVerdict::Saved { epoch_count, unsealed_heights: heights } => {
+        ArchiveVerdict::Saved { epoch_count, unsealed_heights: heights, unscheduled_certificate_count } => {
             let mut text = format!(
                 "saved: heights 0 to {} ({epoch_count} sealed epochs) have at least {min_count} distinct slices\n",
                 heights.start - 1
@@ -79,6 +79,11 @@ fn describe_verdict(verdict: ArchiveVerdict, min_count: u32) -> Result<String, U
                     "keep: heights {} to {} are in no sealed epoch of the archive, and were not checked\n",
                     heights.start,
                     heights.end - 1
+                );
+            }
+            if unscheduled_certificate_count > 0 {
+                text += &format!(
+                    "keep: {unscheduled_certificate_count} certificates are outside the genesis file's [certificates] table, and the network does not keep them\n"
                 );
             }
             Ok(text)

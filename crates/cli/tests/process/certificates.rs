@@ -15,6 +15,23 @@ fn start_node(workspace: &Workspace, name: &str, seed: Option<&RunningNode>) -> 
     RunningNode::start(command)
 }
 
+/// Replaces the `[certificates]` table, which ends the genesis file.
+pub fn set_schedule(workspace: &Workspace, table: &str) {
+    let text = String::from_utf8(workspace.read_file("genesis.toml")).unwrap();
+    let lines = text.split_inclusive('\n').take_while(|line| !line.contains("[certificates"));
+    workspace.write_file("genesis.toml", lines.chain([table]).collect::<String>());
+}
+
+/// Schedules `height` beside the certificates of the test chain.
+fn add_scheduled_height(workspace: &Workspace, height: u64) {
+    let rule = "interval = 10, offset = 9";
+    let ranges = format!(
+        "{{ from_height = 0, {rule} }}, {{ from_height = {height}, interval = 1 }}, {{ from_height = {}, {rule} }}",
+        height + 1
+    );
+    set_schedule(workspace, &format!("[certificates]\nschedule = [{ranges}]\n"));
+}
+
 #[test]
 fn posted_certificates_outlive_their_first_node_and_are_rebuilt_exactly() {
     let workspace = Workspace::new(BLOCK_COUNT);
@@ -35,6 +52,7 @@ fn posted_certificates_outlive_their_first_node_and_are_rebuilt_exactly() {
 #[test]
 fn certificate_that_is_posted_after_its_block_reaches_the_peers() {
     let workspace = Workspace::new(BLOCK_COUNT);
+    set_schedule(&workspace, "");
     let first = start_node(&workspace, "first", None);
     assert_eq!(first.post_blocks(workspace.chain.encode_records(0..BLOCK_COUNT)).0, 200);
     let second = start_node(&workspace, "second", Some(&first));
@@ -77,25 +95,28 @@ fn resumed_rebuild_refuses_a_file_that_lacks_a_certificate_of_the_network() {
     let (seed, stream) =
         (start_node(&workspace, "seed", None), workspace.chain.encode_records(0..BLOCK_COUNT));
     assert_eq!(seed.post_blocks(&stream).0, 200);
-    let run_rebuild = |options: &str, exit_code, cause: &str| {
+    let run_rebuild = |seed: &RunningNode, options: &str, exit_code, cause: &str| {
         let arguments =
             format!("rebuild --output out --timeout-s 60 --peer {} {options}", seed.listen_address);
         run_expecting(&mut workspace.create_node_command(&arguments), exit_code, cause);
     };
-    (0..2).for_each(|_| run_rebuild("--data-dir own", 0, ""));
+    (0..2).for_each(|_| run_rebuild(&seed, "--data-dir own", 0, ""));
 
-    let record = workspace.chain.encode_certified_record(300);
+    drop(seed);
+    add_scheduled_height(&workspace, 300);
+    let (seed, record) = (start_node(&workspace, "seed", None), workspace.chain.encode_certified_record(300));
     assert_eq!(seed.post_blocks(&record).0, 200);
     let offset = workspace.chain.encode_records(0..300).len();
     let cause = format!("height 300 at offset {offset} is the first without a certificate");
-    run_rebuild("--data-dir own", 1, &cause);
-    run_rebuild("--data-dir other", 1, &cause);
-    run_rebuild("--data-dir own --allow-missing-certificates", 0, "");
+    run_rebuild(&seed, "--data-dir own", 1, &cause);
+    run_rebuild(&seed, "--data-dir other", 1, &cause);
+    run_rebuild(&seed, "--data-dir own --allow-missing-certificates", 0, "");
+    run_rebuild(&seed, "--data-dir own", 1, &cause);
     assert!(workspace.read_file("out") == stream);
 
     // The file ends within a header, which makes the scan wait for certificates too.
     workspace.write_file("out", &stream[..offset + 50]);
-    run_rebuild("--data-dir own", 0, "");
+    run_rebuild(&seed, "--data-dir own", 0, "");
     assert!(
         workspace.read_file("out")
             == [&stream[..offset], &record, &workspace.chain.encode_records(301..BLOCK_COUNT)].concat()
@@ -103,31 +124,61 @@ fn resumed_rebuild_refuses_a_file_that_lacks_a_certificate_of_the_network() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: node_continues_incomplete_output")]
 fn file_that_a_node_continues_has_every_certificate_of_the_network() {
     let workspace = Workspace::new(40);
+    add_scheduled_height(&workspace, 5);
     let (seed, record) = (start_node(&workspace, "seed", None), workspace.chain.encode_certified_record(5));
     let stream =
         [workspace.chain.encode_records(0..5), record, workspace.chain.encode_records(6..40)].concat();
     assert_eq!(seed.post_blocks(&stream).0, 200);
     workspace.write_file("out", workspace.chain.encode_records(0..30));
     let arguments = format!("node --data-dir data --output out --peer {}", seed.listen_address);
+    let prefix = workspace.chain.encode_records(0..5);
+    run_expecting(
+        &mut workspace.create_node_command(&arguments),
+        1,
+        &format!("truncate --size {}", prefix.len()),
+    );
+    workspace.chain.assert_stream(&workspace.read_file("out"), 0..30);
+    workspace.write_file("out", prefix);
     RunningNode::start(workspace.create_node_command(&arguments))
         .wait_for_status(|status| status["delivered_height"] == 39);
-    assert!(workspace.read_file("out") == stream, "known issue: node_continues_incomplete_output");
+    assert!(workspace.read_file("out") == stream);
 }
 
 #[test]
-fn rebuild_that_reaches_no_peer_names_the_heights_whose_certificates_it_cannot_know() {
-    let workspace = Workspace::new(20);
-    let node = start_node(&workspace, "data", None);
-    assert_eq!(node.post_blocks(workspace.chain.encode_records(0..20)).0, 200);
-    let arguments = format!(
-        "rebuild --data-dir data --output out --until-height 19 --timeout-s 2 --peer {}",
-        node.listen_address
+fn sparse_ledger_without_a_schedule_returns_only_first_hand_blocks() {
+    let workspace = Workspace::new(BLOCK_COUNT);
+    set_schedule(&workspace, "");
+    let stream = workspace.chain.encode_records(0..BLOCK_COUNT);
+    workspace.write_file("archive", workspace.chain.encode_records(0..100));
+    run_expecting(
+        &mut workspace.create_command("import --genesis genesis.toml --data-dir seed archive"),
+        0,
+        "",
     );
-    drop(node);
-    run_expecting(&mut workspace.create_node_command(&arguments), 3, "certificates of heights 1 to 18");
+    let posted_records = workspace.chain.encode_records(100..BLOCK_COUNT);
+    assert_eq!(start_node(&workspace, "seed", None).post_blocks(posted_records).0, 200);
+    let seed = start_node(&workspace, "seed", None);
+    assert!(seed.get_bytes("/v1/blocks?from=0") == stream);
+
+    let arguments = format!("node --data-dir follower --output out --peer {}", seed.listen_address);
+    let follower = RunningNode::start(workspace.create_node_command(&arguments));
+    follower.wait_for_status(|status| {
+        status["held_height"] == BLOCK_COUNT - 1
+            && status["raw_certificate_count"] == 53
+            && status["unavailable_height"] == 1
+    });
+    let reason = follower.get_status()["not_ready_reason"].to_string();
+    assert!(reason.contains("cistern certificate-schedule"), "{reason}");
+    workspace.chain.assert_stream(&follower.get_bytes("/v1/blocks/9"), 9..10);
+    drop(follower);
+
+    let command = "certificate-schedule --genesis genesis.toml --data-dir follower";
+    let table = workspace.create_command(command).output().unwrap().stdout;
+    set_schedule(&workspace, str::from_utf8(&table).unwrap());
+    run_expecting(&mut workspace.create_node_command(&arguments.replace("node ", "rebuild ")), 0, "");
+    assert!(workspace.read_file("out") == stream);
 }
 
 #[test]
@@ -196,13 +247,27 @@ fn certificates_over_the_cap_are_coded_and_survive_a_40_percent_loss() {
 
     let stream = workspace.chain.encode_records(0..BLOCK_COUNT);
     workspace.write_file("extra.blocks", workspace.chain.encode_certified_record(300));
-    for (inputs, exit_code, cause) in
-        [("--timeout-s 60", 0, ""), ("extra.blocks", 3, "certificates from height 300 on")]
+    let arguments = format!("verify --genesis genesis.toml {options} --archive chain.blocks extra.blocks");
+    let verdict = String::from_utf8(workspace.create_command(&arguments).output().unwrap().stdout).unwrap();
+    assert!(verdict.contains("keep: 1 certificates are outside"), "{verdict}");
+    let genesis_text = workspace.read_file("genesis.toml");
+    for (inputs, exit_code, cause) in [("--timeout-s 60", 0, ""), ("", 3, "certificates from height 300 on")]
     {
+        if exit_code != 0 {
+            add_scheduled_height(&workspace, 300);
+            let chain = &workspace.chain;
+            let parts = [
+                chain.encode_records(0..300),
+                chain.encode_certified_record(300),
+                chain.encode_records(301..BLOCK_COUNT),
+            ];
+            workspace.write_file("chain.blocks", parts.concat());
+        }
         let arguments = format!("verify --genesis genesis.toml {options} --archive chain.blocks {inputs}");
         run_expecting(&mut workspace.create_command(&arguments), exit_code, cause);
     }
 
+    workspace.write_file("genesis.toml", genesis_text);
     holders.truncate(HOLDER_COUNT as usize * 3 / 5);
     let arguments = format!("rebuild --data-dir new --output out --timeout-s 120 {options}");
     run_expecting(&mut workspace.create_node_command(&arguments), 0, "");

@@ -223,6 +223,7 @@ fn lost_certificate_withholds_its_block_unless_that_is_allowed_or_a_peer_restore
 #[test]
 fn ledger_that_lacks_a_lost_certificate_is_not_sent_back_again() {
     let workspace = Workspace::new(BLOCK_COUNT);
+    crate::certificates::set_schedule(&workspace, "");
     assert_eq!(start_full_node(&workspace).post_blocks(workspace.chain.encode_certified_record(3)).0, 200);
     delete_file(&workspace.get_path("data/headers/0000000000.certificates"));
     assert_eq!(assert_repairable(&workspace, &start_node(&workspace)), 3);

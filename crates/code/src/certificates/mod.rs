@@ -103,6 +103,11 @@ impl IntervalSummary {
     /// The weight of one height, and the bound on the hash that is added to an interval's weight.
     pub const HEIGHT_WEIGHT: u32 = 1 << 20;
 
+    /// Returns the heights whose certificate is stored whole or as a shard.
+    pub fn get_held_heights(&self) -> HeightMask {
+        self.raw_heights | self.coded_heights
+    }
+
     /// Returns the heights whose certificate must be recovered from peers' shards.
     pub fn get_pruned_heights(&self) -> HeightMask {
         self.coded_heights - self.raw_heights

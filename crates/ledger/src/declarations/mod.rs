@@ -10,6 +10,12 @@ pub use pin::{BlockPin, PinError};
 pub use schedule::{CertificateSchedule, ScheduleError, ScheduleRange};
 pub use schedule_builder::{Certification, ScheduleBuilder};
 
+use crate::{ChainError, Ledger, RecordPrefix};
+
+/// What to tell an operator whose node refuses a block because it has no certificate and there is no schedule.
+pub const MISSING_SCHEDULE_ADVICE: &str = "the genesis file has no [certificates] table, so every block needs a \
+    certificate; add the table that `cistern certificate-schedule` prints, or pass --allow-missing-certificates";
+
 /// What the author of a genesis file declares about a chain.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Declarations {
@@ -29,4 +35,22 @@ impl Declarations {
     pub fn requires_certificate(&self, height: u64) -> bool {
         self.certificates.as_ref().is_none_or(|schedule| schedule.requires_certificate(height))
     }
+}
+
+/// Fails if `record` lacks a certificate that the schedule of `ledger` declares. Without a schedule, it accepts any record.
+pub fn check_schedule(ledger: &dyn Ledger, record: &RecordPrefix) -> Result<(), ChainError> {
+    let (height, schedule) = (record.header.height, ledger.get_declarations().certificates.as_ref());
+    match record.certificate.is_none()
+        && schedule.is_some_and(|schedule| schedule.requires_certificate(height))
+    {
+        true => Err(ChainError::MissingScheduledCertificate { height }),
+        false => Ok(()),
+    }
+}
+
+/// Returns whether `record` has a certificate that nodes keep only until a scheduled one follows it.
+pub fn has_unscheduled_certificate(ledger: &dyn Ledger, record: &RecordPrefix) -> bool {
+    record.certificate.is_some()
+        && !ledger.get_declarations().requires_certificate(record.header.height)
+        && ledger.get_handover(&record.header).is_none()
 }

@@ -132,7 +132,9 @@ impl TryFrom<CertificatesTable> for CertificateSchedule {
 impl From<CertificateSchedule> for CertificatesTable {
     fn from(CertificateSchedule { ranges }: CertificateSchedule) -> Self {
         match &ranges[..] {
-            [range] if range.exceptions.is_empty() => Self { interval: range.interval, schedule: None },
+            [range] if range.exceptions.is_empty() && range.offset.is_none() => {
+                Self { interval: range.interval, schedule: None }
+            }
             _ => Self { interval: None, schedule: Some(ranges) },
         }
     }

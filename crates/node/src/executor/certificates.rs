@@ -47,6 +47,14 @@ impl Executor {
             CertificateJob::FindHandovers(heights) => self
                 .context
                 .spawn_task(&self.certificate_worker, move |context| context.report_handovers(heights)),
+            CertificateJob::RecordFirstHand(heights) => {
+                self.context.spawn_task(&self.certificate_worker, move |context| {
+                    context.finish_background_task(
+                        "recording the inherited blocks",
+                        context.record_first_hand(heights, true),
+                    );
+                })
+            }
             job => self.context.spawn_task(&self.certificate_worker, move |context| {
                 let outcome = run_store_job(&context.store, job);
                 context.publish_changes();
@@ -72,36 +80,22 @@ impl Context {
         self.report_outcome(Outcome::Certificate(CertificateOutcome::Handovers { interval, heights }));
     }
 
-    /// Reports the intervals that have changed. `has_lost` is the last reported state of the losses.
-    pub(super) fn publish_certificates(&self, has_lost: &mut bool) {
-        let report_outcome = |outcome| self.report_outcome(Outcome::Certificate(outcome));
-        let summaries = self.store.take_changed_intervals();
-        let had_lost = std::mem::replace(has_lost, self.find_lost_certificate(0..u64::MAX).is_some());
-        if *has_lost && !had_lost {
-            report_outcome(CertificateOutcome::LossChanged { has_lost: true });
-        }
-        if !summaries.is_empty() {
-            report_outcome(CertificateOutcome::Changed(summaries));
-        }
-        if had_lost && !*has_lost {
-            report_outcome(CertificateOutcome::LossChanged { has_lost: false });
-        }
-    }
-
-    /// Reports the ascending `heights` of records in the node's own output that have no certificate.
-    pub(super) fn report_uncertified_records(&self, heights: Vec<u64>) {
-        if !heights.is_empty() {
-            self.report_outcome(Outcome::Certificate(CertificateOutcome::Omitted(heights)));
-        }
-    }
-
-    /// Returns the first of `heights` that is not delivered until its lost certificate is restored.
+    /// Returns the first of `heights` that is not delivered until its lost certificate is restored. A schedule decides
+    /// that by itself.
     pub(super) fn find_lost_certificate(&self, heights: Range<u64>) -> Option<u64> {
-        self.store.find_lost_certificate(heights).filter(|_| !self.options.allows_missing_certificates)
+        self.store
+            .find_lost_certificate(heights)
+            .filter(|_| !self.options.allows_missing_certificates && !self.has_schedule())
     }
 
     fn find_lost_interval(&self, first_interval: u64) -> Option<(u64, HeightMask)> {
-        self.store.find_lost_interval(first_interval).filter(|_| !self.options.allows_missing_certificates)
+        if self.options.allows_missing_certificates {
+            return None;
+        } else if !self.has_schedule() {
+            return self.store.find_lost_interval(first_interval);
+        }
+        let first_interval = first_interval.max(get_interval(self.find_needed_certificate(u64::MAX)?));
+        Some((first_interval, self.list_missing_heights(first_interval)))
     }
 
     /// Returns for how many heights an output may hold the headers and certificates in memory.
@@ -145,7 +139,10 @@ pub(crate) fn run_store_job(store: &Store, job: CertificateJob) -> Option<Certif
             });
             CertificateOutcome::Recovered { interval, liars, result: result.map(|()| certificates) }
         }
-        CertificateJob::Cache { .. } | CertificateJob::Evict(_) | CertificateJob::FindHandovers(_) => {
+        CertificateJob::Cache { .. }
+        | CertificateJob::Evict(_)
+        | CertificateJob::FindHandovers(_)
+        | CertificateJob::RecordFirstHand(_) => {
             return None;
         }
     })
@@ -173,7 +170,7 @@ fn verify_response(
     })
 }
 
-/// Lost certificates stay claimed, since a peer would take their absence for a denial.
+/// Lost and missing scheduled certificates are claimed too, since release 0.2.0 would take their absence for a denial.
 pub(super) fn encode_index(context: &Context, intervals: Range<u64>) -> Buffer {
     let (store, mut payload) = (&context.store, Vec::new());
     let mut next_loss = context.find_lost_interval(intervals.start);
@@ -184,9 +181,10 @@ pub(super) fn encode_index(context: &Context, intervals: Range<u64>) -> Buffer {
             summary.raw_heights = summary.raw_heights | lost_heights;
             next_loss = context.find_lost_interval(interval + 1);
         }
+        let has_loss = loss.is_some_and(|loss| !loss.1.is_empty() || !context.has_schedule());
         let has_pruned = !summary.get_pruned_heights().is_empty();
         // With `has_pruned`, a higher weight would make every peer search for further shards.
-        let loss_weight = if loss.is_some() && !has_pruned { IntervalClaim::LOSS_WEIGHT } else { 0 };
+        let loss_weight = if has_loss && !has_pruned { IntervalClaim::LOSS_WEIGHT } else { 0 };
         let claim = IntervalClaim {
             weight: summary.compute_weight(interval) + loss_weight,
             has_raw: !summary.raw_heights.is_empty(),

@@ -15,6 +15,7 @@ use super::delivery::Stream;
 use super::layout::read_layout;
 use super::pieces::PieceCache;
 use super::restoration::PendingHeaders;
+use super::schedule::ScheduleState;
 use super::serve::CachedShardResponse;
 use super::worker::Worker;
 use super::{ExecutorOptions, Report};
@@ -58,7 +59,6 @@ struct Published {
     next_height: u64,
     epoch_count: u64,
     inventory: Inventory,
-    has_lost_certificates: bool,
 }
 
 pub(super) struct Context {
@@ -77,6 +77,7 @@ pub(super) struct Context {
     pub(super) options: ExecutorOptions,
     /// Certificates that were decoded from shards, by interval and height. The protocol decides which stay.
     pub(super) recovered_certificates: Mutex<BTreeMap<u64, BTreeMap<u64, Certificate>>>,
+    pub(super) schedule: ScheduleState,
     pub(super) shard_response: Mutex<Option<CachedShardResponse>>,
     report: Box<dyn Fn(Report) + Send + Sync>,
     /// Locked from taking a snapshot until it is reported, so that snapshots arrive in order.
@@ -111,7 +112,6 @@ impl Context {
             next_height: store.get_next_height(),
             epoch_count: store.get_epoch_count(),
             inventory: get_inventory(&store),
-            has_lost_certificates: false,
         });
         Self {
             genesis,
@@ -124,6 +124,7 @@ impl Context {
             pool,
             options,
             recovered_certificates: Mutex::default(),
+            schedule: ScheduleState::default(),
             shard_response: Mutex::default(),
             report,
             published,
@@ -196,7 +197,7 @@ impl Context {
         let mut published = self.published.lock();
         // Read first, so that no tip is published before its certificates.
         let mut next_height = self.get_intact_next_height();
-        self.publish_certificates(&mut published.has_lost_certificates);
+        self.publish_certificates();
         if let Some(cursor) = self.pending_headers.get_end_cursor(next_height) {
             next_height = cursor.next_height;
             if next_height != published.next_height {

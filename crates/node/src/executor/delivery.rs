@@ -223,7 +223,7 @@ impl Stream {
             let mut certificates = certificates.into_iter().peekable();
             let lost_height =
                 context.find_lost_certificate(heights.clone()).into_iter().chain(earlier_lost_height).min();
-            let (mut batch, mut batch_bytes, mut uncertified_heights) = (Vec::new(), 0, Vec::new());
+            let (mut batch, mut batch_bytes) = (Vec::new(), 0);
             for header in &headers {
                 let certificate = certificates.next_if(|entry| entry.0 == header.height).map(|entry| entry.1);
                 // Only the first reader of a lost certificate file gets an error.
@@ -231,9 +231,6 @@ impl Stream {
                     || certificate.is_none() && certified_heights.binary_search(&header.height).is_ok()
                 {
                     return Err(HostError::MissingCertificate { height: header.height }.into());
-                }
-                if certificate.is_none() && self.id == StreamId::OUTPUT {
-                    uncertified_heights.push(header.height);
                 }
                 let mut prefix = Vec::new();
                 context.genesis.ledger.write_record_prefix(header, certificate.as_ref(), &mut prefix);
@@ -248,10 +245,7 @@ impl Stream {
                     return Err(SinkError::Closed);
                 }
                 let write_batch = || sink.write_records(std::mem::take(&mut batch), next_height);
-                let result = self.run_sink_call(context, "write", write_batch);
-                uncertified_heights.retain(|height| height < next_height);
-                context.report_uncertified_records(std::mem::take(&mut uncertified_heights));
-                result?;
+                self.run_sink_call(context, "write", write_batch)?;
                 batch_bytes = 0;
             }
         }

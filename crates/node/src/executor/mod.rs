@@ -30,6 +30,7 @@ mod pieces;
 mod proof;
 mod reads;
 mod restoration;
+mod schedule;
 mod scratch;
 mod serve;
 pub(crate) mod slices;
@@ -87,7 +88,7 @@ pub struct ExecutorOptions {
     pub decode_budget_bytes: u64,
     /// Where unnamed scratch files are created; normally the data directory.
     pub scratch_directory: PathBuf,
-    /// Whether blocks are delivered without a certificate that the store has lost.
+    /// Whether blocks are delivered without a certificate that the store lacks.
     pub allows_missing_certificates: bool,
     /// The headers that a `rebuild` had at its start. Which branch of a later fork arrives first is chance, so the
     /// validators of those heights halt it although they have retired.
@@ -127,6 +128,7 @@ impl Executor {
         let context = Arc::new(Context::new(genesis, store, pool, options, Box::new(report)));
         // The store may have found damaged headers while it opened.
         context.publish_changes();
+        context.publish_first_hand_heights();
         let (stop_sender, stop_signal) = mpsc::channel();
         let maintenance_worker = Worker::new("maintenance", 1);
         context.spawn_task(&maintenance_worker, move |context| {
@@ -183,7 +185,10 @@ impl Executor {
                     .get_interval_summary(height / CHECKPOINT_INTERVAL)
                     .raw_heights
                     .contains(height);
-            let info = lengths.map(|lengths| BodyInfo { byte_count: lengths[0], is_stored, has_certificate });
+            let needs_certificate =
+                !has_certificate && context.genesis.get_declarations().requires_certificate(height);
+            let info =
+                lengths.map(|lengths| BodyInfo { byte_count: lengths[0], is_stored, needs_certificate });
             reply(info.map_err(|_| StreamError::Unavailable { height }));
         });
     }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use cistern_code::{Buffer, BufferPool, DropletId, EpochLayout, EpochSummary, LayoutError, VerifiedDroplet};
 use cistern_ledger::{
     BlockId, CHECKPOINT_INTERVAL, Certificate, ChainError, ChainVerifier, Genesis, Header, RecordPrefix,
-    VerifiedBody,
+    VerifiedBody, VerifiedCertificate, check_schedule, has_unscheduled_certificate,
 };
 use cistern_store::{Store, StoreError};
 use rangemap::RangeSet;
@@ -138,6 +138,9 @@ pub struct ArchiveReader<'a> {
     certified_count: u64,
     /// The heights of all blocks that entered `certified`.
     accepted_heights: RangeSet<u64>,
+    has_uncertified_record: bool,
+    unscheduled_count: u64,
+    last_unscheduled_height: Option<u64>,
     /// Consecutive headers from the store, to compare repeated records with.
     stored_headers: Vec<Header>,
     /// The unverified certificates of the current group whose headers were stored before, and their records.
@@ -172,6 +175,9 @@ impl<'a> ArchiveReader<'a> {
             certified: VecDeque::new(),
             certified_count: 0,
             accepted_heights: RangeSet::new(),
+            has_uncertified_record: false,
+            unscheduled_count: 0,
+            last_unscheduled_height: None,
             stored_headers: Vec::new(),
             repeated_certificates: Default::default(),
             deferred_group: RecordGroup::default(),
@@ -193,6 +199,25 @@ impl<'a> ArchiveReader<'a> {
     /// Returns the heights that were read and that no certificate covers.
     pub fn get_uncertified_heights(&self) -> Range<u64> {
         self.unrestored_heights.clone().unwrap_or_else(|| self.verifier.get_uncertified_heights())
+    }
+
+    /// Returns the number of certificates that were read and are outside the schedule.
+    pub fn get_unscheduled_count(&self) -> u64 {
+        self.unscheduled_count
+    }
+
+    /// Returns the heights to record as first-hand: none if a schedule or their certificates allow their delivery.
+    pub(crate) fn get_first_hand_heights(&self) -> Option<&RangeSet<u64>> {
+        (self.has_uncertified_record && self.genesis.get_declarations().certificates.is_none())
+            .then_some(&self.accepted_heights)
+    }
+
+    fn write_scheduled_certificates(
+        &self,
+        mut certificates: Vec<VerifiedCertificate>,
+    ) -> Result<(), ImportError> {
+        certificates.retain(|verified| self.genesis.get_declarations().requires_certificate(verified.height));
+        Ok(self.store.write_certificates(&certificates).map(drop)?)
     }
 
     /// Leaves out the records of the final `group` that would start a damaged range, if none of them has a certificate.
@@ -260,7 +285,21 @@ impl<'a> ArchiveReader<'a> {
             let Some(scanner) = self.scanner.as_mut().filter(|_| !group.is_complete) else { break Ok(()) };
             match scanner.scan_record(ledger, &mut self.spool) {
                 _ if self.stop_flag.is_set() => break Err(ImportError::Interrupted),
-                Ok(Some((prefix, location))) => group.push_record(ledger, prefix, location),
+                Ok(Some((prefix, location))) => {
+                    let height = prefix.header.height;
+                    if let Err(cause) = check_schedule(ledger, &prefix) {
+                        break Err(location.describe_fault(height, cause));
+                    }
+                    self.has_uncertified_record |= prefix.certificate.is_none();
+                    // Inputs may overlap.
+                    if has_unscheduled_certificate(ledger, &prefix)
+                        && self.last_unscheduled_height < Some(height)
+                    {
+                        self.last_unscheduled_height = Some(height);
+                        self.unscheduled_count += 1;
+                    }
+                    group.push_record(ledger, prefix, location);
+                }
                 Ok(None) => self.scanner = None,
                 Err(error) => break Err(error),
             }
@@ -331,7 +370,7 @@ impl<'a> ArchiveReader<'a> {
                 .map(|(prefix, location)| LocatedBlock { header: prefix.header, location });
             self.uncertified.extend(blocks);
             self.store_certified_headers()?;
-            self.store.write_certificates(&certificates)?;
+            self.write_scheduled_certificates(certificates)?;
         } else {
             let batch = group.build_certified_batch();
             let result = group
@@ -359,7 +398,7 @@ impl<'a> ArchiveReader<'a> {
             Err(StoreError::InvalidCertificate { height, cause }) => {
                 Err(locations[&height].describe_fault(height, cause))
             }
-            result => Ok(store.write_certificates(&result?.concat()).map(drop)?),
+            result => self.write_scheduled_certificates(result?.concat()),
         }
     }
 

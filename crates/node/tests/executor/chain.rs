@@ -9,8 +9,8 @@ use cistern_code::{
     BufferPool, DropletId, EpochLayout, EpochSealer, EpochSummary, SliceEncoder, SymbolBuilder,
 };
 use cistern_ledger::{
-    ChainParameters, CodingParameters, Genesis, HeaderBatch, Record, RecordParser, reference, rotating,
-    write_record,
+    CertificateSchedule, ChainParameters, CodingParameters, Declarations, Genesis, HeaderBatch, Record,
+    RecordParser, ScheduleRange, reference, rotating, write_record,
 };
 use rand::{Rng, RngExt, SeedableRng, rngs::StdRng};
 
@@ -25,12 +25,31 @@ pub struct Chain {
 
 fn create_parameters(seed: u64, max_block_bytes: u32) -> ChainParameters {
     let coding = CodingParameters { epoch_bytes: 8 << 20, ..Default::default() };
-    ChainParameters { seed, max_block_bytes, coding, ..Default::default() }
+    let range = ScheduleRange { interval: Some(10), offset: Some(9), ..Default::default() };
+    let certificates = CertificateSchedule::from_ranges(vec![range]).ok();
+    let declarations = Declarations { certificates, ..Default::default() };
+    ChainParameters { seed, max_block_bytes, coding, declarations, ..Default::default() }
 }
 
 impl Chain {
     pub fn new() -> Self {
         Self::generate(0, 0)
+    }
+
+    /// The same blocks as [`Self::new`], with a genesis file that has no schedule.
+    pub fn generate_without_schedule() -> Self {
+        let parameters =
+            ChainParameters { declarations: Declarations::default(), ..create_parameters(0, 64_000) };
+        Self {
+            genesis: reference::ChainBuilder::new(&parameters).unwrap().get_genesis().clone(),
+            ..Self::new()
+        }
+    }
+
+    /// The same blocks and genesis file as [`Self::new`], with a certificate on every block.
+    pub fn generate_with_unscheduled_certificates() -> Self {
+        let mut builder = reference::ChainBuilder::new(&create_parameters(0, 64_000)).unwrap();
+        Self::build(builder.get_genesis().clone(), 0, |time, body, _| builder.append_block(time, body, true))
     }
 
     /// Chains with one `genesis_seed` and different values of `body_seed` are forks from height 0.
@@ -55,6 +74,7 @@ impl Chain {
     pub fn generate_with_large_epoch() -> Self {
         let mut parameters = create_parameters(0, 4 << 20);
         parameters.coding.epoch_bytes = 64 << 20;
+        parameters.declarations.certificates = CertificateSchedule::from_interval(1).ok();
         let mut builder = reference::ChainBuilder::new(&parameters).unwrap();
         let create_record =
             |index: u8| builder.append_block(u64::from(index) * 5000, vec![index; 4 << 20].into(), true);
@@ -64,7 +84,9 @@ impl Chain {
 
     /// One epoch with so many blocks that its layout reads the headers on demand.
     pub fn generate_with_small_blocks() -> Self {
-        let mut builder = reference::ChainBuilder::new(&create_parameters(0, 64_000)).unwrap();
+        let mut parameters = create_parameters(0, 64_000);
+        parameters.declarations.certificates = CertificateSchedule::from_interval(256).ok();
+        let mut builder = reference::ChainBuilder::new(&parameters).unwrap();
         let create_record =
             |height: u64| builder.append_block(height * 5000, height.to_le_bytes().repeat(32).into(), false);
         let records = (0..=1 << 15).map(create_record).collect();

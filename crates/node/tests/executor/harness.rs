@@ -92,8 +92,9 @@ pub struct Harness {
     pub offers: SliceOffers,
     pub output_needs: Option<OutputNeeds>,
     pub has_lost_certificates: bool,
-    /// The reported records of the output that have no certificate.
-    pub uncertified_heights: Vec<u64>,
+    pub first_missing_certificate: Option<u64>,
+    pub first_hand_heights: Vec<Range<u64>>,
+    pub unscheduled_count: u64,
     pub fatal_errors: Vec<String>,
     pub directory: TempDir,
     pub scratch_directory: TempDir,
@@ -125,7 +126,9 @@ impl Harness {
             offers,
             output_needs: None,
             has_lost_certificates: false,
-            uncertified_heights: Vec::new(),
+            first_missing_certificate: None,
+            first_hand_heights: Vec::new(),
+            unscheduled_count: 0,
             fatal_errors,
             directory,
             scratch_directory,
@@ -194,8 +197,14 @@ impl Harness {
             Report::Outcome(Outcome::Certificate(CertificateOutcome::LossChanged { has_lost })) => {
                 self.has_lost_certificates = has_lost
             }
-            Report::Outcome(Outcome::Certificate(CertificateOutcome::Omitted(heights))) => {
-                self.uncertified_heights.extend(heights)
+            Report::Outcome(Outcome::Certificate(CertificateOutcome::MissingChanged { first_height })) => {
+                self.first_missing_certificate = first_height
+            }
+            Report::Outcome(Outcome::Certificate(CertificateOutcome::FirstHand(heights))) => {
+                self.first_hand_heights.extend(heights)
+            }
+            Report::Outcome(Outcome::Certificate(CertificateOutcome::Unscheduled { certificate_count })) => {
+                self.unscheduled_count += certificate_count
             }
             Report::Outcome(outcome) => return Some(outcome),
         }

@@ -373,7 +373,7 @@ fn fork_does_not_replace_damaged_headers() {
 
 #[test]
 fn repeated_blocks_do_not_discard_their_uncertified_descendants() {
-    let importer = Importer::new();
+    let importer = Importer { chain: Chain::generate_without_schedule(), ..Importer::new() };
     let mut sparse_chain = Chain::new();
     sparse_chain.records[109].certificate = None;
     let encode_stream = |heights| importer.chain.encode_stream(heights);
@@ -567,4 +567,19 @@ fn current_certificate_confirms_earlier_checkpoints_unless_stored_data_conflicts
     importer.import_streams(&[fork.encode_stream(0..700)]).unwrap_err();
     importer.open_store().read_headers(500..501).unwrap_err();
     assert_eq!(importer.import_range(0..700).unwrap().progress.block_count, 700);
+}
+
+#[test]
+fn import_refuses_a_missing_scheduled_certificate_and_counts_unscheduled_ones() {
+    let (importer, mut chain) = (Importer::new(), Chain::new());
+    chain.records[109].certificate = None;
+    let error = importer.import_streams(&[chain.encode_stream(0..200)]).unwrap_err().to_string();
+    assert!(error.contains("height 109 has no certificate") && error.contains("[certificates]"), "{error}");
+
+    let chain = Chain::generate_with_unscheduled_certificates();
+    let summary =
+        importer.import_streams(&[chain.encode_stream(0..300), chain.encode_stream(250..600)]).unwrap();
+    assert_eq!(summary.unscheduled_certificate_count, 600 - 60 - 3);
+    let store = Store::open(&importer.data_directory, &chain.genesis).unwrap();
+    assert_eq!(store.read_certificates(0..600).unwrap().len(), 60 + 3);
 }

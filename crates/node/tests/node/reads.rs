@@ -54,13 +54,18 @@ async fn read_above_the_tip_fails_or_waits_for_its_block_or_the_stop() {
 async fn reads_that_await_a_certificate_do_not_block_that_of_a_certified_block() {
     let mut network = Network::new();
     network.records[2..100].iter_mut().for_each(|record| record.certificate = None);
-    // The seed never answers, so no peer denies the missing certificates.
+    // The seed never answers, so the missing certificates are awaited.
     let seed = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let seeds = vec![seed.local_addr().unwrap().to_string()];
     let config = NodeConfig { seeds, ..network.create_config(0, &[]) };
     let node = network.start_node(0, &[]).await;
     network.submit_records(&node, 0..101).await;
     stop_node(node).await;
+    // Without this record, the blocks are like those of a peer.
+    cistern_store::Store::open(&config.data_directory, &config.genesis)
+        .unwrap()
+        .write_blob("first-hand-heights", &[])
+        .unwrap();
     let node = Node::start(config, NodeHooks::default()).await.unwrap();
     let (handle, mut reads) = (node.get_handle(), Vec::new());
     for height in 2..50 {

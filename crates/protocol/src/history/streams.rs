@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::availability::{FetchState, UnavailableWatch};
-use super::certificates::{CertificateWait, Certificates, Consumer};
+use super::certificates::{CertificateWait, Certificates};
 use super::fault_watch::FaultWatch;
 use super::reads::Reads;
 use super::rebuild::{MAX_OPEN_EPOCHS, Rebuild};
@@ -78,10 +78,9 @@ impl Stream {
         &mut self,
         context: &mut Context,
         certificates: &mut Certificates,
-        id: StreamId,
         heights: Range<u64>,
     ) -> Option<Range<u64>> {
-        let result = certificates.limit_delivery(context, heights, self.heights.end, get_consumer(id));
+        let result = certificates.limit_delivery(context, heights);
         result.map_err(|wait| self.certificate_wait = Some(wait)).ok()
     }
 
@@ -153,10 +152,6 @@ fn count_heights(heights: Range<u64>) -> u64 {
     heights.end - heights.start
 }
 
-fn get_consumer(id: StreamId) -> Consumer {
-    if id == StreamId::OUTPUT { Consumer::Output } else { Consumer::Read }
-}
-
 #[derive(Debug, Default)]
 pub(crate) struct Streams(BTreeMap<StreamId, Stream>);
 
@@ -202,15 +197,15 @@ impl Streams {
     }
 
     /// The heights whose certificates each stream still needs.
-    pub(crate) fn iter_heights(&self) -> impl Iterator<Item = (Consumer, Range<u64>)> {
+    pub(crate) fn iter_heights(&self) -> impl Iterator<Item = (StreamId, Range<u64>)> {
         self.0.iter().flat_map(|(&id, stream)| {
             [&stream.heights, &stream.scan_heights, &stream.awaited_scan_heights]
-                .map(|heights| (get_consumer(id), heights.clone()))
+                .map(|heights| (id, heights.clone()))
         })
     }
 
-    pub(crate) fn get_output_certificate_wait(&self) -> Option<&CertificateWait> {
-        self.0.get(&StreamId::OUTPUT)?.certificate_wait.as_ref()
+    pub(crate) fn get_certificate_wait(&self, id: StreamId) -> Option<&CertificateWait> {
+        self.0.get(&id)?.certificate_wait.as_ref()
     }
 
     /// Whether the node's own output waits for its consumer.
@@ -263,7 +258,10 @@ impl Streams {
 
     pub(crate) fn mark_slow_consumers(&mut self, context: &Context) {
         for stream in self.0.values_mut() {
-            if stream.is_blocked(context.get_time()) {
+            // A certificate that never arrives must not keep the node from storing and pruning later epochs.
+            let is_refused =
+                stream.certificate_wait.is_some() && stream.watch.get_unavailable_height().is_some();
+            if is_refused || stream.is_blocked(context.get_time()) {
                 stream.slow_epoch = Some(context.local.find_epoch(stream.heights.start));
             }
         }
@@ -304,7 +302,7 @@ impl Streams {
             stream.certificate_wait = None;
             while !stream.awaited_scan_heights.is_empty()
                 && let Some(heights) =
-                    stream.limit_to_certified(context, certificates, id, stream.awaited_scan_heights.clone())
+                    stream.limit_to_certified(context, certificates, stream.awaited_scan_heights.clone())
             {
                 stream.awaited_scan_heights.start = heights.end;
                 if stream.awaited_scan_heights.is_empty() {
@@ -343,7 +341,7 @@ impl Streams {
             } else {
                 continue;
             };
-            let Some(heights) = stream.limit_to_certified(context, certificates, id, heights) else {
+            let Some(heights) = stream.limit_to_certified(context, certificates, heights) else {
                 continue;
             };
             stream.delivery = Some((context.get_time(), origin));

@@ -114,16 +114,6 @@ impl Peering {
         timeouts.chain(handshakes).filter(|record| !self.is_dialable(record.key))
     }
 
-    /// The seeds and former peers whose hosts accept a connection, and do not complete the handshake in time.
-    pub(crate) fn iter_silent_addresses(&self) -> impl Iterator<Item = SocketAddr> {
-        let silent = self.book.iter().filter(|(address, entry)| {
-            entry.get_last_failure() == Some(DialFailure::HandshakeTimeout)
-                && (self.book.get_seeds().contains(address)
-                    || entry.source == Source::Reached && entry.get_failure_duration() < MAX_CONGESTION_TIME)
-        });
-        silent.map(|(address, _)| address)
-    }
-
     /// The seeds that are not connected, and whose last dial failed or has not ended.
     ///
     /// Both address families of a name stand for the same hosts, so only the one with more reached addresses counts.
@@ -182,22 +172,6 @@ impl Peering {
     pub(crate) fn find_seed_address(&self, key: PeerKey) -> Option<SocketAddr> {
         let (_, connection) = self.connections.find_joined(key)?;
         connection.get_listen_address().filter(|address| self.book.get_seeds().contains(address))
-    }
-
-    /// Counts the IP addresses of `seeds`. Of a name with both address families, only the one with more of them counts.
-    pub(crate) fn count_seed_hosts(&self, seeds: &BTreeSet<SocketAddr>) -> usize {
-        let count_listed =
-            |family: &[SocketAddr]| family.iter().filter(|address| seeds.contains(address)).count();
-        let mut counted_seeds = Vec::from_iter(seeds.iter().copied());
-        self.retain_counted_families(&mut counted_seeds, count_listed);
-        BTreeSet::from_iter(counted_seeds.iter().map(SocketAddr::ip)).len()
-    }
-
-    /// Returns the index of each seed name that lists any of `seeds`.
-    pub(crate) fn collect_seed_names(&self, seeds: &BTreeSet<SocketAddr>) -> BTreeSet<usize> {
-        let lists_seed =
-            |&index: &usize| self.seed_names[index].iter().flatten().any(|address| seeds.contains(address));
-        (0..self.seed_names.len()).filter(lists_seed).collect()
     }
 
     pub(crate) fn count_unresolved_seeds(&self) -> usize {

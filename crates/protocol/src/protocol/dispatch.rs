@@ -285,7 +285,7 @@ impl Protocol {
                         .handle_fetched_headers(context, first_height..context.local.get_next_height());
                 }
                 // No announcement may have the new tip without this load.
-                if self.certificates.is_catching_up(context.get_time()) {
+                if self.certificates.is_catching_up(context) {
                     self.announcer.set_load(context, Load::Syncing);
                 }
                 forks::check_all_tips(context);

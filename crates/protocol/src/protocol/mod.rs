@@ -221,7 +221,7 @@ impl Protocol {
             context.requests.polls.schedule_all_polls();
         }
         self.headers.poll(context);
-        self.certificates.poll(context, self.streams.iter_heights(), is_review_due);
+        self.certificates.poll(context, self.streams.iter_heights().map(|entry| entry.1), is_review_due);
         let slice = context.slice;
         self.manifests.poll(context, &mut self.slices, is_review_due);
         if is_review_due {
@@ -271,7 +271,7 @@ impl Protocol {
                 is_fetching_history,
                 self.serving.is_contended(),
             );
-            let is_catching_up = self.certificates.is_catching_up(context.get_time());
+            let is_catching_up = self.certificates.is_catching_up(context);
             self.announcer
                 .set_load(context, if is_catching_up { Load::Syncing } else { self.load.get_load() });
         }
@@ -289,7 +289,7 @@ impl Protocol {
             &self.slices,
             &mut self.certificates,
         );
-        self.certificates.poll(context, self.streams.iter_heights(), false);
+        self.certificates.poll(context, self.streams.iter_heights().map(|entry| entry.1), false);
         let is_joining = self.manifests.join.owns_slice_id(context);
         self.slices.poll(context, &self.rebuild, is_joining);
         let partial_epoch = self.saver.review_decoded_epoch(context, &self.rebuild);
@@ -464,10 +464,7 @@ impl Protocol {
             PeerNeed::Following
         } else if self.readiness.needs_drawn_clocks {
             PeerNeed::DrawingClocks
-        } else if self.missing_watch.is_stalled()
-            || self.is_tip_stale()
-            || self.certificates.needs_witnesses()
-        {
+        } else if self.missing_watch.is_stalled() || self.is_tip_stale() {
             PeerNeed::Searching
         } else if self.load.needs_clients(&context.peers) {
             PeerNeed::Relaying

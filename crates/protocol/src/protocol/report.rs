@@ -12,6 +12,7 @@ use crate::sync::headers::has_unmatched_longer_chain;
 use crate::sync::needs::list_unverified_epochs;
 use crate::sync::raw_budget::RESERVED_EPOCH_COUNT;
 use crate::wire::ids::Now;
+use crate::wire::ids::StreamId;
 
 /// The newest epoch is unsaved for a short time on every node, so the alarm starts at this many.
 const TAIL_ALARM_EPOCH_COUNT: u64 = 3;
@@ -60,10 +61,14 @@ impl Protocol {
             HistoryVerification::Manifests
         };
         let unsaved_epoch_count = self.retention.count_unsaved_epochs(&self.context);
+        let uncertified_height =
+            local.certificates.first_missing_height.filter(|_| self.context.config.enforces_schedule());
+        let saved_epoch_count = count_prefix(&inventory.saved_epochs)
+            .min(uncertified_height.map_or(u64::MAX, |height| local.find_epoch(height)));
         Status {
             ready: not_ready_reason.is_none(),
             not_ready_reason: not_ready_reason.map(|reason| {
-                match (self.streams.get_output_certificate_wait(), unavailable_height) {
+                match (self.streams.get_certificate_wait(StreamId::OUTPUT), unavailable_height) {
                     (Some(wait), _) => format!("{reason}; {wait}"),
                     (None, Some(height)) => {
                         format!("{reason}; height {height} is unavailable from the connected peers")
@@ -74,7 +79,7 @@ impl Protocol {
             header_height: local.get_tip().map(|tip| tip.height),
             delivered_height: next_delivered_height.checked_sub(1),
             held_height: first_missing_height.checked_sub(1),
-            saved_height: local.get_heights(count_prefix(&inventory.saved_epochs)).start.checked_sub(1),
+            saved_height: local.get_heights(saved_epoch_count).start.checked_sub(1),
             unavailable_height,
             history_verified: history_verification == HistoryVerification::Bodies,
             history_verification,
@@ -96,15 +101,18 @@ impl Protocol {
             is_checking_tips: self.headers.is_checking_tips(&self.context),
             is_comparing_branches: forks::is_comparing_branches(&self.context)
                 || has_unmatched_longer_chain(&self.context),
-            is_checking_certificates: self.certificates.is_output_disputed(&self.context),
             output_refusal: self.find_output_refusal(),
-            omitted_certificate_height: self.certificates.get_omitted_height(),
             local_error: (self.context.get_local_error(now.monotonic).map(ToString::to_string))
                 .or_else(|| self.describe_reserve_stop()),
             certificates: local.certificates.status,
             coverage: self.coverage.get_status(&self.context),
             peering: self.context.peering.get_status(),
         }
+    }
+
+    /// Whether `stream` waits for a certificate that it requires only because the genesis file has no schedule.
+    pub fn awaits_undeclared_certificate(&self, stream: StreamId) -> bool {
+        self.streams.get_certificate_wait(stream).is_some_and(|wait| wait.is_undeclared)
     }
 
     fn find_output_refusal(&self) -> Option<String> {

@@ -34,7 +34,8 @@ pub struct Status {
     pub delivered_height: Option<u64>,
     /// The end of the gapless prefix that the node holds raw or as its slice.
     pub held_height: Option<u64>,
-    /// The end of the gapless prefix of epochs that the node has found to be saved.
+    /// The end of the gapless prefix of epochs that the node has found to be saved. It ends before an epoch that lacks
+    /// a scheduled certificate.
     pub saved_height: Option<u64>,
     /// The first block that the node needs and its peers cannot supply.
     pub unavailable_height: Option<u64>,
@@ -80,17 +81,10 @@ pub struct Status {
     /// yet. It is not part of the HTTP API.
     #[serde(skip)]
     pub is_comparing_branches: bool,
-    /// Whether a peer claims certificates that records of the output may lack. It is not part of the HTTP API.
-    #[serde(skip)]
-    pub is_checking_certificates: bool,
     /// Why no repair of the output file fits the headers, if the peers have no further one. It is not part of the HTTP
     /// API.
     #[serde(skip)]
     pub output_refusal: Option<String>,
-    /// The first record of the output that lacks a certificate which the node holds, unless it was written near the live
-    /// tip. It is not part of the HTTP API.
-    #[serde(skip)]
-    pub omitted_certificate_height: Option<u64>,
     /// The latest fault of this host, while it lasts.
     pub local_error: Option<String>,
     /// Optional certificates.

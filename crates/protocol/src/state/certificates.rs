@@ -19,6 +19,8 @@ pub struct CertificateStatus {
     pub coded_certificate_count: u64,
     /// The bytes beyond their share of the storage cap that stay until the network has saved them.
     pub unsaved_certificate_bytes: u64,
+    /// Those that were posted since the start and are outside the schedule, so that the node does not keep them.
+    pub unscheduled_certificate_count: u64,
 }
 
 #[derive(Debug, Default)]
@@ -27,8 +29,10 @@ pub(crate) struct LocalCertificates {
     intervals: Vec<(IntervalSummary, u32)>,
     pub(crate) excess_intervals: RangeSet<u64>,
     pub(crate) total_weight: u64,
-    /// Whether the store lacks certificates that it once held.
+    /// Whether the store lacks certificates that it once held, or that the schedule declares.
     pub(crate) has_lost: bool,
+    /// See [`CertificateOutcome::MissingChanged`](crate::CertificateOutcome::MissingChanged).
+    pub(crate) first_missing_height: Option<u64>,
     /// The last values of `total_weight` since a certificate was lost, newest first.
     past_weights: VecDeque<u64>,
     pub(crate) status: CertificateStatus,
@@ -43,7 +47,7 @@ impl LocalCertificates {
         self.intervals.get(interval as usize).map_or(0, |entry| entry.1)
     }
 
-    /// A peer takes a weight that it has had for a denial. After a loss, any other weight makes it request the index,
+    /// Release 0.2.0 takes a weight that it has had for a denial. After a loss, any other weight makes it request the index,
     /// in which the lost certificates stay claimed.
     pub(crate) fn get_announced_weight(&self) -> u64 {
         self.total_weight + u64::from(self.has_lost)

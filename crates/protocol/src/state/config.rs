@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use cistern_code::{EpochSummary, SliceId};
-use cistern_ledger::{ChainId, CodingParameters};
+use cistern_ledger::{CertificateSchedule, ChainId, CodingParameters};
 
 use crate::memory::PayloadLimits;
 use crate::peers::PeeringConfig;
@@ -32,9 +32,9 @@ pub struct Config {
     pub has_seeds: bool,
     /// Whether the node verifies every body of history, even where it could copy its slice.
     pub is_full_rebuild: bool,
-    /// Whether the operator asked for no full rebuild, so that after a restart the output does not depend on the seeds.
-    pub is_follower: bool,
-    /// Whether blocks are delivered without waiting for their optional certificates.
+    /// The heights that have a certificate. Without it, each block needs one unless the node knows it first-hand.
+    pub certificate_schedule: Option<CertificateSchedule>,
+    /// Whether blocks are delivered without waiting for their certificates.
     pub allows_missing_certificates: bool,
     /// The memory for droplets and symbols. One epoch is always admitted, even if it is larger.
     pub decode_budget_bytes: u64,
@@ -53,6 +53,10 @@ pub struct Config {
 impl Config {
     /// The default of `max_holders_per_subnet`.
     pub const DEFAULT_MAX_HOLDERS_PER_SUBNET: u32 = 1;
+
+    pub(crate) fn enforces_schedule(&self) -> bool {
+        self.certificate_schedule.is_some() && !self.allows_missing_certificates
+    }
 
     pub(crate) fn get_saved_rule(&self) -> SavedRule {
         SavedRule { coding: self.coding, max_holders_per_subnet: self.max_holders_per_subnet }

@@ -13,10 +13,9 @@ use super::offer_probe::OfferProbe;
 use super::partial_bodies::PartialBodies;
 use super::raw_budget::may_fetch_unsealed;
 use crate::fetch::{PendingRequest, Priority, Requester};
-use crate::history::certificates::Consumer;
 use crate::history::streams::Streams;
 use crate::state::context::Context;
-use crate::wire::ids::ConnectionId;
+use crate::wire::ids::{ConnectionId, StreamId};
 use crate::wire::job::{Job, JobError, LocalError};
 use crate::wire::message::{Load, MAX_NEW_BLOCK_COUNT, Request};
 use crate::wire::piece::PieceMask;
@@ -111,7 +110,7 @@ impl BodyFetcher {
         }
         // A read may need unsealed blocks above `sync_heights`.
         let read_heights = (streams.iter_heights())
-            .filter(|(consumer, heights)| *consumer == Consumer::Read && heights.start >= end)
+            .filter(|(id, heights)| *id != StreamId::OUTPUT && heights.start >= end)
             .map(|(_, heights)| heights.start..heights.end.min(context.local.get_next_height()));
         let read_heights = RangeSet::from_iter(read_heights.filter(|heights| !heights.is_empty()));
         let is_tail_needed = may_fetch_unsealed(context, needs)

@@ -81,6 +81,8 @@ pub enum CertificateJob {
     Evict(u64),
     /// List the handovers among these heights of one interval. Gives [`CertificateOutcome::Handovers`].
     FindHandovers(Range<u64>),
+    /// Record that these inherited blocks are first-hand. It has no outcome.
+    RecordFirstHand(Range<u64>),
 }
 
 /// A response with no proven lie.
@@ -103,14 +105,20 @@ pub enum CertificateResponse {
 pub enum CertificateOutcome {
     /// The store holds this of these intervals now. It arrives unasked, and at the start for all intervals.
     Changed(Vec<(u64, IntervalSummary)>),
-    /// Whether the store lacks certificates that it once held. It arrives unasked, before the `Changed` of a loss and
-    /// after that of its end.
+    /// Whether the store lacks certificates that it once held, or that the schedule declares. It arrives unasked,
+    /// before the `Changed` of a loss and after that of its end.
     LossChanged { has_lost: bool },
+    /// The first stored header whose certificate is held neither raw nor coded, although the schedule has it or there is
+    /// no schedule. It arrives unasked, after `Changed` and before the tip.
+    MissingChanged { first_height: Option<u64> },
+    /// These blocks were posted or imported to a node without a schedule. It arrives unasked, and adds to earlier ones.
+    FirstHand(Vec<Range<u64>>),
+    /// An earlier release stored the blocks below `next_height`, and there is no schedule. It arrives at the start.
+    Inherited { next_height: u64 },
+    /// A submission had this many certificates outside the schedule. It arrives unasked.
+    Unscheduled { certificate_count: u64 },
     /// The handovers whose headers are readable.
     Handovers { interval: u64, heights: HeightMask },
-    /// The records of these ascending heights in the node's own output have no certificate. It arrives unasked, before
-    /// the outcome of their delivery or scan.
-    Omitted(Vec<u64>),
     /// The variant of the response is that of the request.
     Verified { source: ConnectionId, request: Request, result: Result<CertificateResponse, JobError> },
     /// The result has the certificates of the valid bundles. `liars` sent the shards of the others.

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use cistern_code::EpochSummary;
-use cistern_ledger::{BlockId, ChainId, CodingParameters};
+use cistern_ledger::{BlockId, CHECKPOINT_INTERVAL, CertificateSchedule, ChainId, CodingParameters};
 use cistern_protocol::peers::{Hello, PROTOCOL_VERSIONS, PeeringConfig, PeeringMessage};
 use cistern_protocol::*;
 
@@ -22,7 +22,7 @@ pub fn create_config() -> Config {
         sync_heights: 0..u64::MAX,
         has_seeds: true,
         is_full_rebuild: false,
-        is_follower: false,
+        certificate_schedule: CertificateSchedule::from_interval(CHECKPOINT_INTERVAL).ok(),
         allows_missing_certificates: false,
         decode_budget_bytes: u64::MAX,
         split_alignment: Some(1024),

@@ -120,6 +120,7 @@ impl HeaderStore {
                 let _ = store.state.get_mut().replay_segment(&*genesis.ledger, segment);
             }
         }
+        Arc::make_mut(&mut store.state.get_mut().open_segment).apply_schedule(genesis.get_declarations());
         let next_height = store.get_next_height();
         *store.durable_segment.get_mut() =
             durable_segment.filter(|segment| segment.get_heights().end <= next_height);
@@ -154,17 +155,17 @@ impl HeaderStore {
         let overlap = heights.start..heights.end.min(next_height);
         self.check_overlap(headers, overlap.end)?;
         self.restore_segments(headers, overlap.clone())?;
-        let certificates = headers.get_certificates();
-        self.write_certificates(
-            &certificates[..certificates.partition_point(|entry| entry.height < overlap.end)],
-        )?;
+        let repeats = headers.get_certificates().iter().filter(|entry| {
+            entry.height < overlap.end && self.genesis.get_declarations().requires_certificate(entry.height)
+        });
+        self.write_certificates(&Vec::from_iter(repeats.cloned()))?;
 
         let new_headers = &headers.get_headers()[(overlap.end - overlap.start) as usize..];
         let epochs: Vec<_> = new_headers.iter().filter_map(|header| sealer.push_header(header)).collect();
         before_seal(&epochs)?;
         self.remove_stale_certificates(cursor.clone(), new_headers)?;
         for (_, part) in split_heights(next_height..heights.end) {
-            cursor = segment.extend(headers, part);
+            cursor = segment.extend(headers, part, self.genesis.get_declarations());
             if segment.is_complete() {
                 self.write_segment(segment)?;
                 segment = HeaderSegment::new(cursor.clone());

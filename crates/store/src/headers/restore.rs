@@ -45,7 +45,7 @@ impl HeaderStore {
                 }
                 _ => continue,
             };
-            segment.extend(headers, segment.get_heights().end..part.end);
+            segment.extend(headers, segment.get_heights().end..part.end, self.genesis.get_declarations());
             let id = FileId::new(FileKind::PartialSegment, index);
             if !segment.is_complete() {
                 let _guard = self.durable_page_count.lock();

@@ -3,7 +3,7 @@
 //! Segment 0 is height 0, and segment n is heights 256(n − 1) + 1 to 256n. A segment is a postcard value:
 //!
 //! ```text
-//! | cursor before the first header | header count | compact headers | (height, certificate, is required)* |
+//! | cursor before the first header | header count | compact headers | (height, certificate, kind)* |
 //! ```
 //!
 //! It carries its own cursor, so it can be read when its neighbors are damaged.
@@ -13,7 +13,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use cistern_code::certificates::get_interval;
 use cistern_ledger::{
-    CHECKPOINT_INTERVAL, Certificate, ChainCursor, Header, HeaderBatch, Ledger, VerifiedHeaders,
+    CHECKPOINT_INTERVAL, Certificate, ChainCursor, Declarations, Header, HeaderBatch, Ledger, VerifiedHeaders,
 };
 use serde::{Deserialize, Serialize};
 
@@ -40,11 +40,21 @@ pub(crate) fn split_heights(heights: Range<u64>) -> impl Iterator<Item = (u64, R
     })
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum CertificateKind {
+    /// It moves to the file of its interval once the segment is complete.
+    Optional,
+    /// That of a checkpoint or a handover, which stays in the segment.
+    Required,
+    /// It is outside the schedule, and is dropped once one of another kind follows it.
+    Unscheduled,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct StoredCertificate {
     height: u64,
     certificate: Certificate,
-    is_required: bool,
+    kind: CertificateKind,
 }
 
 /// Consecutive compact headers of one segment, with their certificates.
@@ -93,7 +103,12 @@ impl HeaderSegment {
 
     /// Appends `heights` of `source`, which continue this segment and end in a certificate. Returns the
     /// cursor after the last header.
-    pub(crate) fn extend(&mut self, source: &VerifiedHeaders, heights: Range<u64>) -> ChainCursor {
+    pub(crate) fn extend(
+        &mut self,
+        source: &VerifiedHeaders,
+        heights: Range<u64>,
+        declarations: &Declarations,
+    ) -> ChainCursor {
         let first_height = source.get_heights().start;
         let headers = &source.get_headers()[(heights.start - first_height) as usize..]
             [..(heights.end - heights.start) as usize];
@@ -111,9 +126,27 @@ impl HeaderSegment {
             height: verified.height,
             // A copy, so that the certificate does not keep a whole request's buffer alive.
             certificate: Certificate(Bytes::copy_from_slice(&verified.certificate.0)),
-            is_required: verified.is_required(),
+            kind: match declarations.requires_certificate(verified.height) {
+                _ if verified.is_required() => CertificateKind::Required,
+                true => CertificateKind::Optional,
+                false => CertificateKind::Unscheduled,
+            },
         }));
+        let is_scheduled = |stored: &StoredCertificate| stored.kind != CertificateKind::Unscheduled;
+        let covered_height =
+            self.certificates.iter().rfind(|stored| is_scheduled(stored)).map(|stored| stored.height);
+        self.certificates.retain(|stored| is_scheduled(stored) || Some(stored.height) > covered_height);
         certificates.last().expect("checkpoints and the last verified header are certified").cursor.clone()
+    }
+
+    /// Keeps the unscheduled certificates that `declarations` has gained since they were stored.
+    pub(crate) fn apply_schedule(&mut self, declarations: &Declarations) {
+        for stored in &mut self.certificates {
+            if stored.kind == CertificateKind::Unscheduled && declarations.requires_certificate(stored.height)
+            {
+                stored.kind = CertificateKind::Optional;
+            }
+        }
     }
 
     pub(crate) fn list_certificates(&self, heights: Range<u64>) -> impl Iterator<Item = (u64, Certificate)> {
@@ -125,10 +158,9 @@ impl HeaderSegment {
         &self,
         interval: u64,
     ) -> impl Iterator<Item = (u64, Certificate)> {
-        let certificates = self
-            .certificates
-            .iter()
-            .filter(move |stored| !stored.is_required && get_interval(stored.height) == interval);
+        let certificates = self.certificates.iter().filter(move |stored| {
+            stored.kind == CertificateKind::Optional && get_interval(stored.height) == interval
+        });
         certificates.map(|stored| (stored.height, stored.certificate.clone()))
     }
 
@@ -141,14 +173,18 @@ impl HeaderSegment {
             if let Err(index) = self.certificates.binary_search_by_key(&height, |stored| stored.height) {
                 self.certificates.insert(
                     index,
-                    StoredCertificate { height, certificate: certificate.clone(), is_required: false },
+                    StoredCertificate {
+                        height,
+                        certificate: certificate.clone(),
+                        kind: CertificateKind::Optional,
+                    },
                 );
             }
         }
     }
 
     pub(crate) fn remove_optional_certificates(&mut self) {
-        self.certificates.retain(|stored| stored.is_required);
+        self.certificates.retain(|stored| stored.kind == CertificateKind::Required);
     }
 
     pub(crate) fn to_batch(&self) -> HeaderBatch {

@@ -15,6 +15,7 @@ mod recent_ids;
 mod recovery;
 mod refusals;
 mod replacements;
+mod schedule;
 mod superblock;
 
 use std::any::Any;

@@ -7,7 +7,9 @@ use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use cistern_ledger::reference::ChainBuilder;
-use cistern_ledger::{ChainParameters, CodingParameters, Genesis, Record, write_record};
+use cistern_ledger::{
+    CertificateSchedule, ChainParameters, CodingParameters, Genesis, Record, ScheduleRange, write_record,
+};
 use tempfile::TempDir;
 
 use super::create_command;
@@ -39,11 +41,17 @@ impl TestChain {
 
     pub fn with_parameters(block_count: u64, parameters: ChainParameters) -> Self {
         let coding = parameters.coding;
-        let parameters = ChainParameters {
+        let mut parameters = ChainParameters {
             block_interval_ms: BLOCK_INTERVAL_MS,
             max_block_bytes: BODY_BYTES as u32,
             ..parameters
         };
+        let range = ScheduleRange {
+            interval: Some(CERTIFICATE_INTERVAL),
+            offset: Some(CERTIFICATE_INTERVAL - 1),
+            ..Default::default()
+        };
+        parameters.declarations.certificates = Some(CertificateSchedule::from_ranges(vec![range]).unwrap());
         let mut builder = ChainBuilder::new(&parameters).unwrap();
         let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
         let sealed_count = block_count - block_count % (coding.epoch_bytes / BODY_BYTES as u64);

@@ -1,12 +1,12 @@
-//! Checks that the existing records of an output file have every certificate that the network keeps.
+//! Checks that the existing records of an output file have every certificate that a delivery would require.
 //!
 //! A record cannot gain one in place, since that would move all later records.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use cistern_code::certificates::get_interval;
-use cistern_ledger::Certificate;
+use cistern_ledger::{Certificate, Genesis};
 use cistern_store::StoreError;
 
 use super::OutputFault;
@@ -14,16 +14,24 @@ use super::checkpoint::Position;
 use super::reader::get_record_bytes;
 use super::scan::{ScanState, Scanner};
 use crate::executor::context::Context;
+use crate::first_hand::load_first_hand_heights;
 
-/// The protocol keeps the recovered certificates of twice as many heights.
-const BATCH_RECORD_COUNT: u64 = 1024;
+const BATCH_RECORD_COUNT: u64 = 256;
+
+/// Identifies the schedule by which the records of a file were checked.
+pub(super) type ScheduleHash = [u8; blake3::OUT_LEN];
+
+pub(super) fn hash_schedule(genesis: &Genesis) -> ScheduleHash {
+    let table = serde_json::to_vec(&genesis.get_declarations().certificates);
+    blake3::hash(&table.expect("a schedule always serializes")).into()
+}
 
 pub(super) struct CertificateCheck {
     /// The first record that is not checked.
     pub(super) position: Position,
     /// The records below this height are unchanged since this node verified or wrote them.
     pub(super) unchanged_end_height: u64,
-    /// Whether the scanner has finished. It must not run during the check, which uses its `certificate_heights`.
+    /// Whether the scanner has finished.
     pub(super) is_running: bool,
 }
 
@@ -32,37 +40,15 @@ impl CertificateCheck {
     pub(super) fn check_batch(
         &mut self,
         context: &Context,
-        scanner: &mut Scanner,
+        scanner: &Scanner,
     ) -> Result<Option<ScanState>, OutputFault> {
         let heights =
             self.position.height..scanner.position.height.min(self.position.height + BATCH_RECORD_COUNT);
+        let required_heights = list_required_heights(context, heights.clone())?;
         // One read for each record takes hours for a large file on a hard disk. The length of a batch takes one.
-        let is_length_known = heights.end <= self.unchanged_end_height
-            && (get_interval(heights.start)..=get_interval(heights.end))
-                .all(|interval| context.store.get_interval_summary(interval).coded_heights.is_empty());
-        if std::mem::take(&mut scanner.certificate_heights) != heights {
-            if !is_length_known {
-                let Some((uncertified, end)) = self.list_uncertified(scanner, heights.end)? else {
-                    return Ok(None);
-                };
-                if uncertified.is_empty() {
-                    self.position = end;
-                    return Ok(Some(ScanState::Running));
-                }
-            }
-            scanner.certificate_heights = heights;
-            return Ok(Some(ScanState::AwaitingCertificates));
-        }
-
-        let certificates = match context.read_certificates(heights.clone()) {
-            // The next step waits for the certificates of the damaged file.
-            Err(StoreError::Damaged(_)) if context.get_intact_next_height() >= heights.end => {
-                context.publish_changes();
-                return Ok(Some(ScanState::Running));
-            }
-            result => result?,
-        };
-        if is_length_known
+        if heights.end <= self.unchanged_end_height
+            && let Ok(certificates) = context.read_certificates(heights.clone())
+            && required_heights.iter().all(|height| certificates.contains_key(height))
             && let Some(end) = self.find_complete_end(context, scanner, heights.clone(), &certificates)?
         {
             self.position = end;
@@ -70,11 +56,16 @@ impl CertificateCheck {
         }
         let Some((uncertified, end)) = self.list_uncertified(scanner, heights.end)? else { return Ok(None) };
         if let Some(&Position { offset, height }) =
-            uncertified.iter().find(|record| certificates.contains_key(&record.height))
+            uncertified.iter().find(|record| required_heights.contains(&record.height))
         {
-            let reason = "is the first without a certificate that the network keeps, which only \
+            let reason = "is the first without a certificate that it needs, which only \
                           --allow-missing-certificates accepts";
-            return Err(OutputFault::InvalidRecord { offset, height, reason });
+            let fault = OutputFault::InvalidRecord { offset, height, reason };
+            return Err(if context.has_schedule() {
+                fault
+            } else {
+                OutputFault::MissingSchedule(fault.into())
+            });
         }
         self.position = end;
         Ok(Some(ScanState::Running))
@@ -128,4 +119,18 @@ impl CertificateCheck {
         }
         Ok(Some((uncertified, position)))
     }
+}
+
+/// Without a schedule, only a block that the node knows first-hand, and has no certificate of, needs none.
+fn list_required_heights(context: &Context, heights: Range<u64>) -> Result<BTreeSet<u64>, StoreError> {
+    let (store, declarations) = (&context.store, context.genesis.get_declarations());
+    if context.has_schedule() {
+        return Ok(heights.filter(|&height| declarations.requires_certificate(height)).collect());
+    }
+    let first_hand_heights = load_first_hand_heights(store)?;
+    let is_required = |&height: &u64| {
+        height >= store.get_inherited_next_height() && !first_hand_heights.contains(&height)
+            || store.get_interval_summary(get_interval(height)).get_held_heights().contains(height)
+    };
+    Ok(heights.filter(is_required).collect())
 }

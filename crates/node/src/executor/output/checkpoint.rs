@@ -10,11 +10,14 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::OutputFault;
+use super::certificates::ScheduleHash;
 use crate::executor::context::Context;
 use crate::executor::worker::Worker;
 
-/// The checkpoints of the last output files, newest first. Release 0.1.0 reads only the first.
+/// The checkpoints of the last output files, newest first.
 const CHECKPOINT_BLOB: &str = "verified-output";
+/// Precedes the `schedule_hash` of an entry. No entry starts with it, since a path's first byte is its variant, 0.
+const SCHEDULE_TAG: u8 = 0xff;
 const MAX_CHECKPOINT_COUNT: usize = 8;
 
 /// The start of a record in the output file.
@@ -57,6 +60,9 @@ pub(super) struct Checkpoint {
     /// Where the scrub continues. It follows the other fields in the blob, where a migrated directory lacks it.
     #[serde(skip)]
     pub(super) scrub_cursor: Option<Position>,
+    /// The schedule whose certificates all records before `resume_position` have. It follows `scrub_cursor`, if set.
+    #[serde(skip)]
+    pub(super) schedule_hash: Option<ScheduleHash>,
 }
 
 impl Checkpoint {
@@ -67,13 +73,23 @@ impl Checkpoint {
         while let Ok((checkpoint, remainder)) = postcard::take_from_bytes(bytes) {
             let scrub_cursor;
             (scrub_cursor, bytes) = postcard::take_from_bytes(remainder).unwrap_or_default();
-            checkpoints.push(Self { scrub_cursor, ..checkpoint });
+            let mut schedule_hash = None;
+            if let Ok(((SCHEDULE_TAG, hash), remainder)) = postcard::take_from_bytes(bytes) {
+                (schedule_hash, bytes) = (Some(hash), remainder);
+            }
+            checkpoints.push(Self { scrub_cursor, schedule_hash, ..checkpoint });
         }
         checkpoints
     }
 
     fn encode_entry(&self) -> Vec<u8> {
-        postcard::to_vec(&(self, self.scrub_cursor)).expect("a Checkpoint has no unserializable field")
+        let mut bytes =
+            postcard::to_vec(&(self, self.scrub_cursor)).expect("a Checkpoint has no unserializable field");
+        if let Some(hash) = self.schedule_hash {
+            bytes.push(SCHEDULE_TAG);
+            bytes.extend(hash);
+        }
+        bytes
     }
 }
 

@@ -12,7 +12,7 @@ use cistern_protocol::OutputNeeds;
 use cistern_store::Store;
 use rustix::fs::{Advice, fadvise};
 
-use super::certificates::CertificateCheck;
+use super::certificates::{CertificateCheck, ScheduleHash, hash_schedule};
 use super::checkpoint::{Checkpoint, Checkpointer, FileVersion, Position};
 use super::descriptor::DescriptorSink;
 use super::reader::RecordReader;
@@ -32,6 +32,7 @@ pub(super) struct FileSink {
     is_scanned: bool,
     scrubber: Scrubber,
     certificate_check: Option<CertificateCheck>,
+    schedule_hash: ScheduleHash,
     /// Where a scan of one damaged region continues after that region.
     skip_target: Option<Position>,
     checkpointed_at: Instant,
@@ -87,6 +88,8 @@ impl FileSink {
             return Err(OutputFault::LateStart { from_height, first_height });
         }
         let first_record = Position { offset: 0, height: first_height };
+        let schedule_hash = hash_schedule(genesis);
+        let is_checked = saved.as_ref().is_some_and(|saved| saved.schedule_hash == Some(schedule_hash));
         let (position, scrub_cursor) =
             saved.map_or((first_record, None), |saved| (saved.resume_position, saved.scrub_cursor));
         let scanner = Scanner {
@@ -107,7 +110,12 @@ impl FileSink {
             scanner,
             is_scanned: false,
             scrubber: Scrubber::new(first_record, scrub_cursor, position.offset),
-            certificate_check: None,
+            certificate_check: Some(CertificateCheck {
+                position: if is_checked { position } else { first_record },
+                unchanged_end_height: position.height,
+                is_running: false,
+            }),
+            schedule_hash,
             skip_target: None,
             checkpointed_at: Instant::now(),
             needs_rescan: false,
@@ -119,17 +127,9 @@ impl FileSink {
                 resume_position: position,
                 version,
                 scrub_cursor,
+                schedule_hash: None,
             },
         })
-    }
-
-    pub(super) fn require_certificates(&mut self) {
-        let position = Position { offset: 0, height: self.checkpoint.first_height };
-        self.certificate_check = Some(CertificateCheck {
-            position,
-            unchanged_end_height: self.scanner.position.height,
-            is_running: false,
-        });
     }
 
     pub(super) fn set_startup_scrub_time(&mut self, time: Duration) {
@@ -164,10 +164,12 @@ impl FileSink {
     }
 
     pub(super) fn scan_records(&mut self, context: &Arc<Context>) -> Result<ScanState, OutputFault> {
-        self.certificate_check
-            .take_if(|check| check.is_running && check.position.height >= self.scanner.position.height);
+        self.certificate_check.take_if(|check| {
+            context.options.allows_missing_certificates
+                || check.is_running && check.position.height >= self.scanner.position.height
+        });
         if let Some(check) = self.certificate_check.as_mut().filter(|check| check.is_running) {
-            let (height, state) = (check.position.height, check.check_batch(context, &mut self.scanner)?);
+            let (height, state) = (check.position.height, check.check_batch(context, &self.scanner)?);
             check.is_running = state.is_some();
             if state.is_none() {
                 self.restart_scan(height);
@@ -190,6 +192,7 @@ impl FileSink {
             }
             return Ok(ScanState::Running);
         }
+        self.certificate_check.take_if(|check| check.position.height >= self.scanner.position.height);
         if let Some(check) = &mut self.certificate_check {
             check.is_running = true;
             return Ok(ScanState::Running);
@@ -265,6 +268,10 @@ impl FileSink {
             true => Position { offset: 0, height: self.checkpoint.first_height },
             false => repairs.front().map_or(*last_record, |repair| repair.position),
         };
+        let is_checked = !context.options.allows_missing_certificates
+            && (self.certificate_check.as_ref())
+                .is_none_or(|check| check.position.height >= self.checkpoint.resume_position.height);
+        self.checkpoint.schedule_hash = is_checked.then_some(self.schedule_hash);
         (self.checkpoint.scrub_cursor, self.checkpointed_at) = (Some(self.scrubber.cursor), Instant::now());
         self.checkpointer.queue_checkpoint(context, self.checkpoint.clone());
     }

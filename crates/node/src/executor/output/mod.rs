@@ -111,6 +111,8 @@ enum OutputFault {
          file, or keep a copy and run `truncate --size {offset}` on it to fetch the rest again"
     )]
     InvalidRecord { offset: u64, height: u64, reason: &'static str },
+    #[error("{0}; {advice}", advice = cistern_ledger::MISSING_SCHEDULE_ADVICE)]
+    MissingSchedule(Box<Self>),
 }
 
 /// One record as its prefix followed by the pieces of its body. No piece is empty.
@@ -182,13 +184,6 @@ impl Sink {
     pub(crate) fn get_from_height(&self) -> Option<u64> {
         let SinkKind::File(_, sink) = &self.0 else { return None };
         Some(sink.from_height)
-    }
-
-    /// Makes the scan of an output file refuse records that lack a certificate which the network keeps.
-    pub(crate) fn require_certificates(&mut self) {
-        if let SinkKind::File(_, sink) = &mut self.0 {
-            sink.require_certificates();
-        }
     }
 
     /// Makes the scan of an output file verify all records, even if the file is unchanged.

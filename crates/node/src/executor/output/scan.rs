@@ -85,7 +85,7 @@ impl Scanner {
         }
         let (cursor, headers) =
             (context.store.read_cursor(height)?, context.store.read_headers(height..end_height)?);
-        if let Some(positions) = self.verify_records(context, self.position, cursor.clone(), &headers)? {
+        if let Some(positions) = self.verify_records(self.position, cursor.clone(), &headers)? {
             (self.last_record, self.position) = positions;
             return Ok(ScanState::Running);
         }
@@ -95,7 +95,6 @@ impl Scanner {
     /// Verifies one batch from `start`. Returns the start and the end of the last record before any invalid one.
     pub(super) fn verify_records(
         &self,
-        context: &Context,
         start: Position,
         mut cursor: ChainCursor,
         headers: &[Header],
@@ -115,9 +114,6 @@ impl Scanner {
                 || ledger.verify_body(&prefix.header, body).is_err()
                 || !self.is_valid_prefix(cursor.clone(), prefix)
         });
-        let valid_prefixes = records[..invalid_index.unwrap_or(records.len())].iter().map(|record| &record.2);
-        let uncertified_prefixes = valid_prefixes.filter(|prefix| prefix.certificate.is_none());
-        context.report_uncertified_records(uncertified_prefixes.map(|prefix| prefix.header.height).collect());
         let get_end = |index: usize| Position { offset: records[index].0, height: headers[index].height + 1 };
         let last_index = invalid_index.unwrap_or(records.len()).checked_sub(1);
         Ok(last_index.map(|index| (index.checked_sub(1).map_or(start, get_end), get_end(index))))

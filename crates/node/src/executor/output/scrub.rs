@@ -67,7 +67,7 @@ impl Scrubber {
             return Ok(false);
         }
         let (cursor, headers) = (context.store.read_cursor(height)?, context.store.read_headers(heights)?);
-        let Some((_, position)) = scanner.verify_records(context, self.cursor, cursor, &headers)? else {
+        let Some((_, position)) = scanner.verify_records(self.cursor, cursor, &headers)? else {
             self.startup_bytes = 0;
             return Ok(true);
         };

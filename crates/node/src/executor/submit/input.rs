@@ -5,7 +5,8 @@ use std::io::{self, BufReader, Read, Seek, SeekFrom};
 use bytes::Bytes;
 use cistern_code::BufferPool;
 use cistern_ledger::{
-    CHECKPOINT_INTERVAL, ChainError, FormatError, Ledger, Parsed, RecordPrefix, VerifiedBody,
+    CHECKPOINT_INTERVAL, ChainError, FormatError, Ledger, Parsed, RecordPrefix, VerifiedBody, check_schedule,
+    has_unscheduled_certificate,
 };
 
 use super::SubmitError;
@@ -29,6 +30,9 @@ pub(super) struct RecordInput<'a, Source> {
     total_bytes: u64,
     /// The height that the record at `record_offset` must have, unless it is the first.
     next_height: Option<u64>,
+    pub(super) has_uncertified_record: bool,
+    /// The certificates read so far that are outside the schedule.
+    pub(super) unscheduled_count: u64,
 }
 
 impl<'a, Source: Read + Seek> RecordInput<'a, Source> {
@@ -42,6 +46,8 @@ impl<'a, Source: Read + Seek> RecordInput<'a, Source> {
             record_offset: 0,
             total_bytes,
             next_height: None,
+            has_uncertified_record: false,
+            unscheduled_count: 0,
         })
     }
 
@@ -62,6 +68,12 @@ impl<'a, Source: Read + Seek> RecordInput<'a, Source> {
             if !is_certified && height.is_multiple_of(CHECKPOINT_INTERVAL) {
                 return Err(ChainError::MissingCertificate { height }.into());
             }
+            // An uncertified last record has an error of its own.
+            if self.has_records() {
+                check_schedule(self.ledger, &record.prefix)?;
+            }
+            self.has_uncertified_record |= !is_certified;
+            self.unscheduled_count += u64::from(has_unscheduled_certificate(self.ledger, &record.prefix));
             prefix_bytes += record.prefix.byte_count;
             records.push(record);
             if is_certified && prefix_bytes >= GROUP_PREFIX_BYTES {

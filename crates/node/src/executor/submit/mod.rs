@@ -97,7 +97,7 @@ pub(super) fn submit_blocks(
     // Peers can fetch the blocks while this node syncs them.
     context.publish_changes();
     // Only this thread writes bodies, so after the sync every raw body that the ledger may skip is durable.
-    let confirm_heights = |heights: Range<u64>| {
+    let confirm_heights = |heights: Range<u64>| -> Result<u64, SubmitError> {
         context.finish_job(sync_bodies(&context.store, &heights))?;
         // A failed sync in another thread drops unsynced headers too.
         let damaged_heights = context.store.get_damaged_header_heights();
@@ -107,7 +107,12 @@ pub(super) fn submit_blocks(
         Ok(find_needed_height(context, offers, heights.end))
     };
     match result {
-        Ok(heights) => confirm_heights(heights).inspect(|_| context.store.clear_refused_write()),
+        Ok((heights, has_uncertified_record)) => {
+            let next_height = confirm_heights(heights.clone())?;
+            context.finish_job(context.record_first_hand(heights, has_uncertified_record))?;
+            context.store.clear_refused_write();
+            Ok(next_height)
+        }
         Err(SubmitError::Gap { first_height, .. }) => {
             Err(SubmitError::Gap { first_height, next_height: confirm_heights(first_height..first_height)? })
         }
@@ -115,14 +120,16 @@ pub(super) fn submit_blocks(
     }
 }
 
-/// Returns the heights of the records, which are not synced yet. The groups before an invalid one stay stored.
-fn store_records(context: &Context, source: impl Read + Seek) -> Result<Range<u64>, SubmitError> {
+/// Returns the heights of the records, which are not synced yet, and whether any has no certificate.
+/// The groups before an invalid one stay stored.
+fn store_records(context: &Context, source: impl Read + Seek) -> Result<(Range<u64>, bool), SubmitError> {
     let mut input = RecordInput::new(&*context.genesis.ledger, source)?;
     let mut heights = store_group(context, &mut input)?;
     while input.has_records() {
         heights.end = store_group(context, &mut input)?.end;
     }
-    Ok(heights)
+    context.count_unscheduled(input.unscheduled_count);
+    Ok((heights, input.has_uncertified_record))
 }
 
 fn store_group(

@@ -36,6 +36,6 @@ pub(super) fn find_needed_height(context: &Context, offers: &SliceOffers, ledger
     let header_count = context.get_intact_next_height();
     let pending_end = context.submitted_headers.get_end_cursor(header_count).map(|cursor| cursor.next_height);
     let height = raw_heights.gaps(&(0..header_count)).find_map(find_in_gap);
-    let certificate_height = store.find_lost_certificate(0..height.unwrap_or(header_count));
+    let certificate_height = context.find_needed_certificate(height.unwrap_or(header_count));
     certificate_height.or(height).or(pending_end).unwrap_or(header_count)
 }

@@ -3,12 +3,12 @@
 //! Headers and bodies spread faster than certificates, so after a large POST all peers of a node may hold its blocks and
 //! none of its certificates. A node therefore announces `Syncing` with such a batch, until it has the certificates of a
 //! *settled* peer: one that has the batch and does not announce `Syncing`. At first only the node of the POST is settled.
+//! No delivery of this node depends on that, but release 0.2.0 takes the index of any other peer for a denial.
 
 use std::ops::Range;
 use std::time::Duration;
 
-use super::omission::WAIT_BUDGET;
-use super::shares_branch;
+use super::{CATCH_UP_TIMEOUT, shares_branch};
 use crate::fetch::Peer;
 use crate::state::context::Context;
 
@@ -37,7 +37,7 @@ impl Backlog {
 
     pub(super) fn extend_deadline(&mut self, now: Duration) {
         if self.is_open(now) {
-            self.deadline = (now + WAIT_BUDGET).min(self.opened_at + MAX_BACKLOG_TIME);
+            self.deadline = (now + CATCH_UP_TIMEOUT).min(self.opened_at + MAX_BACKLOG_TIME);
         }
     }
 
@@ -60,12 +60,7 @@ impl Backlog {
         now < self.deadline
     }
 
-    /// Whether a denial for heights below `end_height` needs a settled peer among the deniers.
-    pub(super) fn needs_settled_denier(&self, now: Duration, end_height: u64) -> bool {
-        self.is_open(now) && end_height > self.heights.start
-    }
-
-    pub(super) fn is_settled(&self, peer: &Peer) -> bool {
+    fn is_settled(&self, peer: &Peer) -> bool {
         shares_branch(peer) && !peer.is_syncing() && peer.get_next_height() >= self.heights.end
     }
 }

@@ -7,9 +7,8 @@ use std::time::Duration;
 
 use cistern_code::certificates::IntervalSummary;
 
-use super::omission::WAIT_BUDGET;
 use super::sync::{CertificateSync, claims_more};
-use super::{MAX_FOLLOWING_LAG, is_witness, list_voters};
+use super::{CATCH_UP_TIMEOUT, MAX_FOLLOWING_LAG, is_witness, list_voters};
 use crate::address::Subnet;
 use crate::fetch::Peer;
 use crate::peers::PeerInfo;
@@ -33,8 +32,6 @@ pub(super) struct CatchUp {
     start_deadline: Duration,
     /// Unreached seeds count as claimants until this time. It is `None` until the node has had a witness.
     seed_deadline: Option<Duration>,
-    /// Whether a peer that is not catching up has announced its certificates.
-    has_had_peer: bool,
     next_height: u64,
 }
 
@@ -46,16 +43,13 @@ impl CatchUp {
         if next_height > std::mem::replace(&mut self.next_height, next_height) + MAX_FOLLOWING_LAG {
             self.claim_deadline = None;
         }
-        self.has_had_peer = self.has_had_peer
-            || !list_voters(context, |peer| peer.announcement.clock_unix_ms != 0 && !peer.is_syncing())
-                .is_empty();
         let witnesses = list_witnesses(context);
         if witnesses.is_empty() {
             return;
         }
-        self.seed_deadline.get_or_insert(now + WAIT_BUDGET);
+        self.seed_deadline.get_or_insert(now + CATCH_UP_TIMEOUT);
         if self.claim_deadline.is_none() {
-            self.start_deadline = now + WAIT_BUDGET;
+            self.start_deadline = now + CATCH_UP_TIMEOUT;
         }
         let is_majority = |agrees: &dyn Fn(&Peer) -> bool| {
             let answers = witnesses.iter().map(|peer| (peer.info.address.ip(), agrees(peer)));
@@ -63,7 +57,8 @@ impl CatchUp {
         };
         let max_weight = context.local.certificates.total_weight
             + MAX_FOLLOWING_LAG * u64::from(IntervalSummary::HEIGHT_WEIGHT);
-        let supply_deadline = sync.find_last_supply_time().map_or(Duration::ZERO, |time| time + WAIT_BUDGET);
+        let supply_deadline =
+            sync.find_last_supply_time().map_or(Duration::ZERO, |time| time + CATCH_UP_TIMEOUT);
         self.is_behind = is_majority(&|peer| claims_more(context, peer))
             && (self.is_behind
                 || now < self.start_deadline
@@ -72,8 +67,8 @@ impl CatchUp {
             || self.is_behind && self.is_behind_departed_witnesses(context, &witnesses);
         self.remember_witnesses(context, &witnesses);
         self.claim_deadline = Some(match self.claim_deadline.filter(|_| !self.is_behind) {
-            None => now + WAIT_BUDGET,
-            Some(deadline) if now < deadline && is_adopting => now + WAIT_BUDGET,
+            None => now + CATCH_UP_TIMEOUT,
+            Some(deadline) if now < deadline && is_adopting => now + CATCH_UP_TIMEOUT,
             Some(deadline) if now < deadline => deadline.max(supply_deadline),
             Some(deadline) => deadline,
         });
@@ -107,7 +102,7 @@ impl CatchUp {
 
     /// Whether the node must not count as a witness. Bare claims and a minority's certificates never cause that.
     pub(super) fn is_receiving(&self, now: Duration, sync: &CertificateSync) -> bool {
-        self.is_behind && sync.find_last_supply_time().is_some_and(|time| now < time + WAIT_BUDGET)
+        self.is_behind && sync.find_last_supply_time().is_some_and(|time| now < time + CATCH_UP_TIMEOUT)
     }
 
     /// Whether the node has the certificates of its peers, as far as it can tell.
@@ -118,17 +113,16 @@ impl CatchUp {
                 || !self.is_adopting && !context.peers.iter().any(|(_, peer)| claims_more(context, peer)))
     }
 
+    /// Whether the node has peers, of which none has announced its certificates yet.
+    pub(super) fn awaits_announcement(&self, context: &Context) -> bool {
+        self.seed_deadline.is_none() && context.peers.iter().next().is_some()
+    }
+
     /// No claim is stored, so after a start the node does not know what it lacks until its seeds have answered.
     fn awaits_seeds(&self, context: &Context) -> bool {
         context.config.has_seeds
             && self.seed_deadline.is_none_or(|deadline| context.get_time() < deadline)
             && (context.peering.is_resolving_seeds() || has_unreached_seed(context))
-    }
-
-    /// Whether the node has heard no peer since its start although it has seeds, or its witnesses have left with more.
-    pub(super) fn is_isolated(&self, context: &Context) -> bool {
-        context.config.has_seeds && !self.has_had_peer && has_unreached_seed(context)
-            || self.is_behind && self.is_behind_departed_witnesses(context, &[])
     }
 }
 

@@ -1,10 +1,9 @@
 //! Decides which intervals to survey, and what their shards allow.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::time::Duration;
 
 use cistern_code::certificates::{
-    DATA_SHARD_COUNT, HeightMask, IntervalSummary, MAX_BUNDLES_PER_INTERVAL, get_interval_heights,
+    DATA_SHARD_COUNT, HeightMask, MAX_BUNDLES_PER_INTERVAL, get_interval_heights,
 };
 use cistern_ledger::Certificate;
 use rand::RngExt;
@@ -105,26 +104,6 @@ impl CodedCertificates {
     pub(super) fn is_adopting(&self) -> bool {
         self.minority_offers.has_credible_offer()
             || !self.offered_intervals.is_empty() && !self.minority_offers.has_attempt()
-    }
-
-    /// The waiting time that the arrival of shards for a stream allows.
-    pub(super) fn get_shard_wait_budget(&self, now: Duration) -> Duration {
-        self.surveys.get(&Goal::Read).map_or(Duration::ZERO, |survey| survey.get_wait_budget(now))
-    }
-
-    /// The peers that list only `known_heights` of `interval` in the survey for a stream, and the weight of each list.
-    pub(super) fn iter_subset_holders(
-        &self,
-        interval: u64,
-        known_heights: HeightMask,
-    ) -> impl Iterator<Item = (ConnectionId, u32)> {
-        let survey = self.surveys.get(&Goal::Read).filter(|survey| survey.intervals.contains(&interval));
-        let reports = survey.into_iter().flat_map(move |survey| survey.iter_reports(interval));
-        reports.filter_map(move |(source, report)| {
-            let heights = report.shards.values().fold(report.raw_heights, |mask, shard| mask | shard.heights);
-            let summary = IntervalSummary { coded_heights: heights, ..Default::default() };
-            (heights - known_heights).is_empty().then(|| (source, summary.compute_weight(interval)))
-        })
     }
 
     /// Whether a stream needs a survey of `interval`, and none has failed yet.

@@ -9,7 +9,6 @@ use cistern_code::certificates::{
     BundleRoot, CertificateShard, DATA_SHARD_COUNT, HeightMask, get_interval_heights,
 };
 
-use super::omission::WAIT_BUDGET;
 use super::{create_need, draw_peers, is_witness};
 use crate::address::Subnet;
 use crate::fetch::{Lateness, Peer, Requester};
@@ -25,16 +24,11 @@ use crate::witnesses::{Quota, Votes};
 const BASE_SURVEY_BYTES: u64 = 18 << 20;
 /// The Merkle path of a shard, and its entry in a report.
 const SHARD_OVERHEAD_BYTES: usize = 512;
-/// The longest time between two responses of a survey that counts as receiving.
-const MAX_RESPONSE_INTERVAL: Duration = Duration::from_secs(2);
 /// A survey fails once no further address group has responded for this long.
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(10);
 /// It also fails once none has sent a shard for this long, since joiners can keep responding without one. A read then has
 /// 10 s of `DELIVERY_TIMEOUT` left for raw certificates.
 const SHARD_TIMEOUT: Duration = Duration::from_secs(20);
-/// The waiting time that each shard of unknown heights earns: that of a response of 40 KB at 64 kbit/s. With 64 forged
-/// ones, the total must stay below the ten minutes without progress after which a rebuild gives up.
-const SHARD_WAIT_BUDGET: Duration = Duration::from_secs(5);
 
 /// The shards with one root.
 #[derive(Default)]
@@ -141,14 +135,10 @@ pub(super) struct Survey {
     pub(super) responses: BTreeMap<ConnectionId, SurveyResponse>,
     quota: Quota,
     pub(super) has_new_responses: bool,
-    started_at: Duration,
     /// When the survey started, or `quota` last admitted a peer.
     progress_at: Duration,
     /// When it started, or an admitted peer last sent any shard.
     shard_received_at: Duration,
-    /// The admitted peers that have sent a shard of heights which the node lacks, and when the last one did.
-    supplier_count: usize,
-    supplied_at: Duration,
     /// Whether the local link's cap on concurrent responses keeps a drawn peer from being asked.
     pub(super) is_throttled: bool,
 }
@@ -168,11 +158,8 @@ impl Survey {
             responses,
             quota,
             has_new_responses,
-            started_at: progress_at,
             progress_at,
             shard_received_at: progress_at,
-            supplier_count: 0,
-            supplied_at: progress_at,
             is_throttled: false,
         }
     }
@@ -200,16 +187,6 @@ impl Survey {
             self.progress_at = if is_admitted { context.get_time() } else { self.progress_at };
             if is_admitted && reports.iter().any(|report| !report.shards.is_empty()) {
                 self.shard_received_at = context.get_time();
-            }
-            let has_unknown_heights = self.intervals.clone().zip(reports).any(|(interval, report)| {
-                let held = context.local.certificates.get_summary(interval);
-                report
-                    .shards
-                    .values()
-                    .any(|shard| !(shard.heights - held.raw_heights - held.coded_heights).is_empty())
-            });
-            if is_admitted && has_unknown_heights {
-                (self.supplier_count, self.supplied_at) = (self.supplier_count + 1, context.get_time());
             }
         }
     }
@@ -283,23 +260,6 @@ impl Survey {
     pub(super) fn has_timed_out(&self, now: Duration) -> bool {
         now >= self.progress_at + SURVEY_TIMEOUT
             || now >= self.shard_received_at + SHARD_TIMEOUT && !self.is_throttled
-    }
-
-    /// The total time for which deliveries may have waited for shards. It is zero unless responses are due, and keep
-    /// arriving from further address groups although the prompt ones are past, or the node itself delays its requests.
-    pub(super) fn get_wait_budget(&self, now: Duration) -> Duration {
-        if self.is_throttled {
-            return SHARD_WAIT_BUDGET * DATA_SHARD_COUNT as u32;
-        }
-        let is_receiving = |received_at: Duration, timeout: Duration| {
-            !self.drawn_peers.is_empty()
-                && received_at >= self.started_at + MAX_RESPONSE_INTERVAL
-                && now < received_at + timeout
-        };
-        let response_budget = is_receiving(self.progress_at, MAX_RESPONSE_INTERVAL).then_some(WAIT_BUDGET);
-        let shard_budget = is_receiving(self.supplied_at, SURVEY_TIMEOUT)
-            .then_some(SHARD_WAIT_BUDGET * self.supplier_count.min(DATA_SHARD_COUNT) as u32);
-        response_budget.max(shard_budget).unwrap_or_default()
     }
 
     /// Asks the drawn peers. After a complete round, it draws up to `peer_count` further ones.

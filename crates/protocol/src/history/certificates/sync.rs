@@ -13,7 +13,6 @@ use rand::RngExt;
 use rangemap::RangeSet;
 
 use super::backlog::Backlog;
-use super::new_batches::NewBatches;
 use super::requests::{PROBE_HEIGHT_COUNT, SourceRequests, draw_heights};
 use super::{create_need, draw_peers, shares_branch};
 use crate::address::Subnet;
@@ -35,26 +34,7 @@ const MAX_CLAIM_COUNT: usize = 512;
 const INDEXED_INTERVALS_PER_S: u64 = 4096;
 /// A peer with a lower sum fetches from this node until its sum is higher, unless it cannot. One is asked this often.
 const LOWER_INDEX_INTERVAL: Duration = Duration::from_secs(60);
-/// A peer that is catching up announces no new certificate to a higher sum, so its index denies a new query only this long.
-const MAX_SYNCING_INDEX_AGE: Duration = Duration::from_secs(10);
 const MAX_INDEX_DELAY: Duration = Duration::from_secs(1024);
-
-/// Whether a peer has a certificate of one interval that this node lacks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Answer {
-    Denial,
-    /// It has fewer raw ones, which may be other ones.
-    Unknown,
-    Claim,
-    /// A claim of raw certificates, for which the peer has not had its turn.
-    QueuedClaim,
-}
-
-impl Answer {
-    pub(super) fn is_claim(self) -> bool {
-        matches!(self, Self::Claim | Self::QueuedClaim)
-    }
-}
 
 #[derive(Debug, Default)]
 struct Source {
@@ -64,17 +44,12 @@ struct Source {
     indexed_heights: RangeSet<u64>,
     /// The heights for which it has sent no certificate on request, by claimed interval.
     denied_heights: BTreeMap<u64, HeightMask>,
-    /// The heights for which it was asked for one more index after empty responses.
-    reindexed_heights: RangeSet<u64>,
     requests: SourceRequests,
     was_syncing: bool,
     /// The next height and the weight in its announcement, when `indexed_heights` was last known to be current.
     announced_state: (u64, u64),
-    /// The weight in its announcement when the oldest page of `indexed_heights` arrived, and that time.
-    oldest_page: (u64, Duration),
     /// The claims of its next whole index are taken from this interval on, so that none is left out for ever.
     next_interval: u64,
-    has_had_request: bool,
     supplied_at: Option<Duration>,
     /// When the whole index was last requested, and the delay until the next time, which doubles while that is in vain.
     indexed_at: Duration,
@@ -83,16 +58,18 @@ struct Source {
 
 impl Source {
     /// The index of a peer that was catching up is void once it has caught up.
-    fn has_indexed(&self, peer: &Peer, height: u64) -> bool {
+    fn has_indexed(&self, held_weight: u64, peer: &Peer, height: u64) -> bool {
         self.indexed_heights.contains(&height)
             && (!self.was_syncing || peer.is_syncing())
             && !self.has_gained_certificates(peer)
-            && !self.has_lowered_weight(peer)
+            && !self.has_changed_lower_weight(held_weight, peer)
     }
 
-    /// Whether a loss of the peer has begun since its index, or has ended without the certificates.
-    fn has_lowered_weight(&self, peer: &Peer) -> bool {
-        peer.announcement.certificate_weight < self.announced_state.1
+    /// Whether a loss of the peer has begun or ended since its index, or it has another weight below `held_weight`. New
+    /// headers can explain the weight of a late certificate, and such a peer is rarely asked for its whole index.
+    fn has_changed_lower_weight(&self, held_weight: u64, peer: &Peer) -> bool {
+        let (weight, indexed_weight) = (peer.announcement.certificate_weight, self.announced_state.1);
+        weight != indexed_weight && weight < indexed_weight.max(held_weight)
     }
 
     /// Whether a witness has announced further certificates since its index, apart from those of a few new headers.
@@ -100,16 +77,11 @@ impl Source {
         !peer.is_syncing() && exceeds_weight(peer, self.announced_state)
     }
 
-    fn expire_index(&mut self, peer: &Peer) {
-        if self.has_gained_certificates(peer) || self.has_lowered_weight(peer) {
-            self.clear_index();
+    fn expire_index(&mut self, held_weight: u64, peer: &Peer) {
+        if self.has_gained_certificates(peer) || self.has_changed_lower_weight(held_weight, peer) {
+            self.indexed_heights.clear();
         }
         self.announced_state = (peer.get_next_height(), peer.announcement.certificate_weight);
-    }
-
-    fn clear_index(&mut self) {
-        self.indexed_heights.clear();
-        self.reindexed_heights.clear();
     }
 
     fn add_claims(&mut self, claims: impl Iterator<Item = (u64, IntervalClaim)>) {
@@ -120,30 +92,16 @@ impl Source {
         }
     }
 
-    /// Removes the claim of `interval` after empty responses. The peer may have detected a loss only while it read them,
-    /// which its old weight does not show beside newer headers or other certificates. So new heights need one more index.
-    fn remove_denied_claim(&mut self, interval: u64, next_height: u64) {
-        self.claims.remove(&interval);
-        self.denied_heights.remove(&interval);
-        let Range { start, end } = get_interval_heights(interval);
-        let denied_heights = start..end.min(next_height);
-        if let Some(new_heights) = self.reindexed_heights.gaps(&denied_heights).next() {
-            if self.reindexed_heights.len() >= MAX_CLAIM_COUNT {
-                self.reindexed_heights.clear();
-            }
-            self.indexed_heights.remove(new_heights.start..end);
-            self.reindexed_heights.insert(denied_heights);
-        }
-    }
-
-    /// The heights of `interval` whose header the node holds, and whose certificate this peer may still supply.
+    /// The scheduled heights of `interval` whose header the node holds, and whose certificate this peer may still supply.
     fn list_open_heights(&self, context: &Context, interval: u64) -> Vec<u64> {
         let (held, heights) =
             (context.local.certificates.get_summary(interval), get_interval_heights(interval));
         let denied_heights = self.denied_heights.get(&interval).copied().unwrap_or_default();
         let closed_heights = held.raw_heights | held.coded_heights | denied_heights;
         let heights = heights.start + 1..heights.end.min(context.local.get_next_height());
-        heights.filter(|&height| !closed_heights.contains(height)).collect()
+        let schedule = context.config.certificate_schedule.as_ref();
+        let is_scheduled = |height| schedule.is_none_or(|schedule| schedule.requires_certificate(height));
+        heights.filter(|&height| !closed_heights.contains(height) && is_scheduled(height)).collect()
     }
 }
 
@@ -180,50 +138,20 @@ pub(super) struct CertificateSync {
     index_at: Duration,
     lower_indexed_at: Duration,
     pub(super) backlog: Backlog,
-    pub(super) new_batches: NewBatches,
 }
 
 impl CertificateSync {
-    /// The answer for the interval of `last_height`, up to that height.
-    pub(super) fn get_answer(
-        &self,
-        context: &Context,
-        (connection, peer): (ConnectionId, &Peer),
-        last_height: u64,
-    ) -> Answer {
-        let (local, interval) = (&context.local.certificates, get_interval(last_height));
-        let total_weight = peer.announcement.certificate_weight;
-        if local.has_had_weight(total_weight) {
-            return Answer::Denial;
-        }
-        let Some(source) =
-            self.sources.get(&connection).filter(|source| source.has_indexed(peer, last_height))
-        else {
-            return if total_weight > local.total_weight { Answer::Claim } else { Answer::Unknown };
-        };
-        let is_queued = !source.has_had_request && peer.can_take_request(context.get_time());
-        match source.claims.get(&interval) {
-            None => Answer::Denial,
-            Some(claim) if claim.weight < local.get_weight(interval) && !claim.has_pruned => Answer::Unknown,
-            Some(claim) if claim.has_raw && is_queued => Answer::QueuedClaim,
-            Some(_) => Answer::Claim,
-        }
-    }
-
-    /// Voids, for a new query, the index of each peer with a lower sum that may have gained a certificate. New headers
-    /// can explain the weight of a late one, and such a peer is rarely asked otherwise.
-    pub(super) fn expire_lower_indexes(&mut self, context: &Context) {
-        for (&connection, source) in &mut self.sources {
-            let Some(peer) = context.peers.get(connection) else { continue };
-            let (weight, (indexed_weight, indexed_at)) =
-                (peer.announcement.certificate_weight, source.oldest_page);
-            if weight < context.local.certificates.total_weight
-                && (weight != indexed_weight
-                    || peer.is_syncing() && context.get_time() >= indexed_at + MAX_SYNCING_INDEX_AGE)
-            {
-                source.clear_index();
-            }
-        }
+    /// Whether a peer claims certificates of the interval of `height`, may yet do so, or is still receiving some.
+    pub(super) fn has_potential_source(&self, context: &Context, height: u64) -> bool {
+        let held_weight = context.local.certificates.total_weight;
+        context.peers.iter().filter(|(_, peer)| shares_branch(peer)).any(|(connection, peer)| {
+            peer.is_syncing()
+                || !context.local.certificates.has_had_weight(peer.announcement.certificate_weight)
+                    && self.sources.get(&connection).is_none_or(|source| {
+                        !source.has_indexed(held_weight, peer, height)
+                            || source.claims.contains_key(&get_interval(height))
+                    })
+        })
     }
 
     /// When a peer that claims further raw certificates last supplied one.
@@ -286,10 +214,11 @@ impl CertificateSync {
             source.next_interval = claims.last().map_or(0, |entry| entry.0 + 1);
             return source.add_claims(claims.into_iter());
         }
-        context.peers.get(connection).into_iter().for_each(|peer| source.expire_index(peer));
-        if source.indexed_heights.is_empty() {
-            source.oldest_page = (source.announced_state.1, context.get_time());
-        }
+        context
+            .peers
+            .get(connection)
+            .into_iter()
+            .for_each(|peer| source.expire_index(context.local.certificates.total_weight, peer));
         source.add_claims(claims.into_iter());
         let [start, end] =
             [intervals.start, intervals.end].map(|interval| get_interval_heights(interval).start);
@@ -299,43 +228,19 @@ impl CertificateSync {
     /// Removes the claims of `interval` that add nothing to certificates of `held_weight`. A higher weight stays
     /// although the peer has sent nothing, since it may have lost or pruned those certificates.
     pub(super) fn remove_met_claims(&mut self, interval: u64, held_weight: u32) {
-        for Source { claims, denied_heights, indexed_heights, .. } in self.sources.values_mut() {
+        for Source { claims, denied_heights, .. } in self.sources.values_mut() {
             if let Some(claim) = claims.get(&interval)
                 && !claim.may_add_to(held_weight)
                 && (claim.weight <= held_weight || claim.is_met_loss(held_weight))
             {
-                // The certificates of newer blocks can outweigh such a surplus, so only a new index denies it.
-                if !claim.has_raw && !claim.has_pruned && claim.weight < held_weight {
-                    indexed_heights.remove(get_interval_heights(interval));
-                }
                 claims.remove(&interval);
                 denied_heights.remove(&interval);
             }
         }
     }
 
-    /// Takes a response with shards in which `connection` lists heights of `listed_weight`, none of them new. That ends a
-    /// coded claim of `interval` below `held_weight`, unless the claim includes further heights, such as lost ones.
-    pub(super) fn remove_coded_subset(
-        &mut self,
-        connection: ConnectionId,
-        interval: u64,
-        listed_weight: u32,
-        held_weight: u32,
-    ) {
-        let is_subset = |claim: &IntervalClaim| {
-            claim.has_pruned && claim.weight <= listed_weight && claim.weight < held_weight
-        };
-        if let Some(Source { claims, denied_heights, .. }) = self.sources.get_mut(&connection)
-            && claims.get(&interval).is_some_and(is_subset)
-        {
-            claims.remove(&interval);
-            denied_heights.remove(&interval);
-        }
-    }
-
-    /// Takes the verified response to a request for `heights`. If the peer has supplied any of them, it returns the time
-    /// of the request and those that the node holds now.
+    /// Takes the verified response to a request for `heights`. If the peer has supplied any of them, it returns those
+    /// that the node holds now.
     pub(super) fn handle_stored(
         &mut self,
         context: &Context,
@@ -343,7 +248,7 @@ impl CertificateSync {
         (interval, heights): (u64, HeightMask),
         byte_count: u64,
         has_changed: bool,
-    ) -> Option<(Duration, HeightMask)> {
+    ) -> Option<HeightMask> {
         let (source, now) = (self.sources.get_mut(&connection)?, context.get_time());
         if has_changed {
             (source.index_delay, source.supplied_at) = (Duration::ZERO, Some(now));
@@ -357,10 +262,10 @@ impl CertificateSync {
             let denied_heights = source.denied_heights.entry(interval).or_default();
             *denied_heights = *denied_heights | heights;
         }
-        has_changed.then_some((sent_at, added_heights))
+        has_changed.then_some(added_heights)
     }
 
-    /// Deliveries wait for the answers for `last_heights`, and for the certificates that `is_awaited` accepts.
+    /// Deliveries wait in the intervals of `last_heights`, for the certificates that `is_awaited` accepts.
     pub(super) fn poll(
         &mut self,
         context: &mut Context,
@@ -368,18 +273,21 @@ impl CertificateSync {
         is_awaited: impl Fn(u64) -> bool,
     ) {
         self.sources.retain(|&connection, source| {
-            context.peers.get(connection).inspect(|peer| source.expire_index(peer)).is_some()
+            context
+                .peers
+                .get(connection)
+                .inspect(|peer| source.expire_index(context.local.certificates.total_weight, peer))
+                .is_some()
         });
         self.cancel_obsolete_requests(context);
         self.request_certificates(context, last_heights, &is_awaited);
-        // A query outlives damaged headers, but an index covers only those that the node holds.
-        let max_height = context.local.get_next_height().saturating_sub(1);
-        for height in last_heights.iter().map(|&height| height.min(max_height)) {
+        let held_weight = context.local.certificates.total_weight;
+        for &height in last_heights {
             let start = get_interval(height) / PAGE_INTERVAL_COUNT * PAGE_INTERVAL_COUNT;
             let need =
                 create_need(Request::CertificateIndex { intervals: start..start + PAGE_INTERVAL_COUNT });
             let is_unindexed = |peer: &Peer, source: Option<&Source>| {
-                source.is_none_or(|source| !source.has_indexed(peer, height))
+                source.is_none_or(|source| !source.has_indexed(held_weight, peer, height))
             };
             for connection in self.draw_sources(context, is_unindexed) {
                 context.get_engine().fetch_from(need.clone(), connection);
@@ -463,9 +371,11 @@ impl CertificateSync {
         is_awaited: &impl Fn(u64) -> bool,
     ) {
         let (now, mut open_requests) = (context.get_time(), self.list_open_requests(context));
-        for connection in
-            self.draw_sources(context, |_, source| source.is_some_and(|source| !source.claims.is_empty()))
-        {
+        let mut connections =
+            self.draw_sources(context, |_, source| source.is_some_and(|source| !source.claims.is_empty()));
+        // A peer that is catching up also claims the scheduled certificates that it lacks.
+        connections.sort_by_key(|&connection| context.peers.get(connection).is_some_and(Peer::is_syncing));
+        for connection in connections {
             let claims = &self.sources[&connection].claims;
             let awaited_claims =
                 last_heights.iter().filter_map(|&height| claims.get_key_value(&get_interval(height)));
@@ -502,7 +412,8 @@ impl CertificateSync {
                         .get(&interval)
                         .is_some_and(|claim| !has_surplus(context, peer, interval, claim))
                     {
-                        source.remove_denied_claim(interval, context.local.get_next_height());
+                        source.claims.remove(&interval);
+                        source.denied_heights.remove(&interval);
                     }
                     self.remove_met_claims(interval, held_weight);
                     context.requests.polls.schedule_poll(Requester::Certificates);
@@ -517,7 +428,6 @@ impl CertificateSync {
                 let need = create_need(Request::Certificates { interval, heights });
                 if context.get_engine().fetch_from(need, connection).is_some() {
                     source.requests.record_request(now, interval, heights);
-                    source.has_had_request = true;
                     let is_probe = height_count.is_none();
                     open_requests.push(OpenRequest {
                         connection,

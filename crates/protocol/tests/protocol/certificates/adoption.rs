@@ -3,8 +3,8 @@
 use cistern_code::certificates::{HeightMask, IntervalSummary};
 use cistern_protocol::{Announcement, CertificateOutcome, Event, IntervalClaim, Outcome, Tip};
 
+use super::delivery::SECOND;
 use super::harness::*;
-use super::omission::SECOND;
 use crate::common::{BLOCK_ID, receive_announcement};
 
 const INTERVAL_COUNT: u64 = 1000;

@@ -4,10 +4,10 @@ use cistern_code::certificates::IntervalSummary;
 use cistern_ledger::BlockId;
 use cistern_protocol::*;
 
+use super::delivery::*;
 use super::harness::Behavior::*;
 use super::harness::*;
-use super::omission::*;
-use crate::common::{create_config, receive_announcement};
+use crate::common::receive_announcement;
 
 #[test]
 fn history_is_not_verified_while_most_witnesses_hold_further_certificates() {
@@ -108,39 +108,6 @@ fn certificates_of_a_minority_do_not_remove_a_node_from_the_witnesses() {
 }
 
 #[test]
-fn certificate_that_arrives_after_its_record_is_reported() {
-    for allows_missing_certificates in [false, true] {
-        let config = Config { allows_missing_certificates, ..create_config() };
-        let mut harness = start_node(config, &[list_deniers(2), list_claimants(1, Busy)]);
-        harness.events.push_back(create_outcome(CertificateOutcome::Omitted(vec![3, READ_HEIGHT])));
-        let status = harness.run_for(SECOND).get_status();
-        assert_eq!(
-            (status.is_checking_certificates, status.omitted_certificate_height),
-            (!allows_missing_certificates, None)
-        );
-        harness.peers[2].behavior = Honest;
-        let status = harness.run_for(10 * SECOND).get_status();
-        let expected_height = Some(READ_HEIGHT).filter(|_| !allows_missing_certificates);
-        assert_eq!(
-            (status.is_checking_certificates, status.omitted_certificate_height),
-            (false, expected_height)
-        );
-    }
-}
-
-#[test]
-fn late_certificate_near_the_live_tip_is_no_omission() {
-    let mut harness = start_node(create_config(), &[]);
-    harness.events.push_back(create_outcome(CertificateOutcome::Omitted(vec![270, 290])));
-    for (height, expected_height) in [(290, None), (270, Some(270))] {
-        let raw_heights = [height, 290].into_iter().collect();
-        let summary = IntervalSummary { raw_heights, ..Default::default() };
-        harness.events.push_back(create_outcome(CertificateOutcome::Changed(vec![(1, summary)])));
-        assert_eq!(harness.run_for(SECOND).get_status().omitted_certificate_height, expected_height);
-    }
-}
-
-#[test]
 fn peer_on_a_cleared_branch_claims_no_certificate() {
     let mut harness = start_node(create_config(), &[list_claimants(1, Empty)]);
     let announcement = Announcement {
@@ -158,7 +125,7 @@ fn peer_on_a_cleared_branch_claims_no_certificate() {
         .events
         .push_back(receive_announcement(1, Announcement { certificate_weight: 1 << 41, ..announcement }));
     harness.run_for(30 * SECOND);
-    assert!(harness.open_read(StreamId(1), READ_HEIGHT).run_for(SECOND).has_delivered);
+    assert!(harness.open_read(StreamId(1), READ_HEIGHT).run_for(6 * SECOND).is_unavailable);
 }
 
 #[test]

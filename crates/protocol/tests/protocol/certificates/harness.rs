@@ -27,6 +27,11 @@ const SLOW_BYTES_PER_S: u64 = 4000;
 const TRICKLE_INTERVAL: Duration = Duration::from_secs(12);
 const DRIP_TIME: Duration = Duration::from_secs(1000);
 
+/// Without a schedule, every block needs a certificate.
+pub fn create_config() -> Config {
+    Config { certificate_schedule: None, ..crate::common::create_config() }
+}
+
 /// `variant` stands for the quorum that signed.
 pub fn create_bundle(certificate_count: u64, variant: u8) -> CertificateBundle {
     let entries = (1..=certificate_count).map(|height| (height, Certificate(vec![variant; 8].into())));
@@ -182,7 +187,10 @@ impl Harness {
             events.extend(handshake_events);
             events.push_back(receive_announcement(index, announcement));
         }
-        let protocol = create_protocol(config, epoch_count, inventory);
+        let mut protocol = create_protocol(config, epoch_count, inventory);
+        // No test has the certificates of the second interval.
+        let outcome = CertificateOutcome::MissingChanged { first_height: Some(257) };
+        protocol.handle_event(get_clocks(Duration::ZERO), create_outcome(outcome));
         Self {
             protocol,
             peers,
@@ -222,10 +230,6 @@ impl Harness {
     pub fn open_read(&mut self, stream: StreamId, height: u64) -> &mut Self {
         self.events.push_back(Event::StreamOpened { stream, heights: height..height + 1 });
         self
-    }
-
-    pub fn get_time(&self) -> Duration {
-        self.now
     }
 
     /// The responses that are under way.

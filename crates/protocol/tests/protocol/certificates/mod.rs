@@ -2,7 +2,7 @@
 
 mod adoption;
 mod catch_up;
+mod delivery;
 mod harness;
-mod omission;
 mod shards;
 mod spreading;

@@ -10,9 +10,9 @@ use cistern_protocol::{
     Action, Announcement, CertificateJob, CertificateOutcome, Event, IntervalReport, Job, StreamId,
 };
 
+use super::delivery::{SECOND, list_deniers, start_node};
 use super::harness::*;
-use super::omission::{SECOND, list_deniers, start_node};
-use crate::common::{STEP, create_config, get_clocks, receive_announcement};
+use crate::common::{STEP, get_clocks, receive_announcement};
 
 #[test]
 fn raw_certificates_are_pruned_only_for_a_bundle_that_survives_any_40_percent_loss() {
@@ -111,7 +111,7 @@ fn peers_with_fewer_but_other_coded_certificates_deny_nothing() {
         let mut harness = Harness::new(summary, true, &[holders, deniers]);
         harness.open_read(StreamId(1), READ_HEIGHT).open_read(StreamId(2), 50).run_for(RUN_TIME / 4);
         harness.deliveries.sort_unstable();
-        let expected = [(StreamId(1), vec![READ_HEIGHT]), (StreamId(2), Vec::new())];
+        let expected = [(StreamId(1), vec![READ_HEIGHT])];
         assert_eq!(harness.deliveries, expected, "{denier_count} deniers, raw heights {raw_heights:?}");
     }
 }
@@ -125,18 +125,6 @@ fn small_minority_with_fewer_but_other_certificates_is_awaited() {
         Harness::new(summary, true, &[list_distinct_holders(&create_bundle(20, 0), 70), deniers]);
     harness.open_read(StreamId(1), READ_HEIGHT).run_for(RUN_TIME);
     assert!(harness.has_delivered_certificate);
-}
-
-#[test]
-fn shards_of_heights_that_the_node_has_are_a_denial_without_a_decoding() {
-    let summary = IntervalSummary { raw_heights: (1..9).collect(), ..Default::default() };
-    for (holder_count, raw_heights) in [(3, 0..0), (200, 0..0), (200, 6..8)] {
-        let mut holders = list_distinct_holders(&create_bundle(5, 0), holder_count);
-        holders.iter_mut().for_each(|holder| holder.report.raw_heights = raw_heights.clone().collect());
-        let mut harness = Harness::new(summary, true, &[holders]);
-        harness.open_read(StreamId(1), READ_HEIGHT).run_for(RUN_TIME / 4);
-        assert!(harness.has_delivered && harness.decoded_bundles.is_empty(), "{holder_count} holders");
-    }
 }
 
 #[test]
@@ -561,38 +549,7 @@ fn dripping_shards_hold_the_cap_of_a_download_limit_for_a_bounded_time() {
     for (liars, max_wait) in [(liars.clone(), 90 * SECOND), (share_four_subnets(liars), RUN_TIME)] {
         let mut harness = start_limited_read(&[liars.clone(), holders.clone(), list_deniers(110)]);
         assert!(harness.run_for(max_wait).has_delivered_certificate, "{max_wait:?}");
-        let mut harness = start_limited_read(&[liars, list_deniers(110)]);
-        assert!(harness.run_for(max_wait).has_delivered && !harness.is_unavailable, "{max_wait:?}");
     }
-}
-
-#[test]
-fn peers_that_keep_fetching_the_certificates_of_the_node_do_not_withdraw_their_denial() {
-    let summary = IntervalSummary { raw_heights: (1..9).chain(10..256).collect(), ..Default::default() };
-    let mut harness = Harness::new(summary, true, &[list_distinct_holders(&create_bundle(5, 0), 100)]);
-    harness.open_read(StreamId(1), READ_HEIGHT);
-    // Each peer gains one certificate in each second.
-    for step in 0..800 {
-        for index in (step % 20..100).step_by(20) {
-            let report = &mut harness.peers[index].report;
-            report.raw_heights = (10..11 + step as u64 / 20).collect();
-            let summary = IntervalSummary {
-                raw_heights: report.raw_heights,
-                coded_heights: (1..=5).collect(),
-                excess_bytes: 0,
-            };
-            let announcement = Announcement {
-                slice: index as u32,
-                slice_epochs: [0..300; 1].into(),
-                certificate_weight: summary.compute_weight(0).into(),
-                clock_unix_ms: 1,
-                ..Default::default()
-            };
-            harness.events.push_back(receive_announcement(index as u8 + 1, announcement));
-        }
-        harness.run_for(STEP);
-    }
-    assert!(harness.has_delivered && !harness.is_unavailable);
 }
 
 #[test]

@@ -1,0 +1,224 @@
+//! Holds back a block until the node has the certificate that the schedule requires of it. Nothing else waits.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::ops::Range;
+use std::time::Duration;
+
+use cistern_code::certificates::{HeightMask, get_interval, get_interval_heights};
+use cistern_ledger::MISSING_SCHEDULE_ADVICE;
+use rangemap::RangeSet;
+
+use super::{Certificates, run_job};
+use crate::fetch::Requester;
+use crate::history::availability::has_unknown_peer;
+use crate::state::context::Context;
+use crate::wire::certificate_job::CertificateJob;
+
+/// The intervals from a stream's next block on that are recovered for it and not pruned.
+const READ_AHEAD_INTERVAL_COUNT: u64 = 8;
+/// There are fewer if their certificates exceed both this and the budget for reads.
+const MIN_READ_AHEAD_BYTES: u64 = 4 << 20;
+/// Blocks are reported unavailable once no awaited certificate has arrived for this long. They are still awaited.
+const DELIVERY_TIMEOUT: Duration = Duration::from_secs(30);
+/// Liars can keep a survey throttled, so only this much of that time is added to `DELIVERY_TIMEOUT`.
+const MAX_THROTTLED_TIME: Duration = Duration::from_secs(320);
+/// A longer wait makes the node dial hundreds of peers.
+const SEARCH_DELAY: Duration = Duration::from_secs(2);
+
+/// Blocks that wait for their certificates.
+#[derive(Clone, Debug)]
+pub(crate) struct CertificateWait {
+    heights: Range<u64>,
+    pub(crate) is_stalled: bool,
+    /// Whether only the lack of a schedule suggests that the first of them has a certificate.
+    pub(crate) is_undeclared: bool,
+}
+
+impl fmt::Display for CertificateWait {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let Range { start, end } = self.heights;
+        write!(formatter, "no peer has supplied the certificates of heights {start} to {}; ", end - 1)?;
+        formatter.write_str(match self.is_undeclared {
+            true => MISSING_SCHEDULE_ADVICE,
+            false => "--allow-missing-certificates delivers blocks without them",
+        })
+    }
+}
+
+/// The wait of a stream's next block.
+#[derive(Debug, Default)]
+struct Wait {
+    /// Since when no awaited certificate has arrived.
+    started_at: Duration,
+    /// The part of the wait for which the local link's cap has delayed a survey.
+    throttled_time: Duration,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Deliveries {
+    /// The heights that streams are about to need.
+    pub(super) needed_heights: RangeSet<u64>,
+    /// Without a schedule, these blocks are delivered as the node got them.
+    pub(super) first_hand_heights: RangeSet<u64>,
+    /// The blocks below this height become first-hand once the node has the certificates of its peers. An earlier release
+    /// stored them, and did not record whether it had finished fetching certificates.
+    pub(super) inherited_next_height: u64,
+    /// The handovers of each awaited interval, and the height below which they were looked up.
+    pub(super) handovers: BTreeMap<u64, (HeightMask, u64)>,
+    waits: BTreeMap<u64, Wait>,
+    polled_at: Duration,
+}
+
+impl Deliveries {
+    pub(super) fn needs_any_height(&self, interval: u64, heights: HeightMask) -> bool {
+        get_interval_heights(interval)
+            .any(|height| heights.contains(height) && self.needed_heights.contains(&height))
+    }
+
+    /// Restarts the timeout of each stream that waits in an interval which `is_restarted` accepts.
+    pub(super) fn restart_waits(&mut self, is_restarted: impl Fn(u64) -> bool) {
+        self.waits.retain(|&height, _| !is_restarted(get_interval(height)));
+    }
+
+    /// An interval for which further peers are dialed. Without a schedule that ends, since the certificate may not exist.
+    pub(super) fn find_searched_interval(&self, context: &Context) -> Option<u64> {
+        let timeout =
+            if context.config.certificate_schedule.is_some() { Duration::MAX } else { DELIVERY_TIMEOUT };
+        let is_slow = |wait: &Wait| (SEARCH_DELAY..timeout).contains(&(context.get_time() - wait.started_at));
+        self.waits.iter().find(|entry| is_slow(entry.1)).map(|entry| get_interval(*entry.0))
+    }
+}
+
+impl Certificates {
+    /// Takes the blocks that each stream still needs. Returns the last awaited height of each interval that has one.
+    pub(super) fn update_deliveries(
+        &mut self,
+        context: &mut Context,
+        stream_heights: impl Iterator<Item = Range<u64>>,
+    ) -> Vec<u64> {
+        let (interval_count, mut next_heights) = (self.count_read_ahead_intervals(context), BTreeSet::new());
+        (self.deliveries.needed_heights, self.coded.read_intervals) = Default::default();
+        for heights in stream_heights.filter(|heights| !heights.is_empty()) {
+            let intervals = get_read_intervals(heights.clone(), interval_count);
+            let end_height = heights.end.min(get_interval_heights(intervals.end).start);
+            self.deliveries.needed_heights.insert(heights.start..end_height);
+            self.coded.read_intervals.insert(intervals);
+            next_heights.insert(heights.start);
+        }
+        let Deliveries { waits, handovers, polled_at, .. } = &mut self.deliveries;
+        waits.retain(|height, _| next_heights.contains(height));
+        handovers.retain(|interval, _| self.coded.read_intervals.contains(interval));
+        let elapsed = context.get_time() - std::mem::replace(polled_at, context.get_time());
+        for (&height, wait) in waits {
+            if self.coded.is_read_throttled(context, get_interval(height)) {
+                wait.throttled_time = (wait.throttled_time + elapsed).min(MAX_THROTTLED_TIME);
+            }
+        }
+        let known_heights = 0..context.local.get_next_height();
+        let last_heights =
+            Vec::from_iter(self.coded.read_intervals.iter().cloned().flatten().filter_map(|interval| {
+                (self.iter_missing_heights(context, interval, &known_heights))
+                    .rfind(|height| self.deliveries.needed_heights.contains(height))
+            }));
+        last_heights.iter().for_each(|&height| self.request_handovers(context, height));
+        last_heights
+    }
+
+    fn count_read_ahead_intervals(&self, context: &Context) -> u64 {
+        let max_bytes = context.config.read_budget_bytes.max(MIN_READ_AHEAD_BYTES);
+        (max_bytes.checked_div(self.coded.max_interval_bytes as u64).filter(|_| !self.is_scanning))
+            .map_or(READ_AHEAD_INTERVAL_COUNT, |count| count.clamp(1, READ_AHEAD_INTERVAL_COUNT))
+    }
+
+    /// The certificate of a handover is part of the header chain, so no summary lists it.
+    fn request_handovers(&mut self, context: &mut Context, last_height: u64) {
+        let interval = get_interval(last_height);
+        let entry = self.deliveries.handovers.entry(interval);
+        let (_, end_height) = entry.or_insert((HeightMask::default(), get_interval_heights(interval).start));
+        if *end_height <= last_height {
+            let heights = std::mem::replace(end_height, last_height + 1)..last_height + 1;
+            run_job(context, CertificateJob::FindHandovers(heights));
+        }
+    }
+
+    /// The heights of `interval` whose certificate is stored raw or recovered, apart from those of the header chain.
+    pub(super) fn get_deliverable_heights(&self, context: &Context, interval: u64) -> HeightMask {
+        context.local.certificates.get_summary(interval).raw_heights | self.coded.get_cached_heights(interval)
+    }
+
+    fn requires_certificate(&self, context: &Context, height: u64) -> bool {
+        match &context.config.certificate_schedule {
+            _ if context.config.allows_missing_certificates => false,
+            Some(schedule) => schedule.requires_certificate(height),
+            None => !self.deliveries.first_hand_heights.contains(&height) || is_held(context, height),
+        }
+    }
+
+    /// Those of `heights` in `interval` that require a certificate which a delivery would not find.
+    fn iter_missing_heights<'a>(
+        &'a self,
+        context: &'a Context,
+        interval: u64,
+        heights: &Range<u64>,
+    ) -> impl DoubleEndedIterator<Item = u64> + use<'a> {
+        let Range { start: checkpoint, end } = get_interval_heights(interval);
+        let handover_heights =
+            self.deliveries.handovers.get(&interval).map(|entry| entry.0).unwrap_or_default();
+        let present_heights = self.get_deliverable_heights(context, interval) | handover_heights;
+        (heights.start.max(checkpoint + 1)..heights.end.min(end)).filter(move |&height| {
+            !present_heights.contains(height) && self.requires_certificate(context, height)
+        })
+    }
+
+    /// Those of `heights` that a delivery must not write without a certificate.
+    pub(crate) fn list_certified_heights(&self, context: &Context, heights: Range<u64>) -> Vec<u64> {
+        heights.filter(|&height| self.requires_certificate(context, height)).collect()
+    }
+
+    /// Returns the prefix of `heights` that waits for no certificate, unless it is empty.
+    pub(crate) fn limit_delivery(
+        &mut self,
+        context: &mut Context,
+        heights: Range<u64>,
+    ) -> Result<Range<u64>, CertificateWait> {
+        if context.config.allows_missing_certificates {
+            return Ok(heights);
+        }
+        let intervals = get_read_intervals(heights.clone(), self.count_read_ahead_intervals(context));
+        let heights = heights.start..heights.end.min(get_interval_heights(intervals.end).start);
+        let mut missing_heights =
+            intervals.flat_map(|interval| self.iter_missing_heights(context, interval, &heights));
+        let (height, end_height) = (heights.start, missing_heights.next().unwrap_or(heights.end));
+        if height < end_height {
+            return Ok(height..end_height);
+        }
+        let (last_height, now) = (missing_heights.max().unwrap_or(height), context.get_time());
+        let wait = self.deliveries.waits.entry(height).or_insert_with(|| {
+            context.requests.polls.schedule_poll(Requester::Certificates);
+            Wait { started_at: now, ..Wait::default() }
+        });
+        // The first survey for the shards ends by itself once none arrives.
+        let is_surveying = self.coded.is_read_queued(context, get_interval(height));
+        let survey_time = if is_surveying { MAX_THROTTLED_TIME } else { wait.throttled_time };
+        let has_potential_source = || {
+            is_held(context, height)
+                || self.sync.has_potential_source(context, height)
+                || has_unknown_peer(context)
+        };
+        Err(CertificateWait {
+            heights: height..last_height + 1,
+            is_stalled: now >= wait.started_at + survey_time + DELIVERY_TIMEOUT || !has_potential_source(),
+            is_undeclared: context.config.certificate_schedule.is_none() && !is_held(context, height),
+        })
+    }
+}
+
+fn is_held(context: &Context, height: u64) -> bool {
+    context.local.certificates.get_summary(get_interval(height)).get_held_heights().contains(height)
+}
+
+fn get_read_intervals(heights: Range<u64>, max_count: u64) -> Range<u64> {
+    let first_interval = get_interval(heights.start);
+    first_interval..(get_interval(heights.end - 1) + 1).min(first_interval + max_count)
+}
