@@ -6,6 +6,7 @@ mod commands;
 mod genesis;
 mod input;
 mod keepalive;
+mod keys;
 mod logging;
 mod options;
 mod paths;
@@ -77,7 +78,9 @@ enum Command {
     VerifyProof(verify_proof::ProofOptions),
     /// Compute and sign the manifests of sealed epochs as a validator, and hand them to a node
     SignManifests(sign::SignOptions),
-    /// Write a genesis file and validator keys for a new network
+    /// Write a new secret key, and print its public key for `manifests.keys` of a genesis file
+    GenerateKey(init::KeyOptions),
+    /// Write a genesis file, validator keys and manifest keys for a new network
     InitNetwork(init::InitOptions),
     /// Print the `[certificates]` table of a genesis file for block streams, or for a directory with all certificates
     CertificateSchedule(commands::certificate_schedule::ScheduleOptions),
@@ -172,6 +175,7 @@ fn run_command(matches: &ArgMatches, hooks: NodeHooks) -> Result<()> {
         Command::ClearFork(selection) => clear_fork::clear_fork(selection),
         Command::VerifyProof(options) => verify_proof::verify_proof_file(&options),
         Command::SignManifests(options) => sign::sign_manifests(&options),
+        Command::GenerateKey(options) => init::write_key_file(&options),
         Command::InitNetwork(options) => init::init_network(&options),
         Command::CertificateSchedule(options) => commands::certificate_schedule::print_schedule(options),
         Command::Completions { shell } => {

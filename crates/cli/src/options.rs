@@ -9,7 +9,7 @@ use anyhow::Result;
 use bytesize::ByteSize;
 use cistern_ledger::Genesis;
 use cistern_node::api::{ApiConfig, DEFAULT_MAX_REQUEST_BYTES};
-use cistern_node::{NodeConfig, OutputConfig, OutputTarget};
+use cistern_node::{ManifestSigner, NodeConfig, OutputConfig, OutputTarget};
 use cistern_protocol::coverage::CoverageConfig;
 use cistern_protocol::peers::Scope;
 use clap::{ArgMatches, FromArgMatches};
@@ -19,6 +19,7 @@ use serde::de::value::{self, StrDeserializer};
 use crate::UsageError;
 use crate::genesis::read_genesis;
 use crate::input::read_text_file;
+use crate::keys::{deserialize_key_paths, read_secret_key};
 use crate::paths::{create_path_parser, resolve_path};
 use crate::units::{Rate, Size};
 
@@ -101,6 +102,15 @@ pub(crate) struct NodeOptions {
     #[arg(long, value_name = "COUNT", help_heading = "Peers")]
     max_holders_per_subnet: Option<NonZeroU32>,
 
+    /// Sign manifests with this secret key, whose public key is in the genesis file; repeatable
+    #[arg(long = "manifest-key", value_name = "FILE", value_parser = create_path_parser(), help_heading = "Manifests")]
+    #[serde(alias = "manifest_key", deserialize_with = "deserialize_key_paths")]
+    manifest_keys: Vec<PathBuf>,
+
+    /// Sign manifests with this shell command, which reads a message and prints its ed25519 signature in hexadecimal
+    #[arg(long, value_name = "CMD", help_heading = "Manifests")]
+    signer_command: Option<String>,
+
     /// The mean time between audits, each of which downloads about a third of an epoch [default: 21600]
     #[arg(long, value_name = "SECONDS", help_heading = "Coverage")]
     audit_interval_s: Option<NonZeroU32>,
@@ -149,7 +159,11 @@ impl NodeOptions {
         let mut options: Self = toml::from_str(&text)
             .map_err(|error| UsageError(format!("invalid config file {}: {error}", path.display())))?;
         let output = options.output.as_mut().filter(|output| !is_standard_stream(output));
-        for file_path in [options.genesis.as_mut(), options.data_dir.as_mut(), output].into_iter().flatten() {
+        for file_path in [options.genesis.as_mut(), options.data_dir.as_mut(), output]
+            .into_iter()
+            .flatten()
+            .chain(&mut options.manifest_keys)
+        {
             *file_path = resolve_path(&path.with_file_name(""), file_path)
                 .map_err(|error| UsageError(format!("invalid config file {}: {error}", path.display())))?;
         }
@@ -211,6 +225,13 @@ impl NodeOptions {
             output,
             ..defaults
         })
+    }
+
+    /// Reads the keys with which `cistern node` signs. No other command does, although it may share the file.
+    pub(crate) fn load_manifest_signers(&self) -> Result<Vec<ManifestSigner>> {
+        let keys =
+            self.manifest_keys.iter().map(|path| read_secret_key(path, "manifest").map(ManifestSigner::Key));
+        keys.chain(self.signer_command.clone().map(|command| Ok(ManifestSigner::Command(command)))).collect()
     }
 
     /// Returns the settings of a client that uses `directory` and a free port, whatever a node's file says.

@@ -22,6 +22,7 @@ mod peel;
 mod prng;
 mod soliton;
 mod solve;
+pub mod statement;
 mod symbol;
 mod xor;
 

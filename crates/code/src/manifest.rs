@@ -1,4 +1,4 @@
-//! Manifests: the validators' commitment to every droplet of an epoch, as a Merkle tree of two levels.
+//! Manifests: a signed commitment to every droplet of an epoch, as a Merkle tree of two levels.
 //!
 //! ```text
 //! droplet hash = BLAKE3(payload)
@@ -14,6 +14,7 @@ use cistern_ledger::{Genesis, QuorumError, ValidatorSignature, ValidatorState};
 use serde::{Deserialize, Serialize};
 
 use crate::bulk::hash_striped;
+use crate::statement::{Digest, PublicKey};
 use crate::{
     Buffer, BufferPool, DropletGraph, DropletId, EpochSummary, SLICE_DROPLET_COUNT, SliceId, VerifiedDroplet,
     VerifiedSymbol,
@@ -48,6 +49,8 @@ pub enum ManifestError {
     EarlyValidators { validator_height: u64, last_height: u64 },
     #[error("the manifest is not validly signed: {0}")]
     Quorum(#[from] QuorumError),
+    #[error("the manifest keys have attested another manifest")]
+    Unattested,
     #[error("the droplet hashes of slice {slice} do not match the manifest")]
     FalseHashes { slice: SliceId },
     #[error("the droplet ({droplet}) does not match the manifest")]
@@ -105,6 +108,18 @@ pub struct Manifest {
 }
 
 impl Manifest {
+    /// Returns the manifest of `epoch` as manifest keys attest it.
+    pub fn new_unsigned(epoch: &EpochSummary, slice_hashes: Vec<u8>) -> Self {
+        Self { validator_height: epoch.last_height, slice_hashes, signatures: Vec::new() }
+    }
+
+    /// Returns the first slice whose hash differs in `other`.
+    pub fn find_different_slice(&self, other: &Self) -> Option<SliceId> {
+        let mut pairs =
+            self.slice_hashes.chunks(SLICE_HASH_BYTES).zip(other.slice_hashes.chunks(SLICE_HASH_BYTES));
+        pairs.position(|(left, right)| left != right).map(|slice| slice as SliceId)
+    }
+
     /// Parses the result of [`encode`](Self::encode).
     pub fn parse(bytes: &[u8]) -> Result<Self, ManifestError> {
         postcard::from_bytes_exact(bytes).map_err(|_| ManifestError::Malformed)
@@ -142,11 +157,12 @@ impl Manifest {
     }
 }
 
-/// A manifest that a quorum of validators has signed for one epoch.
+/// A manifest that a quorum of validators, or a threshold of manifest keys, has signed for one epoch.
 #[derive(Clone, Debug)]
 pub struct VerifiedManifest {
     epoch: EpochSummary,
     manifest: Manifest,
+    keys: Vec<PublicKey>,
 }
 
 impl VerifiedManifest {
@@ -160,7 +176,26 @@ impl VerifiedManifest {
         manifest.check_length(genesis)?;
         let digest = manifest.compute_commitment().compute_digest(genesis, &epoch)?;
         genesis.ledger.verify_manifest_quorum(validators, &digest, &manifest.signatures)?;
-        Ok(Self { epoch, manifest })
+        Ok(Self { epoch, manifest, keys: Vec::new() })
+    }
+
+    /// Checks that `slice_hashes` give the `digest` that the manifest `keys` have attested for `epoch`.
+    pub fn verify_attested(
+        genesis: &Genesis,
+        epoch: EpochSummary,
+        (digest, keys): (Digest, Vec<PublicKey>),
+        slice_hashes: Vec<u8>,
+    ) -> Result<Self, ManifestError> {
+        let manifest = Manifest::new_unsigned(&epoch, slice_hashes);
+        manifest.check_length(genesis)?;
+        let is_attested =
+            !keys.is_empty() && manifest.compute_commitment().compute_digest(genesis, &epoch)? == digest;
+        is_attested.then_some(Self { epoch, manifest, keys }).ok_or(ManifestError::Unattested)
+    }
+
+    /// Returns the manifest keys that have signed it. A manifest of the validators has none.
+    pub fn get_keys(&self) -> &[PublicKey] {
+        &self.keys
     }
 
     /// Returns the epoch's index.

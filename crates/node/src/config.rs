@@ -19,6 +19,7 @@ use crate::hooks::ConnectionHook;
 use crate::machine_memory::MachineMemory;
 use crate::node::NodeError;
 use crate::seeds::{is_valid_seed, iter_literal_scopes};
+use crate::signer::{ManifestSigner, compute_signing_bytes, validate_signers};
 use crate::transport::{SocketLimits, Transport, TransportConfig};
 
 /// The default of [`NodeConfig::max_holders_per_subnet`].
@@ -62,6 +63,8 @@ pub struct NodeConfig {
     /// Whether to deliver blocks without waiting for their optional certificates. It is off because an output then
     /// lacks some. Turn it on to read blocks whose certificates are lost (`journal/certificates.md`).
     pub allows_missing_certificates: bool,
+    /// The manifest keys with which the node signs. Signing takes an epoch's bytes of the memory limit.
+    pub manifest_signers: Vec<ManifestSigner>,
     /// Audit and repair.
     pub coverage: CoverageConfig,
     /// Where the node writes the block stream. The default is nowhere.
@@ -96,6 +99,7 @@ impl NodeConfig {
             is_full_rebuild: false,
             is_temporary: false,
             allows_missing_certificates: false,
+            manifest_signers: Vec::new(),
             coverage: CoverageConfig::default(),
             output: None,
             verifies_whole_output: false,
@@ -109,7 +113,9 @@ impl NodeConfig {
             tracing::warn!("{error}");
         }
         let slice_count = self.genesis.coding.slice_count;
+        validate_signers(self).map_err(NodeError::InvalidConfig)?;
         let min_limit_bytes = compute_min_memory_limit(&self.genesis);
+        let signing_limit_bytes = min_limit_bytes + self.get_signing_bytes();
         let cause = if self.memory_limit_bytes < min_limit_bytes {
             format!(
                 "the memory limit of {} bytes is below {min_limit_bytes}, the least for a max_block_bytes of {} and a \
@@ -118,6 +124,11 @@ impl NodeConfig {
                 self.genesis.ledger.get_max_block_bytes(),
                 self.genesis.coding.epoch_bytes,
                 min_limit_bytes >> 20
+            )
+        } else if self.memory_limit_bytes < signing_limit_bytes {
+            let limit_mib = signing_limit_bytes.div_ceil(1 << 20);
+            format!(
+                "signing manifests keeps an epoch in memory; set --memory-limit to at least {limit_mib}MiB"
             )
         } else if let Some(slice_id) = self.slice_id.filter(|&slice_id| slice_id >= slice_count) {
             format!("slice id {slice_id} is not below the slice_count of {slice_count}")
@@ -144,7 +155,15 @@ impl NodeConfig {
     }
 
     pub(crate) fn get_memory_budget(&self) -> MemoryBudget {
-        MemoryBudget::new(self.memory_limit_bytes, &self.genesis)
+        MemoryBudget::new(self.memory_limit_bytes.saturating_sub(self.get_signing_bytes()), &self.genesis)
+    }
+
+    fn get_signing_bytes(&self) -> u64 {
+        if self.manifest_signers.is_empty() {
+            0
+        } else {
+            compute_signing_bytes(&self.genesis, self.memory_limit_bytes)
+        }
     }
 
     /// Returns the bound on open streams of more than one block. A stuck one keeps 8 MiB, or two large blocks.

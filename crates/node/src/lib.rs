@@ -22,6 +22,7 @@ mod node;
 mod pending_copies;
 mod read_spool;
 mod seeds;
+mod signer;
 mod single_read;
 mod transport;
 
@@ -35,6 +36,7 @@ pub use handle::{NodeHandle, NodeStatus, NodeStopped};
 pub use hooks::NodeHooks;
 pub use machine_memory::MachineMemory;
 pub use node::{Node, NodeError};
+pub use signer::ManifestSigner;
 
 /// What this workspace's commands, test network, benchmarks and tests need. It may change in any release.
 #[doc(hidden)]

@@ -19,6 +19,7 @@ use crate::fork::ForkError;
 use crate::handle::NodeHandle;
 use crate::hooks::NodeHooks;
 use crate::pending_copies::{add_pending_copy, copy_pending_blocks, has_pending_copy, run_pending_copies};
+use crate::signer::SignerThread;
 use crate::single_read::ReadLimits;
 use crate::transport::SocketLimits;
 
@@ -68,10 +69,11 @@ impl Node {
     /// which needs I/O and timers enabled. A current-thread runtime is the most efficient.
     pub async fn start(config: NodeConfig, hooks: NodeHooks) -> Result<Self, NodeError> {
         config.validate()?;
-        let on_start = hooks.on_start.clone();
+        let (on_start, signers) = (hooks.on_start.clone(), config.manifest_signers.clone());
         let components = spawn_blocking(move || create_components(config, hooks)).await??;
         let handle = components.handle.clone();
-        let task = tokio::spawn(run_node(components));
+        let signer = SignerThread::start(signers, &handle, &components.store, None)?;
+        let task = tokio::spawn(run_node(components, signer));
         if let Some(on_start) = on_start {
             on_start(handle.clone());
         }
@@ -97,10 +99,13 @@ impl Drop for Node {
 }
 
 /// Runs the node. If a mount has hidden its directory, it then copies the blocks, which no later process can reach.
-async fn run_node(components: Components) -> Result<(), NodeError> {
+async fn run_node(components: Components, signer: Option<SignerThread>) -> Result<(), NodeError> {
     let (genesis, path) = (components.handle.genesis.clone(), components.handle.data_directory.clone());
     // The driver bounds its own batches. tokio's budget would make a ready socket look full.
     let result = coop::unconstrained(Driver::new(components).run()).await;
+    if let Some(signer) = signer {
+        spawn_blocking(|| signer.join()).await?;
+    }
     if let Err(NodeError::Store(StoreError::DirectoryDetached {
         durable_header_count,
         hidden: Some(hidden),

@@ -1,5 +1,6 @@
 //! Pins the frame format, and checks the decoder's limits.
 
+use cistern_code::statement::{PageId, Refutation, SignedIndices, Topic, Version};
 use cistern_code::{BufferPool, Commitment, DropletId};
 use cistern_ledger::{BlockId, Certificate, HeaderBatch, ValidatorSignature};
 use cistern_protocol::peers::{
@@ -8,8 +9,8 @@ use cistern_protocol::peers::{
 };
 use cistern_protocol::wire::{self, FrameDecoder, MAX_CONTROL_BYTES, WireError};
 use cistern_protocol::{
-    Announcement, Control, JoinState, Load, MAX_ANNOUNCED_RANGES, ManifestSignature, Message, PeerKey,
-    Refusal, Request, RequestId, SymbolOffer, Tip,
+    Announcement, Control, JoinState, KeyClaims, Load, MAX_ANNOUNCED_RANGES, ManifestSignature, Message,
+    PeerKey, Refusal, Request, RequestId, StatementClaim, StatementRequest, SymbolOffer, Tip,
 };
 use ed25519_dalek::SigningKey;
 use rand::{RngExt, SeedableRng};
@@ -99,6 +100,7 @@ fn create_vectors() -> Vec<(Control, &'static str)> {
         ),
         (create_request(Request::BodyPiece { height: 300, index: 5 }), "02 07 0a ac02 05"),
         (Control::Pieces { height: 300, pieces: 0x81 }, "09 ac02 8101"),
+        (create_request(Request::SliceHashes { epoch: 2 }), "02 07 0c 02"),
         (Control::Cancel { id: ID }, "03 07"),
         (Control::Refuse { id: ID, refusal: Refusal::Unavailable }, "04 07 01"),
         (Control::Refuse { id: ID, refusal: Refusal::Cancelled }, "04 07 02"),
@@ -170,7 +172,25 @@ fn create_hash_vectors() -> Vec<(Control, String)> {
         ..Announcement::default()
     };
     let hash = "aa".repeat(32);
+    let (key, topic) = ([0xaa; 32], Topic::Archived);
+    let signed = SignedIndices { generation: 2, indices: Some(3..4).into_iter().collect() };
+    let claims = KeyClaims {
+        statements: vec![StatementClaim { key, topic, signed }],
+        manifest_epochs: Some(5..6).into_iter().collect(),
+        copied_epoch_end: 7,
+        reports: vec![(key, Refutation { epoch: 8, slice: 300 })],
+    };
+    let held_version = Version { generation: 2, entry_count: 3 };
+    let request = StatementRequest { key, page: PageId { topic, number: 300 }, held_version };
     vec![
+        (
+            Control::KeyClaims(Box::new(claims)),
+            format!("0a 01 {hash} 01 02 010304 010506 07 01 {hash} 08 ac02"),
+        ),
+        (
+            Control::Request { id: ID, request: Request::Statement(Box::new(request)) },
+            format!("02 07 0b {hash} 01 ac02 02 03"),
+        ),
         (Control::Signature(Box::new(signature)), format!("05 02 09 {hash} 03 01bb")),
         (
             Control::Announce(Box::new(announcement)),

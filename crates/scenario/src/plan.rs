@@ -47,6 +47,8 @@ pub struct NodePlan {
     pub cores: Option<Vec<usize>>,
     /// The settings of `[churn]`; `None` for the defaults.
     pub coverage: Option<CoverageConfig>,
+    /// The manifest keys with which the node signs.
+    pub manifest_key_indices: Vec<usize>,
 }
 
 impl NodePlan {
@@ -97,6 +99,8 @@ pub fn sample_plans(
         is_repair_enabled: churn.is_repair_enabled(),
         ..CoverageConfig::default()
     });
+    let first_honest_group = scenario.groups.iter().find(|group| group.is_honest()).map(|group| &group.name);
+    let signing_group = scenario.ledger.signing_group.as_ref().or(first_honest_group);
     let mut plans: Vec<NodePlan> = Vec::new();
     for (group_index, group) in (0..).zip(&scenario.groups) {
         let group_seed = derive_rng(scenario.seed, "group", group_index).next_u64();
@@ -133,6 +137,9 @@ pub fn sample_plans(
             };
             let name = format!("{}.{member_index}", group.name);
             let directory = work_directory.join(NODES_DIRECTORY_NAME).join(&name);
+            let key_count =
+                if signing_group == Some(&group.name) { scenario.ledger.manifest_key_count } else { 0 };
+            let manifest_key_indices = (member_index..key_count).step_by(group.count).collect();
             let group = group.clone();
             plans.push(NodePlan {
                 name,
@@ -144,6 +151,7 @@ pub fn sample_plans(
                 start_s,
                 cores: None,
                 coverage,
+                manifest_key_indices,
             });
         }
     }

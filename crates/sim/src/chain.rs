@@ -14,6 +14,7 @@ use cistern_scenario::chain::TrueChain;
 use cistern_scenario::spec::Scenario;
 use rangemap::RangeSet;
 
+use crate::manifest_keys::SignedStatements;
 use crate::payload::{CONTENT_BYTES, Payload, derive_content};
 
 /// The sizes of the reference ledger with four validators.
@@ -78,6 +79,7 @@ impl SymbolVerifier for SymbolicEpoch {
 pub struct Chain {
     pub blocks: TrueChain,
     pub summaries: Vec<EpochSummary>,
+    pub statements: SignedStatements,
     /// Each layout is computed at its first use.
     epochs: Vec<OnceLock<Arc<SymbolicEpoch>>>,
 }
@@ -85,8 +87,10 @@ pub struct Chain {
 impl Chain {
     pub fn generate(scenario: &Scenario) -> Result<Self> {
         let blocks = TrueChain::generate_without_bodies(scenario.seed, &scenario.ledger)?;
-        let mut chain = Self { blocks, summaries: Vec::new(), epochs: Vec::new() };
+        let mut chain =
+            Self { blocks, summaries: Vec::new(), statements: Default::default(), epochs: Vec::new() };
         chain.update_epochs();
+        chain.sign_history();
         Ok(chain)
     }
 

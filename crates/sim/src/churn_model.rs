@@ -103,7 +103,8 @@ pub fn run_churn_model(scenario: &Scenario, costs: ModelCosts) -> Result<ModelRe
     let groups = groups.collect();
     let report =
         ModelReport { min_live_slice_count: usize::MAX, min_holder_count: u32::MAX, ..Default::default() };
-    let can_copy = churn.join == JoinMode::Slice && scenario.ledger.manifests;
+    let can_copy = churn.join == JoinMode::Slice
+        && (scenario.ledger.manifests || scenario.ledger.manifest_key_count > 0);
     let mut model = Model { churn, coding, can_copy, groups, rng, report };
 
     let (mut previous_s, mut honest_node_s, mut audit_count, mut repair_node_s) = (0.0, 0.0, 0.0, 0.0);

@@ -11,6 +11,7 @@ mod counters;
 mod executor;
 pub mod fuzz;
 mod liar;
+mod manifest_keys;
 mod manifests;
 mod node;
 mod observer;

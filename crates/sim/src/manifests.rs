@@ -2,9 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cistern_code::{Commitment, DROPLET_HASHES_BYTES, SLICE_DROPLET_COUNT, SLICE_HASH_BYTES};
+use cistern_code::{Commitment, DROPLET_HASHES_BYTES, DropletId, SLICE_DROPLET_COUNT, SLICE_HASH_BYTES};
 use cistern_ledger::ValidatorSignature;
-use cistern_protocol::{CopyId, JobError, LocalError, ManifestJob, ManifestOutcome, ManifestSignature};
+use cistern_protocol::{
+    CopyId, JobError, LocalError, ManifestJob, ManifestOutcome, ManifestSignature, Request,
+};
 use cistern_scenario::random::{SeededRng, derive_rng};
 use rand::seq::IteratorRandom;
 
@@ -47,7 +49,7 @@ fn sign_manifest(chain: &Chain, epoch: u64, validator_index: u16) -> ManifestSig
 impl Store {
     /// Adds a signature to the draft of `epoch`, which it creates if there is none.
     fn add_signature(&mut self, epoch: u64, validator_index: u16) {
-        if self.inventory.manifest_epochs.contains(&epoch) {
+        if self.inventory.get_validator_manifest_epochs().contains(&epoch) {
             return;
         }
         let signers = self.drafts.entry(epoch).or_default();
@@ -61,6 +63,7 @@ impl Store {
     fn add_manifest(&mut self, epoch: u64) {
         self.drafts.remove(&epoch);
         self.inventory.draft_epochs.remove(epoch..epoch + 1);
+        self.inventory.key_manifest_epochs.remove(epoch..epoch + 1);
         self.inventory.manifest_epochs.insert(epoch..epoch + 1);
     }
 }
@@ -142,9 +145,7 @@ impl CopyTable {
                     context.store.inventory.manifest_epochs.contains(&copy.epoch),
                     "{copy:?} has no manifest"
                 );
-                let expected = Some(encode_droplet_hashes(copy));
-                let result =
-                    peer_disk.and_then(|()| check_payload(context, &payload, expected, "droplet hashes"));
+                let result = peer_disk.and_then(|()| check_copied_payload(context, copy, None, &payload));
                 let result = result.map(|()| {
                     self.0.entry(copy).or_default();
                     chain.get_epoch(copy.epoch).get_real_symbol_bytes()
@@ -155,12 +156,7 @@ impl CopyTable {
                 let copy = CopyId { epoch, slice: droplet.slice };
                 let slots = self.0.get_mut(&copy).ok_or_else(|| JobError::Local(describe_missing(copy)));
                 let result = slots.and_then(|slots| {
-                    check_payload(
-                        context,
-                        &payload,
-                        Some(chain.get_epoch(epoch).encode_droplet(droplet)),
-                        "droplet",
-                    )?;
+                    check_copied_payload(context, copy, Some(droplet), &payload)?;
                     context.counters[Counter::ResolvingBytes] += payload.len() as u64;
                     slots.insert(droplet.slot);
                     Ok(())
@@ -172,7 +168,12 @@ impl CopyTable {
                 let result = slots.ok_or_else(|| describe_missing(copy)).and(disk);
                 ManifestOutcome::CopyStored {
                     copy,
-                    result: result.map(|()| store_slice(context, copy.epoch, copy.slice)),
+                    result: result.map(|()| {
+                        store_slice(context, copy.epoch, copy.slice);
+                        if !context.store.inventory.get_validator_manifest_epochs().contains(&copy.epoch) {
+                            context.store.record_key_copy(chain, copy);
+                        }
+                    }),
                 }
             }
             ManifestJob::CloseCopy(copy) => {
@@ -181,6 +182,35 @@ impl CopyTable {
             }
         })
     }
+}
+
+/// Checks a `droplet` of a copy or, without one, its droplet hashes.
+fn check_copied_payload(
+    context: &mut JobContext,
+    copy: CopyId,
+    droplet: Option<DropletId>,
+    payload: &[u8],
+) -> Result<(), JobError> {
+    let (chain, CopyId { epoch, slice }) = (&context.world.chain, copy);
+    let (request, expected) = match droplet {
+        Some(droplet) => {
+            (Request::Droplet { epoch, droplet }, chain.get_epoch(epoch).encode_droplet(droplet))
+        }
+        None => (Request::DropletHashes { epoch, slice }, encode_droplet_hashes(copy)),
+    };
+    let true_result = check_payload(context, payload, Some(expected), "copy");
+    if context.store.inventory.get_validator_manifest_epochs().contains(&epoch) {
+        return true_result;
+    }
+    let signed = if chain.is_forged(copy) { chain.forge_response(&request, expected) } else { expected };
+    let (is_signed, slot) = (Payload::from_buffer(payload) == signed, droplet.map(|droplet| droplet.slot));
+    if slot == Some(0) {
+        if is_signed != true_result.is_ok() {
+            context.store.refute_manifest(chain, copy);
+        }
+        true_result?;
+    }
+    is_signed.then_some(()).ok_or(JobError::Mismatch { copy, slot })
 }
 
 fn check_payload(

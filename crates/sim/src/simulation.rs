@@ -17,6 +17,7 @@ use rayon::prelude::*;
 
 use crate::checks::{check_durability, classify_slice_supply, find_missing_progress, is_chain_recoverable};
 use crate::counters::Counters;
+use crate::manifest_keys::sign_sealed_epochs;
 use crate::manifests::Validators;
 use crate::node::Node;
 use crate::producer::Producer;
@@ -42,6 +43,8 @@ struct Simulation<'a> {
     lookahead_ns: u64,
     producer: Producer,
     validators: Option<Validators>,
+    /// The nodes that have manifest keys.
+    signers: Vec<NodeIndex>,
     durability: DurabilityMonitor,
 }
 
@@ -81,6 +84,9 @@ impl<'a> Simulation<'a> {
             lookahead_ns: world.get_lookahead_ns(),
             producer: Producer::new(&world, scenario.seed),
             validators: scenario.ledger.manifests.then(|| Validators::new(&world, scenario.seed)),
+            signers: (0..world.plans.len())
+                .filter(|&index| !world.plans[index].manifest_key_indices.is_empty())
+                .collect(),
             durability: DurabilityMonitor::new(&scenario.ledger, &world.plans),
             world,
         };
@@ -188,6 +194,7 @@ impl<'a> Simulation<'a> {
                 self.check_statuses();
             }
             self.producer.submit_blocks(&self.world, &mut self.nodes, self.now_ns);
+            sign_sealed_epochs(&self.world, &mut self.nodes, &self.signers, self.now_ns);
             if let Some(validators) = &mut self.validators {
                 validators.submit_signatures(&self.world, &mut self.nodes, self.now_ns);
             }

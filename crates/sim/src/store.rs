@@ -16,6 +16,7 @@ use rangemap::RangeSet;
 
 use crate::certificates::EMPTY_RESPONSE;
 use crate::chain::Chain;
+use crate::manifest_keys::KeyStore;
 use crate::manifests::{encode_droplet_hashes, encode_manifest};
 use crate::payload::Payload;
 
@@ -33,6 +34,7 @@ pub struct Store {
     pub inventory: Inventory,
     /// The validators that have signed each draft manifest.
     pub drafts: BTreeMap<u64, BTreeSet<u16>>,
+    pub keys: KeyStore,
     pub repair_droplets: BTreeMap<u64, Vec<DropletId>>,
     pub address_book: Vec<u8>,
     /// Whether the store may have changed since the protocol last heard of it. Comparing inventories is slow.
@@ -48,6 +50,7 @@ impl Store {
             slice: plan.slice_id,
             inventory: Inventory::default(),
             drafts: BTreeMap::new(),
+            keys: KeyStore::default(),
             repair_droplets: BTreeMap::new(),
             address_book: Vec::new(),
             may_have_changed: false,
@@ -118,6 +121,20 @@ impl Store {
 
     /// Returns `None` if the data is not held or the request exceeds a limit.
     pub fn read_response(&self, chain: &Chain, request: &Request) -> Option<Payload> {
+        let payload = self.read_true_response(chain, request)?;
+        match request {
+            Request::Droplet { epoch, .. }
+            | Request::DropletRange { epoch, .. }
+            | Request::DropletHashes { epoch, .. }
+                if self.keys.forged_epochs.contains(epoch) =>
+            {
+                Some(chain.forge_response(request, payload))
+            }
+            _ => Some(payload),
+        }
+    }
+
+    fn read_true_response(&self, chain: &Chain, request: &Request) -> Option<Payload> {
         let has_valid_count =
             |heights: &Range<u64>, limit| (1..=limit).contains(&heights.end.saturating_sub(heights.start));
         let list_repair_droplets =
@@ -146,6 +163,8 @@ impl Store {
             &Request::Manifest { epoch } => {
                 self.inventory.manifest_epochs.contains(&epoch).then(|| encode_manifest(chain, epoch))
             }
+            Request::Statement(request) => self.read_statement(request),
+            &Request::SliceHashes { epoch } => self.read_slice_hashes(chain, epoch),
             &Request::DropletHashes { epoch, slice } => find_epoch(epoch, DropletId { slice, slot: 0 })
                 .map(|_| encode_droplet_hashes(CopyId { epoch, slice })),
             &Request::RepairList { epoch } => {
@@ -170,6 +189,7 @@ impl Store {
                 set.remove(index..index + 1);
             }
         }
+        self.inventory.key_copy_epochs = &self.inventory.key_copy_epochs & &self.inventory.slice_epochs;
     }
 
     fn overlaps_damage(&self, heights: &Range<u64>) -> bool {

@@ -115,6 +115,7 @@ impl<'a> Timeline<'a> {
             if spec.action == Action::Wipe {
                 node.observer.disk_fault_count += 1;
                 node.store = Store::create_empty(&world.plans[index], &mut node.rng);
+                node.store.add_key_history(&world.chain, true);
             }
         }
         if let Some(outage) = Outage::from_event(spec, convert_to_s(now_ns - world.start_ns)) {

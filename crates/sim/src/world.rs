@@ -97,7 +97,7 @@ impl World {
             "--tick-ms {tick_ms} does not divide {} ms",
             STEP_NS / MILLISECOND_NS
         );
-        let chain = Chain::generate(scenario)?;
+        let mut chain = Chain::generate(scenario)?;
         let plans = sample_plans(
             scenario,
             &chain.blocks,
@@ -105,6 +105,8 @@ impl World {
             Path::new(""),
             &SharedDirectory(PathBuf::new()),
         );
+        let liars = plans.iter().filter(|plan| !plan.group.is_honest());
+        chain.statements.forged_slices = liars.filter_map(|plan| plan.slice_id).collect();
         if let Some(name) = &options.trace_node {
             ensure!(plans.iter().any(|plan| plan.name == *name), "the scenario has no node called {name:?}");
         }

@@ -20,6 +20,8 @@
 //! slices/<epoch>.repair      repair droplets                                 slice file
 //! slices/<epoch>.manifest    the certified manifest                          record
 //! slices/<epoch>.draft       a manifest that collects signatures             record
+//! slices/<epoch>.hashes      a manifest for the manifest keys                record
+//! slices/<n>.statements      a page of the manifest keys' statements         record
 //! ```
 //!
 //! After a media error a file has further generations, `<name>.1` and so on: the continuations of a frame log,
@@ -52,10 +54,12 @@ pub(crate) enum FileKind {
     StateReserve = 17,
     RollbackMarker = 18,
     Superblock = 19,
+    KeyManifest = 20,
+    Statements = 21,
 }
 
 impl FileKind {
-    pub const ALL: [Self; 20] = [
+    pub const ALL: [Self; 22] = [
         Self::Format,
         Self::Identity,
         Self::State,
@@ -76,6 +80,8 @@ impl FileKind {
         Self::StateReserve,
         Self::RollbackMarker,
         Self::Superblock,
+        Self::KeyManifest,
+        Self::Statements,
     ];
 
     /// The records that identify a directory. Every release accepts any of them in place of a lost `format`, so
@@ -98,6 +104,8 @@ impl FileKind {
             Self::Slice => ("slices", ".slice"),
             Self::Manifest => ("slices", ".manifest"),
             Self::ManifestDraft => ("slices", ".draft"),
+            Self::KeyManifest => ("slices", ".hashes"),
+            Self::Statements => ("slices", ".statements"),
             Self::Repair => ("slices", ".repair"),
             Self::Certificates => ("headers", ".certificates"),
             Self::CertificateSummaries => ("headers", "certificate-summaries"),

@@ -72,6 +72,12 @@ impl Store {
         for epoch in self.get_manifest_epochs().into_iter().flatten() {
             report.collect_damage(self.read_manifest(epoch))?;
         }
+        for epoch in self.get_slice_hash_epochs().into_iter().flatten() {
+            report.collect_damage(self.read_slice_hashes(epoch))?;
+        }
+        for page in self.list_statement_pages() {
+            report.collect_damage(self.read_statements(page))?;
+        }
         for epoch in self.get_draft_epochs().into_iter().flatten() {
             self.check_drafts(epoch, &mut report)?;
         }

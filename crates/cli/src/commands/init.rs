@@ -6,7 +6,9 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
-use cistern_ledger::{CertificateSchedule, CodingParameters, GenesisFile, ValidatorKey};
+use cistern_ledger::{
+    CertificateSchedule, CodingParameters, GenesisFile, ManifestKeys, ManifestsTable, ValidatorKey,
+};
 use rand::TryRng;
 use rand::rngs::SysRng;
 
@@ -20,7 +22,7 @@ const SECRET_FILE_MODE: u32 = 0o600;
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct InitOptions {
-    /// Where to write genesis.toml and validator-N.key; created if missing. No file is overwritten
+    /// Where to write genesis.toml, validator-N.key and manifest-N.key; created if missing. No file is overwritten
     #[arg(value_name = "DIRECTORY", value_parser = create_path_parser())]
     output_directory: PathBuf,
 
@@ -35,6 +37,10 @@ pub(crate) struct InitOptions {
     /// The number of validators. A certificate needs over two thirds of them
     #[arg(long, value_name = "COUNT", default_value_t = 4)]
     validator_count: u16,
+
+    /// The number of manifest keys. A manifest needs a majority of them; with 0, only validators can sign one
+    #[arg(long, value_name = "COUNT", default_value_t = 1, value_parser = clap::value_parser!(u16).range(..=ManifestKeys::MAX_KEY_COUNT as i64))]
+    manifest_key_count: u16,
 
     /// The least time between two blocks
     #[arg(long, value_name = "MILLISECONDS", default_value_t = 5000)]
@@ -53,6 +59,13 @@ pub(crate) struct InitOptions {
     epoch_bytes: Option<Size>,
 }
 
+#[derive(Debug, clap::Args)]
+pub(crate) struct KeyOptions {
+    /// Where to write the secret key. It is never overwritten
+    #[arg(value_name = "FILE", value_parser = create_path_parser())]
+    path: PathBuf,
+}
+
 /// A file to create: its path, permission bits and text.
 struct NewFile {
     path: PathBuf,
@@ -60,17 +73,41 @@ struct NewFile {
     text: String,
 }
 
+impl NewFile {
+    fn from_key(path: PathBuf, key: &ValidatorKey) -> Self {
+        Self { path, mode: SECRET_FILE_MODE, text: format!("{}\n", hex::encode(key.get_secret())) }
+    }
+}
+
+pub(crate) fn write_key_file(KeyOptions { path }: &KeyOptions) -> Result<()> {
+    let key = generate_key()?;
+    write_new_file(&NewFile::from_key(path.clone(), &key))
+        .and_then(|()| sync_directory(&path.with_file_name(".")))
+        .with_context(|| format!("cannot create {}", path.display()))?;
+    write_output(format!("{}\n", hex::encode(key.get_public_key())).as_bytes())
+}
+
 pub(crate) fn init_network(options: &InitOptions) -> Result<()> {
-    let keys = (0..options.validator_count).map(|_| generate_key()).collect::<Result<Vec<_>>>()?;
-    let genesis_file = create_genesis_file(options, &keys).map_err(|error| UsageError(error.to_string()))?;
-    let directory = &options.output_directory;
-    let mut files: Vec<_> = (keys.iter().enumerate())
-        .map(|(index, key)| NewFile {
-            path: directory.join(format!("validator-{index}.key")),
-            mode: SECRET_FILE_MODE,
-            text: format!("{}\n", hex::encode(key.get_secret())),
-        })
-        .collect();
+    let generate_keys = |count: u16| (0..count).map(|_| generate_key()).collect::<Result<Vec<_>>>();
+    let keys = generate_keys(options.validator_count)?;
+    let mut manifest_keys = generate_keys(options.manifest_key_count)?;
+    let mut genesis_file =
+        create_genesis_file(options, &keys).map_err(|error| UsageError(error.to_string()))?;
+    if !manifest_keys.is_empty() {
+        if let Err(error) = cistern_code::check_manifest_size(&genesis_file.build_genesis()?) {
+            tracing::warn!("the network gets no manifest keys, so each join downloads all history: {error}");
+            manifest_keys.clear();
+        } else {
+            let keys = manifest_keys.iter().map(|key| hex::encode(key.get_public_key())).collect();
+            genesis_file.manifests = Some(ManifestsTable { keys, threshold: None }.try_into()?);
+        }
+    }
+    let (directory, mut files) = (&options.output_directory, Vec::new());
+    for (role, keys) in [("validator", &keys), ("manifest", &manifest_keys)] {
+        let create_file =
+            |(index, key)| NewFile::from_key(directory.join(format!("{role}-{index}.key")), key);
+        files.extend(keys.iter().enumerate().map(create_file));
+    }
     // The genesis file is last, so that it never exists without its keys.
     files.push(NewFile {
         path: directory.join("genesis.toml"),

@@ -2,11 +2,10 @@
 
 use std::fs::File;
 use std::io::{self, Read};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail};
-use bytesize::ByteSize;
 use cistern_code::BufferPool;
 use cistern_ledger::{Genesis, RecordParser, ValidatorKey};
 use cistern_node::internal::{EpochCollector, RawEpoch};
@@ -15,11 +14,10 @@ use serde::Deserialize;
 
 use crate::client::ClientOptions;
 use crate::genesis::read_genesis;
-use crate::input::read_text_file;
+use crate::keys::read_secret_key;
 use crate::options::is_standard_stream;
 use crate::paths::create_path_parser;
 
-const MAX_KEY_FILE_SIZE: ByteSize = ByteSize::kib(4);
 const READ_BUFFER_BYTES: usize = 1 << 20;
 
 #[derive(Debug, clap::Args)]
@@ -70,7 +68,11 @@ struct Signer<'a> {
 
 pub(crate) fn sign_manifests(options: &SignOptions) -> Result<()> {
     let genesis = read_genesis(&options.genesis)?;
-    let keys = options.keys.iter().map(|path| read_key(path)).collect::<Result<_>>()?;
+    let keys = options
+        .keys
+        .iter()
+        .map(|path| Ok(ValidatorKey::from_secret(&read_secret_key(path, "validator")?)))
+        .collect::<Result<_>>()?;
     let progress: ManifestProgress =
         serde_json::from_slice(&options.client.fetch(&format!("/v1/manifests?from={}", options.from_epoch))?)
             .context("the response is not that of a Cistern node")?;
@@ -157,15 +159,4 @@ impl Signer<'_> {
         tracing::info!("signed epoch {} in {:.1?}; {state}", summary.index, start_time.elapsed());
         Ok(())
     }
-}
-
-/// The error never quotes the file, which may be a secret.
-fn read_key(path: &Path) -> Result<ValidatorKey> {
-    let text = read_text_file(path, MAX_KEY_FILE_SIZE)
-        .with_context(|| format!("cannot read the key file {}", path.display()))?;
-    let mut secret = [0; 32];
-    if hex::decode_to_slice(text.trim(), &mut secret).is_err() {
-        bail!("{} is not a validator key; expected 64 hexadecimal digits", path.display());
-    }
-    Ok(ValidatorKey::from_secret(&secret))
 }

@@ -65,6 +65,7 @@ fn format_status(node: &NodeStatus) -> String {
     rows.extend(status.unavailable_height.map(|height| ("unavailable height", height.to_string())));
     rows.extend(status.coverage.coverage_alarm.clone().map(|alarm| ("coverage alarm", alarm)));
     rows.extend(status.local_error.clone().filter(|_| status.ready).map(|error| ("local error", error)));
+    rows.extend(status.manifest_key_alarm.clone().map(|alarm| ("key alarm", alarm)));
     rows.extend(status.tail_alarm.clone().map(|alarm| ("tail alarm", alarm)));
     rows.extend(
         peering

@@ -14,4 +14,5 @@ mod planner;
 mod selection;
 mod solver;
 mod spill;
+mod statement;
 mod vectors;

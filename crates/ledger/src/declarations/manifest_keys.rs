@@ -1,6 +1,6 @@
 //! The keys that may sign manifests beside the validators.
 
-use ed25519_dalek::VerifyingKey;
+use ed25519_dalek::{Signature, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
 /// The unvalidated `[manifests]` table of a genesis file.
@@ -38,6 +38,23 @@ pub struct ManifestKeys {
 impl ManifestKeys {
     /// The largest number of keys.
     pub const MAX_KEY_COUNT: usize = 64;
+
+    /// Returns the public keys.
+    pub fn iter_keys(&self) -> impl Iterator<Item = [u8; 32]> {
+        self.keys.iter().map(VerifyingKey::to_bytes)
+    }
+
+    /// Returns the number of keys that must sign.
+    pub fn get_threshold(&self) -> usize {
+        self.threshold
+    }
+
+    /// Returns whether `key` is one of the keys, and `signature` is its signature of `message`.
+    pub fn is_signed_by(&self, key: &[u8; 32], message: &[u8], signature: &[u8]) -> bool {
+        let key = self.keys.iter().find(|listed| listed.as_bytes() == key);
+        (key.zip(Signature::from_slice(signature).ok()))
+            .is_some_and(|(key, signature)| key.verify_strict(message, &signature).is_ok())
+    }
 }
 
 impl TryFrom<ManifestsTable> for ManifestKeys {

@@ -51,6 +51,8 @@ fn create_registry(node: &NodeStatus) -> Registry {
         ("slice_id", "The slice that the node keeps", Some(status.slice_id.into())),
         ("sealed_epochs", "Sealed epochs", Some(status.sealed_epoch_count)),
         ("slice_epochs", "Sealed epochs of which the node holds its slice", Some(status.slice_epoch_count)),
+        ("manifest_epochs", "Sealed epochs whose manifest the node holds", Some(status.manifest_epoch_count)),
+        ("manifest_key_alarm", "1 while a manifest key of the genesis file is disabled", Some(status.manifest_key_alarm.is_some().into())),
         ("unsaved_epochs", "Sealed epochs kept raw until they are saved", Some(status.unsaved_epoch_count)),
         ("repair_epochs", "Epochs of which the node holds repair droplets", Some(coverage.repair_epoch_count)),
         ("live_slices", "Verified distinct slices of the least covered epoch", coverage.live_slice_count.map(u64::from)),

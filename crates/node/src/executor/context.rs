@@ -292,13 +292,17 @@ fn get_tip(cursor: &ChainCursor) -> Option<Tip> {
 
 fn get_inventory(store: &Store) -> Inventory {
     let (spare_epoch_count, reserve_deficit_epoch_count) = count_spare_epochs(store).unzip();
+    let key_manifest_epochs = store.get_key_manifest_epochs();
     Inventory {
         slice_epochs: store.get_slice_epochs(),
         disputed_epoch: store.find_disputed_epoch(),
         raw_heights: store.get_raw_heights(),
         saved_epochs: store.get_saved_epochs(),
         verified_epochs: store.get_verified_epochs(),
-        manifest_epochs: store.get_manifest_epochs(),
+        manifest_epochs: &store.get_manifest_epochs() | &key_manifest_epochs,
+        key_manifest_epochs,
+        key_copy_epochs: store.get_key_copy_epochs(),
+        statements: store.get_statement_index(),
         draft_epochs: store.get_draft_epochs(),
         repair_epochs: store.get_repair_epochs(),
         spare_epoch_count,

@@ -1,17 +1,19 @@
 //! Verifies and stores the slices that the node copies from other holders.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use cistern_code::{Buffer, DropletId, SliceVerifier, VerifiedDroplet};
+use cistern_code::{Buffer, DropletId, VerifiedDroplet};
 use cistern_protocol::CopyId;
 use parking_lot::Mutex;
 
 use super::context::Context;
-use super::manifests::{ManifestFault, verify_manifest};
+use super::copy_verifier::CopyVerifier;
+use super::manifests::ManifestFault;
 use super::slices::write_slice;
 
 struct OpenCopy {
-    verifier: SliceVerifier,
+    verifier: Arc<CopyVerifier>,
     /// By slot.
     droplets: BTreeMap<u32, VerifiedDroplet>,
 }
@@ -28,27 +30,26 @@ impl CopyTable {
         id: CopyId,
         droplet_hashes: &[u8],
     ) -> Result<u64, ManifestFault> {
-        let epoch = id.epoch;
-        let stored = context.store.read_manifest(epoch)?.ok_or(ManifestFault::MissingManifest { epoch })?;
-        // The holder did not supply the manifest, so a failure of this check must not blame it.
-        let manifest =
-            verify_manifest(context, epoch, stored).map_err(|fault| ManifestFault::Stored(fault.into()))?;
-        let verifier = manifest.verify_slice(id.slice, droplet_hashes)?;
-        let droplet_bytes = context.load_layout(epoch)?.get_symbol_bytes() as u64;
+        let verifier = Arc::new(CopyVerifier::new(context, id, droplet_hashes)?);
+        let droplet_bytes = verifier.get_droplet_bytes();
         self.0.lock().entry(id).or_insert(OpenCopy { verifier, droplets: BTreeMap::new() });
         Ok(droplet_bytes)
     }
 
     pub(super) fn add_droplet(
         &self,
+        context: &Context,
         epoch: u64,
         droplet: DropletId,
         payload: Buffer,
     ) -> Result<(), ManifestFault> {
         let id = CopyId { epoch, slice: droplet.slice };
         let verifier = self.0.lock().get(&id).map(|copy| copy.verifier.clone());
-        let verified =
-            verifier.ok_or(ManifestFault::MissingCopy { epoch })?.verify_droplet(droplet.slot, payload)?;
+        let verified = verifier.ok_or(ManifestFault::MissingCopy { epoch })?.verify_droplet(
+            context,
+            droplet.slot,
+            payload,
+        )?;
         let mut copies = self.0.lock();
         copies
             .get_mut(&id)
@@ -60,6 +61,7 @@ impl CopyTable {
 
     pub(super) fn store_copy(&self, context: &Context, id: CopyId) -> Result<(), ManifestFault> {
         let copy = self.0.lock().remove(&id).ok_or(ManifestFault::MissingCopy { epoch: id.epoch })?;
+        copy.verifier.mark_copy(context)?;
         Ok(write_slice(&context.store, id.epoch, id.slice, &Vec::from_iter(copy.droplets.into_values()))?)
     }
 

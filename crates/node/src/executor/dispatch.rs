@@ -144,6 +144,7 @@ impl Executor {
             }
             Job::Certificate(job) => self.run_certificate_job(job),
             Job::Manifest(job) => self.run_manifest_job(job),
+            Job::Key(job) => self.run_key_job(job),
             Job::SaveAddressBook(bytes) => self.context.spawn_task(&self.state_worker, move |context| {
                 context.finish_background_task(
                     "saving the address book",
@@ -153,7 +154,7 @@ impl Executor {
         }
     }
 
-    fn spawn_job(&self, worker: &Worker, job: impl FnOnce(&Context) -> Outcome + Send + 'static) {
+    pub(super) fn spawn_job(&self, worker: &Worker, job: impl FnOnce(&Context) -> Outcome + Send + 'static) {
         self.context.spawn_task(worker, |context| context.report_outcome(job(context)));
     }
 
@@ -222,7 +223,7 @@ impl Executor {
     }
 
     /// Runs `job` on the slice worker, with the symbols that the decoder of `epoch` has now.
-    fn spawn_symbol_job(
+    pub(super) fn spawn_symbol_job(
         &self,
         epoch: u64,
         job: impl FnOnce(&Context, Result<DecodedSymbols, HostError>) -> Outcome + Send + 'static,

@@ -5,11 +5,13 @@
 use std::sync::Arc;
 
 use cistern_code::{
-    Commitment, EpochSummary, Manifest, ManifestError, ManifestSizeError, VerifiedManifest,
+    Commitment, DropletId, EpochSummary, Manifest, ManifestError, ManifestSizeError, VerifiedManifest,
     check_manifest_size,
 };
 use cistern_ledger::{ValidatorSignature, ValidatorState};
-use cistern_protocol::{JobError, LocalError, ManifestJob, ManifestOutcome, ManifestSignature, Outcome};
+use cistern_protocol::{
+    CopyId, JobError, LocalError, ManifestJob, ManifestOutcome, ManifestSignature, Outcome,
+};
 use cistern_store::StoreError;
 use rand::seq::SliceRandom;
 
@@ -25,6 +27,10 @@ const MAX_DRAFTS_PER_SIGNER: usize = 8;
 pub(super) enum ManifestFault {
     #[error(transparent)]
     False(#[from] ManifestError),
+    #[error("the response differs from the manifest of the manifest keys")]
+    Mismatch { copy: CopyId, slot: Option<u32> },
+    #[error("the droplet ({0}) does not match the headers")]
+    FalseSymbol(DropletId),
     #[error("this node has no header at height {height} yet")]
     UnknownHeight { height: u64 },
     #[error("this node has not sealed epoch {epoch} yet")]
@@ -99,7 +105,7 @@ impl Executor {
                 }
                 ManifestJob::CopyDroplet { source, epoch, droplet, payload } => {
                     let result = copies
-                        .add_droplet(epoch, droplet, payload)
+                        .add_droplet(context, epoch, droplet, payload)
                         .map_err(|fault| assign_blame(epoch, fault));
                     ManifestOutcome::DropletCopied { source, epoch, droplet, result }
                 }
@@ -132,7 +138,10 @@ impl Executor {
 
 fn assign_blame(epoch: u64, fault: ManifestFault) -> JobError {
     match fault {
-        ManifestFault::False(error) => JobError::Lie(format!("epoch {epoch}: {error}")),
+        ManifestFault::False(_) | ManifestFault::FalseSymbol(_) => {
+            JobError::Lie(format!("epoch {epoch}: {fault}"))
+        }
+        ManifestFault::Mismatch { copy, slot } => JobError::Mismatch { copy, slot },
         _ => JobError::Local(LocalError(fault.to_string())),
     }
 }

@@ -109,7 +109,7 @@ impl SymbolCache {
     fn resolve_symbol(
         &mut self,
         context: &Context,
-        ReadStep { epoch, droplet, symbol, .. }: ReadStep,
+        ReadStep { epoch, droplet, symbol, source }: ReadStep,
         payload: Option<Buffer>,
     ) -> Result<bool, HostError> {
         let CachedEpoch { layout, symbols, .. } =
@@ -139,6 +139,9 @@ impl SymbolCache {
         }
         let verified = VerifiedSymbol::verify(&**layout, symbol, payload);
         layout.check_headers()?;
+        if verified.is_err() && source.is_none() {
+            context.store.refute_key_copy(epoch)?;
+        }
         Ok(verified.map(|verified| symbols.insert(symbol, verified.into())).is_ok())
     }
 }

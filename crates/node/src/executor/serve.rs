@@ -113,6 +113,11 @@ fn read_response(context: &Context, request: Request) -> ReadResult {
         Request::Manifest { epoch } => {
             Ok(context.store.read_manifest(epoch)?.map(|manifest| manifest.encode().into()))
         }
+        Request::Statement(request) => {
+            let statements = context.store.read_statements(request.page)?;
+            Ok(statements.iter().find(|held| held.key == request.key).map(|held| held.encode().into()))
+        }
+        Request::SliceHashes { epoch } => Ok(context.store.read_slice_hashes(epoch)?.map(Into::into)),
         Request::DropletHashes { epoch, slice } => {
             let hashes = context.store.read_attachment(epoch)?.filter(|hashes| !hashes.is_empty());
             Ok(hashes.filter(|_| slice == context.store.get_slice_id()).map(|hashes| hashes.to_vec().into()))

@@ -48,12 +48,24 @@ pub(crate) fn store_slice(
     slice: SliceId,
     droplets: &[VerifiedDroplet],
 ) -> Result<(), StoreError> {
-    let is_confirmed = store.confirm_slice(epoch, droplets)?;
+    let mut is_confirmed = store.confirm_slice(epoch, droplets)?;
+    let is_key_copy = store.get_key_copy_epochs().contains(&epoch);
+    if is_key_copy && let Ok(Some(copied_hashes)) = store.read_attachment(epoch) {
+        is_confirmed |= copied_hashes == hash_droplets(droplets);
+    }
     // An epoch with a slice is not read again, so the mark must not be the write that a crash loses.
     if !is_confirmed || !store.get_verified_epochs().contains(&epoch) {
         store.mark_epochs_verified(epoch..epoch + 1)?;
     }
-    if is_confirmed { Ok(()) } else { write_slice(store, epoch, slice, droplets) }
+    if !is_confirmed {
+        write_slice(store, epoch, slice, droplets)?;
+    }
+    store.unmark_key_copy(epoch);
+    // A manifest that arrives from now on is compared with the stored slice.
+    if store.get_key_manifest_epochs().contains(&epoch) {
+        store.check_key_manifest(epoch, slice, &hash_droplets(droplets))?;
+    }
+    Ok(())
 }
 
 /// Durably stores a slice with its droplet hashes, which a peer that copies it asks for.

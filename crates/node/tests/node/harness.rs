@@ -27,6 +27,7 @@ pub const BLOCK_COUNT: u64 = 330;
 /// A chain whose last block is new, and a directory for its nodes.
 pub struct Network {
     pub genesis: Genesis,
+    pub genesis_text: String,
     pub directory: TempDir,
     pub keys: Vec<ValidatorKey>,
     pub records: Vec<Record>,
@@ -70,6 +71,7 @@ impl Network {
         let records = (0..BLOCK_COUNT).map(create_record).collect();
         Self {
             genesis: builder.get_genesis().clone(),
+            genesis_text: builder.get_genesis_text().to_owned(),
             keys: builder.get_keys().to_vec(),
             directory: TempDir::new().unwrap(),
             records,

@@ -2,6 +2,7 @@
 
 mod harness;
 mod lifecycle;
+mod manifest_keys;
 mod manifests;
 mod reads;
 mod restore;

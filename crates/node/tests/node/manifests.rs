@@ -13,16 +13,16 @@ use tokio::time::{Instant, sleep};
 
 use crate::harness::*;
 
-const SLICE: u32 = 7;
+pub const SLICE: u32 = 7;
 
 /// A chain, and the slice hashes of its two epochs.
-struct SignedNetwork {
-    network: Network,
-    epochs: Vec<(EpochSummary, Vec<u8>)>,
+pub struct SignedNetwork {
+    pub network: Network,
+    pub epochs: Vec<(EpochSummary, Vec<u8>)>,
 }
 
 impl SignedNetwork {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let network = Network::with_manifests();
         let mut collector = EpochCollector::new(&network.genesis, None).unwrap();
         let epochs = (network.records.iter())
@@ -55,7 +55,7 @@ impl SignedNetwork {
     }
 
     /// Starts a node that holds only `SLICE` and the tail.
-    async fn start_holder(&self, index: u8) -> Node {
+    pub async fn start_holder(&self, index: u8) -> Node {
         let archive_path = self.network.directory.path().join("archive");
         fs::write(&archive_path, self.network.encode_records(0..BLOCK_COUNT)).unwrap();
         let NodeConfig { genesis, data_directory, .. } = self.network.create_config(index, &[]);
@@ -69,7 +69,7 @@ impl SignedNetwork {
     }
 
     /// Starts a node that holds every block raw, and another slice than `SLICE`.
-    async fn start_origin(&self, index: u8, seeds: &[&Node]) -> Node {
+    pub async fn start_origin(&self, index: u8, seeds: &[&Node]) -> Node {
         let mut config = NodeConfig { slice_id: Some(SLICE + 1), ..self.network.create_config(index, seeds) };
         config.genesis.coding.min_saved_slices = config.genesis.coding.slice_count + 1;
         let origin = Node::start(config, NodeHooks::default()).await.unwrap();
@@ -77,13 +77,13 @@ impl SignedNetwork {
         origin
     }
 
-    async fn start_joiner(&self, index: u8, seeds: &[&Node], is_full_rebuild: bool) -> Node {
+    pub async fn start_joiner(&self, index: u8, seeds: &[&Node], is_full_rebuild: bool) -> Node {
         let config =
             NodeConfig { slice_id: Some(SLICE), is_full_rebuild, ..self.network.create_config(index, seeds) };
         Node::start(config, NodeHooks::default()).await.unwrap()
     }
 
-    fn read_slice(&self, index: u8) -> Vec<Vec<u8>> {
+    pub fn read_slice(&self, index: u8) -> Vec<Vec<u8>> {
         let config = self.network.create_config(index, &[]);
         let store = Store::open_read_only(config.data_directory, &config.genesis).unwrap();
         let droplets =
@@ -96,7 +96,7 @@ impl SignedNetwork {
     }
 }
 
-async fn wait_until_joined(node: &Node, manifest_count: u64) -> NodeStatus {
+pub async fn wait_until_joined(node: &Node, manifest_count: u64) -> NodeStatus {
     wait_until(&node.get_handle(), |status| {
         let status = &status.protocol;
         // A node can be ready before it has its peers' certificates.
@@ -109,7 +109,7 @@ async fn wait_until_joined(node: &Node, manifest_count: u64) -> NodeStatus {
 }
 
 /// Waits until `node` offers no sealed epoch raw. The status shows only that they are saved, which precedes the prune.
-async fn wait_until_pruned(node: &Node) {
+pub async fn wait_until_pruned(node: &Node) {
     let start = Instant::now();
     while node.get_handle().get_coverage(0..2).await.unwrap().rows.iter().any(|row| row.is_raw) {
         assert!(start.elapsed() < TEST_TIMEOUT, "the node has not pruned within {TEST_TIMEOUT:?}");

@@ -15,6 +15,7 @@ use super::coverage::get_checked_holder_count;
 use crate::fetch::{Need, Peer, PendingRequest, Priority, Requester};
 use crate::history::rebuild::Rebuild;
 use crate::saved_rule::{Holder, Tally, Verdict};
+use crate::state::blame::blame_false_droplet;
 use crate::state::context::Context;
 use crate::state::holders::{
     VerifiedHolders, describe_claim, is_dialable, is_limited_by_subnet_cap, is_permanent, list_holders,
@@ -206,8 +207,8 @@ impl Saver {
             if is_correct {
                 challenge.confirmed.extend(challenge.responders.get(&source).copied());
             } else {
-                context
-                    .ban_sender(source, format!("sent a false droplet sample (epoch {})", challenge.epoch));
+                let reason = format!("sent a false droplet sample (epoch {})", challenge.epoch);
+                blame_false_droplet(context, (source, challenge.epoch), None, reason);
             }
         }
         if record_holders(context, challenge.epoch, &challenge.confirmed) {

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use cistern_code::statement::PageId;
 use cistern_code::{DropletId, SliceId};
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt};
@@ -41,6 +42,9 @@ pub(super) enum NeedKey {
     Bodies(u64),
     BodyPiece(u64, u8),
     Manifest(u64),
+    /// With the first bytes of the key.
+    Statement([u8; 8], PageId),
+    SliceHashes(u64),
     DropletHashes(u64, SliceId),
     Droplet(u64, DropletId),
     Certificates(u64),
@@ -54,6 +58,8 @@ impl NeedKey {
             Request::Bodies { ref heights } => Self::Bodies(heights.start),
             Request::BodyPiece { height, index } => Self::BodyPiece(height, index),
             Request::Manifest { epoch } => Self::Manifest(epoch),
+            Request::Statement(ref request) => Self::Statement(*request.key.first_chunk()?, request.page),
+            Request::SliceHashes { epoch } => Self::SliceHashes(epoch),
             Request::DropletHashes { epoch, slice } => Self::DropletHashes(epoch, slice),
             Request::Droplet { epoch, droplet } => Self::Droplet(epoch, droplet),
             Request::Certificates { interval, .. } => Self::Certificates(interval),

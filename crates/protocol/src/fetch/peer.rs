@@ -10,6 +10,7 @@ use super::speed::{Speed, SpeedEstimate, compute_quantile};
 use crate::address::ClientGroup;
 use crate::peers::PeerInfo;
 use crate::wire::ids::ConnectionId;
+use crate::wire::manifest_keys::KeyClaims;
 use crate::wire::message::{Announcement, Load, MAX_OUTSTANDING_REQUESTS, Request, Tip};
 use crate::wire::piece::{PieceMask, PieceOffers};
 
@@ -72,6 +73,7 @@ pub(crate) struct Peer {
     weight: u64,
     pub(crate) announcement: Announcement,
     pub(crate) piece_offers: PieceOffers,
+    pub(crate) key_claims: KeyClaims,
     pub(crate) fork_check: ForkCheck,
     /// While this exists, the peer gets no other request.
     pub(crate) branch_search: Option<BranchSearch>,
@@ -153,6 +155,8 @@ impl Peer {
     pub(crate) fn offers_response(&self, request: &Request) -> bool {
         match *request {
             Request::BodyPiece { height, index } => self.get_pieces(height) >> index & 1 == 1,
+            Request::Statement(ref request) => self.key_claims.offers_statement(request),
+            Request::SliceHashes { epoch } => self.key_claims.manifest_epochs.contains(&epoch),
             _ => self.announcement.offers_response(request),
         }
     }
@@ -248,7 +252,8 @@ fn compute_backoff(exponent: u32) -> Duration {
 #[derive(Debug)]
 pub(crate) struct Peers {
     connected: FxHashMap<ConnectionId, Peer>,
-    departed: VecDeque<(ConnectionId, PeerInfo)>,
+    /// Each with its [`KeyClaims::copied_epoch_end`].
+    departed: VecDeque<(ConnectionId, PeerInfo, u64)>,
     /// The median speed of the connected peers, in which each address group has the same weight.
     pub(crate) typical: Speed,
     /// The speed that a quarter of them exceed.
@@ -304,6 +309,7 @@ impl Peers {
             weight: 0,
             announcement: Announcement::default(),
             piece_offers: PieceOffers::default(),
+            key_claims: KeyClaims::default(),
             fork_check: ForkCheck::Idle { matched_tip: None, retry_at: now },
             branch_search: None,
             pending_ban: None,
@@ -339,7 +345,7 @@ impl Peers {
         if self.departed.len() == MAX_DEPARTED_COUNT {
             self.departed.pop_front();
         }
-        self.departed.push_back((connection, peer.info));
+        self.departed.push_back((connection, peer.info, peer.key_claims.copied_epoch_end));
     }
 
     /// Marks the slow, reliable peer that has been idle longest for a new measurement. If an overload has made all
@@ -395,8 +401,16 @@ impl Peers {
 
     /// The identity of a peer that sent a response, whether or not it is still connected.
     pub(crate) fn find_sender(&self, connection: ConnectionId) -> Option<&PeerInfo> {
-        let find_departed = || self.departed.iter().find(|(id, _)| *id == connection).map(|(_, info)| info);
+        let find_departed =
+            || self.departed.iter().find(|(id, ..)| *id == connection).map(|(_, info, _)| info);
         self.get(connection).map(|peer| &peer.info).or_else(find_departed)
+    }
+
+    /// Whether the sender of a response has declared that only manifest keys may vouch for its slice of `epoch`.
+    pub(crate) fn may_have_key_copy(&self, connection: ConnectionId, epoch: u64) -> bool {
+        let find_departed =
+            || self.departed.iter().find(|(id, ..)| *id == connection).map(|departed| departed.2);
+        self.get(connection).map(|peer| peer.key_claims.copied_epoch_end).or_else(find_departed) > Some(epoch)
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = (ConnectionId, &Peer)> + Clone {

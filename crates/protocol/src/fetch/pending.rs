@@ -33,6 +33,7 @@ pub(crate) enum Requester {
     Rebuild,
     Saving,
     Manifests,
+    Statements,
     Audit,
     RepairLists,
 }

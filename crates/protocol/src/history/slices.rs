@@ -130,7 +130,9 @@ impl SliceKeeper {
 
     /// Returns false if the slice is stored or is being stored already.
     fn store_slice(&mut self, context: &mut Context, epoch: u64, origin: BlockOrigin) -> bool {
-        let is_disputed = context.local.get_inventory().disputed_epoch == Some(epoch);
+        let inventory = context.local.get_inventory();
+        let is_disputed =
+            inventory.disputed_epoch == Some(epoch) || inventory.key_copy_epochs.contains(&epoch);
         let is_new = (is_disputed || !context.local.has_slice(epoch)) && self.storing_epochs.insert(epoch);
         if is_new {
             self.fix_slice();
@@ -152,7 +154,7 @@ fn draw_final_id(
 }
 
 fn find_unencoded_raw_epoch(context: &Context) -> Option<u64> {
-    let Inventory { slice_epochs, disputed_epoch, .. } = context.local.get_inventory();
+    let Inventory { slice_epochs, disputed_epoch, key_copy_epochs, .. } = context.local.get_inventory();
     context
         .local
         .get_complete_raw_epochs()
@@ -161,6 +163,7 @@ fn find_unencoded_raw_epoch(context: &Context) -> Option<u64> {
         .flatten()
         .next()
         .or(disputed_epoch.filter(|&epoch| context.local.has_all_bodies(epoch)))
+        .or_else(|| key_copy_epochs.intersection(context.local.get_complete_raw_epochs()).flatten().next())
 }
 
 #[cfg(test)]

@@ -12,8 +12,8 @@ use crate::address::{Scope, Subnet, canonicalize_address};
 use crate::wire::event::{Action, Actions, DialFailure};
 use crate::wire::ids::{ConnectionId, Now, PeerKey};
 use crate::wire::peering_message::{
-    FORK_EVIDENCE_CAPABILITY, Hello, INTRODUCTIONS_CAPABILITY, PROTOCOL_VERSIONS, PeeringMessage,
-    TEMPORARY_PEER_FLAG, TEMPORARY_PEERS_CAPABILITY,
+    FORK_EVIDENCE_CAPABILITY, Hello, INTRODUCTIONS_CAPABILITY, MANIFEST_KEYS_CAPABILITY, PROTOCOL_VERSIONS,
+    PeeringMessage, TEMPORARY_PEER_FLAG, TEMPORARY_PEERS_CAPABILITY,
 };
 use crate::wire::record::PeerRecord;
 
@@ -97,6 +97,7 @@ impl Peering {
             query: is_seed.then(|| self.start_query(now, id)),
             capabilities: INTRODUCTIONS_CAPABILITY
                 | FORK_EVIDENCE_CAPABILITY
+                | MANIFEST_KEYS_CAPABILITY
                 | TEMPORARY_PEERS_CAPABILITY
                 | if self.config.is_temporary { TEMPORARY_PEER_FLAG } else { 0 },
         };

@@ -97,7 +97,8 @@ impl Protocol {
             let context = &mut self.context;
             match change {
                 PeerChange::Joined(connection, info) => {
-                    let address_lie_count = context.peering.get_lie_count(info.address.ip());
+                    let address_lie_count = context.peering.get_lie_count(info.address.ip())
+                        + context.blame.count_drops(context.get_time(), info.address.ip());
                     context.peers.insert(context.get_time(), connection, info, address_lie_count);
                     if let Some(peer) = context.peers.get_mut(connection) {
                         peer.is_temporary = context.peering.has_capability(connection, TEMPORARY_PEER_FLAG);
@@ -155,6 +156,9 @@ impl Protocol {
             Control::Signature(signature) => {
                 self.manifests.gossip.handle_signature(context, connection, *signature)
             }
+            Control::KeyClaims(claims) => {
+                self.manifests.statements.handle_claims(context, connection, *claims)
+            }
             Control::Echo { id } => context.actions.send_control(
                 connection,
                 Control::EchoReply {
@@ -190,7 +194,9 @@ impl Protocol {
     fn handle_announcement(&mut self, connection: ConnectionId, mut announcement: Announcement) {
         let context = &mut self.context;
         let Some(peer) = context.peers.get_mut(connection) else { return };
-        if announcement.slice >= context.config.coding.slice_count {
+        if announcement.slice >= context.config.coding.slice_count
+            || context.blame.is_dropped(context.now.monotonic, peer.info.key)
+        {
             announcement.slice_epochs.clear();
         }
         if !peer.info.is_introduced {
@@ -227,7 +233,9 @@ impl Protocol {
             (Requester::Bodies, _) => self.bodies.handle_response(context, &pending, payload),
             (Requester::Certificates, _) => Certificates::handle_response(context, &pending, payload),
             (Requester::Reads, _) => self.reads.handle_response(&pending, Some(payload)),
-            (Requester::Manifests, _) => self.manifests.handle_response(context, &pending, payload),
+            (Requester::Manifests | Requester::Statements, _) => {
+                self.manifests.handle_response(context, &pending, payload)
+            }
             (Requester::RepairLists, _) => {
                 store_repair_list(context, &pending, &payload);
                 self.rebuild.update_holder(context, connection);
@@ -255,6 +263,7 @@ impl Protocol {
             | Requester::Certificates
             | Requester::Saving
             | Requester::Manifests
+            | Requester::Statements
             | Requester::RepairLists => {}
         }
     }
@@ -293,6 +302,8 @@ impl Protocol {
                 self.are_needs_outdated = true;
             }
             Outcome::InventoryChanged(inventory) => {
+                self.manifests.checker.handle_inventory(context, &mut self.reads, &inventory);
+                self.announcer.set_tested_epochs(self.manifests.checker.list_tested_epochs());
                 context.local.set_inventory(inventory);
                 self.announcer.refresh(context);
                 self.are_needs_outdated = true;
@@ -341,6 +352,7 @@ impl Protocol {
             Outcome::DecoderClosed(epoch) => self.rebuild.handle_closed(epoch),
             Outcome::Read(outcome) => {
                 self.coverage.handle_read_outcome(context, &outcome);
+                self.manifests.checker.handle_read_outcome(context, &mut self.reads, &outcome);
                 self.reads.handle_outcome(context, outcome);
             }
             Outcome::SliceStored { epoch, result } => self.slices.handle_stored(context, epoch, result),
@@ -349,6 +361,7 @@ impl Protocol {
             Outcome::SymbolSizeLoaded { result, .. } => self.saver.handle_symbol_size(context, result),
             Outcome::SamplesChecked { result, .. } => self.saver.handle_checked(context, result),
             Outcome::Manifest(outcome) => self.manifests.handle_outcome(context, outcome),
+            Outcome::Key(outcome) => self.manifests.handle_key_outcome(context, outcome),
             Outcome::Certificate(outcome) => {
                 // The report at the start must precede the first announcement.
                 let is_first_report = context.local.certificates.total_weight == 0;

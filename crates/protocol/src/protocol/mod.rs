@@ -28,6 +28,7 @@ use crate::history::slices::{SliceKeeper, draw_slice_id};
 use crate::history::streams::Streams;
 use crate::peers::Peering;
 use crate::serve::ServeQueue;
+use crate::state::blame::Blame;
 use crate::state::config::{Config, StoredState};
 use crate::state::context::Context;
 use crate::state::local::LocalChain;
@@ -108,6 +109,7 @@ impl Protocol {
                 config.payload_limits,
             ),
             repair_lists: RepairLists::default(),
+            blame: Blame::default(),
             slice_backlog: SliceBacklog::default(),
             proofs: Proofs::default(),
             actions: Actions::default(),
@@ -225,6 +227,13 @@ impl Protocol {
         let slice = context.slice;
         self.manifests.poll(context, &mut self.slices, is_review_due);
         if is_review_due {
+            let checker = &mut self.manifests.checker;
+            checker.review_checks(context, &self.rebuild, &mut self.reads, self.retention.has_joined);
+            (self.needs.checked_epoch, self.needs.reads.test) =
+                (checker.get_checked_epoch(), checker.get_tested_symbols());
+            if self.announcer.set_tested_epochs(checker.list_tested_epochs()) {
+                self.announcer.refresh(context);
+            }
             self.streams.mark_slow_consumers(context);
             let deferred_epochs = self.manifests.join.get_deferred_epochs();
             let (audited_count, output_heights) =
@@ -280,6 +289,7 @@ impl Protocol {
         for epoch in self.reads.poll(context, &self.needs.reads, is_rebuilding) {
             self.streams.mark_unreadable(context.get_time(), &context.local, epoch);
             self.coverage.repairer.handle_failed_peel(context, epoch);
+            self.manifests.checker.handle_failed_peel(&mut self.reads, epoch);
             self.are_needs_outdated = true;
         }
         self.streams.deliver_blocks(
@@ -292,6 +302,7 @@ impl Protocol {
         self.certificates.poll(context, self.streams.iter_heights().map(|entry| entry.1), false);
         let is_joining = self.manifests.join.owns_slice_id(context);
         self.slices.poll(context, &self.rebuild, is_joining);
+        self.manifests.checker.poll(context, &self.rebuild, &mut self.reads);
         let partial_epoch = self.saver.review_decoded_epoch(context, &self.rebuild);
         self.pruner.poll(context, &self.rebuild, &self.streams, partial_epoch);
         if context.slice != slice {

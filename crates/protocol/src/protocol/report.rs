@@ -7,6 +7,7 @@ use rangemap::RangeSet;
 use super::Protocol;
 use super::status::{HistoryVerification, Status};
 use crate::durability::SUBNET_CAP_CAUSE;
+use crate::history::manifests::describe_key_alarm;
 use crate::state::forks;
 use crate::sync::headers::has_unmatched_longer_chain;
 use crate::sync::needs::list_unverified_epochs;
@@ -85,6 +86,7 @@ impl Protocol {
             history_verification,
             copied_epoch_count: copied_epochs.into_iter().map(count_epochs).sum(),
             manifest_epoch_count: inventory.manifest_epochs.iter().cloned().map(count_epochs).sum(),
+            manifest_key_alarm: describe_key_alarm(inventory),
             slice_id: self.context.slice,
             sealed_epoch_count: epoch_count,
             slice_epoch_count: epoch_count

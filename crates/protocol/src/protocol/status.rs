@@ -47,6 +47,9 @@ pub struct Status {
     pub copied_epoch_count: u64,
     /// The number of sealed epochs whose manifest the node holds.
     pub manifest_epoch_count: u64,
+    /// Which manifest keys the node has disabled, and why.
+    #[serde(default)]
+    pub manifest_key_alarm: Option<String>,
     /// The slice that the node keeps.
     pub slice_id: SliceId,
     /// The number of sealed epochs.

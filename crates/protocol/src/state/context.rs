@@ -5,6 +5,7 @@ use std::time::Duration;
 use cistern_code::{DropletGraph, DropletId, EpochSummary, SliceId};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
+use super::blame::{self, Blame};
 use super::config::Config;
 use super::forks;
 use super::local::LocalChain;
@@ -33,6 +34,7 @@ pub(crate) struct Context {
     pub(crate) peers: Peers,
     pub(crate) requests: Requests,
     pub(crate) repair_lists: RepairLists,
+    pub(crate) blame: Blame,
     pub(crate) slice_backlog: SliceBacklog,
     pub(crate) proofs: Proofs,
     pub(crate) actions: Actions,
@@ -114,12 +116,10 @@ impl Context {
         }
     }
 
-    pub(crate) fn ban_droplet_sender(&mut self, connection: ConnectionId, epoch: u64, droplet: DropletId) {
+    pub(crate) fn blame_droplet_sender(&mut self, connection: ConnectionId, epoch: u64, droplet: DropletId) {
         let DropletId { slice, slot } = droplet;
-        self.ban_sender(
-            connection,
-            format!("sent a false droplet (epoch {epoch}, slice {slice}, slot {slot})"),
-        );
+        let reason = format!("sent a false droplet (epoch {epoch}, slice {slice}, slot {slot})");
+        blame::blame_false_droplet(self, (connection, epoch), Some(droplet), reason);
     }
 
     /// Records a fault of this host, and returns when to try again.
@@ -144,6 +144,7 @@ impl Context {
             }
             JobError::Conflict(reason) => self.actions.push(Action::Halt(reason)),
             JobError::ClearedConflict { .. } => {}
+            JobError::Mismatch { copy, slot } => blame::record_mismatch(self, source, copy, slot),
             JobError::Local(error) => return self.record_local_error(error),
         }
         self.get_time()

@@ -1,5 +1,6 @@
 //! The node's settings, and the state that all higher layers share through [`context::Context`].
 
+pub(crate) mod blame;
 pub(crate) mod certificates;
 pub(crate) mod config;
 pub(crate) mod context;

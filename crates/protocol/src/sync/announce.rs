@@ -13,7 +13,9 @@ use super::readiness::get_clock_report_interval;
 use crate::fetch::Peer;
 use crate::state::context::Context;
 use crate::wire::ids::ConnectionId;
+use crate::wire::manifest_keys::KeyClaims;
 use crate::wire::message::{Announcement, Control, JoinState, Load, MAX_ANNOUNCED_RANGES};
+use crate::wire::peering_message::MANIFEST_KEYS_CAPABILITY;
 
 /// With a third of peers lying, all of this many are liars for one node in 500,000.
 const SUBSCRIPTION_COUNT: usize = 12;
@@ -44,6 +46,11 @@ pub(crate) struct Announcer {
     version: u64,
     /// The last version that did more than add headers and raw bodies.
     slice_version: u64,
+    key_claims: KeyClaims,
+    /// The last version that changed `key_claims`.
+    key_version: u64,
+    /// The epochs whose slice is being tested, and is not announced yet.
+    tested_epochs: Vec<u64>,
     sent: BTreeMap<ConnectionId, SentAnnouncement>,
     /// The peers that this node has subscribed to; the one that last supplied a header comes last.
     subscriptions: VecDeque<ConnectionId>,
@@ -70,22 +77,33 @@ impl Announcer {
         } else {
             JoinState::Joining
         };
-        let next = Announcement {
+        let mut next = Announcement {
             tip: context.local.get_tip(),
             slice: context.slice,
             slice_epochs: limit_ranges(&inventory.slice_epochs),
             raw_heights: limit_ranges(&inventory.raw_heights),
-            manifest_epochs: limit_ranges(&inventory.manifest_epochs),
+            manifest_epochs: limit_ranges(&inventory.get_validator_manifest_epochs()),
             repair_epochs: merge_excess_ranges(&inventory.repair_epochs),
             certificate_weight: context.local.certificates.get_announced_weight(),
             load: self.current.load,
             join_state,
             ..Announcement::default()
         };
-        if next == self.current {
+        let disputed_copy =
+            inventory.disputed_epoch.filter(|epoch| inventory.key_copy_epochs.contains(epoch));
+        self.tested_epochs
+            .iter()
+            .chain(&disputed_copy)
+            .for_each(|&epoch| next.slice_epochs.remove(epoch..epoch + 1));
+        let key_claims = KeyClaims::new(inventory);
+        if next == self.current && key_claims == self.key_claims {
             return;
         }
         self.version += 1;
+        if key_claims != self.key_claims {
+            (self.key_claims, self.key_version, self.slice_version) =
+                (key_claims, self.version, self.version);
+        }
         let has_pruned = next.raw_heights.first().map(|heights| heights.start)
             != self.current.raw_heights.first().map(|heights| heights.start);
         if has_pruned
@@ -107,6 +125,11 @@ impl Announcer {
         if self.current.certificate_weight != context.local.certificates.get_announced_weight() {
             self.refresh(context);
         }
+    }
+
+    /// Returns whether a [`refresh`](Self::refresh) is due.
+    pub(crate) fn set_tested_epochs(&mut self, epochs: Vec<u64>) -> bool {
+        std::mem::replace(&mut self.tested_epochs, epochs) != self.tested_epochs
     }
 
     pub(crate) fn end_join(&mut self, context: &Context) {
@@ -200,6 +223,11 @@ impl Announcer {
     }
 
     pub(crate) fn send_announcement(&mut self, context: &mut Context, connection: ConnectionId) {
+        if self.sent.get(&connection).map_or(0, |sent| sent.version) < self.key_version
+            && context.peering.has_capability(connection, MANIFEST_KEYS_CAPABILITY)
+        {
+            context.actions.send_control(connection, Control::KeyClaims(Box::new(self.key_claims.clone())));
+        }
         let (sent_at, certificate_weight) = (context.get_time(), self.current.certificate_weight);
         self.sent.insert(connection, SentAnnouncement { version: self.version, sent_at, certificate_weight });
         let mut announcement = Announcement {

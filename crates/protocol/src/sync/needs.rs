@@ -57,6 +57,8 @@ pub(crate) struct Needs {
     raw_distrusted_until: Duration,
     /// Since when the epoch of `raw_progress` has been the first.
     raw_started_at: Duration,
+    /// The epoch that the check of a manifest needs whole.
+    pub(crate) checked_epoch: Option<u64>,
     /// Until this time, droplets are preferred as soon as they may suffice.
     raw_slow_until: Duration,
 }
@@ -91,6 +93,8 @@ impl Needs {
         let store_epochs =
             iter_store_epochs(context, rebuild, deferred_epochs, &self.preemption.postponed_epochs)
                 .filter(|&epoch| !streams.is_epoch_unscanned(&context.local, epoch));
+        let checked_epoch = self.checked_epoch.filter(|&epoch| !context.local.has_all_bodies(epoch));
+        let store_epochs = checked_epoch.into_iter().chain(store_epochs);
         let Admission { whole_epochs, read_ranges, idle_epochs, disk_epoch, spare_bytes } =
             admit_epochs(context, streams, rebuild, slices, store_epochs, &self.preemption);
         (self.disk_epoch, self.reads.spare_bytes) = (disk_epoch, spare_bytes);

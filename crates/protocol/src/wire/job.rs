@@ -8,13 +8,16 @@
 //! own outcome. Those two also arrive unasked, when the ledger submits blocks or a read finds damage.
 
 use std::ops::Range;
+use std::sync::Arc;
 
+use cistern_code::statement::StatementIndex;
 use cistern_code::{Buffer, DecodeEvent, DropletId, EpochSummary, Offer, SliceId, SolveResult, SymbolIndex};
 use rangemap::RangeSet;
 
 use super::certificate_job::{CertificateJob, CertificateOutcome};
 use super::ids::{ConnectionId, RequestId, StreamId};
-use super::manifest_job::{ManifestJob, ManifestOutcome};
+use super::manifest_job::{CopyId, ManifestJob, ManifestOutcome};
+use super::manifest_keys::{KeyJob, KeyOutcome};
 use super::message::{Refusal, Request, Tip};
 use super::peering_message::ForkEvidence;
 use super::piece::PieceMask;
@@ -172,6 +175,8 @@ pub enum Job {
     Certificate(CertificateJob),
     /// Work on a manifest or a slice copy. Gives [`Outcome::Manifest`].
     Manifest(ManifestJob),
+    /// Work on what manifest keys have signed. Gives [`Outcome::Key`].
+    Key(KeyJob),
     /// Replace the stored address book. It has no outcome.
     SaveAddressBook(Vec<u8>),
 }
@@ -253,6 +258,8 @@ pub enum Outcome {
     Certificate(CertificateOutcome),
     /// Answers [`Job::Manifest`].
     Manifest(ManifestOutcome),
+    /// Answers [`Job::Key`].
+    Key(KeyOutcome),
     /// Answers [`Job::Serve`].
     Served { connection: ConnectionId, id: RequestId, result: Result<Buffer, Refusal> },
 }
@@ -281,6 +288,12 @@ pub struct Inventory {
     pub verified_epochs: RangeSet<u64>,
     /// The epochs whose manifest is stored.
     pub manifest_epochs: RangeSet<u64>,
+    /// Those of `manifest_epochs` that only manifest keys have signed.
+    pub key_manifest_epochs: RangeSet<u64>,
+    /// Those of `slice_epochs` that were copied under manifest keys, and not encoded since.
+    pub key_copy_epochs: RangeSet<u64>,
+    /// What the manifest keys have signed.
+    pub statements: Arc<StatementIndex>,
     /// The epochs for which a validator has submitted a manifest that has no quorum yet.
     pub draft_epochs: RangeSet<u64>,
     /// The epochs whose stored slice has repair droplets.
@@ -290,6 +303,13 @@ pub struct Inventory {
     pub spare_epoch_count: Option<u64>,
     /// The epochs of that reserve for which the disk has no room.
     pub reserve_deficit_epoch_count: u64,
+}
+
+impl Inventory {
+    /// Returns the epochs whose manifest a quorum of validators has signed.
+    pub fn get_validator_manifest_epochs(&self) -> RangeSet<u64> {
+        self.manifest_epochs.iter().flat_map(|epochs| self.key_manifest_epochs.gaps(epochs)).collect()
+    }
 }
 
 /// A fault of this host, such as a full disk. It blames no peer, and the job is tried again.
@@ -302,6 +322,13 @@ pub struct LocalError(pub String);
 pub enum JobError {
     /// The response is provably false.
     Lie(String),
+    /// The response differs from a manifest of the manifest keys, and either may be false.
+    Mismatch {
+        /// The slice.
+        copy: CopyId,
+        /// The droplet; `None` for the hashes of all.
+        slot: Option<u32>,
+    },
     /// The response holds a certified header that conflicts with a stored one.
     Conflict(String),
     /// Like `Conflict`, but the header may be on a branch that the operator has cleared.

@@ -10,6 +10,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 use super::ids::RequestId;
 use super::manifest_job::ManifestSignature;
+use super::manifest_keys::{KeyClaims, StatementRequest};
 use super::peering_message::PeeringMessage;
 use super::piece::PieceMask;
 
@@ -109,6 +110,8 @@ pub enum Control {
         /// The pieces that the sender has verified.
         pieces: PieceMask,
     },
+    /// Replaces the sender's previous claims. It precedes the announcement of the same state.
+    KeyClaims(Box<KeyClaims>),
 }
 
 /// The symbols that a rebuilding node has verified. Each can be requested as [`DropletId::new_symbol`].
@@ -193,6 +196,13 @@ pub enum Request {
         /// The piece's index in the body's [`PieceLayout`](crate::PieceLayout).
         index: u8,
     },
+    /// An encoded `Statement` of a manifest key.
+    Statement(Box<StatementRequest>),
+    /// The slice hashes of a manifest that manifest keys have signed.
+    SliceHashes {
+        /// The epoch's index.
+        epoch: u64,
+    },
 }
 
 /// Why a request gets no data. No refusal is a lie.
@@ -226,7 +236,7 @@ pub struct Announcement {
     pub raw_heights: RangeSet<u64>,
     /// Whether the sender asks to be told of each change at once, and not every few blocks.
     pub is_subscribed: bool,
-    /// The epochs whose manifest the sender holds.
+    /// The epochs of which the sender holds the validators' manifest.
     #[serde(deserialize_with = "crate::wire::deserialize_range_set")]
     pub manifest_epochs: RangeSet<u64>,
     /// A superset of the epochs for which the sender holds repair droplets.

@@ -9,6 +9,7 @@ mod frame;
 pub(crate) mod ids;
 pub(crate) mod job;
 pub(crate) mod manifest_job;
+pub(crate) mod manifest_keys;
 pub(crate) mod message;
 pub(crate) mod peering_message;
 pub(crate) mod piece;

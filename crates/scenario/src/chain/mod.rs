@@ -6,6 +6,7 @@
 mod body;
 mod encoding;
 mod hash_cache;
+mod manifest_keys;
 
 use std::num::NonZeroU64;
 use std::ops::Range;
@@ -19,7 +20,7 @@ use cistern_code::{EpochSealer, EpochSummary};
 use cistern_ledger::reference::ChainBuilder;
 use cistern_ledger::{
     CHECKPOINT_INTERVAL, Certificate, CertificateSchedule, ChainCursor, ChainParameters, ChainVerifier,
-    Genesis, Header, ScheduleRange, ValidatorKey, VerifiedBody, VerifiedHeaders,
+    Declarations, Genesis, Header, ScheduleRange, ValidatorKey, VerifiedBody, VerifiedHeaders,
 };
 pub use encoding::{EpochEncoder, encode_streamed};
 use parking_lot::RwLock;
@@ -331,7 +332,10 @@ fn build_parameters(seed: u64, spec: &LedgerSpec) -> Result<ChainParameters> {
             .with_context(|| format!("a block of {max_block_bytes} is 4 GiB or more"))?,
         coding: spec.get_coding_parameters(),
         validator_count: spec.validator_count.unwrap_or(ChainParameters::default().validator_count),
-        ..ChainParameters::default()
+        declarations: Declarations {
+            manifests: manifest_keys::build_table(seed, spec)?,
+            ..Declarations::default()
+        },
     })
 }
 

@@ -24,7 +24,12 @@ pub(super) struct Target {
 pub(super) fn get_request_class(request: Option<&Request>) -> RequestClass {
     match request {
         None => RequestClass::Peers,
-        Some(Request::Headers { .. } | Request::Manifest { .. }) => RequestClass::Headers,
+        Some(
+            Request::Headers { .. }
+            | Request::Manifest { .. }
+            | Request::Statement(_)
+            | Request::SliceHashes { .. },
+        ) => RequestClass::Headers,
         Some(
             Request::CertificateIndex { .. }
             | Request::Certificates { .. }

@@ -122,6 +122,17 @@ pub struct LedgerSpec {
     /// Whether validators sign manifests.
     #[serde(default)]
     pub manifests: bool,
+    /// The number of manifest keys, of which a majority must sign. They have signed history before the run.
+    #[serde(default)]
+    pub manifest_key_count: usize,
+    /// The group whose first nodes hold those keys. Default: the first honest one.
+    pub signing_group: Option<String>,
+    /// The epochs of history whose manifest the keys have forged for the slices of all stored liars.
+    #[serde(default)]
+    pub false_manifest_epochs: Vec<u64>,
+    /// The droplets that differ in a forged slice.
+    #[serde(default)]
+    pub false_manifest_slots: Vec<u32>,
 }
 
 impl LedgerSpec {

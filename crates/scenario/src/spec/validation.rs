@@ -24,6 +24,9 @@ pub(super) fn validate_scenario(scenario: &Scenario) -> Result<(), String> {
         require!(scenario.find_group(&group.name) == Some(index), "two groups are named {:?}", group.name);
         validate_group(scenario, group).map_err(|cause| format!("group {:?}: {cause}", group.name))?;
     }
+    if let Some(name) = &scenario.ledger.signing_group {
+        get_group(scenario, name).map_err(|cause| format!("[ledger]: signing_group: {cause}"))?;
+    }
     for (index, event) in scenario.events.iter().enumerate() {
         validate_event(scenario, event).map_err(|cause| format!("event {}: {cause}", index + 1))?;
     }
@@ -48,6 +51,16 @@ fn validate_ledger(ledger: &LedgerSpec) -> Result<(), String> {
     require!(
         ledger.block_bytes_from_height.is_sorted_by(|first, second| first.0 < second.0),
         "the heights of block_bytes_from_height are not ascending"
+    );
+    let (epochs, slots) = (&ledger.false_manifest_epochs, &ledger.false_manifest_slots);
+    require!(
+        epochs.is_empty() || ledger.manifest_key_count > 0 && !ledger.manifests,
+        "false_manifest_epochs needs a manifest_key_count, and manifests = false"
+    );
+    require!(
+        epochs.is_empty() == slots.is_empty()
+            && slots.iter().all(|&slot| slot < cistern_code::SLICE_DROPLET_COUNT),
+        "false_manifest_epochs and false_manifest_slots need each other, and slots are below 12"
     );
     let has_history = ledger.history_bytes.as_u64() > 0 || ledger.tail_bytes.as_u64() > 0;
     require!(

@@ -4,7 +4,8 @@ use std::ops::Range;
 
 use cistern_code::{BufferPool, DecodeEvent, Decoder, SliceId};
 use cistern_protocol::{
-    BlockOrigin, Job, JobError, LocalError, OpenedDecoder, Outcome, PieceMask, Refusal, Request, Sample,
+    BlockOrigin, CopyId, Job, JobError, LocalError, OpenedDecoder, Outcome, PieceMask, Refusal, Request,
+    Sample,
 };
 use cistern_scenario::checks::ViolationKind;
 use rand::RngExt;
@@ -117,6 +118,7 @@ impl Executor {
                 let result = result.map(|()| {
                     context.store.inventory.verified_epochs.insert(epoch..epoch + 1);
                     store_slice(context, epoch, slice);
+                    context.store.record_encoded_slice(chain, CopyId { epoch, slice });
                 });
                 Outcome::SliceStored { epoch, result }
             }
@@ -207,6 +209,7 @@ impl Executor {
             Job::ResumeScan => unreachable!("simulated nodes have no output file"),
             Job::Certificate(job) => Outcome::Certificate(execute_certificate_job(job)),
             Job::Manifest(job) => Outcome::Manifest(self.copies.execute_job(context, job, disk)?),
+            Job::Key(job) => Outcome::Key(self.execute_key_job(context, job, disk)),
             Job::SaveAddressBook(bytes) => {
                 disk.ok()?;
                 context.store.address_book = bytes;
@@ -244,7 +247,7 @@ impl Executor {
     }
 
     /// Fails as the real executor does if `origin` lacks a body of `heights`.
-    fn find_bodies(
+    pub fn find_bodies(
         &self,
         context: &JobContext,
         heights: &Range<u64>,

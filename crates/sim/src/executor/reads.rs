@@ -1,6 +1,6 @@
 //! The simulated cache of historic reads, which records only which symbols it holds.
 
-use cistern_protocol::{LocalError, ReadJob, ReadOutcome, ReadStep, Request, SymbolMap};
+use cistern_protocol::{CopyId, LocalError, ReadJob, ReadOutcome, ReadStep, Request, SymbolMap};
 
 use super::{Executor, JobContext};
 use crate::counters::Counter;
@@ -33,7 +33,7 @@ impl Executor {
     fn resolve_symbol(
         &mut self,
         context: &mut JobContext,
-        ReadStep { epoch, droplet, symbol, .. }: ReadStep,
+        ReadStep { epoch, droplet, symbol, source }: ReadStep,
         payload: Option<Payload>,
     ) -> Result<bool, LocalError> {
         let chain = &context.world.chain;
@@ -50,6 +50,8 @@ impl Executor {
             payload.byte_count;
         if is_correct {
             self.cached_symbols.insert((epoch, symbol));
+        } else if source.is_none() {
+            context.store.refute_manifest(chain, CopyId { epoch, slice: droplet.slice });
         }
         Ok(is_correct)
     }

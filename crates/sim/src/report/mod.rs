@@ -58,6 +58,10 @@ pub struct GroupProfile {
     pub milestones_s: EnumMap<Milestone, Option<Percentiles>>,
     /// The true tip minus `held_height` just before each new block, over the honest nodes that are up and have been ready.
     pub tip_lag_blocks: Option<Percentiles>,
+    /// The nodes that have disabled a manifest key.
+    pub key_alarm_count: usize,
+    /// The nodes that end with a slice which a false manifest has forged.
+    pub forged_slice_count: usize,
     /// The node that took longest to be ready, for `--trace-node`.
     pub slowest_node: Option<String>,
     /// The used fraction of the uplinks over the run, for each quarter of the nodes from the slowest to the fastest.
@@ -112,8 +116,14 @@ pub(crate) fn build_report(
     let finished: Vec<FinishedNode> = (nodes.iter().filter(|node| world.plans[node.index].group.is_honest()))
         .map(|node| finish_node(world, node, now_ns, scenario.timeout_s))
         .collect();
+    // A join rightly waits for a new key once a false manifest has disabled the old ones.
+    let waiting_nodes = nodes.iter().filter(|node| {
+        let plan = &world.plans[node.index];
+        node.store.inventory.statements.is_awaiting_key() && plan.group.is_joiner() && !plan.is_rebuilding()
+    });
+    let waiting_names = Vec::from_iter(waiting_nodes.map(|node| &world.plans[node.index].name));
     let never_ready = (finished.iter())
-        .filter(|node| node.has_missed_readiness())
+        .filter(|node| node.has_missed_readiness() && !waiting_names.contains(&&node.plan.name))
         .map(|node| (node.plan.name.clone(), node.not_ready_reason.clone().unwrap_or("not running".into())));
     let unexpected =
         finished.iter().filter(|node| !node.plan.group.expect_ready && node.ready.is_some()).map(|node| {
@@ -214,6 +224,11 @@ fn build_profile(world: &World, nodes: &[Node], is_joiner: bool, series: GroupSe
         uplink_utilization_quartiles: measure_uplink_quartiles(world, nodes, series.samples.len()),
         uplink_queue_delay_ms,
         downlink_queue_delay_ms,
+        key_alarm_count: nodes
+            .iter()
+            .filter(|node| !node.store.inventory.statements.get_disabled_keys().is_empty())
+            .count(),
+        forged_slice_count: nodes.iter().filter(|node| !node.store.keys.forged_epochs.is_empty()).count(),
         slowest_node: (nodes.iter())
             .max_by_key(|node| node.observer.milestones_ns[Milestone::Ready].unwrap_or(u64::MAX))
             .map(|node| world.plans[node.index].name.clone()),

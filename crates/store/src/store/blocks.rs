@@ -196,6 +196,7 @@ impl Store {
         }
         self.repairs.scrub_file(epoch)?;
         self.read_manifest(epoch)?;
+        self.read_key_manifest(epoch)?;
         let heights = self.headers.get_epoch_heights(epoch);
         let heights = heights.start..heights.end.min(self.get_next_height());
         self.headers.scrub_structure(heights.clone())?;

@@ -30,7 +30,7 @@ impl ManifestFiles {
         Self { kind, held_epochs: RwLock::new(epochs), write_lock: Mutex::default() }
     }
 
-    fn write_file(&self, directory: &Directory, epoch: u64, manifest: &Manifest) -> Result<()> {
+    pub(super) fn write_file(&self, directory: &Directory, epoch: u64, manifest: &Manifest) -> Result<()> {
         let _guard = self.write_lock.lock();
         directory.write_record(&FileId::new(self.kind, epoch), manifest)?;
         self.held_epochs.write().insert(epoch..epoch + 1);
@@ -38,7 +38,7 @@ impl ManifestFiles {
     }
 
     /// A file that is damaged or gone leaves the held set, so that the node fetches it again.
-    fn read_file(&self, directory: &Directory, epoch: u64) -> Result<Option<Manifest>> {
+    pub(super) fn read_file(&self, directory: &Directory, epoch: u64) -> Result<Option<Manifest>> {
         if !self.held_epochs.read().contains(&epoch) {
             return Ok(None);
         }
@@ -78,6 +78,9 @@ impl Store {
         if let Some(summary) = self.get_epoch(manifest.get_epoch()) {
             self.compare_slice(&summary, manifest.get_manifest());
         }
+        if self.key_manifests.held_epochs.read().contains(&manifest.get_epoch()) {
+            self.key_manifests.remove_file(&self.directory, manifest.get_epoch())?;
+        }
         self.drafts.remove_file(&self.directory, manifest.get_epoch())
     }
 
@@ -105,14 +108,14 @@ impl Store {
     }
 
     pub(super) fn has_unverified_manifest(&self, epoch: u64) -> bool {
-        let is_held = self.manifests.held_epochs.read().contains(&epoch);
+        let is_held = self.manifests.held_epochs.read().contains(&epoch) || self.has_key_manifest(epoch);
         is_held && !self.verified_manifest_epochs.lock().contains(&epoch)
     }
 
     /// Removes the slice of `epoch` before its first read, if its manifest shows that it is of another branch.
     pub(super) fn verify_held_manifest(&self, epoch: u64) {
         if self.has_unverified_manifest(epoch)
-            && let Err(error) = self.read_manifest(epoch)
+            && let Err(error) = self.read_manifest(epoch).and_then(|_| self.read_key_manifest(epoch))
         {
             tracing::warn!("{error}");
         }

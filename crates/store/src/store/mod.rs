@@ -9,6 +9,7 @@ mod droplets;
 mod epoch_ids;
 mod faults;
 mod hidden;
+mod key_manifests;
 mod losses;
 mod manifests;
 mod recent_ids;
@@ -16,6 +17,7 @@ mod recovery;
 mod refusals;
 mod replacements;
 mod schedule;
+mod statements;
 mod superblock;
 
 use std::any::Any;
@@ -70,6 +72,9 @@ pub struct Store {
     pub(crate) repairs: SliceStore,
     manifests: ManifestFiles,
     drafts: ManifestFiles,
+    key_manifests: ManifestFiles,
+    key_copies: key_manifests::KeyCopies,
+    statements: statements::Statements,
     /// The epochs whose manifest this process has verified against the stored headers.
     verified_manifest_epochs: Mutex<RangeSet<u64>>,
     /// The epochs whose manifest contradicts the held slice. Never locked during I/O.
@@ -191,6 +196,9 @@ impl Store {
             ),
             manifests: ManifestFiles::open(&directory, FileKind::Manifest),
             drafts: ManifestFiles::open(&directory, FileKind::ManifestDraft),
+            key_manifests: ManifestFiles::open(&directory, FileKind::KeyManifest),
+            key_copies: Default::default(),
+            statements: Default::default(),
             directory,
             headers,
             raw,
@@ -218,6 +226,8 @@ impl Store {
         // A store must open read-only and on a full disk too. A running node repeats this work.
         _ = store.recover_files();
         _ = store.record_epoch_ids();
+        store.load_statements()?;
+        store.load_key_copies()?;
         Ok(store)
     }
 

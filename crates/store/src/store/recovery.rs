@@ -139,6 +139,9 @@ impl Store {
                 FileKind::Slice => |store, epoch| store.slices.recover_file(epoch),
                 FileKind::Repair => |store, epoch| store.repairs.recover_file(epoch),
                 FileKind::Manifest => |store, epoch| store.manifests.recover_file(&store.directory, epoch),
+                FileKind::KeyManifest => {
+                    |store, epoch| store.key_manifests.recover_file(&store.directory, epoch)
+                }
                 FileKind::ManifestDraft => |store, epoch| store.read_draft_files(epoch).map(drop),
                 FileKind::RawLog => |store, epoch| store.raw.recover_log(epoch),
                 FileKind::HeaderPack => |store, pack| store.headers.recover_pack(pack),

@@ -235,6 +235,12 @@ impl Network {
         if let Some(slice_id) = plan.slice_id {
             add_option("--slice-id", slice_id.to_string().into());
         }
+        for key_index in &plan.manifest_key_indices {
+            add_option(
+                "--manifest-key",
+                self.genesis_path.with_file_name(format!("manifest-{key_index}.key")).into(),
+            );
+        }
         if let Some(coverage) = plan.coverage {
             add_option("--audit-interval-s", coverage.audit_interval.as_secs().to_string().into());
             add_option("--repair", coverage.is_repair_enabled.to_string().into());

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
+use cistern_code::statement::Topic;
 use cistern_code::{
-    BufferPool, DropletId, EpochSummary, MAX_STREAMED_DROPLETS, SLICE_DROPLET_COUNT, SliceId,
+    BufferPool, DropletId, EpochSummary, MAX_STREAMED_DROPLETS, Manifest, SLICE_DROPLET_COUNT, SliceId,
     VerifiedDroplet, VerifiedManifest, hash_droplets,
 };
 use cistern_scenario::chain::{EpochEncoder, TrueChain, encode_streamed};
@@ -43,12 +44,16 @@ pub fn store_history(
 
     let (digests, pool) = (DropletDigests::default(), BufferPool::new());
     let mut display = ProgressDisplay::new("encoding");
+    let mut key_manifests = Vec::new();
     for epoch in &epochs {
         interrupt.ensure_unset()?;
         let message = format!("epoch {} of {} for {} nodes", epoch.index + 1, epochs.len(), holders.len());
         display.show_progress(epoch.index as f64 / epochs.len() as f64, message);
-        store_slices(chain, &holders, epoch, &digests, &pool)?;
+        key_manifests.extend(
+            store_slices(chain, &holders, epoch, &digests, &pool)?.map(|manifest| (*epoch, manifest)),
+        );
     }
+    store_key_manifests(chain, &holders, &key_manifests)?;
     store_tail(chain, &holders, interrupt)?;
     Ok(digests)
 }
@@ -77,13 +82,35 @@ fn store_headers(
     Ok(())
 }
 
+fn store_key_manifests(
+    chain: &TrueChain,
+    holders: &[&NodePlan],
+    manifests: &[(EpochSummary, Manifest)],
+) -> Result<()> {
+    let compute_entry = |(epoch, manifest): &(EpochSummary, Manifest)| {
+        Ok((epoch.index, manifest.compute_commitment().compute_digest(chain.get_genesis(), epoch)?))
+    };
+    let statements =
+        chain.sign_entries(Topic::Manifest, &manifests.iter().map(compute_entry).collect::<Result<_>>()?);
+    holders.par_iter().filter(|_| !manifests.is_empty()).try_for_each(|plan| {
+        let store = open_store(chain, plan)?;
+        for (epoch, manifest) in manifests.iter().filter(|entry| entry.0.last_height < plan.held_block_count)
+        {
+            store.write_computed_manifest(epoch.index, manifest)?;
+        }
+        statements.iter().try_for_each(|statement| Ok(store.write_statement(statement).map(drop)?))
+    })
+}
+
+/// Returns the manifest for the manifest keys, if there are any.
 fn store_slices(
     chain: &TrueChain,
     holders: &[&NodePlan],
     epoch: &EpochSummary,
     digests: &DropletDigests,
     pool: &BufferPool,
-) -> Result<()> {
+) -> Result<Option<Manifest>> {
+    let has_keys = chain.get_spec().manifest_key_count > 0;
     let slices = Vec::from_iter(group_by_slice(holders, epoch.last_height + 1));
     let slice_length = SLICE_DROPLET_COUNT as usize;
     let list_droplets = |batch: &[(SliceId, Vec<&NodePlan>)]| {
@@ -103,15 +130,19 @@ fn store_slices(
         })
     };
     if slices.is_empty() {
-        return Ok(());
-    } else if slices.len() * slice_length <= MAX_STREAMED_DROPLETS && !chain.has_manifests() {
-        return write_batch(&slices, encode_streamed(chain, epoch, list_droplets(&slices), pool)?, None);
+        return Ok(None);
+    } else if slices.len() * slice_length <= MAX_STREAMED_DROPLETS && !chain.has_manifests() && !has_keys {
+        return write_batch(&slices, encode_streamed(chain, epoch, list_droplets(&slices), pool)?, None)
+            .map(|()| None);
     }
     let encoder = EpochEncoder::new(chain, epoch, pool)?;
     let manifest = chain.has_manifests().then(|| certify_epoch(chain, epoch, &encoder)).transpose()?;
     (slices.chunks(encoder.get_batch_droplet_count().div_ceil(slice_length))).try_for_each(|batch| {
         write_batch(batch, encoder.encode_droplets(list_droplets(batch))?, manifest.as_ref())
-    })
+    })?;
+    let slice_hashes =
+        has_keys.then(|| encoder.compute_slice_hashes(chain.get_genesis(), epoch)).transpose()?;
+    Ok(slice_hashes.map(|slice_hashes| Manifest::new_unsigned(epoch, slice_hashes)))
 }
 
 fn store_tail(chain: &TrueChain, holders: &[&NodePlan], interrupt: &StopFlag) -> Result<()> {

@@ -150,6 +150,7 @@ function listWarnings(status) {
       `The block at height ${formatCount(status.unavailable_height)} is unavailable. The node keeps trying.`,
     status.coverage_alarm && `Low coverage: ${status.coverage_alarm}.`,
     status.connected_peer_count === 0 && `No peer is connected. ${status.last_seed_error ?? "See --peer."}`,
+    status.manifest_key_alarm && `False manifest: ${status.manifest_key_alarm}.`,
     status.tail_alarm && `Growing tail: ${status.tail_alarm}.`,
     status.is_dialable === false &&
       "Peers cannot dial this node, so its slice does not count as saved. Forward the port, or set --advertise.",

@@ -16,6 +16,7 @@ export interface Status {
   sealed_epoch_count: number;
   slice_epoch_count: number;
   unsaved_epoch_count: number;
+  manifest_key_alarm: string | null;
   tail_alarm: string | null;
   audit_count: number;
   live_slice_count: number | null;

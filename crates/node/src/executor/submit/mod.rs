@@ -58,6 +58,7 @@ impl From<BlockError> for SubmitError {
                 (
                     cause,
                     JobError::Lie(_)
+                    | JobError::Mismatch { .. }
                     | JobError::ClearedConflict { .. }
                     | JobError::UncertifiedConflict { .. },
                 ) => Self::Invalid(cause),

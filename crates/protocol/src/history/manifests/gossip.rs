@@ -60,7 +60,7 @@ impl SignatureGossip {
         let (key, epoch, inventory) = (get_key(&signature), signature.epoch, context.local.get_inventory());
         let is_needed = epoch < context.local.get_epoch_count()
             && signature.commitment.validator_height < context.local.get_next_height()
-            && !inventory.manifest_epochs.contains(&epoch)
+            && !inventory.get_validator_manifest_epochs().contains(&epoch)
             && !self.recent.contains_key(&key);
         let peer_check_count = self.checking.range((source, (0, 0))..=(source, (u64::MAX, u16::MAX))).count();
         let has_capacity = (self.recent.len() < MAX_RECENT_COUNT || inventory.draft_epochs.contains(&epoch))

@@ -2,26 +2,35 @@
 //!
 //! In a network without manifests nothing here sends a message.
 
+mod checks;
 mod copy;
 mod gossip;
 mod join;
+mod statements;
 mod sync;
 
 use cistern_code::Buffer;
 
+use self::checks::ManifestChecker;
+pub(crate) use self::checks::describe_key_alarm;
 use self::gossip::SignatureGossip;
 pub(crate) use self::join::SliceJoin;
+use self::statements::StatementSync;
 use super::slices::SliceKeeper;
 use crate::fetch::{PendingRequest, Requester};
 use crate::state::context::Context;
+use crate::wire::ids::ConnectionId;
 use crate::wire::job::Job;
 use crate::wire::manifest_job::{CopyId, ManifestJob, ManifestOutcome};
+use crate::wire::manifest_keys::{KeyJob, KeyOutcome};
 use crate::wire::message::Request;
 
 /// Routes the events of `Requester::Manifests` and of [`ManifestJob`]s.
 #[derive(Debug, Default)]
 pub(crate) struct Manifests {
     pub(crate) gossip: SignatureGossip,
+    pub(crate) statements: StatementSync,
+    pub(crate) checker: ManifestChecker,
     pub(crate) join: SliceJoin,
 }
 
@@ -34,8 +43,18 @@ impl Manifests {
     ) {
         let source = pending.connection;
         let job = match pending.request {
-            Request::Manifest { epoch }
+            Request::Statement(ref request) => {
+                let job = KeyJob::StoreStatement { source, request: request.clone(), payload };
+                return context.start_verification(pending, Job::Key(job));
+            }
+            Request::SliceHashes { epoch }
                 if !context.local.get_inventory().manifest_epochs.contains(&epoch) =>
+            {
+                let job = KeyJob::StoreSliceHashes { source, epoch, payload };
+                return context.start_verification(pending, Job::Key(job));
+            }
+            Request::Manifest { epoch }
+                if !context.local.get_inventory().get_validator_manifest_epochs().contains(&epoch) =>
             {
                 ManifestJob::StoreManifest { source, epoch, payload }
             }
@@ -56,13 +75,7 @@ impl Manifests {
         match outcome {
             // The peer may be ahead of this node, or may name a height that will never exist.
             ManifestOutcome::ManifestStored { source, epoch, result: Ok(false) } => {
-                let Context { now, peers, requests, .. } = context;
-                requests.end_verification(
-                    peers,
-                    (Requester::Manifests, source),
-                    &Request::Manifest { epoch },
-                );
-                peers.get_mut(source).into_iter().for_each(|peer| peer.record_failure(now.monotonic));
+                discard_response(context, source, &Request::Manifest { epoch })
             }
             ManifestOutcome::ManifestStored { source, epoch, result } => {
                 let request = Request::Manifest { epoch };
@@ -86,8 +99,25 @@ impl Manifests {
         }
     }
 
+    pub(crate) fn handle_key_outcome(&mut self, context: &mut Context, outcome: KeyOutcome) {
+        match outcome {
+            KeyOutcome::Stored { source, request, result: Ok(false) } => {
+                discard_response(context, source, &request)
+            }
+            KeyOutcome::Stored { source, request, result } => {
+                if context.end_verification((get_requester(&request), source), &request, result).is_some() {
+                    self.join.record_manifest(context);
+                }
+            }
+            KeyOutcome::ManifestChecked { epoch, slice, result } => {
+                self.checker.handle_checked(context, CopyId { epoch, slice }, result)
+            }
+        }
+    }
+
     /// `is_review_due` is set at each tick, and when the chain or the inventory has changed.
     pub(crate) fn poll(&mut self, context: &mut Context, slices: &mut SliceKeeper, is_review_due: bool) {
+        self.statements.poll(context);
         if is_review_due {
             self.gossip.poll(context);
             self.join.review(context, slices);
@@ -98,4 +128,15 @@ impl Manifests {
 
 fn run_job(context: &mut Context, job: ManifestJob) {
     context.actions.run_job(Job::Manifest(job));
+}
+
+/// Ends the verification of a response that is of no use, and no lie.
+fn discard_response(context: &mut Context, source: ConnectionId, request: &Request) {
+    let Context { now, peers, requests, .. } = context;
+    requests.end_verification(peers, (get_requester(request), source), request);
+    peers.get_mut(source).into_iter().for_each(|peer| peer.record_failure(now.monotonic));
+}
+
+fn get_requester(request: &Request) -> Requester {
+    if matches!(request, Request::Statement(_)) { Requester::Statements } else { Requester::Manifests }
 }

@@ -6,9 +6,10 @@
 use std::collections::BTreeSet;
 
 use cistern_code::SLICE_HASH_BYTES;
+use cistern_code::statement::Topic;
 use rangemap::RangeSet;
 
-use crate::fetch::{Need, Priority, Requester};
+use crate::fetch::{Need, Peer, Priority, Requester};
 use crate::state::context::Context;
 use crate::wire::message::Request;
 
@@ -16,19 +17,42 @@ use crate::wire::message::Request;
 const MAX_ACTIVE_COUNT: usize = 16;
 
 pub(super) fn request_manifests(context: &mut Context) {
+    let inventory = context.local.get_inventory();
+    let missing = find_missing_epochs(context, &inventory.get_validator_manifest_epochs());
+    let attested = &find_missing_epochs(context, &inventory.manifest_epochs)
+        & inventory.statements.get_attested(Topic::Manifest);
+    request_claimed(
+        context,
+        &missing,
+        |peer| &peer.announcement.manifest_epochs,
+        |epoch| Request::Manifest { epoch },
+    );
+    request_claimed(
+        context,
+        &attested,
+        |peer| &peer.key_claims.manifest_epochs,
+        |epoch| Request::SliceHashes { epoch },
+    );
+}
+
+fn request_claimed(
+    context: &mut Context,
+    missing: &RangeSet<u64>,
+    get_claims: fn(&Peer) -> &RangeSet<u64>,
+    create_request: fn(u64) -> Request,
+) {
     // The size of a manifest without its signatures.
     let byte_count = u64::from(context.config.coding.slice_count) * SLICE_HASH_BYTES as u64;
-    let missing = find_missing_manifests(context);
     if missing.is_empty() {
         return;
     }
     // The bound applies to each peer, so that false claims of early epochs cannot hide the true ones.
     let sources = context.peers.iter().filter(|(_, peer)| peer.can_take_request(context.get_time()));
-    let epochs = BTreeSet::from_iter(sources.flat_map(|(_, peer)| {
-        missing.intersection(&peer.announcement.manifest_epochs).flatten().take(MAX_ACTIVE_COUNT)
-    }));
+    let epochs = BTreeSet::from_iter(
+        sources.flat_map(|(_, peer)| missing.intersection(get_claims(peer)).flatten().take(MAX_ACTIVE_COUNT)),
+    );
     for epoch in epochs {
-        request_data(context, Request::Manifest { epoch }, byte_count);
+        request_data(context, create_request(epoch), byte_count);
     }
 }
 
@@ -45,18 +69,24 @@ pub(super) fn request_data(context: &mut Context, request: Request, byte_count: 
 ///
 /// The claims of peers that wait for a retry are left out, so that false ones cannot hide the true ones.
 pub(super) fn find_offered_manifests(context: &Context) -> RangeSet<u64> {
-    let missing = find_missing_manifests(context);
+    let inventory = context.local.get_inventory();
+    let missing = find_missing_epochs(context, &inventory.manifest_epochs);
     if missing.is_empty() {
         return missing;
     }
     let claims = (context.peers.iter().map(|(_, peer)| peer))
-        .filter(|peer| !peer.announcement.manifest_epochs.is_empty())
         .filter(|peer| !peer.is_suspect() || peer.is_responsive(context.get_time()))
-        .map(|peer| &peer.announcement.manifest_epochs);
-    claims.flat_map(|claimed| missing.intersection(claimed)).collect()
+        .flat_map(|peer| {
+            // Only the claims of this node's own keys are kept.
+            let key_claims = Some(&peer.key_claims).filter(|claims| !claims.statements.is_empty());
+            key_claims
+                .map(|claims| &claims.manifest_epochs)
+                .into_iter()
+                .chain([&peer.announcement.manifest_epochs])
+        });
+    claims.filter(|claimed| !claimed.is_empty()).flat_map(|claimed| missing.intersection(claimed)).collect()
 }
 
-fn find_missing_manifests(context: &Context) -> RangeSet<u64> {
-    let local = &context.local;
-    local.get_inventory().manifest_epochs.gaps(&(0..local.get_epoch_count())).collect()
+fn find_missing_epochs(context: &Context, held_epochs: &RangeSet<u64>) -> RangeSet<u64> {
+    held_epochs.gaps(&(0..context.local.get_epoch_count())).collect()
 }

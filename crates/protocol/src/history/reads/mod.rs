@@ -34,6 +34,8 @@ pub(crate) struct ReadNeeds {
     pub(crate) ranges: Vec<Range<u64>>,
     /// An epoch and the symbols of its repair.
     pub(crate) repair: Option<(u64, Vec<SymbolIndex>)>,
+    /// An epoch and the symbols that the test of a copied droplet needs.
+    pub(crate) test: Option<(u64, Vec<SymbolIndex>)>,
     /// An epoch that keeps all its symbols.
     pub(crate) audit_epoch: Option<u64>,
     /// The part of the decode budget that no epoch takes. An audit's symbols beyond half of it are kept on disk, since
@@ -48,6 +50,8 @@ pub(crate) struct Reads {
     opening_epochs: BTreeSet<u64>,
     /// The bytes requested in the epoch of a repair, until the repair takes them.
     pub(crate) repair_bytes: u64,
+    /// The droplets that may still be requested for the test of a copied droplet.
+    pub(crate) test_allowance_count: u64,
     pub(crate) is_active: bool,
     /// The epochs in which a job has failed, until the streams take them.
     pub(crate) epoch_failures: Vec<(u64, LocalError)>,
@@ -105,7 +109,7 @@ impl Reads {
                 session.symbols.entry(symbol).or_insert(session.fetch.as_ref().map(|_| context.get_time()));
                 source.inspect(|&source| context.credit_peer(source, session.map.symbol_bytes));
             }
-            (Ok(false), Some(source)) => context.ban_droplet_sender(source, epoch, droplet),
+            (Ok(false), Some(source)) => context.blame_droplet_sender(source, epoch, droplet),
             (Ok(false), None) => {
                 let error = LocalError(format!("the stored droplet ({droplet}) of epoch {epoch} is false"));
                 self.handle_failure(context, epoch, error);
@@ -132,6 +136,10 @@ impl Reads {
         };
         let mut free_bytes =
             budget_bytes.saturating_sub(self.sessions.values().map(count_pinned_bytes).sum());
+        let tested_epoch = needs.test.as_ref().map(|test| test.0).filter(|&epoch| {
+            needs.ranges.iter().all(|heights| context.local.find_epoch(heights.start) != epoch)
+                && needs.repair.as_ref().is_none_or(|repair| repair.0 != epoch)
+        });
         self.is_active = false;
         epochs.retain(|epoch| {
             let Some(session) = self.sessions.get_mut(epoch) else { return false };
@@ -139,7 +147,17 @@ impl Reads {
             // The first fetch may exceed the memory that is free, so that one read always finishes.
             let allowance_bytes =
                 if std::mem::replace(&mut self.is_active, true) { free_bytes } else { u64::MAX };
-            let requested_bytes = fetch.request_droplets(context, session, allowance_bytes, budget_bytes);
+            let (is_test, symbol_bytes) = (tested_epoch == Some(*epoch), session.map.symbol_bytes.max(1));
+            let max_bytes = if is_test { self.test_allowance_count * symbol_bytes } else { u64::MAX };
+            let requested_bytes = fetch.request_droplets(
+                context,
+                session,
+                allowance_bytes.min(max_bytes),
+                budget_bytes.min(max_bytes),
+            );
+            if is_test {
+                self.test_allowance_count -= requested_bytes / symbol_bytes;
+            }
             free_bytes = free_bytes.saturating_sub(requested_bytes);
             if needs.repair.as_ref().is_some_and(|repair| repair.0 == *epoch) {
                 self.repair_bytes += requested_bytes;
@@ -166,8 +184,10 @@ impl Reads {
             )
         });
         let (mut epochs, mut targets) = (Vec::new(), BTreeMap::<u64, Vec<SymbolIndex>>::new());
-        for (epoch, symbols) in
-            reads.chain(needs.repair.clone()).chain(needs.audit_epoch.zip(Some(Vec::new())))
+        for (epoch, symbols) in reads
+            .chain(needs.repair.clone())
+            .chain(needs.test.clone())
+            .chain(needs.audit_epoch.zip(Some(Vec::new())))
         {
             if let Some(earlier_symbols) = targets.get_mut(&epoch) {
                 earlier_symbols.extend(symbols);

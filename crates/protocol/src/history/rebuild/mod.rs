@@ -222,7 +222,7 @@ impl Rebuild {
                 if context.peers.get(ConnectionId(source)).is_some_and(|peer| peer.count_address_lies() > 0) {
                     self.repeated_lie_bytes += byte_count;
                 }
-                context.ban_droplet_sender(ConnectionId(source), epoch, droplet);
+                context.blame_droplet_sender(ConnectionId(source), epoch, droplet);
             }
         }
         let Some(fetch) = self.get_open_fetch(epoch).filter(|fetch| !fetch.is_complete()) else { return };

@@ -1,0 +1,353 @@
+//! Signs manifests with the node's manifest keys, on a thread of its own.
+//!
+//! What remains to be signed follows from the store, so a restart needs no record of progress. Raw epochs go first,
+//! since they are about to be pruned, then those of the archive. An epoch that is in neither and has no manifest is
+//! rebuilt from the network, newest first.
+
+mod encoder;
+mod keys;
+mod publisher;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use cistern_code::statement::{Digest, PublicKey, StatementError, Topic};
+use cistern_code::{Buffer, BufferPool, EpochSummary, LayoutError, Manifest, check_manifest_size};
+use cistern_ledger::{FormatError, RecordParser};
+use cistern_store::{Store, StoreError};
+use futures_util::StreamExt;
+use rangemap::RangeSet;
+
+use self::encoder::ManifestEncoder;
+pub(crate) use self::encoder::compute_signing_bytes;
+use self::keys::KeyError;
+pub use self::keys::ManifestSigner;
+use self::publisher::Publisher;
+use crate::{NodeConfig, NodeError, NodeHandle, NodeStopped, StreamError};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// The delay after a failure doubles from the first value to the second.
+const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
+const MAX_RETRY_DELAY: Duration = Duration::from_mins(10);
+
+/// The epochs of an archive.
+pub(crate) trait EpochSource: Send + Sync {
+    /// Returns the epochs that the store has sealed and that are wholly in the archive. They may grow.
+    fn get_epochs(&self) -> RangeSet<u64>;
+
+    /// Returns whether `get_epochs` is final.
+    fn is_indexed(&self) -> bool;
+
+    /// Returns the unverified body at `height`.
+    fn read_body(&self, height: u64) -> io::Result<Buffer>;
+}
+
+#[derive(Debug, thiserror::Error)]
+enum SignerError {
+    #[error(transparent)]
+    Key(#[from] KeyError),
+    #[error(transparent)]
+    Statement(#[from] StatementError),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error(transparent)]
+    Layout(#[from] LayoutError),
+    #[error(transparent)]
+    Stream(#[from] StreamError),
+    #[error(transparent)]
+    Format(#[from] FormatError),
+    #[error("cannot read the archive: {0}")]
+    Archive(io::Error),
+    #[error("the raw body at height {0} was pruned")]
+    Pruned(u64),
+}
+
+/// Checks that the node of `config` can sign. A command is first run later, since its key may be offline for a time.
+pub(crate) fn validate_signers(config: &NodeConfig) -> Result<(), String> {
+    for signer in &config.manifest_signers {
+        if config.genesis.get_declarations().manifests.is_none() {
+            return Err("signing needs a [manifests] table in the genesis file".to_owned());
+        }
+        check_manifest_size(&config.genesis).map_err(|error| error.to_string())?;
+        if matches!(signer, ManifestSigner::Key(_)) {
+            signer
+                .find_public_key(&config.genesis, &AtomicBool::default())
+                .map_err(|error| error.to_string())?;
+        }
+    }
+    Ok(())
+}
+
+/// The thread of a signer. Dropping it ends the thread without waiting.
+pub(crate) struct SignerThread {
+    thread: Option<JoinHandle<()>>,
+    is_stopping: Arc<AtomicBool>,
+}
+
+impl SignerThread {
+    /// Returns `None` without `signers`.
+    pub(crate) fn start(
+        signers: Vec<ManifestSigner>,
+        node: &NodeHandle,
+        store: &Arc<Store>,
+        archive: Option<Arc<dyn EpochSource>>,
+    ) -> Result<Option<Self>, NodeError> {
+        if signers.is_empty() {
+            return Ok(None);
+        }
+        let describe_error =
+            |error: io::Error| NodeError::Fatal(format!("cannot start the signer's threads: {error}"));
+        let encoder = ManifestEncoder::new(&node.genesis, node.memory_limit_bytes);
+        let is_stopping = Arc::<AtomicBool>::default();
+        let signer = Signer {
+            node: node.clone(),
+            store: store.clone(),
+            archive,
+            encoder: encoder.map_err(io::Error::other).map_err(describe_error)?,
+            is_stopping: is_stopping.clone(),
+        };
+        let progress = Progress { unidentified_signers: signers, ..Progress::default() };
+        let thread = thread::Builder::new().name("signer".to_owned()).spawn(move || signer.run(progress));
+        Ok(Some(Self { thread: Some(thread.map_err(describe_error)?), is_stopping }))
+    }
+
+    /// Waits until the thread has released the store. The node must have stopped.
+    pub(crate) fn join(mut self) {
+        self.is_stopping.store(true, Ordering::Relaxed);
+        // The panic hook has already printed the message of a panic.
+        _ = self.thread.take().map(JoinHandle::join);
+    }
+}
+
+impl Drop for SignerThread {
+    fn drop(&mut self) {
+        self.is_stopping.store(true, Ordering::Relaxed);
+    }
+}
+
+/// When to repeat work that has failed.
+#[derive(Default)]
+struct Retry {
+    due_at: Option<Instant>,
+    delay: Duration,
+}
+
+impl Retry {
+    fn is_due(&self) -> bool {
+        self.due_at.is_none_or(|due_at| Instant::now() >= due_at)
+    }
+
+    fn record_failure(&mut self) {
+        self.delay = (2 * self.delay).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+        self.due_at = Some(Instant::now() + self.delay);
+    }
+}
+
+/// What this process has done.
+#[derive(Default)]
+struct Progress {
+    unidentified_signers: Vec<ManifestSigner>,
+    signers: Vec<(PublicKey, ManifestSigner)>,
+    computed_epochs: RangeSet<u64>,
+    /// Those of `computed_epochs`. They are signed again if a peer supplies a page that this node's disk had lost.
+    digests: BTreeMap<u64, Digest>,
+    /// Computed manifests that a key has yet to sign.
+    new_epochs: RangeSet<u64>,
+    /// An epoch is declared archived, and retracted, once in a process. Two nodes with one key would else alternate.
+    declared_epochs: RangeSet<u64>,
+    retracted_epochs: RangeSet<u64>,
+    /// Skipped until `epoch_retry` is due, so that one epoch does not block the others.
+    failed_epochs: RangeSet<u64>,
+    epoch_retry: Retry,
+    signing_retry: Retry,
+}
+
+#[derive(Clone, Copy)]
+enum Origin<'a> {
+    Raw,
+    Archive(&'a dyn EpochSource),
+    Network,
+}
+
+struct Signer {
+    node: NodeHandle,
+    store: Arc<Store>,
+    archive: Option<Arc<dyn EpochSource>>,
+    encoder: ManifestEncoder,
+    is_stopping: Arc<AtomicBool>,
+}
+
+impl Signer {
+    fn is_stopping(&self) -> bool {
+        self.is_stopping.load(Ordering::Relaxed) || self.node.commands.is_closed()
+    }
+
+    fn create_publisher<'a>(&'a self, signers: &'a [(PublicKey, ManifestSigner)]) -> Publisher<'a> {
+        Publisher { genesis: &self.node.genesis, store: &self.store, signers, is_stopping: &self.is_stopping }
+    }
+
+    fn run(&self, mut progress: Progress) {
+        while !self.is_stopping() {
+            if progress.signing_retry.is_due() {
+                match self.identify_signers(&mut progress).and(self.sign_statements(&mut progress)) {
+                    Err(error) if !self.is_stopping() => {
+                        tracing::warn!("cannot sign with a manifest key: {error}");
+                        progress.signing_retry.record_failure();
+                    }
+                    _ => progress.signing_retry = Retry::default(),
+                }
+            }
+            if let Some((epoch, origin)) = self.select_epoch(&progress) {
+                self.process_epoch(&mut progress, &epoch, origin);
+                continue;
+            }
+            if progress.epoch_retry.is_due() && std::mem::take(&mut progress.failed_epochs).is_empty() {
+                progress.epoch_retry = Retry::default();
+            }
+            thread::sleep(POLL_INTERVAL);
+        }
+    }
+
+    fn identify_signers(&self, progress: &mut Progress) -> Result<(), SignerError> {
+        let mut result = Ok(());
+        progress.unidentified_signers.retain(|signer| {
+            let key = signer.find_public_key(&self.node.genesis, &self.is_stopping);
+            key.map(|key| progress.signers.push((key, signer.clone())))
+                .map_err(|error| result = Err(error))
+                .is_err()
+        });
+        Ok(result?)
+    }
+
+    fn sign_statements(&self, progress: &mut Progress) -> Result<(), SignerError> {
+        if progress.signers.is_empty() {
+            return Ok(());
+        }
+        let publisher = self.create_publisher(&progress.signers);
+        let epochs = &subtract_epochs(&progress.computed_epochs, &publisher.get_signed(Topic::Manifest))
+            | &progress.new_epochs;
+        let entries = epochs.into_iter().flatten().map(|epoch| (epoch, progress.digests[&epoch]));
+        publisher.sign_entries(Topic::Manifest, &entries.collect())?;
+        if progress.unidentified_signers.is_empty() {
+            for epoch in std::mem::take(&mut progress.new_epochs).into_iter().flatten() {
+                tracing::info!("signed the manifest of epoch {epoch}");
+            }
+        }
+        let saved_epochs = self.store.get_saved_epochs();
+        let epochs = self.archive.as_ref().map(|archive| archive.get_epochs()).unwrap_or_default();
+        let epochs = subtract_epochs(&epochs, &(&progress.declared_epochs | &saved_epochs));
+        let summaries = epochs.iter().cloned().flatten().filter_map(|epoch| self.store.get_epoch(epoch));
+        publisher.sign_entries(
+            Topic::Archived,
+            &summaries.map(|epoch| (epoch.index, epoch.last_block_id.0)).collect(),
+        )?;
+        progress.declared_epochs.extend(epochs);
+
+        // A retraction signs every page again, so it waits for the whole archive.
+        let epochs = subtract_epochs(&publisher.get_signed(Topic::Archived), &progress.retracted_epochs);
+        if !epochs.is_empty() && subtract_epochs(&epochs, &saved_epochs).is_empty() {
+            publisher.retract_entries(Topic::Archived, &epochs)?;
+            progress.retracted_epochs.extend(epochs);
+        }
+        Ok(())
+    }
+
+    fn select_epoch(&self, progress: &Progress) -> Option<(EpochSummary, Origin<'_>)> {
+        let store = &self.store;
+        let signed_epochs = self.create_publisher(&progress.signers).get_signed(Topic::Manifest);
+        let mut skipped_epochs =
+            &(&signed_epochs & &store.get_slice_hash_epochs()) | &store.get_manifest_epochs();
+        skipped_epochs.extend(&progress.computed_epochs | &progress.failed_epochs);
+        let epochs = RangeSet::from_iter(skipped_epochs.gaps(&(0..store.get_epoch_count())));
+        let raw_epoch = store.get_raw_heights().into_iter().find_map(|heights| {
+            let later_epochs = RangeSet::from_iter(Some(store.find_epoch(heights.start)?.index..u64::MAX));
+            let mut summaries =
+                epochs.intersection(&later_epochs).flatten().map_while(|epoch| store.get_epoch(epoch));
+            summaries
+                .find(|epoch| epoch.first_height >= heights.start)
+                .filter(|epoch| epoch.last_height < heights.end)
+        });
+        if let Some(epoch) = raw_epoch {
+            return Some((epoch, Origin::Raw));
+        }
+        if let Some(archive) = self.archive.as_deref()
+            && let Some(archived) = epochs.intersection(&archive.get_epochs()).next()
+        {
+            return Some((store.get_epoch(archived.start)?, Origin::Archive(archive)));
+        }
+        // The node's own fetch is about to complete an epoch that it holds in part.
+        let raw_heights = store.get_raw_heights();
+        let unattested = subtract_epochs(&epochs, store.get_statement_index().get_attested(Topic::Manifest));
+        let mut summaries =
+            unattested.into_iter().rev().flat_map(Iterator::rev).filter_map(|epoch| store.get_epoch(epoch));
+        let is_indexed = self.archive.as_ref().is_none_or(|archive| archive.is_indexed());
+        summaries
+            .find(|epoch| is_indexed && !raw_heights.overlaps(&epoch.get_heights()))
+            .map(|epoch| (epoch, Origin::Network))
+    }
+
+    fn process_epoch(&self, progress: &mut Progress, epoch: &EpochSummary, origin: Origin) {
+        let (index, start_time) = (epoch.index, Instant::now());
+        let result = self.compute_manifest(epoch, origin).and_then(|manifest| {
+            self.store.write_computed_manifest(index, &manifest)?;
+            Ok(manifest.compute_commitment().compute_digest(&self.node.genesis, epoch))
+        });
+        match result {
+            Ok(digest) => {
+                tracing::debug!("computed the manifest of epoch {index} in {:.1?}", start_time.elapsed());
+                progress.computed_epochs.insert(index..index + 1);
+                progress.new_epochs.insert(index..index + 1);
+                progress.digests.insert(index, digest.expect("an unsigned manifest names the last height"));
+                progress.signing_retry.due_at = None;
+            }
+            Err(SignerError::Pruned(_)) => {}
+            Err(_) if self.is_stopping() => {}
+            Err(error) => {
+                tracing::warn!("cannot compute the manifest of epoch {index}: {error}");
+                progress.failed_epochs.insert(index..index + 1);
+                progress.epoch_retry.record_failure();
+            }
+        }
+    }
+
+    fn compute_manifest(&self, epoch: &EpochSummary, origin: Origin) -> Result<Manifest, SignerError> {
+        let Self { node, store, encoder, .. } = self;
+        match origin {
+            Origin::Raw => {
+                let pool = BufferPool::for_single_buffer();
+                encoder.compute_manifest(store, epoch, |height| {
+                    store.read_body(height, &pool)?.ok_or(SignerError::Pruned(height))
+                })
+            }
+            Origin::Archive(archive) => encoder.compute_manifest(store, epoch, |height| {
+                archive.read_body(height).map_err(SignerError::Archive)
+            }),
+            Origin::Network => {
+                let mut stream = node.runtime.block_on(node.open_stream(
+                    epoch.first_height,
+                    Some(epoch.last_height),
+                    false,
+                ))?;
+                let mut parser = RecordParser::new(node.genesis.ledger.clone());
+                encoder.compute_manifest(store, epoch, |_| {
+                    loop {
+                        if let Some(record) = parser.pop_record()? {
+                            return Ok(record.body);
+                        }
+                        parser.push_bytes(
+                            &node.runtime.block_on(stream.next()).unwrap_or(Err(NodeStopped.into()))?,
+                        );
+                    }
+                })
+            }
+        }
+    }
+}
+
+fn subtract_epochs(epochs: &RangeSet<u64>, removed_epochs: &RangeSet<u64>) -> RangeSet<u64> {
+    epochs.iter().flat_map(|range| removed_epochs.gaps(range)).collect()
+}

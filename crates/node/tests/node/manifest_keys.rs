@@ -1,0 +1,199 @@
+//! Nodes that sign with manifest keys, copy under them, and refute them.
+
+use std::fs;
+
+use cistern_code::statement::{Topic, VerifiedStatement};
+use cistern_code::{DropletId, Manifest, SLICE_HASH_BYTES, hash_droplets};
+use cistern_ledger::Genesis;
+use cistern_node::{ManifestSigner, Node, NodeConfig, NodeHooks};
+use cistern_store::Store;
+use ed25519_dalek::{Signer, SigningKey};
+use rangemap::RangeSet;
+
+use crate::harness::*;
+use crate::manifests::{SLICE, SignedNetwork, wait_until_joined, wait_until_pruned};
+
+fn create_key(key_index: u8) -> SigningKey {
+    SigningKey::from_bytes(&[key_index; 32])
+}
+
+impl SignedNetwork {
+    /// Changes the genesis file of the nodes that start from now on.
+    fn list_keys(&mut self, key_indices: &[u8]) {
+        let keys =
+            Vec::from_iter(key_indices.iter().map(|&index| hex::encode(create_key(index).verifying_key())));
+        let text = format!("{}\n[manifests]\nkeys = {keys:?}\n", self.network.genesis_text);
+        self.network.genesis.ledger = Genesis::parse(&text).unwrap().ledger;
+    }
+
+    async fn start_signer(&self, index: u8, seeds: &[&Node], key_index: u8) -> Node {
+        let manifest_signers = vec![ManifestSigner::Key([key_index; 32])];
+        let slice_id = Some(SLICE + u32::from(index));
+        let mut config =
+            NodeConfig { manifest_signers, slice_id, ..self.network.create_config(index, seeds) };
+        config.genesis.coding.min_saved_slices = config.genesis.coding.slice_count + 1;
+        Node::start(config, NodeHooks::default()).await.unwrap()
+    }
+
+    /// Starts a node whose `SLICE` of epoch 1 is false in `slot`, with manifests of key 0 that agree with it.
+    async fn start_forger(&self, index: u8, slot: usize) -> Node {
+        stop_node(self.start_holder(index).await).await;
+        let mut droplets = self.read_slice(index).split_off(12);
+        droplets[slot][0] ^= 1;
+        let (genesis, key) = (&self.network.genesis, create_key(0));
+        let store = Store::open(self.network.create_config(index, &[]).data_directory, genesis).unwrap();
+        let write_manifest = |(epoch, slice_hashes): &(_, Vec<u8>)| {
+            let mut manifest = Manifest::new_unsigned(epoch, slice_hashes.clone());
+            if epoch.index == 1 {
+                let mut hasher = blake3::Hasher::new_keyed(&epoch.last_block_id.0);
+                let mut reader =
+                    hasher.update(&SLICE.to_le_bytes()).update(&hash_droplets(&droplets)).finalize_xof();
+                reader.fill(
+                    &mut manifest.slice_hashes[SLICE as usize * SLICE_HASH_BYTES..][..SLICE_HASH_BYTES],
+                );
+            }
+            store.write_computed_manifest(epoch.index, &manifest).unwrap();
+            (epoch.index, manifest.compute_commitment().compute_digest(genesis, epoch).unwrap())
+        };
+        let (signer, entries) =
+            ((key.verifying_key().to_bytes(), Topic::Manifest), self.epochs.iter().map(write_manifest));
+        let mut statement =
+            store.prepare_statements(signer, &entries.collect(), &RangeSet::new()).unwrap().remove(0);
+        statement.signature =
+            key.sign(&statement.build_message(genesis.ledger.get_chain_id())).to_bytes().to_vec().into();
+        store.write_statement(&VerifiedStatement::verify(genesis, statement).unwrap()).unwrap();
+
+        let hashes = hash_droplets(&droplets);
+        let verifier = store.read_key_manifest(1).unwrap().unwrap().verify_slice(SLICE, &hashes).unwrap();
+        let verify =
+            |(id, payload): (DropletId, Vec<u8>)| verifier.verify_droplet(id.slot, payload.into()).unwrap();
+        let droplets = Vec::from_iter(DropletId::list_slice(SLICE).zip(droplets).map(verify));
+        store.write_slice_with_attachment(1, &droplets, &hashes).unwrap();
+        drop(store);
+        self.network.start_node(index, &[]).await
+    }
+}
+
+async fn count_bans(node: &Node) -> usize {
+    node.get_handle().get_status().await.unwrap().protocol.peering.banned_peer_count
+}
+
+async fn wait_for_alarm(node: &Node) -> String {
+    let status =
+        wait_until(&node.get_handle(), |status| status.protocol.manifest_key_alarm.is_some()).await.protocol;
+    assert_eq!(status.manifest_epoch_count, 0);
+    status.manifest_key_alarm.unwrap()
+}
+
+#[tokio::test]
+async fn keys_on_two_nodes_attest_manifests_and_a_node_with_other_keys_bans_nobody() {
+    let mut signed = SignedNetwork::new();
+    signed.list_keys(&[0, 1, 2]);
+    let first = signed.start_signer(1, &[], 0).await;
+    signed.network.submit_records(&first, 0..BLOCK_COUNT).await;
+    let second = signed.start_signer(2, &[&first], 2).await;
+    let follower = signed.network.start_node(3, &[&first]).await;
+    for node in [&first, &second, &follower] {
+        wait_until_joined(node, 2).await;
+    }
+    signed.list_keys(&[0, 3, 4]);
+    let stranger = signed.network.start_node(4, &[&first, &second]).await;
+    wait_until_joined(&stranger, 0).await;
+    for node in [&first, &second, &follower, &stranger] {
+        assert_eq!(count_bans(node).await, 0);
+    }
+}
+
+#[tokio::test]
+async fn a_joiner_copies_under_a_key_and_replaces_damaged_statements() {
+    let mut signed = SignedNetwork::new();
+    signed.list_keys(&[0]);
+    signed.network.genesis.coding.min_saved_slices = 1;
+    let holder = signed.start_holder(1).await;
+    let signer = signed.start_signer(2, &[&holder], 0).await;
+    signed.network.submit_records(&signer, 0..BLOCK_COUNT).await;
+    wait_until_joined(&holder, 2).await;
+    let saved_height = Some(signed.epochs[1].0.last_height);
+    wait_until(&holder.get_handle(), |status| status.protocol.saved_height == saved_height).await;
+    wait_until_pruned(&holder).await;
+    stop_node(signer).await;
+
+    let slice_directory = signed.network.directory.path().join("3/slices");
+    for _ in 0..2 {
+        let joiner = signed.start_joiner(3, &[&holder], false).await;
+        assert_eq!(wait_until_joined(&joiner, 2).await.protocol.copied_epoch_count, 2);
+        stop_node(joiner).await;
+        assert!(signed.read_slice(3) == signed.read_slice(1));
+        fs::remove_file(slice_directory.join("0000000001.slice")).unwrap();
+        fs::write(slice_directory.join("0000000001.hashes"), "damaged").unwrap();
+        fs::write(slice_directory.join("0000000000.statements"), "damaged").unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_signer_fetches_the_unsigned_epochs_of_which_it_holds_only_a_slice() {
+    let mut signed = SignedNetwork::new();
+    stop_node(signed.start_holder(0).await).await;
+    let store =
+        Store::open(signed.network.create_config(0, &[]).data_directory, &signed.network.genesis).unwrap();
+    store.mark_epochs_saved(0..2).unwrap();
+    drop(store);
+    signed.list_keys(&[0]);
+    let origin = signed.start_origin(1, &[]).await;
+    let _signer = signed.start_signer(0, &[&origin], 0).await;
+    wait_until_joined(&origin, 2).await;
+}
+
+#[tokio::test]
+async fn a_false_plain_droplet_disables_the_key_durably_and_is_not_stored() {
+    let mut signed = SignedNetwork::new();
+    signed.list_keys(&[0]);
+    let forger = signed.start_forger(1, 0).await;
+    let joiner = signed.start_joiner(2, &[&forger], false).await;
+    let alarm = wait_for_alarm(&joiner).await;
+    assert!(
+        alarm.contains("epoch 1 at slice 7") && alarm.contains(&hex::encode(create_key(0).verifying_key()))
+    );
+    stop_node(joiner).await;
+    let store =
+        Store::open_read_only(signed.network.create_config(2, &[]).data_directory, &signed.network.genesis)
+            .unwrap();
+    assert!(store.get_statement_index().is_awaiting_key() && !store.get_slice_epochs().contains(&1));
+}
+
+#[tokio::test]
+async fn a_node_that_encodes_a_forged_slice_reports_it_and_its_peer_checks_the_report() {
+    let mut signed = SignedNetwork::new();
+    signed.list_keys(&[0]);
+    let forger = signed.start_forger(1, 11).await;
+    // The origin challenges nobody, so only the report can alarm it.
+    let origin = signed.start_origin(2, &[&forger]).await;
+    wait_until_joined(&origin, 2).await;
+    stop_node(forger).await;
+    let minter = signed.start_joiner(3, &[&origin], true).await;
+    assert_eq!(wait_for_alarm(&minter).await, wait_for_alarm(&origin).await);
+    assert_eq!((count_bans(&minter).await, count_bans(&origin).await), (0, 0));
+}
+
+#[tokio::test]
+async fn a_new_key_repairs_a_slice_that_was_copied_under_a_stolen_one() {
+    let mut signed = SignedNetwork::new();
+    signed.list_keys(&[0]);
+    let forger = signed.start_forger(1, 11).await;
+    let joiner = signed.start_joiner(2, &[&forger], false).await;
+    wait_until_joined(&joiner, 2).await;
+    stop_node(forger).await;
+    stop_node(joiner).await;
+    stop_node(signed.start_holder(3).await).await;
+    assert!(signed.read_slice(2) != signed.read_slice(3));
+
+    signed.list_keys(&[1]);
+    let signer = signed.start_signer(4, &[], 1).await;
+    signed.network.submit_records(&signer, 0..BLOCK_COUNT).await;
+    let joiner = signed.start_joiner(2, &[&signer], false).await;
+    let is_repaired = || signed.read_slice(2) == signed.read_slice(3);
+    let status =
+        wait_until(&joiner.get_handle(), |status| status.protocol.manifest_epoch_count == 2 && is_repaired())
+            .await;
+    assert_eq!((status.protocol.manifest_key_alarm, count_bans(&signer).await), (None, 0));
+}

@@ -1,0 +1,110 @@
+//! Blame for droplets where manifest keys are involved.
+//!
+//! The keys may have signed a false manifest. So neither a difference from their manifest, nor a false droplet that its
+//! sender copied under them, proves a lie. Such a source is *dropped*: its slice is ignored for a while.
+
+use std::collections::VecDeque;
+use std::net::IpAddr;
+use std::time::Duration;
+
+use cistern_code::statement::Refutation;
+use cistern_code::{DropletId, SLICE_DROPLET_COUNT};
+
+use super::context::Context;
+use crate::peers::PeerInfo;
+use crate::wire::ids::{ConnectionId, PeerKey};
+use crate::wire::manifest_job::CopyId;
+
+const DROP_DURATION: Duration = Duration::from_mins(10);
+/// Keys are free, so the oldest records are forgotten.
+const MAX_RECORD_COUNT: usize = 1024;
+
+/// A source that has differed from a manifest, in a droplet or, without a slot, in the hashes of all.
+#[derive(Debug)]
+struct Mismatch {
+    peer: PeerInfo,
+    copy: CopyId,
+    slot: Option<u32>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Blame {
+    /// Each with the end of its drop, earliest first.
+    dropped_sources: VecDeque<(Duration, PeerKey, IpAddr)>,
+    mismatches: VecDeque<Mismatch>,
+    /// The last slice of which a copier has sent a false droplet. It is checked only if that downloads nothing.
+    pub(crate) suspected_slice: Option<Refutation>,
+}
+
+impl Blame {
+    fn iter_dropped(&self, now: Duration) -> impl Iterator<Item = &(Duration, PeerKey, IpAddr)> {
+        self.dropped_sources.iter().rev().take_while(move |source| now < source.0)
+    }
+
+    pub(crate) fn is_dropped(&self, now: Duration, key: PeerKey) -> bool {
+        self.iter_dropped(now).any(|source| source.1 == key)
+    }
+
+    pub(crate) fn count_drops(&self, now: Duration, ip: IpAddr) -> u32 {
+        self.iter_dropped(now).filter(|source| source.2 == ip).count() as u32
+    }
+}
+
+/// Acts on a droplet of `epoch` that the headers prove false. Without `droplet`, it is one of the sender's slice.
+pub(crate) fn blame_false_droplet(
+    context: &mut Context,
+    (source, epoch): (ConnectionId, u64),
+    droplet: Option<DropletId>,
+    reason: String,
+) {
+    // A copier verifies slot 0 against the headers, and never copies a repair droplet.
+    let is_copyable = droplet.is_none_or(|droplet| (1..SLICE_DROPLET_COUNT).contains(&droplet.slot));
+    if !is_copyable || !context.peers.may_have_key_copy(source, epoch) {
+        return context.ban_sender(source, reason);
+    }
+    let announced_slice = context.peers.get(source).map(|peer| peer.announcement.slice);
+    let slice = droplet.map(|droplet| droplet.slice).or(announced_slice);
+    context.blame.suspected_slice = slice.map(|slice| Refutation { epoch, slice });
+    drop_source(context, source, &reason);
+}
+
+/// Drops a source whose response differs from a manifest of the keys.
+pub(crate) fn record_mismatch(context: &mut Context, source: ConnectionId, copy: CopyId, slot: Option<u32>) {
+    if !context.peers.may_have_key_copy(source, copy.epoch)
+        && let Some(peer) = context.peers.find_sender(source).cloned()
+    {
+        push_bounded(&mut context.blame.mismatches, Mismatch { peer, copy, slot });
+    }
+    drop_source(context, source, &format!("differs from the manifest of epoch {}", copy.epoch));
+}
+
+/// Bans the sources that differed from what the headers have now confirmed: one `slot` of `copy`, or all of it.
+pub(crate) fn ban_mismatched_sources(context: &mut Context, copy: CopyId, slot: Option<u32>) {
+    let Context { now, blame, peering, actions, .. } = context;
+    blame.mismatches.retain(|mismatch| {
+        let is_lie = mismatch.copy == copy && (slot.is_none() || slot == mismatch.slot);
+        if is_lie {
+            let reason = format!("sent a false copy (epoch {}, slice {})", copy.epoch, copy.slice);
+            peering.ban_peer(*now, &mismatch.peer, reason, actions);
+        }
+        !is_lie
+    });
+}
+
+fn drop_source(context: &mut Context, source: ConnectionId, reason: &str) {
+    let now = context.get_time();
+    if let Some(peer) =
+        context.peers.find_sender(source).filter(|peer| !context.blame.is_dropped(now, peer.key))
+    {
+        tracing::debug!(key = %peer.key, address = %peer.address, reason, "dropped a source");
+        push_bounded(&mut context.blame.dropped_sources, (now + DROP_DURATION, peer.key, peer.address.ip()));
+    }
+    context.peering.drop_peer(context.now, source, reason, &mut context.actions);
+}
+
+fn push_bounded<T>(records: &mut VecDeque<T>, record: T) {
+    if records.len() == MAX_RECORD_COUNT {
+        records.pop_front();
+    }
+    records.push_back(record);
+}

@@ -1,0 +1,133 @@
+//! The messages, jobs and outcomes of manifest keys. The messages need [`MANIFEST_KEYS_CAPABILITY`].
+//!
+//! [`MANIFEST_KEYS_CAPABILITY`]: super::peering_message::MANIFEST_KEYS_CAPABILITY
+
+use cistern_code::statement::{PageId, PublicKey, Refutation, SignedIndices, Topic, Version};
+use cistern_code::{Buffer, SliceId};
+use rangemap::RangeSet;
+use serde::{Deserialize, Serialize};
+
+use super::ids::ConnectionId;
+use super::job::{BlockOrigin, Inventory, JobError, LocalError};
+use super::message::{MAX_ANNOUNCED_RANGES, Request};
+
+/// The ranges that are claimed for one key and topic. The claims of 64 keys then fit in a control frame.
+const MAX_SIGNED_RANGES: usize = 32;
+
+/// What a node claims to hold that rests on manifest keys.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyClaims {
+    /// The statements that the sender holds.
+    pub statements: Vec<StatementClaim>,
+    /// The epochs for which it answers [`Request::SliceHashes`].
+    #[serde(deserialize_with = "crate::wire::deserialize_range_set")]
+    pub manifest_epochs: RangeSet<u64>,
+    /// Its slices of the epochs below this may be copies that only the keys vouch for.
+    pub copied_epoch_end: u64,
+    /// The keys that it has disabled.
+    pub reports: Vec<(PublicKey, Refutation)>,
+}
+
+/// The statements of one key and topic that a node claims to hold.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StatementClaim {
+    /// The signer.
+    pub key: PublicKey,
+    /// The topic.
+    pub topic: Topic,
+    /// The entries.
+    #[serde(with = "WireIndices")]
+    pub signed: SignedIndices,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "SignedIndices")]
+struct WireIndices {
+    generation: u64,
+    #[serde(deserialize_with = "crate::wire::deserialize_range_set")]
+    indices: RangeSet<u64>,
+}
+
+impl KeyClaims {
+    /// The statements and the refuted manifest of a disabled key stay on offer, since a peer needs them to check the
+    /// report.
+    pub(crate) fn new(inventory: &Inventory) -> Self {
+        let index = &inventory.statements;
+        let limit_ranges =
+            |set: &RangeSet<u64>, count| set.iter().take(count - 1).chain(set.last()).cloned().collect();
+        let create_claim = |key: PublicKey, topic| {
+            let signed =
+                index.get_signed(&key, topic).filter(|signed| **signed != SignedIndices::default())?;
+            let indices = limit_ranges(&signed.indices, MAX_SIGNED_RANGES);
+            Some(StatementClaim {
+                key,
+                topic,
+                signed: SignedIndices { generation: signed.generation, indices },
+            })
+        };
+        let statements = index.iter_keys().flat_map(|&key| Topic::ALL.map(|topic| create_claim(key, topic)));
+        let reports = Vec::from_iter(index.get_disabled_keys().clone());
+        let refuted_epochs = reports.iter().map(|(_, refuted)| refuted.epoch..refuted.epoch + 1).collect();
+        Self {
+            statements: statements.flatten().collect(),
+            manifest_epochs: limit_ranges(
+                &(&inventory.key_manifest_epochs | &refuted_epochs),
+                MAX_ANNOUNCED_RANGES,
+            ),
+            copied_epoch_end: inventory.key_copy_epochs.last().map_or(0, |epochs| epochs.end),
+            reports,
+        }
+    }
+
+    /// Whether the sender claims a statement that answers `request`.
+    pub(crate) fn offers_statement(&self, request: &StatementRequest) -> bool {
+        self.statements.iter().any(|claim| claim.offers_statement(request))
+    }
+}
+
+impl StatementClaim {
+    pub(crate) fn offers_statement(
+        &self,
+        &StatementRequest { key, page, held_version }: &StatementRequest,
+    ) -> bool {
+        let version = self.signed.get_version(page);
+        (self.key, self.topic) == (key, page.topic)
+            && version > held_version
+            && (version.entry_count > 0 || page.number == 0 && self.signed.indices.is_empty())
+    }
+}
+
+/// Asks for one key's statement of a page.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct StatementRequest {
+    /// The signer. A node asks only for the keys of its own genesis file, so it never meets an unknown one.
+    pub key: PublicKey,
+    /// The page.
+    pub page: PageId,
+    /// The version that the response must exceed to be of use.
+    pub held_version: Version,
+}
+
+/// Work on what manifest keys have signed. These jobs may run in any order.
+#[derive(Debug)]
+#[expect(missing_docs, reason = "`source` sent `payload`, and the other fields name what was requested")]
+pub enum KeyJob {
+    /// Verify and store the response to a [`Request::Statement`]. Gives [`KeyOutcome::Stored`].
+    StoreStatement { source: ConnectionId, request: Box<StatementRequest>, payload: Buffer },
+    /// Verify and store the response to a [`Request::SliceHashes`]. Gives [`KeyOutcome::Stored`].
+    StoreSliceHashes { source: ConnectionId, epoch: u64, payload: Buffer },
+    /// Encode `slice` from the whole epoch in `origin`, and disable the keys if their manifest differs. Gives
+    /// [`KeyOutcome::ManifestChecked`].
+    CheckManifest { epoch: u64, slice: SliceId, origin: BlockOrigin },
+}
+
+/// The result of a [`KeyJob`]. Fields repeat those of the job.
+#[derive(Debug)]
+#[expect(missing_docs, reason = "the fields are documented on `KeyJob`")]
+pub enum KeyOutcome {
+    /// The result is false for a response that is of no use and no lie: an old statement, or slice hashes that other
+    /// keys may have attested.
+    Stored { source: ConnectionId, request: Request, result: Result<bool, JobError> },
+    /// The result is true if the slice confirms an attested manifest.
+    ManifestChecked { epoch: u64, slice: SliceId, result: Result<bool, LocalError> },
+}
