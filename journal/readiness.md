@@ -63,6 +63,6 @@ gets an announcement about every 8 block intervals.
 
 ## Limits
 
-A false ready needs a slow local clock, lying peers that outnumber the other peers and the
-[silent seeds](bugs/slow_clock_false_ready.md), and no honest peer heard within the first 3 s or within a second of its dial. A delay of more than 5 intervals on most connections that outlasts the window is indistinguishable from
+A false ready needs a slow local clock, a false [confirmation](clock-quorum.md), and no honest peer heard within the first 3 s or
+within a second of its dial. A delay of more than 5 intervals on most connections that outlasts the window is indistinguishable from
 slow clocks at those peers. Lying peers in the majority can delay readiness until honest ones outnumber them.

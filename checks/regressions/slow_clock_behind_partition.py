@@ -1,6 +1,6 @@
 """A node with a slow clock is not ready 120 blocks behind, while two of its three seeds drop its packets.
 
-The third seed has the same slow clock and the same old tip. A node with a correct clock, the same two unreachable seeds
+The third seed has the same slow clock and the same old tip. A node with `--trust-clock`, the same two unreachable seeds
 and a seed that receives new blocks must become ready. Control: all seeds are reachable.
 """
 
@@ -28,7 +28,7 @@ def check_unreachable_seeds(filter_action: str) -> Verdict:
         for reachable_seed in (stale_seed, current_seed)
     )
     slow_node.start_process(environment=environment)
-    correct_node.start_process()
+    correct_node.start_process("--trust-clock")
     lags = [0]
 
     def extend_chain_and_record_lag() -> bool:

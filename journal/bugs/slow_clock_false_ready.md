@@ -35,3 +35,4 @@
   `checks/regressions/slow_clock_false_ready.py`, `block_bursts_stop_readiness.py` and `slow_clock_behind_partition.py`. The expected failures are
   `slow_clock_beside_refusing_seeds.py`, `staggered_stale_peers_confirm_growth.py`, and
   `one_clock_does_not_outvote_two_seeds_behind_a_partition`, whose blocks arrive one interval apart.
+- **Closed** by the [quorum of clocks](../clock-quorum.md), which deleted the chain-growth inference and the classes of silent seeds.

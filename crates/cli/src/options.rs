@@ -67,6 +67,10 @@ pub(crate) struct NodeOptions {
     #[arg(long, num_args = 0..=1, require_equals = true, default_missing_value = "true", value_name = "BOOL")]
     allow_missing_certificates: Option<bool>,
 
+    /// Confirm the local clock for readiness, where neither the kernel, half of the seeds nor enough peers can
+    #[arg(long, num_args = 0..=1, require_equals = true, default_missing_value = "true", value_name = "BOOL")]
+    trust_clock: Option<bool>,
+
     /// A seed peer as HOST:PORT; repeatable
     #[arg(long = "peer", value_name = "ADDRESS", help_heading = "Peers")]
     #[serde(alias = "peer")]
@@ -213,6 +217,7 @@ impl NodeOptions {
             allowed_scopes: self.allow_scopes.clone(),
             is_full_rebuild: self.full_rebuild.unwrap_or(false),
             allows_missing_certificates: self.allow_missing_certificates.unwrap_or(false),
+            trusts_clock: self.trust_clock.unwrap_or(false),
             coverage: CoverageConfig {
                 audit_interval: (self.audit_interval_s).map_or(defaults.coverage.audit_interval, |seconds| {
                     Duration::from_secs(seconds.get().into())

@@ -65,6 +65,10 @@ pub struct NodeConfig {
     pub allows_missing_certificates: bool,
     /// The manifest keys with which the node signs. Signing takes an epoch's bytes of the memory limit.
     pub manifest_signers: Vec<ManifestSigner>,
+    /// Whether the operator confirms the local clock for readiness, so that no quorum of seeds or peers is needed. It is
+    /// off because a slow clock can then make a stale tip look recent. Turn it on where the clock is right, most seeds
+    /// are retired, and the kernel does not report synchronization (`journal/clock-quorum.md`).
+    pub trusts_clock: bool,
     /// Audit and repair.
     pub coverage: CoverageConfig,
     /// Where the node writes the block stream. The default is nowhere.
@@ -100,6 +104,7 @@ impl NodeConfig {
             is_temporary: false,
             allows_missing_certificates: false,
             manifest_signers: Vec::new(),
+            trusts_clock: false,
             coverage: CoverageConfig::default(),
             output: None,
             verifies_whole_output: false,
@@ -219,6 +224,7 @@ impl NodeConfig {
             sync_heights: self.get_sync_heights(),
             coverage: self.coverage,
             has_seeds: !self.seeds.is_empty(),
+            trusts_clock: self.trusts_clock,
             is_full_rebuild: self.is_full_rebuild || self.output.is_some(),
             certificate_schedule: self.genesis.get_declarations().certificates.clone(),
             allows_missing_certificates: self.allows_missing_certificates,

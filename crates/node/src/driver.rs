@@ -16,7 +16,7 @@ use tokio::task::{JoinSet, spawn_blocking, yield_now};
 use tokio::time::{Instant, Sleep, sleep};
 
 use crate::block_stream::{BlockStream, StreamError, StreamRequest, check_readable};
-use crate::clock::read_clocks;
+use crate::clock::{read_clocks, read_max_clock_error_ms};
 use crate::executor::{Executor, Report, create_channel_sink};
 use crate::handle::{Command, NodeHandle, NodeStatus};
 use crate::manifests::ManifestProgress;
@@ -28,6 +28,9 @@ use crate::transport::Transport;
 /// page faults of reusing it cost under 0.1% of a core.
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_IDLE_TRAFFIC_BYTES: u64 = 8 << 20;
+
+/// The time between reads of the kernel's synchronization state.
+const CLOCK_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 /// After batches that started this far apart, the runtime gets to collect socket readiness and to run the
 /// handshakes and the HTTP API. A yield after each batch would cost five `epoll_wait` calls for each response.
@@ -85,6 +88,7 @@ pub(crate) struct Driver {
     last_stream: StreamId,
     seed_lookups: JoinSet<Event>,
     next_idle_check: Duration,
+    next_clock_check: Duration,
     traffic_bytes_at_idle_check: u64,
     /// The time and the cause of a halt.
     halt: Option<(Duration, NodeError)>,
@@ -101,6 +105,7 @@ impl Driver {
             last_stream: StreamId::OUTPUT,
             seed_lookups: JoinSet::new(),
             next_idle_check: now.monotonic + IDLE_CHECK_INTERVAL,
+            next_clock_check: now.monotonic,
             traffic_bytes_at_idle_check: 0,
             halt: None,
             is_output_closed: false,
@@ -208,6 +213,11 @@ impl Driver {
             if self.now.monotonic >= halted_at + linger_time {
                 return ControlFlow::Break(Ok(()));
             }
+        }
+        if self.now.monotonic >= self.next_clock_check {
+            self.next_clock_check = self.now.monotonic + CLOCK_CHECK_INTERVAL;
+            let max_error_ms = read_max_clock_error_ms(self.node.clock_offset_ms);
+            batch.events.extend(max_error_ms.map(|max_error_ms| Event::ClockSynchronized { max_error_ms }));
         }
         for event in batch.events {
             self.node.protocol.handle_event(self.now, event);

@@ -343,6 +343,7 @@ impl Node {
             peering,
             sync_heights: 0..u64::MAX,
             has_seeds,
+            trusts_clock: plan.group.trust_clock,
             is_full_rebuild: plan.is_rebuilding(),
             certificate_schedule: cistern_ledger::CertificateSchedule::from_interval(
                 cistern_ledger::CHECKPOINT_INTERVAL,

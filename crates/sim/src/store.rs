@@ -37,6 +37,7 @@ pub struct Store {
     pub keys: KeyStore,
     pub repair_droplets: BTreeMap<u64, Vec<DropletId>>,
     pub address_book: Vec<u8>,
+    pub clock_origin_unix_ms: Option<i128>,
     /// Whether the store may have changed since the protocol last heard of it. Comparing inventories is slow.
     pub may_have_changed: bool,
 }
@@ -53,6 +54,7 @@ impl Store {
             keys: KeyStore::default(),
             repair_droplets: BTreeMap::new(),
             address_book: Vec::new(),
+            clock_origin_unix_ms: None,
             may_have_changed: false,
         }
     }
@@ -82,6 +84,7 @@ impl Store {
             inventory: self.inventory.clone(),
             slice: self.slice,
             address_book: self.address_book.clone(),
+            clock_origin_unix_ms: self.clock_origin_unix_ms,
         }
     }
 

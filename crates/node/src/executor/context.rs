@@ -282,6 +282,7 @@ pub fn load_stored_state(store: &Store) -> Result<StoredState, StoreError> {
         inventory: get_inventory(store),
         slice: (store.has_slice_files() || is_slice_id_assigned(store)).then(|| store.get_slice_id()),
         address_book: address_book.unwrap_or_default(),
+        clock_origin_unix_ms: crate::clock::load_clock_origin(store),
     })
 }
 

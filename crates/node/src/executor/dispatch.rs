@@ -145,6 +145,13 @@ impl Executor {
             Job::Certificate(job) => self.run_certificate_job(job),
             Job::Manifest(job) => self.run_manifest_job(job),
             Job::Key(job) => self.run_key_job(job),
+            Job::SaveClockOrigin(origin_unix_ms) => {
+                self.context.spawn_task(&self.state_worker, move |context| {
+                    if let Err(error) = crate::clock::save_clock_origin(&context.store, origin_unix_ms) {
+                        tracing::debug!("cannot save the confirmation of the clock: {error}");
+                    }
+                })
+            }
             Job::SaveAddressBook(bytes) => self.context.spawn_task(&self.state_worker, move |context| {
                 context.finish_background_task(
                     "saving the address book",

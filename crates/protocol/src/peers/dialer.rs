@@ -9,10 +9,10 @@ use rand::seq::IteratorRandom;
 
 use super::budget::TokenBucket;
 use super::connections::Connection;
-use super::entry::{Entry, Source};
+use super::entry::Source;
 use super::selection::{Usage, find_candidates, rank_candidates};
 use super::{Peering, add_jitter};
-use crate::wire::event::{Action, Actions, DialFailure};
+use crate::wire::event::{Action, Actions};
 
 /// A round scans the address book, so the events within this interval share one.
 const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(5);
@@ -161,25 +161,6 @@ impl Peering {
         let handshakes = self.iter_outbound_handshakes().map(|connection| connection.info.address);
         (self.dialer.pending.keys().copied().chain(handshakes))
             .any(|address| self.book.get(address).is_some_and(|entry| entry.failure_count == 0))
-    }
-
-    /// The seeds that may have a clock to report: those that are connected or dialed for the first time, and those
-    /// that accept a connection and then stay silent.
-    pub(crate) fn list_live_seeds(&self) -> Vec<SocketAddr> {
-        let usage = self.get_usage();
-        let is_live = |&address: &SocketAddr| match self.book.get(address).and_then(Entry::get_last_failure) {
-            None => usage.contains(address),
-            Some(failure) => failure == DialFailure::HandshakeTimeout,
-        };
-        self.book.get_seeds().iter().copied().filter(is_live).collect()
-    }
-
-    /// The seeds whose last dial got no answer. They are switched off or behind a partition.
-    pub(crate) fn list_unreachable_seeds(&self) -> Vec<SocketAddr> {
-        let is_unreachable = |&address: &SocketAddr| {
-            self.book.get(address).and_then(Entry::get_last_failure) == Some(DialFailure::ConnectTimeout)
-        };
-        self.book.get_seeds().iter().copied().filter(is_unreachable).collect()
     }
 
     /// Whether the address book may lack most of the network: no query was answered yet, or a first dial is in progress.

@@ -323,6 +323,9 @@ impl Peering {
         if !is_outbound {
             return key != self.key && !self.bans.contains(key);
         }
+        if self.book.get_seeds().contains(&address) {
+            self.seed_keys.insert(address, key);
+        }
         let mut redial_delay = OWN_ADDRESS_REDIAL_DELAY;
         if self.bans.contains(key) {
             self.book.get_mut(address).into_iter().for_each(|entry| entry.record_ban(now));

@@ -19,12 +19,13 @@ mod maintenance;
 mod reachability;
 mod scopes;
 mod search;
+mod seeds;
 mod selection;
 mod status;
 #[cfg(test)]
 mod tests;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
@@ -129,6 +130,8 @@ pub(crate) struct Peering {
     last_seed_error: Option<(SocketAddr, String)>,
     unresolved_seeds: Vec<UnresolvedSeed>,
     seed_names: Vec<[Vec<SocketAddr>; 2]>,
+    /// The key that the last successful dial to each seed has found.
+    seed_keys: BTreeMap<SocketAddr, PeerKey>,
     last_mismatch: Option<String>,
 }
 
@@ -166,6 +169,7 @@ impl Peering {
             last_seed_error: None,
             unresolved_seeds: Vec::new(),
             seed_names: Vec::new(),
+            seed_keys: BTreeMap::new(),
             last_mismatch: None,
             config,
         };
@@ -187,6 +191,7 @@ impl Peering {
             self.reachability.source_ips = resolution.source_ips;
             self.book.set_seeds(resolution.addresses.into_iter().map(canonicalize_address).collect());
             self.seed_names = resolution.seed_names;
+            self.seed_keys.retain(|address, _| self.book.get_seeds().contains(address));
             self.last_seed_error.take_if(|(address, _)| !self.book.get_seeds().contains(address));
             self.dialer.request_round();
         }

@@ -42,6 +42,9 @@ impl Protocol {
                     context.peering.drop_peer(now, connection, reason, &mut context.actions);
                 }
             }
+            Event::ClockSynchronized { max_error_ms } => {
+                return self.readiness.handle_synchronized_clock(context, max_error_ms);
+            }
             Event::SeedsResolved(resolution) => context.peering.handle_seeds(resolution),
             Event::Connected { connection, key, address, is_outbound } => {
                 context.peering.handle_connected(
@@ -200,7 +203,12 @@ impl Protocol {
             announcement.slice_epochs.clear();
         }
         if !peer.info.is_introduced {
-            self.readiness.observe_peer_clock(context.now, &peer.info, announcement.clock_unix_ms);
+            self.readiness.handle_announcement(
+                context.now,
+                &context.peering,
+                &peer.info,
+                announcement.clock_unix_ms,
+            );
         }
         peer.piece_offers.remove_complete(&announcement.raw_heights);
         peer.announcement = announcement;

@@ -92,7 +92,11 @@ impl Protocol {
     pub fn new(now: Now, config: Config, stored: StoredState) -> Self {
         let mut rng = Xoshiro256PlusPlus::from_seed(config.random_seed);
         let slice = stored.slice.unwrap_or_else(|| draw_slice_id(&config.coding, &mut rng));
-        let mut readiness = Readiness::new(config.block_interval_ms, config.max_holders_per_subnet);
+        let mut readiness = Readiness::new(
+            config.block_interval_ms,
+            config.max_holders_per_subnet,
+            stored.clock_origin_unix_ms,
+        );
         if let Some(tip) = stored.tip {
             readiness.observe_certified_timestamp(now, tip.timestamp_ms);
         }
@@ -328,7 +332,7 @@ impl Protocol {
         }
         self.context.peering.poll(self.context.now, &mut self.context.actions);
         self.apply_peer_changes();
-        if self.readiness.poll(&self.context) || is_review_due {
+        if self.readiness.poll(&mut self.context) || is_review_due {
             self.review_join();
         }
     }

@@ -181,7 +181,7 @@ impl Protocol {
             let lag_ms = (tip.height - height).saturating_mul(self.context.config.block_interval_ms);
             (height, tip.timestamp_ms.saturating_sub(lag_ms))
         });
-        self.readiness.check(now, delivered, tip.map(|tip| tip.height), self.expects_peers)
+        self.readiness.check(&self.context, now, delivered, self.expects_peers)
     }
 
     fn count_remaining_bytes(&self) -> u64 {

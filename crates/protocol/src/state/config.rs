@@ -30,6 +30,8 @@ pub struct Config {
     pub sync_heights: Range<u64>,
     /// Whether the operator named any seed address.
     pub has_seeds: bool,
+    /// Whether the operator confirms the local clock.
+    pub trusts_clock: bool,
     /// Whether the node verifies every body of history, even where it could copy its slice.
     pub is_full_rebuild: bool,
     /// The heights that have a certificate. Without it, each block needs one unless the node knows it first-hand.
@@ -76,6 +78,8 @@ pub struct StoredState {
     pub slice: Option<SliceId>,
     /// The bytes of the last `Job::SaveAddressBook`; empty if there was none.
     pub address_book: Vec<u8>,
+    /// The value of the last `Job::SaveClockOrigin` since the host booted.
+    pub clock_origin_unix_ms: Option<i128>,
 }
 
 /// The settings of audit and repair.

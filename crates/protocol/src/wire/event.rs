@@ -37,6 +37,11 @@ pub enum OpenMethod {
 pub enum Event {
     /// The operator's seed names resolved to these addresses.
     SeedsResolved(SeedResolution),
+    /// The kernel reports that a time service keeps the wall clock synchronized.
+    ClockSynchronized {
+        /// The bound on the error of [`Now::unix_ms`](crate::Now::unix_ms).
+        max_error_ms: u64,
+    },
     /// A TLS handshake completed.
     Connected {
         /// The new connection.

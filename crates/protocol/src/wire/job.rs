@@ -179,6 +179,9 @@ pub enum Job {
     Key(KeyJob),
     /// Replace the stored address book. It has no outcome.
     SaveAddressBook(Vec<u8>),
+    /// Record, until the host reboots, the Unix time in milliseconds that the confirmed wall clock had at monotonic time
+    /// zero, or that the confirmation has lapsed. It has no outcome.
+    SaveClockOrigin(Option<i128>),
 }
 
 /// Where the verified bodies of a job are.

@@ -1,10 +1,13 @@
 //! Readiness returns after a clock fault has ended, and no clock fault makes a stale tip ready.
 
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::Duration;
 
 use crate::common::*;
-use cistern_protocol::peers::{INTRODUCTIONS_CAPABILITY, Introduction, PeeringMessage};
+use cistern_protocol::peers::{
+    INTRODUCTIONS_CAPABILITY, Introduction, PeeringMessage, SeedResolution, UnresolvedSeed,
+};
 use cistern_protocol::*;
 use rangemap::RangeSet;
 
@@ -18,16 +21,22 @@ struct Follower {
     now: Now,
     true_unix_ms: u64,
     height: u64,
+    /// The value of the last `Job::SaveClockOrigin`.
+    clock_origin_unix_ms: Option<i128>,
+}
+
+fn create_untrusting_config() -> Config {
+    Config { block_interval_ms: INTERVAL_MS, trusts_clock: false, ..create_config() }
 }
 
 impl Follower {
     fn new(clock_lag_ms: u64) -> Self {
         let true_unix_ms = 100 * HOUR_MS;
         let now = Now { monotonic: Duration::ZERO, unix_ms: true_unix_ms - clock_lag_ms };
-        let config = Config { block_interval_ms: INTERVAL_MS, ..create_config() };
-        let mut node = Protocol::new(now, config, StoredState::default());
+        let mut node = Protocol::new(now, create_untrusting_config(), StoredState::default());
+        node.handle_event(now, Event::SeedsResolved(vec![get_address(1)].into()));
         list_handshake_events(true).into_iter().for_each(|event| node.handle_event(now, event));
-        let mut follower = Self { node, now, true_unix_ms, height: 0 };
+        let mut follower = Self { node, now, true_unix_ms, height: 0, clock_origin_unix_ms: None };
         follower.follow_chain(10);
         assert!(follower.is_ready());
         follower
@@ -168,7 +177,8 @@ fn clock_of_an_introduced_peer_is_ignored() {
     events[0] = Event::IntroducedOpened { connection, key, address };
     events.extend([1, 2].map(|index| Event::Disconnected(ConnectionId(index))));
     events.into_iter().for_each(|event| follower.node.handle_event(follower.now, event));
-    // The clocks of the former peers expire after an hour.
+    // The clocks of the former peers expire after an hour, and the step ends their confirmation.
+    follower.now.unix_ms -= 1000;
     for _ in 0..2 * HOUR_MS / INTERVAL_MS {
         follower.advance_time(INTERVAL_MS);
         follower.receive_clock(3, follower.true_unix_ms);
@@ -212,119 +222,164 @@ fn clock_is_announced_periodically_while_the_holdings_do_not_change() {
     }
 }
 
-/// Returns whether a node is ready after one of its seeds has confirmed its clock. The dials to the others end as
-/// in `failures`, or not at all.
-fn is_ready_beside_unheard_seeds(failures: &[Option<DialFailure>]) -> bool {
-    let now = Now { monotonic: Duration::ZERO, unix_ms: HOUR_MS };
-    let config = Config { block_interval_ms: INTERVAL_MS, ..create_config() };
-    let node = Protocol::new(now, config, StoredState::default());
-    let mut follower = Follower { node, now, true_unix_ms: now.unix_ms, height: 0 };
-    let unheard_seeds = (1..).map(|index| SocketAddr::from(([127, 0, index, 1], 1000)));
-    let unheard_seeds = Vec::from_iter(unheard_seeds.zip(failures));
-    let addresses: Vec<_> = unheard_seeds.iter().map(|seed| seed.0).chain([get_address(1)]).collect();
-    let mut events = vec![Event::SeedsResolved(addresses.into())];
-    for _ in 0..3 {
-        events.drain(..).for_each(|event| follower.node.handle_event(follower.now, event));
-        while let Some(action) = follower.node.poll_action(follower.now) {
-            let Action::Dial(address) = action else { continue };
-            match unheard_seeds.iter().find(|seed| seed.0 == address) {
-                None => events.extend(list_handshake_events(true)),
-                Some((_, failure)) => events.extend(failure.map(|kind| Event::DialFailed {
-                    address,
-                    kind,
-                    cause: String::new(),
-                })),
+fn get_subnet_address(index: u8) -> SocketAddr {
+    ([127, 0, index, 1], 1000).into()
+}
+
+fn resolve_seeds(indices: Range<u8>) -> SeedResolution {
+    let mut resolution = SeedResolution::default();
+    indices.for_each(|index| resolution.add_seed(vec![get_subnet_address(index)]));
+    resolution
+}
+
+impl Follower {
+    /// Returns a node without peers, whose clock is correct.
+    fn start(config: Config, seeds: SeedResolution, stored: StoredState) -> Self {
+        let now = Now { monotonic: Duration::ZERO, unix_ms: HOUR_MS };
+        let clock_origin_unix_ms = stored.clock_origin_unix_ms;
+        let mut node = Protocol::new(now, config, stored);
+        node.handle_event(now, Event::SeedsResolved(seeds));
+        Self { node, now, true_unix_ms: now.unix_ms, height: 0, clock_origin_unix_ms }
+    }
+
+    fn start_with_seeds(seeds: SeedResolution) -> Self {
+        Self::start(create_untrusting_config(), seeds, StoredState::default())
+    }
+
+    /// Each peer is in its own subnet, reports a clock that is `clock_lead_ms` fast, and disconnects.
+    fn meet_peers(&mut self, indices: Range<u8>, is_outbound: bool, clock_lead_ms: u64) -> &mut Self {
+        for index in indices {
+            for mut event in list_peer_handshake_events(index, is_outbound) {
+                if let Event::Connected { address, .. } = &mut event {
+                    *address = get_subnet_address(index);
+                }
+                self.node.handle_event(self.now, event);
             }
+            self.receive_clock(index, self.true_unix_ms + clock_lead_ms);
+            self.node.handle_event(self.now, Event::Disconnected(ConnectionId(index.into())));
         }
-        follower.follow_chain(1);
+        self
     }
-    while follower.node.poll_action(follower.now).is_some() {}
-    follower.advance_time(INTERVAL_MS);
-    while follower.node.poll_action(follower.now).is_some() {}
-    follower.is_ready()
+
+    /// Returns whether the node is ready after any of 30 blocks that arrive in real time. Its dials end in `failure`, or
+    /// not at all.
+    fn becomes_ready(&mut self, failure: Option<DialFailure>) -> bool {
+        (0..30).any(|_| {
+            self.advance_time(INTERVAL_MS);
+            self.receive_block(self.true_unix_ms);
+            while let Some(action) = self.node.poll_action(self.now) {
+                match (action, failure) {
+                    (Action::Dial(address), Some(kind)) => self
+                        .node
+                        .handle_event(self.now, Event::DialFailed { address, kind, cause: String::new() }),
+                    (Action::Run(Job::SaveClockOrigin(origin)), _) => self.clock_origin_unix_ms = origin,
+                    _ => {}
+                }
+            }
+            self.is_ready()
+        })
+    }
 }
 
 #[test]
-fn one_clock_does_not_outvote_two_silent_seeds() {
-    use DialFailure::*;
-    for failure in [None, Some(HandshakeTimeout)] {
-        assert!(!is_ready_beside_unheard_seeds(&[failure; 2]), "{failure:?}");
-        assert!(is_ready_beside_unheard_seeds(&[failure]), "{failure:?}");
-    }
-    for failure in [Rejected, ConnectTimeout] {
-        assert!(is_ready_beside_unheard_seeds(&[Some(failure); 5]), "{failure:?}");
-    }
-}
-
-/// These events are also those of a node whose other seeds have left, which must be ready.
-#[test]
-#[should_panic(expected = "known issue: slow_clock_false_ready")]
 fn one_clock_does_not_outvote_two_seeds_behind_a_partition() {
-    let is_ready = is_ready_beside_unheard_seeds(&[Some(DialFailure::ConnectTimeout); 2]);
-    assert!(!is_ready, "known issue: slow_clock_false_ready");
-}
-
-/// Returns a node with one recent block, whose clock one seed has confirmed. The dials to two others time out.
-fn start_beside_unreachable_seeds() -> Follower {
-    let now = Now { monotonic: Duration::ZERO, unix_ms: HOUR_MS };
-    let config = Config { block_interval_ms: INTERVAL_MS, ..create_config() };
-    let tip = Some(Tip { height: 0, id: BLOCK_ID, timestamp_ms: HOUR_MS - 10 * INTERVAL_MS });
-    let mut node = Protocol::new(now, config, StoredState { tip, ..StoredState::default() });
-    let addresses = [get_address(1), ([127, 0, 1, 1], 1000).into(), ([127, 0, 2, 1], 1000).into()];
-    node.handle_event(now, Event::SeedsResolved(Vec::from(addresses).into()));
-    while let Some(action) = node.poll_action(now) {
-        let Action::Dial(address) = action else { continue };
-        if address == get_address(1) {
-            list_handshake_events(true).into_iter().for_each(|event| node.handle_event(now, event));
-        } else {
-            node.handle_event(
-                now,
-                Event::DialFailed { address, kind: DialFailure::ConnectTimeout, cause: String::new() },
-            );
-        }
-    }
-    Follower { node, now, true_unix_ms: now.unix_ms, height: 0 }
+    let mut follower = Follower::start_with_seeds(resolve_seeds(1..4));
+    assert!(!follower.meet_peers(1..2, true, 0).becomes_ready(Some(DialFailure::ConnectTimeout)));
+    assert!(follower.node.get_status(follower.now).not_ready_reason.unwrap().contains("--trust-clock"));
 }
 
 #[test]
-fn only_new_blocks_outvote_unreachable_seeds() {
-    // Each tip has the delay after its predecessor in milliseconds, and the difference of their timestamps in intervals.
-    let cases: [(&[(u64, u64)], bool); 5] = [
-        (&[(5000, 1), (5000, 1)], false),
-        (&[(5000, 1), (100, 1), (100, 1), (100, 1)], false),
-        (&[(3000, 1), (3000, 6), (3000, 6)], false),
-        (&[(100, 1), (4000, 1), (6000, 1)], true),
-        (&[(100, 1), (50_000, 10), (50_000, 10)], true),
-    ];
-    for (tips, expected) in cases {
-        let mut follower = start_beside_unreachable_seeds();
-        let mut timestamp_ms = HOUR_MS - 10 * INTERVAL_MS;
-        for (delay_ms, interval_count) in tips {
-            follower.advance_time(*delay_ms);
-            timestamp_ms += interval_count * INTERVAL_MS;
-            follower.receive_clock(1, follower.true_unix_ms);
-            follower.receive_block(timestamp_ms);
+fn half_of_the_seeds_confirm_the_clock_however_the_others_fail() {
+    use DialFailure::*;
+    for failure in [None, Some(HandshakeTimeout), Some(ConnectTimeout), Some(Rejected)] {
+        for (heard_count, seed_count, expected) in
+            [(0, 1, false), (1, 2, true), (1, 3, false), (2, 3, true), (2, 5, false)]
+        {
+            let mut follower = Follower::start_with_seeds(resolve_seeds(1..1 + seed_count));
+            let is_ready = follower.meet_peers(1..1 + heard_count, true, 0).becomes_ready(failure);
+            assert_eq!(is_ready, expected, "{heard_count} of {seed_count}, {failure:?}");
         }
-        follower.advance_time(INTERVAL_MS);
-        while follower.node.poll_action(follower.now).is_some() {}
-        let reason = follower.node.get_status(follower.now).not_ready_reason;
-        assert_eq!(reason.is_none(), expected, "{tips:?}: {reason:?}");
-        assert!(reason.is_none_or(|reason| reason.contains("seeds are unreachable")));
     }
 }
 
 #[test]
-fn bursts_of_new_blocks_outvote_unreachable_seeds() {
-    for burst_length in 1..=14 {
-        let mut follower = start_beside_unreachable_seeds();
-        for expected in [false, false, true] {
-            follower.advance_time(burst_length * INTERVAL_MS);
-            follower.receive_clock(1, follower.true_unix_ms);
-            for age_intervals in (0..burst_length).rev() {
-                follower.receive_block(follower.true_unix_ms - age_intervals * INTERVAL_MS);
-            }
-            while follower.node.poll_action(follower.now).is_some() {}
-            assert_eq!(follower.is_ready(), expected, "burst_length {burst_length}");
-        }
+fn seed_name_has_one_vote_also_if_it_has_many_addresses_or_none() {
+    let mut seeds = resolve_seeds(10..11);
+    seeds.add_seed((1..9).map(get_subnet_address).collect());
+    assert!(Follower::start_with_seeds(seeds.clone()).meet_peers(1..9, true, 0).becomes_ready(None));
+    seeds.unresolved_seeds.push(UnresolvedSeed { seed: "seed.invalid:1".to_owned(), reason: String::new() });
+    assert!(!Follower::start_with_seeds(seeds).meet_peers(1..9, true, 0).becomes_ready(None));
+}
+
+#[test]
+fn own_address_is_no_seed() {
+    let mut follower = Follower::start_with_seeds(resolve_seeds(1..4));
+    let key = PeerKey(create_config().peering.signing_key.verifying_key().to_bytes());
+    let (connection, address) = (ConnectionId(3), get_subnet_address(3));
+    follower
+        .node
+        .handle_event(follower.now, Event::Connected { connection, key, address, is_outbound: true });
+    assert!(!follower.becomes_ready(None));
+    assert!(follower.meet_peers(1..2, true, 0).becomes_ready(None));
+}
+
+#[test]
+fn draw_accumulates_over_connections_and_ignores_inbound_peers() {
+    let mut follower = Follower::start_with_seeds(resolve_seeds(1..4));
+    assert!(!follower.meet_peers(100..200, false, 0).meet_peers(10..25, true, 0).becomes_ready(None));
+    assert!(follower.meet_peers(25..26, true, 0).becomes_ready(None));
+}
+
+#[test]
+fn kernel_confirms_a_clock_whose_error_is_within_the_allowance() {
+    for (max_error_ms, expected) in [(5 * INTERVAL_MS, true), (5 * INTERVAL_MS + 1, false)] {
+        let mut follower = Follower::start_with_seeds(resolve_seeds(1..4));
+        follower.node.handle_event(follower.now, Event::ClockSynchronized { max_error_ms });
+        assert_eq!(follower.becomes_ready(None), expected);
     }
+}
+
+#[test]
+fn trusted_clock_and_first_node_need_no_quorum() {
+    let trusting = Config { trusts_clock: true, ..create_untrusting_config() };
+    assert!(Follower::start(trusting, resolve_seeds(1..4), StoredState::default()).becomes_ready(None));
+    let seedless = Config { has_seeds: false, ..create_untrusting_config() };
+    assert!(Follower::start(seedless, SeedResolution::default(), StoredState::default()).becomes_ready(None));
+}
+
+/// Returns a ready node whose only clock sample has expired.
+fn start_confirmed_follower() -> Follower {
+    let mut follower = Follower::start_with_seeds(resolve_seeds(1..2));
+    assert!(follower.meet_peers(1..2, true, 0).becomes_ready(None));
+    follower.advance_time(2 * HOUR_MS);
+    assert!(follower.becomes_ready(None));
+    follower
+}
+
+#[test]
+fn confirmation_survives_a_restart_with_the_same_clock() {
+    let origin_unix_ms = start_confirmed_follower().clock_origin_unix_ms.unwrap();
+    for (step_ms, expected) in [(0, true), (1000, false)] {
+        let stored =
+            StoredState { clock_origin_unix_ms: Some(origin_unix_ms + step_ms), ..StoredState::default() };
+        let mut follower = Follower::start(create_untrusting_config(), resolve_seeds(1..2), stored);
+        assert_eq!(follower.becomes_ready(None), expected);
+    }
+}
+
+#[test]
+fn confirmation_lapses_when_the_clock_steps() {
+    let mut follower = start_confirmed_follower();
+    follower.now.unix_ms -= 1000;
+    assert!(!follower.is_ready() && !follower.becomes_ready(None));
+}
+
+#[test]
+fn confirmation_lapses_when_over_40_percent_of_the_drawn_clocks_are_later() {
+    let mut follower = start_confirmed_follower();
+    assert!(follower.meet_peers(10..16, true, 0).meet_peers(20..24, true, HOUR_MS).becomes_ready(None));
+    assert!(!follower.meet_peers(24..25, true, HOUR_MS).becomes_ready(None));
+    assert_eq!(follower.clock_origin_unix_ms, None);
+    follower.advance_time(2 * HOUR_MS);
+    assert!(!follower.becomes_ready(None));
 }

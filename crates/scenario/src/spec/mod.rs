@@ -217,6 +217,9 @@ pub struct GroupSpec {
     /// The error of each node's wall clock; negative is slow.
     #[serde(default)]
     pub clock_offset_s: f64,
+    /// Whether the nodes get `--trust-clock`.
+    #[serde(default)]
+    pub trust_clock: bool,
     /// The `--peer` addresses. Default: a few random nodes that are up, at least one of them honest.
     pub seed_peers: Option<SeedPeers>,
     /// A group with behaviors lies, and is not checked.

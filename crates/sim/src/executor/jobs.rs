@@ -210,6 +210,11 @@ impl Executor {
             Job::Certificate(job) => Outcome::Certificate(execute_certificate_job(job)),
             Job::Manifest(job) => Outcome::Manifest(self.copies.execute_job(context, job, disk)?),
             Job::Key(job) => Outcome::Key(self.execute_key_job(context, job, disk)),
+            Job::SaveClockOrigin(origin_unix_ms) => {
+                disk.ok()?;
+                context.store.clock_origin_unix_ms = origin_unix_ms;
+                return None;
+            }
             Job::SaveAddressBook(bytes) => {
                 disk.ok()?;
                 context.store.address_book = bytes;

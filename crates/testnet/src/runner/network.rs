@@ -258,6 +258,9 @@ impl Network {
         } else if plan.is_rebuilding() {
             arguments.push("--full-rebuild".into());
         }
+        if plan.group.trust_clock {
+            arguments.push("--trust-clock".into());
+        }
         arguments
     }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use super::CLOCK_ALLOWANCE_BLOCKS;
 use crate::address::{Scope, Subnet};
-use crate::peers::PeerInfo;
+use crate::peers::{PeerInfo, Peering};
 use crate::wire::ids::{Now, PeerKey};
 use crate::witnesses::{Votes, compute_median};
 
@@ -53,7 +53,7 @@ impl Sample {
 }
 
 /// The latest samples of one clock, oldest first.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct SampleWindow(pub VecDeque<Sample>);
 
 impl SampleWindow {
@@ -85,7 +85,7 @@ impl Voter {
 }
 
 /// The clock of the voter's node that reported last.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Vote {
     key: PeerKey,
     ip: IpAddr,
@@ -103,6 +103,8 @@ impl Vote {
 #[derive(Debug)]
 pub(super) struct PeerClocks {
     pub votes: BTreeMap<Voter, Vote>,
+    /// Another node of its subnet replaces a seed in `votes`, but not here.
+    seed_votes: BTreeMap<SocketAddr, Vote>,
     report_interval: Duration,
     max_drift_ms: i128,
     subnet_cap: u32,
@@ -113,6 +115,7 @@ impl PeerClocks {
         Self {
             subnet_cap,
             votes: BTreeMap::new(),
+            seed_votes: BTreeMap::new(),
             report_interval: get_clock_report_interval(block_interval_ms),
             max_drift_ms: i128::from(CLOCK_ALLOWANCE_BLOCKS) * i128::from(block_interval_ms),
         }
@@ -148,12 +151,19 @@ impl PeerClocks {
         is_new
     }
 
+    /// Takes the clock that `peer` has just reported for that of the seed at `address`.
+    pub(super) fn record_seed_vote(&mut self, now: Now, peer: &PeerInfo, address: SocketAddr) {
+        self.seed_votes.retain(|_, vote| vote.is_current(now));
+        let vote = self.votes.get(&Voter::from_ip(peer.address.ip()));
+        self.seed_votes.extend(vote.map(|vote| (address, vote.clone())));
+    }
+
     /// Of two middle origins this takes the later one, which is the safe direction. Inbound peers do not count against
     /// the local clock once the drawn ones confirm it.
     pub(super) fn compute_median_origin(&self, now: Now) -> Option<i128> {
-        let max_origin = compute_origin_unix_ms(now, now.unix_ms) + self.max_drift_ms;
+        let local_origin = compute_origin_unix_ms(now, now.unix_ms);
         let median = compute_median(self.subnet_cap, &self.list_reports(now, |_| true));
-        if median > Some(max_origin) && self.is_confirmed_by_draw(now, max_origin) {
+        if median > Some(local_origin + self.max_drift_ms) && self.is_confirmed_by_draw(now, local_origin) {
             return compute_median(self.subnet_cap, &self.list_reports(now, |vote| vote.is_outbound));
         }
         median
@@ -164,33 +174,40 @@ impl PeerClocks {
     pub(super) fn needs_drawn_clocks(&self, now: Now) -> bool {
         let local_origin = compute_origin_unix_ms(now, now.unix_ms);
         let drawn_median = compute_median(self.subnet_cap, &self.list_reports(now, |vote| vote.is_outbound));
-        let max_origin =
-            drawn_median.map_or(local_origin, |median| median.max(local_origin)) + self.max_drift_ms;
-        let reports = self.list_reports(now, |_| true);
-        Votes::count_answers(self.subnet_cap, reports.iter().map(|&(origin, ip)| (ip, origin > max_origin)))
-            .exceeds_liar_fraction()
-            && !self.is_confirmed_by_draw(now, max_origin)
+        let origin = drawn_median.map_or(local_origin, |median| median.max(local_origin));
+        self.count_votes(now, |_| true, |reported| self.is_later(reported, origin)).exceeds_liar_fraction()
+            && !self.is_confirmed_by_draw(now, origin)
     }
 
-    /// Whether the median would be later than `max_origin` if the clocks of the unheard ones among `seeds` were.
-    pub(super) fn can_seeds_outvote(&self, now: Now, seeds: &[SocketAddr], max_origin: i128) -> bool {
-        let is_unheard = |ip: &IpAddr| {
-            !self.iter_origins(now).any(|(_, vote)| Voter::from_ip(vote.ip) == Voter::from_ip(*ip))
-        };
-        let mut answers =
-            Vec::from_iter(seeds.iter().map(SocketAddr::ip).filter(is_unheard).map(|ip| (ip, true)));
-        if answers.is_empty() {
-            return false;
-        }
-        answers.extend(self.iter_origins(now).map(|(origin, vote)| (vote.ip, origin > max_origin)));
-        Votes::count_answers(self.subnet_cap, answers.into_iter()).is_majority()
-            && !self.is_confirmed_by_draw(now, max_origin)
+    /// Whether at least half of the seeds have reported a clock that is not later than `origin`.
+    pub(super) fn is_confirmed_by_seeds(&self, now: Now, peering: &Peering, origin: i128) -> bool {
+        let share = peering.compute_seed_share(|address, key| {
+            // A seed may have connected from another address before a dial showed its key.
+            let find_by_key = || self.votes.values().find(|vote| Some(vote.key) == key);
+            let vote = self.seed_votes.get(&address).or_else(find_by_key);
+            vote.and_then(|vote| self.get_origin(now, vote))
+                .is_some_and(|reported| !self.is_later(reported, origin))
+        });
+        share >= Some(0.5)
     }
 
-    fn is_confirmed_by_draw(&self, now: Now, max_origin: i128) -> bool {
-        let drawn = self.list_reports(now, |vote| vote.is_outbound);
-        Votes::count_answers(self.subnet_cap, drawn.iter().map(|&(origin, ip)| (ip, origin <= max_origin)))
+    pub(super) fn is_confirmed_by_draw(&self, now: Now, origin: i128) -> bool {
+        self.count_votes(now, |vote| vote.is_outbound, |reported| !self.is_later(reported, origin))
             .is_conclusive()
+    }
+
+    pub(super) fn is_disputed_by_draw(&self, now: Now, origin: i128) -> bool {
+        self.count_votes(now, |vote| vote.is_outbound, |reported| self.is_later(reported, origin))
+            .exceeds_liar_fraction()
+    }
+
+    fn is_later(&self, reported_origin: i128, origin: i128) -> bool {
+        reported_origin > origin + self.max_drift_ms
+    }
+
+    fn count_votes(&self, now: Now, is_counted: fn(&Vote) -> bool, agrees: impl Fn(i128) -> bool) -> Votes {
+        let reports = self.list_reports(now, is_counted);
+        Votes::count_answers(self.subnet_cap, reports.iter().map(|&(origin, ip)| (ip, agrees(origin))))
     }
 
     fn list_reports(&self, now: Now, is_counted: fn(&Vote) -> bool) -> Vec<(i128, IpAddr)> {
@@ -200,15 +217,17 @@ impl PeerClocks {
     }
 
     /// One origin for each voter that has a usable sample.
-    ///
+    pub(super) fn iter_origins(&self, now: Now) -> impl Iterator<Item = (i128, &Vote)> {
+        self.votes.values().filter_map(move |vote| Some((self.get_origin(now, vote)?, vote)))
+    }
+
     /// A sample's age is unknown if the two local clocks disagree about it. It is then usable only until the next
     /// report is overdue, so that the connected peers keep their votes whichever clock is wrong.
-    pub(super) fn iter_origins(&self, now: Now) -> impl Iterator<Item = (i128, &Vote)> {
-        let is_usable = move |sample: &&Sample| {
+    fn get_origin(&self, now: Now, vote: &Vote) -> Option<i128> {
+        let is_usable = |sample: &&Sample| {
             sample.get_age(now) <= 2 * self.report_interval || sample.get_drift_ms(now) <= self.max_drift_ms
         };
-        (self.votes.values().filter(move |vote| vote.is_current(now))).filter_map(move |vote| {
-            Some((vote.samples.0.iter().filter(is_usable).map(Sample::get_origin_unix_ms).max()?, vote))
-        })
+        let origins = vote.samples.0.iter().filter(is_usable).map(Sample::get_origin_unix_ms);
+        origins.max().filter(|_| vote.is_current(now))
     }
 }

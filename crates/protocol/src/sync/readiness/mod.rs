@@ -3,20 +3,19 @@
 //! Certified timestamps are at least one block interval apart and never in the future, so the true tip is
 //! at most `(now - timestamp) / interval` blocks past any block. An estimate of `now` that is too late only
 //! delays readiness, so the latest of three is used: the local clock, the median of the peers' clocks, and
-//! the newest certified timestamp.
+//! the newest certified timestamp. That estimate must also be confirmed.
 
-mod chain_growth;
 mod clocks;
+mod confirmation;
 
 use std::cell::Cell;
-use std::net::SocketAddr;
 use std::time::Duration;
 
-use self::chain_growth::ChainGrowth;
 pub(crate) use self::clocks::get_clock_report_interval;
 use self::clocks::{PeerClocks, Sample, SampleWindow, compute_origin_unix_ms};
+use self::confirmation::ClockConfirmation;
 use crate::fetch::Peer;
-use crate::peers::PeerInfo;
+use crate::peers::{PeerInfo, Peering};
 use crate::state::context::Context;
 use crate::wire::ids::Now;
 
@@ -45,11 +44,7 @@ pub(crate) struct Readiness {
     first_peers_deadline: Option<Duration>,
     /// Until this time, [`Self::is_stale`] repeats its last `false`.
     fresh_until: Cell<Duration>,
-    /// Those of these seeds that have reported no clock may know a later time.
-    live_seeds: Vec<SocketAddr>,
-    /// So may these, unless `chain_growth` shows that no partition separates this node from the ledger.
-    unreachable_seeds: Vec<SocketAddr>,
-    chain_growth: ChainGrowth,
+    confirmation: ClockConfirmation,
     /// Whether inbound clocks may soon outvote the local one, unless the node dials more peers.
     pub(crate) needs_drawn_clocks: bool,
     /// Whether a voter that is later than the local clock was added since the last review.
@@ -58,7 +53,11 @@ pub(crate) struct Readiness {
 }
 
 impl Readiness {
-    pub(crate) fn new(block_interval_ms: u64, max_holders_per_subnet: u32) -> Self {
+    pub(crate) fn new(
+        block_interval_ms: u64,
+        max_holders_per_subnet: u32,
+        confirmed_origin_unix_ms: Option<i128>,
+    ) -> Self {
         Self {
             block_interval_ms: block_interval_ms.max(1),
             peer_clocks: PeerClocks::new(block_interval_ms, max_holders_per_subnet),
@@ -66,16 +65,32 @@ impl Readiness {
             is_tip_in_future: false,
             first_peers_deadline: None,
             fresh_until: Cell::default(),
-            live_seeds: Vec::new(),
-            unreachable_seeds: Vec::new(),
-            chain_growth: ChainGrowth::default(),
+            confirmation: ClockConfirmation::new(confirmed_origin_unix_ms),
             needs_drawn_clocks: false,
             has_new_later_voter: false,
             next_review_at: Duration::ZERO,
         }
     }
 
-    pub(crate) fn observe_peer_clock(&mut self, now: Now, peer: &PeerInfo, clock_unix_ms: u64) {
+    pub(crate) fn handle_announcement(
+        &mut self,
+        now: Now,
+        peering: &Peering,
+        peer: &PeerInfo,
+        clock_unix_ms: u64,
+    ) {
+        self.observe_peer_clock(now, peer, clock_unix_ms);
+        for address in peering.iter_seed_addresses(peer.key) {
+            self.peer_clocks.record_seed_vote(now, peer, address);
+        }
+    }
+
+    pub(crate) fn handle_synchronized_clock(&mut self, context: &mut Context, max_error_ms: u64) {
+        let is_synchronized = i128::from(max_error_ms) <= self.get_allowance_ms();
+        self.confirmation.review_clock(context, &self.peer_clocks, is_synchronized);
+    }
+
+    fn observe_peer_clock(&mut self, now: Now, peer: &PeerInfo, clock_unix_ms: u64) {
         if self.peer_clocks.iter_origins(now).next().is_none() {
             self.first_peers_deadline = Some(now.monotonic + FIRST_PEERS_TIMEOUT);
             self.next_review_at = now.monotonic;
@@ -88,11 +103,10 @@ impl Readiness {
     /// Keeps a node that has just started from being ready until its first peers have announced their tips, and
     /// it has fetched those. One honest peer among them then corrects a slow clock by a certified timestamp.
     /// Returns whether this call ended that wait.
-    pub(crate) fn poll(&mut self, context: &Context) -> bool {
+    pub(crate) fn poll(&mut self, context: &mut Context) -> bool {
         let now = context.get_time();
         if now >= self.next_review_at {
-            self.live_seeds = context.peering.list_live_seeds();
-            self.unreachable_seeds = context.peering.list_unreachable_seeds();
+            self.confirmation.review_clock(context, &self.peer_clocks, false);
             self.review_votes(context.now);
             self.next_review_at = now + REVIEW_INTERVAL;
         }
@@ -121,10 +135,6 @@ impl Readiness {
             return;
         }
         let sample = Sample { unix_ms: timestamp_ms, observed_at: now };
-        // The tip before the first poll is a stored one.
-        if self.next_review_at > Duration::ZERO {
-            self.chain_growth.observe_tip(sample, self.block_interval_ms);
-        }
         self.certified.push(sample, self.is_tip_in_future);
         let is_behind =
             |origin_unix_ms| origin_unix_ms + self.get_allowance_ms() < sample.get_origin_unix_ms();
@@ -137,11 +147,31 @@ impl Readiness {
     /// `delivered` is the last delivered block's height and its timestamp, or a lower bound on that.
     pub(crate) fn check(
         &self,
+        context: &Context,
+        now: Now,
+        delivered: Option<(u64, u64)>,
+        expects_peers: bool,
+    ) -> Result<(), String> {
+        let origin_unix_ms = self.check_lag(now, delivered, context.local.get_tip().map(|tip| tip.height))?;
+        if !expects_peers {
+            return Ok(());
+        }
+        if self.first_peers_deadline.is_some_and(|time| now.monotonic < time) {
+            return Err("waiting for the tips and clocks of the first peers".to_owned());
+        }
+        if !context.config.trusts_clock {
+            self.confirmation.check_estimate(context, now, &self.peer_clocks, origin_unix_ms)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the origin of the latest estimate of the time, if `delivered` is recent by that estimate.
+    fn check_lag(
+        &self,
         now: Now,
         delivered: Option<(u64, u64)>,
         header_height: Option<u64>,
-        expects_peers: bool,
-    ) -> Result<(), String> {
+    ) -> Result<i128, String> {
         let Some((height, timestamp_ms)) = delivered else {
             return Err("no block has been delivered".to_owned());
         };
@@ -164,23 +194,7 @@ impl Readiness {
         let interval_ms = i128::from(self.block_interval_ms);
         let max_age_ms = i128::from(MAX_LAG_BLOCKS - CLOCK_ALLOWANCE_BLOCKS) * interval_ms;
         if age_ms <= max_age_ms {
-            // With no peer's clock, a slow local clock would make a stale stored tip look recent.
-            let max_origin = compute_origin_unix_ms(now, timestamp_ms) + max_age_ms;
-            return match peer_age_ms {
-                None if expects_peers => Err("no peer has confirmed the local clock".to_owned()),
-                _ if expects_peers && self.first_peers_deadline.is_some_and(|time| now.monotonic < time) => {
-                    Err("waiting for the tips and clocks of the first peers".to_owned())
-                }
-                _ if self.peer_clocks.can_seeds_outvote(now, &self.live_seeds, max_origin) => Err(
-                    "too few peers have confirmed the local clock to outvote the seeds that do not answer"
-                        .to_owned(),
-                ),
-                _ if self.may_be_partitioned(now, max_origin) => {
-                    Err("most seeds are unreachable; waiting for new blocks to confirm the local clock"
-                        .to_owned())
-                }
-                _ => Ok(()),
-            };
+            return Ok(compute_origin_unix_ms(now, timestamp_ms) + age_ms);
         }
 
         let allowance_ms = self.get_allowance_ms();
@@ -202,13 +216,6 @@ impl Readiness {
         };
         let (age, max_age) = (format_seconds(age_ms), format_seconds(max_age_ms));
         Err(format!("delivered block {height} is {age} old, over the limit of {max_age}{clock_note}"))
-    }
-
-    /// Whether the unheard seeds could outvote the clocks up to `max_origin`, and no new blocks have arrived.
-    fn may_be_partitioned(&self, now: Now, max_origin: i128) -> bool {
-        let list_seeds = || [&self.live_seeds[..], &self.unreachable_seeds].concat();
-        !self.chain_growth.is_confirmed()
-            && self.peer_clocks.can_seeds_outvote(now, &list_seeds(), max_origin)
     }
 
     /// Returns whether `check_tip` fails. A check reads every vote, so one that passes stands for a block interval.
@@ -268,14 +275,14 @@ mod tests {
 
     /// Six correct peers, and three subnets of 100 liars each.
     fn create_readiness(liar_clock_unix_ms: u64) -> Readiness {
-        let mut readiness = Readiness::new(INTERVAL_MS, 1);
+        let mut readiness = Readiness::new(INTERVAL_MS, 1, None);
         (0..6).for_each(|subnet| observe_clock(&mut readiness, subnet, 1, true, TRUE_TIME_MS));
         (0..300).for_each(|host| observe_clock(&mut readiness, 6 + host % 3, host, true, liar_clock_unix_ms));
-        Readiness { first_peers_deadline: None, ..readiness }
+        readiness
     }
 
     fn check_age(readiness: &Readiness, now: Now, age_ms: u64) -> Result<(), String> {
-        readiness.check(now, Some((100, TRUE_TIME_MS - age_ms)), Some(100), true)
+        readiness.check_lag(now, Some((100, TRUE_TIME_MS - age_ms)), Some(100)).map(drop)
     }
 
     #[test]
@@ -335,14 +342,14 @@ mod tests {
     #[test]
     fn known_header_limits_the_lag() {
         let readiness = create_readiness(TRUE_TIME_MS);
-        assert_eq!(readiness.check(START, Some((100, TRUE_TIME_MS)), Some(120), true), Ok(()));
+        assert_eq!(readiness.check_lag(START, Some((100, TRUE_TIME_MS)), Some(120)), Ok(TRUE_TIME_MS.into()));
         assert!(
             readiness
-                .check(START, Some((100, TRUE_TIME_MS)), Some(121), true)
+                .check_lag(START, Some((100, TRUE_TIME_MS)), Some(121))
                 .unwrap_err()
                 .contains("21 blocks")
         );
-        assert!(readiness.check(START, None, None, false).is_err());
+        assert!(readiness.check_lag(START, None, None).is_err());
     }
 
     #[test]
@@ -355,19 +362,12 @@ mod tests {
     }
 
     #[test]
-    fn stored_tip_needs_a_peer_clock_if_peers_are_expected() {
-        let readiness = Readiness::new(INTERVAL_MS, 1);
-        assert!(check_age(&readiness, SLOW_START, 60_000).unwrap_err().contains("clock"));
-        assert_eq!(readiness.check(START, Some((100, TRUE_TIME_MS)), Some(100), false), Ok(()));
-    }
-
-    #[test]
     fn certified_timestamp_ages_while_the_local_clock_stands_still() {
-        let mut readiness = Readiness::new(INTERVAL_MS, 1);
+        let mut readiness = Readiness::new(INTERVAL_MS, 1, None);
         readiness.observe_certified_timestamp(START, TRUE_TIME_MS);
         let later = Now { monotonic: Duration::from_secs(16), ..START };
         readiness.observe_certified_timestamp(later, TRUE_TIME_MS);
-        let reason = readiness.check(later, Some((100, TRUE_TIME_MS)), Some(100), false).unwrap_err();
+        let reason = readiness.check_lag(later, Some((100, TRUE_TIME_MS)), Some(100)).unwrap_err();
         assert!(reason.contains("behind certified timestamps"), "{reason}");
     }
 

@@ -1,0 +1,74 @@
+//! Whether anyone has confirmed that the node's time is not too early. See `journal/clock-quorum.md`.
+//!
+//! A node whose clock is slow, among peers whose clocks are slow too, sees what a correct node saw some time ago. No
+//! observation of the chain tells the two apart, so only a statement about the time does.
+
+use super::clocks::{PeerClocks, compute_origin_unix_ms};
+use crate::state::context::Context;
+use crate::wire::ids::Now;
+use crate::wire::job::Job;
+
+/// The wall clock has stepped if its origin moves by more than this. Slewing changes both local clocks alike.
+const MAX_ORIGIN_JITTER_MS: u128 = 100;
+
+#[derive(Debug, Default)]
+pub(super) struct ClockConfirmation {
+    /// The origin of the local clock when that was confirmed.
+    origin_unix_ms: Option<i128>,
+}
+
+impl ClockConfirmation {
+    pub(super) fn new(origin_unix_ms: Option<i128>) -> Self {
+        Self { origin_unix_ms }
+    }
+
+    /// Records a new confirmation of the local clock, or its lapse. `is_synchronized` is the kernel's confirmation.
+    pub(super) fn review_clock(&mut self, context: &mut Context, clocks: &PeerClocks, is_synchronized: bool) {
+        let now = context.now;
+        let local_origin = compute_origin_unix_ms(now, now.unix_ms);
+        let was_confirmed = self.is_current(now);
+        let is_confirmed = !clocks.is_disputed_by_draw(now, local_origin)
+            && (was_confirmed || is_synchronized || has_quorum(context, now, clocks, local_origin));
+        if is_confirmed != was_confirmed {
+            self.origin_unix_ms = is_confirmed.then_some(local_origin);
+            context.actions.run_job(Job::SaveClockOrigin(self.origin_unix_ms));
+        }
+    }
+
+    /// Returns the reason if `origin_unix_ms`, the node's latest estimate of the time, is not confirmed.
+    ///
+    /// An estimate that is later than the local clock can decrease, so its confirmation is never recorded.
+    pub(super) fn check_estimate(
+        &self,
+        context: &Context,
+        now: Now,
+        clocks: &PeerClocks,
+        origin_unix_ms: i128,
+    ) -> Result<(), &'static str> {
+        if clocks.is_disputed_by_draw(now, origin_unix_ms) {
+            return Err("over 40% of the dialed peers report a later time than the local clock");
+        }
+        if self.is_current(now) || has_quorum(context, now, clocks, origin_unix_ms) {
+            return Ok(());
+        }
+        if clocks.iter_origins(now).next().is_none() {
+            return Err("no peer has confirmed the local clock");
+        }
+        let is_resolving = context.config.has_seeds && context.peering.is_resolving_seeds();
+        if is_resolving || context.peering.compute_seed_share(|_, _| false).is_some() {
+            return Err("neither half of the seeds nor enough dialed peers have confirmed the local clock; \
+                        synchronize it, remove retired seeds, or pass --trust-clock");
+        }
+        Ok(())
+    }
+
+    fn is_current(&self, now: Now) -> bool {
+        let local_origin = compute_origin_unix_ms(now, now.unix_ms);
+        self.origin_unix_ms.is_some_and(|origin| origin.abs_diff(local_origin) <= MAX_ORIGIN_JITTER_MS)
+    }
+}
+
+fn has_quorum(context: &Context, now: Now, clocks: &PeerClocks, origin_unix_ms: i128) -> bool {
+    clocks.is_confirmed_by_seeds(now, &context.peering, origin_unix_ms)
+        || clocks.is_confirmed_by_draw(now, origin_unix_ms)
+}
