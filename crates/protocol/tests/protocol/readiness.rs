@@ -233,13 +233,15 @@ fn resolve_seeds(indices: Range<u8>) -> SeedResolution {
 }
 
 impl Follower {
-    /// Returns a node without peers, whose clock is correct.
+    /// Returns a node whose clock is correct, and that has met one inbound peer.
     fn start(config: Config, seeds: SeedResolution, stored: StoredState) -> Self {
         let now = Now { monotonic: Duration::ZERO, unix_ms: HOUR_MS };
         let clock_origin_unix_ms = stored.clock_origin_unix_ms;
         let mut node = Protocol::new(now, config, stored);
         node.handle_event(now, Event::SeedsResolved(seeds));
-        Self { node, now, true_unix_ms: now.unix_ms, height: 0, clock_origin_unix_ms }
+        let mut follower = Self { node, now, true_unix_ms: now.unix_ms, height: 0, clock_origin_unix_ms };
+        follower.meet_peers(99..100, false, 0);
+        follower
     }
 
     fn start_with_seeds(seeds: SeedResolution) -> Self {

@@ -156,7 +156,7 @@ impl Readiness {
         if !expects_peers {
             return Ok(());
         }
-        if self.first_peers_deadline.is_some_and(|time| now.monotonic < time) {
+        if now.monotonic < self.first_peers_deadline.ok_or("no peer has confirmed the local clock")? {
             return Err("waiting for the tips and clocks of the first peers".to_owned());
         }
         if !context.config.trusts_clock {
