@@ -1,5 +1,7 @@
 # Halting on a certified fork
 
+A [pinned block](pinned-block.md) has since replaced the rules for retired validators and lost headers.
+
 ## Problem
 
 A node exited on two conflicting certified headers and wrote nothing. The systemd unit restarted it after 10 s, and it

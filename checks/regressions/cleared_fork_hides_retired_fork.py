@@ -1,6 +1,6 @@
 """A cleared branch raises no alert after a handover, and a new fork of the retired validators is recorded.
 
-With CISTERN_CONTROL=1, no peer holds the cleared branch.
+Their trusting period has ended. With CISTERN_CONTROL=1, no peer holds the cleared branch.
 """
 
 from fault_support import IS_CONTROL
@@ -12,7 +12,7 @@ COMPARISON_TIMEOUT_S = 10
 
 
 def check_cleared_fork_hides_retired_fork() -> Verdict:
-    network = RotatingNetwork()
+    network = RotatingNetwork(trusting_period_s=600)
     held_records = network.encode_branch("held", SECOND_FORK_HEIGHT, {HANDOVER_HEIGHT: "W"})
     abandoned_records = network.encode_branch("abandoned", FIRST_FORK_HEIGHT, {})[: CLEARED_HEIGHT + 1]
     node = network.start_cleared_node(held_records[: CLEARED_HEIGHT + 1], abandoned_records)

@@ -16,7 +16,7 @@ BLOCK_COUNT = 100
 class RotatingNetwork:
     """Writes its genesis file. Height `BLOCK_COUNT - 1` of each branch has the current time."""
 
-    def __init__(self) -> None:
+    def __init__(self, trusting_period_s: int | None = None) -> None:
         public_keys = encode_public_keys(derive_keys("genesis"))
         self.chain_id = blake3(
             b"cistern/rotating-chain/v1"
@@ -29,6 +29,7 @@ class RotatingNetwork:
         self.genesis_path.write_text(
             f'network = "{NETWORK}"\nledger = "rotating"\nblock_interval_ms = {BLOCK_INTERVAL_MS}\n'
             f"max_block_bytes = {BODY_BYTES}\nvalidators = {json.dumps([key.hex() for key in public_keys])}\n"
+            + ("" if trusting_period_s is None else f"trusting_period_s = {trusting_period_s}\n")
         )
         self.first_timestamp_ms = get_unix_time_ms() - (BLOCK_COUNT - 1) * BLOCK_INTERVAL_MS
 

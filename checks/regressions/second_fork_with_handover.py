@@ -1,19 +1,19 @@
 """After `clear-fork`, a third branch that the current validators certified far beyond the cleared height halts a node.
 
-That branch hands over near its end. With CISTERN_CONTROL=1, it does not.
+That branch descends from the pin, and hands over near its end. With CISTERN_CONTROL=1, it has no handover.
 """
 
 from fault_support import IS_CONTROL
 from harness import Verdict, run_check, wait_until
 from rotating_support import RotatingNetwork, is_halted, post_records, restart_with_seed
 
-FIRST_FORK_HEIGHT, CLEARED_HEIGHT, SECOND_FORK_HEIGHT, HANDOVER_HEIGHT = 50, 59, 45, 90
+FIRST_FORK_HEIGHT, CLEARED_HEIGHT, SECOND_FORK_HEIGHT, HANDOVER_HEIGHT = 50, 59, 55, 90
 HALT_TIMEOUT_S = 20
 
 
 def check_second_fork_with_handover() -> Verdict:
     network = RotatingNetwork()
-    held_records = network.encode_branch("held", FIRST_FORK_HEIGHT, {})
+    held_records = network.encode_branch("held", SECOND_FORK_HEIGHT, {})
     abandoned_records = network.encode_branch("abandoned", FIRST_FORK_HEIGHT, {})[: CLEARED_HEIGHT + 1]
     third_records = network.encode_branch("third", SECOND_FORK_HEIGHT, {} if IS_CONTROL else {HANDOVER_HEIGHT: "W"})
     nodes = {source: network.start_cleared_node(held_records, abandoned_records) for source in ("peer", "POST")}

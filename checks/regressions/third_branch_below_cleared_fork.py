@@ -1,6 +1,6 @@
 """After `clear-fork`, a third branch that ends among the abandoned headers which the node had received halts it.
 
-With CISTERN_CONTROL=1, that branch reaches the cleared height.
+It leaves the held chain just above the pin. With CISTERN_CONTROL=1, it reaches the cleared height.
 """
 
 from fault_support import IS_CONTROL
@@ -15,7 +15,8 @@ HALT_TIMEOUT_S = 20
 def check_third_branch() -> Verdict:
     network = RotatingNetwork()
     held_records, abandoned_records, third_records = (
-        network.encode_branch(name, FORK_HEIGHT, {}) for name in ("held", "abandoned", "third")
+        network.encode_branch(name, height, {})
+        for name, height in (("held", FORK_HEIGHT + 1), ("abandoned", FORK_HEIGHT), ("third", FORK_HEIGHT + 1))
     )
     node = network.start_cleared_node(held_records, abandoned_records[: CLEARED_HEIGHT + 1])
     restart_with_seed(node, network.start_node(third_records[: THIRD_TIP_HEIGHT + 1]))

@@ -10,3 +10,5 @@
 - **Tests:** `start_of_a_cleared_branch_does_not_replace_lost_headers`, `checks/regressions/cleared_branch_replaces_lost_tip.py`,
   `checks/regressions/cleared_branch_imported_into_damage.py`, and the expected failure
   `cleared_branch_below_its_evidence_does_not_replace_lost_headers`.
+
+Closed by [hash links to the pin and the durable tip](../pinned-block.md#anchors).

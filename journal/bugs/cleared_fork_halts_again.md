@@ -52,3 +52,5 @@ only in headers that the node never received. No source of those headers is both
 **Tests.** `crates/node/tests/executor/cleared_fork.rs`, which has an expected failure for each of the two cases and a test of the run that looks the same,
 `crates/protocol/tests/protocol/branches.rs`, and
 `checks/regressions/cleared_fork_halts_again.py`.
+
+Closed by a [pinned block](../pinned-block.md). A branch below it is a documented limit.

@@ -1,4 +1,4 @@
-# A fork halts no node whose own branch has handed over (open)
+# A fork halts no node whose own branch has handed over
 
 **Found by.** A model that reviewed the fork halt.
 
@@ -35,3 +35,5 @@ A fix needs a ledger whose keys cannot sign after their retirement, or which def
 
 **Tests.** `checks/regressions/fork_after_handover.py` fails as expected. It no longer requires a status from a node that could halt
 first. `fork_of_retired_validators_is_recorded_and_its_held_headers_halt_the_other_branch` covers the record.
+
+Closed by a [trusting period](../pinned-block.md#the-trusting-period).

@@ -1,4 +1,4 @@
-# A fork replaced damaged headers (partly open)
+# A fork replaced damaged headers
 
 - **Found by:** a model that tested the operator's tools.
 - **How it showed:** a node held 600 blocks, and one bit flipped in its segment of heights 257 to 512. An `import` or a peer supplied a certified
@@ -21,3 +21,5 @@
 - **Tests:** those in `crates/node/tests/executor/restoration.rs`, with the expected failure
   `fork_does_not_replace_damaged_headers_of_which_nothing_else_is_stored`; `hidden_branch_that_ends_within_damaged_headers_does_not_replace_them`;
   `checks/regressions/fork_replaces_damaged_segment.py` and `cleared_branch_replaces_damage.py`.
+
+Closed by [hash links](../pinned-block.md#anchors), at the cost that the failed attempt names.

@@ -37,3 +37,5 @@ refusing, it had not ended after 70 s, and `checks/regressions/rebuild_beside_fa
 
 **Tests.** `crates/protocol/tests/protocol/branches.rs`,
 `complete_rebuild_waits_longer_for_a_peer_that_claims_another_block`, and `checks/regressions/fork_slow_peer.py`.
+
+What is left is a [documented limit](../pinned-block.md#limits).

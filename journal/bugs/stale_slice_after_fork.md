@@ -42,3 +42,5 @@
   `prune_before_a_repeated_encoding_of_a_held_slice_is_no_error`,
   and in `checks/regressions/`: `stale_slice_after_fork.py`, `stale_slice_without_manifest.py`, `stale_slice_beside_raw_epoch.py`.
   `stale_slice_after_upgrade.py` is expected to fail: in most runs on one core, the earlier release has already fetched the present manifest.
+
+The durable tip now keeps a node on its branch. The files that 0.1.0 has left [stay open](../pinned-block.md#stale-slices).

@@ -25,6 +25,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use cistern_node::internal::ImportError;
 use cistern_node::{ForkError, NodeError, NodeHooks};
+use cistern_store::StoreError;
 use clap::{ArgAction, ArgMatches, CommandFactory, FromArgMatches, Parser, Subcommand};
 
 use crate::client::ClientOptions;
@@ -73,7 +74,7 @@ enum Command {
     /// Check a stopped node's data, or that the network has saved an archive
     Verify(verify::VerifyOptions),
     /// Let a node that halted on a certified fork start again, on the chain that it holds
-    ClearFork(options::StoreSelection),
+    ClearFork(clear_fork::ClearForkOptions),
     /// Check the proof of a block offline, with only the genesis file
     VerifyProof(verify_proof::ProofOptions),
     /// Compute and sign the manifests of sealed epochs as a validator, and hand them to a node
@@ -148,7 +149,8 @@ fn needs_operator(error: &anyhow::Error) -> bool {
         (Some(NodeError::Fork(cause)), _) | (_, Some(ImportError::Halted(cause))) => {
             !matches!(cause, ForkError::Recorded { .. })
         }
-        (Some(NodeError::InvalidConfig(_)), _) => true,
+        (Some(NodeError::InvalidConfig(_) | NodeError::Store(StoreError::PinConflict { .. })), _)
+        | (_, Some(ImportError::Store(StoreError::PinConflict { .. }))) => true,
         _ => error.is::<UsageError>() || error.is::<ForkError>(),
     }
 }

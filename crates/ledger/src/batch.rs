@@ -126,8 +126,7 @@ impl HeaderBatch {
 /// `get_held_id` returns the id of the held header at a height. It is called only for a batch that ends
 /// below the held tip; if it returns `None`, the batch counts as a repeat.
 ///
-/// A fork that only retired validators certify is a lie and not a conflict, so that keys which leak
-/// after a handover cannot halt nodes that are past it.
+/// A fork that only retired validators certify is not a conflict here. The caller judges it by their trusting period.
 pub fn verify_batch(
     ledger: &dyn Ledger,
     cursor: &ChainCursor,

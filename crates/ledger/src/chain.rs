@@ -134,6 +134,15 @@ impl VerifiedHeaders {
         self.headers.is_empty()
     }
 
+    /// Keeps the headers through the last certificate below `end_height`, and returns the others.
+    pub fn split_off(&mut self, end_height: u64) -> Self {
+        let certificates =
+            self.certificates.split_off(self.certificates.partition_point(|entry| entry.height < end_height));
+        let headers =
+            self.headers.split_off((self.get_heights().end - self.start_cursor.next_height) as usize);
+        Self { start_cursor: self.get_end_cursor().clone(), headers, certificates }
+    }
+
     /// Returns the cursor that the headers were verified against.
     pub fn get_start_cursor(&self) -> &ChainCursor {
         &self.start_cursor

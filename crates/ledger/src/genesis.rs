@@ -66,6 +66,8 @@ pub struct GenesisFile {
     pub validators: Vec<String>,
     /// A block that the chain must contain, as `HEIGHT:ID`.
     pub pin: Option<String>,
+    /// See [`Declarations::trusting_period_s`].
+    pub trusting_period_s: Option<u64>,
     /// The `[coding]` table.
     #[serde(default)]
     pub coding: CodingParameters,
@@ -110,6 +112,7 @@ impl GenesisFile {
         Ok(Declarations {
             certificates: self.certificates.clone(),
             pin: self.pin.as_deref().map(str::parse).transpose()?,
+            trusting_period_s: self.trusting_period_s,
             manifests: self.manifests.clone(),
         })
     }

@@ -1,7 +1,7 @@
 //! Proofs that a block is final, which need only the genesis file to verify.
 //!
 //! ```text
-//! proof = "cistern/proof/v1" | u32 count | count × record prefix | record
+//! proof = [pin link] | "cistern/proof/v1" | u32 count | count × record prefix | record
 //! ```
 //!
 //! The prefixes are the handovers that lead to the block's validators, and then the headers from the block to
@@ -10,8 +10,9 @@
 use bytes::{Buf, Bytes};
 
 use crate::{
-    BodyError, Certificate, ChainError, FormatError, Header, Ledger, Parsed, Record, RecordPrefix,
-    VerifiedCertificate, chain::check_link, parse_record,
+    BlockPin, BodyError, Certificate, ChainError, FormatError, Header, Ledger, MAX_PIN_LINK_HEADER_COUNT,
+    Parsed, Record, RecordPrefix, VerifiedCertificate, chain::check_link, parse_record,
+    pin_link::take_pin_link,
 };
 
 const MAGIC: &[u8] = b"cistern/proof/v1";
@@ -28,6 +29,11 @@ pub enum ProofError {
     TrailingBytes { byte_count: usize },
     #[error("the certified headers of the proof do not include its block at height {height}")]
     UnprovenBlock { height: u64 },
+    #[error(
+        "the proof does not link block {block} to the pinned block {pin}; a node with that pin adds the link to the \
+         proofs of blocks within {MAX_PIN_LINK_HEADER_COUNT} heights of it"
+    )]
+    UnlinkedBlock { block: BlockPin, pin: BlockPin },
     #[error(transparent)]
     Format(#[from] FormatError),
     #[error(transparent)]
@@ -51,10 +57,17 @@ pub fn encode_proof_prefix(ledger: &dyn Ledger, headers: &[(Header, Option<Certi
 }
 
 /// Returns the record that `proof` proves to be final, given that no quorum of any validator set, past or
-/// present, has signed another chain.
-pub fn verify_proof(ledger: &dyn Ledger, proof: Bytes) -> Result<Record, ProofError> {
+/// present, has signed another chain. If the ledger declares a pin, the record is on one chain with it in any case.
+pub fn verify_proof(ledger: &dyn Ledger, mut proof: Bytes) -> Result<Record, ProofError> {
+    let link_ends = take_pin_link(ledger, &mut proof)?;
     let (prefixes, record) = parse_proof(ledger, proof)?;
     let height = record.header.height;
+    let block = BlockPin { height, id: record.header.id };
+    if let Some(pin) = ledger.get_declarations().pin.filter(|&pin| pin != block)
+        && !link_ends.is_some_and(|ends| ends.contains(&pin) && ends.contains(&block))
+    {
+        return Err(ProofError::UnlinkedBlock { block, pin });
+    }
     let mut prefixes = prefixes.into_iter().peekable();
     let mut validators = ledger.get_initial_validators();
     while let Some(RecordPrefix { header, certificate, .. }) =

@@ -26,7 +26,7 @@ use std::sync::Arc;
 use std::thread::{self, available_parallelism};
 
 use cistern_code::{CodingError, LayoutError, SLICE_DROPLET_COUNT, SliceId, validate_coding};
-use cistern_ledger::{BlockId, BodyError, ChainError, Genesis};
+use cistern_ledger::{BlockId, BlockPin, BodyError, ChainError, Genesis};
 use cistern_protocol::memory::get_largest_symbol_bytes;
 use cistern_store::StoreError;
 use parking_lot::Mutex;
@@ -132,10 +132,16 @@ pub enum RecordFault {
     Truncated,
     #[error("it is block {found_id}, but the certified chain has block {expected_id}")]
     Mismatch { found_id: BlockId, expected_id: BlockId },
-    #[error("it replaces a damaged header, and the inputs end before a block whose id is known")]
-    Unconfirmed,
-    #[error("it or a later record is on a branch that `cistern clear-fork` has abandoned")]
-    Abandoned,
+    #[error(
+        "it must link to the known block at height {anchor_height}, and the inputs end before that; import them in one \
+         command with the later blocks"
+    )]
+    Unlinked { anchor_height: u64 },
+    #[error(
+        "it or a later record is on another branch, which is not shown to contain block {pin}; the genesis file or \
+         `cistern clear-fork` has pinned that block"
+    )]
+    Unpinned { pin: BlockPin },
     #[error(transparent)]
     Chain(#[from] ChainError),
     #[error(transparent)]

@@ -47,7 +47,7 @@ pub mod internal {
     pub use crate::executor::{
         Executor, ExecutorOptions, Report, create_channel_sink, load_stored_state, open_output,
     };
-    pub use crate::fork::{check_not_halted, clear_evidence};
+    pub use crate::fork::{ClearedHalt, check_not_halted, clear_halt};
     pub use crate::hooks::{ByteStream, ConnectionHook, MessageHook, RemoteEndpoint, WrappedConnection};
     pub use crate::import::{
         ArchiveReader, BlockRun, ImportConfig, ImportError, ImportInput, ImportProgress, ImportSummary,

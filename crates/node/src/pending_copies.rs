@@ -9,7 +9,7 @@ use cistern_ledger::Genesis;
 use cistern_store::{HiddenDirectory, Store, StoreError};
 use parking_lot::Mutex;
 
-use crate::fork::{Fork, ForkError, copy_cleared_evidence, find_hidden_fork};
+use crate::fork::{Fork, ForkError};
 use crate::node::NodeError;
 
 /// Each retry stops the node, so the delay doubles with each one.
@@ -111,13 +111,7 @@ fn copy_blocks(
     for mut copy in take_pending_copies(path) {
         // If this fails, the next sync writes the record.
         _ = store.record_hidden_directory(copy.durable_header_count);
-        if let Some(fork) = find_hidden_fork(store, &copy.hidden) {
-            return Err(fork.record_evidence(store));
-        }
         let Err(error) = store.copy_hidden_blocks(&copy.hidden) else {
-            if let Err(error) = copy_cleared_evidence(store, &copy.hidden) {
-                tracing::warn!("cannot copy the evidence of a cleared fork: {error}");
-            }
             if !can_close(&copy.hidden) {
                 PENDING_COPIES.lock().push(copy);
             }
@@ -125,7 +119,7 @@ fn copy_blocks(
         };
         if let StoreError::HeaderConflict { height, .. } = error
             && let Ok(Some(batch)) = store.read_hidden_branch(&copy.hidden, height)
-            && let Some(fork) = Fork::find(&*genesis.ledger, store, &batch)
+            && let Ok(Some(fork)) = Fork::find(&*genesis.ledger, store, &batch)
         {
             return Err(fork.record_evidence(store));
         }

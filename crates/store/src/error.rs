@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::{fmt, io};
 
 use cistern_code::{DropletId, SliceId};
-use cistern_ledger::{BlockId, ChainError};
+use cistern_ledger::{BlockId, BlockPin, ChainError};
 use rangemap::RangeSet;
 
 use crate::file_system::FileSystem;
@@ -117,6 +117,12 @@ pub enum StoreError {
         "conflicting certified chains at height {height}: block {stored} is stored, block {offered} was offered"
     )]
     HeaderConflict { height: u64, stored: BlockId, offered: BlockId },
+    #[error(
+        "{} has block {held}, which is on another branch than the pinned block {pin}; correct the pin, or use a new data \
+         directory",
+        directory.display()
+    )]
+    PinConflict { directory: PathBuf, pin: Box<BlockPin>, held: Box<BlockPin> },
     #[error("the body for height {height} is that of block {offered}, but block {stored} is stored")]
     MismatchedBody { height: u64, stored: BlockId, offered: BlockId },
     #[error("{cause}")]

@@ -32,5 +32,5 @@ pub use error::{Damage, HiddenDirectory, LostData, StoreError};
 pub use integrity::IntegrityReport;
 pub use options::{AccessMode, StoreOptions};
 pub use pending_calls::PendingCalls;
-pub use store::{StorageUsage, Store, StoreFault};
+pub use store::{FORK_EVIDENCE_FILE_NAME, StorageUsage, Store, StoreFault};
 pub use superblock::{SliceStatus, Superblock};

@@ -159,16 +159,6 @@ impl RawStore {
         }
     }
 
-    /// Returns a held body that matches its checksum. Its header may be damaged.
-    pub fn read_unauthenticated_body(&self, height: u64) -> Result<Option<Vec<u8>>> {
-        let _guard = self.removal_lock.read();
-        let epoch =
-            self.headers.find_epoch_index(height).filter(|_| self.held_heights.read().contains(&height));
-        let Some(epoch) = epoch else { return Ok(None) };
-        let result = self.logs.get_log(epoch)?.read_unauthenticated_frame(height);
-        result.map(Some).map_err(|error| self.record_damage(error, epoch))
-    }
-
     pub fn read_unchecked_range(&self, height: u64, offset: u64, bytes: &mut [u8]) -> Option<()> {
         let epoch =
             self.headers.find_epoch_index(height).filter(|_| self.held_heights.read().contains(&height))?;

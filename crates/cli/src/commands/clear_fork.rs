@@ -1,22 +1,34 @@
 //! `cistern clear-fork`.
 
-use anyhow::{Context, Result};
-use cistern_node::internal::clear_evidence;
+use anyhow::Result;
+use cistern_ledger::BlockPin;
+use cistern_node::internal::{ClearedHalt, clear_halt};
 use cistern_store::Store;
 
 use super::write_output;
 use crate::options::StoreSelection;
 
-pub(crate) fn clear_fork(selection: StoreSelection) -> Result<()> {
-    let settings = selection.load_options()?;
+#[derive(Debug, clap::Args)]
+pub(crate) struct ClearForkOptions {
+    #[command(flatten)]
+    selection: StoreSelection,
+
+    /// The block that the chain must contain [default: the held block at the conflict]
+    #[arg(long, value_name = "HEIGHT:ID")]
+    pin: Option<BlockPin>,
+}
+
+pub(crate) fn clear_fork(options: ClearForkOptions) -> Result<()> {
+    let settings = options.selection.load_options()?;
     let (genesis, directory) = settings.load_genesis_and_directory()?;
     // A writable store would create a misspelled directory.
     Store::open_read_only(directory, &genesis)?;
-    let cleared_path = clear_evidence(&Store::open(directory, &genesis)?)
-        .with_context(|| format!("cannot clear the fork evidence in {}", directory.display()))?;
-    let report = match cleared_path {
-        Some(path) => format!("cleared; the evidence is kept in {}\n", path.display()),
-        None => format!("{} is not halted\n", directory.display()),
-    };
+    let ClearedHalt { pin, evidence_path } = clear_halt(&Store::open(directory, &genesis)?, options.pin)?;
+    let mut report = pin.map(|pin| format!("pinned block {pin}\n")).unwrap_or_default();
+    match evidence_path {
+        Some(path) => report += &format!("cleared; the evidence is kept in {}\n", path.display()),
+        None if pin.is_none() => report = format!("{} is not halted\n", directory.display()),
+        None => {}
+    }
     write_output(report.as_bytes())
 }

@@ -148,6 +148,7 @@ fn create_genesis_file(options: &InitOptions, keys: &[ValidatorKey]) -> Result<G
             ..defaults
         },
         pin: None,
+        trusting_period_s: None,
         certificates: Some(CertificateSchedule::from_interval(options.certificate_interval)?),
         manifests: None,
     };

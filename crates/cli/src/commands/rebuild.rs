@@ -347,16 +347,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue: fork_slow_peer")]
-    fn rebuild_is_not_done_while_a_peer_claims_another_block() {
-        let mut monitor = Monitor::new(None, None);
-        let status = Status { ready: true, is_comparing_branches: true, ..create_status(100, 100) };
-        for elapsed_s in 0..60 {
-            assert!(!monitor.check_done(&status, elapsed_s * SECOND).unwrap(), "known issue: fork_slow_peer");
-        }
-    }
-
-    #[test]
     fn until_height_ignores_readiness_and_needs_the_held_prefix() {
         let mut monitor = Monitor::new(Some(50), None);
         assert!(!monitor.check_done(&Status { ready: true, ..create_status(49, 49) }, SECOND).unwrap());

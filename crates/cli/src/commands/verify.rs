@@ -41,7 +41,7 @@ pub(crate) fn verify_data(options: VerifyOptions, progress_bars: &MultiProgress)
         (store.check_integrity()?, store.get_epoch_count())
     };
     write_output(format_report(&report, epoch_count).as_bytes())?;
-    cistern_node::internal::check_not_halted(directory)?;
+    cistern_node::internal::check_not_halted(&Store::open_read_only(directory, &genesis)?)?;
     if options.drop_damaged && !report.damage.is_empty() {
         let store = Store::open(directory, &genesis)?;
         store.check_integrity()?;

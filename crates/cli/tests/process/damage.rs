@@ -34,10 +34,11 @@ fn flip_bit(path: &Path, offset: u64) {
 fn assert_repairable(workspace: &Workspace, node: &RunningNode) -> u64 {
     let mut heights = vec![BLOCK_COUNT - 1];
     while let Some(&height) = heights.last().filter(|&&height| height < BLOCK_COUNT) {
-        let (code, body) =
-            node.post_blocks(workspace.chain.encode_records(height..(height + 1).next_multiple_of(10)));
+        let end_height = (height + 1).next_multiple_of(10);
+        let (code, body) = node.post_blocks(workspace.chain.encode_records(height..end_height));
+        let is_staged = body["next_height"] == end_height;
         assert!(
-            (code == 200 || code == 409 && heights.len() == 1) && heights.len() < 100,
+            (code == 200 || code == 409 && (heights.len() == 1 || is_staged)) && heights.len() < 100,
             "{heights:?}: {body}"
         );
         heights.push(body["next_height"].as_u64().unwrap());

@@ -103,6 +103,7 @@ fn imported_fork_halts_the_directory_only_if_it_is_certified() {
         run_command(&workspace, "verify", 0, "");
     }
     for heights in [0..15, 20..30] {
+        let (workspace, fork) = import_chain();
         import_records(&workspace, fork.encode_records(heights), 1, CONFLICT_MESSAGE);
         assert_halted_until_cleared(&workspace);
     }
@@ -156,5 +157,56 @@ fn newcomer_that_sees_both_branches_fails() {
         let [first, second] = seeds.each_ref().map(|seed| seed.listen_address);
         let arguments = format!("rebuild --data-dir data --peer {first} --peer {second} {arguments}");
         run_expecting(&mut workspace.create_node_command(&arguments), 1, CONFLICT_MESSAGE);
+    }
+}
+
+/// Posts the chain of `workspace` to a node, and adds its block at height 15 to the genesis file.
+fn pin_block(workspace: &Workspace) -> RunningNode {
+    let node = start_branch(workspace, &workspace.chain, 20);
+    let record = workspace.chain.encode_records(15..16);
+    let Ok(Parsed::Complete(prefix)) = workspace.chain.get_genesis().ledger.parse_record_prefix(&record)
+    else {
+        panic!("the record is incomplete");
+    };
+    let genesis = workspace.read_file("genesis.toml");
+    workspace.write_file(
+        "genesis.toml",
+        [format!("pin = \"15:{}\"\n", prefix.header.id).as_bytes(), &genesis].concat(),
+    );
+    workspace.write_file("unpinned.toml", genesis);
+    node
+}
+
+#[test]
+fn newcomer_with_a_pin_outputs_only_its_branch() {
+    let workspace = Workspace::new(20);
+    let (fork_seed, seed) = (start_branch(&workspace, &TestChain::new(0, 40), 40), pin_block(&workspace));
+    let (first, second) = (fork_seed.listen_address, seed.listen_address);
+    let arguments = format!("rebuild --data-dir data --output blocks --peer {first}");
+    run_expecting(&mut workspace.create_node_command(&format!("{arguments} --timeout-s 2")), 3, "");
+    assert_eq!(workspace.read_file("blocks"), b"");
+    // The seeds would halt if they learned of each other.
+    drop(fork_seed);
+    run_expecting(&mut workspace.create_node_command(&format!("{arguments} --peer {second}")), 0, "");
+    assert!(workspace.read_file("blocks") == workspace.chain.encode_records(0..20));
+}
+
+#[test]
+fn proof_verifies_under_a_pin_only_if_it_links_to_it() {
+    let workspace = Workspace::new(20);
+    let fork_node = start_branch(&workspace, &TestChain::new(0, 40), 40);
+    drop(pin_block(&workspace));
+    let node = start_branch(&workspace, &workspace.chain, 20);
+    for height in [9, 19] {
+        for (node, exit_code, cause) in [(&node, 0, ""), (&fork_node, 1, "to the pinned block 15:")] {
+            let arguments = format!("get --proof --api {} {height}", node.api_address);
+            workspace.write_file("proof", run_expecting(&mut workspace.create_command(&arguments), 0, ""));
+            run_expecting(&mut workspace.create_command("verify-proof --genesis unpinned.toml proof"), 0, "");
+            run_expecting(
+                &mut workspace.create_command("verify-proof --genesis genesis.toml proof"),
+                exit_code,
+                cause,
+            );
+        }
     }
 }

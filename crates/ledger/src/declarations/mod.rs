@@ -16,6 +16,8 @@ use crate::{ChainError, Ledger, RecordPrefix};
 pub const MISSING_SCHEDULE_ADVICE: &str = "the genesis file has no [certificates] table, so every block needs a \
     certificate; add the table that `cistern certificate-schedule` prints, or pass --allow-missing-certificates";
 
+const DEFAULT_TRUSTING_PERIOD_S: u64 = 14 * 24 * 3600;
+
 /// What the author of a genesis file declares about a chain.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Declarations {
@@ -23,13 +25,20 @@ pub struct Declarations {
     pub certificates: Option<CertificateSchedule>,
     /// A block that the chain must contain.
     pub pin: Option<BlockPin>,
+    /// For how long after their handover a fork that retired validators certified halts a node. Default: 14 days.
+    pub trusting_period_s: Option<u64>,
     /// The keys that may sign manifests beside the validators.
     pub manifests: Option<ManifestKeys>,
 }
 
 impl Declarations {
     /// No declaration.
-    pub const NONE: &Self = &Self { certificates: None, pin: None, manifests: None };
+    pub const NONE: &Self = &Self { certificates: None, pin: None, trusting_period_s: None, manifests: None };
+
+    /// Returns the declared or the default trusting period.
+    pub fn get_trusting_period_ms(&self) -> u64 {
+        self.trusting_period_s.unwrap_or(DEFAULT_TRUSTING_PERIOD_S).saturating_mul(1000)
+    }
 
     /// Returns whether the block at `height` needs a certificate. A handover needs one at any height.
     pub fn requires_certificate(&self, height: u64) -> bool {

@@ -6,7 +6,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use cistern_code::Buffer;
 use cistern_ledger::{
-    BlockId, BodyError, ChainError, HeaderBatch, VerifiedBody, VerifiedHeaders, verify_batch,
+    BlockId, BlockPin, BodyError, ChainCursor, ChainError, HeaderBatch, VerifiedBody, VerifiedHeaders,
+    verify_batch,
 };
 use cistern_protocol::peers::ForkEvidence;
 use cistern_protocol::{JobError, LocalError, MAX_HEADERS_PER_REQUEST};
@@ -14,19 +15,22 @@ use cistern_store::StoreError;
 
 use super::Report;
 use super::context::Context;
-use crate::fork::{Branch, Fork, allows_handovers, appends_abandoned_block, find_probe_height};
+use crate::fork::{Branch, Certifiers, Fork, allows_handovers, find_probe_height};
 
 /// Why blocks were not stored.
 #[derive(Debug, thiserror::Error)]
 pub(super) enum BlockError {
     #[error("{0}")]
     Malformed(String),
-    #[error("the headers replace damaged ones, and are not stored until later headers confirm them")]
-    Unconfirmed,
-    #[error("the unconfirmed replacements of damaged headers were discarded: {0}")]
+    #[error("the staged headers were discarded: {0}")]
     Contradicted(ChainError),
-    #[error("the headers conflict with the held chain, which `cistern clear-fork` has kept")]
-    ClearedFork { probe_height: Option<u64> },
+    #[error("cannot stage the headers in the data directory: {0}")]
+    Staging(#[from] std::io::Error),
+    #[error(
+        "the headers are on another branch, and do not show that it contains block {pin}, which the genesis file or \
+         `cistern clear-fork` has pinned"
+    )]
+    ClearedFork { pin: BlockPin, probe_height: Option<u64> },
     #[error("{reason}")]
     UncertifiedFork { reason: String, held_headers: Option<Box<ForkEvidence>>, probe_height: u64 },
     #[error("the verified pieces of a body changed in memory: {0}")]
@@ -44,7 +48,7 @@ impl From<BlockError> for JobError {
         let message = error.to_string();
         match error {
             BlockError::Chain(ChainError::Conflict { .. }) => Self::Conflict(message),
-            BlockError::ClearedFork { probe_height } => Self::ClearedConflict { probe_height },
+            BlockError::ClearedFork { probe_height, .. } => Self::ClearedConflict { probe_height },
             BlockError::UncertifiedFork { reason, held_headers, probe_height } => {
                 Self::UncertifiedConflict { reason, held_headers, probe_height }
             }
@@ -55,90 +59,129 @@ impl From<BlockError> for JobError {
     }
 }
 
-/// Returns the headers of `batch` that the store lacks, starting at its first damaged header if the batch
-/// reaches back that far. A fork that the current validators certified halts the node, unless it is a cleared one.
-/// If `batch` does not show which it is, it halts the node unless `can_probe`: its sender is a peer, and can be asked for more.
-pub(super) fn verify_headers(
+/// The headers of a batch that the store lacks, starting at its first damaged header if the batch reaches back that far.
+pub(super) struct NewHeaders {
+    /// Those that may be stored.
+    pub(super) linked: VerifiedHeaders,
+    /// Whether the others are staged.
+    pub(super) has_staged: bool,
+}
+
+/// Verifies a `batch` of the ledger. It stages the headers that link to no anchor yet, and stores the staged ones that now do.
+pub(super) fn verify_submitted_headers(
     context: &Context,
     batch: &HeaderBatch,
-    can_probe: bool,
-) -> Result<VerifiedHeaders, BlockError> {
-    if appends_abandoned_block(&*context.genesis.ledger, &context.store, batch) {
-        return Err(BlockError::ClearedFork { probe_height: None });
+) -> Result<NewHeaders, BlockError> {
+    let (staged, intact_next_height) = (&context.submitted_headers, context.get_intact_next_height());
+    let staged_cursor = staged
+        .get_end_cursor(intact_next_height)
+        .filter(|cursor| (intact_next_height + 1..=cursor.next_height).contains(&batch.first_height));
+    let follows_staged = staged_cursor.is_some();
+    let result = link_batch(context, batch).and_then(|linked_end| {
+        let headers = match &staged_cursor {
+            Some(cursor) => verify_batch(&*context.genesis.ledger, cursor, batch, |_| None)
+                .map_err(BlockError::Contradicted),
+            None => verify_headers(context, batch),
+        };
+        Ok((headers?, linked_end))
+    });
+    if follows_staged && result.is_err() {
+        staged.clear();
     }
-    let intact_next_height = context.get_intact_next_height();
-    for headers in [&context.pending_headers, &context.submitted_headers] {
-        if headers.get_end_cursor(intact_next_height).is_none() {
-            headers.clear();
+    let (mut linked, linked_end) = result?;
+    let unlinked = linked.split_off(linked_end);
+    let is_pending = follows_staged && linked_end < linked.get_heights().start;
+    if follows_staged && !is_pending {
+        staged.commit_headers(&*context.genesis.ledger, &context.store)?;
+    } else if !follows_staged && (batch.first_height <= intact_next_height || !unlinked.is_empty()) {
+        staged.clear();
+    }
+    staged.stage_headers(&context.options.scratch_directory, &unlinked)?;
+    Ok(NewHeaders { linked, has_staged: is_pending || !unlinked.is_empty() })
+}
+
+/// Returns the height below which the headers of `batch` need no further hash link.
+fn link_batch(context: &Context, batch: &HeaderBatch) -> Result<u64, BlockError> {
+    if context.store.get_anchored_heights().is_empty() {
+        return Ok(u64::MAX);
+    }
+    match context.store.link_headers(&batch.expand_headers(&*context.genesis.ledger)?) {
+        Err(StoreError::HeaderConflict { .. }) => {
+            check_no_fork(context, batch)?;
+            Err(BlockError::Malformed(describe_difference(batch)))
         }
-    }
-    let pending_headers = if can_probe { &context.pending_headers } else { &context.submitted_headers };
-    let pending_cursor = pending_headers.get_end_cursor(intact_next_height);
-    if batch.first_height <= intact_next_height {
-        pending_headers.clear();
-    }
-    let (cursor, follows_pending) = match pending_cursor {
-        _ if batch.first_height <= intact_next_height => {
-            (context.store.read_cursor(intact_next_height)?, false)
+        Err(error @ StoreError::PinConflict { .. }) => {
+            context.report_fatal(error.to_string());
+            Err(error.into())
         }
-        Some(cursor) if batch.first_height <= cursor.next_height => (cursor, true),
-        _ => (context.store.get_cursor(), false),
-    };
+        result => Ok(result?),
+    }
+}
+
+/// Verifies the certificates of the headers of `batch` that the store lacks.
+fn verify_headers(context: &Context, batch: &HeaderBatch) -> Result<VerifiedHeaders, BlockError> {
+    let (ledger, cursor) = (&*context.genesis.ledger, read_start_cursor(context, batch)?);
     let last_height = batch.get_heights().end.saturating_sub(1);
-    let is_held = last_height < cursor.next_height && !follows_pending;
-    let held_id = if is_held { context.store.read_block_id(last_height)? } else { None };
-    let ledger = &*context.genesis.ledger;
+    let held_id =
+        if last_height < cursor.next_height { context.store.read_block_id(last_height)? } else { None };
     let result = verify_batch(ledger, &cursor, batch, |_| held_id);
-    // The cursor before a damaged header knows neither the later headers nor the current validators.
-    let is_restoring = cursor.next_height < context.store.get_next_height();
-    let is_conflict = matches!(result, Err(ChainError::Conflict { .. }));
-    // A branch that has handed over has validators which `cursor` does not know.
-    let may_have_handed_over =
-        allows_handovers(ledger) && matches!(result, Err(ChainError::InvalidCertificate { .. }));
-    let fork = (is_restoring || is_conflict || may_have_handed_over)
-        .then(|| Fork::find(ledger, &context.store, batch))
-        .flatten();
-    if follows_pending && (fork.is_some() || result.is_err()) {
-        pending_headers.clear();
+    match result {
+        Err(ChainError::Conflict { .. }) => {
+            check_no_fork(context, batch)?;
+            return Err(BlockError::Malformed(describe_difference(batch)));
+        }
+        // A branch that has handed over has validators which `cursor` does not know.
+        Err(ChainError::InvalidCertificate { .. }) if allows_handovers(ledger) => {
+            check_no_fork(context, batch)?
+        }
+        _ => {}
     }
-    let describe_difference = || {
-        format!(
-            "heights {:?} differ from the held chain, and the current validators did not certify them",
-            batch.get_heights()
-        )
-    };
-    match (fork, result) {
-        (Some(Fork { branch: Branch::Cleared { probe_height }, conflict, .. }), _) => {
-            tracing::info!("ignored a branch that was cleared: {conflict}");
-            Err(BlockError::ClearedFork { probe_height })
+    Ok(result?)
+}
+
+fn read_start_cursor(context: &Context, batch: &HeaderBatch) -> Result<ChainCursor, StoreError> {
+    match context.get_intact_next_height() {
+        next_height if batch.first_height <= next_height => context.store.read_cursor(next_height),
+        _ => Ok(context.store.get_cursor()),
+    }
+}
+
+fn describe_difference(batch: &HeaderBatch) -> String {
+    format!(
+        "heights {:?} differ from the held chain or its pin, and the current validators did not certify them",
+        batch.get_heights()
+    )
+}
+
+/// Fails if `batch` differs from a known block. Halts the node if trusted validators certified it, and no pin excludes it.
+fn check_no_fork(context: &Context, batch: &HeaderBatch) -> Result<(), BlockError> {
+    let (ledger, store) = (&*context.genesis.ledger, &*context.store);
+    let Some(fork) = Fork::find(ledger, store, batch)? else { return Ok(()) };
+    Err(match fork.branch {
+        Branch::Excluded(pin) => {
+            tracing::info!("ignored a branch without the pinned block: {}", fork.conflict);
+            BlockError::ClearedFork { pin, probe_height: None }
         }
-        (Some(Fork { branch: Branch::Undecided { probe_height }, .. }), _) if can_probe => {
-            Err(BlockError::ClearedFork { probe_height: Some(probe_height) })
-        }
-        (Some(fork), _)
-            if fork.is_certified
-                || fork.has_retired_certifiers_from(context.options.rebuild_start_height) =>
+        Branch::Undecided(pin) => BlockError::ClearedFork { pin, probe_height: Some(pin.height) },
+        Branch::New
+            if fork.must_halt() || fork.has_retired_certifiers_from(context.options.rebuild_start_height) =>
         {
-            context.send_report(Report::Halted(fork.record_evidence(&context.store), fork.held_headers));
-            Err(fork.conflict.into())
+            context.send_report(Report::Halted(fork.record_evidence(store), fork.held_headers));
+            fork.conflict.into()
         }
-        (Some(fork), _) if allows_handovers(ledger) => {
-            if fork.has_retired_certifiers {
-                fork.record_retired_evidence(&context.store);
+        Branch::New if allows_handovers(ledger) && batch.first_height <= store.get_next_height() => {
+            let is_retired = fork.certifiers == Certifiers::Retired;
+            if is_retired {
+                fork.record_retired_evidence(store);
             }
-            let held_headers = fork.held_headers.filter(|_| fork.has_retired_certifiers).map(Box::new);
-            let probe_height =
-                find_probe_height(&context.store, batch.first_height).unwrap_or(batch.first_height);
-            Err(BlockError::UncertifiedFork { reason: describe_difference(), held_headers, probe_height })
+            BlockError::UncertifiedFork {
+                reason: describe_difference(batch),
+                held_headers: fork.held_headers.filter(|_| is_retired).map(Box::new),
+                probe_height: find_probe_height(store, batch.first_height).unwrap_or(batch.first_height),
+            }
         }
-        (None, Ok(headers)) if is_restoring => {
-            pending_headers.confirm_headers(ledger, &context.store, headers)?.ok_or(BlockError::Unconfirmed)
-        }
-        // Either this sender or an earlier one lied.
-        (None, Err(error)) if follows_pending => Err(BlockError::Contradicted(error)),
-        (None, result) if !is_conflict => Ok(result?),
-        _ => Err(BlockError::Malformed(describe_difference())),
-    }
+        Branch::New => BlockError::Malformed(describe_difference(batch)),
+    })
 }
 
 /// Checks the counts first, since a header or a certificate takes many times more memory than payload bytes.
@@ -168,10 +211,14 @@ pub(super) fn append_headers(context: &Context, first_height: u64, payload: &[u8
         }
         .into());
     }
-    match verify_headers(context, &batch, true) {
-        Err(BlockError::Unconfirmed) => Ok(()),
-        headers => Ok(context.store.append_headers(&headers?).map(drop)?),
+    let linked_end = link_batch(context, &batch)?;
+    // Header sync descends from a distant anchor, and these headers have only lowered it.
+    if context.store.get_anchored_heights().first().is_some_and(|heights| first_height > heights.start) {
+        return Ok(());
     }
+    let mut headers = verify_headers(context, &batch)?;
+    headers.split_off(linked_end);
+    Ok(context.store.append_headers(&headers).map(drop)?)
 }
 
 pub(super) fn load_body_lengths(context: &Context, heights: Range<u64>) -> Result<Vec<u64>, StoreError> {

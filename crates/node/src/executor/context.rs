@@ -14,9 +14,9 @@ use parking_lot::{Mutex, MutexGuard};
 use super::delivery::Stream;
 use super::layout::read_layout;
 use super::pieces::PieceCache;
-use super::restoration::PendingHeaders;
 use super::schedule::ScheduleState;
 use super::serve::CachedShardResponse;
+use super::staging::StagedHeaders;
 use super::worker::Worker;
 use super::{ExecutorOptions, Report};
 use crate::directory::is_slice_id_assigned;
@@ -64,10 +64,7 @@ struct Published {
 pub(super) struct Context {
     pub(super) genesis: Genesis,
     pub(super) store: Arc<Store>,
-    /// Those of peers.
-    pub(super) pending_headers: PendingHeaders,
-    /// Those of the ledger. They are separate, so that no peer can redirect or contradict its submissions.
-    pub(super) submitted_headers: PendingHeaders,
+    pub(super) submitted_headers: StagedHeaders,
     pub(super) pieces: PieceCache,
     /// Whether a ledger has submitted blocks, of which this node may have the only copy.
     pub(super) has_submissions: AtomicBool,
@@ -108,16 +105,16 @@ impl Context {
     ) -> Self {
         // A node must start on a full disk too. The maintenance tries again.
         _ = store.allocate_reserve();
+        let is_linked = store.find_unlinked_pin().is_none();
         let published = Mutex::new(Published {
-            next_height: store.get_next_height(),
-            epoch_count: store.get_epoch_count(),
+            next_height: if is_linked { store.get_next_height() } else { 0 },
+            epoch_count: if is_linked { store.get_epoch_count() } else { 0 },
             inventory: get_inventory(&store),
         });
         Self {
             genesis,
             store,
-            pending_headers: PendingHeaders::default(),
-            submitted_headers: PendingHeaders::default(),
+            submitted_headers: StagedHeaders::default(),
             pieces: PieceCache::default(),
             has_submissions: AtomicBool::default(),
             output_file: Mutex::default(),
@@ -191,19 +188,14 @@ impl Context {
     /// Reports how the store differs from the last report.
     ///
     /// The reported chain ends before the first damaged header. The protocol therefore fetches the damaged
-    /// range like any new headers, and the tip returns once that range is restored. Pending headers count, so
-    /// that the fetch continues, but with a timestamp that cannot make the node ready.
+    /// range like any new headers, and the tip returns once that range is restored. A chain that is not
+    /// linked to its pin is reported as empty.
     pub(super) fn publish_changes(&self) {
         let mut published = self.published.lock();
         // Read first, so that no tip is published before its certificates.
-        let mut next_height = self.get_intact_next_height();
+        let mut next_height =
+            if self.store.find_unlinked_pin().is_some() { 0 } else { self.get_intact_next_height() };
         self.publish_certificates();
-        if let Some(cursor) = self.pending_headers.get_end_cursor(next_height) {
-            next_height = cursor.next_height;
-            if next_height != published.next_height {
-                self.publish_chain(&mut published, &ChainCursor { parent_timestamp_ms: Some(0), ..cursor });
-            }
-        }
         while next_height != published.next_height {
             match self.store.read_cursor(next_height) {
                 Ok(cursor) => self.publish_chain(&mut published, &cursor),
@@ -276,9 +268,13 @@ pub fn load_stored_state(store: &Store) -> Result<StoredState, StoreError> {
         }
         result => result?,
     };
+    let unlinked_pin = store.find_unlinked_pin();
+    if let Some(pin) = unlinked_pin {
+        tracing::info!("no block is delivered or served until the headers link to the pinned block {pin}");
+    }
     Ok(StoredState {
-        tip: get_tip(&store.get_cursor()),
-        epochs: store.get_epochs(),
+        tip: get_tip(&store.get_cursor()).filter(|_| unlinked_pin.is_none()),
+        epochs: if unlinked_pin.is_none() { store.get_epochs() } else { Vec::new() },
         inventory: get_inventory(store),
         slice: (store.has_slice_files() || is_slice_id_assigned(store)).then(|| store.get_slice_id()),
         address_book: address_book.unwrap_or_default(),
@@ -297,6 +293,7 @@ fn get_inventory(store: &Store) -> Inventory {
     Inventory {
         slice_epochs: store.get_slice_epochs(),
         disputed_epoch: store.find_disputed_epoch(),
+        anchor_height: store.find_anchor_height(),
         raw_heights: store.get_raw_heights(),
         saved_epochs: store.get_saved_epochs(),
         verified_epochs: store.get_verified_epochs(),

@@ -31,11 +31,11 @@ mod output;
 mod pieces;
 mod proof;
 mod reads;
-mod restoration;
 mod schedule;
 mod scratch;
 mod serve;
 pub(crate) mod slices;
+mod staging;
 mod submit;
 mod worker;
 

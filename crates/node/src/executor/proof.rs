@@ -1,8 +1,8 @@
 //! Encodes proofs one header at a time, since a proof grows with the handovers.
 
-use std::io::{self, BufWriter, Seek, Write};
+use std::io::{self, BufWriter, Seek, SeekFrom, Write};
 
-use cistern_ledger::encode_proof_start;
+use cistern_ledger::{CHECKPOINT_INTERVAL, encode_pin_link_start, encode_proof_start, get_pin_link_heights};
 use cistern_protocol::LocalError;
 use tempfile::SpooledTempFile;
 use tokio::sync::oneshot;
@@ -40,6 +40,7 @@ fn write_proof_prefix(
 ) -> Result<ProofPrefix, LocalError> {
     let (mut writer, mut header_count) = (BufWriter::new(file), 0);
     let pending_calls = context.store.get_pending_calls();
+    let link_bytes = write_pin_link(context, height, &mut writer)?;
     let mut write_result = writer.write_all(&encode_proof_start(0));
     context.finish_job(context.store.visit_proof_headers(height, &mut |header, certificate| {
         if write_result.is_ok() {
@@ -49,14 +50,43 @@ fn write_proof_prefix(
             header_count += 1;
         }
     }))?;
-    (write_result.and_then(|()| pending_calls.run_call("write", || finish_prefix(writer, header_count))))
-        .map_err(|error| LocalError(format!("cannot buffer the proof in the data directory: {error}")))
+    (write_result
+        .and_then(|()| pending_calls.run_call("write", || finish_prefix(writer, link_bytes, header_count))))
+    .map_err(describe_write_error)
 }
 
-fn finish_prefix(writer: BufWriter<SpooledTempFile>, header_count: u32) -> io::Result<ProofPrefix> {
+fn describe_write_error(error: io::Error) -> LocalError {
+    LocalError(format!("cannot buffer the proof in the data directory: {error}"))
+}
+
+/// Writes the headers between `height` and the pin of the genesis file, and returns the number of bytes.
+fn write_pin_link(context: &Context, height: u64, writer: &mut impl Write) -> Result<u64, LocalError> {
+    let (heights, mut byte_count) = (get_pin_link_heights(&*context.genesis.ledger, height), 0);
+    for start in heights.clone().step_by(CHECKPOINT_INTERVAL as usize) {
+        let result = context.store.read_headers(start..heights.end.min(start + CHECKPOINT_INTERVAL));
+        let (headers, mut bytes) = (result.or_else(|error| context.finish_job(Err(error)))?, Vec::new());
+        if start == heights.start {
+            bytes = encode_pin_link_start(&headers[0], (heights.end - start) as u32);
+        }
+        headers.iter().for_each(|header| bytes.extend_from_slice(&header.compact));
+        context
+            .store
+            .get_pending_calls()
+            .run_call("write", || writer.write_all(&bytes))
+            .map_err(describe_write_error)?;
+        byte_count += bytes.len() as u64;
+    }
+    Ok(byte_count)
+}
+
+fn finish_prefix(
+    writer: BufWriter<SpooledTempFile>,
+    link_bytes: u64,
+    header_count: u32,
+) -> io::Result<ProofPrefix> {
     let mut file = writer.into_inner()?;
     let byte_count = file.stream_position()? as usize;
-    file.rewind()?;
+    file.seek(SeekFrom::Start(link_bytes))?;
     file.write_all(&encode_proof_start(header_count))?;
     file.rewind()?;
     Ok(ProofPrefix { file, byte_count })

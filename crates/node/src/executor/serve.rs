@@ -40,7 +40,10 @@ type ReadResult = Result<Option<Buffer>, StoreError>;
 /// less than the two wake-ups of a worker (`journal/fast-path.md`).
 pub(super) fn read_cached_response(context: &Context, request: &Request) -> Option<Buffer> {
     let Request::Droplet { epoch, droplet } = *request else { return None };
-    context.store.read_cached_droplet(epoch, droplet, &context.pool)
+    context
+        .store
+        .read_cached_droplet(epoch, droplet, &context.pool)
+        .filter(|_| context.store.find_unlinked_pin().is_none())
 }
 
 pub(super) fn serve_request(context: &Context, request: Request) -> Result<Buffer, Refusal> {
@@ -94,6 +97,7 @@ fn read_response(context: &Context, request: Request) -> ReadResult {
     let has_valid_count =
         |heights: &Range<u64>, limit| (1..=limit).contains(&heights.end.saturating_sub(heights.start));
     match request {
+        _ if context.store.find_unlinked_pin().is_some() => Ok(None),
         Request::Headers { heights } if has_valid_count(&heights, MAX_HEADERS_PER_REQUEST) => {
             read_headers(context, heights)
         }

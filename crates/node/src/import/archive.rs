@@ -18,11 +18,11 @@ use super::group::RecordGroup;
 use super::input::{BodyReader, InputScanner, RecordLocation};
 use super::lookahead::Lookahead;
 use super::record_range::RecordRange;
-use super::restoration::{ConfirmedIds, restore_headers};
+use super::restoration::{check_no_fork, describe_fork, describe_unlinked_record, restore_headers};
 use super::spooled_group::SpooledGroup;
 use super::{ImportError, ImportInput, RecordFault, Spool, StopFlag, catch_damage};
 use crate::executor::slices::encode_bodies;
-use crate::fork::{Branch, Fork, appends_abandoned_block};
+use crate::fork::{Certifiers, Fork};
 
 /// Each thread that verifies certificates of stored headers reads their whole segment.
 const MIN_CHUNK_CERTIFICATES: usize = 16;
@@ -145,11 +145,10 @@ pub struct ArchiveReader<'a> {
     stored_headers: Vec<Header>,
     /// The unverified certificates of the current group whose headers were stored before, and their records.
     repeated_certificates: (Vec<(u64, Certificate)>, BTreeMap<u64, RecordLocation>),
-    /// The records that replace damaged headers, until later ones confirm them.
+    /// The records below an anchor, until later ones link them to it.
     deferred_group: RecordGroup,
     /// The damaged heights whose records end the inputs without a certificate.
     unrestored_heights: Option<Range<u64>>,
-    confirmed_ids: ConfirmedIds,
     /// The groups that were read ahead, each with the fault that follows it.
     spooled_groups: VecDeque<(SpooledGroup, Result<(), ImportError>)>,
     /// The first uncertified record that differs from a stored header. It is an error unless a later input replaces it.
@@ -182,7 +181,6 @@ impl<'a> ArchiveReader<'a> {
             repeated_certificates: Default::default(),
             deferred_group: RecordGroup::default(),
             unrestored_heights: None,
-            confirmed_ids: ConfirmedIds::default(),
             spooled_groups: VecDeque::new(),
             mismatch: None,
             pool: BufferPool::for_single_buffer(),
@@ -247,6 +245,11 @@ impl<'a> ArchiveReader<'a> {
             }
             None if self.has_input() => self.scan_group()?,
             None => {
+                if let Some((prefix, location)) =
+                    group.records.iter().find(|record| record.0.certificate.is_some())
+                {
+                    return Err(describe_unlinked_record(self.store, prefix.header.height, location));
+                }
                 self.remove_uncertified_replacements(&mut group);
                 self.add_group(group)?;
                 return self.mismatch.take().map_or(Ok(false), |(_, error)| Err(error));
@@ -316,18 +319,21 @@ impl<'a> ArchiveReader<'a> {
 
     fn add_or_defer_group(&mut self, mut group: RecordGroup) -> Result<(), ImportError> {
         let ledger = &*self.genesis.ledger;
-        if group
-            .build_certified_batch()
-            .is_some_and(|batch| appends_abandoned_block(ledger, self.store, &batch))
-        {
-            let (prefix, location) = &group.records[0];
-            return Err(location.describe_fault(prefix.header.height, RecordFault::Abandoned));
+        if self.store.get_anchored_heights().is_empty() {
+            return self.add_group(group);
         }
-        if restore_headers(ledger, self.store, &group.records, &self.confirmed_ids)? {
-            // Only the records from the first damaged header on wait.
-            let damaged_heights = self.store.get_damaged_header_heights();
+        if let Some(batch) = group.build_certified_batch() {
+            check_no_fork(ledger, self.store, &batch, &group.records[0].1)?;
+        }
+        let is_waiting = restore_headers(ledger, self.store, &group.records)?;
+        if self.verifier.get_uncertified_heights().start < self.store.get_next_height() {
+            self.discard_uncertified(0);
+        }
+        if is_waiting {
+            // Only the records from the first missing header on wait.
+            let anchored_heights = self.store.get_anchored_heights();
             let index =
-                group.records.iter().position(|record| damaged_heights.contains(&record.0.header.height));
+                group.records.iter().position(|record| anchored_heights.contains(&record.0.header.height));
             let ready_group = group.remove_first_records(index.unwrap_or(0));
             self.deferred_group = group;
             self.add_group(ready_group)
@@ -348,14 +354,12 @@ impl<'a> ArchiveReader<'a> {
             result = lookahead.add_records(group.records).and(scan_result);
             is_linked = lookahead.check_link(ledger, self.store)?;
         }
-        if let Some((ids, last_group)) =
-            lookahead.into_confirmed_ids(is_linked).zip(self.spooled_groups.back_mut())
-        {
-            (self.confirmed_ids, last_group.1) = (ids, result);
+        if is_linked && let Some(last_group) = self.spooled_groups.back_mut() {
+            last_group.1 = result;
             return Ok(());
         }
         let (prefix, location) = &self.deferred_group.records[0];
-        result.and(Err(location.describe_fault(prefix.header.height, RecordFault::Unconfirmed)))
+        result.and(Err(describe_unlinked_record(self.store, prefix.header.height, location)))
     }
 
     fn add_group(&mut self, group: RecordGroup) -> Result<(), ImportError> {
@@ -372,18 +376,20 @@ impl<'a> ArchiveReader<'a> {
             self.store_certified_headers()?;
             self.write_scheduled_certificates(certificates)?;
         } else {
-            let batch = group.build_certified_batch();
+            let batch =
+                group.build_certified_batch().map(|batch| (batch, group.records[0].1.clone_without_body()));
             let result = group
                 .records
                 .into_iter()
                 .try_for_each(|(prefix, location)| self.add_record(prefix, location));
             self.store_repeated_certificates()?;
-            result.map_err(|error| match batch.and_then(|batch| Fork::find(ledger, self.store, &batch)) {
-                Some(fork) if fork.is_certified && !matches!(fork.branch, Branch::Cleared { .. }) => {
-                    ImportError::Fork(fork.into())
-                }
-                _ => error,
-            })?;
+            if let Some((batch, location)) = batch.filter(|_| result.is_err())
+                && let Ok(Some(fork)) = Fork::find(ledger, self.store, &batch)
+                && fork.certifiers == Certifiers::Trusted
+            {
+                return Err(describe_fork(fork, batch.first_height, &location));
+            }
+            result?;
         }
         Ok(())
     }
@@ -473,6 +479,10 @@ impl<'a> ArchiveReader<'a> {
     fn store_certified_headers(&mut self) -> Result<(), ImportError> {
         let headers = self.verifier.take_verified();
         if !headers.is_empty() {
+            if self.store.link_headers(headers.get_headers())? < headers.get_heights().end {
+                let LocatedBlock { header, location } = &self.uncertified[0];
+                return Err(describe_unlinked_record(self.store, header.height, location));
+            }
             self.store.append_headers(&headers)?;
             std::mem::take(&mut self.uncertified)
                 .into_iter()

@@ -1,22 +1,18 @@
-//! Follows the replacements of damaged headers to one that confirms them, and keeps only the ids of their checkpoints.
+//! Follows the records below an anchor until they link to it, and keeps only the ids of their checkpoints.
 
-use cistern_ledger::{BlockId, CHECKPOINT_INTERVAL, ChainError, Ledger, RecordPrefix};
+use cistern_ledger::{BlockPin, CHECKPOINT_INTERVAL, ChainError, Ledger};
 use cistern_store::Store;
 
 use super::group::RecordGroup;
-use super::restoration::{
-    ConfirmedIds, LocatedPrefix, check_no_fork, find_known_id, has_current_certificate,
-};
+use super::restoration::{LocatedPrefix, check_no_fork, link_records};
 use super::{ImportError, RecordFault};
 
 #[derive(Default)]
 pub(super) struct Lookahead {
     /// Linked records, from the last checkpoint on.
     chain: RecordGroup,
-    /// The heights and ids of the checkpoints up to the first record of `chain`.
-    checkpoints: Vec<(u64, BlockId)>,
-    /// How many of them precede the last certificate of the current validators.
-    certified_count: Option<usize>,
+    /// The checkpoints up to the first record of `chain`.
+    checkpoints: Vec<BlockPin>,
 }
 
 impl Lookahead {
@@ -28,7 +24,7 @@ impl Lookahead {
         if let Some(index) = self.chain.records.iter().rposition(is_checkpoint) {
             self.chain.records.drain(..index);
             let header = &self.chain.records[0].0.header;
-            self.checkpoints.push((header.height, header.id));
+            self.checkpoints.push(BlockPin { height: header.height, id: header.id });
         }
         records.into_iter().try_for_each(|record| self.add_record(record))
     }
@@ -62,25 +58,16 @@ impl Lookahead {
         Ok(())
     }
 
-    /// Returns whether a record has an id that `store` knows. Fails if the records conflict with `store`.
+    /// Returns whether a record has an id that `store` knows. The checkpoints are anchors then. Fails if the records conflict with `store`.
     pub(super) fn check_link(&mut self, ledger: &dyn Ledger, store: &Store) -> Result<bool, ImportError> {
         if let Some(batch) = self.chain.build_certified_batch() {
             check_no_fork(ledger, store, &batch, &self.chain.records[0].1)?;
         }
-        let mut prefixes = self.chain.records.iter().map(|record| &record.0);
-        let last_certified = prefixes.clone().rfind(|prefix| prefix.certificate.is_some());
-        if last_certified.is_some_and(|prefix| has_current_certificate(ledger, store, prefix)) {
-            self.certified_count = Some(self.checkpoints.len());
+        let linked_end = link_records(store, self.chain.records.iter())?;
+        let is_linked = self.chain.records.first().is_some_and(|record| record.0.header.height < linked_end);
+        if is_linked {
+            store.add_anchors(self.checkpoints.drain(..));
         }
-        Ok(prefixes.any(|RecordPrefix { header, .. }| find_known_id(store, header.height) == Some(header.id)))
-    }
-
-    /// `is_linked` is the last result of [`Self::check_link`]. Returns `None` if nothing confirms a record.
-    pub(super) fn into_confirmed_ids(self, is_linked: bool) -> Option<ConfirmedIds> {
-        let count = if is_linked { self.checkpoints.len() } else { self.certified_count? };
-        Some(ConfirmedIds {
-            by_height: self.checkpoints.into_iter().take(count).collect(),
-            is_only_certified: !is_linked,
-        })
+        Ok(is_linked)
     }
 }

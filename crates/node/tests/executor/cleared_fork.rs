@@ -1,10 +1,10 @@
 //! Conflicting headers that reach a node after `clear-fork`.
 
-use cistern_ledger::{ChainParameters, reference};
+use cistern_ledger::{BlockPin, ChainParameters, reference};
 use cistern_node::SubmitError;
-use cistern_node::internal::{ArchiveReader, ImportInput, Spool, check_not_halted, clear_evidence};
+use cistern_node::internal::{ArchiveReader, ImportError, ImportInput, Spool, check_not_halted, clear_halt};
 use cistern_protocol::JobError;
-use cistern_store::Store;
+use cistern_store::{Store, StoreError};
 
 use crate::chain::{BLOCK_COUNT, Chain};
 use crate::harness::Harness;
@@ -27,81 +27,85 @@ fn offer_header(harness: &mut Harness, branch: &Chain, height: u64) -> Result<()
     harness.append_headers(height, branch.encode_headers(height..height + 1))
 }
 
-/// Returns a node that has halted on the header at height 60 of the returned branch, and was cleared.
-fn clear_fork() -> (Harness, Chain) {
+fn get_block(branch: &Chain, height: u64) -> BlockPin {
+    BlockPin { height, id: branch.records[height as usize].header.id }
+}
+
+/// Returns a node that has halted on the header at height 60 of the returned branch. Its parent differs too.
+fn halt_node() -> (Harness, Chain) {
     let (mut harness, abandoned) = (Harness::with_headers(&generate_branch(0, 0)), generate_branch(50, 1));
     assert!(matches!(offer_header(&mut harness, &abandoned, 60), Err(JobError::Conflict(_))));
-    clear_evidence(&harness.store).unwrap().unwrap();
+    (harness, abandoned)
+}
+
+/// Like [`halt_node`], and pins height 59.
+fn clear_fork() -> (Harness, Chain) {
+    let (harness, abandoned) = halt_node();
+    assert_eq!(clear_halt(&harness.store, None).unwrap().pin, Some(get_block(&generate_branch(0, 0), 59)));
     (harness, abandoned)
 }
 
 #[test]
-fn no_header_of_a_cleared_branch_halts_the_node() {
+fn no_header_or_submission_of_a_cleared_branch_halts_the_node() {
     let (mut harness, abandoned) = clear_fork();
     for height in 50..BLOCK_COUNT {
-        let expected = JobError::ClearedConflict { probe_height: (height > 61).then_some(60) };
+        let expected = JobError::ClearedConflict { probe_height: (height > 60).then_some(59) };
         assert_eq!(offer_header(&mut harness, &abandoned, height), Err(expected));
     }
-    let result = harness.submit_blocks(abandoned.encode_stream(55..70));
-    assert!(
-        matches!(&result, Err(SubmitError::Invalid(cause)) if cause.contains("clear-fork")),
-        "{result:?}"
-    );
-    check_not_halted(harness.directory.path()).unwrap();
+    for heights in [0..BLOCK_COUNT, 53..58, 55..70, 70..80] {
+        let result = harness.submit_blocks(abandoned.encode_stream(heights.clone()));
+        assert!(
+            matches!(&result, Err(SubmitError::Invalid(cause)) if cause.contains("clear-fork")),
+            "{result:?}"
+        );
+        assert!(!import_stream(&harness, &abandoned, heights));
+    }
+    check_not_halted(&harness.store).unwrap();
+}
+
+/// Returns whether all records are accepted. None may be a fork that halts.
+fn import_stream(harness: &Harness, chain: &Chain, heights: std::ops::Range<u64>) -> bool {
+    let path = harness.scratch_directory.path().join("archive");
+    std::fs::write(&path, chain.encode_stream(heights)).unwrap();
+    let spool = Spool::new(harness.directory.path().into(), 0);
+    ArchiveReader::new(&chain.genesis, &harness.store, vec![ImportInput::Path(path)], spool)
+        .inspect(|run| assert!(!matches!(run, Err(ImportError::Fork(_))), "{run:?}"))
+        .all(|run| run.is_ok())
 }
 
 #[test]
-fn other_branch_halts_a_cleared_node_and_both_stay_cleared() {
-    for (fork_height, height) in [(50, 60), (61, 61), (500, 500)] {
-        let ((mut harness, abandoned), branch) = (clear_fork(), generate_branch(fork_height, 2));
+fn branch_that_descends_from_the_pin_halts_the_node_and_both_stay_cleared() {
+    for height in [60, 61, 500] {
+        let ((mut harness, abandoned), branch) = (clear_fork(), generate_branch(height, 2));
         assert!(matches!(offer_header(&mut harness, &branch, height), Err(JobError::Conflict(_))));
-        check_not_halted(harness.directory.path()).unwrap_err();
-        // The name of cleared evidence has a resolution of a millisecond.
-        std::thread::sleep(std::time::Duration::from_millis(2));
-        clear_evidence(&harness.store).unwrap().unwrap();
+        check_not_halted(&harness.store).unwrap_err();
+        assert_eq!(clear_halt(&harness.store, None).unwrap().pin.unwrap().height, height);
         for (branch, height) in [(&abandoned, 60), (&abandoned, height), (&branch, height)] {
-            assert!(matches!(
-                offer_header(&mut harness, branch, height),
-                Err(JobError::ClearedConflict { .. })
-            ));
+            let expected = JobError::ClearedConflict { probe_height: None };
+            assert_eq!(offer_header(&mut harness, branch, height), Err(expected));
         }
     }
 }
 
 #[test]
-fn third_branch_below_the_cleared_height_halts_a_node_that_received_the_abandoned_headers_there() {
-    let (mut harness, abandoned) = (Harness::with_headers(&generate_branch(0, 0)), generate_branch(50, 1));
-    harness.append_headers(0, abandoned.encode_headers(0..61)).unwrap_err();
-    clear_evidence(&harness.store).unwrap().unwrap();
-    for height in 50..=61 {
-        let expected = JobError::ClearedConflict { probe_height: (52..60).contains(&height).then_some(50) };
-        assert_eq!(offer_header(&mut harness, &abandoned, height), Err(expected));
+fn third_branch_below_the_pin_is_refused_without_a_halt() {
+    let ((mut harness, _), branch) = (clear_fork(), generate_branch(50, 2));
+    for height in [50, 55, 60] {
+        let expected = JobError::ClearedConflict { probe_height: None };
+        assert_eq!(offer_header(&mut harness, &branch, height), Err(expected));
     }
-    harness.submit_blocks(abandoned.encode_stream(53..58)).unwrap_err();
-    check_not_halted(harness.directory.path()).unwrap();
-
-    let branch = generate_branch(50, 2);
-    assert_eq!(
-        offer_header(&mut harness, &branch, 55),
-        Err(JobError::ClearedConflict { probe_height: Some(50) })
-    );
-    assert!(matches!(offer_header(&mut harness, &branch, 50), Err(JobError::Conflict(_))));
+    check_not_halted(&harness.store).unwrap();
 }
 
 #[test]
-#[should_panic(expected = "known issue: cleared_fork_halts_again")]
-fn third_branch_below_the_cleared_height_halts_the_node() {
-    let (mut harness, _) = clear_fork();
-    let result = offer_header(&mut harness, &generate_branch(50, 2), 55);
-    assert!(matches!(result, Err(JobError::Conflict(_))), "known issue: cleared_fork_halts_again");
-}
-
-#[test]
-#[should_panic(expected = "known issue: cleared_fork_halts_again")]
-fn submission_of_a_cleared_branch_above_the_cleared_height_halts_nothing() {
-    let (mut harness, abandoned) = clear_fork();
-    harness.submit_blocks(abandoned.encode_stream(70..80)).unwrap_err();
-    assert!(check_not_halted(harness.directory.path()).is_ok(), "known issue: cleared_fork_halts_again");
+fn only_a_pin_of_the_held_chain_ends_a_halt() {
+    let (harness, abandoned) = halt_node();
+    std::fs::remove_file(harness.directory.path().join("fork-evidence")).unwrap();
+    let result = clear_halt(&harness.store, Some(get_block(&abandoned, 60)));
+    assert!(matches!(result, Err(StoreError::PinConflict { .. })), "{result:?}");
+    check_not_halted(&Store::open_read_only(&harness.directory, &abandoned.genesis).unwrap()).unwrap_err();
+    clear_halt(&harness.store, Some(get_block(&generate_branch(0, 0), 700))).unwrap();
+    check_not_halted(&harness.store).unwrap();
 }
 
 #[test]
@@ -114,62 +118,45 @@ fn held_headers_are_durable_at_a_halt() {
 }
 
 #[test]
-fn cleared_branch_does_not_replace_lost_headers() {
-    let ((cleared, abandoned), held) = (clear_fork(), generate_branch(0, 0));
-    let mut harness = Harness::new(&held.genesis);
-    for entry in std::fs::read_dir(&cleared.directory).unwrap().map(Result::unwrap) {
-        if entry.file_name().to_string_lossy().starts_with("fork-evidence.") {
-            std::fs::copy(entry.path(), harness.directory.path().join(entry.file_name())).unwrap();
-        }
-    }
-    let result = harness.append_headers(0, abandoned.encode_headers(0..70));
-    assert_eq!((result, harness.next_height), (Err(JobError::ClearedConflict { probe_height: None }), 0));
-    harness.append_headers(0, held.encode_headers(0..70)).unwrap();
+fn submission_of_a_new_branch_halts_the_node_once_it_includes_the_first_differing_block() {
+    let ((mut harness, _), branch) = (clear_fork(), generate_branch(65, 2));
+    assert!(matches!(harness.submit_blocks(branch.encode_stream(70..80)), Err(SubmitError::Invalid(_))));
+    assert!(matches!(harness.submit_blocks(branch.encode_stream(65..80)), Err(SubmitError::Conflict(_))));
+    check_not_halted(&harness.store).unwrap_err();
 }
 
-/// Only ids that the node has never received tell these records from those of the cleared branch.
+/// The directory has nothing but its pin.
 #[test]
-fn submission_of_a_new_branch_above_the_cleared_height_halts_the_node() {
-    let (mut harness, _) = clear_fork();
-    harness.submit_blocks(generate_branch(65, 2).encode_stream(70..80)).unwrap_err();
-    check_not_halted(harness.directory.path()).unwrap_err();
-}
-
-#[test]
-fn start_of_a_cleared_branch_does_not_replace_lost_headers() {
+fn no_part_of_a_cleared_branch_replaces_lost_headers() {
     let (held, abandoned) = (generate_branch(0, 0), generate_branch(50, 1));
-    let mut cleared = Harness::with_headers(&held);
-    cleared.append_headers(0, abandoned.encode_headers(0..61)).unwrap_err();
-    let evidence_path = clear_evidence(&cleared.store).unwrap().unwrap();
     let mut harness = Harness::new(&held.genesis);
-    std::fs::copy(&evidence_path, harness.directory.path().join(evidence_path.file_name().unwrap())).unwrap();
-    let result = harness.append_headers(0, abandoned.encode_headers(0..55));
-    assert_eq!((result, harness.next_height), (Err(JobError::ClearedConflict { probe_height: None }), 0));
-
-    for (chain, end_height, expected) in
-        [(&abandoned, 55, false), (&abandoned, 300, false), (&held, 300, true)]
-    {
-        let path = harness.scratch_directory.path().join("archive");
-        std::fs::write(&path, chain.encode_stream(0..end_height)).unwrap();
-        let spool = Spool::new(harness.directory.path().into(), 0);
-        let mut reader =
-            ArchiveReader::new(&held.genesis, &harness.store, vec![ImportInput::Path(path)], spool);
-        assert_eq!(
-            (reader.all(|run| run.is_ok()), harness.store.get_next_height() > 50),
-            (expected, expected)
-        );
+    clear_halt(&harness.store, Some(get_block(&held, 59))).unwrap();
+    for end_height in [55, 70, 300] {
+        let expected =
+            if end_height < 60 { Ok(()) } else { Err(JobError::ClearedConflict { probe_height: None }) };
+        assert_eq!(harness.append_headers(0, abandoned.encode_headers(0..end_height)), expected);
+        harness.submit_blocks(abandoned.encode_stream(0..end_height)).unwrap_err();
+        assert!(!import_stream(&harness, &abandoned, 0..end_height));
+        assert_eq!(harness.store.get_next_height(), 0);
     }
+    harness.append_headers(0, held.encode_headers(0..70)).unwrap();
+    assert!(import_stream(&harness, &held, 0..300));
+    assert_eq!(harness.store.get_next_height(), 300);
 }
 
-/// Only the header at height 60 tells these headers from those of the held chain.
 #[test]
-#[should_panic(expected = "known issue: cleared_branch_replaces_lost_tip")]
-fn cleared_branch_below_its_evidence_does_not_replace_lost_headers() {
-    let (mut cleared, abandoned) = (Harness::with_headers(&generate_branch(0, 0)), generate_branch(50, 1));
-    offer_header(&mut cleared, &abandoned, 60).unwrap_err();
-    let evidence_path = clear_evidence(&cleared.store).unwrap().unwrap();
-    let mut harness = Harness::new(&abandoned.genesis);
-    std::fs::copy(&evidence_path, harness.directory.path().join(evidence_path.file_name().unwrap())).unwrap();
-    _ = harness.append_headers(0, abandoned.encode_headers(0..55));
-    assert!(harness.store.get_next_height() <= 50, "known issue: cleared_branch_replaces_lost_tip");
+fn evidence_without_a_superblock_becomes_a_halt_or_a_pin() {
+    let ((halted, _), held) = (halt_node(), generate_branch(0, 0));
+    let block = Some(get_block(&held, 60));
+    for (name, expected) in [
+        ("fork-evidence", (block, None)),
+        ("fork-evidence.17", (None, block)),
+        ("fork-evidence.retired", (None, None)),
+    ] {
+        let directory = tempfile::tempdir().unwrap();
+        drop(Store::open(&directory, &held.genesis).unwrap());
+        std::fs::copy(halted.directory.path().join("fork-evidence"), directory.path().join(name)).unwrap();
+        let store = Store::open(&directory, &held.genesis).unwrap();
+        assert_eq!((store.get_halt(), store.get_pin()), expected, "{name}");
+    }
 }

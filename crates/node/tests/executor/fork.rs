@@ -4,9 +4,9 @@ use std::num::NonZeroU64;
 use std::ops::Range;
 use std::sync::atomic::Ordering;
 
-use cistern_ledger::{ChainParameters, HeaderBatch, rotating};
+use cistern_ledger::{ChainParameters, Declarations, HeaderBatch, rotating};
 use cistern_node::SubmitError;
-use cistern_node::internal::{clear_evidence, create_channel_sink};
+use cistern_node::internal::{clear_halt, create_channel_sink};
 use cistern_protocol::{BlockOrigin, JobError, Request, StreamId};
 use cistern_store::Store;
 
@@ -19,12 +19,23 @@ fn generate_chain(fork_height: u64) -> Chain {
 }
 
 fn generate_rotating_chain(fork_height: u64, term_block_count: u64) -> Chain {
-    let interval = NonZeroU64::new(term_block_count).unwrap();
-    let mut builder = rotating::ChainBuilder::new(&ChainParameters::default(), interval).unwrap();
+    generate_timed_chain(fork_height, term_block_count, 0, None)
+}
+
+fn generate_timed_chain(
+    fork_height: u64,
+    term_block_count: u64,
+    start_ms: u64,
+    trusting_period_s: Option<u64>,
+) -> Chain {
+    let declarations = Declarations { trusting_period_s, ..Default::default() };
+    let parameters = ChainParameters { declarations, ..Default::default() };
+    let mut builder =
+        rotating::ChainBuilder::new(&parameters, NonZeroU64::new(term_block_count).unwrap()).unwrap();
     let genesis = builder.get_genesis().clone();
     let append_block = |height| {
         builder.append_block(
-            (height + 1) * 5000,
+            start_ms + (height + 1) * 5000,
             vec![u8::from(height >= fork_height)].into(),
             height % 100 == 99,
         )
@@ -99,7 +110,7 @@ fn fork_of_retired_validators_is_recorded_and_its_held_headers_halt_the_other_br
     let Err(JobError::UncertifiedConflict { held_headers: Some(evidence), .. }) = result else {
         panic!("expected the held headers, got {result:?}");
     };
-    cistern_node::internal::check_not_halted(harness.directory.path()).unwrap();
+    cistern_node::internal::check_not_halted(&harness.store).unwrap();
     let text = std::fs::read_to_string(harness.directory.path().join("fork-evidence.retired")).unwrap();
     assert!(
         ["at height 50", "\nheld 99 ", "\nreceived 99 "].iter().all(|part| text.contains(part)),
@@ -127,6 +138,37 @@ fn retired_validators_halt_a_rebuild_only_at_a_height_that_it_lacked_at_its_star
     }
 }
 
+/// The first validators hand over 1,500 s after the start, which is 3,500 s before the tip.
+#[test]
+fn retired_validators_halt_a_node_only_during_their_trusting_period() {
+    const DAY_S: i64 = 24 * 3600;
+    let now_s = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() as i64;
+    // With a negative age the local clock is slow, and the tip measures the period.
+    let cases = [
+        (13 * DAY_S, None, true),
+        (15 * DAY_S, None, false),
+        (10_000, Some(10_600), true),
+        (10_000, Some(9_900), false),
+        (-DAY_S, Some(3501), true),
+        (-DAY_S, Some(3500), false),
+    ];
+    for (handover_age_s, trusting_period_s, is_halted) in cases {
+        let start_ms = (now_s - handover_age_s - 1500) as u64 * 1000;
+        let [held, branch] =
+            [u64::MAX, 50].map(|height| generate_timed_chain(height, 300, start_ms, trusting_period_s));
+        let mut harness = Harness::with_headers(&held);
+        harness.append_headers(0, branch.encode_headers(0..700)).unwrap_err();
+        assert_eq!(
+            (
+                harness.store.get_halt().is_some(),
+                harness.directory.path().join("fork-evidence.retired").exists()
+            ),
+            (is_halted, !is_halted),
+            "handover_age_s {handover_age_s}, trusting_period_s {trusting_period_s:?}"
+        );
+    }
+}
+
 #[test]
 fn second_fork_of_retired_validators_does_not_replace_the_evidence_of_the_first() {
     let mut harness = Harness::with_headers(&generate_chain(u64::MAX));
@@ -147,7 +189,7 @@ fn current_validators_are_not_recorded_as_retired_if_a_later_certificate_is_fals
     batch.certificates.last_mut().unwrap().1 = batch.certificates[0].1.clone();
     let mut harness = start_node_before_handover();
     let result = harness.append_headers(0, postcard::to_vec(&batch).unwrap());
-    assert!(matches!(result, Err(JobError::UncertifiedConflict { held_headers: None, .. })), "{result:?}");
+    assert!(matches!(result, Err(JobError::Conflict(_))), "{result:?}");
     assert!(!harness.directory.path().join("fork-evidence.retired").exists());
 }
 
@@ -174,13 +216,20 @@ fn current_validators_halt_a_node_although_retired_ones_began_their_branch() {
 fn start_cleared_node() -> Harness {
     let mut harness = start_node(257);
     harness.append_headers(199, generate_chain(150).encode_headers(199..200)).unwrap_err();
-    clear_evidence(&harness.store).unwrap().unwrap();
+    clear_halt(&harness.store, None).unwrap().pin.unwrap();
     harness
 }
 
 #[test]
-fn third_branch_that_hands_over_above_the_cleared_height_halts_the_node() {
-    assert_halts(start_cleared_node, &generate_rotating_chain(50, 250));
+fn third_branch_that_hands_over_above_the_pin_halts_the_node() {
+    let (mut harness, branch) = (start_cleared_node(), generate_rotating_chain(220, 250));
+    let result = harness.append_headers(256, branch.encode_headers(256..257));
+    assert!(matches!(result, Err(JobError::UncertifiedConflict { probe_height: 198, .. })), "{result:?}");
+    harness.append_headers(198, branch.encode_headers(198..200)).unwrap();
+    for (mut harness, heights) in [(harness, 210..250), (start_cleared_node(), 0..257)] {
+        let result = harness.append_headers(heights.start, branch.encode_headers(heights));
+        assert!(matches!(result, Err(JobError::Conflict(_))), "{result:?}");
+    }
 }
 
 #[test]
@@ -197,7 +246,7 @@ fn current_validators_halt_a_node_that_lost_a_segment() {
     for heights in [257..BLOCK_COUNT, 940..BLOCK_COUNT] {
         let (harness, result) = offer_fork(&generate_chain(u64::MAX), 950, heights);
         assert!(matches!(result, Err(JobError::Conflict(_))), "{result:?}");
-        cistern_node::internal::check_not_halted(harness.directory.path()).unwrap_err();
+        cistern_node::internal::check_not_halted(&harness.store).unwrap_err();
     }
 }
 
@@ -213,8 +262,8 @@ fn retired_validators_cannot_replace_the_first_of_several_lost_segments() {
 
     harness.append_headers(0, generate_chain(100).encode_headers(0..257)).unwrap();
     harness.store.read_headers(200..201).unwrap_err();
-    let result = harness.append_headers(257, chain.encode_headers(257..BLOCK_COUNT));
-    assert!(matches!(result, Err(JobError::Local(_))), "{result:?}");
+    harness.append_headers(257, chain.encode_headers(257..BLOCK_COUNT)).unwrap();
+    harness.append_headers(0, generate_chain(100).encode_headers(0..257)).unwrap_err();
     for heights in [0..257, 257..513, 513..769] {
         assert_eq!(harness.next_height, heights.start);
         harness.append_headers(heights.start, chain.encode_headers(heights)).unwrap();

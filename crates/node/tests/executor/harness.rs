@@ -106,7 +106,11 @@ impl Harness {
     }
 
     pub fn with_budget(genesis: &Genesis, decode_budget_bytes: u64) -> Self {
-        let (directory, file_system) = (TempDir::new().unwrap(), Arc::new(FaultyFileSystem::default()));
+        Self::open(TempDir::new().unwrap(), genesis, decode_budget_bytes)
+    }
+
+    pub fn open(directory: TempDir, genesis: &Genesis, decode_budget_bytes: u64) -> Self {
+        let file_system = Arc::new(FaultyFileSystem::default());
         let store_options = StoreOptions { file_system: file_system.clone(), ..Default::default() };
         let store = Arc::new(Store::open_with(&directory, genesis, store_options).unwrap());
         let scratch_directory = TempDir::new().unwrap();

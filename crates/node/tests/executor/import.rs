@@ -283,19 +283,20 @@ fn repeated_import_restores_damaged_headers_bodies_and_slices() {
 }
 
 #[test]
-fn input_may_end_within_damaged_headers() {
-    for (end_height, certified_count) in [(5, 1), (100, 100), (105, 100), (259, 257), (455, 450), (768, 760)]
-    {
+fn input_that_ends_within_damaged_headers_restores_those_that_link() {
+    // The last id of each epoch is known. The first ends at height 301.
+    let epoch_end = (Chain::new().epochs[1].last_height + 1) / 10 * 10;
+    for (end_height, linked_count) in [(5, 0), (100, 0), (105, 0), (259, 0), (455, 300), (768, epoch_end)] {
         let importer = Importer::new();
         importer.import_range(0..BLOCK_COUNT).unwrap();
         fs::write(importer.data_directory.path().join("headers/0000000000.pack"), "").unwrap();
-        let summary = importer.import_range(0..end_height).unwrap();
-        assert_eq!(summary.progress.block_count, certified_count);
-        assert!(summary.uncertified_heights.eq(certified_count..end_height));
-        importer.open_store().read_headers(certified_count..certified_count + 1).unwrap_err();
-        importer.import_range(certified_count + 1..certified_count + 2).unwrap_err();
+        let error = importer.import_range(0..end_height).unwrap_err();
+        assert!(error.to_string().contains("must link to the known block"), "{error}");
+        importer.open_store().read_headers(0..linked_count).unwrap();
+        importer.open_store().read_headers(linked_count..linked_count + 1).unwrap_err();
+        importer.import_range(linked_count + 1..linked_count + 2).unwrap_err();
 
-        importer.import_range(certified_count..BLOCK_COUNT).unwrap();
+        importer.import_range(linked_count..BLOCK_COUNT).unwrap();
         let report = importer.open_store().check_integrity().unwrap();
         assert_eq!((report.header_count, report.damage), (BLOCK_COUNT, vec![]), "{end_height}");
     }
@@ -514,14 +515,14 @@ fn replacements_that_were_read_ahead_are_stored_only_once_confirmed() {
 }
 
 #[test]
-fn input_may_end_within_the_damaged_headers_of_a_raw_epoch_without_a_slice() {
+fn inputs_restore_the_damaged_headers_and_the_slice_of_a_raw_epoch() {
     let importer = Importer::new();
     importer.import_range(0..20).unwrap();
     importer.import_range(20..BLOCK_COUNT).unwrap();
     fs::write(importer.data_directory.path().join("headers/0000000000.pack"), "").unwrap();
     importer.invert_middle_byte("slices/0000000000.slice");
-    assert_eq!(importer.import_range(0..200).unwrap().progress.encoded_epoch_count, 0);
-    assert_eq!(importer.import_range(200..BLOCK_COUNT).unwrap().progress.encoded_epoch_count, 1);
+    importer.import_range(0..200).unwrap_err();
+    assert_eq!(importer.import_ranges([0..200, 200..BLOCK_COUNT]).unwrap().progress.encoded_epoch_count, 1);
 }
 
 #[test]
@@ -552,7 +553,7 @@ fn import_marks_the_equal_slices_of_an_earlier_release_as_verified() {
 
 /// The headers below height 769 are damaged, and the current validators certify those from height 600 on.
 #[test]
-fn current_certificate_confirms_earlier_checkpoints_unless_stored_data_conflicts() {
+fn current_certificate_does_not_replace_a_hash_link() {
     let [chain, fork] = [u64::MAX, 500].map(|fork_height| {
         let parameters = ChainParameters { max_block_bytes: 64_000, ..Default::default() };
         let mut builder = rotating::ChainBuilder::new(&parameters, 600.try_into().unwrap()).unwrap();
@@ -566,7 +567,7 @@ fn current_certificate_confirms_earlier_checkpoints_unless_stored_data_conflicts
     fs::write(importer.data_directory.path().join("headers/0000000000.pack"), "").unwrap();
     importer.import_streams(&[fork.encode_stream(0..700)]).unwrap_err();
     importer.open_store().read_headers(500..501).unwrap_err();
-    assert_eq!(importer.import_range(0..700).unwrap().progress.block_count, 700);
+    assert_eq!(importer.import_range(0..769).unwrap().progress.block_count, 769);
 }
 
 #[test]

@@ -7,6 +7,7 @@ mod chain;
 mod cleared_fork;
 mod decoding;
 mod fork;
+mod genesis_pin;
 mod harness;
 mod import;
 mod output;

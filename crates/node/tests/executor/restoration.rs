@@ -1,17 +1,15 @@
-//! A branch of the current validators that ends within damaged headers.
+//! A branch of the current validators that ends within damaged or lost headers.
 
 use std::fs;
 
-use cistern_ledger::{ChainParameters, reference};
+use cistern_ledger::{BlockPin, ChainParameters, reference, verify_records};
 use cistern_node::SubmitError;
-use cistern_node::internal::{ImportConfig, ImportInput, check_not_halted, clear_evidence, import_blocks};
-use cistern_protocol::JobError;
+use cistern_node::internal::{ImportConfig, ImportInput, check_not_halted, clear_halt, import_blocks};
 use cistern_store::Store;
 
 use crate::chain::Chain;
 use crate::harness::Harness;
 
-/// The store records the ids of the last 1,024 blocks, and these do not include height 500.
 const LONG_BLOCK_COUNT: u64 = 1600;
 
 /// The branches differ in their timestamps from height 500 on, and in the body of that height if `has_other_body`.
@@ -41,6 +39,7 @@ fn damage_headers(harness: &mut Harness, chain: &Chain) {
     harness.store.sync().unwrap();
     fs::write(harness.directory.path().join("headers/0000000000.pack"), "").unwrap();
     harness.store.check_integrity().unwrap();
+    harness.store.add_anchors([BlockPin { height: 256, id: chain.records[256].header.id }]);
     harness.append_headers(0, chain.encode_headers(0..257)).unwrap();
     assert_eq!(harness.next_height, 257);
 }
@@ -55,27 +54,25 @@ fn assert_only_held_chain_restores(mut harness: Harness, chain: &Chain, fork: &C
     }
     let block_count = chain.records.len() as u64;
     assert_eq!(harness.submit_blocks(chain.encode_stream(0..block_count)), Ok(block_count));
-    check_not_halted(harness.directory.path()).unwrap();
+    check_not_halted(&harness.store).unwrap();
 }
 
 #[test]
-fn recent_block_id_keeps_a_fork_from_replacing_damaged_headers() {
-    let [mut chain, fork] = generate_branches(600, false);
-    assert_only_held_chain_restores(start_node(&mut chain, &[505, 509]), &chain, &fork);
-}
-
-#[test]
-fn certificate_keeps_a_fork_from_replacing_damaged_headers() {
-    let [mut chain, fork] = generate_branches(LONG_BLOCK_COUNT, false);
-    assert_only_held_chain_restores(start_node(&mut chain, &[509]), &chain, &fork);
-}
-
-#[test]
-fn raw_body_keeps_a_fork_from_replacing_damaged_headers() {
-    let [mut chain, fork] = generate_branches(LONG_BLOCK_COUNT, true);
-    let mut harness = start_node(&mut chain, &[505, 509]);
-    harness.store_bodies(490..510, chain.concatenate_bodies(490..510)).unwrap();
-    assert_only_held_chain_restores(harness, &chain, &fork);
+fn fork_does_not_replace_damaged_headers_whatever_else_is_stored() {
+    let cases: [(u64, &[usize], bool); 4] = [
+        (600, &[505, 509], false),
+        (LONG_BLOCK_COUNT, &[509], false),
+        (LONG_BLOCK_COUNT, &[505, 509], true),
+        (LONG_BLOCK_COUNT, &[505, 509], false),
+    ];
+    for (block_count, uncertified_heights, has_bodies) in cases {
+        let [mut chain, fork] = generate_branches(block_count, has_bodies);
+        let mut harness = start_node(&mut chain, uncertified_heights);
+        if has_bodies {
+            harness.store_bodies(490..510, chain.concatenate_bodies(490..510)).unwrap();
+        }
+        assert_only_held_chain_restores(harness, &chain, &fork);
+    }
 }
 
 #[test]
@@ -92,13 +89,12 @@ fn pending_headers_of_a_peer_do_not_affect_submissions() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: fork_replaces_damaged_segment")]
 fn fork_does_not_replace_damaged_headers_of_which_nothing_else_is_stored() {
     let [mut chain, fork] = generate_branches(LONG_BLOCK_COUNT, true);
     let mut harness = start_node(&mut chain, &[505, 509]);
     damage_headers(&mut harness, &chain);
     _ = harness.append_headers(257, fork.encode_headers(257..506));
-    assert!(harness.store.read_headers(500..501).is_err(), "known issue: fork_replaces_damaged_segment");
+    assert!(harness.store.read_headers(500..501).is_err());
 }
 
 #[test]
@@ -106,10 +102,10 @@ fn cleared_branch_does_not_replace_damaged_headers() {
     let [mut chain, fork] = generate_branches(LONG_BLOCK_COUNT, true);
     let mut harness = start_node(&mut chain, &[505, 509]);
     harness.append_headers(505, fork.encode_headers(505..506)).unwrap_err();
-    clear_evidence(&harness.store).unwrap().unwrap();
+    clear_halt(&harness.store, None).unwrap().pin.unwrap();
     damage_headers(&mut harness, &chain);
-    let result = harness.append_headers(257, fork.encode_headers(257..506));
-    assert_eq!(result, Err(JobError::ClearedConflict { probe_height: None }));
+    harness.append_headers(257, fork.encode_headers(257..506)).unwrap();
+    harness.store.read_headers(257..258).unwrap_err();
 }
 
 #[test]
@@ -132,6 +128,27 @@ fn import_of_a_fork_does_not_replace_damaged_headers() {
     fs::write(data_directory.join("headers/0000000000.pack"), "").unwrap();
     import_stream(fork.encode_stream(0..506)).unwrap_err();
     read_block_id().unwrap_err();
-    import_stream(chain.encode_stream(0..506)).unwrap();
+    import_stream(chain.encode_stream(0..513)).unwrap();
     assert_eq!(read_block_id().unwrap(), Some(chain.records[505].header.id));
+}
+
+#[test]
+fn fork_does_not_replace_a_lost_tip_and_halts_the_node_at_its_height() {
+    let ([chain, fork], directory) = (generate_branches(510, true), tempfile::tempdir().unwrap());
+    let (ledger, store) = (&*chain.genesis.ledger, Store::open(&directory, &chain.genesis).unwrap());
+    store
+        .append_headers(&verify_records(ledger, &store.get_cursor(), &chain.records, |_| None).unwrap())
+        .unwrap();
+    drop(store);
+    fs::remove_file(directory.path().join("headers/tip")).unwrap();
+    let mut harness = Harness::open(directory, &chain.genesis, u64::MAX);
+    harness.append_headers(257, fork.encode_headers(257..506)).unwrap();
+    harness.submit_blocks(fork.encode_stream(257..506)).unwrap_err();
+    check_not_halted(&harness.store).unwrap();
+    harness.append_headers(257, fork.encode_headers(257..510)).unwrap_err();
+    check_not_halted(&harness.store).unwrap_err();
+    assert_eq!(harness.store.get_next_height(), 257);
+    clear_halt(&harness.store, None).unwrap();
+    harness.append_headers(257, chain.encode_headers(257..510)).unwrap();
+    assert_eq!(harness.next_height, 510);
 }

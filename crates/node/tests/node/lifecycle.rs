@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::path::PathBuf;
 
-use cistern_node::internal::{clear_evidence, has_pending_copy, run_pending_copies};
+use cistern_node::internal::{clear_halt, has_pending_copy, run_pending_copies};
 use cistern_node::{
     ForkError, Node, NodeConfig, NodeError, NodeHooks, NodeStopped, OutputConfig, OutputTarget, StreamError,
 };
@@ -180,7 +180,7 @@ async fn create_cleared_fork() -> (Network, Network) {
     node.get_handle().submit_blocks(abandoned.encode_records(0..10)).await.unwrap_err();
     assert!(matches!(node.wait().await, Err(NodeError::Fork(_))));
     let store = Store::open(held.create_config(1, &[]).data_directory, &held.genesis).unwrap();
-    clear_evidence(&store).unwrap().unwrap();
+    clear_halt(&store, None).unwrap().pin.unwrap();
     (held, abandoned)
 }
 
@@ -199,7 +199,7 @@ async fn hidden_cleared_branch_does_not_replace_the_lost_headers_of_a_volume() {
 
         let store = Store::open(&path, &held.genesis).unwrap();
         assert_eq!(store.get_next_height(), 0);
-        clear_evidence(&store).unwrap().unwrap();
+        clear_halt(&store, None).unwrap().pin.unwrap();
         drop(store);
         let node = abandoned.start_node(1, &[]).await;
         held.submit_records(&node, 0..20).await;
@@ -219,7 +219,7 @@ async fn fork_stays_cleared_on_a_volume_that_takes_over_the_chain() {
 
     let node = held.start_node(1, &[]).await;
     let error = node.get_handle().submit_blocks(abandoned.encode_records(0..10)).await.unwrap_err();
-    assert!(error.to_string().contains("`cistern clear-fork` has kept"), "{error}");
+    assert!(error.to_string().contains("`cistern clear-fork` has pinned"), "{error}");
     stop_node(node).await;
 }
 

@@ -52,7 +52,7 @@ pub(crate) enum ForkCheck {
     Conflicting,
 }
 
-/// The search for the height at which a peer's branch leaves the local chain. It tells a new fork from a cleared one.
+/// The search for the height at which a peer's branch leaves the local chain. It shows whether a fork descends from the pin.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct BranchSearch {
     /// The peer's headers below this height are the local ones, or need no request.

@@ -9,6 +9,7 @@ use cistern_code::Buffer;
 use cistern_ledger::CHECKPOINT_INTERVAL;
 use rangemap::RangeSet;
 
+use super::anchor::{TruncatingPeers, find_descending_range, get_anchor_height, get_distant_anchor_height};
 use crate::fetch::{ForkCheck, Lateness, Need, Peer, PendingRequest, Priority, Requester};
 use crate::state::context::Context;
 use crate::state::forks;
@@ -50,6 +51,8 @@ pub(crate) struct HeaderSync {
     /// The heights requested and the size of the response that is being verified.
     appending: Option<(Range<u64>, u64)>,
     next_height_before_append: u64,
+    anchor_height_before_append: Option<u64>,
+    truncating_peers: TruncatingPeers,
 }
 
 impl HeaderSync {
@@ -72,10 +75,9 @@ impl HeaderSync {
         payload: Buffer,
     ) {
         // Past the limit, a response that can be verified at once is kept if it is small or no other one waits.
-        let next_height = context.local.get_next_height();
-        let is_exempt = heights.start <= next_height
+        let is_exempt = is_verifiable(context, &heights)
             && (payload.len() <= MAX_SMALL_RESPONSE_BYTES
-                || self.responses.iter().all(|response| response.heights.start > next_height));
+                || !self.responses.iter().any(|response| is_verifiable(context, &response.heights)));
         if self.has_capacity(context) || is_exempt {
             self.responses.push(Response { heights, source, payload, is_fork_evidence: false });
             // The request may have been that of a fork check.
@@ -119,6 +121,12 @@ impl HeaderSync {
         forks::handle_verdict(context, source, heights.start, &result);
         match result {
             Ok(()) => {
+                if let Some(height) = self.anchor_height_before_append
+                    && heights.contains(&height)
+                    && get_anchor_height(context) == Some(height)
+                {
+                    self.truncating_peers.record_truncation(context, source, height);
+                }
                 let verified_count = context.local.get_next_height().saturating_sub(heights.start);
                 self.extra_lookahead = if verified_count < CHECKPOINT_INTERVAL / 2 {
                     self.extra_lookahead / 2
@@ -129,7 +137,7 @@ impl HeaderSync {
                 let is_obsolete = |claim: &PendingRequest| matches!(&claim.request, Request::Headers { heights } if heights.end <= next_height);
                 context.requests.cancel_claims(Requester::Headers, is_obsolete, &mut context.actions);
                 // A short response is correct, and a fast peer would otherwise get the rest again and again.
-                if next_height < heights.end {
+                if next_height < heights.end && self.anchor_height_before_append.is_none() {
                     let request = Request::Headers { heights: next_height..heights.end };
                     let (now, peer) = (context.get_time(), context.peers.get(source));
                     context.requests.expire_need(now, Requester::Headers, &request, peer);
@@ -170,45 +178,96 @@ impl HeaderSync {
 
     fn append_next_response(&mut self, context: &mut Context) {
         let next_height = context.local.get_next_height();
-        let index = self.responses.iter().position(|response| response.heights.start <= next_height);
+        let index = self.responses.iter().position(|response| is_verifiable(context, &response.heights));
         if let (None, Some(index)) = (&self.appending, index) {
             let Response { heights, source, payload, .. } = self.responses.remove(index);
             self.appending = Some((heights.clone(), payload.len() as u64));
             self.next_height_before_append = next_height;
+            self.anchor_height_before_append = get_anchor_height(context);
             context.actions.run_job(Job::AppendHeaders { source, first_height: heights.start, payload });
         }
     }
 
     fn request_missing_ranges(&mut self, context: &mut Context) {
-        let max_next_height = get_max_plausible_next_height(context);
-        let is_speculative = |peer: &Peer| is_speculative(peer, max_next_height);
+        let (max_next_height, anchor_height) =
+            (get_max_plausible_next_height(context), get_anchor_height(context));
+        let is_speculative = |connection, peer: &Peer| {
+            is_speculative(peer, max_next_height)
+                || anchor_height.is_some() && self.truncating_peers.contains(connection)
+        };
+        let reaches_anchor = |peer: &Peer| anchor_height.is_none_or(|height| peer.get_next_height() > height);
         let buffered = self.responses.iter().map(|response| &response.heights);
         let mut covered =
             RangeSet::from_iter(buffered.chain(self.appending.iter().map(|entry| &entry.0)).cloned());
         let (mut speculative_keys, mut speculative_count) = (Vec::new(), 0);
         for claim in context.requests.iter_claims(Requester::Headers) {
-            if let Some(peer) = context.peers.get(claim.connection).filter(|peer| is_speculative(peer)) {
+            if let Some(peer) =
+                context.peers.get(claim.connection).filter(|peer| is_speculative(claim.connection, peer))
+            {
                 speculative_keys.push(peer.info.key);
                 speculative_count += usize::from(claim.lateness == Lateness::OnTime);
             } else if let Request::Headers { heights } = &claim.request {
                 covered.insert(heights.clone());
             }
         }
+        let is_reliable = |connection, peer: &Peer| reaches_anchor(peer) && !is_speculative(connection, peer);
+        let is_anchor_covered = anchor_height.is_some_and(|height| covered.contains(&height));
+        let Some(mut gap) = self.request_gaps(context, covered, is_reliable) else { return };
+        if is_anchor_covered || speculative_count >= MAX_SPECULATIVE_COUNT {
+            return;
+        }
+        // A request behind a late one would be late at once, and so admit the next without limit.
+        let is_source = |connection, peer: &Peer| {
+            reaches_anchor(peer)
+                && is_speculative(connection, peer)
+                && !speculative_keys.contains(&peer.info.key)
+        };
+        let Some(anchor_height) = anchor_height else {
+            request_prefix(context, &mut gap, is_source);
+            return;
+        };
+        let sources = context.peers.iter().filter(|&(connection, peer)| is_source(connection, peer));
+        let get_range =
+            |source| self.truncating_peers.get_range(source, context.local.get_next_height(), anchor_height);
+        let mut ranges = Vec::from_iter(sources.map(|(source, _)| (source, get_range(source))));
+        ranges.sort_by_key(|(_, heights)| heights.start);
+        _ = ranges.into_iter().any(|(source, mut heights)| {
+            request_prefix(context, &mut heights, |connection, _| connection == source)
+        });
+    }
+
+    /// Requests the next heights that are not `covered`. Returns the first range for which no peer that `is_source`
+    /// accepts was free.
+    fn request_gaps(
+        &self,
+        context: &mut Context,
+        mut covered: RangeSet<u64>,
+        is_source: impl Fn(ConnectionId, &Peer) -> bool,
+    ) -> Option<Range<u64>> {
         let next_height = context.local.get_next_height();
-        let lookahead = MIN_LOOKAHEAD_HEIGHTS + self.extra_lookahead;
-        let window_end = (next_height + lookahead) / CHECKPOINT_INTERVAL * CHECKPOINT_INTERVAL + 1;
-        for mut gap in covered.gaps(&(next_height..window_end)) {
-            while !gap.is_empty() && request_prefix(context, &mut gap, |peer| !is_speculative(peer)) {}
-            if !gap.is_empty() {
-                // A request behind a late one would be late at once, and so admit the next without limit.
-                let is_source =
-                    |peer: &Peer| is_speculative(peer) && !speculative_keys.contains(&peer.info.key);
-                if speculative_count < MAX_SPECULATIVE_COUNT {
-                    request_prefix(context, &mut gap, is_source);
+        if let Some(anchor_height) = get_distant_anchor_height(context) {
+            loop {
+                let heights = find_descending_range(next_height, anchor_height, &covered)?;
+                if !request_prefix(context, &mut heights.clone(), &is_source) {
+                    return Some(heights);
                 }
-                return;
+                covered.insert(heights);
             }
         }
+        let lookahead = MIN_LOOKAHEAD_HEIGHTS + self.extra_lookahead;
+        let window_end = (next_height + lookahead) / CHECKPOINT_INTERVAL * CHECKPOINT_INTERVAL + 1;
+        covered.gaps(&(next_height..window_end)).find_map(|mut gap| {
+            while !gap.is_empty() && request_prefix(context, &mut gap, &is_source) {}
+            (!gap.is_empty()).then_some(gap)
+        })
+    }
+}
+
+/// Whether a response with `heights` need not wait for other headers.
+fn is_verifiable(context: &Context, heights: &Range<u64>) -> bool {
+    match get_distant_anchor_height(context) {
+        Some(anchor_height) => heights.end > anchor_height || heights.end <= context.local.get_next_height(),
+        None => heights.start <= get_anchor_height(context).unwrap_or(context.local.get_next_height()),
     }
 }
 
@@ -222,7 +281,11 @@ pub(crate) fn has_unmatched_longer_chain(context: &Context) -> bool {
 }
 
 /// Requests a prefix of `gap` and removes it from `gap`. Returns false if no peer that `is_source` accepts was asked.
-fn request_prefix(context: &mut Context, gap: &mut Range<u64>, is_source: impl Fn(&Peer) -> bool) -> bool {
+fn request_prefix(
+    context: &mut Context,
+    gap: &mut Range<u64>,
+    is_source: impl Fn(ConnectionId, &Peer) -> bool,
+) -> bool {
     let last_checkpoint =
         (gap.start + MAX_HEADERS_PER_REQUEST - 1) / CHECKPOINT_INTERVAL * CHECKPOINT_INTERVAL;
     let (start, end) = (gap.start, gap.end.min(last_checkpoint + 1));
@@ -237,9 +300,13 @@ fn request_prefix(context: &mut Context, gap: &mut Range<u64>, is_source: impl F
                 .is_some()
     };
     let sources = context.peers.iter().filter(|&(connection, peer)| {
-        peer.get_next_height() > start && is_source(peer) && !takes_last_request(connection, peer)
+        peer.get_next_height() > start && is_source(connection, peer) && !takes_last_request(connection, peer)
     });
     let sources = Vec::from_iter(sources.map(|entry| entry.0));
+    // For an overdue need the engine draws any peer, and one that cannot reach the anchor would be asked without end.
+    if sources.is_empty() && get_anchor_height(context).is_some() {
+        return false;
+    }
     let narrow_need = |need: &mut Need, peer: &Peer| {
         gap.start = end.min(peer.get_next_height());
         *need = create_need(start..gap.start);

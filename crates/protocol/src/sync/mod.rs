@@ -1,5 +1,6 @@
 //! Following the chain: headers, raw bodies and their relay, announcements, needed epochs and readiness.
 
+mod anchor;
 pub(crate) mod announce;
 mod assignment;
 mod bodies;

@@ -283,6 +283,8 @@ pub struct Inventory {
     pub slice_epochs: RangeSet<u64>,
     /// One of `slice_epochs` whose manifest contradicts the slice. That is served until it is encoded again.
     pub disputed_epoch: Option<u64>,
+    /// The lowest height above the tip whose block id is known. Headers below it are stored only if they link to it.
+    pub anchor_height: Option<u64>,
     /// The heights whose raw body is stored.
     pub raw_heights: RangeSet<u64>,
     /// The epochs that this node has once found to be saved. The mark permits no deletion.
@@ -334,9 +336,9 @@ pub enum JobError {
     },
     /// The response holds a certified header that conflicts with a stored one.
     Conflict(String),
-    /// Like `Conflict`, but the header may be on a branch that the operator has cleared.
+    /// Like `Conflict`, but the header is not shown to descend from the pin.
     ClearedConflict {
-        /// An earlier height at which the sender's header tells the branches apart; `None` if it is that branch.
+        /// An earlier height at which the sender's header decides that; `None` if its branch lacks the pin.
         probe_height: Option<u64>,
     },
     /// The response differs from the held chain, and the current validators did not certify it. That is a lie, unless

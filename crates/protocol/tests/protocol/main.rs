@@ -1,5 +1,6 @@
 //! The state machine against scripted peers and executors, in virtual time.
 
+mod anchor;
 mod audit;
 mod availability;
 mod branches;

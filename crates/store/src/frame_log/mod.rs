@@ -181,11 +181,6 @@ impl FrameLog {
         Ok(payload)
     }
 
-    /// Like [`read_frame`](Self::read_frame), but a later read must still authenticate the frame.
-    pub fn read_unauthenticated_frame(&self, key: u64) -> Result<Vec<u8>> {
-        Ok(self.read_payload(key, |byte_count| vec![0; byte_count])?.0)
-    }
-
     fn read_payload<B>(&self, key: u64, allocate: impl FnOnce(usize) -> B) -> Result<(B, FrameLocation)>
     where
         B: DerefMut<Target = [u8]>,

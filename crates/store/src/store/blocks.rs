@@ -17,16 +17,20 @@ impl Store {
     /// Appends `headers` without syncing, and returns the epochs that they seal.
     ///
     /// Headers that are already stored add only their certificates. Damaged ranges among them are restored
-    /// from their start.
+    /// from their start. The caller must have checked new and restored headers with [`link_headers`](Self::link_headers).
     pub fn append_headers(&self, headers: &VerifiedHeaders) -> Result<Vec<EpochSummary>> {
         self.directory.check_writable()?;
         let next_height = self.get_next_height();
+        let linked_pin = self.find_pin_linked_by(headers.get_heights().end);
         let epochs = self.headers.append_headers(headers, |epochs| {
             self.remove_stale_shards(headers.get_headers())?;
             self.remove_stale_epochs(epochs)
         })?;
         if next_height < self.get_recorded_end_height() {
             self.compare_recent_ids();
+        }
+        if linked_pin.is_some() {
+            self.hash_links.lock().linked_pin = linked_pin;
         }
         // The headers are stored, so this must not fail the call. The next one tries again.
         if let Err(error) = self.raw.verify_surviving_bodies() {

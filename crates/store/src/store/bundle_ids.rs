@@ -33,17 +33,6 @@ impl Store {
         ignore_media_error(self.write_blob(&name, &format::encode_value(&ids))).map(drop)
     }
 
-    pub(super) fn has_other_bundle_id(&self, headers: &[Header]) -> Result<bool> {
-        for run in headers.chunk_by(|left, right| get_interval(left.height) == get_interval(right.height)) {
-            let ids: BTreeMap<u64, BlockId> =
-                read_blob_value(&self.directory, &get_blob_name(run[0].height))?;
-            if run.iter().any(|header| ids.get(&header.height).is_some_and(|&id| id != header.id)) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
     /// Removes each shard whose last block one of the new ones among `headers` replaces.
     pub(super) fn remove_stale_shards(&self, headers: &[Header]) -> Result<()> {
         let (files, next_height) = (&self.headers.certificates, self.get_next_height());

@@ -1,19 +1,17 @@
 //! Copies the blocks of a data directory that a late mount has hidden.
 
-use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
 use cistern_code::certificates::{HeightMask, get_interval_heights};
 use cistern_code::{BufferPool, VerifiedManifest};
-use cistern_ledger::{BlockId, CHECKPOINT_INTERVAL, HeaderBatch, VerifiedBody, verify_batch};
+use cistern_ledger::{BlockPin, CHECKPOINT_INTERVAL, HeaderBatch, VerifiedBody, verify_batch};
 use rangemap::RangeSet;
 
 use super::Store;
 use super::bundle_ids::find_last_height;
 use crate::certificates::IntervalRecord;
 use crate::error::{HiddenDirectory, Result, StoreError, catch_damage};
-use crate::file_system::OpenMode;
 use crate::format::FormatError;
 use crate::headers::segment::split_heights;
 use crate::options::{AccessMode, StoreOptions};
@@ -27,6 +25,15 @@ impl Store {
         // Damaged headers at the end of the overlap must not stop the copy, which verifies all that it adds.
         _ = catch_damage(self.check_same_branch(&source))?;
         self.record_previous_losses(&source);
+        // Descending, so that each segment makes the one before it an anchor.
+        for heights in self.get_anchored_heights().iter().rev() {
+            let end_height = heights.end.min(source.get_next_height());
+            for (_, heights) in Vec::from_iter(split_heights(heights.start..end_height)).into_iter().rev() {
+                _ = catch_damage(
+                    source.read_headers(heights).and_then(|headers| self.link_headers(&headers)),
+                )?;
+            }
+        }
         let proven_heights = self.list_proven_heights(hidden);
         let header_result = match self.copy_headers(&source) {
             Err(error @ StoreError::HeaderConflict { .. }) => return Err(error),
@@ -36,6 +43,10 @@ impl Store {
         let slice_epochs = self.list_uncopied_slices(&source);
         let coded_heights = self.record_uncopied_data(&source, end_height, &slice_epochs, &proven_heights);
         header_result?;
+        let is_higher = |pin: &BlockPin| self.get_pin().is_none_or(|own_pin| own_pin.height < pin.height);
+        if let Some(pin) = source.get_pin().filter(is_higher).filter(|_| self.get_halt().is_none()) {
+            self.set_pin(pin)?;
+        }
         for interval in 0..end_height.div_ceil(CHECKPOINT_INTERVAL) {
             _ = catch_damage(self.copy_certificates(&source, interval, end_height))?;
         }
@@ -69,34 +80,11 @@ impl Store {
         while low_height < height {
             let middle = low_height.midpoint(height);
             match (self.read_block_id(middle), source.read_block_id(middle)) {
-                (Ok(stored), Ok(offered)) if stored != offered => height = middle,
+                (Ok(Some(stored)), Ok(Some(offered))) if stored != offered => height = middle,
                 _ => low_height = middle + 1,
             }
         }
         source.read_header_batch(height..height + 1)
-    }
-
-    /// Returns the id of the block of `hidden` at `height`, or `None` beyond its tip.
-    pub fn read_hidden_block_id(&self, hidden: &HiddenDirectory, height: u64) -> Result<Option<BlockId>> {
-        self.open_hidden_store(hidden)?.read_block_id(height)
-    }
-
-    /// Returns the name and the contents of each file in the root of `hidden` whose name `is_selected`.
-    pub fn read_hidden_files(
-        &self,
-        hidden: &HiddenDirectory,
-        is_selected: impl Fn(&str) -> bool,
-    ) -> io::Result<Vec<(String, Vec<u8>)>> {
-        let (root, mut names) = (&self.directory.root, Vec::new());
-        hidden.file_system.list_directory(root, &mut |name, _| {
-            names.extend(is_selected(name).then(|| name.to_owned()));
-        })?;
-        let read_file = |name: String| {
-            let file = hidden.file_system.open_file(&root.join(&name), OpenMode::Read)?;
-            let mut bytes = vec![0; file.get_length()? as usize];
-            file.read_bytes(0, &mut bytes).map(|()| (name, bytes))
-        };
-        names.into_iter().map(read_file).collect()
     }
 
     fn open_hidden_store(&self, hidden: &HiddenDirectory) -> Result<Self> {
@@ -229,11 +217,12 @@ impl Store {
     }
 
     fn check_same_branch(&self, source: &Self) -> Result<()> {
-        if let Some(height) = self.get_next_height().min(source.get_next_height()).checked_sub(1)
-            && let Some((stored, offered)) = self.read_block_id(height)?.zip(source.read_block_id(height)?)
-            && stored != offered
-        {
-            return Err(StoreError::HeaderConflict { height, stored, offered });
+        for BlockPin { height, id: stored } in self.read_known_blocks(0..source.get_next_height())? {
+            if let Ok(Some(offered)) = catch_damage(source.read_block_id(height))?
+                && stored != offered
+            {
+                return Err(StoreError::HeaderConflict { height, stored, offered });
+            }
         }
         Ok(())
     }
@@ -258,11 +247,9 @@ impl Store {
             Ok(_) => return Ok(()),
         };
         let batch = source.headers.read_segment(index)?.to_batch();
-        let headers = verify_batch(&*self.genesis.ledger, &cursor, &batch, |_| None)
+        let mut headers = verify_batch(&*self.genesis.ledger, &cursor, &batch, |_| None)
             .map_err(|_| source.headers.describe_damage(index, FormatError::Unverifiable))?;
-        if self.get_damaged_header_heights().contains(&heights.end) && self.has_conflicting_data(&headers)? {
-            return Err(self.headers.describe_damage(index, FormatError::MissingFrame));
-        }
+        headers.split_off(self.link_headers(headers.get_headers())?);
         self.append_headers(&headers).map(drop)
     }
 

@@ -1,5 +1,6 @@
 //! The public interface: opening, node state, sync and usage. Submodules have the calls for chain data.
 
+mod anchors;
 mod blocks;
 mod bundle_ids;
 mod certificates;
@@ -8,14 +9,15 @@ mod drafts;
 mod droplets;
 mod epoch_ids;
 mod faults;
+mod fork_evidence;
 mod hidden;
 mod key_manifests;
 mod losses;
 mod manifests;
+mod pins;
 mod recent_ids;
 mod recovery;
 mod refusals;
-mod replacements;
 mod schedule;
 mod statements;
 mod superblock;
@@ -37,6 +39,7 @@ use serde::de::DeserializeOwned;
 
 use self::faults::LostTip;
 pub use self::faults::StoreFault;
+pub use self::fork_evidence::FORK_EVIDENCE_FILE_NAME;
 use self::losses::{HoldingDetails, Holdings};
 use self::manifests::ManifestFiles;
 use self::recent_ids::RecentIds;
@@ -89,6 +92,7 @@ pub struct Store {
     epoch_id_lock: Mutex<()>,
     /// Serializes the updates of the bundle ids.
     bundle_id_lock: Mutex<()>,
+    hash_links: Mutex<anchors::HashLinks>,
     startup_damage: Vec<Damage>,
     /// The result of the last check of the directory.
     directory_fault: Mutex<Option<StoreFault>>,
@@ -211,6 +215,7 @@ impl Store {
             slice_id_lock: RwLock::default(),
             epoch_id_lock: Mutex::default(),
             bundle_id_lock: Mutex::default(),
+            hash_links: Mutex::default(),
             startup_damage,
             directory_fault: Mutex::default(),
             lost_tip: Mutex::default(),
@@ -228,6 +233,9 @@ impl Store {
         _ = store.record_epoch_ids();
         store.load_statements()?;
         store.load_key_copies()?;
+        if let Err(error) = store.adopt_fork_evidence() {
+            tracing::warn!("{error}");
+        }
         Ok(store)
     }
 

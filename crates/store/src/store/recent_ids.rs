@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use cistern_ledger::{BlockId, Header};
+use cistern_ledger::BlockId;
 use serde::{Deserialize, Serialize};
 
 use super::Store;
@@ -40,13 +40,6 @@ impl Store {
     /// Returns the height after the last recorded block. It exceeds the header count only after a loss of headers.
     pub(super) fn get_recorded_end_height(&self) -> u64 {
         self.recent_ids.lock().get_heights().end
-    }
-
-    pub(super) fn has_other_recent_id(&self, headers: &[Header]) -> bool {
-        let ids = self.recent_ids.lock();
-        headers.iter().any(|header| {
-            ids.get_heights().contains(&header.height) && ids.has_other_id(header.height, header.id)
-        })
     }
 
     /// Stops counting certificates as lost from the first recorded block that the stored headers replace.

@@ -13,7 +13,7 @@ use cistern_store::{Damage, LostData, Store, StoreError};
 
 use self::input::{LocatedRecord, RecordInput};
 use self::next_height::find_needed_height;
-use super::chain::{BlockError, verify_headers};
+use super::chain::{BlockError, NewHeaders, verify_submitted_headers};
 use super::context::{Context, HostError};
 
 /// The verified bodies of a group that stay in memory until its headers are stored.
@@ -89,10 +89,16 @@ pub(super) fn submit_blocks(
 ) -> Result<u64, SubmitError> {
     context.has_submissions.store(true, Ordering::Relaxed);
     context.finish_job(context.store.check_directory())?;
-    let intact_next_height = context.get_intact_next_height();
+    let mut intact_next_height = context.get_intact_next_height();
     let mut result = store_records(context, &mut source);
     // The records may be able to restore the damaged headers that they have revealed.
     if result.is_err() && context.get_intact_next_height() < intact_next_height {
+        intact_next_height = context.get_intact_next_height();
+        result = store_records(context, &mut source);
+    }
+    // A later group has linked the staged headers of earlier ones, whose bodies can now be stored.
+    if matches!(result, Err(SubmitError::Gap { .. })) && context.get_intact_next_height() > intact_next_height
+    {
         result = store_records(context, source);
     }
     // Peers can fetch the blocks while this node syncs them.
@@ -125,32 +131,41 @@ pub(super) fn submit_blocks(
 /// The groups before an invalid one stay stored.
 fn store_records(context: &Context, source: impl Read + Seek) -> Result<(Range<u64>, bool), SubmitError> {
     let mut input = RecordInput::new(&*context.genesis.ledger, source)?;
-    let mut heights = store_group(context, &mut input)?;
+    let (mut heights, mut has_staged) = store_group(context, &mut input)?;
     while input.has_records() {
-        heights.end = store_group(context, &mut input)?.end;
+        let (group_heights, is_group_staged) = store_group(context, &mut input)?;
+        (heights.end, has_staged) = (group_heights.end, has_staged || is_group_staged);
+    }
+    if has_staged {
+        return Err(SubmitError::Gap { first_height: heights.start, next_height: 0 });
     }
     context.count_unscheduled(input.unscheduled_count);
     Ok((heights, input.has_uncertified_record))
 }
 
+/// Returns the heights of the group, and whether some of its headers are only staged. Their bodies are not stored.
 fn store_group(
     context: &Context,
     input: &mut RecordInput<impl Read + Seek>,
-) -> Result<Range<u64>, SubmitError> {
-    let (store, records) = (&context.store, input.read_group()?);
+) -> Result<(Range<u64>, bool), SubmitError> {
+    let (store, mut records) = (&context.store, input.read_group()?);
     let prefixes = records.iter().map(|record| &record.prefix);
     let certificates =
         prefixes.clone().filter_map(|prefix| Some((prefix.header.height, prefix.certificate.clone()?)));
     let batch = HeaderBatch::from_headers(prefixes.map(|prefix| &prefix.header), certificates.collect())?;
     // Without the headers before them, the records cannot be stored. The caller corrects `next_height`.
     let convert_error = |error| match error {
-        BlockError::Unconfirmed
-        | BlockError::Store(StoreError::Damaged(Damage { lost: LostData::Headers(_), .. })) => {
+        BlockError::Store(StoreError::Damaged(Damage { lost: LostData::Headers(_), .. })) => {
             SubmitError::Gap { first_height: batch.first_height, next_height: 0 }
         }
         error => error.into(),
     };
-    let headers = verify_headers(context, &batch, false).map_err(convert_error)?;
+    let NewHeaders { linked: headers, has_staged } =
+        verify_submitted_headers(context, &batch).map_err(convert_error)?;
+    records.retain(|record| record.prefix.header.height < headers.get_heights().end);
+    if records.is_empty() || has_staged && headers.get_heights().start > context.get_intact_next_height() {
+        return Ok((batch.get_heights(), true));
+    }
     let held_count =
         records.partition_point(|record| record.prefix.header.height < headers.get_heights().start);
     let repeats = verify_repeats(context, &records[..held_count]).map_err(convert_error)?;
@@ -166,7 +181,7 @@ fn store_group(
     }
 
     // The network may have lost these epochs since they were marked, so a prune needs a new proof.
-    let heights = batch.get_heights();
+    let heights = batch.first_height..batch.first_height + records.len() as u64;
     let find_epoch = |height| store.find_epoch(height).map_or(store.get_epoch_count(), |epoch| epoch.index);
     let epochs = find_epoch(heights.start)..find_epoch(heights.end - 1) + 1;
     store.unmark_epochs_saved(epochs).map_err(BlockError::from)?;
@@ -181,7 +196,7 @@ fn store_group(
     {
         store.write_body(&input.read_body(record, &context.pool)?).map_err(BlockError::from)?;
     }
-    Ok(heights)
+    Ok((batch.get_heights(), has_staged))
 }
 
 /// Verifies `records`, whose headers are stored, for the sake of their certificates.

@@ -1,0 +1,151 @@
+//! A genesis file that pins a block, beside a long-range fork.
+
+use std::fs;
+use std::ops::Range;
+
+use cistern_ledger::{BlockPin, ChainParameters, Declarations, rotating};
+use cistern_node::SubmitError;
+use cistern_node::internal::{
+    ImportConfig, ImportError, ImportInput, ImportSummary, check_not_halted, import_blocks, load_stored_state,
+};
+use cistern_protocol::{JobError, Refusal, Request};
+use cistern_store::{Store, StoreError};
+use tempfile::TempDir;
+
+use crate::chain::{BLOCK_COUNT, Chain};
+use crate::harness::Harness;
+
+/// Its block has no certificate.
+const PIN_HEIGHT: u64 = 805;
+
+fn generate_chain(fork_height: u64, pin: Option<BlockPin>) -> Chain {
+    let parameters = ChainParameters {
+        max_block_bytes: 64_000,
+        declarations: Declarations { pin, ..Default::default() },
+        ..Default::default()
+    };
+    let mut builder = rotating::ChainBuilder::new(&parameters, 300.try_into().unwrap()).unwrap();
+    let records = (0..BLOCK_COUNT).map(|height| {
+        builder.append_block(height * 5000, vec![u8::from(height >= fork_height)].into(), height % 10 == 9)
+    });
+    Chain { records: records.collect(), genesis: builder.get_genesis().clone(), epochs: Vec::new() }
+}
+
+/// Returns the pinned chain, and a branch that leaves it at height 50. Both have the genesis with the pin.
+fn generate_branches() -> [Chain; 2] {
+    let id = generate_chain(u64::MAX, None).records[PIN_HEIGHT as usize].header.id;
+    [u64::MAX, 50].map(|fork_height| generate_chain(fork_height, Some(BlockPin { height: PIN_HEIGHT, id })))
+}
+
+fn offer_headers(harness: &mut Harness, chain: &Chain, heights: Range<u64>) -> Result<(), JobError> {
+    harness.append_headers(heights.start, chain.encode_headers(heights))
+}
+
+fn import_range(
+    directory: &TempDir,
+    chain: &Chain,
+    heights: Range<u64>,
+) -> Result<ImportSummary, ImportError> {
+    let archive = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&archive, chain.encode_stream(heights)).unwrap();
+    let config = ImportConfig {
+        genesis: chain.genesis.clone(),
+        data_directory: directory.path().into(),
+        slice_id: None,
+        inputs: vec![ImportInput::Path(archive.path().into())],
+        memory_limit_bytes: 0,
+    };
+    import_blocks(config, |_| {})
+}
+
+#[test]
+fn newcomer_stores_only_the_ancestors_of_the_pin() {
+    let [chain, fork] = generate_branches();
+    let mut harness = Harness::new(&chain.genesis);
+    for branch in [&fork, &chain] {
+        offer_headers(&mut harness, branch, 0..800).unwrap();
+        assert_eq!(harness.store.get_next_height(), 0);
+    }
+    assert!(matches!(offer_headers(&mut harness, &fork, 769..BLOCK_COUNT), Err(JobError::Lie(_))));
+    offer_headers(&mut harness, &fork, 0..BLOCK_COUNT).unwrap_err();
+    for heights in [769..BLOCK_COUNT, 257..769] {
+        offer_headers(&mut harness, &chain, heights.clone()).unwrap();
+        assert_eq!((harness.next_height, harness.inventory.anchor_height), (0, Some(heights.start - 1)));
+    }
+    offer_headers(&mut harness, &fork, 0..257).unwrap_err();
+    for (heights, next_height) in [(0..280, 257), (257..800, 769), (769..BLOCK_COUNT, BLOCK_COUNT)] {
+        offer_headers(&mut harness, &chain, heights).unwrap();
+        assert_eq!(harness.next_height, next_height);
+    }
+    check_not_halted(&harness.store).unwrap();
+}
+
+#[test]
+fn ledger_that_obeys_next_height_stores_only_the_pinned_chain() {
+    let [chain, fork] = generate_branches();
+    for record_count in [10, 300, BLOCK_COUNT] {
+        let mut harness = Harness::new(&chain.genesis);
+        for (branch, expected_height) in [(&fork, 0), (&chain, BLOCK_COUNT)] {
+            let mut height = 0;
+            for _ in 0..3 * BLOCK_COUNT.div_ceil(record_count) {
+                let end_height = BLOCK_COUNT.min((height + record_count) / 10 * 10);
+                match harness.submit_blocks(branch.encode_stream(height..end_height)) {
+                    Ok(BLOCK_COUNT) | Err(SubmitError::Invalid(_)) => break,
+                    Ok(next_height) | Err(SubmitError::Gap { next_height, .. }) => height = next_height,
+                    Err(error) => panic!("record_count {record_count}, height {height}: {error}"),
+                }
+            }
+            assert_eq!(harness.store.check_integrity().unwrap().body_count, expected_height);
+            assert_eq!(harness.next_height, expected_height);
+        }
+        check_not_halted(&harness.store).unwrap();
+    }
+}
+
+#[test]
+fn import_stores_nothing_until_its_inputs_reach_the_pin() {
+    let ([chain, fork], directory) = (generate_branches(), TempDir::new().unwrap());
+    let read_report =
+        || Store::open_read_only(&directory, &chain.genesis).unwrap().check_integrity().unwrap();
+    for (branch, end_height, cause) in [
+        (&fork, 100, "height 805"),
+        (&chain, 800, "height 805"),
+        (&fork, BLOCK_COUNT, "certified chain has block"),
+    ] {
+        let error = import_range(&directory, branch, 0..end_height).unwrap_err();
+        assert!(error.to_string().contains(cause), "{error}");
+        assert_eq!(read_report().header_count, 0);
+    }
+    import_range(&directory, &chain, 0..BLOCK_COUNT).unwrap();
+    assert_eq!(read_report().body_count, BLOCK_COUNT);
+}
+
+#[test]
+fn directory_that_contradicts_the_pin_is_refused_and_keeps_its_blocks() {
+    let ([chain, _], unpinned_fork, directory) =
+        (generate_branches(), generate_chain(50, None), TempDir::new().unwrap());
+    import_range(&directory, &unpinned_fork, 0..BLOCK_COUNT).unwrap();
+    let result = import_range(&directory, &chain, 0..BLOCK_COUNT);
+    assert!(matches!(result, Err(ImportError::Store(StoreError::PinConflict { .. }))), "{result:?}");
+    let store = Store::open(&directory, &unpinned_fork.genesis).unwrap();
+    check_not_halted(&store).unwrap();
+    assert_eq!(store.check_integrity().unwrap().body_count, BLOCK_COUNT);
+}
+
+#[test]
+fn directory_that_ends_below_a_new_pin_serves_only_once_it_links() {
+    let [chain, _] = generate_branches();
+    for (fork_height, is_linked) in [(u64::MAX, true), (50, false)] {
+        let directory = TempDir::new().unwrap();
+        import_range(&directory, &generate_chain(fork_height, None), 0..400).unwrap();
+        let mut harness = Harness::open(directory, &chain.genesis, u64::MAX);
+        let request = Request::Headers { heights: 0..400 };
+        assert_eq!(load_stored_state(&harness.store).unwrap().tip, None);
+        assert_eq!(harness.serve_request(request.clone()), Err(Refusal::Unavailable));
+        offer_headers(&mut harness, &chain, 513..BLOCK_COUNT).unwrap();
+        assert_eq!(offer_headers(&mut harness, &chain, 257..513).is_ok(), is_linked);
+        assert_eq!(harness.serve_request(request).is_ok(), is_linked);
+        assert_eq!(harness.next_height, if is_linked { 513 } else { 0 });
+        assert_eq!(harness.fatal_errors.iter().any(|cause| cause.contains("pinned block 805:")), !is_linked);
+    }
+}

@@ -1,0 +1,77 @@
+//! Plans the requests for headers below an anchor: a block whose id is known although its header is missing.
+//!
+//! Such headers are fetched twice. The first pass descends from the anchor, so each response is proven true or false on
+//! arrival, and leaves an anchor at each checkpoint. The second is ordinary header sync. See `journal/pinned-block.md`.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use cistern_ledger::CHECKPOINT_INTERVAL;
+use rangemap::RangeSet;
+
+use crate::state::context::Context;
+use crate::wire::ids::ConnectionId;
+
+/// A response that the payload limit truncates links nothing, so this leaves 4 KiB for each header.
+const RANGE_LENGTH: u64 = 4 * CHECKPOINT_INTERVAL;
+const WINDOW_LENGTH: u64 = 32 * RANGE_LENGTH;
+
+/// Returns the height of the lowest anchor.
+pub(super) fn get_anchor_height(context: &Context) -> Option<u64> {
+    context.local.get_inventory().anchor_height.filter(|&height| height >= context.local.get_next_height())
+}
+
+/// Returns the height of the lowest anchor, if the next interval of headers does not reach it.
+pub(super) fn get_distant_anchor_height(context: &Context) -> Option<u64> {
+    get_anchor_height(context)
+        .filter(|height| height - context.local.get_next_height() >= CHECKPOINT_INTERVAL)
+}
+
+/// A response ends with a certificate, so only a request through a checkpoint is sure to return `height`.
+fn get_request_end(height: u64) -> u64 {
+    height.checked_next_multiple_of(CHECKPOINT_INTERVAL).map_or(u64::MAX, |checkpoint| checkpoint + 1)
+}
+
+/// Returns the highest range to request between `next_height` and `anchor_height` that is not `covered`.
+pub(super) fn find_descending_range(
+    next_height: u64,
+    anchor_height: u64,
+    covered: &RangeSet<u64>,
+) -> Option<Range<u64>> {
+    let window_start = get_request_end(anchor_height).saturating_sub(WINDOW_LENGTH).max(next_height);
+    let gap = covered.gaps(&(window_start..anchor_height.saturating_add(1))).last()?;
+    let end = get_request_end(gap.end - 1);
+    Some(end.saturating_sub(RANGE_LENGTH).max(gap.start)..end)
+}
+
+/// The peers of which a response has ended below the anchor, each with the length of the next range that it is asked for.
+/// Either their headers are very large or they stall, so no other request waits for them.
+#[derive(Debug, Default)]
+pub(super) struct TruncatingPeers(BTreeMap<ConnectionId, u64>);
+
+impl TruncatingPeers {
+    pub(super) fn contains(&self, connection: ConnectionId) -> bool {
+        self.0.contains_key(&connection)
+    }
+
+    /// Records that `source` has sent no header at `anchor_height`, although its request included that.
+    pub(super) fn record_truncation(&mut self, context: &Context, source: ConnectionId, anchor_height: u64) {
+        self.0.retain(|&connection, _| context.peers.get(connection).is_some());
+        // A hedge can go to a peer whose chain ends earlier.
+        if context.peers.get(source).is_some_and(|peer| peer.get_next_height() > anchor_height) {
+            let length = self.0.entry(source).or_insert(RANGE_LENGTH);
+            *length = length.div_ceil(2);
+        }
+    }
+
+    /// Returns the range with `anchor_height` that `connection` is asked for.
+    pub(super) fn get_range(
+        &self,
+        connection: ConnectionId,
+        next_height: u64,
+        anchor_height: u64,
+    ) -> Range<u64> {
+        let length = self.0.get(&connection).copied().unwrap_or(RANGE_LENGTH);
+        anchor_height.saturating_sub(length - 1).max(next_height)..get_request_end(anchor_height)
+    }
+}

@@ -1,0 +1,84 @@
+# A pinned block, and a trusting period
+
+## Problem
+
+The open bugs about forks had two causes.
+
+- `clear-fork` remembered blocks of the branch that was *abandoned*. No finite list names every other branch, so
+  [each rule for the rest](bugs/cleared_fork_halts_again.md) either halted twice on one fork or missed another.
+- A certificate counted as proof that a header belongs to the held chain. After a fork it is not. Recent ids, bundle ids,
+  stored certificates and raw bodies each [narrowed that gap](bugs/fork_replaces_damaged_segment.md), and none closed it.
+
+## Anchors
+
+An anchor is a block whose id the node knows without its header: a pin, the durable tip, the end of a sealed epoch or of a damaged
+range. Below an anchor, a header is stored only if it is that block's ancestor. The options were compared by argument.
+
+| Option for peers | Result |
+| --- | --- |
+| Stage ascending batches in memory until they link, as for retired validators before | Rejected. A contradiction does not show who lied, so it discarded everything and banned nobody. Within an epoch that cost seconds. Below a pin at height 14 million, any liar restarts the download. |
+| Stage them on disk, one file for each branch | Rejected. Leaked keys sign any number of branches, and only a timeout could drop one that never reaches the pin. |
+| Descend from the anchor, keep the batches, and replay them | Rejected. Ids do not commit to certificates, so a false one shows only in the replay, long after its sender could be blamed. |
+| Descend, keep one id for each checkpoint and handover, then sync as usual | Chosen. Each response is proven true or false on arrival. It downloads those headers twice: 44 more bytes a block, beside about 12 KB of slice for a block of 1 MB. |
+
+A truncated response is legal, and links nothing in the descent. The first plan halved one shared range length after each, which would
+have let a fast liar hold everyone at one header a round trip. The length is now per peer, and no request waits for such a peer.
+The first build still stalled beside a sole truncating peer: the fetch engine sends an overdue need to any peer, whatever its caller has excluded.
+
+A ledger and an archive only ascend, and are no adversaries. A POST stages its headers in an unnamed file and gets 409, and an `import`
+reads ahead. Neither survives a restart. So an `import` that ends below an anchor fails, where it used to restore a part.
+
+The evidence of cleared forks, the comparison with stored data, the peers' pending headers and the confirmation by a current certificate
+are deleted. Epoch ids and bundle ids stay: they protect a directory that has lost its superblock too, or whose `headers/` was replaced.
+
+## Which block `clear-fork` pins
+
+Pinning the tip would hide every later fork that starts below it. The lowest held block that the other branch is known to lack excludes
+that branch and as little else as possible. The durable tip protects the blocks above it.
+
+## The trusting period
+
+[Two earlier attempts](bugs/fork_after_handover.md) showed that a fork by validators in office and one by a thief of their keys are the
+same bytes. Only a declared period separates them. The default is 14 days: a partition heals, and a home node returns, well within that,
+and it is little time to guard a key that may simply be destroyed at the handover.
+
+| Clock | Result |
+| --- | --- |
+| The other branch's timestamps | The thief chooses them. |
+| The held tip's timestamp | Every set is recent to a newcomer that passes it, and a chain that has stopped never ends the period. |
+| The local clock | One that was reset to 1970 trusts every set. |
+| The later of the last two | Chosen. A slow clock is corrected by the tip. A clock that is days ahead ends the period early, but that node also finds its tip days old, so it is not ready, and it still writes `fork-evidence.retired`. |
+
+The period starts at the timestamp of the handover on the held chain. The node judges two sets: its current one, and the one at the first
+differing block. A set in between that certifies only the continuation of an expired set's branch halts nothing.
+
+## Proofs
+
+A chain of handovers cannot show that a block descends from the pin: forged validators can certify the pinned header too, and after a
+fork the true ones have certified both branches. Only the headers in between show it, so a proof carries them, up to 2^22.
+
+## Limits
+
+**A branch without the pin halts nothing.** The operator has declared that it is not the chain, so it cannot change what the node stores,
+delivers or serves. A halt would ask for a decision that was already made, and whoever holds the abandoned branch could force it again
+and again. A conflict above the pin whose ancestry is not shown is an unproven claim. A peer is asked for its header at the pin, and a
+POST or an `import` is refused until it includes the first differing block. In no case is the other block accepted.
+
+**A fork that no peer has shown halts nothing.** Until a conflicting certified header arrives, a slow honest peer and a liar that claims a
+false tip have sent the same bytes. Waiting without a bound would let one liar veto every rebuild,
+[which was tried](bugs/fork_slow_peer.md). The output is a certified chain, as it would be if that peer were offline, and exit code 0
+never meant that no fork exists elsewhere. A pin in the genesis file selects the branch without any wait.
+
+## Stale slices
+
+The durable tip keeps a node on its branch, so no new stale slice arises. A directory in which 0.1.0 has already changed branches
+[stays open](bugs/stale_slice_after_fork.md), and so the disputes that repair it stay too: no pin or hash link says anything about a file
+that names no block.
+
+Such a directory has an old slice and a valid manifest that contradicts it. So does a correct one beside a false manifest, and only the
+epoch's bodies tell them apart. `stale_slice_after_upgrade.py` requires the first to withhold its slice with no peer present, and
+`slice_is_kept_beside_a_false_manifest_and_beside_one_of_other_signers` requires the second to serve it, since one false manifest would
+otherwise take an epoch from every node. No rule passes both. Serving costs one node a ban, and yields no false block.
+
+A wrong guess was that 0.1.0 leaves a trace of the lost tip, so that only those few directories need withhold. In that script it leaves
+neither `blobs/lost-tip` nor a copy of the damaged tip.
