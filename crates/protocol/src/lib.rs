@@ -45,7 +45,8 @@ pub use state::config::{Config, StoredState};
 pub use state::repair_lists::encode_repair_list;
 pub use sync::raw_budget::{MAX_RETAINED_EPOCH_COUNT, RESERVED_EPOCH_COUNT};
 pub use wire::certificate_job::{
-    CertificateJob, CertificateOutcome, CertificateResponse, IntervalClaim, IntervalReport, ShardSet,
+    BundleRetention, CertificateJob, CertificateOutcome, CertificateResponse, IntervalClaim,
+    IntervalDescription, IntervalReport, ShardSet,
 };
 pub use wire::event::{Action, DialFailure, Event, OpenMethod};
 pub use wire::ids::{ConnectionId, Now, PeerKey, RequestId, StreamId};

@@ -24,6 +24,9 @@ pub fn execute_certificate_job(job: CertificateJob) -> CertificateOutcome {
             let result = verify_response(&request, Payload::from_buffer(&payload).content);
             CertificateOutcome::Verified { source, request, result }
         }
+        CertificateJob::Describe(interval) => {
+            CertificateOutcome::Described { interval, description: Default::default() }
+        }
         CertificateJob::Recover { interval, shard_sets } => {
             let liars = shard_sets.into_iter().flat_map(|shard_set| shard_set.sources).collect();
             CertificateOutcome::Recovered { interval, liars, result: Ok(Default::default()) }

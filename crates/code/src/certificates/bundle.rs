@@ -63,11 +63,6 @@ impl CertificateShard {
         (self.data.len() * DATA_SHARD_COUNT) as u64 > max_entry_bytes.saturating_mul(CHECKPOINT_INTERVAL)
     }
 
-    /// Frees the data. Only the heights and the index remain valid.
-    pub fn discard_data(&mut self) {
-        self.data = Bytes::new();
-    }
-
     /// Returns the root of the only bundle that the shard can belong to.
     pub fn compute_root(&self) -> BundleRoot {
         let mut node = blake3::hash(&self.data).into();

@@ -42,6 +42,11 @@ impl HeightMask {
         *self == Self::default()
     }
 
+    /// Returns whether the set has any height of `other`.
+    pub fn overlaps(&self, other: Self) -> bool {
+        *self - other != *self
+    }
+
     /// Returns the size of the set.
     pub fn count_heights(&self) -> u32 {
         self.0.iter().map(|byte| byte.count_ones()).sum()

@@ -9,8 +9,9 @@ use cistern_code::certificates::{
 };
 use cistern_ledger::Certificate;
 use cistern_protocol::{
-    CertificateJob, CertificateOutcome, CertificateResponse, IntervalClaim, IntervalReport, JobError,
-    LocalError, MAX_CERTIFICATE_PAYLOAD_BYTES, MAX_SHARD_PAYLOAD_BYTES, Outcome, Request, ShardSet,
+    BundleRetention, CertificateJob, CertificateOutcome, CertificateResponse, IntervalClaim,
+    IntervalDescription, IntervalReport, JobError, LocalError, MAX_CERTIFICATE_PAYLOAD_BYTES,
+    MAX_SHARD_PAYLOAD_BYTES, Outcome, Request, ShardSet,
 };
 use cistern_store::{Store, StoreError};
 use rand::seq::SliceRandom;
@@ -127,6 +128,9 @@ pub(crate) fn run_store_job(store: &Store, job: CertificateJob) -> Option<Certif
             result: verify_response(store, &request, &payload),
             request,
         },
+        CertificateJob::Describe(interval) => {
+            CertificateOutcome::Described { interval, description: describe_interval(store, interval) }
+        }
         CertificateJob::Recover { interval, shard_sets } => {
             let (mut liars, mut certificates) = (Vec::new(), BTreeMap::new());
             let result = shard_sets.into_iter().try_for_each(|shard_set| {
@@ -325,6 +329,17 @@ fn check_shards(
     })
 }
 
+/// The job that stores or delivers the certificates of `interval` reports a fault of the store.
+fn describe_interval(store: &Store, interval: u64) -> IntervalDescription {
+    let heights =
+        store.get_interval_summary(interval).get_held_heights() | store.list_unlisted_heights(interval);
+    let shards = store.read_interval(interval).unwrap_or_default().shards;
+    IntervalDescription {
+        bundle_bytes: u64::from(heights.count_heights()) * store.estimate_certificate_bytes(interval),
+        held_roots: shards.iter().map(CertificateShard::compute_root).collect(),
+    }
+}
+
 /// Returns the verified certificates of the bundle, or none if it has a height whose header is not stored.
 fn recover_bundle(
     store: &Store,
@@ -337,13 +352,13 @@ fn recover_bundle(
     if bundle.certificates.keys().any(|&height| height >= store.get_next_height()) {
         return Ok(BTreeMap::new());
     }
-    let result = if shard_set.should_merge {
-        let verified = store.verify_certificates(&Vec::from_iter(bundle.certificates.clone()));
-        verified.and_then(|verified| store.write_certificates(&verified)).map(drop)
-    } else if shard_set.should_prune {
-        store.prune_certificates(interval, &bundle)
-    } else {
-        store.adopt_bundle(interval, &bundle)
+    let verify_bundle = || store.verify_certificates(&Vec::from_iter(bundle.certificates.clone()));
+    let result = match shard_set.retention {
+        BundleRetention::None => verify_bundle().map(drop),
+        BundleRetention::Raw => {
+            verify_bundle().and_then(|verified| store.write_certificates(&verified)).map(drop)
+        }
+        BundleRetention::Shard => store.prune_certificates(interval, &bundle),
     };
     result.map_err(classify_error)?;
     // No summary lists a checkpoint or a handover, so a bundle with one would look like progress in every interval.
@@ -404,7 +419,7 @@ mod tests {
         {
             let bundle = CertificateBundle::encode(entries.into_iter().collect());
             let shards = (0..64).map(|index| bundle.create_shard(index)).collect();
-            let shard_set = ShardSet { sources: Vec::new(), shards, should_prune: false, should_merge: true };
+            let shard_set = ShardSet { sources: Vec::new(), shards, retention: BundleRetention::Raw };
             assert_eq!(recover_bundle(&store, 0, &shard_set).unwrap().len(), expected_count);
         }
     }

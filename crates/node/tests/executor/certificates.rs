@@ -9,8 +9,8 @@ use std::time::Duration;
 use cistern_code::certificates::{CertificateBundle, CertificateShard, HeightMask};
 use cistern_ledger::{Certificate, ChainParameters, Genesis, HeaderBatch, Record, reference};
 use cistern_protocol::{
-    CertificateJob, CertificateOutcome, CertificateResponse, IntervalClaim, IntervalReport, Job, JobError,
-    Outcome, Request, ShardSet,
+    BundleRetention, CertificateJob, CertificateOutcome, CertificateResponse, IntervalClaim, IntervalReport,
+    Job, JobError, Outcome, Request, ShardSet,
 };
 
 use crate::harness::{Harness, SOURCE};
@@ -77,10 +77,10 @@ fn verify_shards(harness: &mut Harness, payload: Vec<u8>) -> Result<IntervalRepo
 fn recover_bundle(
     harness: &mut Harness,
     bundle: &CertificateBundle,
-    should_merge: bool,
+    retention: BundleRetention,
 ) -> BTreeMap<u64, Certificate> {
     let shards = (100..164).map(|index| bundle.create_shard(index)).collect();
-    let shard_sets = vec![ShardSet { sources: vec![SOURCE], shards, should_prune: false, should_merge }];
+    let shard_sets = vec![ShardSet { sources: vec![SOURCE], shards, retention }];
     match harness.run_job(Job::Certificate(CertificateJob::Recover { interval: 0, shard_sets })) {
         Outcome::Certificate(CertificateOutcome::Recovered { liars, result, .. }) if liars.is_empty() => {
             result.unwrap()
@@ -124,9 +124,9 @@ fn first_four_shards_cover_every_pruned_height_before_during_and_after_a_merge()
     bundles.iter().for_each(|bundle| holder.store.prune_certificates(0, bundle).unwrap());
     chain.add_certificates(&holder, 121..151);
     assert_readable(&mut holder, 5);
-    bundles
-        .iter()
-        .for_each(|bundle| assert_eq!(recover_bundle(&mut holder, bundle, true), bundle.certificates));
+    bundles.iter().for_each(|bundle| {
+        assert_eq!(recover_bundle(&mut holder, bundle, BundleRetention::Raw), bundle.certificates)
+    });
     assert_eq!(holder.store.read_certificates(1..151).unwrap(), chain.list_certificates(1..151));
     assert_readable(&mut holder, 5);
     holder.store.prune_certificates(0, &chain.encode_bundle(1..151)).unwrap();
@@ -137,9 +137,9 @@ fn first_four_shards_cover_every_pruned_height_before_during_and_after_a_merge()
 fn bundle_with_a_height_above_the_tip_is_neither_a_lie_nor_a_local_error() {
     let chain = CertifiedChain::new();
     let mut harness = chain.start_harness(100);
-    assert!(recover_bundle(&mut harness, &chain.encode_bundle(90..101), false).is_empty());
+    assert!(recover_bundle(&mut harness, &chain.encode_bundle(90..101), BundleRetention::Raw).is_empty());
     assert!(harness.store.read_interval(0).unwrap().shards.is_empty());
-    assert_eq!(recover_bundle(&mut harness, &chain.encode_bundle(90..100), false).len(), 10);
+    assert_eq!(recover_bundle(&mut harness, &chain.encode_bundle(90..100), BundleRetention::Raw).len(), 10);
 }
 
 #[test]

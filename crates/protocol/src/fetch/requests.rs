@@ -12,7 +12,7 @@ use super::needs::Need;
 use super::peer::{Peer, Peers};
 use super::pending::{Lateness, OVERDUE_FACTOR, PendingRequest, Priority, Requester, SILENCE_FACTOR};
 use super::speed::Speed;
-use super::window::{LinkSample, LinkWindow};
+use super::window::{LinkSample, LinkWindow, MIN_RESPONSE_BYTES_PER_S};
 use crate::memory::PayloadLimits;
 use crate::wire::event::{Action, Actions};
 use crate::wire::ids::{ConnectionId, RequestId};
@@ -40,8 +40,8 @@ const MIN_PROBED_WAIT_S: f64 = 3.0;
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// A request that is older than this is slow, whatever the typical latency is.
 const SLOW_REQUEST_S: f64 = 10.0;
-/// The time in which 40 KB of shards arrive at the least rate that the cap on concurrent responses leaves to each.
-const SHARD_RESPONSE_TIME_S: f64 = 20.0;
+/// A certificate of all validators is this many times as long as that of a quorum.
+const MAX_SHARD_SIZE_FACTOR: f64 = 1.5;
 
 fn get_lag_time_s(typical: Speed, byte_count: u64) -> f64 {
     LAG_FACTOR * typical.get_latency_s(byte_count) + LAG_MARGIN_S
@@ -115,8 +115,8 @@ impl Requests {
 
     /// How many further requests for shards the cap on concurrent responses admits.
     ///
-    /// Their responses can be many times the estimate, so the window does not limit them. A cancelled one counts, since
-    /// its response is usually under way. Each address group counts once, for `SHARD_RESPONSE_TIME_S` at most.
+    /// A cancelled one counts, since its response is usually under way. Each address group counts once, and only for as
+    /// long as a whole response takes at its share of the link. So a dripping one costs no more than a false one.
     pub(crate) fn count_admitted_shard_requests(&self, now: Duration, peers: &Peers) -> usize {
         let max_count = self.get_max_response_count();
         if max_count.is_infinite() {
@@ -124,7 +124,9 @@ impl Requests {
         }
         let requests = self.pending.values().filter(|pending| {
             matches!(pending.request, Request::CertificateShards { .. })
-                && now.as_secs_f64() < pending.sent_at_s + SHARD_RESPONSE_TIME_S
+                && now.as_secs_f64()
+                    < pending.sent_at_s
+                        + MAX_SHARD_SIZE_FACTOR * pending.byte_count as f64 / MIN_RESPONSE_BYTES_PER_S
         });
         let groups = requests.filter_map(|pending| Some(peers.get(pending.connection)?.group));
         (max_count as usize).saturating_sub(BTreeSet::from_iter(groups).len())
@@ -229,7 +231,7 @@ impl Requests {
         let pending = self.pending.get_mut(&id).filter(|pending| {
             pending.connection == connection
                 && payload_bytes > pending.byte_count + MAX_UNCOUNTED_EXCESS_BYTES
-                // A survey has hundreds of these under way, and its own limit.
+                // An honest peer may hold shards of several bundles, and hundreds of these are under way.
                 && !matches!(pending.request, Request::CertificateShards { .. })
         });
         let Some(pending) = pending else { return Vec::new() };

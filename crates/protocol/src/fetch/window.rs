@@ -14,7 +14,7 @@ use std::time::Duration;
 const MIN_DROPLET_COUNT: f64 = 32.0;
 const MIN_WINDOW_BYTES: f64 = 4e6;
 /// The cap leaves each response this rate, which completes a TLS record in 8 s. It is at least `MIN_CAPPED_COUNT`.
-const MIN_RESPONSE_BYTES_PER_S: f64 = 2000.0;
+pub(super) const MIN_RESPONSE_BYTES_PER_S: f64 = 2000.0;
 const MIN_CAPPED_COUNT: f64 = 2.0;
 /// The cap follows the download limit, and also the measured rate while a typical droplet takes longer than this.
 /// A low rate alone is no evidence, since dripping liars cause it too.

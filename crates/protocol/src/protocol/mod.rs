@@ -227,6 +227,7 @@ impl Protocol {
             context.requests.polls.schedule_all_polls();
         }
         self.headers.poll(context);
+        self.certificates.set_audited_epoch_count(self.coverage.get_audited_epoch_count());
         self.certificates.poll(context, self.streams.iter_heights().map(|entry| entry.1), is_review_due);
         let slice = context.slice;
         self.manifests.poll(context, &mut self.slices, is_review_due);
@@ -472,7 +473,7 @@ impl Protocol {
             .or_else(find_partial_epoch)
         {
             PeerNeed::Checking { epoch }
-        } else if let Some(epoch) = self.certificates.find_surveyed_epoch(context) {
+        } else if let Some(epoch) = self.certificates.find_searched_epoch(context) {
             PeerNeed::Checking { epoch }
         } else if !self.manifests.join.get_deferred_epochs().is_empty() {
             // The join finds its own holders, and a search for a newer tip would replace them.

@@ -4,13 +4,15 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use cistern_code::Buffer;
-use cistern_code::certificates::{BundleRoot, CertificateShard, HeightMask, IntervalSummary};
+use cistern_code::certificates::{
+    BundleRoot, CertificateShard, DATA_SHARD_COUNT, HeightMask, IntervalSummary,
+};
 use cistern_ledger::Certificate;
 use serde::{Deserialize, Serialize};
 
 use super::ids::ConnectionId;
 use super::job::{JobError, LocalError};
-use super::message::Request;
+use super::message::{MAX_SHARD_PAYLOAD_BYTES, Request};
 
 /// What a peer claims of one interval in its response to a `Request::CertificateIndex`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,10 +63,37 @@ pub struct ShardSet {
     pub sources: Vec<ConnectionId>,
     /// Their shards.
     pub shards: Vec<CertificateShard>,
-    /// Whether the network has saved the bundle, so that it replaces the raw certificates of its heights.
-    pub should_prune: bool,
-    /// Whether its certificates are stored raw again, so that they become part of a merged bundle.
-    pub should_merge: bool,
+    /// What the store keeps of the bundle if it is valid.
+    pub retention: BundleRetention,
+}
+
+/// What the store keeps of a decoded bundle.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum BundleRetention {
+    /// Nothing, since it holds all of its heights.
+    None,
+    /// Its certificates.
+    Raw,
+    /// One shard, which replaces the raw certificates of its heights. The network has saved the bundle.
+    Shard,
+}
+
+/// What the store knows of an interval whose shards are to be fetched.
+#[derive(Clone, Debug, Default)]
+pub struct IntervalDescription {
+    /// The size of its certificates if each is as long as that of its checkpoint.
+    pub bundle_bytes: u64,
+    /// The roots of the stored shards.
+    pub held_roots: Vec<BundleRoot>,
+}
+
+impl IntervalDescription {
+    /// The size of a response with one shard.
+    pub(crate) fn estimate_response_bytes(&self) -> u64 {
+        /// The Merkle path and two sets of heights.
+        const OVERHEAD_BYTES: u64 = 400;
+        (self.bundle_bytes / DATA_SHARD_COUNT as u64 + OVERHEAD_BYTES).min(MAX_SHARD_PAYLOAD_BYTES)
+    }
 }
 
 /// Work on certificates. `Cache` and `Evict` take effect before any later job; the others run in any order.
@@ -73,7 +102,9 @@ pub struct ShardSet {
 pub enum CertificateJob {
     /// Check the response to a request, and store its certificates. Gives [`CertificateOutcome::Verified`].
     Verify { source: ConnectionId, request: Request, payload: Buffer },
-    /// Decode and verify bundles, and keep a shard of each. Gives [`CertificateOutcome::Recovered`].
+    /// Read what the store knows of an interval. Gives [`CertificateOutcome::Described`].
+    Describe(u64),
+    /// Decode, verify and store bundles. Gives [`CertificateOutcome::Recovered`].
     Recover { interval: u64, shard_sets: Vec<ShardSet> },
     /// Let deliveries use recovered certificates. It has no outcome.
     Cache { interval: u64, certificates: BTreeMap<u64, Certificate> },
@@ -121,6 +152,8 @@ pub enum CertificateOutcome {
     Handovers { interval: u64, heights: HeightMask },
     /// The variant of the response is that of the request.
     Verified { source: ConnectionId, request: Request, result: Result<CertificateResponse, JobError> },
+    /// It omits what the store cannot read.
+    Described { interval: u64, description: IntervalDescription },
     /// The result has the certificates of the valid bundles. `liars` sent the shards of the others.
     Recovered {
         interval: u64,

@@ -23,6 +23,7 @@ use parking_lot::Mutex;
 use rangemap::RangeSet;
 
 pub(crate) use self::losses::PresumedLoss;
+pub(crate) use self::record::ENTRY_OVERHEAD_BYTES;
 pub use self::record::IntervalRecord;
 use crate::directory::Directory;
 use crate::error::{Damage, Result, StoreError, catch_damage};

@@ -10,6 +10,9 @@ use cistern_code::certificates::{CertificateBundle, CertificateShard, HeightMask
 use cistern_ledger::Certificate;
 use serde::{Deserialize, Serialize};
 
+/// The encoded height and length of a certificate.
+pub(crate) const ENTRY_OVERHEAD_BYTES: u64 = 8;
+
 /// What a node holds of the optional certificates of one interval.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IntervalRecord {
@@ -32,8 +35,6 @@ impl IntervalRecord {
     }
 
     fn count_excess_bytes(&self) -> u64 {
-        /// The encoded height and length.
-        const ENTRY_OVERHEAD_BYTES: u64 = 8;
         let sizes = self.certificates.values().map(|entry| entry.0.len() as u64 + ENTRY_OVERHEAD_BYTES);
         sizes.sum::<u64>().saturating_sub(self.budget_bytes.unwrap_or(u64::MAX))
     }
@@ -47,15 +48,6 @@ impl IntervalRecord {
             if may_replace && (new.0.len(), Reverse(&new.0)) > (held.0.len(), Reverse(&held.0)) {
                 *held = new;
             }
-        }
-    }
-
-    /// Keeps a shard of `bundle` if that adds a height.
-    pub(crate) fn adopt_bundle(&mut self, bundle: &CertificateBundle) {
-        let summary = self.compute_summary();
-        let new_heights = bundle.get_heights() - summary.raw_heights - summary.coded_heights;
-        if !new_heights.is_empty() {
-            self.shards.insert(0, bundle.create_shard(rand::random()));
         }
     }
 

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use cistern_code::certificates::{HeightMask, IntervalSummary, get_interval};
+use cistern_code::certificates::{HeightMask, IntervalSummary, get_interval, get_interval_heights};
 use cistern_code::{DEFAULT_CERTIFICATE_BUDGET, get_certificate_budget};
 use cistern_ledger::{Certificate, ChainCursor, Header, VerifiedCertificate};
 
@@ -19,7 +19,10 @@ impl HeaderStore {
         let open_segment = self.state.read().open_segment.clone();
         let heights = open_segment.list_optional_certificates(interval).map(|entry| entry.0).collect();
         let summary = self.certificates.get_summary(interval);
-        IntervalSummary { raw_heights: summary.raw_heights | heights, ..summary }
+        // Release 0.1.0 kept a liar's shard of a checkpoint, and no peer could meet a claim of that height.
+        let coded_heights =
+            summary.coded_heights - HeightMask::from_iter([get_interval_heights(interval).start]);
+        IntervalSummary { raw_heights: summary.raw_heights | heights, coded_heights, ..summary }
     }
 
     /// Returns the interval of the open segment, and the heights of the optional certificates that it holds.

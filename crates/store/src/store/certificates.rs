@@ -10,7 +10,7 @@ use cistern_code::certificates::{
 use cistern_ledger::{CHECKPOINT_INTERVAL, Certificate, Header, VerifiedCertificate};
 
 use super::Store;
-use crate::certificates::IntervalRecord;
+use crate::certificates::{ENTRY_OVERHEAD_BYTES, IntervalRecord};
 use crate::error::{Result, StoreError};
 use crate::file_id::{FileId, FileKind};
 
@@ -72,6 +72,31 @@ impl Store {
         self.genesis.ledger.get_max_prefix_bytes()
     }
 
+    /// Returns the length of the certificate of the checkpoint of `interval`, or the upper bound if that is unreadable.
+    pub fn estimate_certificate_bytes(&self, interval: u64) -> u64 {
+        let height = get_interval_heights(interval).start;
+        let certificates = self.headers.read_certificates(height..height + 1).unwrap_or_default();
+        certificates.first().map_or(self.get_max_certificate_bytes(), |entry| entry.1.0.len() as u64)
+    }
+
+    /// Returns the space that the scheduled certificates of `heights` which are not held yet may take.
+    pub(super) fn estimate_missing_certificate_bytes(&self, heights: Range<u64>) -> u64 {
+        let estimate_bytes = |interval| {
+            let missing_heights = self.list_unlisted_heights(interval);
+            let is_missing = |&height: &u64| missing_heights.contains(height) && heights.contains(&height);
+            // The checkpoint may have the signatures of only two thirds of the validators.
+            let certificate_bytes =
+                self.get_max_certificate_bytes().min(self.estimate_certificate_bytes(interval) * 3 / 2);
+            get_interval_heights(interval).filter(is_missing).count() as u64
+                * (certificate_bytes + ENTRY_OVERHEAD_BYTES)
+        };
+        let intervals = get_interval(heights.start)..heights.end.div_ceil(CHECKPOINT_INTERVAL);
+        intervals
+            .filter(|&interval| !self.list_unlisted_heights(interval).is_empty())
+            .map(estimate_bytes)
+            .sum()
+    }
+
     /// Returns which optional certificates of `interval` are held.
     pub fn get_interval_summary(&self, interval: u64) -> IntervalSummary {
         self.headers.get_interval_summary(interval)
@@ -121,26 +146,6 @@ impl Store {
     /// Durably stores `certificates`, whose headers must be stored, and returns whether any was new.
     pub fn write_certificates(&self, certificates: &[VerifiedCertificate]) -> Result<bool> {
         self.headers.write_certificates(certificates)
-    }
-
-    /// Verifies the certificates of `bundle`, and keeps one of its shards unless all of its heights are held.
-    ///
-    /// No honest bundle has a checkpoint or a handover, and no peer could ever meet a claim of such a height. So the
-    /// other certificates of such a bundle are stored raw instead.
-    pub fn adopt_bundle(&self, interval: u64, bundle: &CertificateBundle) -> Result<()> {
-        let Range { start, end } = get_interval_heights(interval);
-        let is_required =
-            |header: &Header| header.height == start || self.genesis.ledger.get_handover(header).is_some();
-        let headers = self.read_headers(start..end.min(self.get_next_height()))?;
-        if headers
-            .iter()
-            .any(|header| is_required(header) && bundle.certificates.contains_key(&header.height))
-        {
-            let verified = self.verify_certificates(&Vec::from_iter(bundle.certificates.clone()))?;
-            return self.write_certificates(&verified).map(drop);
-        }
-        self.verify_bundle(bundle)?;
-        self.headers.update_interval(interval, |record| record.adopt_bundle(bundle)).map(drop)
     }
 
     /// Verifies the certificates of `bundle`, and replaces the raw certificates of its heights by one of its

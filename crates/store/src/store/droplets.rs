@@ -153,7 +153,9 @@ impl Store {
             + self.headers.certificates.count_permanent_bytes();
         let bytes_per_header = chain_bytes.div_ceil(self.get_next_height());
         let header_bytes = bytes_per_header * (summary.last_height + 1 - summary.first_height);
-        let cap_bytes = summary.body_bytes / 1000 * STORAGE_CAP_PER_MILLE;
+        let cap_bytes = (summary.body_bytes / 1000 * STORAGE_CAP_PER_MILLE).saturating_sub(
+            self.estimate_missing_certificate_bytes(summary.first_height..summary.last_height + 1),
+        );
         // Validators may sign an epoch long after it was repaired. A manifest that cannot fit is never stored.
         let manifest_bytes = check_manifest_size(&self.genesis).unwrap_or(0);
         Ok(cap_bytes

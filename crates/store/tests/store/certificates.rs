@@ -93,11 +93,7 @@ fn certificate_of_another_block_or_of_retired_validators_is_refused() {
     for certificate in [retired, fixture.certify_heights(102..103).remove(0).1] {
         let entries = [fixture.certify_heights(98..99).remove(0), (101, certificate)];
         let bundle = CertificateBundle::encode(BTreeMap::from(entries.clone()));
-        let results = [
-            store.verify_certificates(&entries).map(drop),
-            store.adopt_bundle(0, &bundle),
-            store.prune_certificates(0, &bundle),
-        ];
+        let results = [store.verify_certificates(&entries).map(drop), store.prune_certificates(0, &bundle)];
         assert!(
             results
                 .iter()
@@ -130,7 +126,7 @@ fn shards_of_any_number_of_bundles_stay_until_a_merged_one_is_saved() {
     let (fixture, store) = Fixture::new(50);
     let batches = Vec::from_iter((0..6).map(|index| fixture.certify_heights(101 + index..102 + index)));
     for batch in &batches {
-        store.adopt_bundle(0, &CertificateBundle::encode(batch.iter().cloned().collect())).unwrap();
+        store.prune_certificates(0, &CertificateBundle::encode(batch.iter().cloned().collect())).unwrap();
     }
     let old_shards = store.read_interval(0).unwrap().shards;
     assert_eq!(old_shards.len(), batches.len());
@@ -146,14 +142,14 @@ fn shards_of_any_number_of_bundles_stay_until_a_merged_one_is_saved() {
 }
 
 #[test]
-fn bundle_with_a_checkpoint_or_a_handover_is_adopted_raw() {
+fn checkpoint_or_handover_of_a_decoded_bundle_is_not_claimed() {
     let (fixture, store) = Fixture::new(50);
     let ledger = &fixture.builder.get_genesis().ledger;
     let mut headers = fixture.records.iter().map(|record| &record.header).skip(1);
     let handover_height = headers.find(|header| ledger.get_handover(header).is_some()).unwrap().height;
     for height in [0, handover_height] {
         let entries = fixture.certify_heights([height, height + 5].into_iter());
-        store.adopt_bundle(0, &CertificateBundle::encode(entries.into_iter().collect())).unwrap();
+        add_certificates(&store, &entries);
         let summary = store.get_interval_summary(0);
         assert!(summary.raw_heights.contains(height + 5), "height {height}");
         assert!(!(summary.raw_heights | summary.coded_heights).contains(height), "height {height}");
@@ -161,13 +157,12 @@ fn bundle_with_a_checkpoint_or_a_handover_is_adopted_raw() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: checkpoint_shard_blocks_newcomers")]
 fn stored_shard_of_a_checkpoint_is_not_claimed() {
     let (fixture, store) = Fixture::new(50);
     let bundle = CertificateBundle::encode(fixture.certify_heights(0..1).into_iter().collect());
     store.prune_certificates(0, &bundle).unwrap();
     let is_claimed = store.get_interval_summary(0).coded_heights.contains(0);
-    assert!(!is_claimed, "known issue: checkpoint_shard_blocks_newcomers");
+    assert!(!is_claimed);
 }
 
 #[test]

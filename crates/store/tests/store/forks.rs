@@ -127,10 +127,9 @@ fn shard_does_not_outlive_its_headers_after_a_kill() {
     let certificates =
         (10..15).map(|height| (height, chain.records[height as usize].certificate.clone().unwrap()));
     let bundle = CertificateBundle::encode(certificates.collect());
-    for store_shard in [Store::adopt_bundle, Store::prune_certificates] {
-        let file_system = kill_with_unsynced_headers(&chain, |store| store_shard(store, 0, &bundle).unwrap());
-        assert_eq!(chain.open_store(&file_system).get_next_height(), 20);
-    }
+    let file_system =
+        kill_with_unsynced_headers(&chain, |store| store.prune_certificates(0, &bundle).unwrap());
+    assert_eq!(chain.open_store(&file_system).get_next_height(), 20);
 }
 
 #[test]

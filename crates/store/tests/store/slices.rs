@@ -140,8 +140,19 @@ fn certificates_that_fit_take_precedence_over_repair_droplets() {
 }
 
 #[test]
+fn repair_droplets_leave_space_for_missing_scheduled_certificates() {
+    let chain = Chain::with_parameters(&build_parameters(32 << 20, 1024), 337, 100_000, 256);
+    let store = chain.open_with_headers(&MemoryFileSystem::default());
+    store.write_slice(0, &chain.encode_droplets(0, DropletId::list_slice(SLICE_ID))).unwrap();
+    assert_eq!(store.read_repair_capacity(0).unwrap(), 0);
+}
+
+#[test]
 fn repair_droplets_fill_the_storage_cap_and_never_exceed_it() {
-    let chain = Chain::with_parameters(&build_parameters(32 << 20, 1024), 3 * 336, 100_000, 256);
+    let mut parameters = build_parameters(32 << 20, 1024);
+    parameters.declarations.certificates =
+        Some(cistern_ledger::CertificateSchedule::from_interval(256).unwrap());
+    let chain = Chain::with_parameters(&parameters, 3 * 336, 100_000, 256);
     let directory = tempfile::tempdir().unwrap();
     let options = StoreOptions { slice_id: Some(SLICE_ID), ..Default::default() };
     let store = Store::open_with(&directory, &chain.genesis, options).unwrap();

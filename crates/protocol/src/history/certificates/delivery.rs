@@ -21,8 +21,6 @@ const READ_AHEAD_INTERVAL_COUNT: u64 = 8;
 const MIN_READ_AHEAD_BYTES: u64 = 4 << 20;
 /// Blocks are reported unavailable once no awaited certificate has arrived for this long. They are still awaited.
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(30);
-/// Liars can keep a survey throttled, so only this much of that time is added to `DELIVERY_TIMEOUT`.
-const MAX_THROTTLED_TIME: Duration = Duration::from_secs(320);
 /// A longer wait makes the node dial hundreds of peers.
 const SEARCH_DELAY: Duration = Duration::from_secs(2);
 
@@ -46,15 +44,6 @@ impl fmt::Display for CertificateWait {
     }
 }
 
-/// The wait of a stream's next block.
-#[derive(Debug, Default)]
-struct Wait {
-    /// Since when no awaited certificate has arrived.
-    started_at: Duration,
-    /// The part of the wait for which the local link's cap has delayed a survey.
-    throttled_time: Duration,
-}
-
 #[derive(Debug, Default)]
 pub(super) struct Deliveries {
     /// The heights that streams are about to need.
@@ -66,8 +55,8 @@ pub(super) struct Deliveries {
     pub(super) inherited_next_height: u64,
     /// The handovers of each awaited interval, and the height below which they were looked up.
     pub(super) handovers: BTreeMap<u64, (HeightMask, u64)>,
-    waits: BTreeMap<u64, Wait>,
-    polled_at: Duration,
+    /// Since when the next block of each stream has waited with no awaited certificate arriving.
+    waits: BTreeMap<u64, Duration>,
 }
 
 impl Deliveries {
@@ -85,7 +74,8 @@ impl Deliveries {
     pub(super) fn find_searched_interval(&self, context: &Context) -> Option<u64> {
         let timeout =
             if context.config.certificate_schedule.is_some() { Duration::MAX } else { DELIVERY_TIMEOUT };
-        let is_slow = |wait: &Wait| (SEARCH_DELAY..timeout).contains(&(context.get_time() - wait.started_at));
+        let is_slow =
+            |&started_at: &Duration| (SEARCH_DELAY..timeout).contains(&(context.get_time() - started_at));
         self.waits.iter().find(|entry| is_slow(entry.1)).map(|entry| get_interval(*entry.0))
     }
 }
@@ -98,26 +88,20 @@ impl Certificates {
         stream_heights: impl Iterator<Item = Range<u64>>,
     ) -> Vec<u64> {
         let (interval_count, mut next_heights) = (self.count_read_ahead_intervals(context), BTreeSet::new());
-        (self.deliveries.needed_heights, self.coded.read_intervals) = Default::default();
+        (self.deliveries.needed_heights, self.shards.read_intervals) = Default::default();
         for heights in stream_heights.filter(|heights| !heights.is_empty()) {
             let intervals = get_read_intervals(heights.clone(), interval_count);
             let end_height = heights.end.min(get_interval_heights(intervals.end).start);
             self.deliveries.needed_heights.insert(heights.start..end_height);
-            self.coded.read_intervals.insert(intervals);
+            self.shards.read_intervals.insert(intervals);
             next_heights.insert(heights.start);
         }
-        let Deliveries { waits, handovers, polled_at, .. } = &mut self.deliveries;
+        let Deliveries { waits, handovers, .. } = &mut self.deliveries;
         waits.retain(|height, _| next_heights.contains(height));
-        handovers.retain(|interval, _| self.coded.read_intervals.contains(interval));
-        let elapsed = context.get_time() - std::mem::replace(polled_at, context.get_time());
-        for (&height, wait) in waits {
-            if self.coded.is_read_throttled(context, get_interval(height)) {
-                wait.throttled_time = (wait.throttled_time + elapsed).min(MAX_THROTTLED_TIME);
-            }
-        }
+        handovers.retain(|interval, _| self.shards.read_intervals.contains(interval));
         let known_heights = 0..context.local.get_next_height();
         let last_heights =
-            Vec::from_iter(self.coded.read_intervals.iter().cloned().flatten().filter_map(|interval| {
+            Vec::from_iter(self.shards.read_intervals.iter().cloned().flatten().filter_map(|interval| {
                 (self.iter_missing_heights(context, interval, &known_heights))
                     .rfind(|height| self.deliveries.needed_heights.contains(height))
             }));
@@ -127,7 +111,7 @@ impl Certificates {
 
     fn count_read_ahead_intervals(&self, context: &Context) -> u64 {
         let max_bytes = context.config.read_budget_bytes.max(MIN_READ_AHEAD_BYTES);
-        (max_bytes.checked_div(self.coded.max_interval_bytes as u64).filter(|_| !self.is_scanning))
+        (max_bytes.checked_div(self.shards.max_interval_bytes).filter(|_| !self.is_scanning))
             .map_or(READ_AHEAD_INTERVAL_COUNT, |count| count.clamp(1, READ_AHEAD_INTERVAL_COUNT))
     }
 
@@ -144,7 +128,8 @@ impl Certificates {
 
     /// The heights of `interval` whose certificate is stored raw or recovered, apart from those of the header chain.
     pub(super) fn get_deliverable_heights(&self, context: &Context, interval: u64) -> HeightMask {
-        context.local.certificates.get_summary(interval).raw_heights | self.coded.get_cached_heights(interval)
+        context.local.certificates.get_summary(interval).raw_heights
+            | self.shards.get_cached_heights(interval)
     }
 
     fn requires_certificate(&self, context: &Context, height: u64) -> bool {
@@ -194,13 +179,10 @@ impl Certificates {
             return Ok(height..end_height);
         }
         let (last_height, now) = (missing_heights.max().unwrap_or(height), context.get_time());
-        let wait = self.deliveries.waits.entry(height).or_insert_with(|| {
+        let started_at = *self.deliveries.waits.entry(height).or_insert_with(|| {
             context.requests.polls.schedule_poll(Requester::Certificates);
-            Wait { started_at: now, ..Wait::default() }
+            now
         });
-        // The first survey for the shards ends by itself once none arrives.
-        let is_surveying = self.coded.is_read_queued(context, get_interval(height));
-        let survey_time = if is_surveying { MAX_THROTTLED_TIME } else { wait.throttled_time };
         let has_potential_source = || {
             is_held(context, height)
                 || self.sync.has_potential_source(context, height)
@@ -208,7 +190,9 @@ impl Certificates {
         };
         Err(CertificateWait {
             heights: height..last_height + 1,
-            is_stalled: now >= wait.started_at + survey_time + DELIVERY_TIMEOUT || !has_potential_source(),
+            is_stalled: now >= started_at + DELIVERY_TIMEOUT
+                && !self.shards.is_read_pending(context, get_interval(height))
+                || !has_potential_source(),
             is_undeclared: context.config.certificate_schedule.is_none() && !is_held(context, height),
         })
     }

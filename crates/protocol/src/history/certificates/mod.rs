@@ -2,15 +2,11 @@
 //!
 //! A certificate proves itself, so any claim is a reason to ask for it. No peer is asked whether a block has none.
 
-mod adoption;
 mod backlog;
 mod catch_up;
-mod coded;
 mod delivery;
-mod offers;
 mod requests;
-mod restoration;
-mod survey;
+mod shards;
 mod sync;
 
 use std::collections::BTreeMap;
@@ -18,13 +14,12 @@ use std::ops::Range;
 use std::time::Duration;
 
 use cistern_code::Buffer;
-use cistern_code::certificates::{HeightMask, IntervalSummary, get_interval, get_interval_heights};
+use cistern_code::certificates::{HeightMask, get_interval, get_interval_heights};
 
 use self::catch_up::CatchUp;
-use self::coded::CodedCertificates;
 pub(crate) use self::delivery::CertificateWait;
 use self::delivery::Deliveries;
-use self::restoration::Restoration;
+use self::shards::Shards;
 use self::sync::CertificateSync;
 use crate::fetch::{ForkCheck, Need, Peer, PendingRequest, Priority, Requester};
 use crate::state::context::Context;
@@ -45,21 +40,24 @@ const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(25);
 #[derive(Debug, Default)]
 pub(crate) struct Certificates {
     sync: CertificateSync,
-    coded: CodedCertificates,
+    shards: Shards,
     deliveries: Deliveries,
     catch_up: CatchUp,
-    restoration: Restoration,
     /// Whether the scan of an output file needs certificates. It reads those of several intervals at once.
     pub(crate) is_scanning: bool,
 }
 
 impl Certificates {
     pub(crate) fn set_archived_heights(&mut self, heights: BTreeMap<u64, HeightMask>) {
-        self.coded.archived_heights = heights;
+        self.shards.archived_heights = heights;
+    }
+
+    pub(crate) fn set_audited_epoch_count(&mut self, epoch_count: u64) {
+        self.shards.audited_epoch_count = epoch_count;
     }
 
     pub(crate) fn find_unsaved_archived_height(&self) -> Option<u64> {
-        let (&interval, heights) = self.coded.archived_heights.first_key_value()?;
+        let (&interval, heights) = self.shards.archived_heights.first_key_value()?;
         heights.find_next_height(get_interval_heights(interval).start)
     }
 
@@ -87,9 +85,9 @@ impl Certificates {
     }
 
     /// An epoch of which many holders are needed, if any.
-    pub(crate) fn find_surveyed_epoch(&self, context: &Context) -> Option<u64> {
+    pub(crate) fn find_searched_epoch(&self, context: &Context) -> Option<u64> {
         let interval =
-            self.coded.find_surveyed_interval(context).or(self.deliveries.find_searched_interval(context))?;
+            self.shards.find_fetched_interval(context).or(self.deliveries.find_searched_interval(context))?;
         let epoch = context.local.find_epoch(get_interval_heights(interval).start);
         Some(epoch.min(context.local.get_epoch_count().saturating_sub(1)))
     }
@@ -105,12 +103,13 @@ impl Certificates {
         match outcome {
             CertificateOutcome::Changed(summaries) => {
                 for (interval, summary) in summaries {
+                    let previous = context.local.certificates.get_summary(interval);
                     if context.local.certificates.set_summary(interval, summary) {
                         // Each claim was relative to the certificates that the node held then.
                         (self.sync, self.catch_up) = Default::default();
                     }
                     self.sync.remove_met_claims(interval, context.local.certificates.get_weight(interval));
-                    self.coded.remove_offers(interval);
+                    self.shards.handle_change(context, interval, previous);
                 }
             }
             CertificateOutcome::LossChanged { has_lost } => context.local.certificates.has_lost = has_lost,
@@ -140,19 +139,10 @@ impl Certificates {
                 }
             }
             CertificateOutcome::Recovered { interval, liars, result } => {
-                let cached_heights = self.coded.get_cached_heights(interval);
-                self.coded.handle_recovered(context, interval, liars, result);
-                // Streams share one survey, so its progress renews the wait of those that have not had their turn.
-                if self
-                    .deliveries
-                    .needs_any_height(interval, self.coded.get_cached_heights(interval) - cached_heights)
-                {
-                    self.deliveries.restart_waits(|interval| self.coded.is_read_queued(context, interval));
-                }
-                let raw_heights = self.get_deliverable_heights(context, interval);
-                let summary =
-                    IntervalSummary { raw_heights, ..context.local.certificates.get_summary(interval) };
-                self.sync.remove_met_claims(interval, summary.compute_weight(interval));
+                self.shards.handle_recovered(context, interval, liars, result)
+            }
+            CertificateOutcome::Described { interval, description } => {
+                self.shards.set_description(interval, description)
             }
         }
     }
@@ -168,14 +158,9 @@ impl Certificates {
         match (request, response) {
             (Request::CertificateIndex { intervals }, CertificateResponse::Index(claims)) => {
                 let mut claims = Vec::from_iter(intervals.clone().zip(claims));
-                self.restoration.add_index(context, source, &claims);
                 let local = &context.local.certificates;
                 claims.retain(|(interval, claim)| claim.may_add_to(local.get_weight(*interval)));
-                let coded_claims = claims.iter().filter(|(interval, claim)| {
-                    claim.has_pruned && claim.weight > local.get_weight(*interval)
-                });
-                let offered_intervals = coded_claims.map(|&(interval, _)| interval..interval + 1).collect();
-                self.coded.add_offer(context, source, offered_intervals);
+                self.shards.add_claims(context, source, &claims);
                 self.sync.add_index(context, source, intervals, claims);
             }
             (Request::Certificates { interval, heights }, CertificateResponse::Stored { has_changed }) => {
@@ -189,7 +174,7 @@ impl Certificates {
                 }
             }
             (request, CertificateResponse::Shards(reports)) => {
-                self.coded.add_response(context, source, &request, &reports)
+                self.shards.add_response(context, source, &request, reports)
             }
             (request, response) => unreachable!("{response:?} is no response to {request:?}"),
         }
@@ -204,7 +189,7 @@ impl Certificates {
     ) {
         if is_review_due {
             context.requests.polls.schedule_poll(Requester::Certificates);
-            self.catch_up.update(context, &self.sync, self.coded.is_adopting());
+            self.catch_up.update(context, &self.sync, self.shards.is_adopting());
             if self.deliveries.inherited_next_height > 0
                 && self.is_complete(context)
                 && !self.catch_up.awaits_announcement(context)
@@ -220,14 +205,10 @@ impl Certificates {
         self.sync.backlog.close_if_settled(context);
         let last_heights = self.update_deliveries(context, stream_heights);
         let intervals = last_heights.iter().map(|&height| get_interval(height));
-        self.coded.claimed_intervals =
+        self.shards.claimed_intervals =
             intervals.filter(|&interval| self.sync.has_coded_claim(interval)).collect();
-        if !self.coded.claimed_intervals.is_empty() {
-            check_dialability(context);
-        }
         self.sync.poll(context, &last_heights, |height| self.deliveries.needed_heights.contains(&height));
-        self.coded.poll(context);
-        self.restoration.poll(context);
+        self.shards.poll(context);
     }
 }
 
@@ -255,12 +236,6 @@ fn list_voters(context: &Context, is_eligible: impl Fn(&Peer) -> bool) -> Vec<&P
         voters.retain(|peer| is_dialable(context, peer));
     }
     voters
-}
-
-/// Checks which inbound peers can be dialed.
-fn check_dialability(context: &mut Context) {
-    let inbound_peers = context.peers.iter().filter(|(_, peer)| !peer.info.is_outbound);
-    inbound_peers.for_each(|(_, peer)| context.peering.request_dial(context.now, peer.info.key));
 }
 
 /// Orders the eligible, responsive peers with [`draw_by_subnet`].

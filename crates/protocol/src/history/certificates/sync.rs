@@ -167,13 +167,7 @@ impl CertificateSync {
     }
 
     pub(super) fn has_coded_claim(&self, interval: u64) -> bool {
-        self.iter_coded_claimants(interval..interval + 1).next().is_some()
-    }
-
-    pub(super) fn iter_coded_claimants(&self, intervals: Range<u64>) -> impl Iterator<Item = ConnectionId> {
-        self.sources.iter().filter_map(move |(&connection, source)| {
-            source.claims.range(intervals.clone()).any(|(_, claim)| claim.has_pruned).then_some(connection)
-        })
+        self.sources.values().any(|source| source.claims.get(&interval).is_some_and(|claim| claim.has_pruned))
     }
 
     /// Takes the open `claims` of a peer's index of `intervals`, in ascending order.

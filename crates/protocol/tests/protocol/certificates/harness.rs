@@ -13,7 +13,7 @@ use crate::common::*;
 
 const EPOCH_COUNT: u64 = 300;
 pub const MIN_SAVED_SLICES: u8 = 110;
-/// Longer than a survey, and shorter than the time for which a delivery waits.
+/// Longer than a fetch of shards, and shorter than the time for which a delivery waits.
 pub const RUN_TIME: Duration = Duration::from_secs(20);
 
 /// The `variant` of certificates that fail verification.
@@ -110,6 +110,7 @@ pub struct Harness {
     /// Responses of `Behavior::Honest` peers take this long.
     pub honest_latency: Duration,
     pub handover_heights: HeightMask,
+    pub description: IntervalDescription,
     /// Whether a `Recover` job gets an outcome.
     pub finishes_recoveries: bool,
     /// The stream of each delivery, and the heights that it must write with a certificate.
@@ -134,6 +135,7 @@ pub struct Harness {
     pub has_delivered: bool,
     pub has_delivered_certificate: bool,
     pub is_unavailable: bool,
+    pub unavailable_heights: Vec<u64>,
 }
 
 impl Harness {
@@ -199,6 +201,10 @@ impl Harness {
             transfers: Vec::new(),
             honest_latency: Duration::ZERO,
             handover_heights: HeightMask::default(),
+            description: IntervalDescription {
+                bundle_bytes: 255 * CERTIFICATE_BYTES,
+                held_roots: Vec::new(),
+            },
             finishes_recoveries: true,
             deliveries: Vec::new(),
             decoded_bundles: Vec::new(),
@@ -216,6 +222,7 @@ impl Harness {
             has_delivered: false,
             has_delivered_certificate: false,
             is_unavailable: false,
+            unavailable_heights: Vec::new(),
         }
     }
 
@@ -401,15 +408,26 @@ impl Harness {
                     if bundle.certificates[&1].0[0] >= FORGED_VARIANT {
                         liars.extend(&shard_set.sources);
                     } else {
-                        self.decoded_bundles.push((bundle.get_root(), shard_set.should_prune));
-                        if shard_set.should_merge {
+                        self.decoded_bundles
+                            .push((bundle.get_root(), shard_set.retention == BundleRetention::Shard));
+                        if shard_set.retention == BundleRetention::Raw {
                             self.merged_heights = self.merged_heights | bundle.get_heights();
+                            self.summary.raw_heights = self.summary.raw_heights | bundle.get_heights();
+                            self.summary.excess_bytes += 1;
+                            self.events.push_back(create_outcome(CertificateOutcome::Changed(vec![(
+                                0,
+                                self.summary,
+                            )])));
                         }
                         certificates.extend(bundle.certificates);
                     }
                 }
                 let outcome = CertificateOutcome::Recovered { interval, liars, result: Ok(certificates) };
-                return (!shard_sets[0].should_prune).then(|| create_outcome(outcome));
+                return (shard_sets[0].retention != BundleRetention::Shard).then(|| create_outcome(outcome));
+            }
+            Action::Run(Job::Certificate(CertificateJob::Describe(interval))) => {
+                let description = self.description.clone();
+                return Some(create_outcome(CertificateOutcome::Described { interval, description }));
             }
             Action::Run(Job::Certificate(CertificateJob::FindHandovers(heights))) => {
                 let heights = heights.filter(|&height| self.handover_heights.contains(height)).collect();
@@ -421,10 +439,12 @@ impl Harness {
                 self.deliveries.push((stream, certified_heights));
                 return None;
             }
-            action => {
-                self.is_unavailable |= matches!(action, Action::ReportUnavailable { .. });
+            Action::ReportUnavailable { height, .. } => {
+                self.is_unavailable = true;
+                self.unavailable_heights.push(height);
                 return None;
             }
+            _ => return None,
         };
         Some(Event::Received { connection, message })
     }

@@ -241,26 +241,17 @@ fn add_large_shards(peers: &mut [ScriptedPeer], get_root: impl Fn(u8) -> u8) {
 }
 
 #[test]
-fn survey_drops_the_responses_of_a_subnet_that_exceed_its_memory() {
+fn large_responses_of_one_host_do_not_prevent_a_prune() {
     let (bundle, subset) = (create_bundle(20, 0), create_bundle(5, 0));
-    let list_host_peers = |has_large_shards: bool| {
-        let mut peers = [list_distinct_holders(&subset, 64), vec![ScriptedPeer::default(); 46]].concat();
-        add_large_shards(&mut peers[..if has_large_shards { 110 } else { 0 }], |index| index);
-        peers.iter_mut().for_each(|peer| peer.shared_subnet = Some(0));
-        peers
-    };
-    // The subset can be decoded only while the survey holds the 64 largest responses of the host.
+    let mut host_peers = [list_distinct_holders(&subset, 64), vec![ScriptedPeer::default(); 46]].concat();
+    add_large_shards(&mut host_peers, |index| index);
+    host_peers.iter_mut().for_each(|peer| peer.shared_subnet = Some(0));
     let summary = IntervalSummary { coded_heights: bundle.get_heights(), ..Default::default() };
-    for has_large_shards in [false, true] {
-        let mut harness = Harness::new(summary, true, &[list_host_peers(has_large_shards)]).open_stream();
-        assert_eq!(harness.run_for(RUN_TIME / 4).decoded_bundles.is_empty(), has_large_shards);
-    }
-
     let summary = IntervalSummary { raw_heights: bundle.get_heights(), excess_bytes: 1 << 20, ..summary };
     let mut holders = list_distinct_holders(&bundle, MIN_SAVED_SLICES);
     for has_large_shards in [false, true] {
         add_large_shards(&mut holders[..if has_large_shards { 110 } else { 0 }], |_| 255);
-        let mut harness = Harness::new(summary, false, &[holders.clone(), list_host_peers(true)]);
+        let mut harness = Harness::new(summary, false, &[holders.clone(), host_peers.clone()]);
         assert_eq!(harness.run_for(RUN_TIME / 4).decoded_bundles, [(bundle.get_root(), true)]);
     }
 }
@@ -343,31 +334,55 @@ fn stream_keeps_fewer_intervals_of_large_certificates() {
     }
 }
 
+/// Starts a node that has pruned the bodies, and lacks the certificates that `peers` hold.
+fn start_joiner(peers: &[Vec<ScriptedPeer>]) -> Harness {
+    let summary = IntervalSummary { raw_heights: HeightMask::from_iter([30]), ..Default::default() };
+    let mut joiner = Harness::new(summary, false, peers);
+    // With an undialed seed, the node would replace some of its peers in search of a newer tip.
+    joiner.events.retain(|event| !matches!(event, Event::SeedsResolved(_)));
+    joiner
+}
+
+/// Asserts that the joiner stores `bundle` raw, and returns whether it then replaces that by a shard.
+fn keeps_only_shard(mut joiner: Harness, bundle: &CertificateBundle) -> bool {
+    assert_eq!(joiner.run_for(2 * RUN_TIME).merged_heights, bundle.get_heights());
+    joiner.decoded_bundles.contains(&(bundle.get_root(), true))
+}
+
+#[test]
+fn joiner_proves_a_bundle_saved_with_one_request_to_each_peer() {
+    let bundle = create_bundle(20, 0);
+    let mut joiner = start_joiner(&[list_distinct_holders(&bundle, 130), vec![ScriptedPeer::default(); 20]]);
+    assert_eq!(
+        joiner.run_for(RUN_TIME / 4).decoded_bundles,
+        [false, true].map(|flag| (bundle.get_root(), flag))
+    );
+    assert!(joiner.shard_request_count <= 150, "{} requests", joiner.shard_request_count);
+}
+
 #[test]
 fn bundle_that_only_liars_have_pruned_is_stored_raw() {
     let bundle = create_bundle(20, 0);
-    let holders = list_distinct_holders(&bundle, 64);
-    let mut raw_holders = share_four_subnets(holders.clone());
+    let liars = share_four_subnets(list_distinct_holders(&bundle, 64));
+    // Liars complete the shards of a network that is too small to save the bundle.
+    let mut raw_holders = liars.clone();
     for holder in &mut raw_holders[..30] {
         (holder.shared_subnet, holder.report.raw_heights) = (None, bundle.get_heights());
-        // The survey ends before any raw certificate arrives.
         holder.behavior = Behavior::Empty;
     }
-    for (holders, coded_heights, expected_heights) in [
-        (share_four_subnets(holders.clone()), HeightMask::default(), bundle.get_heights()),
-        (list_distinct_holders(&bundle, MIN_SAVED_SLICES + 20), HeightMask::default(), HeightMask::default()),
-        // Liars complete the shards of a network that is too small to save the bundle.
-        (raw_holders, HeightMask::default(), bundle.get_heights()),
-        // A read of a bundle that the node has pruned stores nothing.
-        (share_four_subnets(holders), bundle.get_heights(), HeightMask::default()),
-    ] {
-        let summary =
-            IntervalSummary { raw_heights: HeightMask::from_iter([30]), coded_heights, excess_bytes: 0 };
-        let peers = [holders, vec![ScriptedPeer::default(); 20]];
-        let mut harness = Harness::new(summary, true, &peers).open_stream();
-        assert!(harness.run_for(RUN_TIME / 4).has_delivered_certificate);
-        assert_eq!(harness.merged_heights, expected_heights);
+    for holders in [liars, raw_holders] {
+        assert!(!keeps_only_shard(start_joiner(&[holders, vec![ScriptedPeer::default(); 20]]), &bundle));
     }
+}
+
+#[test]
+fn read_of_a_pruned_bundle_stores_nothing() {
+    let bundle = create_bundle(20, 0);
+    let summary = IntervalSummary { coded_heights: bundle.get_heights(), ..Default::default() };
+    let peers = [share_four_subnets(list_distinct_holders(&bundle, 64)), vec![ScriptedPeer::default(); 20]];
+    let mut harness = Harness::new(summary, true, &peers).open_stream();
+    assert!(harness.run_for(RUN_TIME / 4).has_delivered_certificate);
+    assert!(harness.merged_heights.is_empty());
 }
 
 #[test]
@@ -375,67 +390,77 @@ fn bundle_is_stored_raw_unless_its_dialable_holders_suffice_to_save_it() {
     let bundle = create_bundle(20, 0);
     let saved_count = usize::from(MIN_SAVED_SLICES);
     for dialable_count in [1, 20, 63, 64, saved_count - 1, saved_count] {
-        let (mut holders, expects_raw) =
-            (list_distinct_holders(&bundle, MIN_SAVED_SLICES), dialable_count < saved_count);
+        let mut holders = list_distinct_holders(&bundle, MIN_SAVED_SLICES);
         holders[dialable_count..].iter_mut().for_each(|holder| holder.is_inbound = true);
-        let summary = IntervalSummary { raw_heights: HeightMask::from_iter([30]), ..Default::default() };
-        for (holders, expects_raw) in [(holders.clone(), expects_raw), (share_four_subnets(holders), true)] {
-            let mut harness = Harness::new(summary, true, &[holders]).open_stream();
-            assert!(harness.run_for(RUN_TIME / 4).has_delivered_certificate);
-            assert_eq!(harness.merged_heights == bundle.get_heights(), expects_raw, "{dialable_count}");
+        for (holders, expected) in
+            [(holders.clone(), dialable_count == saved_count), (share_four_subnets(holders), false)]
+        {
+            assert_eq!(keeps_only_shard(start_joiner(&[holders]), &bundle), expected, "{dialable_count}");
         }
     }
 }
 
 #[test]
 fn bundle_that_only_the_first_64_witnesses_have_pruned_is_stored_raw() {
-    let summary = IntervalSummary { raw_heights: HeightMask::from_iter([30]), ..Default::default() };
-    let peers = [list_distinct_holders(&create_bundle(20, 0), 64), vec![ScriptedPeer::default(); 2]];
-    let merged_heights = Harness::new(summary, true, &peers).open_stream().run_for(RUN_TIME).merged_heights;
-    assert!(!merged_heights.is_empty());
+    let bundle = create_bundle(20, 0);
+    let peers = [list_distinct_holders(&bundle, 64), vec![ScriptedPeer::default(); 2]];
+    assert!(!keeps_only_shard(start_joiner(&peers), &bundle));
 }
 
 #[test]
-#[should_panic(expected = "known issue: lying_seed_replaces_certificates")]
 fn bundle_is_stored_raw_if_a_conclusive_sample_of_too_few_holders_has_pruned_it() {
-    let summary = IntervalSummary { raw_heights: HeightMask::from_iter([30]), ..Default::default() };
-    let liars = list_distinct_holders(&create_bundle(20, 0), MIN_SAVED_SLICES - 1);
-    let peers = [liars, vec![ScriptedPeer::default(); 31]];
-    let mut harness = Harness::new(summary, true, &peers).open_stream();
-    assert!((0..400).any(|_| !harness.run_for(STEP).decoded_bundles.is_empty()));
-    assert!(!harness.merged_heights.is_empty(), "known issue: lying_seed_replaces_certificates");
+    let bundle = create_bundle(20, 0);
+    let peers = [list_distinct_holders(&bundle, MIN_SAVED_SLICES - 1), vec![ScriptedPeer::default(); 31]];
+    assert!(!keeps_only_shard(start_joiner(&peers), &bundle));
 }
 
 #[test]
 fn asked_witnesses_without_a_shard_do_not_count_as_holders() {
     let bundle = create_bundle(20, 0);
-    let summary = IntervalSummary { raw_heights: HeightMask::from_iter([30]), ..Default::default() };
     for behavior in [Behavior::Honest, Behavior::Silent] {
         let peers =
             [list_distinct_holders(&bundle, 80), vec![ScriptedPeer { behavior, ..Default::default() }; 40]];
-        let mut harness = Harness::new(summary, true, &peers).open_stream();
-        assert_eq!(harness.run_for(RUN_TIME).merged_heights, bundle.get_heights(), "{behavior:?}");
+        assert!(!keeps_only_shard(start_joiner(&peers), &bundle), "{behavior:?}");
     }
 }
 
 #[test]
 fn witnesses_that_connect_after_the_liars_were_drawn_do_not_count_as_holders() {
     let bundle = create_bundle(20, 0);
-    let summary = IntervalSummary { raw_heights: HeightMask::from_iter([30]), ..Default::default() };
     for (last_latency_steps, delay_steps) in (0..10).map(|delay_steps| (0, delay_steps)).chain([(60, 20)]) {
         let mut liars = list_distinct_holders(&bundle, 65);
         liars[63..].iter_mut().for_each(|liar| liar.shard_latency = last_latency_steps * STEP);
-        let peers = [liars, vec![ScriptedPeer::default(); 150]];
-        let mut harness = Harness::new(summary, true, &peers);
+        let mut joiner = start_joiner(&[liars, vec![ScriptedPeer::default(); 150]]);
         let is_first_honest_peer =
             |event: &Event| matches!(event, Event::Connected { connection, .. } if connection.0 == 66);
-        let index = harness.events.iter().position(is_first_honest_peer).unwrap();
-        let honest_events = harness.events.split_off(index);
-        harness = harness.open_stream();
-        harness.run_for(delay_steps * STEP);
-        harness.events.extend(honest_events);
-        assert!((0..400).any(|_| !harness.run_for(STEP).decoded_bundles.is_empty()));
-        assert_eq!(harness.merged_heights, bundle.get_heights(), "{delay_steps} steps");
+        let index = joiner.events.iter().position(is_first_honest_peer).unwrap();
+        let honest_events = joiner.events.split_off(index);
+        joiner.run_for(delay_steps * STEP);
+        joiner.events.extend(honest_events);
+        assert!(!keeps_only_shard(joiner, &bundle), "{delay_steps} steps");
+    }
+}
+
+/// Starts a node that holds only a shard of `bundle`.
+fn start_shard_holder(bundle: &CertificateBundle, peers: &[Vec<ScriptedPeer>]) -> Harness {
+    let summary = IntervalSummary { coded_heights: bundle.get_heights(), ..Default::default() };
+    let mut harness = Harness::new(summary, false, peers);
+    harness.description.held_roots.push(bundle.get_root());
+    harness
+}
+
+#[test]
+fn shard_that_an_earlier_release_took_from_liars_is_replaced() {
+    let (bundle, liar_bundle) = (create_bundle(20, 0), create_bundle(20, 1));
+    let report = IntervalReport { raw_heights: bundle.get_heights(), ..Default::default() };
+    for liar_count in [0, 70] {
+        let liars = list_distinct_holders(&liar_bundle, liar_count);
+        let raw_holders = vec![ScriptedPeer { report: report.clone(), ..Default::default() }; 130];
+        let mut harness = start_shard_holder(&liar_bundle, &[liars.clone(), raw_holders]);
+        assert_eq!(harness.run_for(2 * RUN_TIME).get_status().certificates.raw_certificate_count, 20);
+
+        let mut harness = start_shard_holder(&liar_bundle, &[liars, list_distinct_holders(&bundle, 130)]);
+        assert_eq!(harness.run_for(2 * RUN_TIME).decoded_bundles.last(), Some(&(bundle.get_root(), true)));
     }
 }
 
@@ -446,8 +471,7 @@ fn pruned_certificates_are_fetched_raw_only_if_too_few_nodes_remain() {
     for (holder_count, connected_count, expected_count) in
         [(5, 5, 20), (66, 63, 20), (67, 64, 0), (100, 95, 0)]
     {
-        let summary = IntervalSummary { coded_heights: bundle.get_heights(), ..Default::default() };
-        let mut harness = Harness::new(summary, false, &[list_distinct_holders(&bundle, holder_count)]);
+        let mut harness = start_shard_holder(&bundle, &[list_distinct_holders(&bundle, holder_count)]);
         harness.run_for(2 * RUN_TIME);
         harness.peers.iter_mut().step_by(2).for_each(|peer| peer.report.raw_heights = bundle.get_heights());
         (harness.peers[0].behavior, harness.peers[2].behavior) = (Behavior::Dripping, Behavior::Empty);
@@ -458,18 +482,13 @@ fn pruned_certificates_are_fetched_raw_only_if_too_few_nodes_remain() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: restored_certificates_not_fetched")]
 fn pruned_certificates_are_fetched_raw_beside_many_nodes_without_a_shard() {
     let bundle = create_bundle(20, 0);
-    let summary = IntervalSummary { coded_heights: bundle.get_heights(), ..Default::default() };
     let mut holders = list_distinct_holders(&bundle, 5);
     holders[0].report.raw_heights = bundle.get_heights();
-    let mut harness = Harness::new(summary, false, &[holders, vec![ScriptedPeer::default(); 95]]);
+    let mut harness = start_shard_holder(&bundle, &[holders, vec![ScriptedPeer::default(); 95]]);
     let status = harness.run_for(4 * RUN_TIME).get_status();
-    assert_eq!(
-        status.certificates.raw_certificate_count, 20,
-        "known issue: restored_certificates_not_fetched"
-    );
+    assert_eq!(status.certificates.raw_certificate_count, 20);
 }
 
 #[test]
@@ -571,33 +590,48 @@ fn responses_of_joiners_do_not_delay_the_fetch_of_raw_certificates() {
 }
 
 #[test]
-fn recoveries_for_other_reads_renew_the_wait_of_a_read_until_its_survey_has_failed() {
+fn read_that_waits_for_its_turn_is_not_reported_unavailable() {
     let bundle = create_bundle(20, 0);
     let summary = IntervalSummary { coded_heights: bundle.get_heights(), ..Default::default() };
-    let intervals = (2..=24).step_by(2);
-    for reads_undecodable_interval in [false, true] {
-        let peers = [list_distinct_holders(&bundle, 10)];
-        let mut harness = Harness::with_epoch_count(26 * 256, create_config(), summary, true, &peers);
-        let summaries = intervals.clone().map(|interval| (interval, summary)).collect();
-        harness.events.push_back(create_outcome(CertificateOutcome::Changed(summaries)));
-        for interval in intervals.clone().chain(reads_undecodable_interval.then_some(0)) {
-            harness.open_read(StreamId(1 + interval), 256 * interval + READ_HEIGHT);
-        }
-        for interval in intervals.clone() {
-            harness.run_for(5 * SECOND);
-            let entries = bundle.certificates.iter();
-            let result =
-                Ok(entries.map(|(height, entry)| (256 * interval + height, entry.clone())).collect());
-            let outcome = CertificateOutcome::Recovered { interval, liars: Vec::new(), result };
-            harness.events.push_back(create_outcome(outcome));
-        }
-        assert_eq!(harness.run_for(SECOND).deliveries.len(), 12);
-        assert_eq!(harness.is_unavailable, reads_undecodable_interval);
+    let peers = [list_distinct_holders(&bundle, 70)];
+    let mut harness = Harness::with_epoch_count(70 * 256, create_config(), summary, true, &peers);
+    // No peer has a shard of height 30.
+    let undecodable_summary = IntervalSummary {
+        raw_heights: bundle.get_heights(),
+        coded_heights: HeightMask::from_iter([30]),
+        excess_bytes: 0,
+    };
+    for interval in 1..=64 {
+        let outcome = CertificateOutcome::Changed(vec![(interval, undecodable_summary)]);
+        harness.events.push_back(create_outcome(outcome));
+        harness.open_read(StreamId(1 + interval), 256 * interval + 30);
     }
+    harness.run_for(SECOND);
+    assert!(!harness.open_read(StreamId(1), READ_HEIGHT).run_for(2 * RUN_TIME).has_delivered);
+    assert!(harness.run_for(2 * RUN_TIME).has_delivered_certificate);
+    assert!(
+        harness.unavailable_heights.contains(&286) && !harness.unavailable_heights.contains(&READ_HEIGHT)
+    );
+}
+
+/// Liars keep 16 MB of the 18 MB filled, and the honest bundle has 5 MB.
+#[test]
+fn shards_that_exceeded_the_memory_are_requested_again() {
+    let bundle = CertificateBundle::encode(
+        (1..256).map(|height| (height, Certificate(vec![0; 20_000].into()))).collect(),
+    );
+    let shards = (0..80).map(|index| bundle.create_shard(index));
+    let mut liars = vec![ScriptedPeer::default(); 63];
+    add_large_shards(&mut liars, |_| 255);
+    let summary = IntervalSummary { coded_heights: bundle.get_heights(), ..Default::default() };
+    let mut holders = list_holders(shards);
+    holders.iter_mut().for_each(|holder| holder.shard_latency = SECOND);
+    let mut harness = Harness::new(summary, true, &[liars, holders]).open_stream();
+    assert!(harness.run_for(RUN_TIME / 4).has_delivered_certificate);
+    assert!(harness.shard_request_count > 143, "no data was dropped");
 }
 
 #[test]
-#[should_panic(expected = "known issue: survey_evicts_honest_shards")]
 fn large_responses_of_honest_holders_outlast_smaller_ones_of_liars() {
     let bundle = create_bundle(20, 0);
     let (mut holders, mut liars) = (list_distinct_holders(&bundle, 120), vec![ScriptedPeer::default(); 40]);
@@ -609,7 +643,7 @@ fn large_responses_of_honest_holders_outlast_smaller_ones_of_liars() {
         !Harness::new(summary, false, peers).run_for(2 * RUN_TIME).decoded_bundles.is_empty()
     };
     assert!(has_pruned(&[holders.clone()]));
-    assert!(has_pruned(&[liars, holders]), "known issue: survey_evicts_honest_shards");
+    assert!(has_pruned(&[liars, holders]));
 }
 
 #[test]
@@ -631,7 +665,6 @@ fn dripping_shards_do_not_make_a_pruned_certificate_unavailable_under_a_download
 }
 
 #[test]
-#[should_panic(expected = "known issue: queued_surveys_refuse_reads")]
 fn read_behind_undecodable_intervals_is_delivered_before_its_timeout() {
     let bundle = create_bundle(20, 0);
     let summary = IntervalSummary { coded_heights: bundle.get_heights(), ..Default::default() };
@@ -652,5 +685,5 @@ fn read_behind_undecodable_intervals_is_delivered_before_its_timeout() {
     let is_timely =
         harness.open_read(StreamId(1), READ_HEIGHT).run_for(30 * SECOND).has_delivered_certificate;
     assert!(harness.run_for(RUN_TIME).has_delivered_certificate);
-    assert!(is_timely, "known issue: queued_surveys_refuse_reads");
+    assert!(is_timely);
 }

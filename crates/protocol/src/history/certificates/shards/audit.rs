@@ -1,0 +1,69 @@
+//! Selects the pruned intervals whose holders are counted again.
+//!
+//! A weight counts a shard like a raw certificate, so no claim shows that the node's shard has become useless. Each start
+//! and each audit of an epoch therefore checks one random interval, and each restored interval leads to further ones.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use cistern_code::certificates::get_interval;
+use rand::seq::IteratorRandom;
+use rangemap::RangeSet;
+
+use super::MAX_BACKGROUND_COUNT;
+use super::backoff::Backoff;
+use crate::state::context::Context;
+
+/// The first audit waits this long, so that it does not compete with the start.
+const START_DELAY: Duration = Duration::from_secs(20);
+
+#[derive(Debug, Default)]
+pub(super) struct ShardAudit {
+    /// The intervals to check.
+    pub(super) intervals: RangeSet<u64>,
+    /// Those that have failed their check since the last draw, and are not restored.
+    failed_intervals: BTreeSet<u64>,
+    started_at: Option<Duration>,
+    /// The number of audited epochs at the last draw.
+    audited_epoch_count: Option<u64>,
+    backoff: Backoff,
+}
+
+impl ShardAudit {
+    pub(super) fn poll(&mut self, context: &mut Context, audited_epoch_count: u64) {
+        let now = context.get_time();
+        let is_due = self.audited_epoch_count != Some(audited_epoch_count)
+            || !self.failed_intervals.is_empty() && self.backoff.has_elapsed(now);
+        if now >= *self.started_at.get_or_insert(now) + START_DELAY && is_due && self.intervals.is_empty() {
+            self.audited_epoch_count = Some(audited_epoch_count);
+            if std::mem::take(&mut self.failed_intervals).is_empty() {
+                self.backoff = Backoff::default();
+            }
+            self.draw_intervals(context, 1);
+        }
+    }
+
+    pub(super) fn record_failure(&mut self, now: Duration, interval: u64) {
+        self.failed_intervals.insert(interval);
+        self.backoff.record_failure(now);
+    }
+
+    /// The node has stored pruned certificates of `interval` raw.
+    pub(super) fn record_restoration(&mut self, context: &mut Context, interval: u64) {
+        if self.failed_intervals.remove(&interval) {
+            self.draw_intervals(context, MAX_BACKGROUND_COUNT);
+        }
+        self.intervals.remove(interval..interval + 1);
+    }
+
+    fn draw_intervals(&mut self, context: &mut Context, count: usize) {
+        let local = &context.local;
+        let candidates = (0..get_interval(local.get_next_height())).filter(|interval| {
+            !local.certificates.get_summary(*interval).get_pruned_heights().is_empty()
+                && !self.intervals.contains(interval)
+                && !self.failed_intervals.contains(interval)
+        });
+        let intervals = candidates.sample(&mut context.rng, count);
+        self.intervals.extend(intervals.into_iter().map(|interval| interval..interval + 1));
+    }
+}

@@ -1,0 +1,220 @@
+//! Requests the shards of one interval from drawn peers.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use cistern_code::certificates::{BundleRoot, DATA_SHARD_COUNT, HeightMask};
+
+use super::Purpose;
+use super::responses::{Responses, Usage};
+use crate::fetch::{Lateness, Need, Priority, Requester};
+use crate::history::certificates::{draw_peers, run_job};
+use crate::state::context::Context;
+use crate::wire::certificate_job::{BundleRetention, CertificateJob, IntervalDescription, IntervalReport};
+use crate::wire::ids::ConnectionId;
+use crate::wire::message::Request;
+
+/// A fetch fails once no further address group has sent a shard for this long, beyond the timeout of a request.
+/// Further peers are dialed in that time.
+pub(super) const DIAL_TIME: Duration = Duration::from_secs(8);
+/// The requests beyond the missing shards, which make up for a third of liars.
+const SPARE_REQUEST_COUNT: usize = DATA_SHARD_COUNT / 2;
+
+#[derive(Debug)]
+pub(super) struct ShardFetch {
+    pub(super) interval: u64,
+    pub(super) purpose: Purpose,
+    pub(super) request: Request,
+    /// No peer is asked until the store has supplied this.
+    pub(super) description: Option<IntervalDescription>,
+    pub(super) responses: Responses,
+    /// The heights that `purpose` is about.
+    pub(super) needed_heights: HeightMask,
+    /// Whether `responses` or the store have changed since the last evaluation.
+    pub(super) has_changed: bool,
+    /// Whether a `Recover` job is running.
+    pub(super) is_decoding: bool,
+    /// The decodings so far, none of which is repeated.
+    decodings: BTreeSet<(BundleRoot, BundleRetention)>,
+    /// The peers that were drawn and have not responded since.
+    drawn_peers: BTreeSet<ConnectionId>,
+    /// Those that have been neither late nor busy, in the order of the draw.
+    awaited_peers: Vec<ConnectionId>,
+    /// When the fetch started, or a further address group last sent a shard.
+    progress_at: Duration,
+    /// When it started, or [`Self::take_fallback`] last returned true.
+    fallback_at: Duration,
+}
+
+impl ShardFetch {
+    pub(super) fn start(
+        context: &mut Context,
+        interval: u64,
+        purpose: Purpose,
+        sample_offset: Option<u8>,
+    ) -> Self {
+        run_job(context, CertificateJob::Describe(interval));
+        Self {
+            interval,
+            purpose,
+            request: Request::CertificateShards { intervals: interval..interval + 1, sample_offset },
+            description: None,
+            responses: Responses::new(context),
+            needed_heights: HeightMask::default(),
+            has_changed: false,
+            is_decoding: false,
+            decodings: BTreeSet::new(),
+            drawn_peers: BTreeSet::new(),
+            awaited_peers: Vec::new(),
+            progress_at: context.get_time(),
+            fallback_at: context.get_time(),
+        }
+    }
+
+    pub(super) fn add_report(&mut self, context: &Context, source: ConnectionId, report: IntervalReport) {
+        self.drawn_peers.remove(&source);
+        self.has_changed = true;
+        if self.responses.add_report(context, source, report, self.needed_heights) {
+            self.progress_at = context.get_time();
+        }
+    }
+
+    /// Stops awaiting the peers that have responded, are late or have left.
+    pub(super) fn update_peers(&mut self, context: &Context) {
+        self.responses.remove_closed_connections(context);
+        self.drawn_peers.retain(|&source| context.peers.get(source).is_some());
+        self.awaited_peers.retain(|&source| {
+            // The later requests of a peer lag merely because they are queued.
+            let oldest_claim =
+                context.requests.iter_source_claims(Requester::Certificates, source..=source).next();
+            self.drawn_peers.contains(&source)
+                && oldest_claim.is_none_or(|claim| claim.lateness == Lateness::OnTime && !claim.is_expired)
+                && (context.peers.get(source))
+                    .is_some_and(|peer| peer.is_responsive(context.get_time()) && peer.has_credit())
+        });
+    }
+
+    /// Liars answer first, so holders are counted only once no peer is awaited.
+    pub(super) fn is_round_complete(&self) -> bool {
+        self.description.is_some() && self.awaited_peers.is_empty()
+    }
+
+    fn has_expired(&self, context: &Context, started_at: Duration) -> bool {
+        self.description.as_ref().is_some_and(|description| {
+            let timeout =
+                context.requests.get_progress_timeout(&context.peers, description.estimate_response_bytes());
+            context.get_time() >= started_at + DIAL_TIME + timeout
+        })
+    }
+
+    pub(super) fn has_failed(&self, context: &Context) -> bool {
+        self.is_round_complete() && self.has_expired(context, self.progress_at)
+    }
+
+    /// Returns whether it is time to ask for raw certificates instead. New peers do not postpone that.
+    pub(super) fn take_fallback(&mut self, context: &Context) -> bool {
+        let is_due =
+            self.is_round_complete() && self.has_expired(context, self.fallback_at.min(self.progress_at));
+        if is_due {
+            self.fallback_at = context.get_time();
+        }
+        is_due
+    }
+
+    /// Decodes those of `bundles` whose shards are in memory, and asks the holders of the others again.
+    pub(super) fn decode_bundles(
+        &mut self,
+        context: &mut Context,
+        mut bundles: Vec<(BundleRoot, BundleRetention)>,
+    ) {
+        self.responses.groups.values_mut().for_each(|group| group.usage = Usage::Unused);
+        bundles.retain(|bundle| !self.decodings.contains(bundle));
+        let mut shard_sets = Vec::new();
+        for (root, retention) in bundles {
+            let group = self.responses.groups.get_mut(&root).expect("bundles are selected among the groups");
+            if group.count_missing_shards() == 0 {
+                group.usage = Usage::Decoding;
+                shard_sets.push(group.create_shard_set(retention));
+                self.decodings.insert((root, retention));
+                continue;
+            }
+            let is_reachable = |source| {
+                context.peers.get(source).is_some()
+                    && (!self.drawn_peers.contains(&source) || self.awaited_peers.contains(&source))
+            };
+            let holders = group
+                .holders
+                .iter()
+                .filter(|holder| group.has_data(holder.index) || is_reachable(holder.source));
+            let holders = Vec::from_iter(holders);
+            if BTreeSet::from_iter(holders.iter().map(|holder| holder.index)).len() >= DATA_SHARD_COUNT {
+                let sources =
+                    holders.iter().filter(|holder| !group.has_data(holder.index)).map(|holder| holder.source);
+                self.awaited_peers.extend(sources.filter(|&source| self.drawn_peers.insert(source)));
+                group.usage = Usage::Selected;
+            }
+        }
+        if !shard_sets.is_empty() {
+            self.is_decoding = true;
+            run_job(context, CertificateJob::Recover { interval: self.interval, shard_sets });
+        }
+    }
+
+    /// Takes the outcome of the `Recover` job. `liars` sent the shards of the invalid bundles.
+    pub(super) fn end_decoding(
+        &mut self,
+        context: &mut Context,
+        liars: &BTreeSet<ConnectionId>,
+        is_local_fault: bool,
+    ) {
+        (self.is_decoding, self.has_changed) = (false, true);
+        for group in self.responses.groups.values_mut() {
+            if std::mem::take(&mut group.usage) == Usage::Decoding && liars.is_empty() && !is_local_fault {
+                group.holders.iter().for_each(|holder| context.credit_peer(holder.source, 0));
+            }
+        }
+        self.responses.remove_responders(liars);
+        if is_local_fault {
+            self.decodings.clear();
+        }
+    }
+
+    /// A decoding needs a few more peers than it lacks shards. A count of holders needs all, in rounds.
+    fn count_further_peers(&self) -> usize {
+        if self.purpose.counts_holders() {
+            return if self.awaited_peers.is_empty() { usize::MAX } else { 0 };
+        }
+        let groups =
+            self.responses.groups.values().filter(|group| group.heights.overlaps(self.needed_heights));
+        let missing_counts = groups.map(|group| group.count_missing_shards()).filter(|&count| count > 0);
+        (missing_counts.min().unwrap_or(DATA_SHARD_COUNT) + SPARE_REQUEST_COUNT)
+            .saturating_sub(self.awaited_peers.len())
+    }
+
+    /// States the need for the response of each drawn peer. Peers are drawn and not ranked, since liars answer first.
+    pub(super) fn request_shards(&mut self, context: &mut Context) {
+        let Some(description) = self.description.as_ref().filter(|_| !self.is_decoding) else { return };
+        let (now, byte_count) = (context.get_time(), description.estimate_response_bytes());
+        let further_count = self.count_further_peers();
+        if further_count > 0 && !self.has_expired(context, self.progress_at) {
+            let is_new = |source| !self.drawn_peers.contains(&source) && !self.responses.has_response(source);
+            let mut sources = draw_peers(context, |_, source, _| is_new(source));
+            sources.truncate(further_count);
+            self.drawn_peers.extend(&sources);
+            self.awaited_peers.extend(sources);
+        }
+        let need = Need::new(Requester::Certificates, Priority::Urgent, self.request.clone(), byte_count);
+        let admitted_count = context.requests.count_admitted_shard_requests(now, &context.peers);
+        let requests = self.awaited_peers.iter().chain(&self.drawn_peers).filter_map(|&source| {
+            // The trust window bounds the unverified responses of a peer, but other consumers must not fill it.
+            let has_capacity = context.peers.get(source)?.can_take_request(now)
+                || context
+                    .requests
+                    .iter_source_claims(Requester::Certificates, source..=source)
+                    .next()
+                    .is_none();
+            has_capacity.then(|| context.get_engine().fetch_from(need.clone(), source))?
+        });
+        requests.take(admitted_count).for_each(drop);
+    }
+}

@@ -1,0 +1,391 @@
+//! Decides for which intervals shards are fetched, and what they allow. See `docs/certificate-shards.md`.
+//!
+//! Each interval has a fetch of its own. Certificates that are new to the node are stored raw, so only a proof of
+//! holders ever replaces them by a shard.
+
+mod audit;
+mod backoff;
+mod cache;
+mod evaluation;
+mod fetch;
+mod offers;
+mod proof;
+mod responses;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use cistern_code::certificates::{HeightMask, IntervalSummary, get_interval_heights};
+use cistern_ledger::Certificate;
+use rand::RngExt;
+use rangemap::RangeSet;
+
+use self::audit::ShardAudit;
+use self::cache::RecoveryCache;
+use self::fetch::{DIAL_TIME, ShardFetch};
+use self::offers::Offers;
+use self::proof::{check_dialability, prepare_proof};
+use crate::fetch::{PendingRequest, Requester};
+use crate::state::context::Context;
+use crate::wire::certificate_job::{IntervalClaim, IntervalDescription, IntervalReport};
+use crate::wire::ids::ConnectionId;
+use crate::wire::job::LocalError;
+use crate::wire::message::Request;
+
+/// The shards that all fetches hold, beside the budget for reads. It exceeds 64 responses of the largest size.
+const BASE_SHARD_BYTES: u64 = 18 << 20;
+/// Raw certificates may exceed their share of the cap by this part of the fixed 1 MiB that a directory may add.
+const MAX_EXCESS_BYTES: u64 = 256 << 10;
+/// The concurrent fetches for streams, and the others. There are fewer if their bundles exceed the memory.
+const MAX_READ_COUNT: usize = 16;
+const MAX_BACKGROUND_COUNT: usize = 8;
+
+/// Why the shards of an interval are fetched, in the order of precedence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Purpose {
+    /// A stream needs certificates that are only coded.
+    Read,
+    /// An archive is to be deleted.
+    Archive,
+    /// The node checks that its shard is still of use.
+    Audit,
+    /// The raw certificates exceed the cap.
+    Prune,
+    /// The node lacks scheduled certificates that are only coded.
+    Adopt,
+}
+
+const PURPOSES: [Purpose; 5] =
+    [Purpose::Read, Purpose::Archive, Purpose::Audit, Purpose::Prune, Purpose::Adopt];
+
+impl Purpose {
+    /// Whether it needs the response of every peer, and not only 64 shards.
+    fn counts_holders(self) -> bool {
+        matches!(self, Self::Archive | Self::Audit | Self::Prune)
+    }
+}
+
+/// The intervals of one purpose take turns, so that one that fails holds back no other.
+#[derive(Clone, Copy, Debug, Default)]
+struct Cursor {
+    next_interval: u64,
+    /// After a failure they are fetched one at a time, until one succeeds.
+    has_failed: bool,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Shards {
+    /// The intervals that streams are about to need.
+    pub(super) read_intervals: RangeSet<u64>,
+    /// Those in which a stream awaits a certificate, and a peer claims shards.
+    pub(super) claimed_intervals: BTreeSet<u64>,
+    /// The heights of an archive's certificates that are not yet known to be saved, by interval.
+    pub(super) archived_heights: BTreeMap<u64, HeightMask>,
+    /// The number of epochs that the node has audited since its start.
+    pub(super) audited_epoch_count: u64,
+    /// The most bytes that the certificates of a fetched interval have.
+    pub(super) max_interval_bytes: u64,
+    /// When the shards of each of `read_intervals` first failed to suffice.
+    read_failure_times: BTreeMap<u64, Duration>,
+    /// At most one for each interval, oldest first.
+    fetches: Vec<ShardFetch>,
+    cursors: [Cursor; PURPOSES.len()],
+    cache: RecoveryCache,
+    offers: Offers,
+    audit: ShardAudit,
+}
+
+impl Shards {
+    /// Whether the node has yet to fetch shards for a claim that is likely true.
+    pub(super) fn is_adopting(&self) -> bool {
+        self.offers.has_credible_offer()
+    }
+
+    /// Whether a stream needs shards of `interval`, and they or the raw certificates that replace them may still arrive.
+    pub(super) fn is_read_pending(&self, context: &Context, interval: u64) -> bool {
+        self.is_needed(context, Purpose::Read, interval)
+            && self
+                .read_failure_times
+                .get(&interval)
+                .is_none_or(|&time| context.get_time() < time + DIAL_TIME)
+    }
+
+    pub(super) fn get_cached_heights(&self, interval: u64) -> HeightMask {
+        self.cache.get_heights(interval)
+    }
+
+    /// An interval for which many holders are needed, if any.
+    pub(super) fn find_fetched_interval(&self, context: &Context) -> Option<u64> {
+        self.fetches.first().map(|fetch| fetch.interval).or_else(|| self.find_prunable_interval(context))
+    }
+
+    /// Takes the `claims` of an index of `source` that may add to what the node holds.
+    pub(super) fn add_claims(
+        &mut self,
+        context: &Context,
+        source: ConnectionId,
+        claims: &[(u64, IntervalClaim)],
+    ) {
+        let claims = claims.iter().filter(|&&(interval, claim)| {
+            // Without a schedule, only a higher weight suggests that a missing certificate exists.
+            claim.has_pruned
+                && (context.config.certificate_schedule.is_some()
+                    || claim.weight > context.local.certificates.get_weight(interval))
+                && has_all_headers(context, interval)
+                && !get_missing_heights(context, interval).is_empty()
+        });
+        let intervals = RangeSet::from_iter(claims.map(|&(interval, _)| interval..interval + 1));
+        if let Some(info) = context.peers.find_sender(source).filter(|_| !intervals.is_empty()) {
+            let next_interval = self.cursors[Purpose::Adopt as usize].next_interval;
+            self.offers.add_offer(context, info.subnet, intervals, next_interval);
+        }
+    }
+
+    /// The summary of `interval` has replaced `previous`.
+    pub(super) fn handle_change(&mut self, context: &mut Context, interval: u64, previous: IntervalSummary) {
+        let summary = context.local.certificates.get_summary(interval);
+        if summary.get_held_heights().overlaps(!previous.get_held_heights()) {
+            self.offers.record_success(interval);
+        }
+        if previous.get_pruned_heights().overlaps(!summary.get_pruned_heights()) {
+            self.audit.record_restoration(context, interval);
+        }
+        self.find_fetch(interval).into_iter().for_each(|fetch| fetch.has_changed = true);
+    }
+
+    pub(super) fn set_description(&mut self, interval: u64, description: IntervalDescription) {
+        self.max_interval_bytes = self.max_interval_bytes.max(description.bundle_bytes);
+        if let Some(fetch) = self.find_fetch(interval) {
+            fetch.description = Some(description);
+        }
+    }
+
+    pub(super) fn add_response(
+        &mut self,
+        context: &Context,
+        source: ConnectionId,
+        request: &Request,
+        reports: Vec<IntervalReport>,
+    ) {
+        if let Some(fetch) = self.fetches.iter_mut().find(|fetch| fetch.request == *request) {
+            fetch.add_report(context, source, reports.into_iter().next().unwrap_or_default());
+            self.limit_memory(context);
+        }
+    }
+
+    pub(super) fn handle_recovered(
+        &mut self,
+        context: &mut Context,
+        interval: u64,
+        liars: Vec<ConnectionId>,
+        result: Result<BTreeMap<u64, Certificate>, LocalError>,
+    ) {
+        for &liar in &liars {
+            context.ban_sender(liar, format!("sent a shard of false certificates (interval {interval})"));
+        }
+        if let Some(fetch) = self.find_fetch(interval) {
+            fetch.end_decoding(context, &BTreeSet::from_iter(liars), result.is_err());
+        }
+        match result {
+            Ok(certificates) if certificates.is_empty() => {}
+            Ok(certificates) => {
+                let byte_count = self.cache.add_certificates(context, interval, certificates);
+                self.max_interval_bytes = self.max_interval_bytes.max(byte_count);
+            }
+            Err(error) => context.pause_requester(Requester::Certificates, error),
+        }
+    }
+
+    pub(super) fn poll(&mut self, context: &mut Context) {
+        self.cache.evict_idle_entries(context, &self.read_intervals);
+        self.read_failure_times.retain(|interval, _| self.read_intervals.contains(interval));
+        self.audit.poll(context, self.audited_epoch_count);
+        for _ in 0..self.fetches.len() {
+            let mut fetch = self.fetches.remove(0);
+            if fetch.is_decoding
+                || self.update_purpose(context, &mut fetch) && self.evaluate_fetch(context, &mut fetch)
+            {
+                self.fetches.push(fetch);
+            }
+        }
+        for purpose in PURPOSES {
+            while self.has_capacity(context, purpose)
+                && let Some(interval) = self.select_interval(context, purpose)
+            {
+                self.start_fetch(context, purpose, interval);
+            }
+        }
+        let is_obsolete = |claim: &PendingRequest| {
+            matches!(claim.request, Request::CertificateShards { .. })
+                && self.fetches.iter().all(|fetch| fetch.request != claim.request)
+        };
+        context.requests.cancel_claims(Requester::Certificates, is_obsolete, &mut context.actions);
+        self.fetches.sort_by_key(|fetch| fetch.purpose != Purpose::Read);
+        self.fetches.iter_mut().for_each(|fetch| fetch.request_shards(context));
+    }
+
+    fn find_fetch(&mut self, interval: u64) -> Option<&mut ShardFetch> {
+        self.fetches.iter_mut().find(|fetch| fetch.interval == interval)
+    }
+
+    /// Drops the data of the bundles that are needed least, and then of those with the fewest holders.
+    fn limit_memory(&mut self, context: &Context) {
+        let mut groups =
+            Vec::from_iter(self.fetches.iter_mut().flat_map(|fetch| fetch.responses.groups.values_mut()));
+        let mut byte_count: u64 = groups.iter().map(|group| group.byte_count).sum();
+        if byte_count > get_memory_bytes(context) {
+            groups.sort_by_cached_key(|group| (group.usage, group.iter_counted_indices().count()));
+        }
+        for group in groups {
+            if byte_count > get_memory_bytes(context) {
+                byte_count -= group.byte_count;
+                group.discard_data();
+            }
+        }
+    }
+
+    /// The heights of `interval` for which `purpose` needs shards.
+    fn get_needed_heights(&self, context: &Context, purpose: Purpose, interval: u64) -> HeightMask {
+        let (local, heights) = (&context.local, get_interval_heights(interval));
+        let (summary, cached_heights) =
+            (local.certificates.get_summary(interval), self.cache.get_heights(interval));
+        let is_read = self.read_intervals.contains(&interval);
+        match purpose {
+            Purpose::Archive => self.archived_heights.get(&interval).copied().unwrap_or_default(),
+            _ if !has_all_headers(context, interval) => HeightMask::default(),
+            Purpose::Read if is_read && self.claimed_intervals.contains(&interval) => {
+                !(summary.raw_heights | cached_heights)
+            }
+            Purpose::Read if is_read => summary.get_pruned_heights() - cached_heights,
+            Purpose::Audit if self.audit.intervals.contains(&interval) => summary.get_pruned_heights(),
+            Purpose::Prune
+                if summary.excess_bytes > 0
+                    && !(is_read && summary.raw_heights.overlaps(!cached_heights))
+                    && heights.end <= local.get_unsealed_heights().start
+                    && !local.get_inventory().raw_heights.overlaps(&heights) =>
+            {
+                summary.raw_heights
+            }
+            Purpose::Adopt if self.offers.contains(interval) => get_missing_heights(context, interval),
+            _ => HeightMask::default(),
+        }
+    }
+
+    fn is_needed(&self, context: &Context, purpose: Purpose, interval: u64) -> bool {
+        !self.get_needed_heights(context, purpose, interval).is_empty()
+    }
+
+    /// Returns whether `fetch` still has a purpose. One that has stored certificates raw goes on to prove them saved,
+    /// which reuses its responses.
+    fn update_purpose(&mut self, context: &mut Context, fetch: &mut ShardFetch) -> bool {
+        let (interval, previous) = (fetch.interval, fetch.purpose);
+        if self.is_needed(context, Purpose::Read, interval) {
+            fetch.purpose = Purpose::Read;
+        } else if !self.is_needed(context, previous, interval) {
+            self.cursors[previous as usize].has_failed = false;
+            fetch.purpose = Purpose::Prune;
+            if !(self.is_needed(context, Purpose::Prune, interval)
+                && self.has_capacity(context, Purpose::Prune)
+                && prepare_proof(context, interval))
+            {
+                return false;
+            }
+        }
+        fetch.has_changed |= fetch.purpose != previous;
+        fetch.needed_heights = self.get_needed_heights(context, fetch.purpose, interval);
+        true
+    }
+
+    /// Each purpose may have one fetch in any case.
+    fn has_capacity(&self, context: &Context, purpose: Purpose) -> bool {
+        let count_fetches = |purpose| self.fetches.iter().filter(|fetch| fetch.purpose == purpose).count();
+        let max_count = get_memory_bytes(context).checked_div(self.max_interval_bytes).unwrap_or(0) as usize;
+        count_fetches(purpose) == 0
+            || match purpose {
+                Purpose::Read => count_fetches(purpose) < max_count.min(MAX_READ_COUNT),
+                Purpose::Archive | Purpose::Prune | Purpose::Adopt
+                    if self.cursors[purpose as usize].has_failed =>
+                {
+                    false
+                }
+                _ => {
+                    self.fetches.len() - count_fetches(Purpose::Read)
+                        < (max_count / 2).min(MAX_BACKGROUND_COUNT)
+                }
+            }
+    }
+
+    fn needs_fetch(&self, context: &Context, purpose: Purpose, interval: u64) -> bool {
+        self.fetches.iter().all(|fetch| fetch.interval != interval)
+            && self.is_needed(context, purpose, interval)
+    }
+
+    fn find_interval(&self, context: &Context, purpose: Purpose, candidates: &RangeSet<u64>) -> Option<u64> {
+        let mut intervals =
+            iter_runs_from(candidates, self.cursors[purpose as usize].next_interval).flatten();
+        intervals.find(|&interval| self.needs_fetch(context, purpose, interval))
+    }
+
+    fn find_prunable_interval(&self, context: &Context) -> Option<u64> {
+        let local = Some(&context.local.certificates)
+            .filter(|local| local.status.unsaved_certificate_bytes > MAX_EXCESS_BYTES)?;
+        self.find_interval(context, Purpose::Prune, &local.excess_intervals)
+    }
+
+    fn select_interval(&self, context: &mut Context, purpose: Purpose) -> Option<u64> {
+        let next_interval = self.cursors[purpose as usize].next_interval;
+        let needs_fetch = |context: &Context, interval| self.needs_fetch(context, purpose, interval);
+        match purpose {
+            Purpose::Read => self.find_interval(context, purpose, &self.read_intervals),
+            Purpose::Audit => self.find_interval(context, purpose, &self.audit.intervals),
+            Purpose::Prune => {
+                self.find_prunable_interval(context).filter(|&interval| prepare_proof(context, interval))
+            }
+            Purpose::Adopt => self.offers.draw_interval(context, next_interval, needs_fetch),
+            Purpose::Archive => {
+                let entries = self.archived_heights.range(next_interval..).chain(&self.archived_heights);
+                entries.map(|entry| *entry.0).find(|&interval| needs_fetch(context, interval))
+            }
+        }
+    }
+
+    fn start_fetch(&mut self, context: &mut Context, purpose: Purpose, interval: u64) {
+        check_dialability(context);
+        // Only a sample from within the archive can be verified.
+        let archived_heights = self.archived_heights.get(&interval).filter(|_| purpose == Purpose::Archive);
+        let sample_offset = archived_heights
+            .and_then(|heights| heights.find_next_height(context.rng.random::<u8>().into()))
+            .map(|offset| offset as u8);
+        self.fetches.push(ShardFetch::start(context, interval, purpose, sample_offset));
+        self.cursors[purpose as usize].next_interval = interval + 1;
+    }
+}
+
+fn get_memory_bytes(context: &Context) -> u64 {
+    BASE_SHARD_BYTES + context.config.read_budget_bytes
+}
+
+/// Only a complete interval has shards, and without its headers a bundle can be neither verified nor refuted.
+fn has_all_headers(context: &Context, interval: u64) -> bool {
+    get_interval_heights(interval).end <= context.local.get_next_height()
+}
+
+/// The heights of `interval` that need a certificate by the schedule, and have none in its summary.
+fn get_missing_heights(context: &Context, interval: u64) -> HeightMask {
+    let (local, schedule) = (&context.local.certificates, context.config.certificate_schedule.as_ref());
+    let (held_heights, heights) =
+        (local.get_summary(interval).get_held_heights(), get_interval_heights(interval));
+    (heights.start + 1..heights.end)
+        .filter(|&height| local.first_missing_height.is_some() && !held_heights.contains(height))
+        .filter(|&height| schedule.is_none_or(|schedule| schedule.requires_certificate(height)))
+        .collect()
+}
+
+/// The runs of `intervals` from `start` on, and then the earlier ones.
+fn iter_runs_from(intervals: &RangeSet<u64>, start: u64) -> impl Iterator<Item = Range<u64>> {
+    [start..u64::MAX, 0..start].into_iter().flat_map(|part| {
+        let runs = intervals.overlapping(part.clone());
+        runs.map(move |run| run.start.max(part.start)..run.end.min(part.end)).filter(|run| !run.is_empty())
+    })
+}

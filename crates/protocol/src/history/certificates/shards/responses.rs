@@ -1,0 +1,174 @@
+//! What peers have answered about one interval, grouped by bundle.
+//!
+//! The holders of a bundle are recorded apart from its data. So data that exceeds the memory can be dropped, and
+//! requested again once the bundle is worth decoding.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use cistern_code::certificates::{
+    BundleRoot, CertificateShard, DATA_SHARD_COUNT, HeightMask, MAX_BUNDLES_PER_INTERVAL,
+};
+
+use crate::state::context::Context;
+use crate::state::holders::is_permanent;
+use crate::wire::certificate_job::{BundleRetention, IntervalReport, ShardSet};
+use crate::wire::ids::ConnectionId;
+use crate::witnesses::Quota;
+
+/// The shards that are taken from one response. A later fetch takes the others.
+const MAX_SHARD_COUNT: usize = 2 * MAX_BUNDLES_PER_INTERVAL;
+/// The Merkle path of a shard, and its entry in a group.
+const SHARD_OVERHEAD_BYTES: usize = 768;
+
+/// What the data of a group is needed for. The least is dropped first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Usage {
+    #[default]
+    Unused,
+    /// It will be decoded once 64 shards are in memory.
+    Selected,
+    /// A job shares it.
+    Decoding,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct ShardHolder {
+    pub(super) source: ConnectionId,
+    pub(super) index: usize,
+    /// Whether it is within the caps of its address groups, and known to be a node.
+    is_counted: bool,
+}
+
+/// The shards with one root.
+#[derive(Debug, Default)]
+pub(super) struct ShardGroup {
+    pub(super) heights: HeightMask,
+    pub(super) holders: Vec<ShardHolder>,
+    /// Up to 64 distinct shards, and their senders.
+    shards: Vec<(ConnectionId, CertificateShard)>,
+    /// The memory that `shards` take.
+    pub(super) byte_count: u64,
+    pub(super) usage: Usage,
+}
+
+impl ShardGroup {
+    pub(super) fn list_sources(&self) -> BTreeSet<ConnectionId> {
+        self.holders.iter().map(|holder| holder.source).collect()
+    }
+
+    pub(super) fn iter_counted_indices(&self) -> impl Iterator<Item = usize> {
+        self.holders.iter().filter(|holder| holder.is_counted).map(|holder| holder.index)
+    }
+
+    pub(super) fn has_data(&self, index: usize) -> bool {
+        self.shards.iter().any(|(_, shard)| shard.get_index() == index)
+    }
+
+    /// The further shards that a decoding needs in memory.
+    pub(super) fn count_missing_shards(&self) -> usize {
+        DATA_SHARD_COUNT - self.shards.len()
+    }
+
+    pub(super) fn discard_data(&mut self) {
+        (self.shards, self.byte_count) = Default::default();
+    }
+
+    pub(super) fn create_shard_set(&self, retention: BundleRetention) -> ShardSet {
+        let (sources, shards) = self.shards.iter().cloned().unzip();
+        ShardSet { sources, shards, retention }
+    }
+
+    fn add_shard(&mut self, source: ConnectionId, is_counted: bool, shard: CertificateShard) {
+        self.heights = shard.heights;
+        self.holders.push(ShardHolder { source, index: shard.get_index(), is_counted });
+        if self.count_missing_shards() > 0 && !self.has_data(shard.get_index()) {
+            self.byte_count += (shard.count_data_bytes() + SHARD_OVERHEAD_BYTES) as u64;
+            self.shards.push((source, shard));
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Responder {
+    raw_heights: HeightMask,
+    is_admitted: bool,
+}
+
+#[derive(Debug)]
+pub(super) struct Responses {
+    responders: BTreeMap<ConnectionId, Responder>,
+    pub(super) groups: BTreeMap<BundleRoot, ShardGroup>,
+    quota: Quota,
+}
+
+impl Responses {
+    pub(super) fn new(context: &Context) -> Self {
+        let quota = Quota::new(context.config.max_holders_per_subnet);
+        Self { responders: BTreeMap::new(), groups: BTreeMap::new(), quota }
+    }
+
+    /// Replaces the earlier response of `source`, if any. Returns whether a further address group has sent a shard.
+    pub(super) fn add_report(
+        &mut self,
+        context: &Context,
+        source: ConnectionId,
+        report: IntervalReport,
+        needed_heights: HeightMask,
+    ) -> bool {
+        let Some(info) = context.peers.find_sender(source) else { return false };
+        let previous = self.responders.get(&source).copied();
+        if previous.is_some() {
+            self.remove_responders(&[source].into());
+        }
+        let is_admitted = previous
+            .map_or_else(|| self.quota.admit_peer(info.address.ip()), |responder| responder.is_admitted);
+        self.responders.insert(source, Responder { raw_heights: report.raw_heights, is_admitted });
+        let is_counted =
+            is_admitted && context.peers.get(source).is_some_and(|peer| is_permanent(context, peer));
+        let mut shards = Vec::from_iter(report.shards);
+        let is_progress = is_admitted && previous.is_none() && !shards.is_empty();
+        shards.sort_by_key(|(_, shard)| !shard.heights.overlaps(needed_heights));
+        for (root, shard) in shards.into_iter().take(MAX_SHARD_COUNT) {
+            self.groups.entry(root).or_default().add_shard(source, is_counted, shard);
+        }
+        is_progress
+    }
+
+    pub(super) fn has_response(&self, source: ConnectionId) -> bool {
+        self.responders.contains_key(&source)
+    }
+
+    /// Connections are free, so a closed one keeps its response only within the caps of its address groups.
+    pub(super) fn remove_closed_connections(&mut self, context: &Context) {
+        let closed = (self.responders.iter())
+            .filter(|&(&source, responder)| !responder.is_admitted && context.peers.get(source).is_none());
+        let sources = BTreeSet::from_iter(closed.map(|entry| *entry.0));
+        if !sources.is_empty() {
+            self.remove_responders(&sources);
+        }
+    }
+
+    pub(super) fn remove_responders(&mut self, sources: &BTreeSet<ConnectionId>) {
+        self.responders.retain(|source, _| !sources.contains(source));
+        self.groups.retain(|_, group| {
+            group.holders.retain(|holder| !sources.contains(&holder.source));
+            !group.holders.is_empty()
+        });
+    }
+
+    /// The peers whose raw heights `is_listed` accepts.
+    pub(super) fn list_raw_holders(&self, is_listed: impl Fn(HeightMask) -> bool) -> BTreeSet<ConnectionId> {
+        self.responders.iter().filter(|entry| is_listed(entry.1.raw_heights)).map(|entry| *entry.0).collect()
+    }
+
+    /// Lists the groups with 64 holders by their number of heights, and then of holders. Only decoding shows which are valid.
+    pub(super) fn list_groups(&self) -> Vec<(BundleRoot, &ShardGroup)> {
+        let groups = self.groups.iter().filter(|(_, group)| group.holders.len() >= DATA_SHARD_COUNT);
+        let mut groups = Vec::from_iter(groups.map(|(&root, group)| (root, group)));
+        groups.sort_by_key(|(_, group)| {
+            Reverse((group.heights.count_heights(), group.iter_counted_indices().count()))
+        });
+        groups
+    }
+}
