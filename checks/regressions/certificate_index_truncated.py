@@ -8,7 +8,16 @@ import io
 import struct
 
 from durability_support import CHECKPOINT_INTERVAL, EMPTY_CERTIFICATE, IS_CONTROL, ValidatorChain, write_archive
-from harness import Node, Verdict, get_unix_time_ms, require_condition, run_long_check, use_tmpfs, wait_until
+from harness import (
+    Node,
+    Verdict,
+    get_unix_time_ms,
+    omit_schedules,
+    require_condition,
+    run_long_check,
+    use_tmpfs,
+    wait_until,
+)
 
 ARCHIVE_INTERVAL_COUNT = 500 if IS_CONTROL else 520
 ARCHIVE_BLOCK_COUNT = ARCHIVE_INTERVAL_COUNT * CHECKPOINT_INTERVAL + 1
@@ -63,4 +72,5 @@ def check_certificate_index_truncated() -> Verdict:
 
 
 if __name__ == "__main__":
+    omit_schedules()
     run_long_check(check_certificate_index_truncated)

@@ -6,7 +6,7 @@ certificates, so its nodes ask the follower for them. With CISTERN_CONTROL=1, th
 
 import time
 
-from harness import Chain, Node, Verdict, run_check, start_source_node
+from harness import Chain, Node, Verdict, omit_schedules, run_check, start_source_node
 from recovery_support import IS_CONTROL, encode_last_certified_records
 
 FORK_HEIGHT = 20
@@ -47,4 +47,5 @@ def check_surviving_certificates() -> Verdict:
 
 
 if __name__ == "__main__":
+    omit_schedules()
     run_check(check_surviving_certificates)

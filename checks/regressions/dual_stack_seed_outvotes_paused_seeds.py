@@ -9,7 +9,17 @@ import threading
 from pathlib import Path
 
 from durability_support import IS_CONTROL
-from harness import Chain, Node, Verdict, count_missing_certificates, isolate_resolver, run_check, run_tool, use_tmpfs
+from harness import (
+    Chain,
+    Node,
+    Verdict,
+    count_missing_certificates,
+    isolate_resolver,
+    omit_schedules,
+    run_check,
+    run_tool,
+    use_tmpfs,
+)
 from liar_support import remove_optional_certificates
 from steered_draw_omits_certificates import BLOCK_COUNT, HOLDER_COUNT, PAUSE_S, start_loaded_network
 
@@ -46,4 +56,5 @@ def check_dual_stack_seed_outvotes_paused_seeds() -> Verdict:
 
 
 if __name__ == "__main__":
+    omit_schedules()
     run_check(check_dual_stack_seed_outvotes_paused_seeds)

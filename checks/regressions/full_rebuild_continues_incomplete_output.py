@@ -6,7 +6,7 @@ A node wrote the file before the network was given those certificates. With CIST
 from pathlib import Path
 
 from fault_support import count_missing_in_file
-from harness import Chain, Node, Verdict, require_condition, run_check, wait_for_exit
+from harness import Chain, Node, Verdict, omit_schedules, require_condition, run_check, wait_for_exit
 from recovery_support import IS_CONTROL, encode_last_certified_records
 
 BLOCK_COUNT = 100
@@ -18,9 +18,11 @@ def check_full_rebuild() -> Verdict:
     seed.send_request("POST", "/v1/blocks", encode_last_certified_records(chain, range(1, BLOCK_COUNT)))
     node = Node(chain.genesis_path, [seed.listen_address])
     if IS_CONTROL:
-        node.require_rebuild("--output", output_path)
+        node.require_rebuild("--output", output_path, "--allow-missing-certificates")
     else:
-        node.start_process("--output", output_path).require_status(delivered_height=BLOCK_COUNT - 1).stop_process()
+        node.start_process("--output", output_path, "--allow-missing-certificates").require_status(
+            delivered_height=BLOCK_COUNT - 1
+        ).stop_process()
     missing_count = count_missing_in_file(chain, output_path)
     require_condition(missing_count, "the output file lacks no certificate")
     seed.load_blocks(chain, chain.heights)
@@ -32,4 +34,5 @@ def check_full_rebuild() -> Verdict:
 
 
 if __name__ == "__main__":
+    omit_schedules()
     run_check(check_full_rebuild)

@@ -257,6 +257,11 @@ class ScheduledChain:
         return f"{SCHEDULE_KEY}schedule = [{past}, {future}]\n"
 
 
+def omit_schedules() -> None:
+    """Declares no schedule. A POST may then omit certificates, which every other node still awaits."""
+    ScheduledChain.has_schedule = False
+
+
 _scheduled_chains: dict[Path, ScheduledChain] = {}
 _genesis_lock = threading.Lock()
 

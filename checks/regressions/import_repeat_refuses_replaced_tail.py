@@ -7,7 +7,7 @@ With CISTERN_CONTROL=1, the uncertified blocks of the first file are those of th
 from dataclasses import replace
 from pathlib import Path
 
-from harness import Chain, Node, Verdict, require_condition, run_check
+from harness import Chain, Node, Verdict, omit_schedules, require_condition, run_check
 from operator_support import IS_CONTROL, run_subcommand
 
 BLOCK_COUNT = 900
@@ -42,4 +42,5 @@ def check_repeated_import() -> Verdict:
 
 
 if __name__ == "__main__":
+    omit_schedules()
     run_check(check_repeated_import)

@@ -40,6 +40,7 @@ def produce_blocks(chain: VariableChain, node: Node) -> None:
 def check_bounded_stall() -> Verdict:
     with use_tmpfs():
         chain = VariableChain(block_interval_ms=1000, max_block_bytes=BODY_BYTES)
+        chain.future_certificate_interval = 256
         peers = [Node(chain.genesis_path) for _ in range(HONEST_PEER_COUNT)]
         seed_addresses = start_network(peers)
         start_time_ms = chain.compute_start_time_ms(HISTORY_BLOCK_COUNT)

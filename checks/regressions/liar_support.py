@@ -63,6 +63,14 @@ def remove_optional_certificates(chain: Chain) -> Chain:
     return stripped_chain
 
 
+def declare_sparse_chain(chain: Chain) -> Chain:
+    """Like `remove_optional_certificates`, and the genesis file schedules only the remaining ones."""
+    sparse_chain = remove_optional_certificates(chain)
+    sparse_chain.future_certificate_interval = INTERVAL_BLOCK_COUNT
+    sparse_chain.register_genesis(chain.genesis_path)
+    return sparse_chain
+
+
 class WeightClaimant(MockPeer):
     """Announces a certificate weight above that of any node, and refuses every request."""
 

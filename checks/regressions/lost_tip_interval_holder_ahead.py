@@ -7,7 +7,16 @@ lost, and the rebuild must succeed.
 from pathlib import Path
 
 from fault_support import IS_CONTROL, load_sparse_blocks
-from harness import Chain, Node, Verdict, count_missing_certificates, flip_bit, require_condition, run_check
+from harness import (
+    Chain,
+    Node,
+    Verdict,
+    count_missing_certificates,
+    flip_bit,
+    omit_schedules,
+    require_condition,
+    run_check,
+)
 from mock_peer import start_block_producer, start_delay_proxy, start_task
 
 # Height 257 has the only optional certificate between the checkpoint and the tip.
@@ -46,4 +55,5 @@ def check_holder_ahead() -> Verdict:
 
 
 if __name__ == "__main__":
+    omit_schedules()
     run_check(check_holder_ahead)

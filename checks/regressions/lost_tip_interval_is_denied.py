@@ -7,7 +7,17 @@ certificates. With CISTERN_CONTROL=1, a certificate file of an earlier interval 
 from pathlib import Path
 
 from fault_support import IS_CONTROL, load_sparse_blocks
-from harness import Chain, Node, Verdict, count_missing_certificates, flip_bit, list_files, require_condition, run_check
+from harness import (
+    Chain,
+    Node,
+    Verdict,
+    count_missing_certificates,
+    flip_bit,
+    list_files,
+    omit_schedules,
+    require_condition,
+    run_check,
+)
 
 BLOCK_COUNT = 500
 
@@ -37,4 +47,5 @@ def check_lost_tip_interval() -> Verdict:
 
 
 if __name__ == "__main__":
+    omit_schedules()
     run_check(check_lost_tip_interval)

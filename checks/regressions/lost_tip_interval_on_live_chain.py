@@ -17,6 +17,7 @@ from harness import (
     flip_bit,
     get_unix_time_ms,
     list_files,
+    omit_schedules,
     require_condition,
     run_check,
 )
@@ -60,4 +61,5 @@ def check_lost_tip_interval() -> Verdict:
 
 
 if __name__ == "__main__":
+    omit_schedules()
     run_check(check_lost_tip_interval)

@@ -16,6 +16,7 @@ OTHER_HEIGHTS = range(100, 250)
 
 def generate_chain() -> ValidatorChain:
     chain = ValidatorChain(validator_count=40, signature_count=40, block_interval_ms=600_000, body_bytes=100)
+    chain.has_schedule = False
     return chain.generate_history(BLOCK_COUNT)
 
 
@@ -32,10 +33,10 @@ def check_lower_minority() -> Verdict:
     reader, *peers = [start_holder(chain, OTHER_HEIGHTS) for _ in range(DENIER_COUNT + 1)]
     peers.append(start_holder(chain, range(READ_HEIGHT, READ_HEIGHT + 1), "--download-limit", "64kbit/s"))
     reader.stop_process()
+    chain.has_schedule = True
     reader.seed_addresses = [node.listen_address for node in peers]
     reader.start_process()
     require_nodes([reader], 30, connected_peer_count=len(peers))
-    # A peer that has announced nothing yet is no denier.
     time.sleep(1)
     response = reader.send_request("GET", f"/v1/blocks/{READ_HEIGHT}", timeout_s=60)
     certified_heights = chain.list_certified_heights(response.body) if response.status_code == 200 else []

@@ -21,10 +21,11 @@ def check_lower_weight_not_announced(*, has_new_block: bool = False) -> Verdict:
     holder = start_holder(chain, posted_heights if IS_CONTROL else range(0), "--download-limit", "64kbit/s")
     reader = start_holder(chain, OTHER_HEIGHTS)
     reader.stop_process()
+    chain.has_schedule = True
     reader.seed_addresses = [holder.listen_address]
     reader.start_process().require_status(connected_peer_count=1)
     response = reader.send_request("GET", f"/v1/blocks/{READ_HEIGHT + 1}", timeout_s=60)
-    require_condition(response.status_code == 200, f"the first read returned {response}")
+    require_condition(response.status_code == 503, f"the first read returned {response}")
 
     if new_block:
         chain.blocks.append(new_block)

@@ -14,7 +14,7 @@ from fault_support import (
     resume_nodes,
     start_sparse_nodes,
 )
-from harness import Chain, Node, Verdict, run_check, start_source_node
+from harness import Chain, Node, Verdict, omit_schedules, run_check, start_source_node
 
 
 def check_omission_paused_minority() -> Verdict:
@@ -31,4 +31,5 @@ def check_omission_paused_minority() -> Verdict:
 
 
 if __name__ == "__main__":
+    omit_schedules()
     run_check(check_omission_paused_minority)

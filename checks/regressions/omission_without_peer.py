@@ -4,7 +4,7 @@ The node got the blocks from a ledger that posts only the required certificates.
 """
 
 from fault_support import BLOCK_COUNT, IS_CONTROL, require_certificates, start_sparse_nodes
-from harness import Chain, Verdict, count_missing_certificates, run_check, start_source_node
+from harness import Chain, Verdict, count_missing_certificates, omit_schedules, run_check, start_source_node
 
 
 def check_omission_without_peer() -> Verdict:
@@ -13,6 +13,7 @@ def check_omission_without_peer() -> Verdict:
     node.stop_process()
     if not IS_CONTROL:
         holder.stop_process()
+    chain.has_schedule = True
     node.seed_addresses = [holder.listen_address]
     node.start_process().require_status()
     response = node.send_request("GET", "/v1/blocks?from=0", timeout_s=50)
@@ -27,4 +28,5 @@ def check_omission_without_peer() -> Verdict:
 
 
 if __name__ == "__main__":
+    omit_schedules()
     run_check(check_omission_without_peer)

@@ -29,6 +29,7 @@ def produce_batches(chain: Chain, node: Node, posted_event: threading.Event) -> 
 
 def check_regular_batches() -> Verdict:
     chain = Chain(block_interval_ms=BLOCK_INTERVAL_MS, body_bytes=1024).generate_history(5)
+    chain.future_certificate_interval = 256
     peers = [Node(chain.genesis_path) for _ in range(PEER_COUNT)]
     seed_addresses = start_network(peers)
     peers[0].load_blocks(chain, chain.heights)

@@ -7,7 +7,7 @@ import time
 from pathlib import Path
 
 from fault_support import IS_CONTROL, count_missing_in_file, load_sparse_blocks
-from harness import Chain, Node, Verdict, run_check, run_tool, start_source_node, wait_until
+from harness import Chain, Node, Verdict, omit_schedules, run_check, run_tool, start_source_node, wait_until
 
 BLOCK_COUNT = 250
 
@@ -45,4 +45,5 @@ def check_restarted_follower() -> Verdict:
 
 
 if __name__ == "__main__":
+    omit_schedules()
     run_check(check_restarted_follower)

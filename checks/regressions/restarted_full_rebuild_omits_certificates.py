@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 from fault_support import BLOCK_COUNT, IS_CONTROL, count_missing_in_file, start_sparse_nodes
-from harness import Chain, Node, Verdict, run_check
+from harness import Chain, Node, Verdict, omit_schedules, run_check
 
 STORED_BLOCK_COUNT = 10
 OUTAGE_DURATION_S = 40
@@ -36,4 +36,5 @@ def check_restarted_full_rebuild() -> Verdict:
 
 
 if __name__ == "__main__":
+    omit_schedules()
     run_check(check_restarted_full_rebuild)

@@ -11,7 +11,7 @@ import threading
 from pathlib import Path
 
 from durability_support import IS_CONTROL
-from harness import Chain, Node, Verdict, count_missing_certificates, run_check, use_tmpfs
+from harness import Chain, Node, Verdict, count_missing_certificates, omit_schedules, run_check, use_tmpfs
 from liar_support import remove_optional_certificates, sign_record
 from mock_peer import MockPeer, encode_varints, start_task
 from steered_draw_omits_certificates import BLOCK_COUNT, HOLDER_COUNT, PAUSE_S, start_loaded_network
@@ -62,4 +62,5 @@ def check_seed_keys_outvote_paused_seeds() -> Verdict:
 
 
 if __name__ == "__main__":
+    omit_schedules()
     run_check(check_seed_keys_outvote_paused_seeds)

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from durability_support import IS_CONTROL, require_nodes
 from harness import Chain, Node, Verdict, run_check, start_network, use_tmpfs
-from liar_support import remove_optional_certificates
+from liar_support import declare_sparse_chain
 
 BLOCK_COUNT = 300
 LIVE_SEED_COUNT = 3
@@ -21,7 +21,7 @@ MAX_DURATION_S = 20
 @use_tmpfs()
 def check_rebuild_duration() -> Verdict:
     chain = Chain(block_interval_ms=600_000, body_bytes=1024).generate_history(BLOCK_COUNT)
-    chain = remove_optional_certificates(chain)
+    chain = declare_sparse_chain(chain)
     addresses = [f"127.9.{index if IS_CONTROL else 0}.{index + 1}:7410" for index in range(LIVE_SEED_COUNT)]
     nodes = [Node(chain.genesis_path, listen_address=address) for address in addresses]
     nodes += [Node(chain.genesis_path) for _ in range(OTHER_NODE_COUNT)]

@@ -7,11 +7,11 @@ from pathlib import Path
 
 from fault_support import BLOCK_COUNT, IS_CONTROL, pause_nodes, resume_nodes, start_sparse_nodes
 from harness import Chain, Node, Verdict, run_check
-from liar_support import remove_optional_certificates
+from liar_support import declare_sparse_chain
 
 
 def check_silent_seed_does_not_veto_rebuild() -> Verdict:
-    chain = remove_optional_certificates(Chain(body_bytes=20_000).generate_history(BLOCK_COUNT))
+    chain = declare_sparse_chain(Chain(body_bytes=20_000).generate_history(BLOCK_COUNT))
     silent_seeds, nodes = start_sparse_nodes(chain, 1), start_sparse_nodes(chain, 2)
     if not IS_CONTROL:
         pause_nodes(silent_seeds)

@@ -9,7 +9,16 @@ import threading
 from pathlib import Path
 
 from durability_support import IS_CONTROL, require_nodes
-from harness import Chain, Node, Verdict, count_missing_certificates, run_check, start_network, use_tmpfs
+from harness import (
+    Chain,
+    Node,
+    Verdict,
+    count_missing_certificates,
+    omit_schedules,
+    run_check,
+    start_network,
+    use_tmpfs,
+)
 from liar_support import remove_optional_certificates
 
 HOLDER_COUNT = 42
@@ -49,4 +58,5 @@ def check_near_deniers_omit_certificates() -> Verdict:
 
 
 if __name__ == "__main__":
+    omit_schedules()
     run_check(check_near_deniers_omit_certificates)

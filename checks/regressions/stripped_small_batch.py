@@ -9,7 +9,7 @@ from time import sleep
 
 from durability_support import IS_CONTROL, require_nodes
 from fault_support import count_missing_in_file, load_sparse_blocks
-from harness import Chain, Node, Verdict, run_check, use_tmpfs
+from harness import Chain, Node, Verdict, omit_schedules, run_check, use_tmpfs
 
 NODE_COUNT = 6
 OLD_BLOCK_COUNT = 18
@@ -43,4 +43,5 @@ def check_stripped_small_batch() -> Verdict:
 
 
 if __name__ == "__main__":
+    omit_schedules()
     run_check(check_stripped_small_batch)

@@ -9,6 +9,7 @@ from pathlib import Path
 
 from durability_support import IS_CONTROL, ValidatorChain, require_nodes, start_nodes, write_archive
 from harness import Node, Verdict, require_condition, run_long_check
+from liar_support import declare_sparse_chain
 
 NODE_COUNT = 8
 EPOCH_BLOCK_COUNT = 128
@@ -19,6 +20,7 @@ REBUILD_TIMEOUT_S = 90
 def check_unavailable_epoch_no_witnesses() -> Verdict:
     chain = ValidatorChain(block_interval_ms=600_000, body_bytes=BODY_BYTES, epoch_bytes=EPOCH_BLOCK_COUNT * BODY_BYTES)
     chain.generate_history(2 * EPOCH_BLOCK_COUNT + 30)
+    declare_sparse_chain(chain)
     heights = chain.heights[EPOCH_BLOCK_COUNT:]
     source = Node(chain.genesis_path)
     if not IS_CONTROL:

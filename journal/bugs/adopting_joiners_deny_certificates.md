@@ -6,3 +6,5 @@
 - **Runs:** beside 130 holders, 150 joiners omitted none, and a rebuild after the holders had left had every certificate. With 260 joiners on
   6 cores, none finished in 190 s; that was not traced.
 - **Fix and test:** none.
+
+Closed by the [certificate schedule](../certificate-schedule.md): a block waits for a scheduled certificate, and for no other.

@@ -42,3 +42,5 @@ then be a claimant for all others after every large POST. They would spend their
 **Tests.** The tests about a new, a split and small batches in `certificates/spreading.rs`,
 `checks/regressions/backlog_lying_neighbor.py` and `checks/regressions/split_backlog_omits_certificates.py`. Two tests there asserted that a settled peer ends a follower's wait. One now
 asserts the opposite, and the other asserts it for a joiner and for two peers.
+
+Closed by the [certificate schedule](../certificate-schedule.md): a block waits for a scheduled certificate, and for no other.

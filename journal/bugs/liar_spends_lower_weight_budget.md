@@ -11,3 +11,5 @@
 - **Tests:** `silent_subnets_with_fewer_certificates_leave_an_honest_one_its_waiting_time`; for the bounds,
   `staggered_subnets_with_fewer_certificates_delay_one_block_and_all_blocks_for_a_bounded_time`; for what is left, the expected failure
   `three_silent_subnets_with_fewer_certificates_leave_an_honest_one_its_waiting_time`.
+
+Closed by the [certificate schedule](../certificate-schedule.md): a block waits for a scheduled certificate, and for no other.

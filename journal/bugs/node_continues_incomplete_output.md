@@ -30,3 +30,5 @@ A file that was written too early and one that was written wrongly have the same
 `existing_and_new_records_without_a_certificate_are_reported`, `certificate_that_arrives_after_its_record_is_reported` and
 `checks/regressions/node_continues_incomplete_output.py` cover the warning. The scripts `output_takeover_waits_for_retired_seeds`
 and `full_rebuild_continues_incomplete_output` failed with the attempt.
+
+Closed by the [certificate schedule](../certificate-schedule.md): a block waits for a scheduled certificate, and for no other.

@@ -28,3 +28,5 @@ were posted while the follower was stopped, and would take away the restart that
 
 **What was done.** The seed is [awaited for 25 s](omission_paused_minority.md), which costs a liar's victim the same. If it answers
 later but before the exit, the rebuild [exits 1](omission_denying_seeds.md). A repeated rebuild refuses the file.
+
+Closed by the [certificate schedule](../certificate-schedule.md): a block waits for a scheduled certificate, and for no other.

@@ -27,3 +27,5 @@ expected failure.
 **Tests.** `slow_minority_holder_is_awaited_while_it_supplies_certificates`,
 `certificates_that_a_former_denier_relays_renew_the_wait_for_their_holder`, and
 `checks/regressions/omission_slow_holder.py`.
+
+Closed by the [certificate schedule](../certificate-schedule.md): a block waits for a scheduled certificate, and for no other.

@@ -10,3 +10,5 @@
 - **Cost:** a liar can make followers omit a certificate of such a repeated batch that takes over 5 block intervals to spread. 0.1.0 did not wait at
   all. After a start, a node is unready during the 25 s of the first batch that it sees.
 - **Tests:** `only_the_first_of_consecutive_live_batches_waits_longer_than_readiness_allows`, `checks/regressions/regular_batches_stop_readiness.py`.
+
+Closed by the [certificate schedule](../certificate-schedule.md): a block waits for a scheduled certificate, and for no other.

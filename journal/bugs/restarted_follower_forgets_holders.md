@@ -13,3 +13,5 @@
   tell a long outage from a departure. `output_of_a_follower_outlives_a_majority_of_claimants_that_never_return` is an expected failure.
 - **Tests:** `holders_that_left_before_a_query_are_silent_witnesses_of_a_restarted_follower`,
   `checks/regressions/restarted_follower_forgets_holders.py`.
+
+Closed by the [certificate schedule](../certificate-schedule.md): a block waits for a scheduled certificate, and for no other.

@@ -27,3 +27,5 @@
 - **Tests:** `slowly_arriving_shards_of_a_minority_are_awaited`, `undecodable_shards_delay_a_block_by_a_bounded_time_for_each_subnet`,
   `shards_of_an_unsealed_interval_add_no_waiting_time`, `shards_of_a_minority_are_requested_within_the_cap_of_a_download_limit`,
   `dripping_shards_hold_the_cap_of_a_download_limit_for_a_bounded_time`, and `shards_renew_no_wait.py` and `slow_shards_omitted.py` in `checks/regressions/`.
+
+Closed by the [certificate schedule](../certificate-schedule.md): a block waits for a scheduled certificate, and for no other.

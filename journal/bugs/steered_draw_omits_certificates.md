@@ -12,3 +12,5 @@
 - **Left:** seeds that stay [silent for longer](omission_lasting_pause.md), since they cannot be told from retired ones. A read of the API awaits no seed.
 - **Tests:** `conclusive_denial_awaits_a_majority_of_unreached_seeds_for_one_budget`, `checks/regressions/steered_draw_omits_certificates.py`,
   `keys_of_one_host_do_not_outvote_two_unreached_seeds`, `checks/regressions/seed_keys_outvote_paused_seeds.py`.
+
+Closed by the [certificate schedule](../certificate-schedule.md): a block waits for a scheduled certificate, and for no other.

@@ -60,8 +60,8 @@ pub struct NodeConfig {
     /// Whether the process exits once it has its blocks, as `cistern rebuild` does. Peers then count it as no holder.
     /// It is off because a network prunes only if its nodes count (`journal/bugs/rebuilds_count_as_holders.md`).
     pub is_temporary: bool,
-    /// Whether to deliver blocks without waiting for their optional certificates. It is off because an output then
-    /// lacks some. Turn it on to read blocks whose certificates are lost (`journal/certificates.md`).
+    /// Whether to deliver blocks without waiting for their scheduled certificates. It is off because an output then
+    /// lacks some. Turn it on to read blocks whose certificates are lost (`journal/certificate-schedule.md`).
     pub allows_missing_certificates: bool,
     /// The manifest keys with which the node signs. Signing takes an epoch's bytes of the memory limit.
     pub manifest_signers: Vec<ManifestSigner>,

@@ -1,4 +1,4 @@
-//! Symbolic responses about optional certificates. Simulated chains have none, so every claim and shard is forged.
+//! Jobs on optional certificates. No simulated node codes them, so every shard is forged.
 
 use cistern_code::certificates::get_interval;
 use cistern_protocol::{
@@ -6,7 +6,9 @@ use cistern_protocol::{
 };
 use cistern_scenario::liar::CertificateForgery;
 
+use crate::chain::Chain;
 use crate::payload::{CONTENT_BYTES, Payload};
+use crate::raw_certificates::RawCertificates;
 
 /// What an honest node answers.
 pub const EMPTY_RESPONSE: Payload = Payload { byte_count: CONTENT_BYTES as u64, content: 0 };
@@ -18,10 +20,17 @@ pub fn encode_forgery(forgery: CertificateForgery) -> u128 {
     forgery.shard_index.map_or(RAW_CLAIM_CONTENT, |index| FIRST_SHARD_CONTENT + u128::from(index))
 }
 
-pub fn execute_certificate_job(job: CertificateJob) -> CertificateOutcome {
+pub fn execute_certificate_job(
+    chain: &Chain,
+    held: &mut RawCertificates,
+    job: CertificateJob,
+) -> CertificateOutcome {
     match job {
         CertificateJob::Verify { source, request, payload } => {
-            let result = verify_response(&request, Payload::from_buffer(&payload).content);
+            let payload = Payload::from_buffer(&payload);
+            let result = held
+                .apply_response(chain, &request, payload)
+                .map_or_else(|| verify_response(&request, payload.content), Ok);
             CertificateOutcome::Verified { source, request, result }
         }
         CertificateJob::Describe(interval) => {

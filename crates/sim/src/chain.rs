@@ -8,7 +8,7 @@ use anyhow::Result;
 use cistern_code::{
     DropletGraph, DropletId, EpochLayout, EpochSummary, SymbolIndex, SymbolVerifier, VerifiedSymbol,
 };
-use cistern_ledger::{CHECKPOINT_INTERVAL, Header};
+use cistern_ledger::{CHECKPOINT_INTERVAL, CertificateSchedule, Header, ValidatorKey};
 use cistern_protocol::{PieceLayout, Tip};
 use cistern_scenario::chain::TrueChain;
 use cistern_scenario::spec::Scenario;
@@ -17,9 +17,10 @@ use rangemap::RangeSet;
 use crate::manifest_keys::SignedStatements;
 use crate::payload::{CONTENT_BYTES, Payload, derive_content};
 
-/// The sizes of the reference ledger with four validators.
+/// The sizes of the reference ledger.
 const COMPACT_HEADER_BYTES: u64 = 44;
-const CERTIFICATE_BYTES: u64 = 204;
+/// The encoded height and length of a certificate.
+const CERTIFICATE_OVERHEAD_BYTES: u64 = 4;
 const BATCH_OVERHEAD_BYTES: u64 = 40;
 
 /// The symbols of one epoch, which are a function of their indices.
@@ -78,6 +79,10 @@ impl SymbolVerifier for SymbolicEpoch {
 
 pub struct Chain {
     pub blocks: TrueChain,
+    /// Whether certificates other than those of the checkpoints are simulated.
+    pub has_optional_certificates: bool,
+    pub schedule: CertificateSchedule,
+    pub certificate_bytes: u64,
     pub summaries: Vec<EpochSummary>,
     pub statements: SignedStatements,
     /// Each layout is computed at its first use.
@@ -87,8 +92,24 @@ pub struct Chain {
 impl Chain {
     pub fn generate(scenario: &Scenario) -> Result<Self> {
         let blocks = TrueChain::generate_without_bodies(scenario.seed, &scenario.ledger)?;
-        let mut chain =
-            Self { blocks, summaries: Vec::new(), statements: Default::default(), epochs: Vec::new() };
+        let has_optional_certificates = scenario.ledger.certificate_interval.is_some();
+        let schedule = match &blocks.get_genesis().get_declarations().certificates {
+            Some(schedule) if has_optional_certificates => schedule.clone(),
+            _ => CertificateSchedule::from_interval(CHECKPOINT_INTERVAL)?,
+        };
+        let chain_id = blocks.get_genesis().ledger.get_chain_id();
+        let certificate =
+            ValidatorKey::certify_block(&blocks.get_validator_keys(), chain_id, Default::default());
+        let certificate_bytes = certificate.0.len() as u64 + CERTIFICATE_OVERHEAD_BYTES;
+        let mut chain = Self {
+            blocks,
+            has_optional_certificates,
+            schedule,
+            certificate_bytes,
+            summaries: Vec::new(),
+            statements: Default::default(),
+            epochs: Vec::new(),
+        };
         chain.update_epochs();
         chain.sign_history();
         Ok(chain)
@@ -143,19 +164,49 @@ impl Chain {
         Some(Payload::new(range.end - range.start + proof_bytes, derive_content(("piece", height, index))))
     }
 
-    /// The low half of the content is the end of the batch, and the high half authenticates it.
-    pub fn encode_headers(&self, heights: &Range<u64>) -> Payload {
-        let header_count = heights.end - heights.start;
-        let certificate_bytes = header_count.div_ceil(CHECKPOINT_INTERVAL) * CERTIFICATE_BYTES;
-        let byte_count = BATCH_OVERHEAD_BYTES + header_count * COMPACT_HEADER_BYTES + certificate_bytes;
-        Payload::new(byte_count, derive_content(("headers", heights)) << u64::BITS | u128::from(heights.end))
+    pub fn has_optional_certificate(&self, height: u64) -> bool {
+        !height.is_multiple_of(CHECKPOINT_INTERVAL) && self.schedule.requires_certificate(height)
     }
 
-    /// Returns the end of the batch if `payload` is a true one that starts at `first_height`.
-    pub fn verify_headers(&self, first_height: u64, payload: Payload) -> Option<u64> {
-        let end_height = payload.content as u64;
-        let is_in_chain = (first_height + 1..=self.blocks.get_block_count()).contains(&end_height);
-        (is_in_chain && payload == self.encode_headers(&(first_height..end_height))).then_some(end_height)
+    /// The low half of the content is the end of the batch and `is_stripped`, and the high half authenticates them.
+    /// Unless it is stripped, a batch has the optional certificates after its last checkpoint.
+    pub fn encode_headers(&self, heights: &Range<u64>, is_stripped: bool) -> Payload {
+        let is_stripped = is_stripped && self.has_optional_certificates;
+        let header_count = heights.end - heights.start;
+        let optional_heights =
+            self.get_certified_heights(heights, is_stripped).take_while(|_| self.has_optional_certificates);
+        let certificate_count = header_count.div_ceil(CHECKPOINT_INTERVAL)
+            + optional_heights.filter(|&height| self.has_optional_certificate(height)).count() as u64;
+        let byte_count = BATCH_OVERHEAD_BYTES
+            + header_count * COMPACT_HEADER_BYTES
+            + certificate_count * self.certificate_bytes;
+        let fields = heights.end | u64::from(is_stripped) << 63;
+        Payload::new(
+            byte_count,
+            (derive_content(("headers", heights)) ^ u128::from(is_stripped)) << u64::BITS
+                | u128::from(fields),
+        )
+    }
+
+    /// Returns the end of the batch and the heights whose optional certificates it has, if `payload` is a true one that
+    /// starts at `first_height`.
+    pub fn verify_headers(&self, first_height: u64, payload: Payload) -> Option<(u64, Range<u64>)> {
+        let (end_height, is_stripped) = (payload.content as u64 % (1 << 63), payload.content >> 63 & 1 == 1);
+        let (heights, is_in_chain) = (
+            first_height..end_height,
+            (first_height + 1..=self.blocks.get_block_count()).contains(&end_height),
+        );
+        (is_in_chain && payload == self.encode_headers(&heights, is_stripped))
+            .then(|| (end_height, self.get_certified_heights(&heights, is_stripped)))
+    }
+
+    fn get_certified_heights(&self, batch: &Range<u64>, is_stripped: bool) -> Range<u64> {
+        let last_height = batch.end - 1;
+        match (self.has_optional_certificates, is_stripped) {
+            (false, _) => batch.clone(),
+            (true, false) => batch.start.max(last_height - last_height % CHECKPOINT_INTERVAL)..batch.end,
+            (true, true) => last_height..batch.end,
+        }
     }
 
     fn get_header(&self, height: u64) -> Header {

@@ -129,6 +129,9 @@ impl Generator {
         let duration_s = self.choose(&[10, 10, 25, 25, 50, 150]);
         writeln!(self.text, "seed = {seed}\ntimeout_s = {duration_s}\nduration_s = {duration_s}")?;
         let honest_count = self.write_ledger()?;
+        if derive_rng(seed, "certificates", 0).random_bool(0.5) {
+            writeln!(self.text, "certificate_interval = 1")?;
+        }
         let has_shared_slices = self.write_manifest_keys(honest_count)?;
         self.write_group("honest", honest_count, "\"stored\"")?;
         if self.rng.random_bool(0.4) {

@@ -18,6 +18,7 @@ mod observer;
 mod payload;
 mod producer;
 mod progress;
+mod raw_certificates;
 mod reads;
 pub mod report;
 mod signatures;

@@ -345,10 +345,7 @@ impl Node {
             has_seeds,
             trusts_clock: plan.group.trust_clock,
             is_full_rebuild: plan.is_rebuilding(),
-            certificate_schedule: cistern_ledger::CertificateSchedule::from_interval(
-                cistern_ledger::CHECKPOINT_INTERVAL,
-            )
-            .ok(),
+            certificate_schedule: Some(world.chain.schedule.clone()),
             allows_missing_certificates: false,
             read_budget_bytes: budget.read_bytes,
             decode_budget_bytes: budget.decode_bytes,

@@ -45,6 +45,7 @@ impl Producer {
             if node.store.header_count < chain.blocks.get_initial_block_count() {
                 continue;
             }
+            node.store.certificates.add_heights(node.store.header_count.min(*next_height)..block_count);
             let inventory = &mut node.store.inventory;
             for height in node.store.header_count.min(*next_height)..block_count {
                 if !inventory.saved_epochs.contains(&chain.count_epochs(height)) {

@@ -14,11 +14,11 @@ use rand::seq::IteratorRandom;
 use rand::{Rng, RngExt};
 use rangemap::RangeSet;
 
-use crate::certificates::EMPTY_RESPONSE;
 use crate::chain::Chain;
 use crate::manifest_keys::KeyStore;
 use crate::manifests::{encode_droplet_hashes, encode_manifest};
 use crate::payload::Payload;
+use crate::raw_certificates::RawCertificates;
 
 /// The most slices and the most bodies that one `damage` event destroys.
 const MAX_DAMAGED_COUNT: usize = 4;
@@ -30,6 +30,9 @@ pub struct Store {
     pub header_count: u64,
     /// The stored headers that fail their checksum. The protocol sees the chain end before them.
     pub damaged_heights: Range<u64>,
+    /// Whether its header batches omit optional certificates, which is no provable lie.
+    strips_certificates: bool,
+    pub certificates: RawCertificates,
     pub slice: Option<SliceId>,
     pub inventory: Inventory,
     /// The validators that have signed each draft manifest.
@@ -48,6 +51,8 @@ impl Store {
             secret_key: rng.random(),
             header_count: 0,
             damaged_heights: 0..0,
+            strips_certificates: !plan.group.is_honest(),
+            certificates: RawCertificates::default(),
             slice: plan.slice_id,
             inventory: Inventory::default(),
             drafts: BTreeMap::new(),
@@ -66,6 +71,7 @@ impl Store {
             |range: Range<u64>| RangeSet::from_iter([range].into_iter().filter(|range| !range.is_empty()));
         let epochs = create_set(0..chain.count_epochs(history_block_count));
         self.header_count = block_count;
+        self.certificates.add_heights(0..block_count);
         self.inventory = Inventory {
             slice_epochs: epochs.clone(),
             raw_heights: create_set(history_block_count..block_count),
@@ -151,7 +157,12 @@ impl Store {
             Request::Headers { heights } => (has_valid_count(heights, MAX_HEADERS_PER_REQUEST)
                 && heights.start < self.header_count
                 && !self.overlaps_damage(heights))
-            .then(|| chain.encode_headers(&(heights.start..self.find_batch_end(heights)))),
+            .then(|| {
+                let heights = heights.start..self.find_batch_end(heights);
+                let is_stripped = self.strips_certificates
+                    || self.certificates.find_missing_height(chain, &heights).is_some();
+                chain.encode_headers(&heights, is_stripped)
+            }),
             Request::Bodies { heights } => (has_valid_count(heights, MAX_BODIES_PER_REQUEST)
                 && self.has_bodies(heights))
             .then(|| chain.encode_bodies(heights))
@@ -162,7 +173,7 @@ impl Store {
             &Request::Droplet { epoch, droplet } => Some(find_epoch(epoch, droplet)?.encode_droplet(droplet)),
             Request::CertificateIndex { .. }
             | Request::Certificates { .. }
-            | Request::CertificateShards { .. } => Some(EMPTY_RESPONSE),
+            | Request::CertificateShards { .. } => Some(self.certificates.encode_response(chain, request)),
             &Request::Manifest { epoch } => {
                 self.inventory.manifest_epochs.contains(&epoch).then(|| encode_manifest(chain, epoch))
             }

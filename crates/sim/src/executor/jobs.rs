@@ -125,6 +125,10 @@ impl Executor {
             Job::Deliver { stream, heights, origin, .. } => {
                 let result = disk.and_then(|()| self.find_bodies(context, &heights, origin));
                 let next_height = if result.is_ok() { heights.end } else { heights.start };
+                if let Some(height) = context.store.certificates.find_missing_height(chain, &heights) {
+                    let message = format!("delivered height {height} without its scheduled certificate");
+                    context.observer.record_finding(ViolationKind::WrongBlock, message);
+                }
                 context.observer.record_delivery(
                     context.world,
                     context.now_ns,
@@ -207,7 +211,9 @@ impl Executor {
                 Outcome::Served { connection, id, result: result.map(Payload::to_buffer) }
             }
             Job::ResumeScan => unreachable!("simulated nodes have no output file"),
-            Job::Certificate(job) => Outcome::Certificate(execute_certificate_job(job)),
+            Job::Certificate(job) => {
+                Outcome::Certificate(execute_certificate_job(chain, &mut context.store.certificates, job))
+            }
             Job::Manifest(job) => Outcome::Manifest(self.copies.execute_job(context, job, disk)?),
             Job::Key(job) => Outcome::Key(self.execute_key_job(context, job, disk)),
             Job::SaveClockOrigin(origin_unix_ms) => {
@@ -307,11 +313,13 @@ fn append_headers(context: &mut JobContext, first_height: u64, payload: Payload)
         first_height <= header_count,
         "headers from {first_height} do not follow the {header_count} stored"
     );
-    let Some(end_height) = context.world.chain.verify_headers(first_height, payload) else {
+    let Some((end_height, certified_heights)) = context.world.chain.verify_headers(first_height, payload)
+    else {
         context.counters[Counter::LieBytes] += payload.byte_count;
         return Err(JobError::Lie(format!("false headers from height {first_height}")));
     };
     context.store.append_headers(first_height..end_height);
+    context.store.certificates.add_heights(certified_heights);
     Ok(())
 }
 

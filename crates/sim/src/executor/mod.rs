@@ -16,6 +16,7 @@ use rand::RngExt;
 pub use self::jobs::{JobContext, store_slice};
 use crate::chain::Chain;
 use crate::manifests::CopyTable;
+use crate::raw_certificates::PublishedCertificates;
 use crate::store::Store;
 use crate::time::{MILLISECOND_NS, TimerQueue};
 
@@ -47,6 +48,7 @@ pub struct Executor {
     /// What the protocol last heard of the store.
     published_header_count: u64,
     published_inventory: Inventory,
+    published_certificates: PublishedCertificates,
 }
 
 impl Executor {
@@ -60,6 +62,7 @@ impl Executor {
             partial_bodies: BTreeMap::new(),
             cached_symbols: BTreeSet::new(),
             published_header_count: store.get_intact_count(),
+            published_certificates: PublishedCertificates::default(),
             published_inventory: store.inventory.clone(),
         }
     }
@@ -98,6 +101,9 @@ impl Executor {
             return;
         }
         let (chain, store) = (&context.world.chain, &*context.store);
+        let changes =
+            self.published_certificates.list_changes(chain, &store.certificates, store.header_count);
+        outcomes.extend(changes.into_iter().map(Outcome::Certificate));
         let header_count = store.get_intact_count();
         if header_count != self.published_header_count {
             let epochs = chain.count_epochs(self.published_header_count.min(header_count))
