@@ -9,3 +9,5 @@
 - **Left:** a directory in which 0.1.0 has stored such a shard keeps claiming it.
 - **Tests:** `bundle_with_a_checkpoint_or_a_handover_is_adopted_raw`, `checks/regressions/checkpoint_shard_blocks_newcomers.py`.
   `stored_shard_of_a_checkpoint_is_not_claimed` is an expected failure.
+
+Closed by the [certificate schedule](../certificate-schedule.md): no claim delays a block that needs no certificate.

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use cistern_code::certificates::{HeightMask, IntervalSummary};
-use cistern_ledger::{BlockId, CertificateSchedule};
+use cistern_code::certificates::{CertificateBundle, HeightMask, IntervalSummary};
+use cistern_ledger::{BlockId, Certificate, CertificateSchedule};
 use cistern_protocol::*;
 
 use super::harness::Behavior::*;
@@ -263,7 +263,9 @@ pub fn create_scheduled_config(interval: u64) -> Config {
 
 #[test]
 fn unscheduled_block_waits_for_no_peer() {
-    for peers in [Vec::new(), list_claimants(100, Silent), list_distinct_holders(&create_bundle(20, 0), 30)] {
+    // Release 0.1.0 stored such shards from liars, and no node can meet their claim.
+    let checkpoint_bundle = CertificateBundle::encode([(0, Certificate(vec![0; 8].into()))].into());
+    for peers in [Vec::new(), list_claimants(100, Silent), list_distinct_holders(&checkpoint_bundle, 100)] {
         let mut harness = start_node(create_scheduled_config(2), &[peers]).open_stream();
         assert_eq!(harness.run_for(STEP).deliveries, [(StreamId::OUTPUT, Vec::new())]);
     }
