@@ -37,6 +37,8 @@ def start_sparse_network() -> tuple[ValidatorChain, list[Node]]:
     """Starts nodes that hold every block raw, and only the certificates of the checkpoints and of the tip."""
     chain = ValidatorChain(block_interval_ms=600_000, body_bytes=16_384)
     generate_fixed_history(chain, BLOCK_COUNT)
+    # With a schedule, a node that lacks no certificate asks for no shard.
+    chain.has_schedule = False
     nodes = [Node(chain.genesis_path) for _ in range(NODE_COUNT)]
     start_network(nodes)
     response = nodes[0].send_request("POST", "/v1/blocks", chain.encode_sparse_records(chain.heights, ()))
@@ -55,6 +57,7 @@ def send_bundle(chain: ValidatorChain, height: int, upper_path: Sequence[bytes],
         if wait_until(sending.done, 10):
             sending.result()
         sending.cancel()
+    chain.has_schedule, chain.scheduled_heights = True, ()
     time.sleep(2)
 
 

@@ -51,6 +51,7 @@ class LateShardHolder(WeightClaimant):
 def check_checkpoint_bundles_delay_verification() -> Verdict:
     block_count = INTERVAL_COUNT * CHECKPOINT_INTERVAL + 2
     chain = remove_optional_certificates(Chain(block_interval_ms=600_000, body_bytes=256).generate_history(block_count))
+    chain.has_schedule = False
     nodes = [Node(chain.genesis_path) for _ in range(NODE_COUNT)]
     start_network(nodes)
     nodes[0].load_blocks(chain, chain.heights)

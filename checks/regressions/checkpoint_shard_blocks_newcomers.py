@@ -19,6 +19,8 @@ READ_HEIGHT = 1
 
 def check_checkpoint_shard_blocks_newcomers() -> Verdict:
     chain = ValidatorChain(block_interval_ms=600_000, body_bytes=16_384).generate_history(BLOCK_COUNT)
+    # With a schedule, a node that lacks no certificate asks for no shard.
+    chain.has_schedule = False
     old_nodes = [Node(chain.genesis_path) for _ in range(OLD_NODE_COUNT)]
     seed_addresses = start_network(old_nodes)
     response = old_nodes[0].send_request("POST", "/v1/blocks", chain.encode_sparse_records(chain.heights, ()))
@@ -30,6 +32,7 @@ def check_checkpoint_shard_blocks_newcomers() -> Verdict:
     require_nodes(joiners, 30, ready=True)
     log_progress(summarize_statuses(joiners, "raw_certificate_count", "coded_certificate_count"))
 
+    chain.has_schedule, chain.scheduled_heights = True, ()
     newcomer, output_path = Node(chain.genesis_path, seed_addresses), Path("output.blocks")
     result = newcomer.run_rebuild("--output", output_path, timeout_s=60)
     comparison = chain.compare_file(output_path)

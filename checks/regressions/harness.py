@@ -25,7 +25,7 @@ import tempfile
 import threading
 import time
 import traceback
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Container, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -239,6 +239,8 @@ class ScheduledChain:
     blocks: list[Any]
     genesis_path: Path
     has_schedule = True
+    # If set, the schedule has only these of `blocks`.
+    scheduled_heights: Container[int] | None = None
     future_certificate_interval = 1
 
     def register_genesis(self, genesis_path: Path) -> None:
@@ -249,6 +251,8 @@ class ScheduledChain:
         if not self.has_schedule:
             return ""
         flags = "".join("1" if len(block.certificate) > 2 else "0" for block in reversed(self.blocks))
+        if self.scheduled_heights is not None:
+            flags = "".join(str(int(height in self.scheduled_heights)) for height in reversed(range(len(flags))))
         if not flags or ("0" not in flags and self.future_certificate_interval == 1):
             return f"{SCHEDULE_KEY}interval = {self.future_certificate_interval}\n"
         bitmap = int(flags, 2).to_bytes((len(flags) + 7) // 8, "little")

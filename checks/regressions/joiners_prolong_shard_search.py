@@ -56,6 +56,7 @@ def check_read_beside_joiners() -> Verdict:
         chain = VariableChain(
             block_interval_ms=600_000, max_block_bytes=BODY_BYTES, epoch_bytes=EPOCH_BYTES, validator_count=2
         )
+        chain.has_schedule = False
         start_time_ms = chain.compute_start_time_ms(BLOCK_COUNT)
         for height in range(BLOCK_COUNT):
             chain.append_block(BODY_BYTES, start_time_ms, is_certified=height != LATE_HEIGHT)

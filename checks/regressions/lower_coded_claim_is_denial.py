@@ -21,6 +21,7 @@ def check_lower_coded_claim_is_denial() -> Verdict:
     chain = ValidatorChain(
         validator_count=100, signature_count=100, block_interval_ms=600_000, body_bytes=16_384, epoch_bytes=8 << 20
     ).generate_history(BLOCK_COUNT)
+    chain.has_schedule = False
     holders = [Node(chain.genesis_path) for _ in range(HOLDER_COUNT)]
     import_distinct_slices(holders, write_archive(chain.encode_sparse_records(chain.heights, CODED_HEIGHTS)))
     seed_addresses = [node.listen_address for node in holders[:3]]
@@ -30,6 +31,7 @@ def check_lower_coded_claim_is_denial() -> Verdict:
 
     newcomer, output_path = Node(chain.genesis_path, seed_addresses), Path("output.blocks")
     newcomer.import_archive(write_archive(chain.encode_sparse_records(chain.heights, IMPORTED_HEIGHTS)), HOLDER_COUNT)
+    chain.has_schedule, chain.scheduled_heights = True, {*CODED_HEIGHTS, *IMPORTED_HEIGHTS}
     result = newcomer.run_rebuild("--upload-limit", "1Mbit/s", "--output", output_path, timeout_s=90)
     comparison = chain.compare_file(output_path)
     require_condition(comparison.is_complete(CODED_HEIGHTS.stop), f"rebuild: {result}, {comparison}")

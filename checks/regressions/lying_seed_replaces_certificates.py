@@ -18,6 +18,7 @@ CERTIFIED_HEIGHTS = range(10, 110, 10)
 
 def check_lying_seed_replaces_certificates() -> Verdict:
     chain = ValidatorChain(block_interval_ms=600_000, body_bytes=16_384).generate_history(BLOCK_COUNT)
+    chain.scheduled_heights = {*CERTIFIED_HEIGHTS, chain.heights[-1]}
     old_nodes = [Node(chain.genesis_path) for _ in range(NODE_COUNT)]
     start_network(old_nodes)
     records = chain.encode_sparse_records(chain.heights, CERTIFIED_HEIGHTS)

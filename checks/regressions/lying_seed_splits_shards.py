@@ -96,6 +96,7 @@ def check_lying_seed_splits_shards() -> Verdict:
     ).generate_history(BLOCK_COUNT)
     archive_path = write_archive(chain.encode_sparse_records(chain.heights, CERTIFIED_HEIGHTS))
     nodes = [Node(chain.genesis_path) for _ in range(NODE_COUNT)]
+    chain.has_schedule = False
     import_distinct_slices(nodes, archive_path)
     seed_addresses = [node.listen_address for node in nodes[:SEED_COUNT]]
     start_nodes(nodes, seed_addresses)
@@ -120,6 +121,7 @@ def check_lying_seed_splits_shards() -> Verdict:
     reader = nodes[SEED_COUNT]
     reader.stop_process()
     reader.start_process().require_status(ready=True)
+    chain.has_schedule, chain.scheduled_heights = True, CERTIFIED_HEIGHTS
     newcomer, output_path = Node(chain.genesis_path, seed_addresses), Path("output.blocks")
     newcomer.start_process("--timeout-s", 60, "--output", output_path, subcommand="rebuild")
     response = reader.send_request("GET", f"/v1/blocks/{CERTIFIED_HEIGHTS[0]}", timeout_s=60)

@@ -469,15 +469,16 @@ class CertificateClaimant(MockPeer):
 
 
 class ShardSender:
-    """One host with two connections. One stays open, and the other is reopened for each of `shards` in turn."""
+    """One host that opens a connection for each of `shards` in turn, and keeps enough of them open for a decoding."""
 
     def __init__(self, source_ip: str, shards: Sequence[bytes | None]) -> None:
         self.source_ip, self.shards, self.sent_count = source_ip, shards, 0
 
     async def send_shards(self, node_address: str, max_count: int) -> None:
-        claimant = await CertificateClaimant(self.source_ip).connect(node_address)
+        peers = [await CertificateClaimant(self.source_ip).connect(node_address)]
         while self.sent_count < max_count:
-            peer = CertificateClaimant(self.source_ip)
+            # A node limits the connections of one subnet.
+            peer = CertificateClaimant(f"127.67.{self.sent_count % 4}.1")
             peer.shard = self.shards[self.sent_count % len(self.shards)]
             await peer.connect(node_address)
             try:
@@ -487,8 +488,12 @@ class ShardSender:
                 await asyncio.sleep(0.01)
             except TimeoutError:
                 pass
+            peers.append(peer)
+            if len(peers) > DATA_SHARD_COUNT + 1:
+                peers.pop(1).close()
+        await asyncio.sleep(1)
+        for peer in peers:
             peer.close()
-        claimant.close()
 
 
 SLICE_DROPLET_COUNT = 12

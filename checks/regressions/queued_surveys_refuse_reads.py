@@ -39,6 +39,7 @@ def start_pruned_network(chain: ValidatorChain) -> Node:
     remote_host = create_remote_host(ROUND_TRIP_MS)
     nodes = [Node(chain.genesis_path, listen_address=f"10.50.{index + 1}.1:7410") for index in range(NODE_COUNT)]
     nodes.append(HostNode(remote_host, chain.genesis_path, listen_address=f"{REMOTE_IP_ADDRESS}:7410"))
+    chain.scheduled_heights = {*CERTIFIED_HEIGHTS, chain.heights[-1]}
     import_distinct_slices(nodes, write_archive(chain.encode_sparse_records(chain.heights, CERTIFIED_HEIGHTS)))
     start_nodes(nodes, [node.listen_address for node in nodes[:3]], *NODE_ARGUMENTS)
     has_pruned = wait_for_nodes(nodes, lambda status: status["unsaved_certificate_bytes"] <= MAX_UNPRUNED_BYTES, 400)

@@ -39,6 +39,8 @@ def check_shards_renew_no_wait(download_limit: str = "1Mbit/s", timeout_s: int =
     chain = ValidatorChain(
         validator_count=20, signature_count=20, block_interval_ms=600_000, body_bytes=4096, epoch_bytes=5 << 20
     ).generate_history(BLOCK_COUNT)
+    # With a schedule, the records without a certificate are refused.
+    chain.has_schedule = False
     holders = [Node(chain.genesis_path) for _ in range(HOLDER_COUNT)]
     import_distinct_slices(holders, chain.write_records(Path("archive.blocks"), chain.heights))
     sparse_records = chain.encode_sparse_records(chain.heights, range(1280, BLOCK_COUNT))
@@ -51,6 +53,7 @@ def check_shards_renew_no_wait(download_limit: str = "1Mbit/s", timeout_s: int =
     require_condition(response.status_code == 200, f"POST /v1/blocks returned {response}")
     reader.stop_process()
 
+    chain.has_schedule = True
     seed_addresses = [node.listen_address for node in holders[:3]]
     start_nodes(holders, seed_addresses, *NODE_ARGUMENTS)
     require_nodes(holders, 200, coded_certificate_count=CODED_CERTIFICATE_COUNT)

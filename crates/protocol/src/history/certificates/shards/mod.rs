@@ -90,6 +90,8 @@ pub(super) struct Shards {
     read_failure_times: BTreeMap<u64, Duration>,
     /// At most one for each interval, oldest first.
     fetches: Vec<ShardFetch>,
+    /// Whether the raw certificates exceed [`MAX_EXCESS_BYTES`], or did before the prunes that are in progress.
+    is_pruning: bool,
     cursors: [Cursor; PURPOSES.len()],
     cache: RecoveryCache,
     offers: Offers,
@@ -201,6 +203,9 @@ impl Shards {
         self.cache.evict_idle_entries(context, &self.read_intervals);
         self.read_failure_times.retain(|interval, _| self.read_intervals.contains(interval));
         self.audit.poll(context, self.audited_epoch_count);
+        self.is_pruning = context.local.certificates.status.unsaved_certificate_bytes > MAX_EXCESS_BYTES
+            || !self.cursors[Purpose::Prune as usize].has_failed
+                && self.fetches.iter().any(|fetch| fetch.purpose == Purpose::Prune);
         for _ in 0..self.fetches.len() {
             let mut fetch = self.fetches.remove(0);
             if fetch.is_decoding
@@ -328,9 +333,8 @@ impl Shards {
     }
 
     fn find_prunable_interval(&self, context: &Context) -> Option<u64> {
-        let local = Some(&context.local.certificates)
-            .filter(|local| local.status.unsaved_certificate_bytes > MAX_EXCESS_BYTES)?;
-        self.find_interval(context, Purpose::Prune, &local.excess_intervals)
+        let intervals = self.is_pruning.then_some(&context.local.certificates.excess_intervals)?;
+        self.find_interval(context, Purpose::Prune, intervals)
     }
 
     fn select_interval(&self, context: &mut Context, purpose: Purpose) -> Option<u64> {
