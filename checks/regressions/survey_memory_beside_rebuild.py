@@ -66,6 +66,8 @@ def check_survey_memory() -> Verdict:
     *holders, node = nodes = [Node(chain.genesis_path) for _ in range(NODE_COUNT)]
     import_distinct_slices(nodes, chain.write_records(Path("archive"), chain.heights))
     node.seed_addresses = start_network(holders)
+    # A node asks only for the shards of an interval that lacks a scheduled certificate.
+    chain.scheduled_heights = {*chain.heights[::64], *(interval * 256 + 1 for interval in CLAIMED_INTERVALS)}
     node.start_process("--memory-limit", MEMORY_LIMIT_BYTES, "--output", "-", stdout=subprocess.PIPE)
     node.require_status(60, is_output_blocked=True)
     initial_bytes, deadline = read_memory_bytes(node), time.monotonic() + OBSERVATION_S

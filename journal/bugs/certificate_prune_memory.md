@@ -15,3 +15,4 @@
   (`checks/regressions/survey_memory_beside_rebuild.py`). The node went from 37 to 57 MiB of 64, which is one full survey. No run
   filled a second one at the same time, which would exceed the limit. One bound for all surveys would let liars in one make another fail.
 - **Tests:** `coding_takes_a_small_multiple_of_the_bundle`, `checks/regressions/certificate_prune_memory.py`.
+- **Closed:** all fetches share the bound of one former survey. Liars in one cannot make another fail, since dropped data is requested again. Design: [certificate-shards](../certificate-shards.md).

@@ -11,3 +11,4 @@
   `stored_shard_of_a_checkpoint_is_not_claimed` is an expected failure.
 
 Closed by the [certificate schedule](../certificate-schedule.md): no claim delays a block that needs no certificate.
+- **Closed:** no summary lists a checkpoint as coded, and no block waits for a claim. Design: [certificate-shards](../certificate-shards.md).

@@ -14,3 +14,4 @@
   Liars can also delay the 503 for an undecodable certificate: a model tester measured 55 s beside 25 of them, and 355 s if they reconnect, against 35 s.
 - **Tests:** `dripping_shards_do_not_make_a_pruned_certificate_unavailable_under_a_download_limit`,
   `checks/regressions/dripping_shards_fill_response_cap.py`.
+- **Closed:** a request keeps its turn for the time of 1.5 shards of the locally known size, so a dripping peer costs about as much as one that sends a false shard. Design: [certificate-shards](../certificate-shards.md).

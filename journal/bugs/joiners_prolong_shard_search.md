@@ -11,3 +11,4 @@
   (`responses_of_joiners_do_not_delay_the_fetch_of_raw_certificates`). In one run of the script the read then succeeded after 21 s.
 - **Left:** the other run still got 503 after 30 s, and was not traced. Any holder that connects 10 s into the survey would cause that.
 - **Test:** `checks/regressions/joiners_prolong_shard_search.py`, an expected failure.
+- **Closed:** raw certificates are requested about 10 s after the start of a fetch, whoever connects, and only from peers that list a needed height. The old draw included pruned nodes that held only the late certificate, which probably caused the untraced 503. Design: [certificate-shards](../certificate-shards.md).

@@ -1,4 +1,4 @@
-# Certificates that follow repair droplets exceed the storage cap (open)
+# Certificates that follow repair droplets exceed the storage cap
 
 **Found by** a model that tested durability.
 
@@ -23,3 +23,7 @@ certificates could fill the space, or later drop droplets or certificates. Each 
 The cap is not raised: this stays a broken promise.
 
 **Test.** `checks/regressions/late_certificates_after_repair.py` is an expected failure.
+
+**Closed** by the first option, which the schedule makes exact: a repair leaves space for the scheduled certificates of its epoch that are
+missing (`repair_droplets_leave_space_for_missing_scheduled_certificates`). A sparse ledger without a schedule counts as certifying every block,
+and so repairs less until it declares one.

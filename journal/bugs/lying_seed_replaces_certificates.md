@@ -22,3 +22,4 @@
   `asked_witnesses_without_a_shard_do_not_count_as_holders`, `witnesses_that_connect_after_the_liars_were_drawn_do_not_count_as_holders`, and
   `lying_seed_replaces_certificates.py` and `lying_seed_splits_shards.py` in `checks/regressions/`.
   `bundle_is_stored_raw_if_a_conclusive_sample_of_too_few_holders_has_pruned_it` is an expected failure.
+- **Closed:** a joiner stores each bundle raw, and keeps only a shard after the proof for a prune. An audit replaces a shard that an earlier release took from liars (`shard_that_an_earlier_release_took_from_liars_is_replaced`). Design: [certificate-shards](../certificate-shards.md).

@@ -13,3 +13,4 @@
   `read_behind_undecodable_intervals_is_delivered_before_its_timeout` is an expected failure.
 - **Test:** `checks/regressions/queued_surveys_refuse_reads.py`, with a round trip of 500 ms, at which 19 reads got 503.
   The Rust test is `recoveries_for_other_reads_renew_the_wait_of_a_read_until_its_survey_has_failed`.
+- **Closed:** each interval has its own fetch, and a read gets 503 only after that has failed. Design: [certificate-shards](../certificate-shards.md).

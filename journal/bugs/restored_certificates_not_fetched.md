@@ -14,3 +14,4 @@
 
 The first of those tests had failed with 64 holders, and was given 100. That was no fault of the fix: at its start the node drops 5% of its
 peers in search of a newer tip, the harness fails every dial, and so 61 remained. The test now has both sides of the limit, 63 and 64 connected peers.
+- **Closed:** an audit counts the holders of the node's own root, and no longer addresses. Design: [certificate-shards](../certificate-shards.md).

@@ -7,3 +7,4 @@
 - **Fix:** none, and none was built. Dropping the roots with the fewest holders first would let 63 liars that answer first displace honest shards of any
   size over 160 KB. A fix must count the holders of each root before it keeps data, and ask them again.
 - **Test:** `large_responses_of_honest_holders_outlast_smaller_ones_of_liars`, an expected failure.
+- **Closed:** holders stay counted when their data is dropped, and are asked again (`shards_that_exceeded_the_memory_are_requested_again`). Design: [certificate-shards](../certificate-shards.md).
