@@ -71,6 +71,10 @@ impl ClientOptions {
         body.read_json().with_context(|| format!("the response to {path} is not that of a Cistern node"))
     }
 
+    pub(crate) fn send_delete(&self, path: &str) -> Result<()> {
+        self.send_request(path, Some(self.get_timeout()), |agent, url| agent.delete(url).call()).map(drop)
+    }
+
     pub(crate) fn get_timeout(&self) -> Duration {
         Duration::from_secs(self.timeout_s.into())
     }

@@ -30,7 +30,7 @@ use clap::{ArgAction, ArgMatches, CommandFactory, FromArgMatches, Parser, Subcom
 
 use crate::client::ClientOptions;
 use crate::commands::{
-    clear_fork, coverage, import, init, node, rebuild, sign, status, verify, verify_proof,
+    clear_fork, coverage, drain, import, init, node, rebuild, sign, status, verify, verify_proof,
 };
 pub use crate::genesis::{GenesisParser, set_genesis_parser};
 
@@ -71,6 +71,8 @@ enum Command {
     Status(status::StatusOptions),
     /// Show how many distinct slices of each epoch a running node has verified among its peers
     Coverage(coverage::CoverageOptions),
+    /// Mark a running node as leaving, and wait until it can be retired with no loss
+    Drain(drain::DrainOptions),
     /// Check a stopped node's data, or that the network has saved an archive
     Verify(verify::VerifyOptions),
     /// Let a node that halted on a certified fork start again, on the chain that it holds
@@ -173,6 +175,7 @@ fn run_command(matches: &ArgMatches, hooks: NodeHooks) -> Result<()> {
         }
         Command::Status(options) => status::show_status(&options),
         Command::Coverage(options) => coverage::show_coverage(&options),
+        Command::Drain(options) => drain::drain_node(&options),
         Command::Verify(options) => verify::verify_data(options, &progress_bars),
         Command::ClearFork(selection) => clear_fork::clear_fork(selection),
         Command::VerifyProof(options) => verify_proof::verify_proof_file(&options),

@@ -12,7 +12,6 @@ use std::time::Duration;
 
 use cistern_code::{BufferPool, EpochLayout, EpochSummary};
 use cistern_ledger::VerifiedBody;
-use cistern_protocol::peers::PROBATION_TIME;
 use cistern_protocol::{Action, ChallengeProgress, Event, Job, Now, Outcome, Protocol, Refusal, StoredState};
 use cistern_store::Store;
 use tokio::task::{JoinSet, yield_now};
@@ -183,15 +182,10 @@ impl<'a> Challenger<'a> {
                 confirmed_slice_count: best.confirmed_slice_count.max(progress.confirmed_slice_count),
                 required_slice_count: best.required_slice_count.max(progress.required_slice_count),
                 is_limited_by_subnet_cap: best.is_limited_by_subnet_cap || progress.is_limited_by_subnet_cap,
-                is_awaiting_probation: best.is_awaiting_probation || progress.is_awaiting_probation,
             };
-            let probation_time = if best.is_awaiting_probation { PROBATION_TIME } else { Duration::ZERO };
             if next_best != best {
-                if next_best.is_awaiting_probation && !best.is_awaiting_probation {
-                    tracing::info!("peers of release 0.1.0 count as holders only after {PROBATION_TIME:?}");
-                }
                 (best, progress_at) = (next_best, now.monotonic);
-            } else if now.monotonic >= progress_at + probation_time + stall_timeout {
+            } else if now.monotonic >= progress_at + stall_timeout {
                 return Ok(Some(best));
             }
             for event in self.wait_for_events(now).await {

@@ -8,7 +8,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use cistern_code::BufferPool;
-use cistern_protocol::{Action, Event, Job, Now, Outcome, Protocol, StreamId};
+use cistern_protocol::{Action, DrainStatus, Event, Job, Now, Outcome, Protocol, StreamId};
 use cistern_store::Store;
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot};
@@ -338,9 +338,34 @@ impl Driver {
                 self.is_output_closed = true;
                 self.node.executor.close_output(move |result| _ = reply.send(result));
             }
+            Command::SetDrain(successors, reply) => {
+                let commands = self.node.handle.commands.clone();
+                self.node.executor.store_leaving_mark(successors.is_some(), move |result| match result {
+                    Ok(()) => _ = commands.send(Command::ApplyDrain(successors, reply)),
+                    Err(error) => _ = reply.send(Err(error)),
+                });
+            }
+            Command::ApplyDrain(successors, reply) => {
+                match successors {
+                    Some(successors) => self.node.protocol.start_drain(successors),
+                    None => self.node.protocol.set_leaving(false),
+                }
+                _ = reply.send(Ok(self.get_drain_status()));
+            }
+            Command::GetDrainStatus(reply) => _ = reply.send(self.get_drain_status()),
             Command::Shutdown => return ControlFlow::Break(Ok(())),
         }
         ControlFlow::Continue(())
+    }
+
+    /// A fault of the store can hide data that the node holds.
+    fn get_drain_status(&self) -> DrainStatus {
+        let mut status = self.node.protocol.get_drain_status();
+        if let Some(fault) = self.node.store.find_fault().filter(|_| status.is_leaving) {
+            status.is_drained = false;
+            status.missing.push(fault.cause);
+        }
+        status
     }
 
     fn get_status(&self) -> NodeStatus {

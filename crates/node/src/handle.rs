@@ -10,7 +10,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use cistern_ledger::Genesis;
 use cistern_protocol::coverage::{CoverageReport, CoverageSnapshot};
-use cistern_protocol::{LocalError, Status, StreamId};
+use cistern_protocol::{DrainStatus, LocalError, Status, StreamId};
 use cistern_store::{PendingCalls, Store};
 use serde::{Deserialize, Serialize};
 use tempfile::{SpooledData, SpooledTempFile};
@@ -89,6 +89,11 @@ pub(crate) enum Command {
     /// With the length of the refused request.
     ReportFault(LocalError, u64),
     CloseOutput(oneshot::Sender<Result<(), OutputError>>),
+    /// With the addresses of each successor, or `None` to cancel.
+    SetDrain(Option<Vec<Vec<SocketAddr>>>, oneshot::Sender<Result<DrainStatus, LocalError>>),
+    /// Follows [`Self::SetDrain`] once the mark is durable.
+    ApplyDrain(Option<Vec<Vec<SocketAddr>>>, oneshot::Sender<Result<DrainStatus, LocalError>>),
+    GetDrainStatus(oneshot::Sender<DrainStatus>),
     Shutdown,
 }
 
@@ -227,7 +232,7 @@ impl NodeHandle {
         let _ = self.commands.send(Command::Shutdown);
     }
 
-    async fn call_driver<Reply>(
+    pub(crate) async fn call_driver<Reply>(
         &self,
         create_command: impl FnOnce(oneshot::Sender<Reply>) -> Command,
     ) -> Result<Reply, NodeStopped> {

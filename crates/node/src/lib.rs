@@ -8,6 +8,7 @@ mod budget;
 mod clock;
 mod config;
 mod directory;
+mod drain;
 mod driver;
 mod epoch_collector;
 mod executor;
@@ -27,9 +28,11 @@ mod single_read;
 mod transport;
 
 pub use block_stream::{BlockStream, StreamError};
+pub use cistern_protocol::DrainStatus;
 pub use config::{
     DEFAULT_MAX_HOLDERS_PER_SUBNET, DEFAULT_MEMORY_LIMIT_BYTES, MIN_MEMORY_LIMIT_BYTES, NodeConfig,
 };
+pub use drain::DrainError;
 pub use executor::{OutputConfig, OutputError, OutputTarget, SubmitError};
 pub use fork::ForkError;
 pub use handle::{NodeHandle, NodeStatus, NodeStopped};

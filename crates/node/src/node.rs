@@ -167,6 +167,7 @@ fn create_components(mut config: NodeConfig, hooks: NodeHooks) -> Result<Compone
     let protocol_config = config.create_protocol_config(secret_key, listen_address, socket_limits);
     let now = read_clocks(hooks.clock_offset_ms);
     let mut protocol = Protocol::new(now, protocol_config, stored);
+    protocol.set_leaving(store.inspect_superblock(|superblock| superblock.is_leaving));
     if let Some((sink, needs)) = output {
         let heights = needs.heights.clone();
         executor.add_stream(StreamId::OUTPUT, sink);

@@ -46,7 +46,7 @@ fn find_source_ip(address: SocketAddr) -> Option<IpAddr> {
     Some(socket.local_addr().ok()?.ip().to_canonical())
 }
 
-async fn resolve_seed(seed: &str) -> Result<Vec<SocketAddr>, String> {
+pub(crate) async fn resolve_seed(seed: &str) -> Result<Vec<SocketAddr>, String> {
     if let Ok(address) = seed.parse() {
         return Ok(vec![address]);
     }

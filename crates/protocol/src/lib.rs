@@ -34,7 +34,7 @@ mod sync;
 pub mod wire;
 mod witnesses;
 
-pub use durability::{ChallengeProgress, SUBNET_CAP_CAUSE, coverage};
+pub use durability::{ChallengeProgress, DrainStatus, SUBNET_CAP_CAUSE, coverage};
 pub use history::slices::draw_slice_id;
 pub use loss_bound::{compute_required_exponent, get_max_miss_probability, is_loss_tolerated};
 pub use protocol::status::{HistoryVerification, Status};
@@ -48,6 +48,7 @@ pub use wire::certificate_job::{
     BundleRetention, CertificateJob, CertificateOutcome, CertificateResponse, IntervalClaim,
     IntervalDescription, IntervalReport, ShardSet,
 };
+pub use wire::drain_job::{DrainJob, DrainOutcome, DrainResult};
 pub use wire::event::{Action, DialFailure, Event, OpenMethod};
 pub use wire::ids::{ConnectionId, Now, PeerKey, RequestId, StreamId};
 pub use wire::job::{

@@ -9,6 +9,7 @@ mod config;
 mod coverage;
 mod damage;
 mod disks;
+mod drain;
 mod failures;
 mod fork;
 mod init;

@@ -4,6 +4,7 @@ mod assets;
 mod body_space;
 mod connections;
 mod coverage;
+mod drain;
 mod error;
 mod guard;
 mod manifests;
@@ -20,6 +21,7 @@ use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 
+use axum::extract::DefaultBodyLimit;
 use axum::http::{Method, StatusCode, Uri};
 use axum::routing::{get, post};
 use axum::{Extension, Router, middleware};
@@ -94,6 +96,13 @@ fn create_router(node: NodeHandle, max_request_bytes: u64) -> Router {
         .route("/v1/status", get(status::get_status))
         .route("/v1/coverage", get(coverage::get_coverage))
         .route("/v1/audits", post(coverage::request_audit))
+        .route(
+            "/v1/drain",
+            get(drain::get_status)
+                .post(drain::start_drain)
+                .delete(drain::cancel_drain)
+                .layer(DefaultBodyLimit::max(BUFFER_BYTES)),
+        )
         .route("/v1/ready", get(status::get_readiness))
         .route("/v1/blocks", get(read::stream_blocks).post(submit::submit_blocks))
         .route("/v1/blocks/{height}", get(read::get_block))

@@ -143,6 +143,7 @@ impl Executor {
                 }
             }
             Job::Certificate(job) => self.run_certificate_job(job),
+            Job::Drain(source, job) => self.run_drain_job(source, job),
             Job::Manifest(job) => self.run_manifest_job(job),
             Job::Key(job) => self.run_key_job(job),
             Job::SaveClockOrigin(origin_unix_ms) => {

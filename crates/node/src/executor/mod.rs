@@ -23,6 +23,7 @@ mod copy_verifier;
 mod decoding;
 mod delivery;
 mod dispatch;
+mod drain;
 pub(crate) mod layout;
 mod maintenance;
 mod manifest_keys;

@@ -93,7 +93,7 @@ fn read_shards(
     Ok(payload)
 }
 
-fn read_response(context: &Context, request: Request) -> ReadResult {
+pub(super) fn read_response(context: &Context, request: Request) -> ReadResult {
     let has_valid_count =
         |heights: &Range<u64>, limit| (1..=limit).contains(&heights.end.saturating_sub(heights.start));
     match request {

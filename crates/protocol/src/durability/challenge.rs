@@ -12,7 +12,7 @@ use rand::RngExt;
 use rand::seq::IteratorRandom;
 
 use super::coverage::get_checked_holder_count;
-use crate::fetch::{Need, Peer, PendingRequest, Priority, Requester};
+use crate::fetch::{Need, PendingRequest, Priority, Requester};
 use crate::history::rebuild::Rebuild;
 use crate::saved_rule::{Holder, Tally, Verdict};
 use crate::state::blame::blame_false_droplet;
@@ -54,8 +54,6 @@ pub struct ChallengeProgress {
     pub required_slice_count: u32,
     /// Whether only `max_holders_per_subnet` keeps the claims from sufficing.
     pub is_limited_by_subnet_cap: bool,
-    /// Whether the claims suffice, and some are of peers of release 0.1.0 whose `PROBATION_TIME` has not ended.
-    pub is_awaiting_probation: bool,
 }
 
 #[derive(Debug)]
@@ -110,16 +108,11 @@ impl Saver {
     pub(crate) fn get_progress(&self, context: &Context) -> ChallengeProgress {
         let epoch = self.find_unsaved_epoch(context);
         let tally = epoch.map(|epoch| self.count_holders(context, epoch)).unwrap_or_default();
-        let is_on_probation = |peer| {
-            epoch.is_some_and(|epoch| Peer::has_durable_slice(peer, epoch)) && !is_permanent(context, peer)
-        };
         ChallengeProgress {
             claimed_slice_count: tally.claimed_count,
             confirmed_slice_count: tally.verified_count,
             required_slice_count: tally.get_required_count(&context.config.coding),
             is_limited_by_subnet_cap: self.is_limited_by_subnet_cap,
-            is_awaiting_probation: tally.get_verdict(&context.config.coding) == Verdict::Unknown
-                && context.peers.iter().any(|(_, peer)| is_on_probation(peer)),
         }
     }
 

@@ -2,11 +2,9 @@
 //!
 //! Challenges, audits and rebuilds only collect holders. [`crate::SavedRule`] alone judges them.
 
-mod abstention;
 mod challenge;
 pub mod coverage;
-mod former_offers;
-mod offer_wait;
+mod drain;
 mod overlaps;
 mod postponement;
 mod pruning;
@@ -14,6 +12,8 @@ mod retention;
 
 pub(crate) use challenge::Saver;
 pub use challenge::{ChallengeProgress, SUBNET_CAP_CAUSE};
+pub(crate) use drain::Drain;
+pub use drain::DrainStatus;
 pub(crate) use postponement::Postponement;
 pub(crate) use pruning::Pruner;
 pub(crate) use retention::Retention;

@@ -11,13 +11,11 @@ use rand::RngExt;
 use rand::seq::SliceRandom;
 use rangemap::RangeSet;
 
-use super::abstention::{AbstentionWait, is_abstaining};
-use super::former_offers::FormerOffers;
-use super::offer_wait::{OfferWait, PROGRESS_TIMEOUT, is_fetching_slices};
 use super::overlaps::{select_epochs, sum_overlaps};
 use crate::address::Subnet;
 use crate::fetch::Peer;
 use crate::history::availability::has_unknown_peer;
+use crate::peers::DRAIN_CAPABILITY;
 use crate::state::context::Context;
 use crate::state::holders::has_too_few_claims;
 use crate::sync::raw_budget::{MAX_RETAINED_EPOCH_COUNT, has_lost_holders, has_too_few_holders};
@@ -29,10 +27,8 @@ const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
 const DISCOVERY_DELAY: Duration = Duration::from_secs(1);
 /// The most runs of epochs whose holders one review counts. The others follow as these are stored or found saved.
 const MAX_COUNTED_RUN_COUNT: usize = 16;
-/// Over one in this many holders must keep an epoch raw for a joiner to wait for it.
-const MAJORITY_DIVISOR: i64 = 2;
-/// The same for a copied slice in a network that is too small to save. A third of liars still cannot cause a wait.
-const SMALL_NETWORK_DIVISOR: i64 = 3;
+/// Readiness stops waiting for raw epochs once no body of them has arrived for this long.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(120);
 
 type Offers = BTreeMap<Subnet, RangeSet<u64>>;
 
@@ -48,12 +44,8 @@ pub(crate) struct Retention {
     lost_raw_epochs: RangeSet<u64>,
     /// Those of `unsaved_epochs` that most holders keep raw.
     majority_epochs: RangeSet<u64>,
-    /// `majority_epochs`, those whose majority is one subnet while other peers are being dialed, and those of
-    /// `offer_wait`.
+    /// `majority_epochs`, and those whose majority is one subnet while other peers are being dialed.
     awaited_epochs: RangeSet<u64>,
-    former_offers: FormerOffers,
-    abstention_wait: AbstentionWait,
-    offer_wait: OfferWait,
     /// The number of missing bodies of `awaited_epochs`, and since when it holds.
     progress: Option<(u64, Duration)>,
     /// `unsaved_epochs` are fetched from this one on, so that nodes with small disks keep different ones.
@@ -108,8 +100,7 @@ impl Retention {
             .find(|&epoch| !context.local.has_all_bodies(epoch))
     }
 
-    /// The raw epochs that a joiner must store before it is ready. An operator who replaces each node once the
-    /// previous one is ready would else remove every raw copy.
+    /// The raw epochs that a joiner must store before it is ready. Only a drain makes a departure safe.
     pub(crate) fn count_awaited_epochs(&self, context: &Context) -> u64 {
         let runs = self.awaited_epochs.iter().filter(|_| !self.has_joined);
         runs.flat_map(|epochs| context.local.get_complete_raw_epochs().gaps(epochs))
@@ -150,8 +141,7 @@ impl Retention {
             self.clear_selection();
         } else {
             let offers = collect_offers(context, |peer| !peer.info.is_introduced, |peer| !peer.is_suspect());
-            self.select_unsaved_epochs(context, &offers, &unproven_epochs);
-            self.await_offered_epochs(context, &unproven_epochs);
+            self.select_unsaved_epochs(context, &offers, &unproven_epochs, audited_epoch_count);
             self.select_within_budget(context, &offers, unproven_epochs, audited_epoch_count);
         }
         self.unsaved_epochs.extend(self.restored_epochs.iter().cloned());
@@ -161,6 +151,7 @@ impl Retention {
     /// The epochs outside `unproven_epochs` that a peer offers raw, and that all known peers can no longer rebuild.
     ///
     /// A mark or an estimate that an epoch is saved outlasts its holders, and must not keep restored bodies on one node.
+    /// A leaving peer needs a new proof, so its epochs are selected once the known peers are too few for that.
     fn find_restored_epochs(&self, context: &Context, unproven_epochs: &RangeSet<u64>) -> RangeSet<u64> {
         let local = &context.local;
         // A fetch restarts discovery, which must not end the selection.
@@ -169,30 +160,21 @@ impl Retention {
         } else {
             &self.restored_epochs
         };
-        let peers = context.peers.iter().filter(|(_, peer)| !peer.info.is_introduced && !peer.is_suspect());
-        let offered_epochs =
-            peers.flat_map(|(_, peer)| local.iter_contained_epochs(&peer.announcement.raw_heights));
-        let mut epochs = &RangeSet::from_iter(offered_epochs) & candidates;
-        unproven_epochs.union(local.get_complete_raw_epochs()).for_each(|excluded| epochs.remove(excluded));
-        if epochs.is_empty() { epochs } else { filter_runs(context, &epochs, has_lost_holders) }
-    }
-
-    /// Makes a joiner wait for each copied epoch that any peer has offered, and that the network cannot save.
-    fn await_offered_epochs(&mut self, context: &Context, unproven_epochs: &RangeSet<u64>) {
-        if self.has_joined {
-            return;
-        }
-        let (local, copied_epochs) = (&context.local, self.find_copied_epochs(context, unproven_epochs));
-        // A partly raw epoch shows an offer from before a restart.
-        let mut offered_epochs = &copied_epochs & local.get_raw_epochs();
-        for heights in collect_offers(context, |peer| !peer.info.is_introduced, |_| true).values() {
-            offered_epochs.extend(local.iter_contained_epochs(heights));
-        }
-        // An offer may precede the copy of the slice.
-        let offered_epochs = &(&offered_epochs & unproven_epochs) & &local.get_inventory().manifest_epochs;
-        let epochs = self.offer_wait.record_offers(context, offered_epochs) & &copied_epochs;
-        self.awaited_epochs
-            .extend(self.offer_wait.limit_epochs(context, find_unsavable_epochs(context, &epochs)));
+        let select_offers = |is_leaving: bool, predicate: fn(&Context, u64) -> bool| {
+            let peers = context.peers.iter().filter(|&(connection, peer)| {
+                !peer.info.is_introduced
+                    && !peer.is_suspect()
+                    && context.peering.has_capability(connection, DRAIN_CAPABILITY) == is_leaving
+            });
+            let offered_epochs =
+                peers.flat_map(|(_, peer)| local.iter_contained_epochs(&peer.announcement.raw_heights));
+            let mut epochs = &RangeSet::from_iter(offered_epochs) & candidates;
+            unproven_epochs
+                .union(local.get_complete_raw_epochs())
+                .for_each(|excluded| epochs.remove(excluded));
+            if epochs.is_empty() { epochs } else { filter_runs(context, &epochs, predicate) }
+        };
+        &select_offers(false, has_lost_holders) | &select_offers(true, has_too_few_holders)
     }
 
     fn limit_to_disk(&mut self, context: &Context, output_heights: Range<u64>) {
@@ -222,8 +204,10 @@ impl Retention {
             .flatten()
             .filter(|&epoch| !local.lacks_only_new_bodies(epoch));
         let missing_count = epochs.map(|epoch| local.count_missing_bodies(epoch)).sum();
-        let progress =
-            self.progress.filter(|&(count, _)| count == missing_count && !is_fetching_slices(local));
+        // The fetch of missing slices precedes that of raw epochs.
+        let is_fetching_slices =
+            local.get_first_missing_height() + CHECKPOINT_INTERVAL < local.get_next_height();
+        let progress = self.progress.filter(|&(count, _)| count == missing_count && !is_fetching_slices);
         let (_, since) = *self.progress.insert(progress.unwrap_or((missing_count, now)));
         missing_count > 0 && now >= since + PROGRESS_TIMEOUT
     }
@@ -233,55 +217,31 @@ impl Retention {
         (self.unsaved_epochs, self.majority_epochs, self.awaited_epochs) = Default::default();
     }
 
-    /// Those of `unproven_epochs` whose slice the node has copied, until its join ends.
-    fn find_copied_epochs(&self, context: &Context, unproven_epochs: &RangeSet<u64>) -> RangeSet<u64> {
-        if self.has_joined {
-            return RangeSet::new();
-        }
-        let inventory = context.local.get_inventory();
-        let mut copied_epochs = &(unproven_epochs & &inventory.slice_epochs) & &inventory.manifest_epochs;
-        inventory.verified_epochs.iter().for_each(|epochs| copied_epochs.remove(epochs.clone()));
-        copied_epochs
-    }
-
-    /// Selects every offered epoch that most holders keep raw, or for which the whole network has too few holders.
+    /// Selects every offered epoch that most holders keep raw, for which the whole network has too few holders, or that an
+    /// audit has not found saved. Unverified claims of slices therefore keep no epoch on a minority.
     fn select_unsaved_epochs(
         &mut self,
         context: &mut Context,
         offers: &Offers,
         unproven_epochs: &RangeSet<u64>,
+        audited_epoch_count: u64,
     ) {
         let local = &context.local;
-        if self.has_joined {
-            self.former_offers = FormerOffers::default();
-        }
-        self.former_offers.remove_pruned_epochs(context);
-        let former_epochs = self.former_offers.iter_offers().flat_map(|(_, epochs)| epochs.iter().cloned());
         let offered_epochs = context
             .peers
             .iter()
             .flat_map(|(_, peer)| local.iter_contained_epochs(&peer.announcement.raw_heights));
-        let offered_epochs = &RangeSet::from_iter(offered_epochs.chain(former_epochs)) & unproven_epochs;
-        let copied_epochs = self.find_copied_epochs(context, unproven_epochs);
-        // A joiner that restarts before its raw holders may meet only other joiners.
-        let seeds = (!copied_epochs.is_empty()).then(|| context.peering.list_unannounced_seeds());
-        let seed_offers = Vec::from_iter(
-            seeds.into_iter().flatten().map(|address| (Subnet::from_ip(address.ip()), copied_epochs.clone())),
-        );
-        if offered_epochs.is_empty() && seed_offers.is_empty() {
+        let offered_epochs = &RangeSet::from_iter(offered_epochs) & unproven_epochs;
+        if offered_epochs.is_empty() {
             return self.clear_selection();
         }
         // Liars choose to connect, so inbound peers make a majority only on a node that has dialed none.
         let has_outbound_peer = context.peering.get_outbound_count() > 0;
         let is_chosen = |peer: &Peer| peer.info.is_outbound || context.peering.is_seed(peer.info.key);
         let is_witness = |peer: &Peer| !peer.info.is_introduced && (is_chosen(peer) || !has_outbound_peer);
-        let (dialed_epochs, shared_epochs) =
-            find_majority_epochs(context, MAJORITY_DIVISOR, self.former_offers.iter_offers(), is_witness);
+        let (dialed_epochs, shared_epochs) = find_majority_epochs(context, is_witness);
         // One subnet may just have answered first, or be the only holder that this node has dialed.
-        let (connected_epochs, _) =
-            find_majority_epochs(context, MAJORITY_DIVISOR, self.former_offers.iter_offers(), |peer| {
-                !peer.info.is_introduced
-            });
+        let (connected_epochs, _) = find_majority_epochs(context, |peer| !peer.info.is_introduced);
         let mut single_epochs = &(&dialed_epochs & &connected_epochs) & &offered_epochs;
         // Nor does it count while the claims would save the epoch.
         let max_holder_count = context.config.max_holders_per_subnet;
@@ -292,56 +252,12 @@ impl Retention {
             single_epochs.clear();
         }
         self.awaited_epochs = &(&shared_epochs & &offered_epochs) | &single_epochs;
-        if !self.has_joined {
-            // Inbound peers must not leave votes that count once the node has dialed others.
-            self.former_offers.record_offers(context, &self.awaited_epochs, is_chosen);
-        }
         let has_seen_network = !has_unknown_peer(context)
             && self
                 .discovery_ended_at
                 .is_some_and(|ended_at| context.get_time() >= ended_at + DISCOVERY_DELAY);
         self.majority_epochs =
             if has_seen_network { self.awaited_epochs.clone() } else { &shared_epochs & &offered_epochs };
-        if let Some(epochs) = copied_epochs.first() {
-            // Other joiners hold such slices without the bodies, and not because they have pruned.
-            let is_small = has_too_few_holders(context, epochs.start);
-            let divisor = if is_small { SMALL_NETWORK_DIVISOR } else { MAJORITY_DIVISOR };
-            let iter_offers = || self.former_offers.iter_offers().chain(&seed_offers);
-            let (dialed_epochs, shared_epochs) =
-                find_majority_epochs(context, divisor, iter_offers(), is_witness);
-            // One subnet may just have answered first.
-            let raw_epochs = if seed_offers.is_empty() { shared_epochs } else { dialed_epochs };
-            let raw_epochs = &raw_epochs & &copied_epochs;
-            // In a network that can save, a stampede's abstentions would leave the vote to liars.
-            let mut minority_epochs = RangeSet::new();
-            if is_small {
-                let count_votes = |divisor, is_witness: &dyn Fn(&Peer) -> bool| {
-                    count_raw_votes(context, divisor, iter_offers(), is_witness, is_abstaining)
-                };
-                // As above, one subnet must also be the majority of all connected holders.
-                let mut dialed_epochs = count_votes(MAJORITY_DIVISOR, &is_witness).0;
-                // The other connected holders decide where no witness votes against the wait.
-                let mut unopposed_epochs = copied_epochs.clone();
-                for (_, peer) in
-                    context.peers.iter().filter(|(_, peer)| is_witness(peer) && !is_abstaining(peer))
-                {
-                    peer.announcement
-                        .slice_epochs
-                        .iter()
-                        .for_each(|epochs| unopposed_epochs.remove(epochs.clone()));
-                }
-                dialed_epochs.extend(unopposed_epochs);
-                let single_epochs =
-                    &dialed_epochs & &count_votes(MAJORITY_DIVISOR, &|peer| !peer.info.is_introduced).0;
-                let epochs = &single_epochs | &count_votes(SMALL_NETWORK_DIVISOR, &is_witness).1;
-                minority_epochs = self.abstention_wait.limit_epochs(context, &epochs & &copied_epochs);
-            }
-            if seed_offers.is_empty() || !minority_epochs.is_empty() {
-                let epochs = &(&self.awaited_epochs | &raw_epochs) | &minority_epochs;
-                self.former_offers.record_offers(context, &epochs, is_chosen);
-            }
-            self.awaited_epochs.extend(raw_epochs.into_iter().chain(minority_epochs));
-        }
         let trusted_epochs = offers.values().flat_map(|heights| local.iter_contained_epochs(heights));
         let offered_epochs = &RangeSet::from_iter(trusted_epochs) & unproven_epochs;
         // Liars can be the majority of a few dialed holders. Their offers must delay neither readiness nor other epochs.
@@ -350,6 +266,9 @@ impl Retention {
             self.majority_epochs = &self.majority_epochs & &offered_epochs;
         }
         self.unsaved_epochs = self.majority_epochs.clone();
+        let mut audited_epochs = offered_epochs.clone();
+        audited_epochs.remove(audited_epoch_count..u64::MAX);
+        self.unsaved_epochs.extend(audited_epochs);
         if context.peering.has_finished_discovery() {
             self.unsaved_epochs.extend(find_unsavable_epochs(context, &offered_epochs));
         }
@@ -446,24 +365,10 @@ fn filter_runs(
     runs.take(MAX_COUNTED_RUN_COUNT).filter(|run| predicate(context, run.start)).collect()
 }
 
-/// The epochs that over one in `divisor` of the subnets that hold them keep raw, and those of them that several do.
-/// `absent_offers` count besides those of the connected witnesses.
-fn find_majority_epochs<'a>(
+/// The epochs that most of the subnets that hold them keep raw, and those of them that several do.
+fn find_majority_epochs(
     context: &Context,
-    divisor: i64,
-    absent_offers: impl Iterator<Item = &'a (Subnet, RangeSet<u64>)>,
     is_witness: impl Fn(&Peer) -> bool,
-) -> (RangeSet<u64>, RangeSet<u64>) {
-    count_raw_votes(context, divisor, absent_offers, is_witness, |_| false)
-}
-
-/// Like [`find_majority_epochs`], but ignores the slices of the peers that `is_abstaining` accepts.
-fn count_raw_votes<'a>(
-    context: &Context,
-    divisor: i64,
-    absent_offers: impl Iterator<Item = &'a (Subnet, RangeSet<u64>)>,
-    is_witness: impl Fn(&Peer) -> bool,
-    is_abstaining: fn(&Peer) -> bool,
 ) -> (RangeSet<u64>, RangeSet<u64>) {
     // A suspect counts, since a slow local link makes every holder one.
     let (local, offers) = (&context.local, collect_offers(context, &is_witness, |_| true));
@@ -472,17 +377,11 @@ fn count_raw_votes<'a>(
         let raw_epochs = RangeSet::from_iter(local.iter_contained_epochs(heights));
         (subnet, (raw_epochs.clone(), raw_epochs))
     }));
-    for (_, peer) in context.peers.iter().filter(|(_, peer)| is_witness(peer) && !is_abstaining(peer)) {
+    for (_, peer) in context.peers.iter().filter(|(_, peer)| is_witness(peer)) {
         let (_, held_epochs) = holdings.entry(peer.info.subnet).or_default();
         held_epochs.extend(peer.announcement.slice_epochs.iter().cloned());
     }
-    for (subnet, epochs) in absent_offers {
-        let (raw_epochs, held_epochs) = holdings.entry(*subnet).or_default();
-        raw_epochs.extend(epochs.iter().cloned());
-        held_epochs.extend(epochs.iter().cloned());
-    }
-    let votes =
-        holdings.values().flat_map(|(raw_epochs, held_epochs)| [(raw_epochs, divisor), (held_epochs, -1)]);
+    let votes = holdings.values().flat_map(|(raw_epochs, held_epochs)| [(raw_epochs, 2), (held_epochs, -1)]);
     let majority_epochs =
         select_epochs(&sum_overlaps(votes, local.get_epoch_count()), |&margin: &i64| margin > 0);
     let raw_counts =

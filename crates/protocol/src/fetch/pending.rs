@@ -35,6 +35,7 @@ pub(crate) enum Requester {
     Manifests,
     Statements,
     Audit,
+    Drain,
     RepairLists,
 }
 

@@ -12,8 +12,8 @@ use crate::address::{Scope, Subnet, canonicalize_address};
 use crate::wire::event::{Action, Actions, DialFailure};
 use crate::wire::ids::{ConnectionId, Now, PeerKey};
 use crate::wire::peering_message::{
-    FORK_EVIDENCE_CAPABILITY, Hello, INTRODUCTIONS_CAPABILITY, MANIFEST_KEYS_CAPABILITY, PROTOCOL_VERSIONS,
-    PeeringMessage, TEMPORARY_PEER_FLAG, TEMPORARY_PEERS_CAPABILITY,
+    DRAIN_CAPABILITY, FORK_EVIDENCE_CAPABILITY, Hello, INTRODUCTIONS_CAPABILITY, MANIFEST_KEYS_CAPABILITY,
+    PROTOCOL_VERSIONS, PeeringMessage, TEMPORARY_PEER_FLAG, TEMPORARY_PEERS_CAPABILITY,
 };
 use crate::wire::record::PeerRecord;
 
@@ -99,6 +99,7 @@ impl Peering {
                 | FORK_EVIDENCE_CAPABILITY
                 | MANIFEST_KEYS_CAPABILITY
                 | TEMPORARY_PEERS_CAPABILITY
+                | if self.is_leaving { DRAIN_CAPABILITY | TEMPORARY_PEER_FLAG } else { 0 }
                 | if self.config.is_temporary { TEMPORARY_PEER_FLAG } else { 0 },
         };
         send_message(actions, id, PeeringMessage::Hello(Box::new(hello)));
@@ -326,6 +327,7 @@ impl Peering {
         if self.book.get_seeds().contains(&address) {
             self.seed_keys.insert(address, key);
         }
+        self.successor_keys.entry(address).and_modify(|successor_key| *successor_key = Some(key));
         let mut redial_delay = OWN_ADDRESS_REDIAL_DELAY;
         if self.bans.contains(key) {
             self.book.get_mut(address).into_iter().for_each(|entry| entry.record_ban(now));

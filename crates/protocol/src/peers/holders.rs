@@ -153,16 +153,6 @@ impl Peering {
         seeds.retain(|address| !ignored_addresses.contains(address) || counted_addresses.contains(address));
     }
 
-    /// The unreached seeds, and the connected ones that have not announced yet.
-    pub(crate) fn list_unannounced_seeds(&self) -> Vec<SocketAddr> {
-        let addresses = (self.connections.iter_joined())
-            .filter(|(_, connection)| connection.holdings.is_none())
-            .filter_map(|(_, connection)| connection.get_listen_address());
-        let mut seeds = self.list_unreached_seeds();
-        seeds.extend(addresses.filter(|address| self.book.get_seeds().contains(address)));
-        seeds
-    }
-
     /// Whether `key` is connected at the address of a seed, whichever side dialed.
     pub(crate) fn is_seed(&self, key: PeerKey) -> bool {
         self.find_seed_address(key).is_some()

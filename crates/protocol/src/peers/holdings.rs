@@ -10,12 +10,6 @@ use crate::wire::ids::{ConnectionId, Now, PeerKey};
 use crate::wire::peering_message::{TEMPORARY_PEER_FLAG, TEMPORARY_PEERS_CAPABILITY};
 use crate::wire::record::PeerRecord;
 
-/// How long a peer of release 0.1.0 must have had all its slices before it counts toward a deletion.
-///
-/// Its hello does not tell a node from a `rebuild`. That command exits 10 s after it is complete, or after 10 minutes
-/// without progress.
-pub const PROBATION_TIME: Duration = Duration::from_mins(11);
-
 /// A disconnected holder may have left the network, so its announcement supports a deletion only for this long.
 const HOLDINGS_LIFETIME: Duration = Duration::from_hours(1);
 
@@ -23,29 +17,12 @@ const HOLDINGS_LIFETIME: Duration = Duration::from_hours(1);
 const CONFIRMATION_DIAL_COUNT: usize = 4;
 const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(250);
 
-/// How many of the sealed epochs a peer announces its slice of.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum SliceProgress {
-    Incomplete,
-    /// Every node does so briefly after a seal.
-    LacksNewestEpoch,
-    Complete,
-}
-
 /// The summary of a peer's announcements since this node started.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Holdings {
     /// The peer is a holder of the epochs below this one.
     epoch_end: u64,
     is_temporary: bool,
-    /// From when the peer is known to be a node, if it still runs then.
-    permanent_from: Option<Duration>,
-}
-
-impl Holdings {
-    fn is_permanent(&self, time: Duration) -> bool {
-        self.permanent_from.is_some_and(|permanent_from| time >= permanent_from)
-    }
 }
 
 /// A peer that the last dial reached, and that has no connection with an announcement.
@@ -59,36 +36,21 @@ pub(crate) struct ReachedPeer<'a> {
 
 impl Peering {
     /// Records that the peer on connection `id` is a holder of the epochs below `epoch_end`.
-    pub(crate) fn record_holdings(
-        &mut self,
-        now: Now,
-        id: ConnectionId,
-        epoch_end: u64,
-        progress: SliceProgress,
-    ) {
+    pub(crate) fn record_holdings(&mut self, id: ConnectionId, epoch_end: u64) {
+        let is_temporary = self.is_temporary(id);
         let Some(connection) = self.connections.get_mut(id) else { return };
-        // A restart changes the record, and may run another command.
-        let entry =
-            (connection.get_listen_address().and_then(|address| self.book.get(address))).filter(|entry| {
-                connection.record.is_some() && entry.record.as_deref() == connection.record.as_ref()
-            });
-        let previous = connection.holdings.or_else(|| Some(entry?.last_holdings.as_ref()?.0));
-        let previous_time = previous.and_then(|holdings| holdings.permanent_from);
-        let is_temporary = connection.capabilities & TEMPORARY_PEER_FLAG != 0;
-        let permanent_from = match progress {
-            _ if is_temporary => None,
-            _ if connection.capabilities & TEMPORARY_PEERS_CAPABILITY != 0 => Some(Duration::ZERO),
-            SliceProgress::Incomplete => None,
-            SliceProgress::LacksNewestEpoch => previous_time,
-            SliceProgress::Complete => previous_time.or(Some(now.monotonic + PROBATION_TIME)),
-        };
-        connection.holdings = Some(Holdings { epoch_end, is_temporary, permanent_from });
+        connection.holdings = Some(Holdings { epoch_end, is_temporary });
     }
 
-    /// Whether `key` is connected, and known to be no command that exits by design.
-    pub(crate) fn is_permanent(&self, now: Now, key: PeerKey) -> bool {
+    /// Whether the hello on connection `id` does not declare a node that stays.
+    pub(crate) fn is_temporary(&self, id: ConnectionId) -> bool {
+        self.has_capability(id, TEMPORARY_PEER_FLAG) || !self.has_capability(id, TEMPORARY_PEERS_CAPABILITY)
+    }
+
+    /// Whether `key` is connected, and has announced its holdings as a node that stays.
+    pub(crate) fn is_permanent(&self, key: PeerKey) -> bool {
         let holdings = self.connections.find_joined(key).and_then(|(_, connection)| connection.holdings);
-        holdings.is_some_and(|holdings| holdings.is_permanent(now.monotonic))
+        holdings.is_some_and(|holdings| !holdings.is_temporary)
     }
 
     /// The peers that are or may be holders of `epoch`, and that no announcement on a connection describes.
@@ -134,8 +96,7 @@ impl Peering {
             return Some(ReachedPeer { record, is_announced: false, is_confirmed: false });
         };
         let is_announced = epoch < holdings.epoch_end;
-        let is_confirmed =
-            is_announced && holdings.is_permanent(seen_at) && now < seen_at + HOLDINGS_LIFETIME;
+        let is_confirmed = is_announced && now < seen_at + HOLDINGS_LIFETIME;
         (!holdings.is_temporary).then_some(ReachedPeer { record, is_announced, is_confirmed })
     }
 }

@@ -15,6 +15,7 @@ mod handshake;
 mod holders;
 mod holdings;
 mod introductions;
+mod leaving;
 mod maintenance;
 mod reachability;
 mod scopes;
@@ -33,8 +34,7 @@ use cistern_code::SliceId;
 use rand::{RngExt, SeedableRng};
 
 pub use config::PeeringConfig;
-pub use holdings::PROBATION_TIME;
-pub(crate) use holdings::{ReachedPeer, SliceProgress};
+pub(crate) use holdings::ReachedPeer;
 pub(crate) use search::{HolderSearch, SearchState};
 pub use status::{PeerReport, PeeringStatus};
 
@@ -132,6 +132,9 @@ pub(crate) struct Peering {
     seed_names: Vec<[Vec<SocketAddr>; 2]>,
     /// The key that the last successful dial to each seed has found.
     seed_keys: BTreeMap<SocketAddr, PeerKey>,
+    is_leaving: bool,
+    /// The addresses of the named successors, each with the key that a dial has found there.
+    successor_keys: BTreeMap<SocketAddr, Option<PeerKey>>,
     last_mismatch: Option<String>,
 }
 
@@ -170,6 +173,8 @@ impl Peering {
             unresolved_seeds: Vec::new(),
             seed_names: Vec::new(),
             seed_keys: BTreeMap::new(),
+            is_leaving: false,
+            successor_keys: BTreeMap::new(),
             last_mismatch: None,
             config,
         };
@@ -279,11 +284,6 @@ impl Peering {
     /// Whether the hello on connection `id` had the bit `capability`.
     pub(crate) fn has_capability(&self, id: ConnectionId, capability: u64) -> bool {
         self.connections.get(id).is_some_and(|connection| connection.capabilities & capability != 0)
-    }
-
-    /// Whether this node is temporary, and the peer on connection `id` would still count its data toward "saved".
-    pub(crate) fn is_mistaken_for_holder(&self, id: ConnectionId) -> bool {
-        self.config.is_temporary && !self.has_capability(id, TEMPORARY_PEERS_CAPABILITY)
     }
 
     pub(crate) fn is_banned(&self, key: PeerKey) -> bool {

@@ -9,8 +9,8 @@ use crate::state::context::Context;
 
 /// The outbound connections of a node that looks for a newer tip or a missing body.
 const SEARCH_OUTBOUND_COUNT: usize = 24;
-/// Those of a node whose clock is disputed. With a third dissenting, a conclusive draw takes about 96 peers.
-const CLOCK_DRAW_OUTBOUND_COUNT: usize = 128;
+/// Those of a node that draws witnesses. With a third dissenting, a conclusive draw takes about 96 peers.
+const WITNESS_DRAW_OUTBOUND_COUNT: usize = 128;
 /// Those of a node that has capacity to spare and cannot be dialed by the peers that need it.
 const RELAY_OUTBOUND_COUNT: usize = 32;
 /// A follower that has this many headers past its gapless bodies counts as lagging for `LAG_HOLD_TIME`.
@@ -41,8 +41,8 @@ pub(crate) enum PeerNeed {
     Relaying,
     /// A newer tip or a raw body that the current peers lack.
     Searching,
-    /// The clocks of enough dialed peers to overrule those of inbound ones.
-    DrawingClocks,
+    /// Enough dialed peers for a conclusive draw of clocks or of successors.
+    DrawingWitnesses,
     /// Holders of this epoch's slices, to check that it is saved or to audit it.
     Checking { epoch: u64 },
     /// Holders of this epoch's slices and of later ones, to rebuild them.
@@ -85,7 +85,7 @@ impl PeerDemand {
             PeerNeed::Lagging => (SEARCH_OUTBOUND_COUNT, false),
             PeerNeed::Relaying => (RELAY_OUTBOUND_COUNT, false),
             PeerNeed::Searching => (SEARCH_OUTBOUND_COUNT, true),
-            PeerNeed::DrawingClocks => (CLOCK_DRAW_OUTBOUND_COUNT, true),
+            PeerNeed::DrawingWitnesses => (WITNESS_DRAW_OUTBOUND_COUNT, true),
             PeerNeed::Checking { .. } => (get_checked_holder_count(&context.config.coding), true),
             PeerNeed::Rebuilding { is_stalled, .. } => (self.rebuild_outbound_count, is_stalled),
         };

@@ -13,7 +13,6 @@ use crate::wire::event::Event;
 use crate::wire::ids::{ConnectionId, Now, RequestId};
 use crate::wire::job::{JobError, Outcome};
 use crate::wire::message::{Announcement, Control, Load, Message, Refusal, Request};
-use crate::wire::peering_message::TEMPORARY_PEER_FLAG;
 
 impl Protocol {
     /// Takes one event. Its actions come from [`poll_action`](Self::poll_action).
@@ -104,7 +103,7 @@ impl Protocol {
                         + context.blame.count_drops(context.get_time(), info.address.ip());
                     context.peers.insert(context.get_time(), connection, info, address_lie_count);
                     if let Some(peer) = context.peers.get_mut(connection) {
-                        peer.is_temporary = context.peering.has_capability(connection, TEMPORARY_PEER_FLAG);
+                        peer.is_temporary = context.peering.is_temporary(connection);
                     }
                     self.announcer.handle_joined(context, connection);
                 }
@@ -133,12 +132,9 @@ impl Protocol {
                 context.peering.handle_message(now, connection, message, &mut context.actions)
             }
             Control::Announce(announcement) => self.handle_announcement(connection, *announcement),
-            Control::Request { id, request: Request::CertificateShards { .. } }
-                if context.peering.is_mistaken_for_holder(connection) =>
-            {
-                context
-                    .actions
-                    .send_control(connection, Control::Refuse { id, refusal: Refusal::Unavailable })
+            Control::Request { id, .. } if self.drain.as_ref().is_some_and(|drain| drain.is_challenging) => {
+                let refusal = Refusal::Busy { retry_after_ms: 1000 };
+                context.actions.send_control(connection, Control::Refuse { id, refusal })
             }
             Control::Request { id, request } => {
                 self.rebuild.note_request(&request);
@@ -251,6 +247,11 @@ impl Protocol {
             (Requester::Audit, _) => {
                 self.coverage.handle_response(context, &mut self.reads, &pending, payload)
             }
+            (Requester::Drain, _) => {
+                if let Some(drain) = &mut self.drain {
+                    drain.handle_response(context, &pending, Some(payload));
+                }
+            }
             (Requester::Saving, _) => self.saver.handle_response(context, &pending, payload),
             _ => self.rebuild.handle_response(context, &pending, payload),
         }
@@ -264,6 +265,10 @@ impl Protocol {
                 self.rebuild.withdraw_offer(pending);
                 self.rebuild.handle_failure(pending, is_unavailable)
             }
+            Requester::Drain => self
+                .drain
+                .iter_mut()
+                .for_each(|drain| drain.handle_response(&mut self.context, pending, None)),
             Requester::Audit => self.coverage.handle_failure(pending, is_unavailable),
             Requester::RepairLists if is_unavailable => store_repair_list(&mut self.context, pending, &[]),
             Requester::Headers
@@ -376,6 +381,11 @@ impl Protocol {
                 self.certificates.handle_outcome(context, outcome);
                 if is_first_report {
                     self.announcer.refresh_certificates(context);
+                }
+            }
+            Outcome::Drain(outcome) => {
+                if let Some(drain) = &mut self.drain {
+                    drain.handle_outcome(context, outcome);
                 }
             }
             Outcome::Served { connection, id, result } => {

@@ -3,6 +3,7 @@
 mod coverage;
 mod demand;
 mod dispatch;
+mod drain;
 mod offers;
 mod report;
 pub(crate) mod status;
@@ -16,7 +17,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use self::demand::{PeerDemand, PeerNeed};
 pub use self::offers::SliceOffers;
 use crate::durability::coverage::Coverage;
-use crate::durability::{Postponement, Pruner, Retention, Saver};
+use crate::durability::{Drain, Postponement, Pruner, Retention, Saver};
 use crate::fetch::{Peers, Requests};
 use crate::history::admission::Preemption;
 use crate::history::availability::{FetchState, UnavailableWatch, has_potential_source, is_claimed};
@@ -62,6 +63,7 @@ pub struct Protocol {
     certificates: Certificates,
     coverage: Coverage,
     demand: PeerDemand,
+    drain: Option<Drain>,
     headers: HeaderSync,
     load: LoadMonitor,
     manifests: Manifests,
@@ -131,6 +133,7 @@ impl Protocol {
             bodies: BodyFetcher::default(),
             certificates: Certificates::default(),
             demand: PeerDemand::default(),
+            drain: None,
             headers: HeaderSync::default(),
             load: LoadMonitor::default(),
             manifests: Manifests::default(),
@@ -319,6 +322,7 @@ impl Protocol {
             self.rebuild.offer_symbols(context);
         }
         self.saver.poll(context);
+        self.drain.iter_mut().for_each(|drain| drain.poll(context));
         self.coverage.poll(context, &self.rebuild, &mut self.reads, is_tick);
         self.announcer.poll(context);
         if is_review_due {
@@ -478,8 +482,10 @@ impl Protocol {
         } else if !self.manifests.join.get_deferred_epochs().is_empty() {
             // The join finds its own holders, and a search for a newer tip would replace them.
             PeerNeed::Following
-        } else if self.readiness.needs_drawn_clocks {
-            PeerNeed::DrawingClocks
+        } else if self.readiness.needs_drawn_clocks
+            || self.drain.as_ref().is_some_and(|drain| drain.successors.is_empty())
+        {
+            PeerNeed::DrawingWitnesses
         } else if self.missing_watch.is_stalled() || self.is_tip_stale() {
             PeerNeed::Searching
         } else if self.load.needs_clients(&context.peers) {

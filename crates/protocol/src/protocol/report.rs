@@ -33,6 +33,9 @@ impl Protocol {
             (self.streams.get_unavailable_output_height()).or(self.missing_watch.get_unavailable_height());
         let unverified_output_bytes = self.streams.get_unverified_output_bytes();
         let not_ready_reason = match unverified_output_bytes {
+            _ if self.context.peering.is_leaving() => {
+                Some("the node is leaving; `cistern drain --cancel` ends that".to_owned())
+            }
             0 => self
                 .check_readiness(now, next_delivered_height.checked_sub(1))
                 .err()

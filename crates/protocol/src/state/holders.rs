@@ -7,7 +7,7 @@ use cistern_code::{DropletId, SLICE_DROPLET_COUNT};
 use super::context::Context;
 use super::local::LocalChain;
 use crate::fetch::Peer;
-use crate::peers::{ReachedPeer, SliceProgress};
+use crate::peers::ReachedPeer;
 use crate::saved_rule::{Holder, Response, SavedRule, Verdict};
 use crate::wire::ids::{ConnectionId, PeerKey};
 use crate::wire::job::Job;
@@ -64,28 +64,16 @@ impl CongestedHolders {
     }
 }
 
-/// Whether `peer` may count toward a deletion: it is known to be a node, and no `rebuild` of any release.
+/// Whether `peer` may count toward a deletion: it is known to be a node, and no `rebuild`.
 pub(crate) fn is_permanent(context: &Context, peer: &Peer) -> bool {
-    context.peering.is_permanent(context.now, peer.info.key)
+    context.peering.is_permanent(peer.info.key)
 }
 
 /// Takes the announcement that has arrived on `connection`.
 pub(crate) fn record_holdings(context: &mut Context, connection: ConnectionId) {
     let Some(peer) = context.peers.get(connection) else { return };
-    let (epoch_end, progress) =
-        (find_held_epoch_end(&context.local, peer), get_slice_progress(&context.local, peer));
-    context.peering.record_holdings(context.now, connection, epoch_end, progress);
-}
-
-fn get_slice_progress(local: &LocalChain, peer: &Peer) -> SliceProgress {
-    let Announcement { slice_epochs, raw_heights, .. } = &peer.announcement;
-    // Without headers, only a gap below its tail shows that a peer fetches history raw.
-    let is_fetching = peer.is_syncing() || local.get_tip().is_none() && raw_heights.len() > 1;
-    match slice_epochs.get(&0).filter(|_| !is_fetching) {
-        Some(epochs) if epochs.end >= local.get_epoch_count() => SliceProgress::Complete,
-        Some(epochs) if epochs.end + 1 == local.get_epoch_count() => SliceProgress::LacksNewestEpoch,
-        _ => SliceProgress::Incomplete,
-    }
+    let epoch_end = find_held_epoch_end(&context.local, peer);
+    context.peering.record_holdings(connection, epoch_end);
 }
 
 /// The end of the epochs for which `peer` counts as a holder once it is disconnected.
@@ -121,17 +109,6 @@ pub(crate) fn describe_reached_peer(peer: &ReachedPeer, is_holder: bool) -> Hold
     Holder { response, ..describe_record(peer.record) }
 }
 
-/// What the claim of `peer` counts as for a deletion. One that may be a `rebuild` can only add a duplicate.
-fn iter_claims(context: &Context, peer: &Peer) -> impl Iterator<Item = Holder> {
-    let holder = describe_claim(context, peer);
-    let responses: &[Response] = match holder.response {
-        Response::Claimed if is_permanent(context, peer) => &[Response::Claimed],
-        Response::Claimed => &[Response::Unresponsive, Response::Unconfirmed],
-        _ => &[Response::Unresponsive],
-    };
-    responses.iter().map(move |&response| Holder { response, ..holder })
-}
-
 /// Lists those of `verified` that are not banned, the other connected peers that announce `epoch`, and, if those may
 /// suffice, the former peers.
 pub(crate) fn list_holders(context: &Context, epoch: u64, verified: &VerifiedHolders) -> Vec<Holder> {
@@ -141,7 +118,7 @@ pub(crate) fn list_holders(context: &Context, epoch: u64, verified: &VerifiedHol
                 && !peer.info.is_introduced
                 && !verified.contains_key(&peer.info.key)
         })
-        .flat_map(|(_, peer)| iter_claims(context, peer));
+        .map(|(_, peer)| describe_claim(context, peer));
     let unbanned = verified.iter().filter(|(key, _)| !context.peering.is_banned(**key));
     let mut holders = Vec::from_iter(
         unbanned.map(|(_, holder)| Holder { response: Response::Verified, ..*holder }).chain(claims),

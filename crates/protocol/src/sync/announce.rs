@@ -230,16 +230,11 @@ impl Announcer {
         }
         let (sent_at, certificate_weight) = (context.get_time(), self.current.certificate_weight);
         self.sent.insert(connection, SentAnnouncement { version: self.version, sent_at, certificate_weight });
-        let mut announcement = Announcement {
+        let announcement = Announcement {
             clock_unix_ms: context.now.unix_ms,
             is_subscribed: self.subscriptions.contains(&connection),
             ..self.current.clone()
         };
-        // An earlier release counts every announced slice toward "saved".
-        if context.peering.is_mistaken_for_holder(connection) {
-            announcement.slice_epochs.clear();
-            announcement.repair_epochs.clear();
-        }
         context.actions.send_control(connection, Control::Announce(Box::new(announcement)));
     }
 

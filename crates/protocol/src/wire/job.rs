@@ -15,6 +15,7 @@ use cistern_code::{Buffer, DecodeEvent, DropletId, EpochSummary, Offer, SliceId,
 use rangemap::RangeSet;
 
 use super::certificate_job::{CertificateJob, CertificateOutcome};
+use super::drain_job::{DrainJob, DrainOutcome};
 use super::ids::{ConnectionId, RequestId, StreamId};
 use super::manifest_job::{CopyId, ManifestJob, ManifestOutcome};
 use super::manifest_keys::{KeyJob, KeyOutcome};
@@ -177,6 +178,8 @@ pub enum Job {
     Manifest(ManifestJob),
     /// Work on what manifest keys have signed. Gives [`Outcome::Key`].
     Key(KeyJob),
+    /// Work on the challenge of this successor. Gives [`Outcome::Drain`].
+    Drain(ConnectionId, DrainJob),
     /// Replace the stored address book. It has no outcome.
     SaveAddressBook(Vec<u8>),
     /// Record, until the host reboots, the Unix time in milliseconds that the confirmed wall clock had at monotonic time
@@ -263,6 +266,8 @@ pub enum Outcome {
     Manifest(ManifestOutcome),
     /// Answers [`Job::Key`].
     Key(KeyOutcome),
+    /// Answers [`Job::Drain`].
+    Drain(DrainOutcome),
     /// Answers [`Job::Serve`].
     Served { connection: ConnectionId, id: RequestId, result: Result<Buffer, Refusal> },
 }

@@ -4,6 +4,7 @@
 //! The crate's root and [`crate::peers`] export them.
 
 pub(crate) mod certificate_job;
+pub(crate) mod drain_job;
 pub(crate) mod event;
 mod frame;
 pub(crate) mod ids;

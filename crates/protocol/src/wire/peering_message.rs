@@ -25,7 +25,8 @@ pub const TEMPORARY_PEERS_CAPABILITY: u64 = 4;
 /// The bit of [`Hello::capabilities`] for a sender that exits by design, and must not count as a holder.
 pub const TEMPORARY_PEER_FLAG: u64 = 8;
 
-/// The bit of [`Hello::capabilities`] for the messages of a node that is draining.
+/// The bit of [`Hello::capabilities`] for a sender that is leaving, and asks its peers to fetch what it holds raw.
+/// It also sets [`TEMPORARY_PEER_FLAG`].
 pub const DRAIN_CAPABILITY: u64 = 1 << 4;
 
 /// The bit of [`Hello::capabilities`] for manifests that the genesis file's manifest keys have signed.

@@ -95,7 +95,7 @@ pub fn list_peer_handshake_events(index: u8, is_outbound: bool) -> Vec<Event> {
         record: None,
         observed_ip: address.ip(),
         query: None,
-        capabilities: 0,
+        capabilities: peers::TEMPORARY_PEERS_CAPABILITY,
     };
     vec![
         Event::Connected { connection, key: PeerKey([index + 8; 32]), address, is_outbound },

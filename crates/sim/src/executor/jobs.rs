@@ -210,6 +210,7 @@ impl Executor {
                 };
                 Outcome::Served { connection, id, result: result.map(Payload::to_buffer) }
             }
+            Job::Drain(..) => unreachable!("simulated nodes do not drain"),
             Job::ResumeScan => unreachable!("simulated nodes have no output file"),
             Job::Certificate(job) => {
                 Outcome::Certificate(execute_certificate_job(chain, &mut context.store.certificates, job))

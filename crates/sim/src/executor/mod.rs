@@ -150,8 +150,10 @@ fn estimate_cost(chain: &Chain, job: &Job) -> (Worker, u64) {
         }
         Job::Certificate(_) | Job::Manifest(_) | Job::ResumeScan => (Worker::Slice, 0),
         Job::Serve { .. } | Job::CompareTip { .. } => (Worker::Serve, 0),
-        Job::Key(_) | Job::MarkSaved(_) | Job::SaveAddressBook(_) | Job::SaveClockOrigin(_) => {
-            (Worker::State, SYNC_NS)
-        }
+        Job::Key(_)
+        | Job::MarkSaved(_)
+        | Job::SaveAddressBook(_)
+        | Job::SaveClockOrigin(_)
+        | Job::Drain(..) => (Worker::State, SYNC_NS),
     }
 }

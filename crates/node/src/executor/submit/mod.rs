@@ -42,6 +42,9 @@ pub enum SubmitError {
     /// A certified record conflicts with a stored header. The executor also reports `Report::Halted`.
     #[error("{0}")]
     Conflict(String),
+    /// The node is draining.
+    #[error("the node is leaving; post to another node, or run `cistern drain --cancel`")]
+    Leaving,
     /// The records may be correct, and can be submitted again.
     #[error(transparent)]
     Local(#[from] LocalError),
@@ -87,6 +90,9 @@ pub(super) fn submit_blocks(
     mut source: impl Read + Seek,
     offers: &SliceOffers,
 ) -> Result<u64, SubmitError> {
+    if context.store.inspect_superblock(|superblock| superblock.is_leaving) {
+        return Err(SubmitError::Leaving);
+    }
     context.has_submissions.store(true, Ordering::Relaxed);
     context.finish_job(context.store.check_directory())?;
     let mut intact_next_height = context.get_intact_next_height();

@@ -2,7 +2,8 @@
 
 mod alarms;
 mod consumers;
-mod former_offers;
+mod drain;
+mod join_state;
 mod network;
 mod postponement;
 mod pruning;

@@ -71,7 +71,7 @@ pub struct Network {
     /// The chain at the start, and the address book that was saved last.
     stored: StoredState,
     epoch_count: u64,
-    elapsed: Duration,
+    pub elapsed: Duration,
     delayed_events: Vec<(Duration, Event)>,
     known_symbols: BTreeMap<u64, BTreeSet<SymbolIndex>>,
 }
@@ -325,6 +325,16 @@ impl Network {
             Job::SaveAddressBook(address_book) => {
                 self.stored.address_book = address_book;
                 return None;
+            }
+            Job::Drain(source, job) => {
+                let result = Ok(match job {
+                    DrainJob::Plan(heights) => DrainResult::Planned(
+                        heights.clone(),
+                        vec![(Request::Bodies { heights }, SYMBOL_BYTES)],
+                    ),
+                    DrainJob::Check(request, payload) => DrainResult::Checked(request, payload[0] == 0),
+                });
+                Outcome::Drain(DrainOutcome { source, result })
             }
             Job::MarkSaved(epochs) => {
                 self.inventory.saved_epochs.insert(epochs);

@@ -188,7 +188,6 @@ fn an_archived_epoch_is_saved_only_by_its_own_samples() {
         confirmed_slice_count: 5,
         required_slice_count: 6,
         is_limited_by_subnet_cap: false,
-        is_awaiting_probation: false,
     };
     assert_eq!(network.protocol.get_challenge_progress(), expected);
 

@@ -68,18 +68,6 @@ fn a_node_keeps_every_epoch_that_one_peer_offers_in_a_network_that_is_too_small(
 }
 
 #[test]
-fn within_the_budget_a_node_keeps_a_random_part_of_the_epochs_that_may_be_saved() {
-    let [first, second] = [1, 2].map(|seed| {
-        let inventory = Inventory { slice_epochs: create_set(0..20), ..Inventory::default() };
-        let mut network = Network::with_config(20, inventory, |config| config.random_seed = [seed; 32]);
-        network.add_holders(0..4, Honest).add_raw_holders(4..5, Honest).add_holders(5..7, Busy).run_for(40);
-        assert_eq!(count_raw_epochs(&network), MAX_RETAINED_EPOCH_COUNT);
-        network.inventory.raw_heights
-    });
-    assert_ne!(first, second);
-}
-
-#[test]
 fn inbound_liars_cannot_make_a_node_exceed_the_budget() {
     let mut network = Network::new(20, Inventory { slice_epochs: create_set(0..20), ..Inventory::default() });
     (10..30).for_each(|slice| _ = network.add_peer(slice, Honest, None, false, true));
@@ -335,7 +323,6 @@ fn a_node_that_has_its_slices_is_not_ready_before_it_has_reviewed_the_first_offe
 }
 
 #[test]
-#[should_panic(expected = "known issue: unsaved epochs that a minority offers")]
 fn a_node_keeps_every_unsaved_epoch_although_false_claims_would_save_it() {
     let mut network = Network::new(20, Inventory { slice_epochs: create_set(0..20), ..Inventory::default() });
     network.answers_pings = true;
@@ -344,7 +331,7 @@ fn a_node_keeps_every_unsaved_epoch_although_false_claims_would_save_it() {
         network.protocol.request_audit(None);
         network.run_for(90);
     }
-    assert_eq!(count_raw_epochs(&network), 20, "known issue: unsaved epochs that a minority offers");
+    assert_eq!(count_raw_epochs(&network), 20);
 }
 
 /// Connects a raw holder that has no slice. The test's decoder can complete an epoch from a single slice.

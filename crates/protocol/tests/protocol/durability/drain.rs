@@ -1,0 +1,125 @@
+//! When a leaving node can be retired, and what its successors fetch.
+
+use std::time::Duration;
+
+use cistern_code::certificates::{HeightMask, IntervalSummary};
+use cistern_protocol::peers::{DRAIN_CAPABILITY, TEMPORARY_PEER_FLAG, TEMPORARY_PEERS_CAPABILITY};
+use cistern_protocol::*;
+
+use super::network::Behavior::*;
+use super::network::*;
+use crate::common::*;
+
+const LEAVING_CAPABILITIES: u64 = TEMPORARY_PEERS_CAPABILITY | TEMPORARY_PEER_FLAG | DRAIN_CAPABILITY;
+
+/// Returns a leaving node with one raw epoch, which has named its first `successor_count` peers.
+fn start_drain(successor_count: u8) -> Network {
+    let mut network = Network::new(1, create_inventory(0..2));
+    (network.answers_pings, network.dial_failure) = (true, Some(DialFailure::Rejected));
+    let addresses =
+        (1..=successor_count).map(|index| vec![([127, 1, index, 1], 1000 + u16::from(index)).into()]);
+    network.add_records(10..11).protocol.start_drain(addresses.collect());
+    network
+}
+
+fn is_drained_after(network: &mut Network, duration_s: u64) -> bool {
+    network.edit_announcements(|announcement| {
+        announcement.tip = create_stored_state(2, Inventory::default()).tip
+    });
+    network.run_for(duration_s).protocol.get_drain_status().is_drained
+}
+
+#[test]
+fn raw_holder_is_never_drained_while_its_successor_lacks_the_bodies() {
+    let mut network = start_drain(1);
+    assert!(!is_drained_after(network.add_holders(0..1, Honest), 900));
+    assert!(network.protocol.get_drain_status().missing[0].contains("lacks 2 bodies"));
+}
+
+#[test]
+fn every_named_successor_must_send_the_bodies_back() {
+    for behavior in [Honest, Corrupt, Busy, Silent, WithholdsBodies] {
+        let mut network = start_drain(2);
+        network.add_raw_holders(0..1, Honest).add_raw_holders(1..2, behavior);
+        assert_eq!(is_drained_after(&mut network, 200), behavior == Honest, "{behavior:?}");
+    }
+}
+
+#[test]
+fn leaving_peer_and_peer_of_the_first_release_are_no_successors() {
+    for (successor_count, capabilities) in [(0, LEAVING_CAPABILITIES), (1, LEAVING_CAPABILITIES), (1, 0)] {
+        let mut network = start_drain(successor_count);
+        set_capabilities(&mut network.add_raw_holders(0..1, Honest).events, capabilities);
+        assert!(!is_drained_after(&mut network, 30));
+    }
+}
+
+#[test]
+fn successor_counts_only_while_it_is_connected() {
+    let mut network = start_drain(1);
+    assert!(is_drained_after(network.add_raw_holders(0..1, Honest), 3));
+    network.events.push(Event::Disconnected(ConnectionId(1)));
+    assert!(!is_drained_after(&mut network, 1));
+}
+
+#[test]
+fn without_a_named_successor_most_peers_must_pass() {
+    for (honest_count, expected) in [(1, false), (2, true)] {
+        let mut network = start_drain(0);
+        network.add_raw_holders(0..honest_count, Honest).add_raw_holders(honest_count..3, WithholdsBodies);
+        assert_eq!(is_drained_after(&mut network, 30), expected);
+    }
+}
+
+#[test]
+fn new_proof_replaces_the_handover_but_false_claims_do_not() {
+    for behavior in [Honest, Busy] {
+        let mut network = start_drain(1);
+        network.add_holders(0..4, Honest).add_holders(4..7, behavior);
+        assert_eq!(is_drained_after(&mut network, 100), behavior == Honest);
+    }
+}
+
+#[test]
+fn node_serves_nothing_during_the_challenge() {
+    let mut network = start_drain(1);
+    network.add_raw_holders(0..1, Late(Duration::from_millis(1200))).add_holders(1..2, Honest);
+    for (duration_s, expected) in [(1, false), (20, true)] {
+        assert_eq!(is_drained_after(&mut network, duration_s), expected);
+        let (now, request) = (get_clocks(network.elapsed), Request::Bodies { heights: 0..2 });
+        let message = Message::Control(Control::Request { id: RequestId(duration_s), request });
+        network.protocol.handle_event(now, Event::Received { connection: ConnectionId(2), message });
+        let mut actions = std::iter::from_fn(|| network.protocol.poll_action(now));
+        assert_eq!(actions.any(|action| matches!(action, Action::Run(Job::Serve { .. }))), expected);
+    }
+}
+
+#[test]
+fn successor_must_send_the_raw_certificates_back() {
+    for behavior in [Honest, Corrupt] {
+        let (mut network, heights) = (start_drain(1), HeightMask::from_iter([1]));
+        network.inventory.raw_heights.clear();
+        network.publish_inventory();
+        let summary = IntervalSummary { raw_heights: heights, ..IntervalSummary::default() };
+        network
+            .events
+            .push(Event::Outcome(Outcome::Certificate(CertificateOutcome::Changed(vec![(0, summary)]))));
+        assert_eq!(is_drained_after(network.add_holders(0..1, behavior), 20), behavior == Honest);
+        assert!(network.requests.contains(&Request::Certificates { interval: 0, heights }));
+    }
+}
+
+#[test]
+fn successor_fetches_an_epoch_that_it_once_found_saved_if_the_network_has_shrunk() {
+    for (capabilities, expected_heights) in [(TEMPORARY_PEERS_CAPABILITY, 0..0), (LEAVING_CAPABILITIES, 0..2)]
+    {
+        let mut network =
+            Network::new(1, Inventory { saved_epochs: create_set(0..1), ..create_inventory(0..0) });
+        (network.answers_pings, network.dial_failure) = (true, Some(DialFailure::Rejected));
+        set_capabilities(&mut network.add_records(10..11).add_raw_holders(0..1, Honest).events, capabilities);
+        assert_eq!(
+            network.add_holders(1..4, Honest).run_for(15).inventory.raw_heights,
+            create_set(expected_heights)
+        );
+    }
+}
