@@ -5,7 +5,7 @@ The raw holder leaves once the replacement is ready. With CISTERN_CONTROL=1 the 
 
 from pathlib import Path
 
-from durability_support import IS_CONTROL, require_nodes, start_nodes
+from durability_support import IS_CONTROL, require_nodes, retire_node, start_nodes
 from harness import Chain, Node, Verdict, import_distinct_slices, run_long_check, use_tmpfs
 from liar_support import sign_manifests
 
@@ -34,7 +34,7 @@ def check_outvoted_raw_holder() -> Verdict:
     start_nodes([new_node], addresses, "--slice-id", 0)
     require_nodes([new_node], 150, ready=True)
     status = new_node.format_status("unsaved_epoch_count", "history_verification")
-    old_node.stop_process()
+    retire_node(old_node, [new_node])
 
     output_path = Path("output.blocks")
     result = Node(chain.genesis_path, [new_node.listen_address]).run_rebuild("--output", output_path, timeout_s=20)

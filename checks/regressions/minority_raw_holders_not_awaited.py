@@ -1,15 +1,14 @@
-"""Replacements that outnumber the raw holders are ready only once they have the unsaved epochs.
+"""Replacements that outnumber the raw holders have the unsaved epochs once those are drained.
 
 Six replacements copy their slices from three old nodes, and then from one. Each node has a /24 of its own. The check
-records `unsaved_epoch_count` in the first ready status of each replacement. With CISTERN_CONTROL=1 there is one
+records `unsaved_epoch_count` of each replacement after the old nodes have stopped. With CISTERN_CONTROL=1 there is one
 replacement.
 """
 
-import time
 from pathlib import Path
 
-from durability_support import IS_CONTROL, log_progress, require_nodes, start_nodes
-from harness import Chain, Node, Verdict, require_condition, run_long_check, use_tmpfs
+from durability_support import IS_CONTROL, log_progress, require_nodes, retire_node, start_nodes
+from harness import Chain, Node, Verdict, run_long_check, use_tmpfs
 from liar_support import sign_manifests
 
 REPLACEMENT_COUNT = 1 if IS_CONTROL else 6
@@ -37,19 +36,12 @@ def replace_nodes(chain: Chain, archive_path: Path, old_node_count: int) -> list
 
     for index, node in enumerate(new_nodes):
         start_nodes([node], seed_addresses, "--slice-id", index % old_node_count)
-    raw_counts: dict[int, int] = {}
-    deadline = time.monotonic() + JOIN_TIMEOUT_S
-    while len(raw_counts) < len(new_nodes):
-        require_condition(time.monotonic() < deadline, f"only {len(raw_counts)} replacements are ready")
-        for index, node in enumerate(new_nodes):
-            status = node.get_status()
-            if status and status["ready"]:
-                raw_counts.setdefault(index, status["unsaved_epoch_count"])
-        time.sleep(0.05)
+    require_nodes(new_nodes, JOIN_TIMEOUT_S, ready=True)
     for node in nodes:
-        node.stop_process()
+        retire_node(node, new_nodes)
+    raw_counts = [node.get_status()["unsaved_epoch_count"] for node in new_nodes]
     log_progress(f"{old_node_count} raw holders:", raw_counts)
-    return sorted(raw_counts.values())
+    return sorted(raw_counts)
 
 
 @use_tmpfs()
@@ -60,7 +52,7 @@ def check_minority_raw_holders_not_awaited() -> Verdict:
     raw_counts = {count: replace_nodes(chain, archive_path, count) for count in (3, 1)}
     return Verdict(
         all(min(counts) == EPOCH_COUNT for counts in raw_counts.values()),
-        f"raw epochs of {EPOCH_COUNT} at readiness, by the number of raw holders: {raw_counts}",
+        f"raw epochs of {EPOCH_COUNT} after the drains, by the number of raw holders: {raw_counts}",
     )
 
 

@@ -8,7 +8,7 @@ import signal
 import time
 from pathlib import Path
 
-from durability_support import IS_CONTROL, require_nodes, start_nodes
+from durability_support import IS_CONTROL, require_nodes, retire_node, start_nodes
 from harness import Chain, Node, Verdict, import_distinct_slices, run_long_check, use_tmpfs
 from liar_support import sign_manifests
 
@@ -42,7 +42,7 @@ def check_paused_raw_seed() -> Verdict:
     time.sleep(PAUSE_S)
     raw_holder.process.send_signal(signal.SIGCONT)
     status = replacement.require_status(150, ready=True).format_status("unsaved_epoch_count", "history_verification")
-    raw_holder.stop_process()
+    retire_node(raw_holder, [replacement])
 
     output_path = Path("output.blocks")
     result = Node(chain.genesis_path, addresses[1:]).run_rebuild("--output", output_path, timeout_s=20)

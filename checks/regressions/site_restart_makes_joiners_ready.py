@@ -8,7 +8,7 @@ CISTERN_CONTROL=1 only the old nodes restart.
 import time
 from pathlib import Path
 
-from durability_support import IS_CONTROL, log_progress, require_nodes, start_nodes, summarize_statuses, wait_for_nodes
+from durability_support import IS_CONTROL, log_progress, require_nodes, retire_node, start_nodes, summarize_statuses, wait_for_nodes
 from harness import Chain, Node, Verdict, require_condition, run_long_check, use_tmpfs
 from liar_support import sign_manifests
 
@@ -59,7 +59,7 @@ def check_site_restart_makes_joiners_ready() -> Verdict:
     require_condition(has_joined, f"the replacements are not ready: {summary}")
     log_progress("the old nodes leave:", summary)
     for node in old_nodes:
-        node.stop_process()
+        retire_node(node, new_nodes)
 
     newcomer, output_path = Node(chain.genesis_path, [node.listen_address for node in new_nodes]), Path("output.blocks")
     result = newcomer.run_rebuild("--output", output_path, timeout_s=40)

@@ -6,7 +6,7 @@ node of an earlier release takes part. With CISTERN_CONTROL=1 the old node is al
 
 from pathlib import Path
 
-from durability_support import IS_CONTROL, require_nodes, start_nodes, summarize_statuses
+from durability_support import IS_CONTROL, require_nodes, retire_node, start_nodes, summarize_statuses
 from harness import Chain, Node, Verdict, run_long_check, use_tmpfs
 from liar_support import sign_manifests
 
@@ -36,7 +36,7 @@ def check_undialed_raw_holder() -> Verdict:
     start_nodes([old_node], addresses, "--upload-limit", UPLOAD_LIMIT)
     require_nodes(new_nodes, 150, ready=True)
     summary = summarize_statuses(new_nodes, "unsaved_epoch_count", "history_verification")
-    old_node.stop_process()
+    retire_node(old_node, new_nodes)
 
     output_path = Path("output.blocks")
     result = Node(chain.genesis_path, addresses).run_rebuild("--output", output_path, timeout_s=20)

@@ -1,4 +1,4 @@
-# One dead seed keeps a slice joiner unready (open)
+# One dead seed keeps a slice joiner unready
 
 - **Found by:** a model that tested the fix of [site_restart_makes_joiners_ready](site_restart_makes_joiners_ready.md), which
   introduced it.
@@ -13,3 +13,4 @@
   and the delay is the lesser bug.
 - **Tests:** `checks/regressions/dead_seed_delays_restart.py` fails as expected. `checks/regressions/paused_raw_seed_not_awaited.py` and
   `a_seed_that_was_never_reached_keeps_its_vote_beside_other_seeds_of_its_subnet` guard against that loss.
+- **Closed** by [`cistern drain`](../drain.md): an unreached seed has no vote any more.

@@ -30,3 +30,4 @@
   `new_offers_and_keys_do_not_renew_the_wait_for_an_outvoted_raw_holder` and
   `a_joiner_that_restarts_within_an_epoch_waits_for_its_raw_holder_to_connect`. Two older tests asserted that an outvoted holder is not
   awaited, and now assert the timeout. `a_slice_joiner_waits_for_a_raw_holder_that_connects_late` is an expected failure.
+- **Closed** by [`cistern drain`](../drain.md), which replaced these waits and their tests.

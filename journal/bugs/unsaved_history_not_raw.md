@@ -56,3 +56,5 @@ the raw copy. `import` itself has no network, so it cannot keep bodies only wher
   it falsely and do not answer look like honest ones in a stampede. With no limit, one peer with an archive would fill the disks of a
   saved network in each stampede. The minority itself keeps its copies, since it gets no proof.
 - **Disk space.** A node cannot keep what does not fit, and raises `tail_alarm`.
+
+The limit of 8 epochs is [closed](../drain.md). History that exists only as imported slices stays open.

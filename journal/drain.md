@@ -1,0 +1,35 @@
+# Draining a node
+
+## Problem
+
+Operators retired a node once its replacement was ready, so readiness had to mean "holds all unsaved history". A joiner cannot know of a holder
+that it has not heard. Votes of unreached seeds, remembered offers, abstentions and three timeouts approximated that. They
+[lost epochs](bugs/importers_outvote_raw_holder.md) if a holder connected late, and [cost 120 s](bugs/dead_seed_delays_restart.md) beside a dead seed.
+
+## Design
+
+The node that leaves knows what it holds, so it decides. All options below were judged by argument.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| How do peers learn of it? | It reconnects with `TEMPORARY_PEER_FLAG`, which 0.2.0 obeys. | A new message, which 0.2.0 would not get. |
+| How do successors get the data? | By ordinary retention. `DRAIN_CAPABILITY` overrides their old marks of "saved" where the known peers are too few for a proof. | A request to fetch, with which any peer could fill a disk. |
+| What is the challenge? | The ordinary requests for bodies and certificates, while the node refuses all requests. | A keyed hash, which is cheaper but which 0.2.0 cannot answer. |
+| How much is read back? | All from a named successor, which also finds its unread damage. A sample from each of a quorum. | All from a quorum: up to 256 MiB of tail from each of about 96 peers. |
+
+Two nodes cannot both drain to each other. A counts B only on a connection whose hello lacks the flag, and B closes all of those before it
+starts its own drain. For B to count A too, each would have had to start first.
+
+The limit of 8 raw epochs now ends with the first audit: an offered epoch that the audit has not found saved is fetched, whatever is claimed. The
+cost is that a node whose audit fails beside a raw holder stores saved epochs until it gets their proofs, down to its disk reserve.
+
+A joiner still waits for the epochs that most of its connected holders keep raw. That is a convenience, and no promise.
+
+## Limits
+
+- **No loss bound under 112 nodes.** If each of `n` nodes stores 1.5% of history, 60% of them store `0.009 n` of it, which is less than the history
+  for `n < 112`, with any code. Such a network must exceed the 1.5%, and does: each node keeps every offered unsaved epoch raw. What no disk has room
+  for raises `tail_alarm`, and keeps a drain from ending.
+- A challenge shows possession at one time. A successor can delete the data later, or lose its last unsynced bodies in a power loss.
+- A 0.2.0 peer keeps a sample for the 30 s of its challenge, also if the sender has begun to leave since. That is an ordinary departure
+  just after a proof, which the 40% covers.
