@@ -8,7 +8,15 @@ CISTERN_CONTROL=1 the seeds are only the old nodes; otherwise they include the r
 import time
 from pathlib import Path
 
-from durability_support import IS_CONTROL, log_progress, require_nodes, retire_node, start_nodes, summarize_statuses, wait_for_nodes
+from durability_support import (
+    IS_CONTROL,
+    log_progress,
+    require_nodes,
+    retire_node,
+    start_nodes,
+    summarize_statuses,
+    wait_for_nodes,
+)
 from harness import Chain, Node, Verdict, require_condition, run_long_check, use_tmpfs
 from liar_support import sign_manifests
 
