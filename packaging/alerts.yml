@@ -73,3 +73,9 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} has a local fault, such as a full disk. `cistern status` names it."
+
+      - alert: CisternManifestKeyDisabled
+        expr: cistern_manifest_key_alarm == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has found a false manifest. `cistern status` names the keys to replace."

@@ -141,10 +141,12 @@ impl CopyTable {
                 )
             }
             ManifestJob::OpenCopy { source, copy, payload } => {
-                assert!(
-                    context.store.inventory.manifest_epochs.contains(&copy.epoch),
-                    "{copy:?} has no manifest"
-                );
+                let inventory = &context.store.inventory;
+                if !inventory.manifest_epochs.contains(&copy.epoch) {
+                    assert!(inventory.statements.is_awaiting_key(), "{copy:?} has no manifest");
+                    let result = Err(JobError::Local(LocalError("the manifest was refuted".to_owned())));
+                    return Some(ManifestOutcome::CopyOpened { source, copy, result });
+                }
                 let result = peer_disk.and_then(|()| check_copied_payload(context, copy, None, &payload));
                 let result = result.map(|()| {
                     self.0.entry(copy).or_default();

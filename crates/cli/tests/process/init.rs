@@ -4,7 +4,7 @@ use std::os::unix::fs::PermissionsExt;
 
 use cistern_ledger::ValidatorKey;
 
-use crate::support::{RunningNode, Workspace, run_expecting};
+use crate::support::{RunningNode, Workspace, run_expecting, wait_until};
 
 #[test]
 fn writes_private_keys_and_a_genesis_that_a_node_accepts() {
@@ -61,4 +61,41 @@ fn invalid_parameters_write_nothing() {
         );
     }
     assert!(!workspace.get_path("net").exists());
+}
+
+#[test]
+fn a_node_signs_only_with_a_manifest_key_of_its_genesis_file() {
+    let workspace = Workspace::new(0);
+    run_expecting(&mut workspace.create_command("init-network net --network payments"), 0, "");
+    let public_key = run_expecting(&mut workspace.create_command("generate-key other.key"), 0, "");
+    let secret = workspace.read_file("other.key");
+    run_expecting(&mut workspace.create_command("generate-key other.key"), 1, "File exists");
+    assert_eq!(workspace.read_file("other.key"), secret);
+    for name in ["other.key", "net/manifest-0.key"] {
+        assert_eq!(workspace.get_path(name).metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    }
+
+    let create_command =
+        |flags: &str| workspace.create_node_command(&format!("node --data-dir data {flags}"));
+    let unknown_key = format!("{} is not in manifests.keys", String::from_utf8(public_key).unwrap().trim());
+    for (flags, exit_code, cause) in [
+        ("--genesis net/genesis.toml --manifest-key other.key", 2, &*unknown_key),
+        ("--genesis net/genesis.toml --manifest-key net/genesis.toml", 1, "is not a manifest key"),
+        ("--genesis net/genesis.toml --signer-command true --memory-limit 256MiB", 2, "set --memory-limit"),
+        ("--genesis genesis.toml --manifest-key other.key", 2, "needs a [manifests] table"),
+    ] {
+        run_expecting(&mut create_command(flags), exit_code, cause);
+    }
+    assert!(!workspace.get_path("data").exists());
+
+    workspace.write_file("net/cistern.toml", "manifest_key = 'manifest-0.key'");
+    for (signer_command, cause) in
+        [("false", "failed with exit status: 1"), ("true", "did not print a signature")]
+    {
+        let flags =
+            format!("--genesis net/genesis.toml --config net/cistern.toml --signer-command {signer_command}");
+        let mut node = RunningNode::start(create_command(&flags));
+        wait_until(|| node.read_log().contains(cause).then_some(()));
+        assert_eq!(node.stop(rustix::process::Signal::TERM), Some(0));
+    }
 }

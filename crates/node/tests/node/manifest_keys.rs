@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use cistern_code::statement::{Topic, VerifiedStatement};
+use cistern_code::statement::{PageId, Topic, VerifiedStatement};
 use cistern_code::{DropletId, Manifest, SLICE_HASH_BYTES, hash_droplets};
 use cistern_ledger::Genesis;
 use cistern_node::{ManifestSigner, Node, NodeConfig, NodeHooks};
@@ -59,6 +59,7 @@ impl SignedNetwork {
             ((key.verifying_key().to_bytes(), Topic::Manifest), self.epochs.iter().map(write_manifest));
         let mut statement =
             store.prepare_statements(signer, &entries.collect(), &RangeSet::new()).unwrap().remove(0);
+        statement.generation = 1;
         statement.signature =
             key.sign(&statement.build_message(genesis.ledger.get_chain_id())).to_bytes().to_vec().into();
         store.write_statement(&VerifiedStatement::verify(genesis, statement).unwrap()).unwrap();
@@ -173,6 +174,30 @@ async fn a_node_that_encodes_a_forged_slice_reports_it_and_its_peer_checks_the_r
     let minter = signed.start_joiner(3, &[&origin], true).await;
     assert_eq!(wait_for_alarm(&minter).await, wait_for_alarm(&origin).await);
     assert_eq!((count_bans(&minter).await, count_bans(&origin).await), (0, 0));
+}
+
+#[tokio::test]
+async fn a_holder_refutes_a_manifest_that_replaces_the_true_one() {
+    let mut signed = SignedNetwork::new();
+    signed.list_keys(&[0]);
+    let holder = signed.start_signer(0, &[], 0).await;
+    signed.network.submit_records(&holder, 0..BLOCK_COUNT).await;
+    wait_until_joined(&holder, 2).await;
+    stop_node(holder).await;
+    let forger = signed.start_forger(1, 11).await;
+    let statements =
+        Store::open_read_only(signed.network.create_config(1, &[]).data_directory, &signed.network.genesis)
+            .and_then(|store| store.read_statements(PageId::from_index(Topic::Manifest, 0)));
+    let store =
+        Store::open(signed.network.create_config(0, &[]).data_directory, &signed.network.genesis).unwrap();
+    store
+        .write_statement(
+            &VerifiedStatement::verify(&signed.network.genesis, statements.unwrap().remove(0)).unwrap(),
+        )
+        .unwrap();
+    assert_eq!(Vec::from_iter(store.get_key_manifest_epochs().into_iter().flatten()), [0]);
+    drop(store);
+    wait_for_alarm(&signed.network.start_node(0, &[&forger]).await).await;
 }
 
 #[tokio::test]

@@ -11,6 +11,7 @@ mod forks;
 mod gossip;
 mod history;
 mod join;
+mod manifest_keys;
 mod memory;
 mod readiness;
 mod relay;

@@ -27,7 +27,13 @@ pub(super) struct KeyCopies {
 
 impl Store {
     pub(super) fn load_key_copies(&self) -> Result<()> {
-        *self.key_copies.epochs.write() = read_blob_value(&self.directory, KEY_COPIES_BLOB)?;
+        let mut epochs: RangeSet<u64> = read_blob_value(&self.directory, KEY_COPIES_BLOB)?;
+        // The record may be lost, and a slice of unverified bodies is a copy.
+        let (verified_epochs, hash_epochs) = (self.get_verified_epochs(), self.get_slice_hash_epochs());
+        for held_epochs in hash_epochs.intersection(&self.get_slice_epochs()) {
+            epochs.extend(verified_epochs.gaps(&held_epochs));
+        }
+        *self.key_copies.epochs.write() = epochs;
         self.dispute_refuted_copies();
         Ok(())
     }
@@ -107,7 +113,7 @@ impl Store {
         Ok(manifest)
     }
 
-    /// Verifies the held slice hashes of `epochs`, which have just become attested.
+    /// Verifies the held slice hashes of `epochs`, whose attested digest is new.
     pub(super) fn verify_key_manifests(&self, epochs: &RangeSet<u64>) {
         for epoch in epochs.intersection(&self.get_slice_hash_epochs()).flatten() {
             self.verified_manifest_epochs.lock().remove(epoch..epoch + 1);

@@ -82,14 +82,18 @@ impl Store {
     /// Stores `statement` durably if its key is enabled and its version is new, and returns whether it did.
     pub fn write_statement(&self, statement: &VerifiedStatement) -> Result<bool> {
         let guard = self.statements.disabled_keys.lock();
-        let previous = self.get_statement_index();
-        let mut index = StatementIndex::clone(&previous);
-        if !index.insert(statement, &mut PageFiles(&self.directory))? {
+        let (page, mut pages) = (statement.get_statement().page, PageFiles(&self.directory));
+        let mut index = StatementIndex::clone(&self.get_statement_index());
+        let previous_entries = index.find_attested(&pages.read_page(page)?);
+        if !index.insert(statement, &mut pages)? {
             return Ok(false);
         }
-        let attested = index.get_attested(Topic::Manifest).iter();
-        let new_epochs =
-            attested.flat_map(|epochs| previous.get_attested(Topic::Manifest).gaps(epochs)).collect();
+        let new_epochs = (index.find_attested(&pages.read_page(page)?).into_iter())
+            .filter(|(epoch, digest)| {
+                page.topic == Topic::Manifest && previous_entries.get(epoch) != Some(digest)
+            })
+            .map(|(epoch, _)| epoch..epoch + 1)
+            .collect();
         *self.statements.index.write() = Arc::new(index);
         drop(guard);
         self.verify_key_manifests(&new_epochs);

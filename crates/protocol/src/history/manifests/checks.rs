@@ -59,6 +59,8 @@ struct EpochCheck {
 pub(crate) struct ManifestChecker {
     /// The slices that this process has copied under keys.
     copied_count: u64,
+    /// Those, and the ones that it expects to copy.
+    planned_count: u64,
     /// The droplets that tests have downloaded or reserved.
     spent_count: u64,
     droplet_test: Option<DropletTest>,
@@ -110,26 +112,29 @@ impl ManifestChecker {
         let planned_count =
             self.copied_count + copyable_epochs.map(|epochs| epochs.end - epochs.start).sum::<u64>();
         self.copied_count += new_epochs.len() as u64;
-        for epoch in new_epochs {
-            self.draw_test(context, reads, epoch, planned_count.max(self.copied_count));
-        }
+        self.planned_count = planned_count.max(self.copied_count);
+        new_epochs.into_iter().for_each(|epoch| self.draw_test(context, reads, epoch));
+    }
+
+    /// The droplets that tests may still download.
+    fn get_budget_count(&self) -> u64 {
+        let droplet_count = self.planned_count * u64::from(SLICE_DROPLET_COUNT);
+        ((TEST_SHARE * droplet_count as f64) as u64).saturating_sub(self.spent_count)
     }
 
     /// Of a join that copies `planned_count` slices, about the square root get a test of one droplet.
-    fn draw_test(&mut self, context: &mut Context, reads: &mut Reads, epoch: u64, planned_count: u64) {
-        let slice_length = f64::from(SLICE_DROPLET_COUNT);
-        let budget_count =
-            ((TEST_SHARE * slice_length * planned_count as f64) as u64).saturating_sub(self.spent_count);
-        let epoch_cost = REBUILD_COST * f64::from(context.config.coding.symbol_count);
+    fn draw_test(&mut self, context: &mut Context, reads: &mut Reads, epoch: u64) {
+        let (budget_count, epoch_cost) = (self.get_budget_count(), count_rebuild_droplets(context));
         if self.epoch_check.is_none()
-            && epoch_cost <= budget_count as f64
+            && epoch_cost <= budget_count
             && is_rebuildable(context, epoch)
-            && context.rng.random_bool(EPOCH_TEST_SHARE * slice_length / epoch_cost)
+            && context.rng.random_bool(EPOCH_TEST_SHARE * f64::from(SLICE_DROPLET_COUNT) / epoch_cost as f64)
         {
-            self.spent_count += epoch_cost as u64;
+            self.spent_count += epoch_cost;
             let copy = CopyId { epoch, slice: context.slice };
             self.epoch_check = Some(EpochCheck { copy, reporter: None, started_at: context.get_time() });
-        } else if self.droplet_test.is_none() && context.rng.random_range(0..planned_count.isqrt()) == 0 {
+        } else if self.droplet_test.is_none() && context.rng.random_range(0..self.planned_count.isqrt()) == 0
+        {
             let allowed_count = budget_count.min(MAX_TEST_DROPLET_COUNT);
             self.droplet_test = draw_droplet_test(context, epoch, allowed_count);
             if self.droplet_test.is_some() {
@@ -198,8 +203,8 @@ impl ManifestChecker {
         }
     }
 
-    /// Ends what has stalled, and starts the check of a report. A node that is still copying checks none, since a
-    /// false one could multiply its download.
+    /// Ends what has stalled, and starts the check of a report. A node that is still copying pays for that from
+    /// the budget of its tests, since a false report could otherwise multiply its download.
     pub(crate) fn review_checks(
         &mut self,
         context: &mut Context,
@@ -220,8 +225,11 @@ impl ManifestChecker {
         {
             self.end_epoch_check(context);
         }
-        if self.epoch_check.is_none() && now >= self.next_report_at && (has_joined || rebuild.is_active()) {
-            self.epoch_check = self.draw_report(context);
+        let is_copying =
+            !has_joined && (self.copied_count > 0 || !context.local.get_missing_slices().is_empty());
+        let cost = if is_copying && !rebuild.is_active() { count_rebuild_droplets(context) } else { 0 };
+        if self.epoch_check.is_none() && now >= self.next_report_at && cost <= self.get_budget_count() {
+            self.epoch_check = self.draw_report(context).inspect(|_| self.spent_count += cost);
         }
     }
 
@@ -268,6 +276,10 @@ impl ManifestChecker {
             }
         }
     }
+}
+
+fn count_rebuild_droplets(context: &Context) -> u64 {
+    (REBUILD_COST * f64::from(context.config.coding.symbol_count)) as u64
 }
 
 fn has_key_manifest(context: &Context, epoch: u64) -> bool {
