@@ -55,6 +55,11 @@ pub(crate) struct NodeOptions {
     #[arg(long, num_args = 0..=1, require_equals = true, default_missing_value = "true", value_name = "BOOL")]
     full_rebuild: Option<bool>,
 
+    /// Serve history and any slice from these block streams, which are in chain order and are never changed
+    #[arg(long = "archive", value_name = "FILE", num_args = 1.., value_parser = create_path_parser())]
+    #[serde(alias = "archive")]
+    pub(crate) archives: Vec<PathBuf>,
+
     /// Write the block stream to a file, which is verified, repaired and continued, or to `-`
     #[arg(long, value_name = "FILE", value_parser = create_path_parser())]
     output: Option<PathBuf>,
@@ -167,6 +172,7 @@ impl NodeOptions {
             .into_iter()
             .flatten()
             .chain(&mut options.manifest_keys)
+            .chain(&mut options.archives)
         {
             *file_path = resolve_path(&path.with_file_name(""), file_path)
                 .map_err(|error| UsageError(format!("invalid config file {}: {error}", path.display())))?;
@@ -218,6 +224,7 @@ impl NodeOptions {
             is_full_rebuild: self.full_rebuild.unwrap_or(false),
             allows_missing_certificates: self.allow_missing_certificates.unwrap_or(false),
             trusts_clock: self.trust_clock.unwrap_or(false),
+            archive_paths: self.archives.clone(),
             coverage: CoverageConfig {
                 audit_interval: (self.audit_interval_s).map_or(defaults.coverage.audit_interval, |seconds| {
                     Duration::from_secs(seconds.get().into())

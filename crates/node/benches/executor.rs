@@ -130,6 +130,7 @@ fn start_executor(
 ) -> (Executor, mpsc::Receiver<Outcome>) {
     let (sender, outcomes) = mpsc::channel();
     let options = ExecutorOptions {
+        archive: None,
         decode_budget_bytes: u64::MAX,
         scratch_directory: std::env::temp_dir(),
         allows_missing_certificates: false,

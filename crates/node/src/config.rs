@@ -69,6 +69,8 @@ pub struct NodeConfig {
     /// off because a slow clock can then make a stale tip look recent. Turn it on where the clock is right, most seeds
     /// are retired, and the kernel does not report synchronization (`journal/clock-quorum.md`).
     pub trusts_clock: bool,
+    /// Block streams in chain order, from which the node serves bodies and any slice. It never changes them.
+    pub archive_paths: Vec<PathBuf>,
     /// Audit and repair.
     pub coverage: CoverageConfig,
     /// Where the node writes the block stream. The default is nowhere.
@@ -105,6 +107,7 @@ impl NodeConfig {
             allows_missing_certificates: false,
             manifest_signers: Vec::new(),
             trusts_clock: false,
+            archive_paths: Vec::new(),
             coverage: CoverageConfig::default(),
             output: None,
             verifies_whole_output: false,
@@ -160,7 +163,10 @@ impl NodeConfig {
     }
 
     pub(crate) fn get_memory_budget(&self) -> MemoryBudget {
-        MemoryBudget::new(self.memory_limit_bytes.saturating_sub(self.get_signing_bytes()), &self.genesis)
+        MemoryBudget::new(
+            self.memory_limit_bytes.saturating_sub(self.get_signing_bytes() + self.get_archive_bytes()),
+            &self.genesis,
+        )
     }
 
     fn get_signing_bytes(&self) -> u64 {
@@ -169,6 +175,16 @@ impl NodeConfig {
         } else {
             compute_signing_bytes(&self.genesis, self.memory_limit_bytes)
         }
+    }
+
+    /// Returns the part of the memory limit that holds an archive's index and encoded slices.
+    pub(crate) fn get_archive_bytes(&self) -> u64 {
+        let free_bytes = if self.archive_paths.is_empty() {
+            0
+        } else {
+            self.memory_limit_bytes.saturating_sub(self.get_signing_bytes())
+        };
+        (free_bytes / 4 * 3).min(free_bytes.saturating_sub(compute_min_memory_limit(&self.genesis)))
     }
 
     /// Returns the bound on open streams of more than one block. A stuck one keeps 8 MiB, or two large blocks.
@@ -242,7 +258,10 @@ impl NodeConfig {
         // With too few descriptors or too little memory, inbound connections keep two fifths.
         let connection_count =
             limits.get_max_connection_count().min(self.get_memory_budget().connection_count);
-        let max_inbound_count = defaults.max_inbound_count.min(connection_count * 2 / 5);
+        // Every volunteer of a new network dials its archive.
+        let max_inbound_count =
+            if self.archive_paths.is_empty() { defaults.max_inbound_count } else { usize::MAX };
+        let max_inbound_count = max_inbound_count.min(connection_count * 2 / 5);
         PeeringConfig {
             advertise: self.advertise,
             is_temporary: self.is_temporary,

@@ -28,9 +28,10 @@ use std::thread::{self, available_parallelism};
 use cistern_code::{CodingError, LayoutError, SLICE_DROPLET_COUNT, SliceId, validate_coding};
 use cistern_ledger::{BlockId, BlockPin, BodyError, ChainError, Genesis};
 use cistern_protocol::memory::get_largest_symbol_bytes;
-use cistern_store::StoreError;
+use cistern_store::{Store, StoreError};
 use parking_lot::Mutex;
 
+pub(crate) use self::archive::ResumePoint;
 pub use self::archive::{ArchiveReader, BlockRun};
 pub use self::input::ImportInput;
 pub use self::pipe::PipeRelay;
@@ -48,6 +49,8 @@ const MAX_THREAD_COUNT: usize = 8;
 
 /// The memory besides the spool and the threads' bodies and slices: the program, headers and partly used slabs.
 const FIXED_MEMORY_BYTES: u64 = 64 << 20;
+
+type RunResult = Result<(), ImportError>;
 
 /// What to import, and where to.
 #[derive(Clone, Debug)]
@@ -180,19 +183,34 @@ pub fn import_blocks_until(
     stop_flag: StopFlag,
     on_progress: impl FnMut(&ImportProgress) + Send,
 ) -> Result<ImportSummary, ImportError> {
-    let ImportConfig { genesis, data_directory, slice_id, inputs, memory_limit_bytes } = config;
-    validate_coding(&genesis)?;
+    let ImportConfig { genesis, data_directory, slice_id, inputs, .. } = &config;
+    validate_coding(genesis)?;
     // This also finds a misspelled file name before the directory is created.
     let lengths: Vec<Option<u64>> = inputs.iter().map(ImportInput::read_length).collect::<Result<_, _>>()?;
     let progress = ImportProgress { total_bytes: lengths.into_iter().sum(), ..Default::default() };
-    let store = Arc::new(open_directory::<ImportError>(&data_directory, &genesis, slice_id)?);
+    let store = Arc::new(open_directory::<ImportError>(data_directory, genesis, *slice_id)?);
+    let run_hooks = (|_: &BlockRun| (), |_, ()| Ok(()));
+    import_into_store(config, &store, ResumePoint::default(), stop_flag, (progress, on_progress), run_hooks)
+}
 
+/// Like [`import_blocks_until`], with an open store. See [`write_runs`] for `run_hooks`.
+pub(crate) fn import_into_store<Description>(
+    config: ImportConfig,
+    store: &Arc<Store>,
+    resume_point: ResumePoint,
+    stop_flag: StopFlag,
+    (progress, on_progress): (ImportProgress, impl FnMut(&ImportProgress) + Send),
+    run_hooks: (impl Fn(&BlockRun) -> Description + Sync, impl Fn(usize, Description) -> RunResult + Sync),
+) -> Result<ImportSummary, ImportError> {
+    let ImportConfig { genesis, data_directory, inputs, memory_limit_bytes, .. } = config;
     let (thread_count, spool_bytes) = divide_memory(&genesis, memory_limit_bytes);
     let spool = Spool::new(data_directory, spool_bytes);
-    let mut reader = ArchiveReader::new(&genesis, &store, inputs, spool).with_stop_flag(stop_flag);
-    let writer = RunWriter::new(&genesis, &store, progress, on_progress);
-    let result = write_runs(&mut reader, &writer, thread_count).map_err(|error| match error {
-        ImportError::Fork(fork) => fork.record_evidence(&store).into(),
+    let mut reader = ArchiveReader::new(&genesis, store, inputs, spool)
+        .with_stop_flag(stop_flag)
+        .with_resume_point(resume_point);
+    let writer = RunWriter::new(&genesis, store, progress, on_progress);
+    let result = write_runs(&mut reader, &writer, thread_count, run_hooks).map_err(|error| match error {
+        ImportError::Fork(fork) => fork.record_evidence(store).into(),
         error => error,
     });
     let sync_result = store.sync();
@@ -202,7 +220,7 @@ pub fn import_blocks_until(
         result => result?,
     }
     sync_result?;
-    reader.get_first_hand_heights().map_or(Ok(()), |heights| add_first_hand_heights(&store, heights))?;
+    reader.get_first_hand_heights().map_or(Ok(()), |heights| add_first_hand_heights(store, heights))?;
     store.check_directory()?;
     let raw_heights = store.get_raw_heights();
     let raw_epoch_count =
@@ -234,11 +252,22 @@ fn divide_memory(genesis: &Genesis, limit_bytes: u64) -> (usize, u64) {
 }
 
 /// Lets each thread take the next run when it is free, and returns the error that is first in the input.
-fn write_runs(
+///
+/// `describe_run` sees each run, and `on_written` gets that result with the run's sequence number once it is stored.
+fn write_runs<Description>(
     reader: &mut ArchiveReader,
     writer: &RunWriter<impl FnMut(&ImportProgress) + Send>,
     thread_count: usize,
-) -> Result<(), ImportError> {
+    (describe_run, on_written): (
+        impl Fn(&BlockRun) -> Description + Sync,
+        impl Fn(usize, Description) -> RunResult + Sync,
+    ),
+) -> RunResult {
+    let write_run = |index, run| {
+        let description = describe_run(&run);
+        writer.write_run(run)?;
+        on_written(index, description)
+    };
     let runs = Mutex::new(reader.enumerate());
     let errors = Mutex::new(Vec::new());
     let take_run = || {
@@ -252,7 +281,7 @@ fn write_runs(
     };
     let run_worker = || {
         while let Some((index, run, _reader_guard)) = take_run() {
-            if let Err(error) = run.and_then(|run| writer.write_run(run)) {
+            if let Err(error) = run.and_then(|run| write_run(index, run)) {
                 errors.lock().push((index, error));
             }
         }

@@ -2,6 +2,7 @@
 //! submits and streams blocks. `docs/integrating.md` is the guide, and `examples/payments.rs` a complete program.
 
 pub mod api;
+mod archive;
 mod archive_check;
 mod block_stream;
 mod budget;

@@ -10,6 +10,7 @@ use cistern_store::StoreError;
 use tokio::sync::mpsc;
 use tokio::task::{JoinError, JoinHandle, coop, spawn_blocking};
 
+use crate::archive::Archive;
 use crate::clock::read_clocks;
 use crate::config::NodeConfig;
 use crate::directory::open_directory;
@@ -36,6 +37,9 @@ pub enum NodeError {
     /// The data directory cannot be used.
     #[error(transparent)]
     Store(#[from] StoreError),
+    /// A file of the archive is unreadable or invalid.
+    #[error("cannot serve the archive: {0}")]
+    Archive(Box<dyn std::error::Error + Send + Sync>),
     /// The output cannot be used.
     #[error(transparent)]
     Output(#[from] OutputError),
@@ -72,7 +76,8 @@ impl Node {
         let (on_start, signers) = (hooks.on_start.clone(), config.manifest_signers.clone());
         let components = spawn_blocking(move || create_components(config, hooks)).await??;
         let handle = components.handle.clone();
-        let signer = SignerThread::start(signers, &handle, &components.store, None)?;
+        let archive = components.executor.get_archive().map(|archive| archive as _);
+        let signer = SignerThread::start(signers, &handle, &components.store, archive)?;
         let task = tokio::spawn(run_node(components, signer));
         if let Some(on_start) = on_start {
             on_start(handle.clone());
@@ -133,7 +138,9 @@ fn create_components(mut config: NodeConfig, hooks: NodeHooks) -> Result<Compone
         Arc::new(open_directory::<NodeError>(&config.data_directory, &config.genesis, config.slice_id)?);
     // If a copy fails again, this store knows the losses that a full disk could not record.
     copy_pending_blocks(&store, &config.genesis)?;
+    let archive = Archive::open(&config, &store)?;
     let mut stored = load_stored_state(&store)?;
+    archive.iter().for_each(|archive| archive.extend_inventory(&mut stored.inventory));
     stored.slice = config.slice_id.or(stored.slice);
     let secret_key = hooks.secret_key.unwrap_or_else(|| store.get_identity_key());
     let pool = BufferPool::with_epoch_bytes(config.genesis.coding.epoch_bytes)
@@ -154,6 +161,7 @@ fn create_components(mut config: NodeConfig, hooks: NodeHooks) -> Result<Compone
 
     let decode_budget_bytes = config.get_decode_budget_bytes();
     let options = ExecutorOptions {
+        archive: archive.clone(),
         decode_budget_bytes,
         scratch_directory: config.data_directory.clone(),
         allows_missing_certificates: config.allows_missing_certificates,

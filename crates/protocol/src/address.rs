@@ -34,8 +34,10 @@ impl Scope {
 
 /// An IPv4 /24 or an IPv6 /48: the unit in which an adversary is assumed to acquire addresses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(crate) enum Subnet {
+pub enum Subnet {
+    /// The first three octets.
     V4([u8; 3]),
+    /// The first three segments.
     V6([u16; 3]),
 }
 
@@ -64,14 +66,16 @@ impl Subnet {
 
 /// The clients that have one share, since keys and connections are free.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) enum ClientGroup {
+pub enum ClientGroup {
+    /// The public clients of one subnet.
     Subnet(Subnet),
     /// A loopback or private client, since a whole local network is often one subnet.
     Host(IpAddr),
 }
 
 impl ClientGroup {
-    pub(crate) fn from_ip(ip: IpAddr) -> Self {
+    /// Returns the group of the client at `ip`.
+    pub fn from_ip(ip: IpAddr) -> Self {
         match Scope::from_ip(ip) {
             Some(Scope::Public) => Self::Subnet(Subnet::from_ip(ip)),
             _ => Self::Host(ip),

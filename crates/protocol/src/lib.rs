@@ -34,12 +34,14 @@ mod sync;
 pub mod wire;
 mod witnesses;
 
+pub use address::{ClientGroup, Subnet};
 pub use durability::{ChallengeProgress, DrainStatus, SUBNET_CAP_CAUSE, coverage};
 pub use history::slices::draw_slice_id;
 pub use loss_bound::{compute_required_exponent, get_max_miss_probability, is_loss_tolerated};
 pub use protocol::status::{HistoryVerification, Status};
 pub use protocol::{Protocol, SliceOffers};
 pub use saved_rule::{Holder, Response, SavedProof, SavedRule, Tally, Verdict, count_required_slices};
+pub use serve::passes::{Pass, PassSchedule};
 pub use state::certificates::CertificateStatus;
 pub use state::config::{Config, StoredState};
 pub use state::repair_lists::encode_repair_list;

@@ -50,6 +50,9 @@ pub(crate) fn run_rebuild(
     if let Some((from, until)) = node.from_height.zip(until_height).filter(|(from, until)| from > until) {
         bail!(UsageError(format!("--until-height {until} is below --from-height {from}")));
     }
+    if !node.archives.is_empty() {
+        bail!(UsageError("--archive applies only to `cistern node`".to_owned()));
+    }
     let runner = NodeRunner {
         config: NodeConfig {
             until_height,

@@ -1,6 +1,7 @@
 //! Runs the `cistern` binary as an operator does, on loopback ports and temporary directories.
 
 mod api;
+mod archive;
 mod certificate_schedule;
 mod certificates;
 mod compatibility;

@@ -11,6 +11,7 @@ use cistern_protocol::{Inventory, LocalError, Outcome, RESERVED_EPOCH_COUNT, Sto
 use cistern_store::{Store, StoreError};
 use parking_lot::{Mutex, MutexGuard};
 
+use super::archive::ArchiveServer;
 use super::delivery::Stream;
 use super::layout::read_layout;
 use super::pieces::PieceCache;
@@ -19,6 +20,7 @@ use super::serve::CachedShardResponse;
 use super::staging::StagedHeaders;
 use super::worker::Worker;
 use super::{ExecutorOptions, Report};
+use crate::archive::ArchiveFault;
 use crate::directory::is_slice_id_assigned;
 
 pub(super) const ADDRESS_BOOK_BLOB: &str = "address-book";
@@ -35,6 +37,8 @@ pub(super) enum HostError {
     Layout(#[from] LayoutError),
     #[error(transparent)]
     Encode(#[from] MissingSymbolsError),
+    #[error(transparent)]
+    Archive(#[from] ArchiveFault),
     #[error("{0}")]
     Scratch(io::Error),
     /// The decoder of the epoch that contains `height` cannot read a symbol back.
@@ -64,6 +68,7 @@ struct Published {
 pub(super) struct Context {
     pub(super) genesis: Genesis,
     pub(super) store: Arc<Store>,
+    pub(super) archive: Option<ArchiveServer>,
     pub(super) submitted_headers: StagedHeaders,
     pub(super) pieces: PieceCache,
     /// Whether a ledger has submitted blocks, of which this node may have the only copy.
@@ -114,6 +119,7 @@ impl Context {
         Self {
             genesis,
             store,
+            archive: options.archive.clone().map(ArchiveServer::new),
             submitted_headers: StagedHeaders::default(),
             pieces: PieceCache::default(),
             has_submissions: AtomicBool::default(),
@@ -208,7 +214,8 @@ impl Context {
                 }
             }
         }
-        let inventory = get_inventory(&self.store);
+        let mut inventory = get_inventory(&self.store);
+        self.options.archive.iter().for_each(|archive| archive.extend_inventory(&mut inventory));
         if inventory != published.inventory {
             published.inventory = inventory.clone();
             self.report_outcome(Outcome::InventoryChanged(inventory));
@@ -252,7 +259,7 @@ impl Context {
     }
 
     pub(super) fn read_body(&self, height: u64) -> Result<Buffer, HostError> {
-        self.store.read_body(height, &self.pool)?.ok_or(HostError::MissingBody { height })
+        self.find_body(height)?.ok_or(HostError::MissingBody { height })
     }
 }
 
@@ -295,6 +302,7 @@ fn get_inventory(store: &Store) -> Inventory {
         disputed_epoch: store.find_disputed_epoch(),
         anchor_height: store.find_anchor_height(),
         raw_heights: store.get_raw_heights(),
+        archived_epochs: Default::default(),
         saved_epochs: store.get_saved_epochs(),
         verified_epochs: store.get_verified_epochs(),
         manifest_epochs: &store.get_manifest_epochs() | &key_manifest_epochs,

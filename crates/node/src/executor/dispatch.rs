@@ -121,7 +121,7 @@ impl Executor {
                 let result = symbols.and_then(|symbols| symbols.store_missing_bodies(context));
                 Outcome::DecodedBodiesStored { epoch, result: context.finish_job(result) }
             }),
-            Job::Serve { connection, id, request: Request::Droplet { epoch, droplet } }
+            Job::Serve { connection, id, request: Request::Droplet { epoch, droplet }, .. }
                 if let Some(symbol) = droplet.get_symbol() =>
             {
                 self.decode_workers.spawn_task(&self.context, epoch, move |context, decoders| {
@@ -130,11 +130,11 @@ impl Executor {
                     context.report_outcome(Outcome::Served { connection, id, result });
                 })
             }
-            Job::Serve { connection, id, request } => {
-                match serve::read_cached_response(&self.context, &request) {
-                    Some(payload) => {
-                        self.context.report_outcome(Outcome::Served { connection, id, result: Ok(payload) })
-                    }
+            Job::Serve { connection, id, request, group } => {
+                let archive = self.context.archive.as_ref();
+                let result = archive.and_then(|server| server.serve_request(&self.context, group, &request));
+                match result.or_else(|| serve::read_cached_response(&self.context, &request).map(Ok)) {
+                    Some(result) => self.context.report_outcome(Outcome::Served { connection, id, result }),
                     None => self.spawn_job(&self.serve_worker, move |context| Outcome::Served {
                         connection,
                         id,

@@ -71,6 +71,7 @@ pub(super) fn run_maintenance(context: &Arc<Context>, stop_signal: &Receiver<()>
                 continue;
             }
         }
+        context.report_archive_fault(is_recovery_due);
         if is_retry_due(&context.store) {
             return stop_for_pending_copy(context);
         }

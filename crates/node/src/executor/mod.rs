@@ -11,10 +11,12 @@
 //! | `state` | 1 | manifests and other small durable records, in order |
 //! | `serve` | up to 4 | reads for peers, except cached droplets; they never wait behind an `fsync` or a decode |
 //! | `output` | 1 per stream | writes that wait for a consumer |
+//! | `archive` | 1 | passes over the epochs of `--archive` |
 //! | `maintenance` | 1 | the scrub and the periodic sync |
 //!
 //! A thread starts with its first task. `journal/executor-threads.md` has the measurements.
 
+mod archive;
 pub(crate) mod certificates;
 mod chain;
 mod context;
@@ -71,6 +73,7 @@ const MAX_DISK_THREAD_COUNT: usize = 4;
 
 /// What the executor tells the driver, from any thread.
 #[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "most reports are outcomes, and a box would allocate for each")]
 pub enum Report {
     /// A job finished, or the store changed.
     Outcome(Outcome),
@@ -87,6 +90,8 @@ pub enum Report {
 /// The resources that an executor may use.
 #[derive(Clone, Debug)]
 pub struct ExecutorOptions {
+    /// The files from which the node also serves.
+    pub archive: Option<Arc<crate::archive::Archive>>,
     /// An epoch with more symbol bytes than this is decoded in a scratch file.
     pub decode_budget_bytes: u64,
     /// Where unnamed scratch files are created; normally the data directory.
@@ -181,7 +186,7 @@ impl Executor {
                 return reply(Err(error));
             }
             let lengths = context.finish_job(chain::load_body_lengths(context, height..height + 1));
-            let is_stored = context.store.get_raw_heights().contains(&height);
+            let is_stored = context.has_raw_body(height);
             let has_certificate = height.is_multiple_of(CHECKPOINT_INTERVAL)
                 || context
                     .store
@@ -231,6 +236,7 @@ impl Executor {
         // The decode and read workers pass work on to the others, so they end first.
         self.decode_workers.join();
         self.read_worker.join();
+        self.context.archive.iter().for_each(|server| server.worker.join());
         streams.into_values().for_each(|stream| stream.finish(&self.context));
         std::mem::take(&mut *self.removed_threads.lock()).iter().for_each(WorkerThreads::join);
         for worker in [

@@ -115,14 +115,14 @@ pub(super) fn read_piece(context: &Context, height: u64, index: u8) -> Result<Op
     if let Some(payload) = read_proven_piece(context, height, index) {
         return Ok(Some(payload));
     }
-    if !context.store.get_raw_heights().contains(&height) {
+    if !context.has_raw_body(height) {
         return Ok(None);
     }
     let header = context.store.read_headers(height..height + 1)?.remove(0);
     let Some((layout, _)) = locate_piece(context, &header, index) else { return Ok(None) };
     let _permit = context.acquire_body_permit();
     // If the piece above failed its proof, this read reports the damage.
-    let Some(body) = context.store.read_body(height, &context.pool)? else { return Ok(None) };
+    let Some(body) = context.find_body(height)? else { return Ok(None) };
     if let Ok(proofs) =
         context.genesis.ledger.prove_ranges(&header, &body, &Vec::from_iter(layout.iter_ranges()))
     {
@@ -138,7 +138,7 @@ fn read_proven_piece(context: &Context, height: u64, index: u8) -> Option<Buffer
     let (_, range) = locate_piece(context, &body.header, index)?;
     let (data_bytes, proof) = ((range.end - range.start) as usize, &body.proofs[usize::from(index)]);
     let mut payload = context.pool.take(data_bytes + proof.len());
-    context.store.read_unchecked_body_range(height, range.start, &mut payload[..data_bytes])?;
+    context.read_unchecked_body_range(height, range.start, &mut payload[..data_bytes])?;
     payload[data_bytes..].copy_from_slice(proof);
     verify_payload(context, &body.header, range, &payload).is_ok().then_some(payload)
 }

@@ -153,7 +153,7 @@ fn read_headers(context: &Context, mut heights: Range<u64>) -> ReadResult {
 }
 
 fn read_bodies(context: &Context, heights: Range<u64>) -> ReadResult {
-    if !context.store.get_raw_heights().contains(&(heights.end - 1)) {
+    if !context.has_raw_body(heights.end - 1) {
         return Ok(None);
     }
     let body_bytes: u64 =
@@ -163,12 +163,12 @@ fn read_bodies(context: &Context, heights: Range<u64>) -> ReadResult {
         return Ok(None);
     }
     if heights.end - heights.start == 1 {
-        return context.store.read_body(heights.start, &context.pool);
+        return context.find_body(heights.start);
     }
     let mut payload = context.pool.take(MAX_BODY_BATCH_BYTES as usize);
     let mut byte_count = 0;
     for height in heights {
-        let Some(body) = context.store.read_body(height, &context.pool)? else { return Ok(None) };
+        let Some(body) = context.find_body(height)? else { return Ok(None) };
         let Some(target) = payload.get_mut(byte_count..byte_count + body.len()) else { return Ok(None) };
         target.copy_from_slice(&body);
         byte_count += body.len();

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
+use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -71,6 +72,14 @@ impl BlockRun {
         self.ranges.iter().flat_map(RecordRange::iter_locations)
     }
 
+    /// Returns the path and the byte range of each record that is in a named input.
+    pub(crate) fn iter_file_records(&self) -> impl Iterator<Item = (&Path, Range<u64>)> {
+        let ranges = self.ranges.iter().filter_map(|range| Some((range.get_path()?, range.iter_locations())));
+        ranges.flat_map(|(path, locations)| {
+            locations.map(move |location| (path, location.offset..location.offset + location.record_bytes))
+        })
+    }
+
     /// Reads the bodies one at a time, and verifies them against the headers in `store`. Stop at the first error.
     pub fn read_bodies(
         &self,
@@ -119,6 +128,15 @@ impl BlockRun {
     }
 }
 
+/// Where a reader continues an earlier one.
+#[derive(Debug, Default)]
+pub(crate) struct ResumePoint {
+    /// That of a record in the first input, which is a regular file unless this is 0.
+    pub(crate) offset: u64,
+    /// The blocks that are not yielded again.
+    pub(crate) imported_heights: RangeSet<u64>,
+}
+
 /// Verifies the headers of block streams, appends them to a store, and yields their blocks as [`BlockRun`]s.
 ///
 /// A block that several inputs contain is yielded once, and the reader verifies the other copies. After a
@@ -129,6 +147,8 @@ pub struct ArchiveReader<'a> {
     spool: Spool,
     inputs: std::vec::IntoIter<ImportInput>,
     scanner: Option<InputScanner>,
+    /// The bytes to skip in the next input.
+    skipped_bytes: u64,
     /// Expects the header after `uncertified`.
     verifier: ChainVerifier,
     /// The blocks after the store's newest header.
@@ -169,6 +189,7 @@ impl<'a> ArchiveReader<'a> {
             spool,
             inputs: inputs.into_iter(),
             scanner: None,
+            skipped_bytes: 0,
             verifier: ChainVerifier::new(store.get_cursor()),
             uncertified: Vec::new(),
             certified: VecDeque::new(),
@@ -192,6 +213,10 @@ impl<'a> ArchiveReader<'a> {
     /// Makes the reader end with [`ImportError::Interrupted`] once `stop_flag` is set.
     pub(super) fn with_stop_flag(self, stop_flag: StopFlag) -> Self {
         Self { stop_flag, ..self }
+    }
+
+    pub(super) fn with_resume_point(self, point: ResumePoint) -> Self {
+        Self { skipped_bytes: point.offset, accepted_heights: point.imported_heights, ..self }
     }
 
     /// Returns the heights that were read and that no certificate covers.
@@ -282,7 +307,8 @@ impl<'a> ArchiveReader<'a> {
         if self.scanner.is_none()
             && let Some(input) = self.inputs.next()
         {
-            self.scanner = Some(InputScanner::open(input, self.stop_flag.clone())?);
+            let scanner = self.scanner.insert(InputScanner::open(input, self.stop_flag.clone())?);
+            scanner.skip_bytes(std::mem::take(&mut self.skipped_bytes))?;
         }
         let scan_result = loop {
             let Some(scanner) = self.scanner.as_mut().filter(|_| !group.is_complete) else { break Ok(()) };

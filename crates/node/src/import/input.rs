@@ -177,6 +177,13 @@ impl InputScanner {
         Ok(Self { input: Arc::new(input), source, offset, next_height: None })
     }
 
+    /// Skips whole records of a regular file.
+    pub(super) fn skip_bytes(&mut self, byte_count: u64) -> Result<(), ImportError> {
+        let Source::File { reader, .. } = &mut self.source else { return Ok(()) };
+        self.offset += byte_count;
+        reader.seek_relative(byte_count as i64).map_err(|cause| self.input.describe_read_error(cause))
+    }
+
     /// Returns `None` at the end of the input.
     pub(super) fn scan_record(
         &mut self,

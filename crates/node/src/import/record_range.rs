@@ -1,8 +1,9 @@
 //! A compact list of the locations of records.
 
+use std::path::Path;
 use std::sync::Arc;
 
-use super::input::RecordLocation;
+use super::input::{ImportInput, RecordLocation};
 
 /// Bounds the unused capacity of a range.
 const MAX_LATER_RECORD_COUNT: usize = 1024;
@@ -28,6 +29,13 @@ impl RecordRange {
 
     pub(super) fn get_end_height(&self) -> u64 {
         self.first_height + 1 + self.later_lengths.len() as u64
+    }
+
+    pub(super) fn get_path(&self) -> Option<&Path> {
+        match &*self.first.input {
+            ImportInput::StandardInput => None,
+            ImportInput::Path(path) => Some(path),
+        }
     }
 
     pub(super) fn count_record_bytes(&self) -> u64 {
@@ -97,7 +105,6 @@ impl RecordRange {
 mod tests {
     use super::super::spool::SpooledBody;
     use super::*;
-    use crate::import::ImportInput;
 
     #[test]
     fn split_range_returns_the_appended_locations() {

@@ -272,7 +272,8 @@ impl Harness {
     }
 
     pub fn serve_request(&mut self, request: Request) -> Result<Vec<u8>, Refusal> {
-        match self.run_job(Job::Serve { connection: SOURCE, id: RequestId(1), request }) {
+        let group = cistern_protocol::ClientGroup::from_ip([127, 0, 0, 1].into());
+        match self.run_job(Job::Serve { connection: SOURCE, group, id: RequestId(1), request }) {
             Outcome::Served { connection: SOURCE, id: RequestId(1), result } => {
                 result.map(|payload| payload.to_vec())
             }
@@ -348,6 +349,7 @@ fn start_executor(
     rebuild_start_height: Option<u64>,
 ) -> (Executor, mpsc::Receiver<Report>) {
     let options = ExecutorOptions {
+        archive: None,
         decode_budget_bytes,
         scratch_directory: scratch_directory.path().into(),
         allows_missing_certificates: false,

@@ -226,6 +226,7 @@ fn shutdown_releases_the_store_although_the_thread_of_a_removed_stream_is_slow()
         }
     };
     let options = ExecutorOptions {
+        archive: None,
         decode_budget_bytes: u64::MAX,
         scratch_directory: harness.scratch_directory.path().into(),
         allows_missing_certificates: false,

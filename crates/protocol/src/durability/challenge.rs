@@ -128,7 +128,12 @@ impl Saver {
 
     /// The raw epochs whose slice is stored and that have no proof.
     fn iter_unsaved_epochs(context: &Context) -> impl Iterator<Item = u64> {
+        // No deletion follows the proof of an archived epoch, so one is enough.
+        let is_settled = |epoch| {
+            context.local.get_inventory().archived_epochs.contains(&epoch) && context.local.is_saved(epoch)
+        };
         (context.local.get_complete_raw_epochs().iter().cloned().flatten())
+            .filter(move |&epoch| !is_settled(epoch))
             .filter(|&epoch| context.local.has_slice(epoch) && context.get_proof(epoch).is_none())
     }
 

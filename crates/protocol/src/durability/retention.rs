@@ -74,6 +74,13 @@ impl Retention {
     /// The wholly raw epochs that are not marked saved, or have lost their holders since.
     pub(crate) fn count_unsaved_epochs(&self, context: &Context) -> u64 {
         let mut epochs = context.local.get_complete_raw_epochs().clone();
+        // They take no space in the data directory.
+        context
+            .local
+            .get_inventory()
+            .archived_epochs
+            .iter()
+            .for_each(|archived| epochs.remove(archived.clone()));
         let saved_epochs = context.local.get_inventory().saved_epochs.iter();
         saved_epochs
             .flat_map(|saved| self.lost_raw_epochs.gaps(saved))

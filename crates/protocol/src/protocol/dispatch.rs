@@ -12,7 +12,7 @@ use crate::state::repair_lists::store_repair_list;
 use crate::wire::event::Event;
 use crate::wire::ids::{ConnectionId, Now, RequestId};
 use crate::wire::job::{JobError, Outcome};
-use crate::wire::message::{Announcement, Control, Load, Message, Refusal, Request};
+use crate::wire::message::{ARCHIVE_SLICE, Announcement, Control, Load, Message, Refusal, Request};
 
 impl Protocol {
     /// Takes one event. Its actions come from [`poll_action`](Self::poll_action).
@@ -193,9 +193,10 @@ impl Protocol {
     fn handle_announcement(&mut self, connection: ConnectionId, mut announcement: Announcement) {
         let context = &mut self.context;
         let Some(peer) = context.peers.get_mut(connection) else { return };
-        if announcement.slice >= context.config.coding.slice_count
-            || context.blame.is_dropped(context.now.monotonic, peer.info.key)
-        {
+        let is_dropped = context.blame.is_dropped(context.now.monotonic, peer.info.key);
+        if announcement.slice == ARCHIVE_SLICE && !is_dropped {
+            announcement.archived_epochs = std::mem::take(&mut announcement.slice_epochs);
+        } else if announcement.slice >= context.config.coding.slice_count || is_dropped {
             announcement.slice_epochs.clear();
         }
         if !peer.info.is_introduced {

@@ -43,7 +43,7 @@ use crate::sync::readiness::Readiness;
 use crate::sync::{BodyFetcher, Claims, LoadMonitor};
 use crate::wire::event::{Action, Actions};
 use crate::wire::ids::{Now, RequestId};
-use crate::wire::message::Load;
+use crate::wire::message::{ARCHIVE_SLICE, Load};
 
 /// The time between deadline checks is half a typical latency, within these bounds.
 const MIN_TICK_INTERVAL: Duration = Duration::from_millis(10);
@@ -91,7 +91,7 @@ pub struct Protocol {
 
 impl Protocol {
     /// Creates the state machine of a node whose store holds `stored`.
-    pub fn new(now: Now, config: Config, stored: StoredState) -> Self {
+    pub fn new(now: Now, mut config: Config, stored: StoredState) -> Self {
         let mut rng = Xoshiro256PlusPlus::from_seed(config.random_seed);
         let slice = stored.slice.unwrap_or_else(|| draw_slice_id(&config.coding, &mut rng));
         let mut readiness = Readiness::new(
@@ -103,11 +103,21 @@ impl Protocol {
             readiness.observe_certified_timestamp(now, tip.timestamp_ms);
         }
         let expects_peers = config.has_seeds || !stored.address_book.is_empty();
+        let is_archive = !stored.inventory.archived_epochs.is_empty();
+        let announced_slice = if is_archive { ARCHIVE_SLICE } else { slice };
+        // An archive is deleted once the network has saved it, so it must not count toward any proof.
+        config.peering.is_temporary |= is_archive;
         let mut context = Context {
             now,
             local: LocalChain::new(stored.tip, stored.epochs, stored.inventory, config.sync_heights.clone()),
             slice,
-            peering: Peering::new(now, config.peering.clone(), slice, &stored.address_book, rng.random()),
+            peering: Peering::new(
+                now,
+                config.peering.clone(),
+                announced_slice,
+                &stored.address_book,
+                rng.random(),
+            ),
             peers: Peers::default(),
             requests: Requests::new(
                 now.monotonic,

@@ -95,7 +95,7 @@ impl Network {
         let Self { server, actions, now, clients, totals, .. } = self;
         while let Some(action) = actions.pop() {
             match action {
-                Action::Run(Job::Serve { connection, id, request }) => {
+                Action::Run(Job::Serve { connection, id, request, .. }) => {
                     let byte_count = match request {
                         Request::Headers { .. } => HEADER_BYTES,
                         Request::BodyPiece { .. } => PIECE_BYTES,

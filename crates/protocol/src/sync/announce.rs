@@ -14,7 +14,7 @@ use crate::fetch::Peer;
 use crate::state::context::Context;
 use crate::wire::ids::ConnectionId;
 use crate::wire::manifest_keys::KeyClaims;
-use crate::wire::message::{Announcement, Control, JoinState, Load, MAX_ANNOUNCED_RANGES};
+use crate::wire::message::{ARCHIVE_SLICE, Announcement, Control, JoinState, Load, MAX_ANNOUNCED_RANGES};
 use crate::wire::peering_message::MANIFEST_KEYS_CAPABILITY;
 
 /// With a third of peers lying, all of this many are liars for one node in 500,000.
@@ -95,6 +95,9 @@ impl Announcer {
             .iter()
             .chain(&disputed_copy)
             .for_each(|&epoch| next.slice_epochs.remove(epoch..epoch + 1));
+        if !inventory.archived_epochs.is_empty() {
+            (next.slice, next.slice_epochs) = (ARCHIVE_SLICE, limit_ranges(&inventory.archived_epochs));
+        }
         let key_claims = KeyClaims::new(inventory);
         if next == self.current && key_claims == self.key_claims {
             return;

@@ -34,6 +34,7 @@ pub enum OpenMethod {
 
 /// Something that happened outside the state machine.
 #[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "most events are outcomes, and a box would allocate for each")]
 pub enum Event {
     /// The operator's seed names resolved to these addresses.
     SeedsResolved(SeedResolution),

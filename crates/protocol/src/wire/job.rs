@@ -23,6 +23,7 @@ use super::message::{Refusal, Request, Tip};
 use super::peering_message::ForkEvidence;
 use super::piece::PieceMask;
 use super::read_job::{ReadJob, ReadOutcome};
+use crate::address::ClientGroup;
 use crate::saved_rule::SavedProof;
 
 /// One unit of work for the executor.
@@ -167,6 +168,8 @@ pub enum Job {
     Serve {
         /// The client.
         connection: ConnectionId,
+        /// The clients with which it has one share.
+        group: ClientGroup,
         /// The client's name for the request.
         id: RequestId,
         /// The data requested.
@@ -292,6 +295,8 @@ pub struct Inventory {
     pub anchor_height: Option<u64>,
     /// The heights whose raw body is stored.
     pub raw_heights: RangeSet<u64>,
+    /// The epochs that the node serves from the files of an archive. They are among `raw_heights`, and are never pruned.
+    pub archived_epochs: RangeSet<u64>,
     /// The epochs that this node has once found to be saved. The mark permits no deletion.
     pub saved_epochs: RangeSet<u64>,
     /// The epochs of which this node has checked every body itself.

@@ -47,6 +47,9 @@ pub(crate) const MAX_NEW_BLOCK_COUNT: u64 = 20;
 /// The largest number of ranges in each set of an [`Announcement`].
 pub const MAX_ANNOUNCED_RANGES: usize = 256;
 
+/// The slice id under which an archive announces itself. It is out of range, so no release counts it as a holder.
+pub const ARCHIVE_SLICE: SliceId = SliceId::MAX - 1;
+
 /// One frame on a connection. Either side may send any of them.
 #[derive(Debug)]
 pub enum Message {
@@ -231,6 +234,9 @@ pub struct Announcement {
     /// The epochs for which the sender holds its slice.
     #[serde(deserialize_with = "crate::wire::deserialize_range_set")]
     pub slice_epochs: RangeSet<u64>,
+    /// The epochs of which the sender serves every slice. They travel as the `slice_epochs` of [`ARCHIVE_SLICE`].
+    #[serde(skip)]
+    pub archived_epochs: RangeSet<u64>,
     /// The heights for which the sender holds the raw body.
     #[serde(deserialize_with = "crate::wire::deserialize_range_set")]
     pub raw_heights: RangeSet<u64>,
@@ -274,6 +280,11 @@ fn deserialize_join_state<'de, D: Deserializer<'de>>(deserializer: D) -> Result<
 }
 
 impl Announcement {
+    /// The epochs for which the sender claims to serve `slice`, as its holder or as an archive.
+    pub(crate) fn get_offered_epochs(&self, slice: SliceId) -> &RangeSet<u64> {
+        if self.slice == slice { &self.slice_epochs } else { &self.archived_epochs }
+    }
+
     /// Whether the sender claims to hold the response to `request`, where that is the same from every holder.
     pub(crate) fn offers_response(&self, request: &Request) -> bool {
         match *request {
@@ -281,9 +292,7 @@ impl Announcement {
             Request::Bodies { ref heights } => self.raw_heights.gaps(heights).next().is_none(),
             Request::Manifest { epoch } => self.manifest_epochs.contains(&epoch),
             Request::Droplet { epoch, droplet: DropletId { slice, .. } }
-            | Request::DropletHashes { epoch, slice } => {
-                self.slice == slice && self.slice_epochs.contains(&epoch)
-            }
+            | Request::DropletHashes { epoch, slice } => self.get_offered_epochs(slice).contains(&epoch),
             _ => false,
         }
     }

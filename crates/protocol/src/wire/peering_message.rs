@@ -32,9 +32,6 @@ pub const DRAIN_CAPABILITY: u64 = 1 << 4;
 /// The bit of [`Hello::capabilities`] for manifests that the genesis file's manifest keys have signed.
 pub const MANIFEST_KEYS_CAPABILITY: u64 = 1 << 5;
 
-/// The bit of [`Hello::capabilities`] for the offers of an archive.
-pub const ARCHIVE_CAPABILITY: u64 = 1 << 6;
-
 /// The bit of [`Hello::capabilities`] for signed roots of certificate bundles.
 pub const BUNDLE_ROOTS_CAPABILITY: u64 = 1 << 7;
 

@@ -188,7 +188,7 @@ impl Executor {
                 epoch: proof.get_epoch(),
                 result: disk.and_then(|()| prune_epoch(context, proof.get_epoch())),
             },
-            Job::Serve { connection, id, request } => {
+            Job::Serve { connection, id, request, .. } => {
                 let result = match disk {
                     Ok(())
                         if let Request::Droplet { epoch, droplet } = request

@@ -1,0 +1,121 @@
+//! `cistern node --archive`.
+
+use std::fs::{self, File};
+
+use rustix::process::Signal;
+
+use crate::support::*;
+
+const BLOCK_COUNT: u64 = 520;
+const FILES: &str = "first.blocks second.blocks";
+
+/// Four epochs and a tail, in two files that overlap within the third epoch.
+fn create_workspace() -> Workspace {
+    let workspace = Workspace::new(BLOCK_COUNT);
+    workspace.write_file("first.blocks", workspace.chain.encode_records(0..300));
+    workspace.write_file("second.blocks", workspace.chain.encode_records(290..BLOCK_COUNT));
+    workspace
+}
+
+fn start_archive(workspace: &Workspace, files: &str) -> RunningNode {
+    RunningNode::start(workspace.create_node_command(&format!("node --data-dir archive --archive {files}")))
+}
+
+#[track_caller]
+fn assert_rebuild(workspace: &Workspace, seed: &RunningNode) {
+    let rebuild = format!("rebuild --data-dir new --output out --peer {}", seed.listen_address);
+    run_expecting(&mut workspace.create_node_command(&rebuild), 0, "");
+    workspace.chain.assert_stream(&workspace.read_file("out"), 0..BLOCK_COUNT);
+}
+
+fn count_read_bytes(node: &RunningNode) -> u64 {
+    let counters = fs::read_to_string(format!("/proc/{}/io", node.get_process_id())).unwrap();
+    counters.split_whitespace().nth(1).unwrap().parse().unwrap()
+}
+
+#[test]
+fn archive_serves_history_and_restarts_without_reading_it_again() {
+    let workspace = create_workspace();
+    let mut archive = start_archive(&workspace, FILES);
+    assert!(count_read_bytes(&archive) > 32 << 20);
+    assert_eq!(archive.stop(Signal::KILL), None);
+
+    workspace.write_file("node.toml", r#"archive = ["first.blocks", "second.blocks"]"#);
+    let archive =
+        RunningNode::start(workspace.create_node_command("node --data-dir archive --config node.toml"));
+    assert!(count_read_bytes(&archive) < 4 << 20);
+    workspace.chain.assert_stream(&archive.get_bytes("/v1/blocks/309"), 309..310);
+    assert_rebuild(&workspace, &archive);
+    let status = archive.get_status();
+    assert!(status["stored_bytes"].as_u64().unwrap() < 4 << 20 && status["tail_alarm"].is_null(), "{status}");
+    workspace.chain.assert_stream(&workspace.read_file("first.blocks"), 0..300);
+}
+
+#[test]
+fn archive_continues_after_a_torn_file_and_takes_further_files() {
+    let workspace = create_workspace();
+    let records = workspace.read_file("second.blocks");
+    workspace.write_file("torn.blocks", &records[..100_000]);
+    run_expecting(
+        &mut workspace.create_node_command("node --data-dir archive --archive first.blocks torn.blocks"),
+        1,
+        "(height 291) is invalid: the input is truncated",
+    );
+    // A read of the first epoch, which was verified before, would now fail.
+    let (path, records) = (workspace.get_path("first.blocks"), workspace.read_file("first.blocks"));
+    let modified_at = fs::metadata(&path).unwrap().modified().unwrap();
+    workspace.write_file("first.blocks", [&[0; 1000], &records[1000..]].concat());
+    File::open(&path).unwrap().set_modified(modified_at).unwrap();
+    let archive = start_archive(&workspace, FILES);
+    workspace.write_file("first.blocks", records);
+    assert_rebuild(&workspace, &archive);
+}
+
+#[test]
+fn changed_or_missing_file_is_reported_and_withheld_until_it_is_restored() {
+    let workspace = create_workspace();
+    let (mut archive, records) = (start_archive(&workspace, FILES), workspace.read_file("first.blocks"));
+    let mut changed_records = records.clone();
+    changed_records[1000] ^= 1;
+    workspace.write_file("first.blocks", &changed_records);
+    fs::rename(workspace.get_path("second.blocks"), workspace.get_path("moved")).unwrap();
+    let joiner = format!("node --data-dir joiner --output out --peer {}", archive.listen_address);
+    let joiner = RunningNode::start(workspace.create_node_command(&joiner));
+    let wait_for_error = |cause: &str| {
+        archive
+            .wait_for_status(|status| status["local_error"].as_str().is_some_and(|text| text.contains(cause)))
+    };
+    wait_for_error("first.blocks no longer supplies height 0");
+    workspace.write_file("first.blocks", records);
+    wait_for_error("second.blocks no longer supplies height");
+    fs::rename(workspace.get_path("moved"), workspace.get_path("second.blocks")).unwrap();
+    let status = joiner.wait_for_status(|status| status["delivered_height"] == BLOCK_COUNT - 1);
+    assert_eq!(status["banned_peer_count"], 0);
+    workspace.chain.assert_stream(&workspace.read_file("out"), 0..BLOCK_COUNT);
+
+    assert_eq!(archive.stop(Signal::TERM), Some(0));
+    workspace.write_file("first.blocks", changed_records);
+    let mut command = workspace.create_node_command(&format!("node --data-dir archive --archive {FILES}"));
+    run_expecting(&mut command, 1, "first.blocks: the record at offset 0 (height 0) is invalid");
+}
+
+#[test]
+fn invalid_archives_name_their_cause() {
+    let workspace = create_workspace();
+    workspace.write_file("foreign.blocks", TestChain::new(1, 20).encode_records(0..20));
+    for (arguments, exit_code, cause) in [
+        ("node --archive missing.blocks", 1, "cannot read missing.blocks"),
+        ("node --archive .", 1, "must be a regular file"),
+        ("node --archive second.blocks first.blocks", 1, "second.blocks: the record at offset 0"),
+        ("node --archive foreign.blocks", 1, "foreign.blocks: the record at offset 0"),
+        ("node --archive genesis.toml", 1, "genesis.toml: the record at offset 0"),
+        ("node --archive first.blocks --memory-limit 64MiB", 2, "too low for --archive"),
+        ("rebuild --archive first.blocks", 2, "applies only to `cistern node`"),
+    ] {
+        run_expecting(
+            &mut workspace.create_node_command(&format!("{arguments} --data-dir data")),
+            exit_code,
+            cause,
+        );
+    }
+}

@@ -1,0 +1,174 @@
+//! Serves the bodies and any slice of an archive's epochs.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
+
+use cistern_code::{
+    Buffer, BufferPool, DropletId, LayoutError, SLICE_DROPLET_COUNT, VerifiedDroplet, hash_droplets,
+};
+use cistern_protocol::{ClientGroup, CopyId, LocalError, Outcome, Pass, PassSchedule, Refusal, Request};
+use cistern_store::StoreError;
+use parking_lot::Mutex;
+use rayon::prelude::*;
+
+use super::context::{Context, HostError};
+use super::slices::encode_bodies;
+use super::worker::Worker;
+use crate::archive::Archive;
+
+/// A waiting response would hold an upload slot and look like silence, so the client is told to ask again.
+const BUSY: Refusal = Refusal::Busy { retry_after_ms: 0 };
+
+struct EncodedSlice {
+    droplets: Vec<VerifiedDroplet>,
+    hashes: Vec<u8>,
+}
+
+pub(super) struct ArchiveServer {
+    archive: Arc<Archive>,
+    schedule: Mutex<PassSchedule<Arc<EncodedSlice>>>,
+    pool: BufferPool,
+    pub(super) worker: Worker,
+    is_task_queued: AtomicBool,
+    started_at: Instant,
+}
+
+impl ArchiveServer {
+    pub(super) fn new(archive: Arc<Archive>) -> Self {
+        let memory = &archive.memory;
+        Self {
+            schedule: Mutex::new(PassSchedule::new(memory.slice_count, memory.pass_slice_count)),
+            pool: BufferPool::new().with_resident_limit(memory.byte_count),
+            worker: Worker::new("archive", 1),
+            is_task_queued: AtomicBool::new(false),
+            started_at: Instant::now(),
+            archive,
+        }
+    }
+
+    /// Answers `request` without waiting for the disk. Returns `None` if it is for no slice of an archived epoch.
+    pub(super) fn serve_request(
+        &self,
+        context: &Arc<Context>,
+        group: ClientGroup,
+        request: &Request,
+    ) -> Option<Result<Buffer, Refusal>> {
+        let (id, slot) = match *request {
+            Request::DropletHashes { epoch, slice } => (CopyId { epoch, slice }, None),
+            Request::Droplet { epoch, droplet: DropletId { slice, slot: slot @ ..SLICE_DROPLET_COUNT } } => {
+                (CopyId { epoch, slice }, Some(slot as usize))
+            }
+            _ => return None,
+        };
+        let now = self.started_at.elapsed();
+        if !self.archive.offers_epoch(id.epoch) || id.slice >= context.genesis.coding.slice_count {
+            return None;
+        }
+        let next_epoch = id.epoch + u64::from(self.archive.offers_epoch(id.epoch + 1));
+        let slice = match slot {
+            None => self.schedule.lock().request_hashes(now, group, id, next_epoch),
+            Some(_) => self.schedule.lock().request_droplet(now, group, id),
+        };
+        self.queue_pass(context);
+        let copy_payload = |slice: Arc<EncodedSlice>| {
+            context.pool.take_copy(slot.map_or(&slice.hashes[..], |slot| &slice.droplets[slot][..]))
+        };
+        Some(slice.map(copy_payload).ok_or(BUSY))
+    }
+
+    fn queue_pass(&self, context: &Arc<Context>) {
+        if !self.is_task_queued.swap(true, Ordering::SeqCst) {
+            context.spawn_task(&self.worker, |context| {
+                context.archive.iter().for_each(|server| server.run_pass(context))
+            });
+        }
+    }
+
+    fn run_pass(&self, context: &Arc<Context>) {
+        self.is_task_queued.store(false, Ordering::SeqCst);
+        let Some(pass) = self.schedule.lock().start_pass(self.started_at.elapsed()) else { return };
+        let slices = context.finish_job(self.encode_slices(context, &pass)).unwrap_or_else(|error| {
+            context.report_outcome(Outcome::LocalFault(error));
+            Vec::new()
+        });
+        tracing::debug!(epoch = pass.epoch, slice_count = slices.len(), "read an epoch of the archive");
+        self.schedule.lock().finish_pass(self.started_at.elapsed(), &pass, slices);
+        self.queue_pass(context);
+    }
+
+    fn encode_slices(&self, context: &Context, pass: &Pass) -> Result<Vec<Arc<EncodedSlice>>, HostError> {
+        let layout = context.load_layout(pass.epoch)?;
+        let ids = pass.client_counts.keys().flat_map(|&slice| DropletId::list_slice(slice));
+        let (files, mut last_height) = (&self.archive.files, 0);
+        let result = encode_bodies(layout, ids, &self.pool, |height| {
+            last_height = height;
+            Ok(files.read_unchecked_body(height, &self.pool)?)
+        });
+        let droplets = result.map_err(|error| {
+            let fault = match error {
+                HostError::Layout(LayoutError::Body(cause)) => files.describe_fault(last_height, cause),
+                HostError::Archive(fault) => fault,
+                error => return error,
+            };
+            self.archive.record_fault(&context.store, fault.clone());
+            fault.into()
+        })?;
+        let slices = droplets.into_par_iter().chunks(SLICE_DROPLET_COUNT as usize);
+        Ok(slices
+            .map(|droplets| Arc::new(EncodedSlice { hashes: hash_droplets(&droplets), droplets }))
+            .collect())
+    }
+}
+
+impl super::Executor {
+    pub(crate) fn get_archive(&self) -> Option<Arc<Archive>> {
+        self.context.options.archive.clone()
+    }
+}
+
+impl Context {
+    /// Whether the store or the archive has the body at `height`.
+    pub(super) fn has_raw_body(&self, height: u64) -> bool {
+        self.options.archive.as_ref().is_some_and(|archive| archive.has_height(height))
+            || self.store.get_raw_heights().contains(&height)
+    }
+
+    /// Reads a verified body from the store, or else from the archive.
+    pub(super) fn find_body(&self, height: u64) -> Result<Option<Buffer>, StoreError> {
+        let archive = self.options.archive.as_ref().filter(|archive| archive.has_height(height));
+        let archive = match (self.store.read_body(height, &self.pool)?, archive) {
+            (None, Some(archive)) => archive,
+            (body, _) => return Ok(body),
+        };
+        let (header, files) = (self.store.read_headers(height..height + 1)?.remove(0), &archive.files);
+        let result = files.read_unchecked_body(height, &self.pool).and_then(|body| {
+            let result = self.genesis.ledger.verify_body(&header, &body);
+            result.map(|_| body).map_err(|cause| files.describe_fault(height, cause))
+        });
+        Ok(result.map_err(|fault| archive.record_fault(&self.store, fault)).ok())
+    }
+
+    /// Like `Store::read_unchecked_body_range`, and also for the archive.
+    pub(super) fn read_unchecked_body_range(
+        &self,
+        height: u64,
+        offset: u64,
+        target: &mut [u8],
+    ) -> Option<()> {
+        (self.store.read_unchecked_body_range(height, offset, target)).or_else(|| {
+            self.options.archive.as_ref()?.files.read_unchecked_range(height, offset, target).ok()
+        })
+    }
+
+    /// Reports a fault of the archive for as long as it lasts.
+    pub(super) fn report_archive_fault(&self, should_recheck: bool) {
+        let Some(archive) = &self.options.archive else { return };
+        if should_recheck {
+            archive.recheck_faults(|height| self.read_exclusive_body(height).is_ok());
+        }
+        if let Some(fault) = archive.get_first_fault() {
+            self.report_outcome(Outcome::LocalFault(LocalError(fault.to_string())));
+        }
+    }
+}
