@@ -11,6 +11,7 @@ use rangemap::RangeSet;
 
 use super::readiness::get_clock_report_interval;
 use crate::fetch::Peer;
+use crate::peers::DRAIN_CAPABILITY;
 use crate::state::context::Context;
 use crate::wire::ids::ConnectionId;
 use crate::wire::manifest_keys::KeyClaims;
@@ -241,11 +242,13 @@ impl Announcer {
         context.actions.send_control(connection, Control::Announce(Box::new(announcement)));
     }
 
-    /// When to tell a peer, if the current announcement offers it anything that its last one did not.
+    /// When to tell a peer, if the current announcement offers it anything that its last one did not. A leaving peer
+    /// waits for every change.
     fn get_due_time(&self, context: &Context, connection: ConnectionId) -> Option<Duration> {
         let sent = self.sent.get(&connection).filter(|sent| sent.version < self.version)?;
         let peer = (context.peers.get(connection)).filter(|peer| {
             sent.version < self.slice_version
+                || context.peering.has_capability(connection, DRAIN_CAPABILITY)
                 || self.has_blocks_for(peer)
                 || self.has_other_certificates_for(peer, sent)
         })?;

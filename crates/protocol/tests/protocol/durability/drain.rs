@@ -123,3 +123,16 @@ fn successor_fetches_an_epoch_that_it_once_found_saved_if_the_network_has_shrunk
         );
     }
 }
+
+#[test]
+fn successor_announces_fetched_bodies_to_the_leaving_peer_that_has_them() {
+    let mut network = Network::new(1, create_inventory(0..1));
+    set_capabilities(&mut network.add_raw_holders(0..1, Silent).events, LEAVING_CAPABILITIES);
+    network.edit_announcements(|announcement| {
+        announcement.tip = create_stored_state(2, Inventory::default()).tip
+    });
+    network.answers_pings = true;
+    network.run_for(1).inventory.raw_heights = create_set(0..2);
+    network.publish_inventory();
+    assert_eq!(network.run_for(11).last_announcement.raw_heights, create_set(0..2));
+}
