@@ -30,6 +30,8 @@ The genesis file declares which heights have a certificate. A block waits for th
   timeout during a search delayed a true 503 past 40 s. The timeout now only awaits the end of the first search.
 - The index of a peer with fewer certificates was renewed for each new query. There are no queries now, so it is renewed when that
   peer's weight changes. Otherwise its only certificate would be found by the scan of one such peer a minute.
+- A refused output kept its epochs decoded, so a joiner without a schedule stored 1 of its 11 slices. Marking it a slow consumer did
+  not help, since the output is never preempted. A refused stream now holds no epoch (`refused_output_stores_history.py`).
 - Four scripts that post stripped records to the node under test failed without a schedule, because that node then knows the
   blocks first-hand. They restart it with the schedule.
 - A table with one range lost its `offset` when it was written in the short form, which 75 tests on processes showed.

@@ -57,6 +57,9 @@ struct Stream {
     scan_heights: Range<u64>,
     awaited_scan_heights: Range<u64>,
     certificate_wait: Option<CertificateWait>,
+    /// Whether its next block is unavailable for lack of a certificate. It holds no epoch then, so that the node keeps
+    /// storing and pruning.
+    is_refused: bool,
     slow_epoch: Option<u64>,
     unreadable_epoch: Option<u64>,
     unreadable_since: Duration,
@@ -120,10 +123,10 @@ impl Stream {
         !portion.is_empty() && map.limit_heights(&portion, max_bytes.max(CHUNK_BYTES)) != portion
     }
 
-    /// Returns `None` if the stream's next block is in no sealed epoch.
+    /// Returns `None` if the stream's next block is refused, or in no sealed epoch.
     fn get_window(&self, local: &LocalChain, is_output: bool) -> Option<StreamWindow> {
         let next_epoch = local.find_epoch(self.heights.start);
-        if self.heights.is_empty() || next_epoch >= local.get_epoch_count() {
+        if self.heights.is_empty() || self.is_refused || next_epoch >= local.get_epoch_count() {
             return None;
         }
         let last_epoch = (local.find_epoch(self.heights.end - 1).min(local.get_epoch_count() - 1))
@@ -244,7 +247,9 @@ impl Streams {
     /// Whether a consumer's next block is in `epoch`.
     pub(crate) fn is_epoch_next(&self, local: &LocalChain, epoch: u64) -> bool {
         let heights = local.get_heights(epoch);
-        self.0.values().any(|stream| !stream.heights.is_empty() && heights.contains(&stream.heights.start))
+        self.0.values().any(|stream| {
+            !stream.heights.is_empty() && !stream.is_refused && heights.contains(&stream.heights.start)
+        })
     }
 
     /// Makes the streams that are in `epoch` rebuild it whole.
@@ -258,10 +263,7 @@ impl Streams {
 
     pub(crate) fn mark_slow_consumers(&mut self, context: &Context) {
         for stream in self.0.values_mut() {
-            // A certificate that never arrives must not keep the node from storing and pruning later epochs.
-            let is_refused =
-                stream.certificate_wait.is_some() && stream.watch.get_unavailable_height().is_some();
-            if is_refused || stream.is_blocked(context.get_time()) {
+            if stream.is_blocked(context.get_time()) {
                 stream.slow_epoch = Some(context.local.find_epoch(stream.heights.start));
             }
         }
@@ -312,7 +314,13 @@ impl Streams {
             if stream.delivery.is_some() || context.get_time() < stream.retry_at {
                 continue;
             }
-            let (local, start) = (&context.local, stream.heights.start);
+            let start = stream.heights.start;
+            stream.is_refused = stream.is_refused
+                && stream.limit_to_certified(context, certificates, start..start + 1).is_none();
+            if stream.is_refused {
+                continue;
+            }
+            let local = &context.local;
             let (epoch, chunk) = (local.find_epoch(start), stream.get_chunk(local));
             if id != StreamId::OUTPUT
                 && reads
@@ -401,6 +409,9 @@ impl Streams {
                 FetchState::Idle
             };
             stream.watch.update(now, height, state);
+            stream.is_refused |= is_waiting
+                && stream.certificate_wait.is_some()
+                && stream.watch.get_unavailable_height().is_some();
             if stream.watch.get_unavailable_height().is_some()
                 && stream.reported_height.replace(height) != Some(height)
             {
