@@ -44,3 +44,5 @@ None of these was built. The numbers are arithmetic for 27,000 intervals of 1.7 
   `restored_certificates_not_fetched` never saw 0 bytes. A round of prunes now continues until one fails.
 - It also reported a block unavailable 8 s after it had first asked for raw certificates, although shards kept arriving. That time
   now starts when the fetch fails.
+- Its audits followed the number of audited epochs, which a repeated audit does not change. Every Rust test passed on the audit at the start, and only
+  `restored_certificates_not_fetched` failed.

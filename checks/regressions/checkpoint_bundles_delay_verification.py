@@ -9,7 +9,7 @@ import time
 from collections.abc import Sequence
 
 from durability_support import CHECKPOINT_INTERVAL, require_nodes
-from harness import Chain, Node, Verdict, run_long_check, start_network, wait_until
+from harness import Chain, Node, Verdict, omit_schedules, run_long_check, start_network, wait_until
 from liar_support import WeightClaimant, remove_optional_certificates
 from mock_peer import (
     CERTIFICATE_INDEX,
@@ -51,7 +51,7 @@ class LateShardHolder(WeightClaimant):
 def check_checkpoint_bundles_delay_verification() -> Verdict:
     block_count = INTERVAL_COUNT * CHECKPOINT_INTERVAL + 2
     chain = remove_optional_certificates(Chain(block_interval_ms=600_000, body_bytes=256).generate_history(block_count))
-    chain.has_schedule = False
+    omit_schedules()
     nodes = [Node(chain.genesis_path) for _ in range(NODE_COUNT)]
     start_network(nodes)
     nodes[0].load_blocks(chain, chain.heights)

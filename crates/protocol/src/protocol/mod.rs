@@ -240,7 +240,7 @@ impl Protocol {
             context.requests.polls.schedule_all_polls();
         }
         self.headers.poll(context);
-        self.certificates.set_audited_epoch_count(self.coverage.get_audited_epoch_count());
+        self.certificates.set_audit_count(self.coverage.count_started_audits());
         self.certificates.poll(context, self.streams.iter_heights().map(|entry| entry.1), is_review_due);
         let slice = context.slice;
         self.manifests.poll(context, &mut self.slices, is_review_due);

@@ -99,6 +99,12 @@ impl Coverage {
         self.audit.is_some() || self.repairer.is_repairing()
     }
 
+    /// The number of audits that have started, without censuses.
+    pub(crate) fn count_started_audits(&self) -> u64 {
+        self.audit_count
+            + u64::from(self.audit.as_ref().is_some_and(|audit| audit.kind == AuditKind::Sampling))
+    }
+
     /// The number of epochs for which an audit has sought holders.
     pub(crate) fn get_audited_epoch_count(&self) -> u64 {
         self.audited_epoch_count

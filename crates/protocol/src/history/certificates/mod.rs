@@ -52,8 +52,8 @@ impl Certificates {
         self.shards.archived_heights = heights;
     }
 
-    pub(crate) fn set_audited_epoch_count(&mut self, epoch_count: u64) {
-        self.shards.audited_epoch_count = epoch_count;
+    pub(crate) fn set_audit_count(&mut self, audit_count: u64) {
+        self.shards.audit_count = audit_count;
     }
 
     pub(crate) fn find_unsaved_archived_height(&self) -> Option<u64> {

@@ -450,6 +450,19 @@ fn start_shard_holder(bundle: &CertificateBundle, peers: &[Vec<ScriptedPeer>]) -
 }
 
 #[test]
+fn each_audit_of_an_epoch_checks_a_shard() {
+    let bundle = create_bundle(20, 0);
+    let mut harness = start_shard_holder(&bundle, &[list_distinct_holders(&bundle, 100)]);
+    let mut request_count = harness.run_for(2 * RUN_TIME).shard_request_count;
+    assert_eq!(harness.run_for(2 * RUN_TIME).shard_request_count, request_count);
+    for _ in 0..2 {
+        harness.protocol.request_audit(Some(0));
+        assert!(harness.run_for(6 * RUN_TIME).shard_request_count > request_count);
+        request_count = harness.shard_request_count;
+    }
+}
+
+#[test]
 fn shard_that_an_earlier_release_took_from_liars_is_replaced() {
     let (bundle, liar_bundle) = (create_bundle(20, 0), create_bundle(20, 1));
     let report = IntervalReport { raw_heights: bundle.get_heights(), ..Default::default() };

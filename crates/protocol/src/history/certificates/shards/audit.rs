@@ -24,18 +24,18 @@ pub(super) struct ShardAudit {
     /// Those that have failed their check since the last draw, and are not restored.
     failed_intervals: BTreeSet<u64>,
     started_at: Option<Duration>,
-    /// The number of audited epochs at the last draw.
-    audited_epoch_count: Option<u64>,
+    /// The number of audits of epochs at the last draw.
+    audit_count: Option<u64>,
     backoff: Backoff,
 }
 
 impl ShardAudit {
-    pub(super) fn poll(&mut self, context: &mut Context, audited_epoch_count: u64) {
+    pub(super) fn poll(&mut self, context: &mut Context, audit_count: u64) {
         let now = context.get_time();
-        let is_due = self.audited_epoch_count != Some(audited_epoch_count)
+        let is_due = self.audit_count != Some(audit_count)
             || !self.failed_intervals.is_empty() && self.backoff.has_elapsed(now);
         if now >= *self.started_at.get_or_insert(now) + START_DELAY && is_due && self.intervals.is_empty() {
-            self.audited_epoch_count = Some(audited_epoch_count);
+            self.audit_count = Some(audit_count);
             if std::mem::take(&mut self.failed_intervals).is_empty() {
                 self.backoff = Backoff::default();
             }

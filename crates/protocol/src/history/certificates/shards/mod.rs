@@ -82,8 +82,8 @@ pub(super) struct Shards {
     pub(super) claimed_intervals: BTreeSet<u64>,
     /// The heights of an archive's certificates that are not yet known to be saved, by interval.
     pub(super) archived_heights: BTreeMap<u64, HeightMask>,
-    /// The number of epochs that the node has audited since its start.
-    pub(super) audited_epoch_count: u64,
+    /// The number of audits of epochs that have started.
+    pub(super) audit_count: u64,
     /// The most bytes that the certificates of a fetched interval have.
     pub(super) max_interval_bytes: u64,
     /// When the shards of each of `read_intervals` first failed to suffice.
@@ -202,7 +202,7 @@ impl Shards {
     pub(super) fn poll(&mut self, context: &mut Context) {
         self.cache.evict_idle_entries(context, &self.read_intervals);
         self.read_failure_times.retain(|interval, _| self.read_intervals.contains(interval));
-        self.audit.poll(context, self.audited_epoch_count);
+        self.audit.poll(context, self.audit_count);
         self.is_pruning = context.local.certificates.status.unsaved_certificate_bytes > MAX_EXCESS_BYTES
             || !self.cursors[Purpose::Prune as usize].has_failed
                 && self.fetches.iter().any(|fetch| fetch.purpose == Purpose::Prune);
