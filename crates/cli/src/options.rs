@@ -29,6 +29,14 @@ pub(crate) const DEFAULT_LISTEN_ADDRESS: SocketAddr =
     SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 7410);
 pub(crate) const DEFAULT_API_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 7411);
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum JoinMode {
+    Auto,
+    Slice,
+    Rebuild,
+}
+
 /// Every field is both a flag and a key of the configuration file. None has a clap default, because a default
 /// would override the file.
 #[derive(Debug, Default, clap::Args, Deserialize)]
@@ -51,7 +59,17 @@ pub(crate) struct NodeOptions {
     #[arg(long, value_name = "ID")]
     pub(crate) slice_id: Option<u32>,
 
-    /// Rebuild and verify all history, even where the slice could be copied from a peer
+    /// How to get the slice. `slice` only copies it, and waits where `auto` would download all history. `rebuild`
+    /// downloads and verifies all history [default: auto]
+    #[arg(
+        long,
+        value_name = "auto|slice|rebuild",
+        hide_possible_values = true,
+        conflicts_with = "full_rebuild"
+    )]
+    join: Option<JoinMode>,
+
+    /// The same as `--join rebuild`
     #[arg(long, num_args = 0..=1, require_equals = true, default_missing_value = "true", value_name = "BOOL")]
     full_rebuild: Option<bool>,
 
@@ -59,6 +77,10 @@ pub(crate) struct NodeOptions {
     #[arg(long = "archive", value_name = "FILE", num_args = 1.., value_parser = create_path_parser())]
     #[serde(alias = "archive")]
     pub(crate) archives: Vec<PathBuf>,
+
+    /// For `node`: sync the headers into the data directory, print the plan of the join, and exit
+    #[arg(long, num_args = 0..=1, require_equals = true, default_missing_value = "true", value_name = "BOOL")]
+    pub(crate) dry_run: Option<bool>,
 
     /// Write the block stream to a file, which is verified, repaired and continued, or to `-`
     #[arg(long, value_name = "FILE", value_parser = create_path_parser())]
@@ -184,6 +206,8 @@ impl NodeOptions {
     pub(crate) fn merge_config_file(self, matches: &ArgMatches) -> Result<Self> {
         let Some(path) = &self.config else { return Ok(self) };
         let mut options = Self::read_file(path)?;
+        // Both keys are one setting, so either flag overrides the file.
+        options.join.take_if(|_| self.full_rebuild.is_some());
         options.update_from_arg_matches(matches)?;
         Ok(options)
     }
@@ -221,7 +245,10 @@ impl NodeOptions {
                 .map_or(defaults.max_holders_per_subnet, NonZeroU32::get),
             max_peers_per_subnet: self.max_peers_per_subnet.map(NonZeroUsize::get),
             allowed_scopes: self.allow_scopes.clone(),
-            is_full_rebuild: self.full_rebuild.unwrap_or(false),
+            is_full_rebuild: self
+                .join
+                .map_or(self.full_rebuild == Some(true), |mode| mode == JoinMode::Rebuild),
+            requires_slice_copy: self.join == Some(JoinMode::Slice),
             allows_missing_certificates: self.allow_missing_certificates.unwrap_or(false),
             trusts_clock: self.trust_clock.unwrap_or(false),
             archive_paths: self.archives.clone(),

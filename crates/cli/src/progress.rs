@@ -3,7 +3,8 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use indicatif::{HumanDuration, MultiProgress, ProgressBar, ProgressDrawTarget, ProgressStyle};
+use cistern_protocol::{JoinMethod, JoinPlan};
+use indicatif::{MultiProgress, ProgressBar, ProgressDrawTarget, ProgressStyle};
 
 use crate::stderr;
 use crate::units::format_bytes;
@@ -20,6 +21,8 @@ pub(crate) struct Progress {
     pub(crate) remaining_bytes: Option<u64>,
     /// The size of the whole transfer, including what an earlier process did.
     pub(crate) total_bytes: u64,
+    /// The node's own estimate for a join. Without one, the time follows from `remaining_bytes`.
+    pub(crate) time_left_s: Option<u64>,
     /// Text for the end of the line.
     pub(crate) detail: String,
 }
@@ -105,11 +108,39 @@ fn format_progress(progress: &Progress, bytes_per_s: u64) -> String {
     if let Some(remaining_bytes @ 1..) = progress.remaining_bytes
         && bytes_per_s > 0
     {
-        let time_left = Duration::from_secs(remaining_bytes.div_ceil(bytes_per_s));
-        parts.push(format!("{:#} left", HumanDuration(time_left)));
+        let time_left_s = progress.time_left_s.unwrap_or(remaining_bytes.div_ceil(bytes_per_s));
+        parts.push(format!("{} left", format_time_left(time_left_s)));
     }
     parts.push(progress.detail.clone());
     parts.join(", ")
+}
+
+/// Formats a time as `formatDuration` of the status page does.
+pub(crate) fn format_time_left(time_left_s: u64) -> String {
+    match time_left_s {
+        ..90 => format!("{time_left_s} s"),
+        90..5400 => format!("{} min", (time_left_s + 30) / 60),
+        5400..172_800 => format!("{:.1} h", time_left_s as f64 / 3600.0),
+        _ => format!("{:.1} days", time_left_s as f64 / 86_400.0),
+    }
+}
+
+pub(crate) fn format_plan(plan: &JoinPlan) -> String {
+    let action = match plan.method {
+        JoinMethod::Slice => "copy one slice",
+        JoinMethod::Rebuild => "rebuild history",
+        JoinMethod::Wait => "wait",
+    };
+    let time_left = plan.time_left_s.map_or("time left unknown".to_owned(), |time_left_s| {
+        format!("{} left at {}/s", format_time_left(time_left_s), format_bytes(plan.bytes_per_s))
+    });
+    format!(
+        "{action}, because {}; download {}, keep {}; {time_left}; free disk space {}",
+        plan.reason,
+        format_bytes(plan.download_bytes),
+        format_bytes(plan.kept_bytes),
+        plan.free_disk_bytes.map_or("unknown".to_owned(), format_bytes),
+    )
 }
 
 #[cfg(test)]
@@ -118,13 +149,19 @@ mod tests {
 
     fn create_progress(remaining_bytes: Option<u64>) -> Progress {
         let detail = "9 peers".to_owned();
-        Progress { processed_bytes: 1_000_000, remaining_bytes, total_bytes: 4_000_000_000, detail }
+        Progress {
+            processed_bytes: 1_000_000,
+            remaining_bytes,
+            total_bytes: 4_000_000_000,
+            time_left_s: None,
+            detail,
+        }
     }
 
     #[test]
     fn line_has_fraction_rate_and_time_left() {
         let line = format_progress(&create_progress(Some(3_000_000_000)), 10_000_000);
-        assert_eq!(line, "25% of 4.0 GB, 10.0 MB/s, 5m left, 9 peers");
+        assert_eq!(line, "25% of 4.0 GB, 10.0 MB/s, 5 min left, 9 peers");
     }
 
     #[test]

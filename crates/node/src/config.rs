@@ -8,11 +8,11 @@ use std::sync::Arc;
 
 use cistern_code::{BufferPool, MIN_MEAN_BLOCK_BYTES, SliceId, check_storage_cap, validate_coding};
 use cistern_ledger::Genesis;
-use cistern_protocol::Config;
 use cistern_protocol::coverage::CoverageConfig;
 pub use cistern_protocol::memory::{DEFAULT_MEMORY_LIMIT_BYTES, MIN_MEMORY_LIMIT_BYTES};
 use cistern_protocol::memory::{MemoryBudget, PayloadLimits, compute_min_memory_limit};
 use cistern_protocol::peers::{PeeringConfig, Scope};
+use cistern_protocol::{Config, JoinConfig};
 
 use crate::executor::OutputConfig;
 use crate::hooks::ConnectionHook;
@@ -57,6 +57,11 @@ pub struct NodeConfig {
     pub allowed_scopes: Vec<Scope>,
     /// Whether to verify every body of history, even where manifests allow a slice join. `output` implies it.
     pub is_full_rebuild: bool,
+    /// Whether to wait for manifests and holders where the node would else download all history. It is off because a
+    /// network loses its slice ids if no joiner mints one. Turn it on for a metered link (`journal/provisional-copy.md`).
+    pub requires_slice_copy: bool,
+    /// Whether the node fetches only what the `join_plan` of its status needs. It counts as no holder.
+    pub is_dry_run: bool,
     /// Whether the process exits once it has its blocks, as `cistern rebuild` does. Peers then count it as no holder.
     /// It is off because a network prunes only if its nodes count (`journal/bugs/rebuilds_count_as_holders.md`).
     pub is_temporary: bool,
@@ -103,6 +108,8 @@ impl NodeConfig {
             max_peers_per_subnet: None,
             allowed_scopes: Vec::new(),
             is_full_rebuild: false,
+            requires_slice_copy: false,
+            is_dry_run: false,
             is_temporary: false,
             allows_missing_certificates: false,
             manifest_signers: Vec::new(),
@@ -140,6 +147,8 @@ impl NodeConfig {
             )
         } else if let Some(slice_id) = self.slice_id.filter(|&slice_id| slice_id >= slice_count) {
             format!("slice id {slice_id} is not below the slice_count of {slice_count}")
+        } else if self.requires_slice_copy && (self.is_full_rebuild || self.output.is_some()) {
+            "--join slice excludes a full rebuild and --output, which need every body".to_owned()
         } else if let Some(seed) = self.seeds.iter().find(|seed| !is_valid_seed(seed)) {
             format!("the peer address {seed:?} is not of the form host:port or [IPv6 address]:port")
         } else if let Some(address) =
@@ -243,6 +252,11 @@ impl NodeConfig {
             trusts_clock: self.trusts_clock,
             is_full_rebuild: self.is_full_rebuild || self.output.is_some(),
             certificate_schedule: self.genesis.get_declarations().certificates.clone(),
+            join: JoinConfig {
+                requires_copy: self.requires_slice_copy,
+                is_dry_run: self.is_dry_run,
+                free_disk_bytes: None,
+            },
             allows_missing_certificates: self.allows_missing_certificates,
             random_seed: rand::random(),
         }
@@ -264,7 +278,7 @@ impl NodeConfig {
         let max_inbound_count = max_inbound_count.min(connection_count * 2 / 5);
         PeeringConfig {
             advertise: self.advertise,
-            is_temporary: self.is_temporary,
+            is_temporary: self.is_temporary || self.is_dry_run,
             allowed_scopes: self
                 .allowed_scopes
                 .iter()

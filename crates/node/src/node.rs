@@ -15,7 +15,9 @@ use crate::clock::read_clocks;
 use crate::config::NodeConfig;
 use crate::directory::open_directory;
 use crate::driver::{Components, Driver};
-use crate::executor::{Executor, ExecutorOptions, OutputError, load_stored_state, open_output};
+use crate::executor::{
+    Executor, ExecutorOptions, OutputError, load_stored_state, open_output, read_free_bytes,
+};
 use crate::fork::ForkError;
 use crate::handle::NodeHandle;
 use crate::hooks::NodeHooks;
@@ -172,7 +174,8 @@ fn create_components(mut config: NodeConfig, hooks: NodeHooks) -> Result<Compone
     let send_report = move |report| _ = report_sender.send(report);
     let executor = Executor::start(config.genesis.clone(), store.clone(), pool.clone(), options, send_report);
 
-    let protocol_config = config.create_protocol_config(secret_key, listen_address, socket_limits);
+    let mut protocol_config = config.create_protocol_config(secret_key, listen_address, socket_limits);
+    protocol_config.join.free_disk_bytes = read_free_bytes(&store);
     let now = read_clocks(hooks.clock_offset_ms);
     let mut protocol = Protocol::new(now, protocol_config, stored);
     protocol.set_leaving(store.inspect_superblock(|superblock| superblock.is_leaving));

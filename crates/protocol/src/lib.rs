@@ -38,12 +38,13 @@ pub use address::{ClientGroup, Subnet};
 pub use durability::{ChallengeProgress, DrainStatus, SUBNET_CAP_CAUSE, coverage};
 pub use history::slices::draw_slice_id;
 pub use loss_bound::{compute_required_exponent, get_max_miss_probability, is_loss_tolerated};
+pub use protocol::plan::{JoinMethod, JoinPlan};
 pub use protocol::status::{HistoryVerification, Status};
 pub use protocol::{Protocol, SliceOffers};
 pub use saved_rule::{Holder, Response, SavedProof, SavedRule, Tally, Verdict, count_required_slices};
 pub use serve::passes::{Pass, PassSchedule};
 pub use state::certificates::CertificateStatus;
-pub use state::config::{Config, StoredState};
+pub use state::config::{Config, JoinConfig, StoredState};
 pub use state::repair_lists::encode_repair_list;
 pub use sync::raw_budget::{MAX_RETAINED_EPOCH_COUNT, RESERVED_EPOCH_COUNT};
 pub use wire::certificate_job::{
@@ -56,7 +57,7 @@ pub use wire::ids::{ConnectionId, Now, PeerKey, RequestId, StreamId};
 pub use wire::job::{
     BlockOrigin, Inventory, Job, JobError, LocalError, OpenedDecoder, Outcome, OutputNeeds, Sample,
 };
-pub use wire::manifest_job::{CopyId, ManifestJob, ManifestOutcome, ManifestSignature};
+pub use wire::manifest_job::{CopyId, ManifestJob, ManifestOutcome, ManifestSignature, SliceChoice};
 pub use wire::manifest_keys::{KeyClaims, KeyJob, KeyOutcome, StatementClaim, StatementRequest};
 pub use wire::message::*;
 pub use wire::piece::{MAX_PIECE_PROOF_BYTES, PieceLayout, PieceMask};

@@ -175,6 +175,13 @@ impl Store {
         self.update_key_inventory();
     }
 
+    pub fn discard_key_copies(&mut self) {
+        self.inventory.key_copy_epochs.clear();
+        self.keys.forged_epochs.clear();
+        self.keys.disputed_epochs.clear();
+        self.update_key_inventory();
+    }
+
     /// Takes a slice that was just copied under the keys.
     pub fn record_key_copy(&mut self, chain: &Chain, copy: CopyId) {
         self.inventory.key_copy_epochs.insert(copy.epoch..copy.epoch + 1);

@@ -178,6 +178,17 @@ impl CopyTable {
                     }),
                 }
             }
+            ManifestJob::SetSlice(choice) => ManifestOutcome::SliceSet(disk.map(|()| {
+                let store = &mut *context.store;
+                if store.slice.replace(choice.slice).is_some_and(|slice| slice != choice.slice) {
+                    assert!(store.slice_draw_count.is_some(), "{choice:?} replaces a final slice id");
+                    store.inventory.slice_epochs.clear();
+                    store.inventory.repair_epochs.clear();
+                    store.discard_key_copies();
+                    store.repair_droplets.clear();
+                }
+                store.slice_draw_count = choice.draw_count;
+            })),
             ManifestJob::CloseCopy(copy) => {
                 self.0.remove(&copy);
                 return None;

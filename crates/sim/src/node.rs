@@ -346,6 +346,7 @@ impl Node {
             trusts_clock: plan.group.trust_clock,
             is_full_rebuild: plan.is_rebuilding(),
             certificate_schedule: Some(world.chain.schedule.clone()),
+            join: Default::default(),
             allows_missing_certificates: false,
             read_budget_bytes: budget.read_bytes,
             decode_budget_bytes: budget.decode_bytes,

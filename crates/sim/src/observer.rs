@@ -52,6 +52,8 @@ pub struct Observer {
     pub ready_state: Option<(Counters, u64)>,
     /// The time and the delivered bytes at which each of `STEADY_FRACTIONS` was passed.
     pub steady_marks: [Option<(u64, u64)>; 2],
+    /// Each second until the node is ready: the time since the first start, and the reported `time_left_s`, or 0 if there was none.
+    pub estimates_s: Vec<(f64, f64)>,
     pub honest_banned_count: usize,
     pub liar_banned_count: usize,
     /// The epochs that the node called saved since the last check of the whole network.
@@ -159,6 +161,13 @@ impl Observer {
         if status.ready && self.ready_state.is_none() {
             self.ready_state = Some((*counters, sample.get_delivered_count()));
             self.record_milestone(now_ns, Milestone::Ready);
+        }
+        let elapsed_s = convert_to_s(now_ns.saturating_sub(self.first_start_ns.unwrap_or(NEVER_NS)));
+        if self.ready_state.is_none()
+            && self.estimates_s.last().is_none_or(|&(last_s, _)| elapsed_s >= last_s + 1.0)
+        {
+            let time_left_s = status.join_plan.as_ref().and_then(|plan| plan.time_left_s);
+            self.estimates_s.push((elapsed_s, time_left_s.unwrap_or(0) as f64));
         }
         if status.saved_height.is_some() {
             self.record_milestone(now_ns, Milestone::Saved);

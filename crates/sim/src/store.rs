@@ -34,6 +34,7 @@ pub struct Store {
     strips_certificates: bool,
     pub certificates: RawCertificates,
     pub slice: Option<SliceId>,
+    pub slice_draw_count: Option<u32>,
     pub inventory: Inventory,
     /// The validators that have signed each draft manifest.
     pub drafts: BTreeMap<u64, BTreeSet<u16>>,
@@ -54,6 +55,7 @@ impl Store {
             strips_certificates: !plan.group.is_honest(),
             certificates: RawCertificates::default(),
             slice: plan.slice_id,
+            slice_draw_count: None,
             inventory: Inventory::default(),
             drafts: BTreeMap::new(),
             keys: KeyStore::default(),
@@ -89,6 +91,7 @@ impl Store {
             epochs: chain.summaries[..chain.count_epochs(self.get_intact_count()) as usize].to_vec(),
             inventory: self.inventory.clone(),
             slice: self.slice,
+            slice_draw_count: self.slice_draw_count,
             address_book: self.address_book.clone(),
             clock_origin_unix_ms: self.clock_origin_unix_ms,
         }

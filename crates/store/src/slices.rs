@@ -18,7 +18,7 @@ use crate::node_state::NodeStateStore;
 use crate::slice_file::{SliceFile, SliceIndex};
 
 /// The number of epochs that can be written in parallel.
-const WRITE_LOCK_COUNT: usize = 8;
+pub(crate) const WRITE_LOCK_COUNT: usize = 32;
 const MAX_ATTACHMENT_BYTES: u64 = 64 << 10;
 /// The slice files whose ids an open compares. The scrub checks the others.
 const SLICE_ID_SAMPLE_COUNT: usize = 8;
@@ -116,6 +116,12 @@ impl SliceStore {
         self.held_epochs.write().remove(epoch..epoch + 1);
         self.cache.invalidate(epoch);
         self.directory.remove_file(&FileId::new(self.kind, epoch))
+    }
+
+    /// Removes every file durably, readable or not.
+    pub fn remove_all_files(&self) -> Result<()> {
+        self.directory.list_indices(self.kind).into_iter().try_for_each(|epoch| self.remove_file(epoch))?;
+        self.directory.sync_subdirectory(self.kind)
     }
 
     /// Excludes writes of `epoch`. While it is locked, a held epoch's file is the durable one, or an

@@ -3,15 +3,17 @@
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Error, Result, ensure};
 use cistern_node::internal::{
     has_hidden_blocks, has_pending_copy, record_detached_directory, run_pending_copies,
 };
 use cistern_node::{NodeConfig, NodeError, NodeHandle, NodeHooks};
+use cistern_protocol::JoinPlan;
 use cistern_store::{Store, StoreError};
 
 use crate::options::{DEFAULT_LISTEN_ADDRESS, NodeOptions};
-use crate::runner::{NodeRunner, wait_until};
+use crate::progress::{format_plan, format_time_left};
+use crate::runner::{EPHEMERAL_API_ADDRESS, NodeRunner, wait_until};
 use crate::signals::is_stop_requested;
 use crate::units::format_height;
 
@@ -21,8 +23,47 @@ const FIRST_REASON_DELAY: Duration = Duration::from_secs(5);
 const REASON_LOG_INTERVAL: Duration = Duration::from_secs(60);
 /// The time between the attempts to copy hidden blocks while no node can run.
 const COPY_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+const DRY_RUN_TIMEOUT: Duration = Duration::from_secs(30);
+const DRY_RUN_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Prints the plan of the join, and fails if the slice cannot fit.
+fn print_plan(options: &NodeOptions, hooks: NodeHooks) -> Result<()> {
+    let mut config = NodeConfig { is_dry_run: true, ..options.create_node_config()? };
+    config.is_full_rebuild |= config.output.take().is_some();
+    let runner = NodeRunner {
+        config,
+        hooks,
+        api_address: Some(EPHEMERAL_API_ADDRESS),
+        api_config: options.create_api_config(),
+    };
+    let plan = runner.run_until(wait_for_plan)?.context("a signal stopped the node before it had a plan")?;
+    super::write_output(format!("{}\n", format_plan(&plan)).as_bytes())?;
+    plan.check_disk_space().map_err(Error::msg)
+}
+
+async fn wait_for_plan(node: NodeHandle) -> Result<JoinPlan> {
+    let mut connected_at = Instant::now();
+    loop {
+        let status = node.get_status().await?.protocol;
+        if let Some(plan) = status.join_plan {
+            return Ok(plan);
+        }
+        if status.header_height.is_some() && status.peering.connected_peer_count > 0 {
+            connected_at = Instant::now();
+        }
+        ensure!(
+            connected_at.elapsed() < DRY_RUN_TIMEOUT,
+            "no peer supplied headers within {DRY_RUN_TIMEOUT:?}: {}",
+            super::status::explain_not_ready(&status)
+        );
+        tokio::time::sleep(DRY_RUN_POLL_INTERVAL).await;
+    }
+}
 
 pub(crate) fn run_node(mut options: NodeOptions, hooks: NodeHooks) -> Result<()> {
+    if options.dry_run == Some(true) {
+        return print_plan(&options, hooks);
+    }
     options.listen.get_or_insert(DEFAULT_LISTEN_ADDRESS);
     let config =
         NodeConfig { manifest_signers: options.load_manifest_signers()?, ..options.create_node_config()? };
@@ -115,6 +156,7 @@ fn wait_for_pending_copies(config: &NodeConfig) -> Result<bool> {
 /// Logs each change of readiness and of the tail alarm, so that the log alone tells whether the node works.
 async fn log_health(node: NodeHandle) -> Result<Infallible> {
     let (mut was_ready, mut tail_alarm) = (false, None);
+    let mut logged_reason = None;
     let mut next_reason_time = Instant::now() + FIRST_REASON_DELAY;
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
@@ -122,11 +164,18 @@ async fn log_health(node: NodeHandle) -> Result<Infallible> {
         let Ok(status) = node.get_status().await else { return std::future::pending().await };
         let status = status.protocol;
         let delivered_height = format_height(status.delivered_height);
+        if let Some(plan) = status.join_plan.as_ref().filter(|plan| plan.download_bytes > 0)
+            && (plan.time_left_s.is_some() || Instant::now() >= next_reason_time)
+            && logged_reason.replace(plan.reason.clone()).as_ref() != Some(&plan.reason)
+        {
+            tracing::info!("plan: {}", format_plan(plan));
+        }
         if status.ready && !was_ready {
             tracing::info!(%delivered_height, "ready");
         } else if !status.ready && (was_ready || Instant::now() >= next_reason_time) {
             next_reason_time = Instant::now() + REASON_LOG_INTERVAL;
-            tracing::info!(%delivered_height, "not ready: {}", super::status::explain_not_ready(&status));
+            let time_left = status.join_plan.as_ref().and_then(|plan| plan.time_left_s).map(format_time_left);
+            tracing::info!(%delivered_height, time_left, "not ready: {}", super::status::explain_not_ready(&status));
         }
         if status.tail_alarm != tail_alarm {
             match &status.tail_alarm {

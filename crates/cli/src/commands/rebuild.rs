@@ -53,6 +53,9 @@ pub(crate) fn run_rebuild(
     if !node.archives.is_empty() {
         bail!(UsageError("--archive applies only to `cistern node`".to_owned()));
     }
+    if node.dry_run == Some(true) {
+        bail!(UsageError("--dry-run applies only to `cistern node`; add --join rebuild there".to_owned()));
+    }
     let runner = NodeRunner {
         config: NodeConfig {
             until_height,
@@ -133,6 +136,7 @@ fn describe_progress(status: &Status) -> Progress {
         processed_bytes: status.verified_bytes,
         remaining_bytes: Some(status.remaining_bytes),
         total_bytes: status.sealed_bytes,
+        time_left_s: status.join_plan.as_ref().and_then(|plan| plan.time_left_s),
         detail: detail.trim_end_matches("; ").to_owned(),
     }
 }

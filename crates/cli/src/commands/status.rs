@@ -7,6 +7,7 @@ use cistern_protocol::{HistoryVerification, Status};
 
 use super::write_output;
 use crate::client::ClientOptions;
+use crate::progress::format_plan;
 use crate::units::{format_bytes, format_height};
 
 /// `--json` lists all of them.
@@ -62,6 +63,7 @@ fn format_status(node: &NodeStatus) -> String {
         ("delivered height", format_height(status.delivered_height)),
         ("saved height", format_height(status.saved_height)),
     ];
+    rows.extend(status.join_plan.as_ref().map(|plan| ("plan", format_plan(plan))));
     rows.extend(status.unavailable_height.map(|height| ("unavailable height", height.to_string())));
     rows.extend(status.coverage.coverage_alarm.clone().map(|alarm| ("coverage alarm", alarm)));
     rows.extend(status.local_error.clone().filter(|_| status.ready).map(|error| ("local error", error)));
@@ -109,9 +111,10 @@ fn format_history(status: &Status) -> String {
 
 fn format_storage(node: &NodeStatus) -> String {
     format!(
-        "{}; slice id {}, {} epochs encoded, {} unsaved epochs kept raw",
+        "{}; slice id {}{}, {} epochs encoded, {} unsaved epochs kept raw",
         format_bytes(node.stored_bytes),
         node.protocol.slice_id,
+        if node.protocol.is_slice_provisional { " (provisional)" } else { "" },
         node.protocol.slice_epoch_count,
         node.protocol.unsaved_epoch_count,
     )

@@ -59,7 +59,13 @@ pub(crate) fn verify_archive(
     let verdict = check_archive(config, move |epoch| {
         processed_bytes += epoch.body_bytes;
         let detail = format!("saved through height {}", epoch.last_height);
-        reporter.update(|| Progress { processed_bytes, remaining_bytes: None, total_bytes: 0, detail });
+        reporter.update(|| Progress {
+            processed_bytes,
+            remaining_bytes: None,
+            total_bytes: 0,
+            time_left_s: None,
+            detail,
+        });
     })?;
     write_output(describe_verdict(verdict, min_count)?.as_bytes())
 }

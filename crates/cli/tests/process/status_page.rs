@@ -120,13 +120,10 @@ fn serve_statuses(node: &RunningNode, create_fields: fn(u64) -> Value) -> Socket
     address
 }
 
-/// The status of a joiner with 1,000 epochs of 250 MB, after `elapsed_s` at 10 MB/s.
-fn create_join_fields(elapsed_s: u64, remaining_epoch_count: u64, copied_epoch_count: u64) -> Value {
-    json!({
-        "ready": false, "not_ready_reason": "joining", "sealed_epoch_count": 1000, "sealed_bytes": 250_000_000_000_u64,
-        "remaining_bytes": remaining_epoch_count * 250_000_000, "verified_bytes": elapsed_s * 10_000_000,
-        "copied_epoch_count": copied_epoch_count, "manifest_epoch_count": copied_epoch_count.min(1) * 1000,
-    })
+fn create_join_fields(time_left_s: Option<u64>) -> Value {
+    let plan =
+        json!({"method": "slice", "reason": "<b>", "download_bytes": 1000, "time_left_s": time_left_s});
+    json!({"ready": false, "not_ready_reason": "joining", "join_plan": plan})
 }
 
 #[test]
@@ -136,14 +133,10 @@ fn browser_shows_true_figures_during_joins_and_faults() {
     // The page polls each second, so the last status is number 15.
     type CreateFields = fn(u64) -> Value;
     let cases: [(CreateFields, &str); 7] = [
-        // Slice join, rebuild, the last raw epoch, and the tail.
-        (|index| create_join_fields(index, 945 - 3 * index, 55 + 3 * index), "Time left</dt><dd>5 min"),
-        (|index| create_join_fields(index, 24, 0), "Time left</dt><dd>10 min"),
-        (|index| create_join_fields(index, 1, 0), "Time left</dt><dd>unknown"),
-        (
-            |index| json!({"ready": false, "not_ready_reason": "joining", "held_height": 14 + index}),
-            "Time left</dt><dd>6 min",
-        ),
+        (|_| create_join_fields(Some(300)), "Time left</dt><dd>5 min"),
+        (|_| create_join_fields(Some(13_000)), "Time left</dt><dd>3.6 h"),
+        (|_| create_join_fields(None), "Time left</dt><dd>unknown"),
+        (|_| create_join_fields(None), "Plan</dt><dd>slice: &lt;b&gt;"),
         // A restart after which the node has downloaded more than before.
         (
             |index| json!({"downloaded_bytes": index, "uploaded_bytes": if index < 12 { 9000 } else { 0 }}),

@@ -283,7 +283,11 @@ pub fn load_stored_state(store: &Store) -> Result<StoredState, StoreError> {
         tip: get_tip(&store.get_cursor()).filter(|_| unlinked_pin.is_none()),
         epochs: if unlinked_pin.is_none() { store.get_epochs() } else { Vec::new() },
         inventory: get_inventory(store),
-        slice: (store.has_slice_files() || is_slice_id_assigned(store)).then(|| store.get_slice_id()),
+        slice: (store.has_slice_files()
+            || is_slice_id_assigned(store)
+            || store.get_slice_draw_count().is_some())
+        .then(|| store.get_slice_id()),
+        slice_draw_count: store.get_slice_draw_count(),
         address_book: address_book.unwrap_or_default(),
         clock_origin_unix_ms: crate::clock::load_clock_origin(store),
     })
@@ -316,6 +320,12 @@ fn get_inventory(store: &Store) -> Inventory {
     }
 }
 
+/// Returns the free space of the store's volume, or `None` if its file system reports no size.
+pub(crate) fn read_free_bytes(store: &Store) -> Option<u64> {
+    let statistics = rustix::fs::statvfs(store.get_directory_path()).ok()?;
+    (statistics.f_blocks > 0).then(|| statistics.f_bavail.saturating_mul(statistics.f_frsize))
+}
+
 /// Counts the epochs that fit beside the reserve, and those of the reserve that do not fit.
 ///
 /// Returns `None` if the file system reports no size, as some FUSE file systems do, or has so much room that the
@@ -325,10 +335,9 @@ fn count_spare_epochs(store: &Store) -> Option<(u64, u64)> {
     let epoch_bytes = store.get_epoch(epoch_count.checked_sub(1)?)?.body_bytes.max(1);
     let missing_slice_count =
         store.get_slice_epochs().gaps(&(0..epoch_count)).map(|gap| gap.end - gap.start).sum::<u64>();
-    let statistics = rustix::fs::statvfs(store.get_directory_path()).ok()?;
-    let free_count = statistics.f_bavail.saturating_mul(statistics.f_frsize) / epoch_bytes;
+    let free_count = read_free_bytes(store)? / epoch_bytes;
     let free_count = free_count.saturating_sub(missing_slice_count / SLICES_PER_EPOCH_SIZE);
     let spare_count = free_count.saturating_sub(RESERVED_EPOCH_COUNT);
     let deficit_count = RESERVED_EPOCH_COUNT.saturating_sub(free_count);
-    (statistics.f_blocks > 0 && spare_count < 2 * epoch_count).then_some((spare_count, deficit_count))
+    (spare_count < 2 * epoch_count).then_some((spare_count, deficit_count))
 }

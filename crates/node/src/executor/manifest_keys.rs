@@ -18,7 +18,7 @@ impl Executor {
                 })
             }
             KeyJob::StoreSliceHashes { source, epoch, payload } => {
-                self.spawn_job(&self.slice_worker, move |context| {
+                self.spawn_job(&self.copy_worker, move |context| {
                     let result =
                         context.finish_job(context.store.write_key_manifest(epoch, payload.to_vec()));
                     let (request, result) = (Request::SliceHashes { epoch }, result.map_err(JobError::Local));

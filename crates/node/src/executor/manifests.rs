@@ -1,6 +1,6 @@
 //! Verifies and stores manifests, and combines validators' signatures into them.
 //!
-//! Drafts are read, changed and written back, so all jobs on manifests run on the one `state` thread.
+//! Drafts are read, changed and written back, so all jobs on them run on the one `state` thread.
 
 use std::sync::Arc;
 
@@ -71,9 +71,8 @@ impl Executor {
     pub(super) fn run_manifest_job(&self, job: ManifestJob) {
         let worker = match job {
             ManifestJob::CloseCopy(copy) => return self.copies.close_copy(copy),
-            ManifestJob::OpenCopy { .. } | ManifestJob::CopyDroplet { .. } | ManifestJob::StoreCopy(_) => {
-                &self.slice_worker
-            }
+            ManifestJob::OpenCopy { .. } | ManifestJob::CopyDroplet { .. } => &self.slice_worker,
+            ManifestJob::StoreManifest { .. } | ManifestJob::StoreCopy(_) => &self.copy_worker,
             _ => &self.state_worker,
         };
         let copies = Arc::clone(&self.copies);
@@ -114,6 +113,9 @@ impl Executor {
                         copies.store_copy(context, copy).map_err(|fault| LocalError(fault.to_string()));
                     ManifestOutcome::CopyStored { copy, result }
                 }
+                ManifestJob::SetSlice(choice) => ManifestOutcome::SliceSet(
+                    context.finish_job(context.store.choose_slice_id(choice.slice, choice.draw_count)),
+                ),
                 ManifestJob::CloseCopy(_) => unreachable!("it ran on the caller's thread"),
             };
             context.publish_changes();

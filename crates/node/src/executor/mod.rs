@@ -7,8 +7,9 @@
 //! | `proof` | 1 | proofs, each of which may read every handover |
 //! | `decode` | 2 to 4 | the decoders; an epoch stays on one thread |
 //! | `read` | 1 | the symbol cache of historic reads, in order |
-//! | `slice` | up to 4 | slice writes and copies, prunes and other passes over a raw epoch |
-//! | `state` | 1 | manifests and other small durable records, in order |
+//! | `slice` | up to 4 | slice writes, checks of copies, prunes and other passes over a raw epoch |
+//! | `copy` | up to 32 | writes of fetched manifests and copied slices, whose syncs overlap |
+//! | `state` | 1 | drafts and other small durable records, in order |
 //! | `serve` | up to 4 | reads for peers, except cached droplets; they never wait behind an `fsync` or a decode |
 //! | `output` | 1 per stream | writes that wait for a consumer |
 //! | `archive` | 1 | passes over the epochs of `--archive` |
@@ -55,6 +56,7 @@ use rustc_hash::FxHashMap;
 
 use self::context::Context;
 pub use self::context::load_stored_state;
+pub(crate) use self::context::read_free_bytes;
 use self::copies::CopyTable;
 use self::decoding::DecodeWorkers;
 use self::delivery::Stream;
@@ -70,6 +72,8 @@ use crate::block_stream::{BodyInfo, StreamError, StreamRequest};
 
 /// These workers mostly wait for the disk, so their number does not depend on the cores.
 const MAX_DISK_THREAD_COUNT: usize = 4;
+/// One for each manifest and each slice that a join has in progress.
+const MAX_COPY_THREAD_COUNT: usize = 32;
 
 /// What the executor tells the driver, from any thread.
 #[derive(Debug)]
@@ -114,6 +118,7 @@ pub struct Executor {
     symbol_cache: Arc<Mutex<SymbolCache>>,
     copies: Arc<CopyTable>,
     slice_worker: Arc<Worker>,
+    copy_worker: Worker,
     state_worker: Arc<Worker>,
     serve_worker: Worker,
     maintenance_worker: Worker,
@@ -152,6 +157,7 @@ impl Executor {
             symbol_cache: Arc::default(),
             copies: Arc::default(),
             slice_worker: Arc::new(Worker::new("slice", MAX_DISK_THREAD_COUNT)),
+            copy_worker: Worker::new("copy", MAX_COPY_THREAD_COUNT),
             state_worker: Arc::new(Worker::new("state", 1)),
             serve_worker: Worker::new("serve", MAX_DISK_THREAD_COUNT),
             maintenance_worker,
@@ -244,6 +250,7 @@ impl Executor {
             &self.certificate_worker,
             &self.chain_worker,
             &self.slice_worker,
+            &self.copy_worker,
             &self.state_worker,
             &self.serve_worker,
             &self.maintenance_worker,

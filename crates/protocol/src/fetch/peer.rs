@@ -11,7 +11,7 @@ use crate::address::ClientGroup;
 use crate::peers::PeerInfo;
 use crate::wire::ids::ConnectionId;
 use crate::wire::manifest_keys::KeyClaims;
-use crate::wire::message::{Announcement, Load, MAX_OUTSTANDING_REQUESTS, Request, Tip};
+use crate::wire::message::{Announcement, JoinState, Load, MAX_OUTSTANDING_REQUESTS, Request, Tip};
 use crate::wire::piece::{PieceMask, PieceOffers};
 
 /// The unverified responses that each verified one adds to a peer's trust window.
@@ -135,7 +135,12 @@ impl Peer {
 
     /// Whether the peer claims a slice of `epoch` that may count toward "saved".
     pub(crate) fn has_durable_slice(&self, epoch: u64) -> bool {
-        self.has_slice(epoch) && !self.is_temporary
+        self.has_slice(epoch) && !self.is_temporary && !self.is_provisional()
+    }
+
+    /// Whether the peer may still discard its slices.
+    pub(crate) fn is_provisional(&self) -> bool {
+        self.announcement.join_state == JoinState::Provisional
     }
 
     pub(crate) fn is_syncing(&self) -> bool {

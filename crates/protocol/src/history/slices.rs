@@ -5,18 +5,24 @@ use std::time::Duration;
 
 use cistern_code::SliceId;
 use cistern_ledger::CodingParameters;
+use rand::rngs::StdRng;
 use rand::{Rng, RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use super::rebuild::Rebuild;
 use crate::state::context::Context;
 use crate::wire::job::{BlockOrigin, Inventory, Job, LocalError};
+use crate::wire::manifest_job::{ManifestJob, SliceChoice};
 
 /// How many random ids the final draw considers.
 const CANDIDATE_COUNT: usize = 64;
 /// If peers claim more of the candidates, the draw ignores their claims. A network that large tolerates
 /// duplicate ids, and false claims could otherwise leave only ids that suit an adversary.
 const MAX_CLAIMED_CANDIDATES: usize = 20;
+
+/// The most ids that a joiner tries to copy. Each further draw spares rebuilds, but only those replace lost ids: 3,000
+/// nodes keep 880 ids with one draw, 640 with three and 370 with twelve (`journal/provisional-copy.md`).
+const MAX_DRAW_COUNT: u32 = 3;
 
 /// Draws a slice id. It is uniform, so nothing that peers claim can make some slices rarer than others.
 pub fn draw_slice_id(coding: &CodingParameters, rng: &mut impl Rng) -> SliceId {
@@ -28,10 +34,18 @@ pub(crate) fn are_ids_scarce(coding: &CodingParameters, distinct_count: usize) -
     distinct_count * CANDIDATE_COUNT <= coding.slice_count as usize * MAX_CLAIMED_CANDIDATES
 }
 
+/// Whether another provisional id can follow the current one.
+pub(crate) fn has_draw_left(context: &Context) -> bool {
+    context.slice_draw_count.is_some_and(|draw_count| draw_count < MAX_DRAW_COUNT)
+}
+
 #[derive(Debug)]
 pub(crate) struct SliceKeeper {
     /// Whether the operator or a stored slice has fixed the id.
     is_id_fixed: bool,
+    /// A change that is not durable yet. No slice is written meanwhile.
+    next_choice: Option<SliceChoice>,
+    is_storing_choice: bool,
     storing_epochs: BTreeSet<u64>,
     /// Whether the last write failed. Decoders then stay open, or each retry would fetch the epoch again.
     has_write_failed: bool,
@@ -42,6 +56,8 @@ impl SliceKeeper {
     pub(crate) fn new(is_id_fixed: bool) -> Self {
         Self {
             is_id_fixed,
+            next_choice: None,
+            is_storing_choice: false,
             storing_epochs: BTreeSet::new(),
             has_write_failed: false,
             retry_at: Duration::ZERO,
@@ -64,8 +80,66 @@ impl SliceKeeper {
     }
 
     /// Keeps the id from now on, because a slice is about to be stored.
-    pub(crate) fn fix_slice(&mut self) {
+    fn fix_slice(&mut self) {
         self.is_id_fixed = true;
+    }
+
+    pub(crate) fn is_id_changing(&self) -> bool {
+        self.next_choice.is_some()
+    }
+
+    /// Makes the current id the first draw of a copy.
+    pub(crate) fn make_id_provisional(&mut self, context: &Context) {
+        self.fix_slice();
+        self.next_choice = Some(SliceChoice { slice: context.slice, draw_count: Some(1) });
+    }
+
+    /// Makes a provisional id final.
+    pub(crate) fn keep_id(&mut self, context: &Context) {
+        if context.is_provisional() {
+            self.next_choice.get_or_insert(SliceChoice { slice: context.slice, draw_count: None });
+        }
+    }
+
+    /// Discards the slices of a provisional id, and takes the next draw. After the last one it returns to the first for
+    /// good, so that liars cannot choose the id that is minted.
+    ///
+    /// The offsets between the draws follow from the secret key, so no peer can predict them and a restart keeps them.
+    pub(crate) fn redraw_id(&mut self, context: &Context) {
+        let Some(draw_count) = context.slice_draw_count else { return };
+        let slice_count = i64::from(context.config.coding.slice_count);
+        let mut rng = StdRng::from_seed(context.config.peering.signing_key.to_bytes());
+        let offsets = Vec::from_iter((0..draw_count).map(|_| rng.random_range(1..slice_count.max(2))));
+        let (&next_offset, earlier_offsets) = offsets.split_last().unwrap_or((&0, &[]));
+        let draw_count = has_draw_left(context).then_some(draw_count + 1);
+        let offset = if draw_count.is_some() { next_offset } else { -earlier_offsets.iter().sum::<i64>() };
+        let slice = (i64::from(context.slice) + offset).rem_euclid(slice_count) as SliceId;
+        tracing::info!(
+            "the holders of slice id {} are absent or slow; changing to slice id {slice}",
+            context.slice
+        );
+        self.next_choice = Some(SliceChoice { slice, draw_count });
+    }
+
+    /// Starts the job of a pending change once no slice is being written. The caller checks that for copies.
+    pub(crate) fn poll_id_change(&mut self, context: &mut Context) {
+        let Some(choice) = self.next_choice.filter(|_| !self.is_storing_choice) else { return };
+        if context.config.join.is_dry_run {
+            self.handle_id_changed(context, Ok(()));
+        } else if self.storing_epochs.is_empty() && context.get_time() >= self.retry_at {
+            self.is_storing_choice = true;
+            context.actions.run_job(Job::Manifest(ManifestJob::SetSlice(choice)));
+        }
+    }
+
+    pub(crate) fn handle_id_changed(&mut self, context: &mut Context, result: Result<(), LocalError>) {
+        self.is_storing_choice = false;
+        if let Err(error) = result {
+            self.retry_at = context.record_local_error(error);
+        } else if let Some(SliceChoice { slice, draw_count }) = self.next_choice.take() {
+            (context.slice, context.slice_draw_count) = (slice, draw_count);
+            context.peering.set_slice(slice);
+        }
     }
 
     /// The epochs whose slice is being encoded or written, and whose symbols stay in memory until then.
@@ -94,10 +168,10 @@ impl SliceKeeper {
 
     /// `is_joining` keeps the current id, whose slice the node is copying from other holders.
     pub(crate) fn poll(&mut self, context: &mut Context, rebuild: &Rebuild, is_joining: bool) {
-        if context.get_time() < self.retry_at {
+        if context.get_time() < self.retry_at || self.is_id_changing() {
             return;
         }
-        // The announced id is provisional, and this draw is final. If peers could see an id and reject it by
+        // This draw replaces the announced id, and is final. If peers could see an id and reject it by
         // claiming it, they could steer most nodes to slices that all miss one symbol of an old epoch.
         if !self.is_id_fixed
             && !is_joining

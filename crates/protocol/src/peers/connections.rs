@@ -22,6 +22,9 @@ const SLOW_HELLO_DELAY: Duration = Duration::from_secs(2);
 /// A younger outbound connection is recent, and trimmed late, so that a rotation has time to take effect.
 const TRIM_GRACE_PERIOD: Duration = Duration::from_secs(30);
 
+/// Enough holders of 8 Mbit/s to fill a link of 100 Mbit/s.
+pub(crate) const MAX_COPY_PEER_COUNT: usize = 16;
+
 #[derive(Debug)]
 pub(super) struct Connection {
     /// `slice` and `handshake_rtt` are meaningful only after the hello.
@@ -49,6 +52,8 @@ pub(super) struct Connection {
     pub holdings: Option<Holdings>,
     pub accepts_fork_evidence: bool,
     pub has_sent_fork_evidence: bool,
+    /// Whether the peer announces this node's slice id, and one of the two lacks slices.
+    pub is_copy_peer: bool,
     pub queries: QueryState,
     pub introductions: IntroductionState,
     /// For an introduced peer, the connection on which the introduction arrived.
@@ -90,6 +95,7 @@ impl Connection {
             holdings: None,
             accepts_fork_evidence: false,
             has_sent_fork_evidence: false,
+            is_copy_peer: false,
             queries: QueryState::new(now),
             introductions: IntroductionState::new(now),
             introducer,
@@ -214,9 +220,10 @@ impl ConnectionTable {
     /// Returns the joined outbound connections beyond `target_count`: the least useful, then the oldest. The most
     /// useful ones fill four fifths of the target, and recent ones have priority for the rest.
     pub(super) fn select_surplus(&self, now: Duration, target_count: usize) -> Vec<ConnectionId> {
+        let protected_ids = self.list_copy_peers();
         let mut ranked: Vec<_> = self
             .iter_joined()
-            .filter(|(_, connection)| connection.info.is_outbound)
+            .filter(|(id, connection)| connection.info.is_outbound && !protected_ids.contains(id))
             .map(|(id, connection)| {
                 let is_recent = now < connection.opened_at + TRIM_GRACE_PERIOD;
                 (is_recent, connection.useful_sequence, connection.opened_at, id)
@@ -229,5 +236,12 @@ impl ConnectionTable {
         ranked.sort_unstable();
         ranked.truncate(surplus_count);
         ranked.into_iter().map(|(.., id)| id).collect()
+    }
+
+    /// The peers of a slice copy. They count toward no target and are never trimmed, since they are hard to find again.
+    pub(super) fn list_copy_peers(&self) -> Vec<ConnectionId> {
+        let mut peers = Vec::from_iter(self.iter().filter(|(_, connection)| connection.is_copy_peer));
+        peers.sort_by_key(|(_, connection)| (connection.useful_sequence, connection.opened_at));
+        peers.into_iter().rev().take(MAX_COPY_PEER_COUNT).map(|(id, _)| id).collect()
     }
 }

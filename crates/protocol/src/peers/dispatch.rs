@@ -62,6 +62,10 @@ impl Peering {
             PeeringMessage::Introduction(introduction) => {
                 self.handle_introduction(now, id, *introduction, actions)
             }
+            PeeringMessage::RequestHolder(request) => self.handle_holder_request(now, id, request, actions),
+            PeeringMessage::HolderIntroduction(holder) => {
+                self.handle_holder_introduction(now, id, holder.map(|holder| *holder), actions)
+            }
             PeeringMessage::ForkEvidence(evidence) => self.handle_fork_evidence(id, *evidence),
             PeeringMessage::DialBack(port) => self.handle_dial_back(now, id, port),
             PeeringMessage::DialBackResult(is_reached) => {

@@ -13,7 +13,8 @@ use crate::wire::event::{Action, Actions, DialFailure};
 use crate::wire::ids::{ConnectionId, Now, PeerKey};
 use crate::wire::peering_message::{
     DRAIN_CAPABILITY, FORK_EVIDENCE_CAPABILITY, Hello, INTRODUCTIONS_CAPABILITY, MANIFEST_KEYS_CAPABILITY,
-    PROTOCOL_VERSIONS, PeeringMessage, TEMPORARY_PEER_FLAG, TEMPORARY_PEERS_CAPABILITY,
+    PROTOCOL_VERSIONS, PeeringMessage, SLICE_INTRODUCTIONS_CAPABILITY, TEMPORARY_PEER_FLAG,
+    TEMPORARY_PEERS_CAPABILITY,
 };
 use crate::wire::record::PeerRecord;
 
@@ -96,6 +97,7 @@ impl Peering {
             observed_ip: address.ip(),
             query: is_seed.then(|| self.start_query(now, id)),
             capabilities: INTRODUCTIONS_CAPABILITY
+                | SLICE_INTRODUCTIONS_CAPABILITY
                 | FORK_EVIDENCE_CAPABILITY
                 | MANIFEST_KEYS_CAPABILITY
                 | TEMPORARY_PEERS_CAPABILITY
@@ -263,6 +265,7 @@ impl Peering {
     ) -> bool {
         let Some(connection) = self.connections.remove(id) else { return false };
         let PeerInfo { key, address, is_outbound, .. } = connection.info;
+        self.introductions.handle_closed(&connection);
         if connection.is_joined {
             self.changes.push_back(PeerChange::Left(id));
         } else if is_outbound {

@@ -24,6 +24,8 @@ const MAX_CONGESTION_TIME: Duration = Duration::from_mins(10);
 const MAX_PROBE_COUNT: usize = 32;
 /// The share of reached peers includes this many assumed failures, since the first few dials are a small sample.
 const PRIOR_FAILURE_COUNT: usize = 3;
+/// The least share of nodes that can be dialed in a large network.
+const MIN_DIALABLE_SHARE: f64 = 0.125;
 
 /// An address whose record claims a slice. The claim is unchecked.
 #[derive(Clone, Copy, Debug)]
@@ -72,12 +74,17 @@ impl Peering {
     /// Estimates the distinct ids of the known peers that still run, from the share of the dials to reported addresses
     /// that succeeded. Seeds and inbound peers are no sample of those.
     pub(crate) fn estimate_live_slice_count(&self) -> usize {
-        let count_slices = |is_selected: fn(&Entry) -> bool| {
-            BTreeSet::from_iter(self.iter_records(is_selected).map(|record| record.slice)).len()
-        };
-        let estimate = count_slices(|_| true) * self.dialer.gossip_success_count
-            / (self.dialer.gossip_dial_count + PRIOR_FAILURE_COUNT);
-        estimate.max(count_slices(|entry| entry.source == Source::Reached && entry.failure_count == 0))
+        let live_share = self.dialer.gossip_success_count as f64
+            / (self.dialer.gossip_dial_count + PRIOR_FAILURE_COUNT) as f64;
+        let mut record_counts = BTreeMap::<SliceId, i32>::new();
+        self.iter_records(|_| true).for_each(|record| *record_counts.entry(record.slice).or_default() += 1);
+        // A full book is only a sample, so each of its ids has further holders.
+        if 8 * self.book.len() >= 7 * self.config.max_address_count && live_share >= MIN_DIALABLE_SHARE {
+            return record_counts.len();
+        }
+        let estimate: f64 = record_counts.values().map(|&count| 1.0 - (1.0 - live_share).powi(count)).sum();
+        let reached = self.iter_records(|entry| entry.source == Source::Reached && entry.failure_count == 0);
+        BTreeSet::from_iter(reached.map(|record| record.slice)).len().max(estimate as usize)
     }
 
     /// Dials some of the addresses that were never tried.

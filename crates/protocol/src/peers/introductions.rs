@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use cistern_code::SliceId;
 use rand::seq::{IteratorRandom, SliceRandom};
 
 use super::budget::TokenBucket;
@@ -15,7 +16,9 @@ use super::{Peering, send_message};
 use crate::address::{ClientGroup, Scope, canonicalize_address};
 use crate::wire::event::{Action, Actions, OpenMethod};
 use crate::wire::ids::{ConnectionId, PeerKey};
-use crate::wire::peering_message::{Introduction, IntroductionRequest, PeeringMessage};
+use crate::wire::peering_message::{
+    HolderRequest, Introduction, IntroductionRequest, PeeringMessage, SLICE_INTRODUCTIONS_CAPABILITY,
+};
 
 /// The introduced peers that an undialable node always seeks, since dialable uplinks cannot carry all new blocks.
 const IDLE_PEER_COUNT: usize = 12;
@@ -76,6 +79,13 @@ impl Introductions {
         let is_current = now < attempt.started_at + ATTEMPT_TIMEOUT;
         Some(attempt.expected.take_if(|expected| is_current && expected.0 == key)?.1)
     }
+
+    /// Allows another attempt at the peer of a slice copy. It has exchanged data, so it is no third party.
+    pub(super) fn handle_closed(&mut self, connection: &Connection) {
+        if connection.info.is_introduced && connection.is_copy_peer && connection.useful_sequence > 0 {
+            self.attempts.remove(&ClientGroup::from_ip(connection.info.address.ip()));
+        }
+    }
 }
 
 /// Delays the requests to an introducer whose introductions give no peer.
@@ -93,6 +103,8 @@ pub(super) struct IntroductionState {
     pub is_supported: bool,
     /// This node's unanswered requests: at most the waiting one, and one whose answer is in transit.
     unanswered_count: u8,
+    /// Whether this node's `RequestHolder` is unanswered.
+    pub awaits_holder: bool,
     pub backoff: RequestBackoff,
     /// The peer's request that waits for a partner, as the introduction that the partner gets.
     waiting: Option<Introduction>,
@@ -104,6 +116,7 @@ impl IntroductionState {
         Self {
             is_supported: false,
             unanswered_count: 0,
+            awaits_holder: false,
             backoff: RequestBackoff::default(),
             waiting: None,
             pairing_budget: TokenBucket::new(now, PAIRING_BURST_COUNT * TOKENS_PER_OPERATION),
@@ -130,7 +143,8 @@ impl Peering {
         self.introductions.next_round_at = now + ROUND_INTERVAL;
         self.introductions.attempts.retain(|_, attempt| now < attempt.started_at + TARGET_INTERVAL);
         self.trim_introduced_peers(now, actions);
-        let Some((listen, is_dialable)) = self.config.listen.zip(self.reachability.estimate_dialability())
+        let Some((port, is_dialable)) =
+            self.get_introduction_port().zip(self.reachability.estimate_dialability())
         else {
             return;
         };
@@ -143,8 +157,6 @@ impl Peering {
         if request_count == 0 {
             return;
         }
-        // A simultaneous open leaves from the listening port, whichever port the router forwards.
-        let port = self.reachability.get_address().filter(|_| is_dialable).unwrap_or(listen).port();
         let request = IntroductionRequest { port, is_dialable, is_seeking: missing_count > 0 };
         let mut candidates = Vec::from_iter(self.connections.iter_mut().filter(|(id, connection)| {
             let state = &connection.introductions;
@@ -164,7 +176,28 @@ impl Peering {
         }
     }
 
-    /// The peer names only the port, so it cannot direct a dial at another host.
+    /// A simultaneous open leaves from the listening port, whichever port the router forwards.
+    fn get_introduction_port(&self) -> Option<u16> {
+        let is_dialable = self.reachability.estimate_dialability() == Some(true);
+        Some(self.reachability.get_address().filter(|_| is_dialable).unwrap_or(self.config.listen?).port())
+    }
+
+    /// Asks the peer on `id`, if it has the capability, for one of its clients that claims `slice`.
+    pub(super) fn request_holder(&mut self, id: ConnectionId, slice: SliceId, actions: &mut Actions) {
+        if self.has_capability(id, SLICE_INTRODUCTIONS_CAPABILITY)
+            && let Some(port) = self.get_introduction_port()
+            && let Some(connection) = self.connections.get_mut(id)
+        {
+            connection.introductions.awaits_holder = true;
+            let is_dialable = self.reachability.estimate_dialability() == Some(true);
+            send_message(
+                actions,
+                id,
+                PeeringMessage::RequestHolder(HolderRequest { slice, port, is_dialable }),
+            );
+        }
+    }
+
     pub(super) fn handle_introduction_request(
         &mut self,
         now: Duration,
@@ -172,35 +205,66 @@ impl Peering {
         request: IntroductionRequest,
         actions: &mut Actions,
     ) {
-        let Some(Connection { info, introductions: state, .. }) = self.connections.get_mut(id) else {
-            return;
-        };
-        if info.is_outbound || info.is_introduced {
-            return;
+        let Some(requester) = self.describe_client(id, request.port, request.is_dialable) else { return };
+        let partner =
+            request.is_seeking.then(|| self.pair_client(now, (id, requester), None, actions)).flatten();
+        let connection = self.connections.get_mut(id).expect("the connection is open");
+        connection.introductions.waiting = partner.is_none().then_some(requester);
+        if let Some(partner) = partner {
+            send_message(actions, id, PeeringMessage::Introduction(Box::new(partner)));
         }
-        let ip = info.address.ip();
-        let requester = Introduction {
+    }
+
+    pub(super) fn handle_holder_request(
+        &mut self,
+        now: Duration,
+        id: ConnectionId,
+        request: HolderRequest,
+        actions: &mut Actions,
+    ) {
+        let Some(requester) = self.describe_client(id, request.port, request.is_dialable) else { return };
+        let holder = self.pair_client(now, (id, requester), Some(request.slice), actions);
+        send_message(actions, id, PeeringMessage::HolderIntroduction(holder.map(Box::new)));
+    }
+
+    /// The peer names only the port, so it cannot direct a dial at another host.
+    fn describe_client(&self, id: ConnectionId, port: u16, is_dialable: bool) -> Option<Introduction> {
+        let info = &self.connections.get(id)?.info;
+        let address = (info.address.ip(), port).into();
+        (!info.is_outbound && !info.is_introduced).then_some(Introduction {
             key: info.key,
-            address: (ip, request.port).into(),
-            is_dialable: request.is_dialable,
-        };
-        state.waiting = Some(requester);
-        if !request.is_seeking || count_operations(&mut state.pairing_budget, now) == 0 {
-            return;
+            address,
+            is_dialable,
+        })
+    }
+
+    /// Introduces `requester` to a client with a waiting request, which must claim `slice` if one is given. Returns that
+    /// client.
+    fn pair_client(
+        &mut self,
+        now: Duration,
+        (id, requester): (ConnectionId, Introduction),
+        slice: Option<SliceId>,
+        actions: &mut Actions,
+    ) -> Option<Introduction> {
+        let budget = &mut self.connections.get_mut(id)?.introductions.pairing_budget;
+        if count_operations(budget, now) == 0 {
+            return None;
         }
-        state.pairing_budget.consume(TOKENS_PER_OPERATION);
-        let waiting =
-            self.connections.iter().filter_map(|(id, peer)| Some((id, peer.introductions.waiting?)));
+        budget.consume(TOKENS_PER_OPERATION);
+        let ip = requester.address.ip();
+        let waiting = (self.connections.iter())
+            .filter(|(_, peer)| slice.is_none_or(|slice| peer.info.slice == slice))
+            .filter_map(|(id, peer)| Some((id, peer.introductions.waiting?)));
         let partners = waiting.filter(|(_, partner)| {
             partner.address.ip() != ip
                 && Scope::from_ip(partner.address.ip()) == Scope::from_ip(ip)
                 && !(partner.is_dialable && requester.is_dialable)
         });
-        let Some((partner_id, partner)) = partners.choose(&mut self.random) else { return };
-        for (receiver, introduction) in [(id, partner), (partner_id, requester)] {
-            self.connections.get_mut(receiver).expect("the connection is open").introductions.waiting = None;
-            send_message(actions, receiver, PeeringMessage::Introduction(Box::new(introduction)));
-        }
+        let (partner_id, partner) = partners.choose(&mut self.random)?;
+        self.connections.get_mut(partner_id)?.introductions.waiting = None;
+        send_message(actions, partner_id, PeeringMessage::Introduction(Box::new(requester)));
+        Some(partner)
     }
 
     /// Makes at most one attempt, and only for a request of this node.
@@ -208,12 +272,40 @@ impl Peering {
         &mut self,
         now: Duration,
         id: ConnectionId,
-        Introduction { key, address, is_dialable }: Introduction,
+        introduction: Introduction,
         actions: &mut Actions,
     ) {
         let Some(Connection { introductions: state, .. }) = self.connections.get_mut(id) else { return };
         let Some(unanswered_count) = state.unanswered_count.checked_sub(1) else { return };
         state.unanswered_count = unanswered_count;
+        if self.iter_introduced().count() < self.get_sought_count().max(OFFERING_PEER_COUNT) {
+            self.start_attempt(now, id, introduction, actions);
+        }
+    }
+
+    /// Makes at most one attempt, and only for a request of this node.
+    pub(super) fn handle_holder_introduction(
+        &mut self,
+        now: Duration,
+        id: ConnectionId,
+        holder: Option<Introduction>,
+        actions: &mut Actions,
+    ) {
+        if let Some(connection) = self.connections.get_mut(id)
+            && std::mem::take(&mut connection.introductions.awaits_holder)
+            && let Some(holder) = holder
+        {
+            self.start_attempt(now, id, holder, actions);
+        }
+    }
+
+    fn start_attempt(
+        &mut self,
+        now: Duration,
+        id: ConnectionId,
+        Introduction { key, address, is_dialable }: Introduction,
+        actions: &mut Actions,
+    ) {
         let address = canonicalize_address(address);
         let introducer_scope =
             self.connections.get(id).and_then(|peer| Scope::from_ip(peer.info.address.ip()));
@@ -223,7 +315,6 @@ impl Peering {
             || key == self.key
             || self.bans.contains(key)
             || self.connections.find_joined(key).is_some()
-            || self.iter_introduced().count() >= self.get_sought_count().max(OFFERING_PEER_COUNT)
             || self.introductions.attempts.contains_key(&target)
             || count_operations(&mut self.introductions.budget, now) == 0
         {
@@ -261,7 +352,11 @@ impl Peering {
         self.demand.introduced_count.max(idle_count).min(self.config.max_inbound_count / 2)
     }
 
+    /// The introduced peers, except those of a slice copy.
     fn iter_introduced(&self) -> impl Iterator<Item = (ConnectionId, &Connection)> {
-        self.connections.iter().filter(|(_, connection)| connection.info.is_introduced)
+        let protected_ids = self.connections.list_copy_peers();
+        self.connections
+            .iter()
+            .filter(move |(id, connection)| connection.info.is_introduced && !protected_ids.contains(id))
     }
 }

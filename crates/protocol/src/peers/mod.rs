@@ -34,8 +34,9 @@ use cistern_code::SliceId;
 use rand::{RngExt, SeedableRng};
 
 pub use config::PeeringConfig;
+pub(crate) use connections::MAX_COPY_PEER_COUNT;
 pub(crate) use holdings::ReachedPeer;
-pub(crate) use search::{HolderSearch, SearchState};
+pub(crate) use search::HolderSearch;
 pub use status::{PeerReport, PeeringStatus};
 
 pub use crate::address::Scope;

@@ -374,8 +374,14 @@ impl Protocol {
             Outcome::DecodedBodiesStored { result, .. } => self.pruner.handle_result(context, result),
             Outcome::SymbolSizeLoaded { result, .. } => self.saver.handle_symbol_size(context, result),
             Outcome::SamplesChecked { result, .. } => self.saver.handle_checked(context, result),
-            Outcome::Manifest(outcome) => self.manifests.handle_outcome(context, outcome),
             Outcome::Key(outcome) => self.manifests.handle_key_outcome(context, outcome),
+            Outcome::Manifest(outcome) => {
+                let choice = (context.slice, context.slice_draw_count);
+                self.manifests.handle_outcome(context, &mut self.slices, outcome);
+                if choice != (context.slice, context.slice_draw_count) {
+                    self.announcer.refresh(context);
+                }
+            }
             Outcome::Certificate(outcome) => {
                 // The report at the start must precede the first announcement.
                 let is_first_report = context.local.certificates.total_weight == 0;

@@ -5,6 +5,7 @@ mod demand;
 mod dispatch;
 mod drain;
 mod offers;
+pub(crate) mod plan;
 mod report;
 pub(crate) mod status;
 mod stop;
@@ -16,6 +17,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 
 use self::demand::{PeerDemand, PeerNeed};
 pub use self::offers::SliceOffers;
+use self::plan::Planner;
 use crate::durability::coverage::Coverage;
 use crate::durability::{Drain, Postponement, Pruner, Retention, Saver};
 use crate::fetch::{Peers, Requests};
@@ -70,6 +72,7 @@ pub struct Protocol {
     readiness: Readiness,
     reads: Reads,
     rebuild: Rebuild,
+    planner: Planner,
     postponement: Postponement,
     pruner: Pruner,
     retention: Retention,
@@ -107,6 +110,8 @@ impl Protocol {
         let announced_slice = if is_archive { ARCHIVE_SLICE } else { slice };
         // An archive is deleted once the network has saved it, so it must not count toward any proof.
         config.peering.is_temporary |= is_archive;
+        let is_empty = stored.inventory.slice_epochs.is_empty() && stored.inventory.raw_heights.is_empty();
+        let planner = Planner::new(is_empty && !config.peering.is_temporary);
         let mut context = Context {
             now,
             local: LocalChain::new(stored.tip, stored.epochs, stored.inventory, config.sync_heights.clone()),
@@ -118,6 +123,7 @@ impl Protocol {
                 &stored.address_book,
                 rng.random(),
             ),
+            slice_draw_count: stored.slice_draw_count,
             peers: Peers::default(),
             requests: Requests::new(
                 now.monotonic,
@@ -150,6 +156,7 @@ impl Protocol {
             readiness,
             reads: Reads::default(),
             rebuild: Rebuild::default(),
+            planner,
             postponement: Postponement::default(),
             pruner: Pruner::default(),
             retention: Retention::default(),
@@ -229,6 +236,9 @@ impl Protocol {
         let is_review_due = std::mem::take(&mut self.are_needs_outdated) || is_tick;
         if is_review_due {
             self.needs.review_headers(&self.context, self.is_tip_stale());
+            self.manifests.join.has_headers =
+                self.context.local.get_tip().is_some() && !self.needs.are_headers_pending;
+            self.review_plan();
         }
         let context = &mut self.context;
         self.serving.set_chain(
@@ -242,6 +252,12 @@ impl Protocol {
         self.headers.poll(context);
         self.certificates.set_audit_count(self.coverage.count_started_audits());
         self.certificates.poll(context, self.streams.iter_heights().map(|entry| entry.1), is_review_due);
+        if context.config.join.is_dry_run {
+            self.manifests.poll(context, &mut self.slices, is_review_due);
+            context.peering.poll(context.now, &mut context.actions);
+            self.readiness.poll(context);
+            return self.apply_peer_changes();
+        }
         let slice = context.slice;
         self.manifests.poll(context, &mut self.slices, is_review_due);
         if is_review_due {
@@ -274,6 +290,7 @@ impl Protocol {
             self.bodies.probe.retain_verified_epochs(context, &mut self.needs.reserve_blocked_epochs);
             self.needs.idle_epochs.extend(self.postponement.get_unavailable_epochs().iter().cloned());
             self.needs.watch_raw_progress(context, &self.bodies);
+            self.coverage.follow_join(&mut self.manifests.join);
             self.coverage.review_needs(context, &mut self.needs, &self.streams, &self.rebuild);
             // Readiness does not wait for the epochs of a stream.
             let is_awaited = context.local.get_missing_slices().is_empty()

@@ -100,6 +100,8 @@ impl Protocol {
             tail_alarm: self.describe_tail_alarm(unsaved_epoch_count),
             sealed_bytes: local.get_bytes_before(epoch_count),
             remaining_bytes: self.count_remaining_bytes(),
+            join_plan: self.get_plan(),
+            is_slice_provisional: self.context.is_provisional(),
             verified_bytes: self.context.verified_bytes,
             unverified_output_bytes,
             is_output_blocked: self.streams.is_output_blocked(now.monotonic),
@@ -187,7 +189,7 @@ impl Protocol {
         self.readiness.check(&self.context, now, delivered, self.expects_peers)
     }
 
-    fn count_remaining_bytes(&self) -> u64 {
+    pub(super) fn count_remaining_bytes(&self) -> u64 {
         let local = &self.context.local;
         let mut epochs: RangeSet<u64> = local.get_missing_slices().into_iter().collect();
         epochs.extend(list_unverified_epochs(&self.context));

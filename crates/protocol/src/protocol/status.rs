@@ -3,6 +3,7 @@
 use cistern_code::SliceId;
 use serde::{Deserialize, Serialize};
 
+use super::plan::JoinPlan;
 use crate::durability::coverage::CoverageStatus;
 use crate::peers::PeeringStatus;
 use crate::state::certificates::CertificateStatus;
@@ -69,6 +70,11 @@ pub struct Status {
     pub sealed_bytes: u64,
     /// The body bytes in sealed epochs that the node still has to fetch.
     pub remaining_bytes: u64,
+    /// What remains of the join, from the end of the header sync until the node is ready.
+    pub join_plan: Option<JoinPlan>,
+    /// Whether the node's copy of its slice is unfinished, so that it may still change `slice_id`.
+    #[serde(default)]
+    pub is_slice_provisional: bool,
     /// The bytes that passed verification since the node started.
     pub verified_bytes: u64,
     /// The bytes of an existing output file that await verification or repair.

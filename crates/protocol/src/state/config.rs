@@ -4,7 +4,7 @@ use std::num::NonZeroU64;
 use std::ops::Range;
 use std::time::Duration;
 
-use cistern_code::{EpochSummary, SliceId};
+use cistern_code::{EpochSummary, SLICE_DROPLET_COUNT, SliceId};
 use cistern_ledger::{CertificateSchedule, ChainId, CodingParameters};
 
 use crate::memory::PayloadLimits;
@@ -36,6 +36,8 @@ pub struct Config {
     pub is_full_rebuild: bool,
     /// The heights that have a certificate. Without it, each block needs one unless the node knows it first-hand.
     pub certificate_schedule: Option<CertificateSchedule>,
+    /// How the node gets the slices that it lacks.
+    pub join: JoinConfig,
     /// Whether blocks are delivered without waiting for their certificates.
     pub allows_missing_certificates: bool,
     /// The memory for droplets and symbols. One epoch is always admitted, even if it is larger.
@@ -60,9 +62,25 @@ impl Config {
         self.certificate_schedule.is_some() && !self.allows_missing_certificates
     }
 
+    /// The size of a slice of epochs with `body_bytes`, without its proofs.
+    pub(crate) fn get_slice_bytes(&self, body_bytes: u64) -> u64 {
+        body_bytes.div_ceil(self.coding.symbol_count.into()) * u64::from(SLICE_DROPLET_COUNT)
+    }
+
     pub(crate) fn get_saved_rule(&self) -> SavedRule {
         SavedRule { coding: self.coding, max_holders_per_subnet: self.max_holders_per_subnet }
     }
+}
+
+/// The settings of a join.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct JoinConfig {
+    /// Whether the node waits for manifests and holders where it would else download all history.
+    pub requires_copy: bool,
+    /// Whether the node fetches only what its plan needs: headers and manifests.
+    pub is_dry_run: bool,
+    /// The free space of the data directory's volume at the start, if it is known.
+    pub free_disk_bytes: Option<u64>,
 }
 
 /// The contents of the store when the node starts.
@@ -76,6 +94,8 @@ pub struct StoredState {
     pub inventory: Inventory,
     /// The slice that the operator named or the store holds. The node draws one if there is none.
     pub slice: Option<SliceId>,
+    /// The `draw_count` of the last `ManifestJob::SetSlice`.
+    pub slice_draw_count: Option<u32>,
     /// The bytes of the last `Job::SaveAddressBook`; empty if there was none.
     pub address_book: Vec<u8>,
     /// The value of the last `Job::SaveClockOrigin` since the host booted.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use cistern_code::{DropletGraph, DropletId, EpochSummary, SliceId};
 use rand_xoshiro::Xoshiro256PlusPlus;
+use rangemap::RangeSet;
 
 use super::blame::{self, Blame};
 use super::config::Config;
@@ -30,6 +31,8 @@ pub(crate) struct Context {
     pub(crate) config: Config,
     pub(crate) local: LocalChain,
     pub(crate) slice: SliceId,
+    /// While `slice` is provisional, the number of ids that the node has drawn.
+    pub(crate) slice_draw_count: Option<u32>,
     pub(crate) peering: Peering,
     pub(crate) peers: Peers,
     pub(crate) requests: Requests,
@@ -49,6 +52,16 @@ impl Context {
     /// The monotonic time.
     pub(crate) fn get_time(&self) -> Duration {
         self.now.monotonic
+    }
+
+    /// Whether the node may still discard its slices. Peers then count it as no holder.
+    pub(crate) fn is_provisional(&self) -> bool {
+        self.slice_draw_count.is_some()
+    }
+
+    /// The size of the node's slices of `epochs`.
+    pub(crate) fn count_slice_bytes(&self, epochs: &RangeSet<u64>) -> u64 {
+        self.config.get_slice_bytes(self.local.count_body_bytes(epochs))
     }
 
     /// The proof that `epoch` is saved, unless there is none or it has expired.

@@ -66,7 +66,7 @@ impl CongestedHolders {
 
 /// Whether `peer` may count toward a deletion: it is known to be a node, and no `rebuild`.
 pub(crate) fn is_permanent(context: &Context, peer: &Peer) -> bool {
-    context.peering.is_permanent(peer.info.key)
+    !peer.is_provisional() && context.peering.is_permanent(peer.info.key)
 }
 
 /// Takes the announcement that has arrived on `connection`.
@@ -74,13 +74,21 @@ pub(crate) fn record_holdings(context: &mut Context, connection: ConnectionId) {
     let Some(peer) = context.peers.get(connection) else { return };
     let epoch_end = find_held_epoch_end(&context.local, peer);
     context.peering.record_holdings(connection, epoch_end);
+    // An announcement can precede this node's headers.
+    let does_either_lack_slices = peer.is_syncing()
+        || peer.announcement.slice_epochs.gaps(&(0..context.local.get_epoch_count())).next().is_some()
+        || context.local.get_tip().is_none()
+        || !context.local.get_missing_slices().is_empty();
+    context.peering.record_slice(connection, peer.announcement.slice, does_either_lack_slices);
 }
 
 /// The end of the epochs for which `peer` counts as a holder once it is disconnected.
 fn find_held_epoch_end(local: &LocalChain, peer: &Peer) -> u64 {
     let Announcement { slice_epochs, raw_heights, .. } = &peer.announcement;
     let end = slice_epochs.last().map_or(0, |epochs| epochs.end);
-    if peer.is_syncing() {
+    if peer.is_provisional() {
+        0
+    } else if peer.is_syncing() {
         // A joiner has the newest epochs before the older ones.
         slice_epochs.get(&0).map_or(0, |epochs| epochs.end)
     } else if end > 0 && end >= local.get_epoch_count() || raw_heights.contains(&local.get_heights(end).start)

@@ -138,6 +138,14 @@ impl LocalChain {
         self.cumulative_bytes[..epoch.min(self.get_epoch_count()) as usize].last().copied().unwrap_or(0)
     }
 
+    /// The body bytes of the sealed ones among `epochs`.
+    pub(crate) fn count_body_bytes(&self, epochs: &RangeSet<u64>) -> u64 {
+        epochs
+            .iter()
+            .map(|epochs| self.get_bytes_before(epochs.end) - self.get_bytes_before(epochs.start))
+            .sum()
+    }
+
     pub(crate) fn has_slice(&self, epoch: u64) -> bool {
         self.inventory.slice_epochs.contains(&epoch)
     }

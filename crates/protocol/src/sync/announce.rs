@@ -16,7 +16,7 @@ use crate::state::context::Context;
 use crate::wire::ids::ConnectionId;
 use crate::wire::manifest_keys::KeyClaims;
 use crate::wire::message::{ARCHIVE_SLICE, Announcement, Control, JoinState, Load, MAX_ANNOUNCED_RANGES};
-use crate::wire::peering_message::MANIFEST_KEYS_CAPABILITY;
+use crate::wire::peering_message::{MANIFEST_KEYS_CAPABILITY, SLICE_INTRODUCTIONS_CAPABILITY};
 
 /// With a third of peers lying, all of this many are liars for one node in 500,000.
 const SUBSCRIPTION_COUNT: usize = 12;
@@ -71,7 +71,9 @@ impl Announcer {
     /// Takes the local holdings after they may have changed.
     pub(crate) fn refresh(&mut self, context: &Context) {
         let inventory = context.local.get_inventory();
-        let join_state = if inventory.manifest_epochs.is_empty() {
+        let join_state = if context.is_provisional() {
+            JoinState::Provisional
+        } else if inventory.manifest_epochs.is_empty() {
             JoinState::Unknown
         } else if self.has_joined && !(inventory.spare_epoch_count == Some(0) && has_copied_slice(context)) {
             JoinState::Joined
@@ -234,11 +236,19 @@ impl Announcer {
         }
         let (sent_at, certificate_weight) = (context.get_time(), self.current.certificate_weight);
         self.sent.insert(connection, SentAnnouncement { version: self.version, sent_at, certificate_weight });
-        let announcement = Announcement {
+        let mut announcement = Announcement {
             clock_unix_ms: context.now.unix_ms,
             is_subscribed: self.subscriptions.contains(&connection),
             ..self.current.clone()
         };
+        // An earlier release counts every announced slice toward "saved".
+        if announcement.join_state == JoinState::Provisional
+            && !context.peering.has_capability(connection, SLICE_INTRODUCTIONS_CAPABILITY)
+        {
+            announcement.join_state = JoinState::Joining;
+            announcement.slice_epochs.clear();
+            announcement.repair_epochs.clear();
+        }
         context.actions.send_control(connection, Control::Announce(Box::new(announcement)));
     }
 

@@ -47,7 +47,7 @@ pub(crate) struct Needs {
     /// Set by the caller before [`Self::update`].
     pub(crate) preemption: Preemption,
     /// Whether the headers are likely a prefix of a much longer chain.
-    pub(super) are_headers_pending: bool,
+    pub(crate) are_headers_pending: bool,
     /// The number of headers, and since when it holds.
     header_progress: Option<(u64, Duration)>,
     /// Those of both lists that are unavailable, or that only slow consumers claim. Background work ignores them.

@@ -27,6 +27,15 @@ pub struct CopyId {
     pub slice: SliceId,
 }
 
+/// A slice id, and whether the node may still give it up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SliceChoice {
+    /// The id.
+    pub slice: SliceId,
+    /// The ids drawn so far, this one included; `None` if it is final.
+    pub draw_count: Option<u32>,
+}
+
 /// Work on manifests and slice copies. These jobs may run in any order.
 #[derive(Debug)]
 #[expect(missing_docs, reason = "`source` sent `payload`, and the other fields name what was requested")]
@@ -47,6 +56,8 @@ pub enum ManifestJob {
     StoreCopy(CopyId),
     /// Free a copy. It has no outcome.
     CloseCopy(CopyId),
+    /// Durably record the node's slice id, and first delete the slices of any other. Gives [`ManifestOutcome::SliceSet`].
+    SetSlice(SliceChoice),
 }
 
 /// The result of a [`ManifestJob`]. Fields repeat those of the job.
@@ -63,6 +74,8 @@ pub enum ManifestOutcome {
     CopyOpened { source: ConnectionId, copy: CopyId, result: Result<u64, JobError> },
     /// Answers [`ManifestJob::CopyDroplet`].
     DropletCopied { source: ConnectionId, epoch: u64, droplet: DropletId, result: Result<(), JobError> },
+    /// Answers [`ManifestJob::SetSlice`].
+    SliceSet(Result<(), LocalError>),
     /// Answers [`ManifestJob::StoreCopy`].
     CopyStored { copy: CopyId, result: Result<(), LocalError> },
 }

@@ -267,6 +267,8 @@ pub enum JoinState {
     Joining,
     /// It has been ready.
     Joined,
+    /// Like `Joining`, and it may still discard its slices. Only a peer with `SLICE_INTRODUCTIONS_CAPABILITY` gets this.
+    Provisional,
 }
 
 impl JoinState {

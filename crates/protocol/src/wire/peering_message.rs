@@ -35,7 +35,7 @@ pub const MANIFEST_KEYS_CAPABILITY: u64 = 1 << 5;
 /// The bit of [`Hello::capabilities`] for signed roots of certificate bundles.
 pub const BUNDLE_ROOTS_CAPABILITY: u64 = 1 << 7;
 
-/// The bit of [`Hello::capabilities`] for introductions that name a slice id.
+/// The bit of [`Hello::capabilities`] for introductions that name a slice id, and for provisional slices.
 pub const SLICE_INTRODUCTIONS_CAPABILITY: u64 = 1 << 8;
 
 /// The largest number of records in [`PeeringMessage::Records`].
@@ -72,6 +72,10 @@ pub enum PeeringMessage {
     Introduction(Box<Introduction>),
     /// The sender has halted on a certified fork. Unlike a response, this does not wait behind other payloads.
     ForkEvidence(Box<ForkEvidence>),
+    /// Asks for one [`Self::HolderIntroduction`] at once. The sender's waiting request stays.
+    RequestHolder(HolderRequest),
+    /// Names a claimant of the requested slice, which gets an [`Self::Introduction`] of the receiver at the same time.
+    HolderIntroduction(Option<Box<Introduction>>),
 }
 
 /// The headers of the sender's branch from a conflicting one to the next certificate.
@@ -116,6 +120,17 @@ pub struct IntroductionRequest {
     pub is_dialable: bool,
     /// Whether the sender needs a peer. If not, the request only waits for a node that does.
     pub is_seeking: bool,
+}
+
+/// The sender's consent to one connection with a holder of `slice`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct HolderRequest {
+    /// The slice that the sender copies.
+    pub slice: SliceId,
+    /// As in [`IntroductionRequest`].
+    pub port: u16,
+    /// Whether the sender can be dialed.
+    pub is_dialable: bool,
 }
 
 /// An introducer's unverified description of a node.

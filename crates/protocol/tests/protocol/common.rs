@@ -24,6 +24,7 @@ pub fn create_config() -> Config {
         trusts_clock: true,
         is_full_rebuild: false,
         certificate_schedule: CertificateSchedule::from_interval(CHECKPOINT_INTERVAL).ok(),
+        join: Default::default(),
         allows_missing_certificates: false,
         decode_budget_bytes: u64::MAX,
         split_alignment: Some(1024),

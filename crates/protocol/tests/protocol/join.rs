@@ -29,6 +29,7 @@ struct Lies {
 struct Trace {
     elapsed: Duration,
     slices: BTreeSet<SliceId>,
+    first_slice: Option<SliceId>,
     final_slice: SliceId,
     requests: Vec<Request>,
 }
@@ -93,6 +94,7 @@ fn run_seeded_joiner(has_manifest: bool, lies: Lies, seed: u8) -> Trace {
         let now = get_clocks(trace.elapsed);
         let slice = joiner.get_status(now).slice_id;
         trace.slices.insert(slice);
+        trace.first_slice.get_or_insert(slice);
         trace.final_slice = slice;
         events.push(receive_control(Control::Announce(Box::new(Announcement {
             slice: if lies.claims_slice { slice } else { slice ^ 1 },
@@ -110,6 +112,9 @@ fn run_seeded_joiner(has_manifest: bool, lies: Lies, seed: u8) -> Trace {
                         "a claim is no proven lie"
                     );
                     return trace;
+                }
+                Action::Run(Job::Manifest(ManifestJob::SetSlice(_))) => {
+                    events.push(Event::Outcome(Outcome::Manifest(ManifestOutcome::SliceSet(Ok(())))))
                 }
                 Action::Dial(address) if live_records.contains_key(&address) => {
                     connection_count += 1;
@@ -170,9 +175,10 @@ fn a_false_claim_of_a_manifest_delays_the_rebuild_for_a_bounded_time() {
 }
 
 #[test]
-fn an_id_with_no_holder_is_minted_in_a_large_network() {
+fn the_first_id_is_minted_after_three_draws_with_no_holder_in_a_large_network() {
     for seed in 0..4 {
-        assert_eq!(run_seeded_joiner(true, LARGE_NETWORK, seed).slices.len(), 1);
+        let trace = run_seeded_joiner(true, LARGE_NETWORK, seed);
+        assert_eq!((trace.slices.len(), Some(trace.final_slice)), (3, trace.first_slice));
     }
 }
 
@@ -194,7 +200,9 @@ fn a_peer_that_claims_every_id_gets_the_same_draws_as_no_claim() {
 
 #[test]
 fn made_up_holders_do_not_drive_a_joiner_from_its_id() {
-    assert_eq!(run_joiner(true, Lies { makes_up_holders: true, ..LARGE_NETWORK }).slices.len(), 1);
+    let trace = run_joiner(true, Lies { makes_up_holders: true, ..LARGE_NETWORK });
+    assert_eq!(Some(trace.final_slice), trace.first_slice);
+    assert_eq!(trace.slices, run_joiner(true, LARGE_NETWORK).slices);
     let trace = run_joiner(true, Lies { makes_up_holders: true, ..Lies::default() });
     assert_eq!(trace.slices, run_joiner(true, Lies::default()).slices);
 }

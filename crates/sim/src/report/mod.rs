@@ -1,5 +1,6 @@
 //! The result of a simulation: the testnet's report, and where the time and the bytes went.
 
+mod joins;
 mod series;
 mod summary;
 
@@ -17,6 +18,7 @@ use enum_map::EnumMap;
 use rustc_hash::FxHasher;
 use serde::Serialize;
 
+pub use self::joins::JoinProfile;
 use self::series::GroupSeries;
 pub use self::series::Sample;
 pub(crate) use self::series::SeriesRecorder;
@@ -71,6 +73,8 @@ pub struct GroupProfile {
     pub uplink_queue_delay_ms: Option<Percentiles>,
     /// The same in a downlink.
     pub downlink_queue_delay_ms: Option<Percentiles>,
+    /// The joins, compared with their estimates and their holders.
+    pub joins: JoinProfile,
     /// One sample for each second.
     pub series: Vec<Sample>,
 }
@@ -160,9 +164,8 @@ pub(crate) fn build_report(
         churn: ChurnReport::compute(scenario, &finished, run_s),
         groups,
     };
-    let profiles = (scenario.groups.iter().zip(series.into_groups())).map(|(group, series)| {
-        (group.name.clone(), build_profile(world, &nodes[series.members.clone()], group.is_joiner(), series))
-    });
+    let profiles = (scenario.groups.iter().zip(series.into_groups()))
+        .map(|(group, series)| (group.name.clone(), build_profile(world, nodes, group.is_joiner(), series)));
     SimulationReport { summary, trace_hash: String::new(), healing: None, profiles: profiles.collect() }
 }
 
@@ -202,7 +205,8 @@ fn finish_node<'a>(world: &'a World, node: &Node, now_ns: u64, timeout_s: f64) -
     }
 }
 
-fn build_profile(world: &World, nodes: &[Node], is_joiner: bool, series: GroupSeries) -> GroupProfile {
+fn build_profile(world: &World, all_nodes: &[Node], is_joiner: bool, series: GroupSeries) -> GroupProfile {
+    let nodes = &all_nodes[series.members.clone()];
     let [uplink_queue_delay_ms, downlink_queue_delay_ms] = [0, 1].map(|link_index| {
         Percentiles::compute(series.queue_delays_ms.iter().map(|delays_ms| delays_ms[link_index].into()))
     });
@@ -232,6 +236,7 @@ fn build_profile(world: &World, nodes: &[Node], is_joiner: bool, series: GroupSe
         slowest_node: (nodes.iter())
             .max_by_key(|node| node.observer.milestones_ns[Milestone::Ready].unwrap_or(u64::MAX))
             .map(|node| world.plans[node.index].name.clone()),
+        joins: JoinProfile::measure(world, all_nodes, nodes),
         series: series.samples,
     }
 }

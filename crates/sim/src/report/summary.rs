@@ -115,6 +115,18 @@ fn write_milestones(formatter: &mut Formatter<'_>, profile: &GroupProfile) -> fm
         times_s.map(|times_s| format!("{milestone:?} {:.2}/{:.2}", times_s.p50, times_s.max))
     });
     writeln!(formatter, "  p50/max s       {}", reached.collect::<Vec<_>>().join(", "))?;
+    for (label, values) in [
+        ("time left error", profile.joins.time_left_error),
+        ("holder limit s", profile.joins.holder_limit_s),
+        ("time over that", profile.joins.holder_limit_ratio),
+    ] {
+        let Some(values) = values else { continue };
+        writeln!(
+            formatter,
+            "  {label:<15} p50 {:.2}, p90 {:.2}, max {:.2}",
+            values.p50, values.p90, values.max
+        )?;
+    }
     profile.slowest_node.iter().try_for_each(|name| writeln!(formatter, "  slowest         {name}"))
 }
 

@@ -25,7 +25,7 @@ impl Store {
     /// Stores a draft of `epoch`, or replaces the one with its commitment. A draft is never served.
     pub fn write_manifest_draft(&self, epoch: u64, draft: &Manifest) -> Result<()> {
         self.sync_epochs(epoch..epoch + 1)?;
-        let (commitment, _guard) = (draft.compute_commitment(), self.drafts.write_lock.lock());
+        let (commitment, _guard) = (draft.compute_commitment(), self.drafts.lock_epoch(epoch));
         let files = self.scan_drafts(epoch)?;
         let replaced = files.intact.iter().find(|entry| entry.1.compute_commitment() == commitment);
         self.directory.write_record(replaced.map_or(&files.unused_id, |entry| &entry.0), draft)?;
@@ -42,7 +42,7 @@ impl Store {
 
     /// Also updates the held set. A writable store removes the files whose bytes are proven wrong.
     pub(crate) fn read_draft_files(&self, epoch: u64) -> Result<DraftFiles> {
-        let _guard = self.drafts.write_lock.lock();
+        let _guard = self.drafts.lock_epoch(epoch);
         self.scan_drafts(epoch)
     }
 

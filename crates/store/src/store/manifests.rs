@@ -7,7 +7,7 @@
 //! Crash behavior: each file is replaced atomically. A draft that outlives its manifest's write is ignored.
 
 use cistern_code::{EpochSummary, Manifest, VerifiedManifest, hash_droplets};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, MutexGuard, RwLock};
 use rangemap::RangeSet;
 
 use super::{Store, truncate_set};
@@ -15,23 +15,29 @@ use crate::directory::Directory;
 use crate::error::{Result, StoreError, catch_damage};
 use crate::file_id::{FileId, FileKind};
 use crate::format::FormatError;
+use crate::slices::WRITE_LOCK_COUNT;
 
 /// The files of one kind.
 pub(super) struct ManifestFiles {
     kind: FileKind,
     /// Never locked during I/O.
     pub(super) held_epochs: RwLock<RangeSet<u64>>,
-    pub(super) write_lock: Mutex<()>,
+    write_locks: [Mutex<()>; WRITE_LOCK_COUNT],
 }
 
 impl ManifestFiles {
     pub(super) fn open(directory: &Directory, kind: FileKind) -> Self {
         let epochs = directory.list_indices(kind).into_iter().map(|epoch| epoch..epoch + 1).collect();
-        Self { kind, held_epochs: RwLock::new(epochs), write_lock: Mutex::default() }
+        Self { kind, held_epochs: RwLock::new(epochs), write_locks: Default::default() }
+    }
+
+    /// Excludes writes of `epoch`. Those of its neighbors proceed, so that their syncs overlap.
+    pub(super) fn lock_epoch(&self, epoch: u64) -> MutexGuard<'_, ()> {
+        self.write_locks[epoch as usize % WRITE_LOCK_COUNT].lock()
     }
 
     pub(super) fn write_file(&self, directory: &Directory, epoch: u64, manifest: &Manifest) -> Result<()> {
-        let _guard = self.write_lock.lock();
+        let _guard = self.lock_epoch(epoch);
         directory.write_record(&FileId::new(self.kind, epoch), manifest)?;
         self.held_epochs.write().insert(epoch..epoch + 1);
         Ok(())
@@ -55,7 +61,7 @@ impl ManifestFiles {
 
     /// Holds the file of `epoch` again if it is intact.
     pub(super) fn recover_file(&self, directory: &Directory, epoch: u64) -> Result<()> {
-        let _guard = self.write_lock.lock();
+        let _guard = self.lock_epoch(epoch);
         if directory.read_record::<Manifest>(&FileId::new(self.kind, epoch))?.is_some() {
             self.held_epochs.write().insert(epoch..epoch + 1);
         }
@@ -63,7 +69,7 @@ impl ManifestFiles {
     }
 
     pub(super) fn remove_file(&self, directory: &Directory, epoch: u64) -> Result<()> {
-        let _guard = self.write_lock.lock();
+        let _guard = self.lock_epoch(epoch);
         self.held_epochs.write().remove(epoch..epoch + 1);
         directory.remove_file(&FileId::new(self.kind, epoch))
     }

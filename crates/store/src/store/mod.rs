@@ -15,6 +15,7 @@ mod key_manifests;
 mod losses;
 mod manifests;
 mod pins;
+mod provisional;
 mod recent_ids;
 mod recovery;
 mod refusals;

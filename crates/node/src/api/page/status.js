@@ -9,8 +9,6 @@ const MAX_SAMPLE_COUNT = 120;
 const RATE_SAMPLE_COUNT = 10;
 /** @type {Counter[]} */
 const COUNTERS = ["verified_bytes", "downloaded_bytes", "uploaded_bytes"];
-// A slice join copies this many epochs at once, so fewer finished copies show no rate.
-const MIN_COPIED_EPOCH_COUNT = 8;
 // A data directory holds at most this fraction of sealed history, 1 MiB, and the unsaved tail.
 const STORAGE_CAP_FRACTION = 0.015;
 const STORAGE_CAP_EXTRA_BYTES = 2 ** 20;
@@ -93,53 +91,14 @@ function setFacts(id, facts) {
 function recordSample(status) {
   // The counters start at 0 when the node restarts.
   if (COUNTERS.some((counter) => status[counter] < (samples.at(-1)?.[counter] ?? 0))) samples.length = 0;
-  const { verified_bytes, downloaded_bytes, uploaded_bytes, remaining_bytes, copied_epoch_count } = status;
-  samples.push({
-    timeMs: performance.now(),
-    verified_bytes,
-    downloaded_bytes,
-    uploaded_bytes,
-    remaining_bytes,
-    copied_epoch_count,
-    missingBlockCount: (status.header_height ?? -1) - Math.min(status.held_height ?? -1, status.delivered_height ?? -1),
-  });
+  const { verified_bytes, downloaded_bytes, uploaded_bytes } = status;
+  samples.push({ timeMs: performance.now(), verified_bytes, downloaded_bytes, uploaded_bytes });
   if (samples.length > MAX_SAMPLE_COUNT) samples.shift();
 }
 
 /** @param {Counter} counter */
 function computeRate(counter, first = samples.at(-RATE_SAMPLE_COUNT) ?? samples[0], last = samples[samples.length - 1]) {
   return first === last ? 0 : ((last[counter] - first[counter]) * 1000) / (last.timeMs - first.timeMs);
-}
-
-/**
- * Extrapolates the decline of `field` since its latest peak. Returns `null` before `RATE_SAMPLE_COUNT` samples of it.
- * @param {"remaining_bytes" | "missingBlockCount"} field
- */
-function extrapolateDecline(field) {
-  const first = samples.reduce((peak, sample) => (sample[field] >= peak[field] ? sample : peak));
-  const last = samples[samples.length - 1];
-  if (samples.length - samples.indexOf(first) < RATE_SAMPLE_COUNT) return null;
-  return ((last[field] / (first[field] - last[field])) * (last.timeMs - first.timeMs)) / 1000;
-}
-
-/**
- * Returns the seconds until the join ends, or `null` if the estimate could be wrong by a factor of two.
- * @param {Status} status
- */
-function estimateSecondsLeft(status) {
-  if (status.remaining_bytes === 0)
-    return samples[samples.length - 1].missingBlockCount > 0 ? extrapolateDecline("missingBlockCount") : null;
-  const rate = computeRate("verified_bytes");
-  if (rate === 0) return null;
-  // `remaining_bytes` counts bodies, of which a slice join downloads about 1%.
-  const copiedCount = status.copied_epoch_count - samples[0].copied_epoch_count;
-  let seconds = null;
-  if (copiedCount >= MIN_COPIED_EPOCH_COUNT) seconds = extrapolateDecline("remaining_bytes");
-  else if (copiedCount <= 0 && (status.manifest_epoch_count === 0 || status.remaining_bytes < samples[0].remaining_bytes))
-    seconds = status.remaining_bytes / rate;
-  // It omits the tail, and counts a raw epoch until all of it has arrived. Each is up to one epoch.
-  const epochSeconds = status.sealed_bytes / status.sealed_epoch_count / rate;
-  return seconds !== null && seconds >= 2 * epochSeconds ? seconds : null;
 }
 
 /** @param {Status} status */
@@ -188,7 +147,7 @@ function renderReadiness(status) {
 function renderProgress(status) {
   const fraction = status.sealed_bytes === 0 ? 0 : 1 - status.remaining_bytes / status.sealed_bytes;
   const percent = Math.floor(fraction * 1000) / 10;
-  const secondsLeft = estimateSecondsLeft(status);
+  const secondsLeft = status.join_plan?.time_left_s ?? null;
   let timeLeft = secondsLeft === null ? "unknown" : formatDuration(secondsLeft);
   if (status.ready && status.remaining_bytes === 0) timeLeft = "none";
   setText(
@@ -198,6 +157,10 @@ function renderProgress(status) {
   /** @type {HTMLProgressElement} */ (getElement("progress-bar")).value = fraction;
   setFacts("progress-facts", {
     "Time left": timeLeft,
+    ...(status.join_plan && {
+      Plan: `${status.join_plan.method}: ${status.join_plan.reason}`,
+      "To download": formatBytes(status.join_plan.download_bytes),
+    }),
     "Header height": formatCount(status.header_height),
     "Delivered height": formatCount(status.delivered_height),
     "Saved height": formatCount(status.saved_height),
@@ -237,7 +200,7 @@ function renderStorage(status) {
   setFacts("storage-facts", {
     "Cap (1.5% of history)": hasCap ? formatBytes(sliceCapBytes) : "none yet",
     "Cap with the tail": hasCap ? `about ${formatBytes(capBytes)}` : "none yet",
-    "Slice id": status.slice_id,
+    "Slice id": `${status.slice_id}${status.is_slice_provisional ? " (provisional)" : ""}`,
     "Epochs encoded": `${formatCount(status.slice_epoch_count)} of ${formatCount(status.sealed_epoch_count)}`,
     "Unsaved raw epochs": formatCount(status.unsaved_epoch_count),
   });

@@ -10,8 +10,6 @@ export interface Status {
   unavailable_height: number | null;
   history_verification: "bodies" | "manifests" | "incomplete";
   history_verified: boolean;
-  copied_epoch_count: number;
-  manifest_epoch_count: number;
   slice_id: number;
   sealed_epoch_count: number;
   slice_epoch_count: number;
@@ -25,6 +23,8 @@ export interface Status {
   repair_epoch_count: number;
   sealed_bytes: number;
   remaining_bytes: number;
+  join_plan: JoinPlan | null;
+  is_slice_provisional: boolean;
   verified_bytes: number;
   stored_bytes: number;
   downloaded_bytes: number;
@@ -41,6 +41,13 @@ export interface Status {
   banned_peer_count: number;
   banned_peers: PeerReport[];
   dropped_peers: PeerReport[];
+}
+
+export interface JoinPlan {
+  method: "slice" | "rebuild" | "wait";
+  reason: string;
+  download_bytes: number;
+  time_left_s: number | null;
 }
 
 export interface PeerReport {
@@ -78,8 +85,4 @@ export interface CoverageRow {
 export type Counter = "verified_bytes" | "downloaded_bytes" | "uploaded_bytes";
 
 /** The progress figures of one status, and `performance.now()` at its arrival. */
-export type Sample = Pick<Status, Counter | "remaining_bytes" | "copied_epoch_count"> & {
-  timeMs: number;
-  /** The certified blocks that are not both held and delivered. */
-  missingBlockCount: number;
-};
+export type Sample = Pick<Status, Counter> & { timeMs: number };

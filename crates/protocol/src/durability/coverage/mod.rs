@@ -32,6 +32,7 @@ use self::schedule::{AuditKind, AuditSchedule, iter_unconfirmed_epochs};
 use super::SUBNET_CAP_CAUSE;
 use super::overlaps::select_epochs;
 use crate::fetch::{PendingRequest, Requester};
+use crate::history::manifests::{JoinCause, SliceJoin};
 use crate::history::reads::Reads;
 use crate::history::rebuild::Rebuild;
 use crate::history::streams::Streams;
@@ -55,6 +56,8 @@ pub(crate) struct Coverage {
     requested_audit: Option<Option<u64>>,
     /// The `requested_audit` that the running audit serves.
     running_request: Option<Option<u64>>,
+    /// Whether a slice join waits for `requested_audit`, which therefore must not wait for the join.
+    is_join_waiting: bool,
     audit_count: u64,
     result: Option<Arc<AuditResult>>,
     /// The tallies of `result`, without the epochs that were raw during its audit. Those are pruned only on a newer proof.
@@ -74,6 +77,7 @@ impl Coverage {
             schedule: AuditSchedule::new(context),
             requested_audit: None,
             running_request: None,
+            is_join_waiting: false,
             audit_count: 0,
             result: None,
             coded_tallies: Tallies::new(),
@@ -86,6 +90,13 @@ impl Coverage {
 
     pub(crate) fn request_audit(&mut self, epoch: Option<u64>) {
         self.requested_audit = Some(epoch);
+    }
+
+    pub(crate) fn follow_join(&mut self, join: &mut SliceJoin) {
+        self.is_join_waiting = join.cause == JoinCause::NotSaved;
+        if let Some(epoch) = join.audit_request.take().filter(|_| self.audit.is_none()) {
+            self.requested_audit.get_or_insert(Some(epoch));
+        }
     }
 
     /// The epoch whose holders an audit or a repair needs.
@@ -175,6 +186,8 @@ impl Coverage {
         if is_any_urgent && !self.is_audit_paused {
             self.interrupt_audit(context);
             self.repairer.end_repair();
+        } else if self.is_join_waiting && self.requested_audit.is_some() && !self.is_running() {
+            self.start_audit(context, AuditKind::Sampling);
         } else if !needs.is_any_urgent(&needs.raw_epochs) && !self.is_running() && lacks_only_idle_slices {
             let due_kind = self.schedule.poll_due(context);
             match self.requested_audit.map(|_| AuditKind::Sampling).or(due_kind) {

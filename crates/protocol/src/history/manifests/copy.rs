@@ -1,7 +1,6 @@
 //! Copies the node's slice from its other holders: for each epoch the droplet hashes, then the droplets.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use cistern_code::{DROPLET_HASHES_BYTES, DropletId, SLICE_DROPLET_COUNT, SliceId};
 use rangemap::RangeSet;
@@ -9,15 +8,16 @@ use rangemap::RangeSet;
 use super::run_job;
 use super::sync::request_data;
 use crate::fetch::{Peer, Requester};
-use crate::history::slices::SliceKeeper;
 use crate::state::context::Context;
 use crate::wire::ids::ConnectionId;
 use crate::wire::job::{JobError, LocalError};
 use crate::wire::manifest_job::{CopyId, ManifestJob};
 use crate::wire::message::Request;
 
-/// The most epochs in progress, if the decode budget holds their droplets: 25 MB at the default sizes.
-const MAX_COPY_COUNT: u64 = 8;
+/// The most epochs in progress, if the decode budget holds their droplets: 50 MB at the default sizes.
+const MAX_COPY_COUNT: u64 = 16;
+/// The same for unfinished copies that only an archive offers, which keeps each in memory.
+const MAX_ARCHIVE_COPY_COUNT: usize = 2;
 
 #[derive(Debug, Default)]
 struct SliceCopy {
@@ -31,16 +31,32 @@ struct SliceCopy {
 pub(super) struct Copier {
     copies: BTreeMap<CopyId, SliceCopy>,
     storing: BTreeSet<CopyId>,
-    /// When the last droplet was verified.
-    pub(super) progress_at: Duration,
+    /// Whether complete copies stay in memory while others are in progress, so that a redraw deletes nothing.
+    pub(super) is_store_deferred: bool,
+    /// The droplets verified so far.
+    pub(super) droplet_count: u64,
 }
 
 /// Whether `peer` claims `slice` for any epoch.
 pub(super) fn is_holder(peer: &Peer, slice: SliceId) -> bool {
-    peer.announcement.slice == slice && !peer.announcement.slice_epochs.is_empty()
+    !peer.announcement.get_offered_epochs(slice).is_empty()
 }
 
 impl Copier {
+    pub(super) fn count_unstored_bytes(&self, context: &Context) -> u64 {
+        let open_bytes = self.copies.values().map(|copy| {
+            copy.droplet_bytes.unwrap_or(0)
+                * copy.is_verified.iter().filter(|&&is_verified| is_verified).count() as u64
+        });
+        let storing = self.storing.iter().filter(|id| !context.local.has_slice(id.epoch));
+        open_bytes.sum::<u64>()
+            + context.count_slice_bytes(&storing.map(|id| id.epoch..id.epoch + 1).collect())
+    }
+
+    pub(super) fn is_storing(&self) -> bool {
+        !self.storing.is_empty()
+    }
+
     /// Whether a response to `request` would advance a copy.
     pub(super) fn is_needed(&self, request: &Request) -> bool {
         self.iter_needs().any(|(needed, _)| needed == *request)
@@ -86,7 +102,8 @@ impl Copier {
         if self.end_verification(context, source, id, &Request::Droplet { epoch, droplet }, result).is_some()
             && let Some(copy) = self.copies.get_mut(&id).filter(|copy| copy.droplet_bytes.is_some())
         {
-            (copy.is_verified[droplet.slot as usize], self.progress_at) = (true, context.get_time());
+            copy.is_verified[droplet.slot as usize] = true;
+            self.droplet_count += 1;
         }
     }
 
@@ -145,7 +162,15 @@ impl Copier {
             coding.epoch_bytes.div_ceil(coding.symbol_count.into()) * u64::from(SLICE_DROPLET_COUNT);
         let max_count = (context.config.decode_budget_bytes / slice_bytes).clamp(1, MAX_COPY_COUNT) as usize;
         for id in offered.iter().cloned().flatten().map(|epoch| CopyId { epoch, slice }) {
-            if self.copies.len() + self.storing.len() >= max_count {
+            let has_holder = || {
+                context
+                    .peers
+                    .iter()
+                    .any(|(_, peer)| peer.announcement.slice == slice && peer.has_slice(id.epoch))
+            };
+            if self.copies.len() + self.storing.len() >= max_count
+                || self.copies.len() >= MAX_ARCHIVE_COPY_COUNT && !has_holder()
+            {
                 break;
             }
             if !self.storing.contains(&id) {
@@ -154,11 +179,11 @@ impl Copier {
         }
     }
 
-    pub(super) fn poll(&mut self, context: &mut Context, slices: &mut SliceKeeper) {
-        let is_complete = |_: &CopyId, copy: &mut SliceCopy| !copy.is_verified.contains(&false);
+    pub(super) fn poll(&mut self, context: &mut Context) {
+        let can_store = !self.is_store_deferred || self.iter_needs().next().is_none();
+        let is_complete = |_: &CopyId, copy: &mut SliceCopy| can_store && !copy.is_verified.contains(&false);
         for (id, _) in self.copies.extract_if(.., is_complete) {
             if id.slice == context.slice {
-                slices.fix_slice();
                 self.storing.insert(id);
                 run_job(context, ManifestJob::StoreCopy(id));
             } else {

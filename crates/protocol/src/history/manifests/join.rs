@@ -1,19 +1,24 @@
 //! Decides which missing slices are copied and which are left to a rebuild, and whether to mint an unheld id.
 //!
 //! A copy costs 1.2% of a rebuild, so an epoch is *deferred*, which keeps it from the rebuild, while a copy
-//! can be expected. Claims defer an epoch only for a bounded time without verified progress.
+//! can be expected. Claims defer an epoch only for a bounded time without verified progress. If the holders of a
+//! provisional id fail, the node draws another before it rebuilds.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use cistern_code::statement::Topic;
 use rangemap::RangeSet;
 
-use super::copy::{Copier, is_holder};
+use super::attempt::{Attempt, are_holders_slow};
+use super::copy::Copier;
+use super::stall::StallWatch;
 use super::sync::{find_offered_manifests, request_manifests};
 use crate::fetch::Requester;
-use crate::history::slices::{SliceKeeper, are_ids_scarce};
-use crate::peers::{HolderSearch, SearchState};
+use crate::history::slices::{SliceKeeper, are_ids_scarce, has_draw_left};
 use crate::state::context::Context;
+use crate::wire::ids::RequestId;
 
 /// How long a joiner that knows few distinct ids waits for discovery to find more.
 const ID_COUNT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -21,24 +26,34 @@ const ID_COUNT_TIMEOUT: Duration = Duration::from_secs(10);
 const DISCOVERY_TIME: Duration = Duration::from_secs(1);
 /// How long claimed manifests are awaited while none arrives.
 const MANIFEST_TIMEOUT: Duration = Duration::from_secs(3);
-/// How long claimed droplets are awaited while none arrives.
-const COPY_TIMEOUT: Duration = Duration::from_secs(10);
-/// Both timeouts grow by this many typical latencies, so that a slow local link does not cause a rebuild.
+/// The same if keys have signed them, or most outbound peers and at least `MIN_CLAIMANT_COUNT` claim them. Handshakes
+/// can fill a slow link that long.
+const COMMON_MANIFEST_TIMEOUT: Duration = Duration::from_secs(60);
+const MIN_CLAIMANT_COUNT: usize = 2;
+/// The timeouts grow by this many typical latencies, so that a slow local link does not cause a rebuild.
 const TIMEOUT_LATENCY_FACTOR: f64 = 8.0;
-/// More holders than this are not searched for.
-const TARGET_HOLDER_COUNT: usize = 6;
-/// The time between searches while there are fewer.
-const SEARCH_INTERVAL: Duration = Duration::from_secs(30);
 /// After a copy the address book fills only this much later, when the tail has had the link.
 const LIMITED_DISCOVERY_TIME: Duration = Duration::from_secs(10);
+/// Before it discards slices, a node waits for their holders as long as a download of them takes at this rate.
+const DISCARD_BYTES_PER_S: u64 = 12_500_000;
+/// An archive serves its clients in turns, so its offers count for this much longer.
+const ARCHIVE_GRACE_TIME: Duration = Duration::from_secs(120);
+/// The delay after an audit that has not found history saved. It doubles up to the periodic audits' interval.
+const MIN_AUDIT_DELAY: Duration = Duration::from_secs(60);
 
-/// The copying of one slice id, for as long as a missing slice has a manifest.
-#[derive(Debug)]
-struct Attempt {
-    started_at: Duration,
-    search: Option<HolderSearch>,
-    /// When the last search ended.
-    last_search: Option<Duration>,
+/// Why the node copies, rebuilds or awaits most of the slices that it lacks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum JoinCause {
+    #[default]
+    Undecided,
+    HoldersServe,
+    NoManifests,
+    /// A key has signed a false manifest.
+    DisabledKeys,
+    ScarceIds,
+    HoldersFailed,
+    /// The holders have failed, and the node cannot discard its slices or rebuild before it finds history saved.
+    NotSaved,
 }
 
 #[derive(Debug, Default)]
@@ -56,12 +71,25 @@ pub(crate) struct SliceJoin {
     /// The epochs that have a manifest and lack their slice.
     certified_epochs: RangeSet<u64>,
     is_review_due: bool,
+    has_unheld_id: bool,
+    pub(crate) cause: JoinCause,
+    /// Set by the caller once the header chain has reached the peers' tip.
+    pub(crate) has_headers: bool,
+    /// The epoch whose audit the join waits for, until the caller takes it.
+    pub(crate) audit_request: Option<u64>,
+    next_audit_at: Duration,
+    audit_delay: Duration,
 }
 
 impl SliceJoin {
     /// The missing slices that a rebuild must leave alone for now.
     pub(crate) fn get_deferred_epochs(&self) -> &RangeSet<u64> {
         &self.deferred_epochs
+    }
+
+    /// The verified droplets of the slices that are not stored yet.
+    pub(crate) fn count_unstored_bytes(&self, context: &Context) -> u64 {
+        self.copier.count_unstored_bytes(context)
     }
 
     /// Whether the node copies slices, may be about to, or just has. It then needs few addresses.
@@ -88,6 +116,10 @@ impl SliceJoin {
         self.is_review_due = self.attempt.is_some();
     }
 
+    pub(super) fn handle_response(&mut self, now: Duration, id: RequestId) {
+        self.attempt.iter_mut().for_each(|attempt| attempt.watch.handle_response(now, id));
+    }
+
     pub(super) fn record_manifest(&mut self, context: &Context) {
         self.manifest_wait_since = Some(context.get_time());
     }
@@ -98,25 +130,49 @@ impl SliceJoin {
         }
         if context.take_poll(Requester::Manifests) {
             request_manifests(context);
-            self.copier.poll(context, slices);
+            if !context.config.join.is_dry_run && !slices.is_id_changing() {
+                self.copier.poll(context);
+            }
         }
     }
 
     pub(super) fn review(&mut self, context: &mut Context, slices: &mut SliceKeeper) {
-        self.is_review_due = false;
+        (self.is_review_due, self.copier.is_store_deferred) = (false, false);
         let missing = find_copyable_epochs(context);
         self.certified_epochs =
             missing.intersection(&context.local.get_inventory().manifest_epochs).collect();
         self.review_slice_id(context, slices);
+        let awaited_manifests = self.find_awaited_manifests(context, &missing);
         self.deferred_epochs = if self.counting_since.is_some() {
             self.certified_epochs.clone()
         } else {
             let offered = find_offered_slices(context, &self.certified_epochs);
             self.copier.select_epochs(context, &self.certified_epochs, &offered);
-            self.review_attempt(context, offered)
+            self.review_attempt(context, slices, &(&self.certified_epochs | &awaited_manifests), offered)
         };
-        let awaited_manifests = self.find_awaited_manifests(context, &missing);
         self.deferred_epochs.extend(awaited_manifests);
+        let rebuilt_epochs = subtract_epochs(&missing, &self.deferred_epochs);
+        if !is_rebuild_cheap(context, &rebuilt_epochs) {
+            if !self.has_failed() {
+                self.cause = JoinCause::NoManifests;
+            }
+            // All joiners would else rebuild at once. A node that has joined before restores its own slices.
+            let awaits_key = context.local.get_inventory().statements.is_awaiting_key()
+                && !context.config.is_full_rebuild
+                && (context.is_provisional() || !context.local.has_slice(0));
+            if awaits_key {
+                self.cause = JoinCause::DisabledKeys;
+            }
+            if awaits_key || context.config.join.requires_copy {
+                self.deferred_epochs = missing;
+            }
+        }
+        if self.has_headers && self.deferred_epochs.is_empty() {
+            slices.keep_id(context);
+        }
+        if !self.copier.is_storing() {
+            slices.poll_id_change(context);
+        }
     }
 
     /// Replaces the node's uniform id by an unheld one if the network has few. Copies would add no distinct slice, so
@@ -126,7 +182,10 @@ impl SliceJoin {
         if self.has_counted_ids || self.certified_epochs.is_empty() || slices.is_slice_fixed() {
             return self.counting_since = None;
         }
-        if are_ids_scarce(&context.config.coding, context.peering.estimate_live_slice_count()) {
+        let is_archived = !find_archived_epochs(context, &self.certified_epochs).is_empty();
+        if (is_archived || !context.config.join.requires_copy)
+            && are_ids_scarce(&context.config.coding, context.peering.estimate_live_slice_count())
+        {
             let counting_since = *self.counting_since.get_or_insert(context.get_time());
             if !has_timed_out(context, counting_since, ID_COUNT_TIMEOUT) {
                 if !context.peering.has_finished_discovery() {
@@ -141,6 +200,9 @@ impl SliceJoin {
                 context.peering.iter_known_holders(context.now).filter(|holder| holder.failure_count == 0);
             let known_slices = BTreeSet::from_iter(holders.map(|holder| holder.slice));
             slices.draw_unheld_id(context, &known_slices);
+            self.has_unheld_id = true;
+        } else {
+            slices.make_id_provisional(context);
         }
         (self.has_counted_ids, self.counting_since) = (true, None);
     }
@@ -157,52 +219,143 @@ impl SliceJoin {
             return missing.clone();
         }
         let waiting_since = *self.manifest_wait_since.get_or_insert(context.get_time());
-        if has_timed_out(context, waiting_since, MANIFEST_TIMEOUT) {
-            return RangeSet::new();
+        let mut epochs = find_archived_epochs(context, missing);
+        if !has_timed_out(context, waiting_since, COMMON_MANIFEST_TIMEOUT) {
+            let attested_epochs = context.local.get_inventory().statements.get_attested(Topic::Manifest);
+            epochs.extend(attested_epochs.union(&find_common_manifests(context)));
         }
-        missing.intersection(&find_offered_manifests(context)).collect()
+        if !has_timed_out(context, waiting_since, MANIFEST_TIMEOUT) {
+            epochs.extend(find_offered_manifests(context));
+        }
+        subtract_epochs(&(missing & &epochs), &self.certified_epochs)
     }
 
-    /// Searches for holders, and returns the certified epochs whose copy can be expected.
-    fn review_attempt(&mut self, context: &mut Context, offered: RangeSet<u64>) -> RangeSet<u64> {
-        if self.certified_epochs.is_empty() {
+    fn has_failed(&self) -> bool {
+        self.attempt.as_ref().is_some_and(|attempt| attempt.has_failed)
+    }
+
+    /// Returns the certified epochs to defer. `needed` also has those whose manifest is awaited.
+    fn review_attempt(
+        &mut self,
+        context: &mut Context,
+        slices: &mut SliceKeeper,
+        needed: &RangeSet<u64>,
+        offered: RangeSet<u64>,
+    ) -> RangeSet<u64> {
+        if needed.is_empty() || self.certified_epochs.is_empty() && self.attempt.is_none() {
             self.attempt = None;
             return RangeSet::new();
         }
-        let now = context.get_time();
+        let (now, droplet_count) = (context.get_time(), self.copier.droplet_count);
         self.discovery_limited_until = now + LIMITED_DISCOVERY_TIME;
-        let attempt =
-            self.attempt.get_or_insert(Attempt { started_at: now, search: None, last_search: None });
-        let is_stalled =
-            has_timed_out(context, attempt.started_at.max(self.copier.progress_at), COPY_TIMEOUT);
-        let expected = if is_stalled { RangeSet::new() } else { offered };
-        attempt.poll_search(context, expected != self.certified_epochs);
-        match attempt.last_search {
-            None => self.certified_epochs.clone(),
-            Some(_) => expected,
+        let can_redraw = context.is_provisional() && !is_rebuild_cheap(context, needed);
+        let local = &context.local;
+        // A slice of a raw epoch is encoded again at no cost.
+        let discarded = subtract_epochs(&local.get_inventory().slice_epochs, local.get_complete_raw_epochs());
+        let discarded_bytes = if can_redraw { context.count_slice_bytes(&discarded) } else { 0 };
+        let attempt = self.attempt.get_or_insert_with(|| Attempt::new(now, droplet_count));
+        if self.certified_epochs.is_empty() {
+            // The holders are not at fault while the node waits for manifests.
+            attempt.watch = StallWatch::new(now, droplet_count);
         }
+        let archived_epochs = find_archived_epochs(context, needed);
+        let mut grace_time = Duration::from_secs(discarded_bytes / DISCARD_BYTES_PER_S);
+        if !(&archived_epochs & &offered).is_empty() {
+            grace_time += ARCHIVE_GRACE_TIME;
+        }
+        attempt.review(context, (needed, &find_offered_slices(context, needed)), droplet_count, grace_time);
+        // Routers keep an undialable node from half of the holders, and it counts toward no id's durability. So it may
+        // leave a slow id too, until it has stored a slice.
+        let prefers_redraw = can_redraw
+            && has_draw_left(context)
+            && discarded.is_empty()
+            && archived_epochs.is_empty()
+            && !self.copier.is_storing()
+            && !context.peering.is_node_dialable()
+            && are_holders_slow(context, needed);
+        self.copier.is_store_deferred = prefers_redraw;
+        if prefers_redraw && attempt.search_count == 1 && !slices.is_id_changing() {
+            slices.redraw_id(context);
+        }
+        if !attempt.has_failed || slices.is_id_changing() {
+            if !offered.is_empty() {
+                self.cause = JoinCause::HoldersServe;
+            }
+            return self.certified_epochs.clone();
+        }
+        if let Some(epochs) = archived_epochs.last() {
+            // The first search may end before the archive is found.
+            if attempt.search_count > 1 {
+                self.await_audit(context, epochs.end - 1);
+            }
+            return self.certified_epochs.clone();
+        }
+        if !can_redraw || context.config.join.requires_copy && !has_draw_left(context) {
+            self.cause = if self.has_unheld_id { JoinCause::ScarceIds } else { JoinCause::HoldersFailed };
+            return RangeSet::new();
+        }
+        match find_unsaved_epochs(context, &discarded).last() {
+            Some(epochs) => self.await_audit(context, epochs.end - 1),
+            None => {
+                slices.redraw_id(context);
+                self.attempt = None;
+            }
+        }
+        self.certified_epochs.clone()
+    }
+
+    fn await_audit(&mut self, context: &Context, epoch: u64) {
+        self.cause = JoinCause::NotSaved;
+        if context.get_time() >= self.next_audit_at {
+            self.audit_delay =
+                (2 * self.audit_delay).min(context.config.coverage.audit_interval).max(MIN_AUDIT_DELAY);
+            (self.audit_request, self.next_audit_at) = (Some(epoch), context.get_time() + self.audit_delay);
+        }
+    }
+
+    pub(super) fn handle_id_changed(&mut self, has_new_id: bool) {
+        self.attempt.take_if(|_| has_new_id);
+        self.is_review_due = true;
     }
 }
 
-impl Attempt {
-    /// `is_short` tells whether some epoch has no holder that serves it.
-    fn poll_search(&mut self, context: &mut Context, is_short: bool) {
-        let now = context.get_time();
-        let holders =
-            context.peers.iter().filter(|(_, peer)| is_holder(peer, context.slice) && !peer.is_suspect());
-        if !is_short && holders.count() >= TARGET_HOLDER_COUNT {
-            // If these holders leave or stall, a whole search precedes any rebuild.
-            (self.search, self.last_search) = (None, None);
-        } else if self.search.is_some()
-            || self.last_search.is_none_or(|ended_at| now >= ended_at + SEARCH_INTERVAL)
-        {
-            let search = self.search.get_or_insert_with(|| HolderSearch::new(now, context.slice));
-            let state = context.peering.poll_search(now, search, &mut context.actions);
-            if state != SearchState::Running {
-                (self.search, self.last_search) = (None, Some(now));
-            }
-        }
-    }
+fn subtract_epochs(epochs: &RangeSet<u64>, excluded: &RangeSet<u64>) -> RangeSet<u64> {
+    epochs.iter().flat_map(|epochs| excluded.gaps(epochs)).collect()
+}
+
+/// Those of `epochs` that no challenge or audit of this node has found saved. Neither counts the node itself.
+fn find_unsaved_epochs(context: &Context, epochs: &RangeSet<u64>) -> RangeSet<u64> {
+    subtract_epochs(epochs, &(&context.local.get_inventory().saved_epochs | &context.proofs.estimated_epochs))
+}
+
+/// Those of `epochs` that only an archive may have. The node waits for it, since a rebuild could not succeed.
+fn find_archived_epochs(context: &Context, epochs: &RangeSet<u64>) -> RangeSet<u64> {
+    find_unsaved_epochs(
+        context,
+        &(epochs & context.local.get_inventory().statements.get_attested(Topic::Archived)),
+    )
+}
+
+/// Whether a rebuild of `epochs` downloads no more than a copy of a whole slice.
+fn is_rebuild_cheap(context: &Context, epochs: &RangeSet<u64>) -> bool {
+    let sealed_bytes = context.local.get_bytes_before(context.local.get_epoch_count());
+    context.local.count_body_bytes(epochs) <= context.config.get_slice_bytes(sealed_bytes)
+}
+
+/// The prefix of epochs whose manifests most outbound peers claim. Suspects count, since a slow link makes every peer one.
+fn find_common_manifests(context: &Context) -> RangeSet<u64> {
+    let outbound =
+        context.peers.iter().filter(|(_, peer)| peer.info.is_outbound && peer.announcement.tip.is_some());
+    let get_prefix_end = |epochs: &RangeSet<u64>| epochs.get(&0).map_or(0, |epochs| epochs.end);
+    let mut ends = Vec::from_iter(outbound.map(|(_, peer)| {
+        get_prefix_end(&peer.announcement.manifest_epochs).max(
+            get_prefix_end(&peer.key_claims.manifest_epochs)
+                * u64::from(!peer.key_claims.statements.is_empty()),
+        )
+    }));
+    ends.sort_unstable_by_key(|&end| Reverse(end));
+    let end = ends.get((ends.len() / 2).max(MIN_CLAIMANT_COUNT - 1));
+    end.filter(|&&end| end > 0).map(|&end| 0..end).into_iter().collect()
 }
 
 /// The missing slices that the node may copy. An epoch with raw bodies is completed and encoded instead,
@@ -222,8 +375,8 @@ fn find_offered_slices(context: &Context, epochs: &RangeSet<u64>) -> RangeSet<u6
     if epochs.is_empty() {
         return RangeSet::new();
     }
-    (context.peers.iter().filter(|(_, peer)| is_holder(peer, context.slice)))
-        .flat_map(|(_, peer)| epochs.intersection(&peer.announcement.slice_epochs))
+    (context.peers.iter())
+        .flat_map(|(_, peer)| epochs.intersection(peer.announcement.get_offered_epochs(context.slice)))
         .collect()
 }
 

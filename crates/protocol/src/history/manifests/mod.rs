@@ -2,10 +2,12 @@
 //!
 //! In a network without manifests nothing here sends a message.
 
+mod attempt;
 mod checks;
 mod copy;
 mod gossip;
 mod join;
+mod stall;
 mod statements;
 mod sync;
 
@@ -14,7 +16,7 @@ use cistern_code::Buffer;
 use self::checks::ManifestChecker;
 pub(crate) use self::checks::describe_key_alarm;
 use self::gossip::SignatureGossip;
-pub(crate) use self::join::SliceJoin;
+pub(crate) use self::join::{JoinCause, SliceJoin};
 use self::statements::StatementSync;
 use super::slices::SliceKeeper;
 use crate::fetch::{PendingRequest, Requester};
@@ -41,6 +43,7 @@ impl Manifests {
         pending: &PendingRequest,
         payload: Buffer,
     ) {
+        self.join.handle_response(context.get_time(), pending.id);
         let source = pending.connection;
         let job = match pending.request {
             Request::Statement(ref request) => {
@@ -70,7 +73,12 @@ impl Manifests {
         context.start_verification(pending, Job::Manifest(job));
     }
 
-    pub(crate) fn handle_outcome(&mut self, context: &mut Context, outcome: ManifestOutcome) {
+    pub(crate) fn handle_outcome(
+        &mut self,
+        context: &mut Context,
+        slices: &mut SliceKeeper,
+        outcome: ManifestOutcome,
+    ) {
         let copier = &mut self.join.copier;
         match outcome {
             // The peer may be ahead of this node, or may name a height that will never exist.
@@ -94,6 +102,11 @@ impl Manifests {
             }
             ManifestOutcome::DropletCopied { source, epoch, droplet, result } => {
                 copier.handle_copied(context, source, epoch, droplet, result)
+            }
+            ManifestOutcome::SliceSet(result) => {
+                let slice = context.slice;
+                slices.handle_id_changed(context, result);
+                self.join.handle_id_changed(context.slice != slice)
             }
             ManifestOutcome::CopyStored { copy, result } => copier.handle_stored(context, copy, result),
         }

@@ -218,7 +218,7 @@ fn holder_search_asks_no_introduced_peer_for_addresses() {
     network.run_for_s(50);
     assert_eq!(list_introduced(&network, 1).len(), 1);
     network.call_node(1, |peering, now, actions| {
-        peering.poll_search(now.monotonic, &mut HolderSearch::new(now.monotonic, 77), actions);
+        peering.poll_search(now.monotonic, &mut HolderSearch::new(now.monotonic, 77), |_| true, actions);
     });
     let mut connections = network.nodes[1].peering.connections.iter();
     assert!(connections.all(|(_, peer)| peer.queries.requested_count.is_some() != peer.info.is_introduced));

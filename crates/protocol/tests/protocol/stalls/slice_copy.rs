@@ -75,7 +75,6 @@ fn slice_is_copied_although_one_host_drips_its_responses_and_reconnects() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a slow sole holder prevents the rebuild")]
 fn joiner_rebuilds_if_the_only_holder_of_its_slice_sends_a_droplet_every_5_s() {
     let (mut network, mut inventory, announcement) = create_joiner();
     (0..16).for_each(|_| _ = network.connect_peer(true, announcement.clone()));
@@ -102,5 +101,5 @@ fn joiner_rebuilds_if_the_only_holder_of_its_slice_sends_a_droplet_every_5_s() {
         }
     }
     assert!(has_searched && inventory.slice_epochs.is_empty());
-    assert!(has_rebuilt, "known issue: a slow sole holder prevents the rebuild");
+    assert!(has_rebuilt, "a slow sole holder prevents the rebuild");
 }

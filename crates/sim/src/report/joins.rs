@@ -1,0 +1,69 @@
+//! Compares a group's joins with their own estimates, and with the uplinks of their slices' holders.
+
+use cistern_code::SLICE_DROPLET_COUNT;
+use cistern_scenario::report::Percentiles;
+use serde::Serialize;
+
+use super::{Milestone, get_bytes_per_s};
+use crate::node::Node;
+use crate::time::convert_to_s;
+use crate::world::World;
+
+/// The part of a join in which estimates are judged. At its very end, a second of error exceeds any ratio.
+const JUDGED_FRACTIONS: std::ops::Range<f64> = 0.2..0.9;
+
+/// Figures over the joiners of a group that became ready.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct JoinProfile {
+    /// The error of each reported `time_left_s`, relative to the true time until the node was ready.
+    pub time_left_error: Option<Percentiles>,
+    /// For a slice joiner, the time in which the honest stored holders that it can reach upload a slice to each of its id's
+    /// joiners, or in which its own link can download one.
+    pub holder_limit_s: Option<Percentiles>,
+    /// Its time to ready over that limit.
+    pub holder_limit_ratio: Option<Percentiles>,
+}
+
+impl JoinProfile {
+    pub(super) fn measure(world: &World, nodes: &[Node], members: &[Node]) -> Self {
+        let joins = (members.iter().filter(|node| world.plans[node.index].group.is_joiner()))
+            .filter_map(|node| Some((node, convert_to_s(node.observer.milestones_ns[Milestone::Ready]?))));
+        let errors = joins.clone().flat_map(|(node, ready_s)| {
+            (node.observer.estimates_s.iter())
+                .filter(move |(elapsed_s, _)| JUDGED_FRACTIONS.contains(&(elapsed_s / ready_s)))
+                .map(move |(elapsed_s, time_left_s)| (time_left_s / (ready_s - elapsed_s) - 1.0).abs())
+        });
+        let copies = joins.filter(|(node, _)| !world.plans[node.index].is_rebuilding());
+        let limits = Vec::from_iter(
+            copies.filter_map(|(node, ready_s)| Some((compute_holder_limit_s(world, nodes, node)?, ready_s))),
+        );
+        Self {
+            time_left_error: Percentiles::compute(errors),
+            holder_limit_s: Percentiles::compute(limits.iter().map(|&(limit_s, _)| limit_s)),
+            holder_limit_ratio: Percentiles::compute(
+                limits.iter().map(|(limit_s, ready_s)| ready_s / limit_s),
+            ),
+        }
+    }
+}
+
+/// Returns `None` if `joiner` can reach no honest stored holder of its id.
+fn compute_holder_limit_s(world: &World, nodes: &[Node], joiner: &Node) -> Option<f64> {
+    let blocks = &world.chain.blocks;
+    let coded_bytes =
+        blocks.get_body_bytes(0..blocks.get_coded_block_count(joiner.observer.lacked_heights.end));
+    let slice_bytes = coded_bytes as f64 * f64::from(SLICE_DROPLET_COUNT)
+        / f64::from(blocks.get_genesis().coding.symbol_count);
+    let (joiners, mut holders): (Vec<_>, Vec<_>) = (nodes.iter())
+        .filter(|node| node.store.slice == joiner.store.slice)
+        .map(|node| &world.plans[node.index])
+        .filter(|plan| plan.group.is_honest())
+        .partition(|plan| plan.group.is_joiner());
+    let own_plan = &world.plans[joiner.index];
+    holders.retain(|plan| {
+        own_plan.group.inbound || plan.group.inbound || own_plan.profile.can_punch_hole(plan.profile.address)
+    });
+    let uplink_bytes_per_s: f64 = holders.iter().map(|plan| get_bytes_per_s(plan.profile.uplink_mbit)).sum();
+    let download_s = slice_bytes / get_bytes_per_s(own_plan.profile.downlink_mbit);
+    (!holders.is_empty()).then(|| download_s.max(joiners.len() as f64 * slice_bytes / uplink_bytes_per_s))
+}
